@@ -1,0 +1,143 @@
+package trie
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// ProofVersion is the first byte of a proof.
+const ProofVersion = 1
+
+// NodeType is the form in which a proof holds a node. A node's parent states it.
+type NodeType uint8
+
+// The node types. emptyNode occurs only as the root of the directory of an empty state.
+const (
+	PrunedNode NodeType = iota
+	InnerNode
+	LeafNode
+	emptyNode
+)
+
+// nodeTypeCount is the radix of a child's type in an inner node's header.
+const nodeTypeCount = 3
+
+// hashOnlyPartHeader introduces a part that is sent as its hash. An even header is twice the length
+// of the bytes that follow, and the header 2i+3 repeats the long part with index i.
+const hashOnlyPartHeader = 1
+
+// Writer encodes a proof, node by node in preorder. Directory.AppendProof starts a proof and lends
+// the writer to a callback for each tree. The zero Writer is ready for use, and can be reused.
+//
+// In each method, knownBits is the length of the node's label: 0 for a root, and otherwise its
+// parent's crit bit plus 1.
+type Writer struct {
+	buffer []byte
+	// longParts lists the parts longer than MaxInlinePartBytes that the proof holds so far.
+	longParts []writtenPart
+	// slots is an open-addressing table of indexes into longParts, plus 1, keyed by part hash.
+	// Its length is a power of 2 and more than twice len(longParts).
+	slots []uint32
+}
+
+type writtenPart struct {
+	hash     Hash
+	revealed bool
+}
+
+const initialSlotCount = 1024
+
+func (w *Writer) reset(destination []byte) {
+	w.buffer, w.longParts = append(destination, ProofVersion), w.longParts[:0]
+	w.resizeSlots(initialSlotCount)
+}
+
+// Len returns the length of the output so far, which lets a caller enforce a size limit.
+func (w *Writer) Len() int { return len(w.buffer) }
+
+// AppendRootType starts a tree. Its root node follows.
+func (w *Writer) AppendRootType(root NodeType) { w.buffer = append(w.buffer, byte(root)) }
+
+// AppendInner appends the inner node that splits at bit. key is any key below it. Its left and
+// right child follow.
+func (w *Writer) AppendInner(knownBits, bit int, key []byte, left, right NodeType) {
+	header := ((bit-knownBits)*nodeTypeCount+int(left))*nodeTypeCount + int(right)
+	w.buffer = binary.AppendUvarint(w.buffer, uint64(header))
+	if bit > knownBits {
+		w.buffer = Label{key[knownBits>>3:], bit - knownBits&^7}.AppendMinimum(w.buffer)
+	}
+}
+
+// AppendPruned appends a node that the proof does not open.
+func (w *Writer) AppendPruned(kind Kind, digest *Digest) {
+	w.buffer = append(w.buffer, digest.Hash[:]...)
+	if kind >= Counted {
+		w.buffer = binary.AppendUvarint(w.buffer, digest.Count)
+	}
+	if kind == Summed {
+		w.buffer = binary.AppendVarint(w.buffer, digest.Sum)
+	}
+}
+
+// IsSmallLeaf reports whether a leaf is shorter than its hash when opened. A value with a long part
+// never is, because it holds that part's hash.
+func IsSmallLeaf(knownBits int, key []byte, value Value) bool {
+	return 2+len(key)-knownBits>>3+len(value) < HashBytes
+}
+
+// AppendLeaf appends a leaf. It withholds the long parts that are not in revealed.
+func (w *Writer) AppendLeaf(knownBits int, key []byte, value Value, revealed PartMask) {
+	w.appendKeySuffix(knownBits, key)
+	countOffset, partCount := len(w.buffer), byte(0)
+	w.buffer = append(w.buffer, 0)
+	for ; len(value) > 0; partCount++ {
+		var part Part
+		if part, value = value.Cut(); part.Hash == nil {
+			w.buffer = append(append(w.buffer, byte(2*len(part.Data))), part.Data...)
+		} else {
+			w.appendLongPart(part, revealed>>partCount&1 != 0)
+		}
+	}
+	w.buffer[countOffset] = partCount
+}
+
+func (w *Writer) appendKeySuffix(knownBits int, key []byte) {
+	suffix := key[knownBits>>3:]
+	w.buffer = append(binary.AppendUvarint(w.buffer, uint64(len(suffix))), suffix...)
+}
+
+func (w *Writer) appendLongPart(part Part, reveal bool) {
+	slot := w.findSlot(part.Hash)
+	if *slot != 0 && (!reveal || w.longParts[*slot-1].revealed) {
+		w.buffer = binary.AppendUvarint(w.buffer, 2*uint64(*slot)+1)
+		return
+	}
+	if reveal {
+		w.buffer = append(binary.AppendUvarint(w.buffer, 2*uint64(len(part.Data))), part.Data...)
+	} else {
+		w.buffer = append(append(w.buffer, hashOnlyPartHeader), part.Hash[:]...)
+	}
+	w.longParts = append(w.longParts, writtenPart{*part.Hash, reveal})
+	*slot = uint32(len(w.longParts))
+	if 2*len(w.longParts) >= len(w.slots) {
+		w.resizeSlots(4 * len(w.slots))
+	}
+}
+
+// findSlot returns the slot of the latest part with this hash, or the free slot where it belongs.
+func (w *Writer) findSlot(hash *Hash) *uint32 {
+	for index := binary.LittleEndian.Uint32(hash[:]); ; index++ {
+		slot := &w.slots[index&uint32(len(w.slots)-1)]
+		if *slot == 0 || w.longParts[*slot-1].hash == *hash {
+			return slot
+		}
+	}
+}
+
+func (w *Writer) resizeSlots(slotCount int) {
+	w.slots = slices.Grow(w.slots[:0], slotCount)[:slotCount]
+	clear(w.slots)
+	for index := range w.longParts {
+		*w.findSlot(&w.longParts[index].hash) = uint32(index + 1)
+	}
+}
