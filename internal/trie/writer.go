@@ -48,7 +48,8 @@ type writtenPart struct {
 const initialSlotCount = 1024
 
 func (w *Writer) reset(destination []byte) {
-	w.buffer, w.longParts = append(destination, ProofVersion), w.longParts[:0]
+	w.buffer, w.longParts = destination, w.longParts[:0]
+	w.buffer = append(w.buffer, ProofVersion)
 	w.resizeSlots(initialSlotCount)
 }
 
