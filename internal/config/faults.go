@@ -1,0 +1,20 @@
+package config
+
+import "time"
+
+// FaultsFileName names the file in a replica's directory that holds Faults as
+// JSON. Only a binary built with the tag "faultinjection" reads it: at start
+// and then every 20 ms. A normal binary contains none of the faulty behavior.
+const FaultsFileName = "faults.json"
+
+// Faults describes the misbehavior that a test injects into one replica.
+type Faults struct {
+	// ClockOffset is added to the replica's wall clock.
+	ClockOffset time.Duration `json:"clock_offset"`
+	// ExtraWrites are encoded writes that the replica, while it leads, adds to
+	// its next block without checking their signatures.
+	ExtraWrites [][]byte `json:"extra_writes"`
+	// ExecutionDelay postpones the execution of each block, so that the replica
+	// lags by this much.
+	ExecutionDelay time.Duration `json:"execution_delay"`
+}

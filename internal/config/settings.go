@@ -1,0 +1,113 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// MinMemory is the smallest accepted value of Settings.Memory.
+const MinMemory = 64 << 20
+
+// Settings are the tunable values of a replica. A zero field selects the
+// default, and replicas of one cluster may differ in any of them.
+type Settings struct {
+	// Memory is the target size of the process. It bounds the caches and sets
+	// the garbage collector's limit. Default: 4 GiB.
+	Memory ByteSize `json:"memory,omitzero"`
+	// BlockInterval is the time between the blocks that this replica proposes
+	// as leader. The default depends on the number of voters.
+	BlockInterval Duration `json:"block_interval,omitzero"`
+	// CheckpointInterval is the longest time between checkpoints, which bounds
+	// the log replay after a crash. Default: 5 s.
+	CheckpointInterval Duration `json:"checkpoint_interval,omitzero"`
+	// SnapshotRetention is how long a certified height stays available to
+	// requests that name it. Default: 10 s.
+	SnapshotRetention Duration `json:"snapshot_retention,omitzero"`
+	// DrainDelay is how long the replica keeps answering after SIGTERM while
+	// its readiness endpoint fails, so that a load balancer can remove it.
+	DrainDelay Duration `json:"drain_delay,omitzero"`
+	// MaxConnections limits the open client connections. Default: 16,384.
+	MaxConnections int `json:"max_connections,omitzero"`
+	// TLSCertificateFile and TLSKeyFile name the PEM files that enable HTTPS on
+	// the client address. Relative paths start at the replica's directory.
+	TLSCertificateFile string `json:"tls_certificate_file,omitzero"`
+	TLSKeyFile         string `json:"tls_key_file,omitzero"`
+	// AllowedOrigins lists the web origins that may call the API. The default
+	// allows all: data is public, and writes carry signatures, not cookies.
+	AllowedOrigins []string `json:"allowed_origins,omitzero"`
+}
+
+// WithDefaults returns the settings with zero fields replaced by their defaults.
+func (s Settings) WithDefaults() Settings {
+	s.Memory = cmp.Or(s.Memory, 4<<30)
+	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(5*time.Second))
+	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(10*time.Second))
+	s.MaxConnections = cmp.Or(s.MaxConnections, 16384)
+	return s
+}
+
+// Validate reports the first setting that is out of range.
+func (s Settings) Validate() error {
+	interval := time.Duration(s.BlockInterval)
+	switch {
+	case s.Memory != 0 && s.Memory < MinMemory:
+		return fmt.Errorf("memory is %s, expected at least %s", s.Memory, ByteSize(MinMemory))
+	case interval != 0 && (interval < 10*time.Millisecond || interval > time.Second):
+		return fmt.Errorf("block_interval is %s, expected 10ms to 1s", interval)
+	case s.MaxConnections < 0:
+		return fmt.Errorf("max_connections is %d, expected a positive number", s.MaxConnections)
+	case (s.TLSCertificateFile == "") != (s.TLSKeyFile == ""):
+		return errors.New("tls_certificate_file and tls_key_file must be set together")
+	}
+	return nil
+}
+
+// ByteSize is a number of bytes, written as text such as "512 MiB". It
+// implements the value interface of command-line flags.
+type ByteSize int64
+
+func (b ByteSize) String() string { return humanize.IBytes(uint64(b)) }
+
+// Type names the kind of value in a flag's usage text.
+func (ByteSize) Type() string { return "size" }
+
+// Set parses text such as "4GiB" or "500 MB".
+func (b *ByteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > 1<<60 {
+		return fmt.Errorf("size is %q, expected a value such as \"4GiB\"", text)
+	}
+	*b = ByteSize(size)
+	return nil
+}
+
+// MarshalText writes the size exactly.
+func (b ByteSize) MarshalText() ([]byte, error) {
+	if b%(1<<20) == 0 {
+		return fmt.Appendf(nil, "%d MiB", int64(b>>20)), nil
+	}
+	return fmt.Appendf(nil, "%d B", int64(b)), nil
+}
+
+// UnmarshalText is Set.
+func (b *ByteSize) UnmarshalText(text []byte) error { return b.Set(string(text)) }
+
+// Duration is a non-negative time.Duration, written as text such as "5s".
+type Duration time.Duration
+
+// MarshalText writes the form that time.ParseDuration reads.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText parses the duration and rejects negative values.
+func (d *Duration) UnmarshalText(text []byte) error {
+	duration, err := time.ParseDuration(string(text))
+	if err != nil || duration < 0 {
+		return fmt.Errorf("duration is %q, expected a non-negative value such as \"5s\"", text)
+	}
+	*d = Duration(duration)
+	return nil
+}
