@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/codec"
@@ -116,6 +117,8 @@ type Result struct {
 	// Height and Timestamp are those of the block that stored the result.
 	Height    uint64
 	Timestamp int64
+	// Position is the index in that block of the write, or of the write that superseded it.
+	Position int
 	// OperationIndex is the index of the rejected operation, or 0 if the status concerns the whole write.
 	OperationIndex int
 }
@@ -124,6 +127,7 @@ type Result struct {
 func AppendResult(destination []byte, result Result, expiry int64) []byte {
 	destination = binary.AppendUvarint(append(destination, byte(result.Status)), result.Height)
 	destination = binary.AppendUvarint(destination, uint64(expiry-result.Timestamp))
+	destination = binary.AppendUvarint(destination, uint64(result.Position))
 	return binary.AppendUvarint(destination, uint64(result.OperationIndex))
 }
 
@@ -136,6 +140,7 @@ func ParseResult(data []byte, expiry int64) (Result, error) {
 	}
 	result.Height = reader.ReadUvarint()
 	result.Timestamp = expiry - int64(reader.ReadUvarint())
+	result.Position = reader.ReadCount("position", math.MaxInt32)
 	result.OperationIndex = reader.ReadCount("operation index", MaxOperationCount-1)
 	if err := reader.Finish(); err != nil {
 		return Result{}, fmt.Errorf("result: %w", err)

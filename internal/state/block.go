@@ -1,0 +1,104 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/codec"
+	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// BlockVersion is the first byte of an encoded block.
+const BlockVersion = 1
+
+// Limits of a block. The proposer also bounds its bytes.
+const (
+	MaxBlockWriteCount     = 1 << 16
+	MaxBlockNonceRootCount = 1 << 14
+)
+
+// signatureBatchSize is the largest number of signatures in one batch verification. Larger batches
+// are barely faster, and one invalid signature makes its whole batch take single verifications.
+const signatureBatchSize = 1024
+
+// Block is the payload of one consensus entry.
+type Block struct {
+	// NonceRoots are the roots of replicas' client nonces. The state machine ignores them.
+	NonceRoots []trie.Hash
+	// Writes are signed writes in wire form, which need not be valid.
+	Writes [][]byte
+}
+
+// Append appends the encoding of b, which is within the limits of a block.
+func (b *Block) Append(destination []byte) []byte {
+	destination = binary.AppendUvarint(append(destination, BlockVersion), uint64(len(b.NonceRoots)))
+	for index := range b.NonceRoots {
+		destination = append(destination, b.NonceRoots[index][:]...)
+	}
+	destination = binary.AppendUvarint(destination, uint64(len(b.Writes)))
+	for _, data := range b.Writes {
+		destination = codec.AppendPrefixed(destination, data)
+	}
+	return destination
+}
+
+// ParseBlock is the inverse of Block.Append. The result aliases data.
+func ParseBlock(data []byte) (*Block, error) {
+	reader := codec.NewReader(data)
+	if version := reader.ReadUint8(); version != BlockVersion {
+		reader.Failf("version is %d, expected %d", version, BlockVersion)
+	}
+	block := &Block{}
+	block.NonceRoots = make([]trie.Hash, reader.ReadCount("number of nonce roots", min(MaxBlockNonceRootCount, reader.Remaining())))
+	for index := range block.NonceRoots {
+		reader.ReadInto(block.NonceRoots[index][:])
+	}
+	block.Writes = make([][]byte, reader.ReadCount("number of writes", min(MaxBlockWriteCount, reader.Remaining())))
+	for index := range block.Writes {
+		block.Writes[index] = reader.ReadPrefixed("write", write.MaxBytes)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("block: %w", err)
+	}
+	return block, nil
+}
+
+// VerifyWrites parses the writes of a block and verifies their signatures, on up to GOMAXPROCS
+// goroutines. The result has one element for each write, which is nil if the write is malformed or
+// its signature is invalid. It reads no state, so it can run ahead of Machine.Execute.
+func VerifyWrites(writes [][]byte, clusterID []byte) []*write.Signed {
+	verified := make([]*write.Signed, len(writes))
+	batchCount := (len(writes) + signatureBatchSize - 1) / signatureBatchSize
+	workerCount := min(batchCount, runtime.GOMAXPROCS(0))
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for batch := worker; batch < batchCount; batch += workerCount {
+				start, end := batch*len(writes)/batchCount, (batch+1)*len(writes)/batchCount
+				verifyBatch(verified[start:end], writes[start:end], clusterID)
+			}
+		})
+	}
+	workers.Wait()
+	return verified
+}
+
+func verifyBatch(verified []*write.Signed, writes [][]byte, clusterID []byte) {
+	for index, data := range writes {
+		verified[index], _ = write.Parse(data) // A malformed write stays nil.
+	}
+	wellFormed := slices.DeleteFunc(slices.Clone(verified), func(signed *write.Signed) bool { return signed == nil })
+	valid := write.VerifySignatures(wellFormed, clusterID)
+	for index, signed := range verified {
+		if signed != nil {
+			if !valid[0] {
+				verified[index] = nil
+			}
+			valid = valid[1:]
+		}
+	}
+}
