@@ -1,0 +1,36 @@
+package proofjoin
+
+import (
+	"errors"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// The classes of error, for errors.Is. After several failed attempts, the error of a call wraps
+// the most informative of their causes.
+var (
+	// ErrInvalidProof means that a replica sent a malformed response, a certificate without a valid
+	// quorum, or a proof that is wrong or incomplete, and that no other replica answered in time.
+	ErrInvalidProof = trie.ErrInvalidProof
+	// ErrStaleRoot means that no replica had a root within the freshness bound and at or above the
+	// session's height.
+	ErrStaleRoot = errors.New("stale root")
+	// ErrClockSkew means that roots are dated after the client's clock, and that no nonce exchange
+	// has corrected that clock.
+	ErrClockSkew = errors.New("clock skew")
+	// ErrUnavailable means that no replica answered in time.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOverloaded is wrapped, beside ErrUnavailable, if the replicas shed the request.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrNotRetained means that the replicas no longer have the height of a Snapshot or the result
+	// of a write.
+	ErrNotRetained = errors.New("not retained")
+	// ErrInvalidRequest means that a query, cursor or document is invalid or exceeds a limit.
+	ErrInvalidRequest = errors.New("invalid request")
+	// ErrUpgradeRequired means that the client and the replicas have no format version in common.
+	ErrUpgradeRequired = errors.New("upgrade required")
+	// ErrWriteRejected is matched by every *RejectedError.
+	ErrWriteRejected = errors.New("write rejected")
+	// ErrUnknownOutcome is matched by every *UnknownOutcomeError.
+	ErrUnknownOutcome = errors.New("unknown write outcome")
+)

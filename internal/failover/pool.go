@@ -1,0 +1,200 @@
+// Package failover sends a request to the replicas of a cluster until one response is accepted.
+//
+// It spreads requests over a few endpoints, avoids those that failed recently, hedges a slow
+// attempt, and limits hedges and retries after overload by a budget. It knows nothing about proofs.
+package failover
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The budget counts tenths of an attempt. Each call earns one, so extra attempts add at most 10% to
+// the load after an initial burst.
+const (
+	attemptCost = 10
+	maxBudget   = 200 * attemptCost
+)
+
+// Config configures a Pool.
+type Config struct {
+	// Endpoints holds the base URLs of replicas or load balancers.
+	Endpoints []string
+	// ActiveCount is the number of endpoints, chosen at random, that share the requests while they
+	// work. The others are standbys.
+	ActiveCount int
+	Transport   http.RoundTripper
+	// MinHedgeDelay is the shortest time for which an attempt runs alone.
+	MinHedgeDelay time.Duration
+	// MaxAttempts limits the attempts of one call, unless it is 0.
+	MaxAttempts int
+	// OnFailure, unless nil, is called for each failed attempt.
+	OnFailure func(*Failure)
+}
+
+// Pool tracks the health of a set of endpoints. It is safe for concurrent use.
+type Pool struct {
+	config    Config
+	endpoints []*endpoint
+	origin    time.Time
+	// latency is the moving average of accepted attempts, in nanoseconds, or 0.
+	latency atomic.Int64
+	budget  atomic.Int64
+}
+
+type endpoint struct {
+	name     string
+	baseURL  *url.URL
+	inFlight atomic.Int32
+	// route is sent in the query string. A load balancer that hashes it keeps the client on one
+	// replica until a failure replaces the route.
+	route atomic.Uint32
+	// mutex serializes penalties. avoidUntil is relative to Pool.origin.
+	mutex        sync.Mutex
+	failureCount atomic.Int32
+	avoidUntil   atomic.Int64
+}
+
+// NewPool returns a pool, or an error that names an invalid endpoint.
+func NewPool(config Config) (*Pool, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, fmt.Errorf("the list of endpoints is empty")
+	}
+	pool := &Pool{config: config, origin: time.Now()}
+	pool.config.ActiveCount = min(max(config.ActiveCount, 1), len(config.Endpoints))
+	pool.budget.Store(maxBudget)
+	for _, index := range rand.Perm(len(config.Endpoints)) {
+		name := config.Endpoints[index]
+		baseURL, err := url.Parse(name)
+		if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
+			return nil, fmt.Errorf("endpoint is %q, expected a URL such as http://host:port", name)
+		}
+		target := &endpoint{name: name, baseURL: baseURL}
+		target.route.Store(rand.Uint32())
+		pool.endpoints = append(pool.endpoints, target)
+	}
+	return pool, nil
+}
+
+// choose returns an endpoint for the next attempt of a call that has used tried. It prefers the
+// less busy of two healthy, untried endpoints. If there is none, isHealthy is false.
+func (p *Pool) choose(tried []*endpoint) (target *endpoint, isHealthy bool) {
+	now := int64(time.Since(p.origin))
+	first := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now)
+	if first == nil {
+		return p.findFallback(tried, now), false
+	}
+	second := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now)
+	if second != nil && second.inFlight.Load() < first.inFlight.Load() {
+		return second, true
+	}
+	return first, true
+}
+
+// findHealthy tries the active endpoint at index, then its standbys, then all endpoints.
+func (p *Pool) findHealthy(index int, tried []*endpoint, now int64) *endpoint {
+	for ; index < len(p.endpoints); index += p.config.ActiveCount {
+		if target := p.endpoints[index]; target.isHealthy(now) && !slices.Contains(tried, target) {
+			return target
+		}
+	}
+	start := rand.IntN(len(p.endpoints))
+	for offset := range p.endpoints {
+		if target := p.endpoints[(start+offset)%len(p.endpoints)]; target.isHealthy(now) && !slices.Contains(tried, target) {
+			return target
+		}
+	}
+	return nil
+}
+
+// findFallback returns the endpoint that the call has tried least and whose penalty ends first.
+func (p *Pool) findFallback(tried []*endpoint, now int64) *endpoint {
+	var best *endpoint
+	var bestUses int
+	var bestTime int64
+	start := rand.IntN(len(p.endpoints))
+	for offset := range p.endpoints {
+		target, uses := p.endpoints[(start+offset)%len(p.endpoints)], 0
+		for _, other := range tried {
+			if other == target {
+				uses++
+			}
+		}
+		if until := max(target.avoidUntil.Load(), now); best == nil || uses < bestUses || uses == bestUses && until < bestTime {
+			best, bestUses, bestTime = target, uses, until
+		}
+	}
+	return best
+}
+
+func (p *Pool) findByName(name string) *endpoint {
+	for _, target := range p.endpoints {
+		if target.name == name {
+			return target
+		}
+	}
+	return nil
+}
+
+// isHealthy lets one request at a time probe an endpoint whose penalty has ended.
+func (e *endpoint) isHealthy(now int64) bool {
+	return e.failureCount.Load() == 0 || e.avoidUntil.Load() <= now && e.inFlight.Load() == 0
+}
+
+// penalize counts concurrent failures as one, so that a burst does not escalate the penalty.
+func (p *Pool) penalize(target *endpoint, kind Kind) {
+	now := int64(time.Since(p.origin))
+	target.route.Store(rand.Uint32())
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	if target.avoidUntil.Load() <= now {
+		target.failureCount.Add(1)
+	}
+	until := now + int64(kind.getPenalty(max(int(target.failureCount.Load())-1, 0)))
+	target.avoidUntil.Store(max(target.avoidUntil.Load(), until))
+}
+
+// recordSuccess does not shorten a penalty, so a replica that lies now and then stays avoided.
+func (p *Pool) recordSuccess(target *endpoint, latency time.Duration) {
+	if target.failureCount.Load() != 0 {
+		target.mutex.Lock()
+		if target.avoidUntil.Load() <= int64(time.Since(p.origin)) {
+			target.failureCount.Store(0)
+		}
+		target.mutex.Unlock()
+	}
+	// Concurrent updates may lose a sample, which an average tolerates.
+	if average := p.latency.Load(); average == 0 {
+		p.latency.Store(int64(latency))
+	} else {
+		p.latency.Store(average + (int64(latency)-average)/16)
+	}
+}
+
+func (p *Pool) getHedgeDelay() time.Duration {
+	average := time.Duration(p.latency.Load())
+	if average == 0 {
+		return max(p.config.MinHedgeDelay, initialHedgeDelay)
+	}
+	return max(p.config.MinHedgeDelay, min(3*average, maxHedgeDelay))
+}
+
+func (p *Pool) earnBudget() {
+	if p.budget.Load() < maxBudget {
+		p.budget.Add(1)
+	}
+}
+
+func (p *Pool) spendBudget() bool {
+	if p.budget.Add(-attemptCost) < 0 {
+		p.budget.Add(attemptCost)
+		return false
+	}
+	return true
+}
