@@ -1,0 +1,98 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Record is the generic form of a document. Fields holds values that Type.Encode accepts, or that
+// Type.Decode returns. An absent field is omitted or nil.
+type Record struct {
+	Collection string
+	Fields     map[string]any
+}
+
+// Encode validates and encodes a record. It may omit its collection's BlockTimeField.
+func (s *Schema) Encode(record Record) (Document, error) {
+	collection, err := s.FindCollection(record.Collection)
+	if err != nil {
+		return Document{}, fmt.Errorf("%w: %w", ErrInvalidDocument, err)
+	}
+	return collection.Encode(record.Fields)
+}
+
+// Decode returns the record of a document.
+func (s *Schema) Decode(document Document) (Record, error) {
+	collection, err := s.FindCollection(document.Collection)
+	if err != nil {
+		return Record{}, fmt.Errorf("%w: %w", ErrInvalidDocument, err)
+	}
+	fields, err := collection.Decode(document.Key, document.Body)
+	return Record{collection.Name, fields}, err
+}
+
+// Encode validates and encodes a document. fields may omit BlockTimeField, which a block then sets.
+func (c *Collection) Encode(fields map[string]any) (Document, error) {
+	values, err := c.encodeValues(fields)
+	if err == nil {
+		err = c.checkValues(values, c.BlockTimeField)
+	}
+	if err != nil {
+		return Document{}, err
+	}
+	return Document{c.Name, c.AppendKey(nil, values), c.AppendBody(nil, values)}, nil
+}
+
+// EncodeKey validates and encodes the primary key in fields, which may hold other fields too.
+func (c *Collection) EncodeKey(fields map[string]any) ([]byte, error) {
+	values, err := c.encodeValues(fields)
+	if err != nil {
+		return nil, err
+	}
+	for _, field := range c.PrimaryKey {
+		if err := field.CheckValue(values[field.Number]); err != nil {
+			return nil, c.newFieldError(field.Name, err)
+		}
+	}
+	return c.AppendKey(nil, values), nil
+}
+
+func (c *Collection) encodeValues(fields map[string]any) ([]Value, error) {
+	values, knownCount := make([]Value, len(c.Fields)), 0
+	for _, field := range c.Fields {
+		input, found := fields[field.Name]
+		if !found {
+			continue
+		}
+		knownCount++
+		var err error
+		if values[field.Number], err = field.Type.Encode(input); err != nil {
+			return nil, c.newFieldError(field.Name, err)
+		}
+	}
+	if knownCount < len(fields) {
+		for _, name := range slices.Sorted(maps.Keys(fields)) {
+			if _, err := c.FindField(name); err != nil {
+				return nil, c.newFieldError(name, errors.New("the collection has no such field"))
+			}
+		}
+	}
+	return values, nil
+}
+
+// Decode returns the present fields of a document. The result does not alias key or body.
+func (c *Collection) Decode(key, body []byte) (map[string]any, error) {
+	values, err := c.Split(nil, key, body)
+	if err != nil {
+		return nil, err
+	}
+	fields := make(map[string]any, len(values))
+	for _, field := range c.Fields {
+		if value := values[field.Number]; value != nil {
+			fields[field.Name] = field.Type.Decode(value)
+		}
+	}
+	return fields, nil
+}
