@@ -1,0 +1,72 @@
+package reference
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+)
+
+// The parts of a Digest.
+const (
+	entriesPart = iota
+	postsPart
+	likeCountsPart
+	viewerLikesPart
+	profilesPart
+	moderationPart
+	partCount
+)
+
+// Digest is a short hash of a page, with one part for each kind of content, so that a mismatch names its cause.
+type Digest [partCount]uint64
+
+// ComputeDigest hashes the entries of a page. It leaves out the time of an entry's position, which for a liked-posts
+// page determines the order and is not otherwise shown.
+func ComputeDigest(entries []Entry) Digest {
+	var parts [partCount][]byte
+	for _, entry := range entries {
+		parts[entriesPart] = appendStrings(parts[entriesPart], entry.Position.PostID)
+		for _, post := range []*JoinedPost{entry.Post, entry.Quoted} {
+			parts[postsPart] = fmt.Append(parts[postsPart], post != nil)
+			if post == nil {
+				continue
+			}
+			parts[postsPart] = appendStrings(parts[postsPart], post.ID, post.Owner, post.Topic, post.Text, post.Quote)
+			parts[postsPart] = binary.AppendVarint(parts[postsPart], post.CreatedAt)
+			parts[likeCountsPart] = binary.AppendVarint(parts[likeCountsPart], post.LikeCount)
+			parts[viewerLikesPart] = fmt.Append(parts[viewerLikesPart], post.ViewerLiked)
+			parts[profilesPart] = fmt.Append(parts[profilesPart], post.Author != nil)
+			if post.Author != nil {
+				parts[profilesPart] = appendStrings(parts[profilesPart], post.Author.Name, post.Author.Bio)
+			}
+			parts[moderationPart] = fmt.Append(parts[moderationPart], post.ModerationLabel != nil)
+			if post.ModerationLabel != nil {
+				parts[moderationPart] = binary.AppendVarint(parts[moderationPart], *post.ModerationLabel)
+			}
+		}
+	}
+	var digest Digest
+	for index, part := range parts {
+		hash := sha256.Sum256(part)
+		digest[index] = binary.BigEndian.Uint64(hash[:])
+	}
+	return digest
+}
+
+func appendStrings(data []byte, values ...string) []byte {
+	for _, value := range values {
+		data = append(binary.AppendUvarint(data, uint64(len(value))), value...)
+	}
+	return data
+}
+
+// ListDifferences names the kinds of content in which two pages differ.
+func (d Digest) ListDifferences(other Digest) []string {
+	var names []string
+	for index, name := range [partCount]string{"entries", "posts", "like counts", "viewer likes", "profiles", "moderation"} {
+		if d[index] != other[index] {
+			names = append(names, name)
+		}
+	}
+	return names
+}
