@@ -1,0 +1,121 @@
+package relay
+
+import (
+	"bytes"
+	"hash/crc32"
+	"slices"
+	"time"
+)
+
+// targetPacketBytes is the size at which a packet is closed and the next one begun.
+const targetPacketBytes = 1 << 20
+
+// content is the part of a message that is the same for all its senders and receivers.
+type content struct {
+	channel  Channel
+	bulk     bool
+	hopCount uint8
+	payload  []byte
+	bodies   []*body
+	checksum uint32
+}
+
+func (c *content) computeChecksum() {
+	c.checksum = crc32.ChecksumIEEE(c.payload)
+	for _, b := range c.bodies {
+		c.checksum = crc32.Update(c.checksum, crc32.IEEETable, b.hash[:])
+	}
+}
+
+func (c *content) equals(other *content) bool {
+	return c.channel == other.channel && bytes.Equal(c.payload, other.payload) && slices.Equal(c.bodies, other.bodies)
+}
+
+// group is an envelope under construction.
+type group struct {
+	content
+	from, to []uint32
+}
+
+type outboxKey struct {
+	link *link
+	bulk bool
+}
+
+// outbox collects what is to be sent on one connection by a deadline.
+type outbox struct {
+	outboxKey
+	deadline time.Time
+	groups   []group
+	// groupByChecksum is the index of the newest group with each content.
+	groupByChecksum map[uint32]int
+	// groupByPair is 1 + the index of the newest group with each sender and receiver. A message joins
+	// only a later group, which keeps the pair's messages in order and each list free of duplicates.
+	groupByPair map[[2]uint32]int
+	fetches     []bodyHash
+	// fetchedBodies answer the peer's fetches.
+	fetchedBodies []*body
+}
+
+func (o *outbox) addMessage(from, to uint32, message *content) {
+	pair := [2]uint32{from, to}
+	index, found := o.groupByChecksum[message.checksum]
+	if !found || index < o.groupByPair[pair] || !o.groups[index].merge(from, to, message) {
+		index = len(o.groups)
+		o.groups = append(o.groups, group{content: *message, from: []uint32{from}, to: []uint32{to}})
+		o.groupByChecksum[message.checksum] = index
+	}
+	o.groupByPair[pair] = index + 1
+}
+
+// merge adds a message to the group, if it has the same content and the same sender or receiver.
+func (g *group) merge(from, to uint32, message *content) bool {
+	switch {
+	case !g.equals(message):
+		return false
+	case len(g.from) == 1 && g.from[0] == from:
+		g.to = append(g.to, to)
+	case len(g.to) == 1 && g.to[0] == to:
+		g.from = append(g.from, from)
+	default:
+		return false
+	}
+	g.hopCount = max(g.hopCount, message.hopCount)
+	return true
+}
+
+// emitPackets calls emit with the outbox's content, split into packets.
+func (o *outbox) emitPackets(emit func(*wirePacket)) {
+	packet, size := &wirePacket{fetches: o.fetches}, len(o.fetches)*bodyOverheadBytes
+	splitIfFull := func() {
+		if size >= targetPacketBytes {
+			emit(packet)
+			packet, size = new(wirePacket), 0
+		}
+	}
+	addBody := func(b *body) {
+		packet.bodies = append(packet.bodies, b.data)
+		size += bodyOverheadBytes + len(b.data)
+	}
+	for _, b := range o.fetchedBodies {
+		splitIfFull()
+		b.markHeld(o.link)
+		addBody(b)
+	}
+	for _, g := range o.groups {
+		splitIfFull()
+		slices.Sort(g.from)
+		slices.Sort(g.to)
+		encoded := envelope{channel: g.channel, hopCount: g.hopCount, from: g.from, to: g.to, payload: g.payload}
+		for _, b := range g.bodies {
+			encoded.hashes = append(encoded.hashes, b.hash)
+			// A peer whose link is down gets only the hash. It fetches the body if it is alive.
+			if o.link.up && !b.markHeld(o.link) {
+				addBody(b)
+			}
+		}
+		packet.envelopes = append(packet.envelopes, encoded)
+		size += messageOverheadBytes + len(g.payload) + 4*(len(g.from)+len(g.to)) + len(g.bodies)*bodyOverheadBytes
+	}
+	emit(packet)
+}

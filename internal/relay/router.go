@@ -1,0 +1,220 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// bundleDelay is the time for which a relay holds a message to a single receiver, so that the
+// acknowledgements of a whole column reach the leader in one packet.
+const bundleDelay = 5 * time.Millisecond
+
+// Router decides which packets carry which messages. It is deterministic, does no I/O and reads no
+// clock. It is not safe for concurrent use. Call Flush after any other method, and at Output.Deadline.
+type Router struct {
+	topology topology
+	cache    bodyCache
+	fetcher  fetcher
+	// outboxes is in order of creation, so that the output does not depend on map order.
+	outboxes    []*outbox
+	outboxByKey map[outboxKey]*outbox
+	delivered   []Message
+	counters    RouterStats
+}
+
+// RouterStats describes a Router. Counters start when it is created.
+type RouterStats struct {
+	Links, UpLinks int
+	// DroppedMessages had no route, lacked a body or exceeded the hop limit.
+	DroppedMessages uint64
+	BodyFetches     uint64
+}
+
+// Output is the work that a Router asks for.
+type Output struct {
+	Packets []Packet
+	// Messages are addressed to this replica.
+	Messages []Message
+	// Reconnect lists the peers that have been unreachable for so long that their connections should
+	// be closed and dialed again.
+	Reconnect []uint32
+	// Deadline is the latest time for the next call of Flush.
+	Deadline time.Time
+}
+
+// NewRouter returns the router of replica self among members, in any order.
+func NewRouter(now time.Time, self uint32, members []uint32) (*Router, error) {
+	router := &Router{
+		topology:    topology{self: self, routes: make(map[uint32]*link)},
+		cache:       bodyCache{byHash: make(map[bodyHash]*body), byFingerprint: make(map[fingerprint]*body)},
+		fetcher:     fetcher{requestedAt: make(map[bodyHash]time.Time)},
+		outboxByKey: make(map[outboxKey]*outbox),
+	}
+	return router, router.SetMembers(now, members)
+}
+
+// SetMembers replaces the list of replicas, voting or not. This replica is always a member.
+func (r *Router) SetMembers(now time.Time, members []uint32) error {
+	members = append(slices.Clone(members), r.topology.self)
+	slices.Sort(members)
+	if err := checkPeerID(members[len(members)-1]); err != nil {
+		return err
+	}
+	r.topology.setMembers(now, slices.Compact(members))
+	return nil
+}
+
+// Send queues messages from this replica. It skips and reports those above MaxMessageBytes.
+func (r *Router) Send(now time.Time, messages ...Message) error {
+	var failures []error
+	for _, message := range messages {
+		// The margin keeps the overhead from counting against a payload of exactly the limit.
+		if size := message.countBytes(); size > MaxMessageBytes+targetPacketBytes {
+			failures = append(failures, fmt.Errorf("message to replica %d has %d bytes, expected at most %d", message.To, size, MaxMessageBytes))
+			continue
+		}
+		outgoing := content{channel: message.Channel, bulk: message.Bulk || len(message.Bodies) > 0, payload: message.Payload}
+		for _, data := range message.Bodies {
+			outgoing.bodies = append(outgoing.bodies, r.cache.intern(now, data))
+		}
+		outgoing.computeChecksum()
+		r.routeMessage(now, r.topology.self, message.To, &outgoing, now)
+	}
+	return errors.Join(failures...)
+}
+
+// Receive processes the concatenated segments of a Packet from peer. The router keeps data.
+func (r *Router) Receive(now time.Time, peer uint32, bulk bool, data []byte) error {
+	if peer == r.topology.self || !r.topology.grid.contains(peer) {
+		return fmt.Errorf("packet from replica %d, which is not a peer", peer)
+	}
+	packet, err := decodePacket(data)
+	if err != nil {
+		return fmt.Errorf("packet from replica %d: %w", peer, err)
+	}
+	r.topology.recordPacket(now, peer, packet.status)
+	l := r.topology.findLink(peer)
+	for _, data := range packet.bodies {
+		if received := r.cache.intern(now, data); l != nil {
+			received.markHeld(l)
+		}
+	}
+	if l != nil {
+		r.answerFetches(now, l, packet.fetches)
+	}
+	for _, received := range packet.envelopes {
+		a := &arrival{envelope: received, peer: peer, bulk: bulk || len(received.hashes) > 0, bodies: make([]*body, len(received.hashes))}
+		if a.bulk {
+			r.fetcher.waiting = append(r.fetcher.waiting, a)
+		} else {
+			r.routeArrival(now, a)
+		}
+	}
+	return nil
+}
+
+// ReportDisconnect takes the link to peer down without waiting for its timeout.
+func (r *Router) ReportDisconnect(now time.Time, peer uint32) {
+	if l := r.topology.findLink(peer); l != nil {
+		r.topology.failLink(now, l)
+	}
+}
+
+// FindNextHop returns the adjacent replica through which messages to destination go, which is this
+// replica's parent in the tree rooted at destination. Without a route it returns destination.
+func (r *Router) FindNextHop(now time.Time, destination uint32) uint32 {
+	if destination != r.topology.self {
+		if route := r.topology.findRoute(now, destination); route != nil {
+			return route.peer
+		}
+	}
+	return destination
+}
+
+// GetStats returns the router's link counts and counters.
+func (r *Router) GetStats() RouterStats {
+	stats := r.counters
+	stats.Links, stats.UpLinks = len(r.topology.links), len(r.topology.upPeers)
+	return stats
+}
+
+// Flush applies the timeouts and returns everything that is due.
+func (r *Router) Flush(now time.Time) Output {
+	output := Output{Reconnect: r.topology.expireLinks(now)}
+	r.releaseArrivals(now)
+	r.topology.emitStatuses(now, func(peer uint32, status *linkStatus) {
+		output.Packets = append(output.Packets, Packet{To: peer, Segments: (&wirePacket{status: status}).encode()})
+	})
+	output.Deadline = getEarlier(r.topology.nextStatus, r.topology.nextExpiry)
+	r.outboxes = slices.DeleteFunc(r.outboxes, func(box *outbox) bool {
+		if now.Before(box.deadline) {
+			output.Deadline = getEarlier(output.Deadline, box.deadline)
+			return false
+		}
+		box.emitPackets(func(packet *wirePacket) {
+			output.Packets = append(output.Packets, Packet{To: box.link.peer, Bulk: box.bulk, Segments: packet.encode()})
+		})
+		delete(r.outboxByKey, box.outboxKey)
+		return true
+	})
+	for _, a := range r.fetcher.waiting {
+		if now.Before(a.nextFetch) {
+			output.Deadline = getEarlier(output.Deadline, a.nextFetch)
+		}
+	}
+	r.cache.evict(now)
+	output.Messages, r.delivered = r.delivered, nil
+	return output
+}
+
+// routeArrival delivers or forwards each message of an envelope whose bodies are all present.
+func (r *Router) routeArrival(now time.Time, a *arrival) {
+	relayed := content{channel: a.channel, bulk: a.bulk, hopCount: min(a.hopCount, maxHops) + 1, payload: a.payload, bodies: a.bodies}
+	relayed.computeChecksum()
+	deadline := now
+	if len(a.to) == 1 && len(a.bodies) == 0 {
+		deadline = now.Add(bundleDelay)
+	}
+	for _, from := range a.from {
+		for _, to := range a.to {
+			r.routeMessage(now, from, to, &relayed, deadline)
+		}
+	}
+}
+
+func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, deadline time.Time) {
+	var route *link
+	switch {
+	case to == r.topology.self:
+		delivered := Message{From: from, To: to, Channel: message.channel, Bulk: message.bulk, Payload: message.payload}
+		for _, b := range message.bodies {
+			delivered.Bodies = append(delivered.Bodies, b.data)
+		}
+		r.delivered = append(r.delivered, delivered)
+		return
+	case message.hopCount == 0 && message.bulk:
+		route = r.topology.findBulkRoute(now, to)
+	case message.hopCount < maxHops:
+		route = r.topology.findRoute(now, to)
+	}
+	if route == nil {
+		r.counters.DroppedMessages++
+		return
+	}
+	r.ensureOutbox(route, message.bulk, deadline).addMessage(from, to, message)
+}
+
+// ensureOutbox returns the outbox of a connection, which will be sent by deadline.
+func (r *Router) ensureOutbox(l *link, bulk bool, deadline time.Time) *outbox {
+	key := outboxKey{l, bulk}
+	box := r.outboxByKey[key]
+	if box == nil {
+		box = &outbox{outboxKey: key, deadline: deadline, groupByChecksum: make(map[uint32]int), groupByPair: make(map[[2]uint32]int)}
+		r.outboxByKey[key] = box
+		r.outboxes = append(r.outboxes, box)
+	}
+	box.deadline = getEarlier(box.deadline, deadline)
+	return box
+}
