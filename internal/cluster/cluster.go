@@ -16,12 +16,10 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/proofjoin/proofjoin/internal/config"
 )
 
 // ManifestPath returns the path of cluster.json in a cluster directory.
-func ManifestPath(directory string) string { return filepath.Join(directory, config.ManifestFileName) }
+func ManifestPath(directory string) string { return filepath.Join(directory, "cluster.json") }
 
 // AdminKeyPath returns the path of admin.key in a cluster directory.
 func AdminKeyPath(directory string) string { return filepath.Join(directory, "admin.key") }

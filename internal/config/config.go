@@ -1,7 +1,7 @@
 // Package config defines the files in a replica's directory:
 //
 //	replica.json   addresses and settings, edited by the operator
-//	cluster.json   a copy of the cluster's manifest
+//	members.json   the replicas' public keys and addresses (package membership)
 //	replica.key    the signing key and the peer TLS key, mode 0600
 //	data/          the state, the log and the record of signed headers
 //
@@ -23,8 +23,6 @@ import (
 // Names of the entries of a replica's directory.
 const (
 	FileName          = "replica.json"
-	ManifestFileName  = "cluster.json"
-	KeyFileName       = "replica.key"
 	DataDirectoryName = "data"
 )
 
@@ -35,7 +33,7 @@ const Version = 1
 type Replica struct {
 	Version int `json:"version"`
 	// Index identifies the replica within its cluster and never changes.
-	Index int `json:"index"`
+	Index uint32 `json:"index"`
 	// ClientListen is the host:port of the public HTTP API.
 	ClientListen string `json:"client_listen"`
 	// PeerListen is the host:port on which other replicas connect.
@@ -43,7 +41,8 @@ type Replica struct {
 	// AdminListen is the host:port of metrics and profiles. It has no
 	// authentication, so it must not be reachable from outside.
 	AdminListen string `json:"admin_listen"`
-	// Peers holds, by replica index, the host:port that this replica dials.
+	// Peers holds, by replica index, the host:port that this replica dials. For a
+	// missing or empty entry it dials the address in members.json.
 	Peers []string `json:"peers"`
 	Settings
 }
@@ -83,9 +82,6 @@ func (r *Replica) Save(directory string) error {
 func (r *Replica) validate() error {
 	if r.Version != Version {
 		return fmt.Errorf("format version is %d, but this binary reads version %d", r.Version, Version)
-	}
-	if r.Index < 0 || r.Index >= len(r.Peers) {
-		return fmt.Errorf("index is %d, but peers has %d entries", r.Index, len(r.Peers))
 	}
 	return errors.Join(
 		validateAddress("client_listen", r.ClientListen),
