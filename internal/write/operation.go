@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"unicode/utf8"
 
 	"github.com/proofjoin/proofjoin/internal/codec"
@@ -23,7 +22,7 @@ const (
 	Import
 	// Delete removes a document if it exists (Collection, Key, Condition).
 	Delete
-	// Takedown is Delete for a moderator: the key can never be written again, and replicas erase the bytes.
+	// Takedown is Delete for one of the collection's takedown roles: the key can never be written again, and replicas erase the bytes.
 	Takedown
 	// Check changes nothing, and rejects the write unless its condition holds (Collection, Key, Condition).
 	Check
@@ -246,7 +245,7 @@ func readAccountFields(reader *codec.Reader, fields operationField) *Account {
 		account.Suspended = reader.ReadCount("suspended flag", 1) == 1
 	}
 	if fields&fieldWriteLimit != 0 {
-		account.WriteLimit = reader.ReadCount("write limit", math.MaxInt32)
+		account.WriteLimit = reader.ReadCount("write limit", MaxWriteLimit)
 	}
 	return account
 }

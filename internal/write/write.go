@@ -110,8 +110,12 @@ func Parse(data []byte) (*Signed, error) {
 	if operationCount == 0 {
 		reader.Failf("number of operations is 0, expected at least 1")
 	}
-	for ; operationCount > 0 && reader.Err() == nil; operationCount-- {
-		signed.Operations = append(signed.Operations, readOperation(&reader))
+	for len(signed.Operations) < operationCount && reader.Err() == nil {
+		operation := readOperation(&reader)
+		if operation.Kind >= SetSchema && operationCount > 1 {
+			reader.Failf("%v is one of %d operations, expected it to be the only one", operation.Kind, operationCount)
+		}
+		signed.Operations = append(signed.Operations, operation)
 	}
 	content := data[:reader.Offset()]
 	reader.ReadBytes(ed25519.SignatureSize)

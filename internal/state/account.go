@@ -1,0 +1,207 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// usageTree maps the start of the current write.WriteLimitWindow, big-endian, and the primary key of
+// a limited account to its number of operations in that window.
+const usageTree = "$usage"
+
+// author is the account that signed a write, as it was before that write.
+type author struct {
+	owner     string
+	publicKey write.PublicKey
+	roles     schema.Value
+	// isRecovering means that publicKey is the account's recovery key.
+	isRecovering, isSuspended bool
+	writeLimit                int
+}
+
+// hasRole reports whether the author has the admin role or one of roles.
+func (a *author) hasRole(roles ...string) bool {
+	for role := range a.roles.Elements() {
+		if string(role) == write.RoleAdmin || slices.Contains(roles, string(role)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *execution) loadAccount(owner string) *document {
+	e.scratch = write.AppendAccountKey(e.scratch[:0], owner)
+	return e.loadDocument(e.getCollection(e.schema.Accounts), e.scratch)
+}
+
+// authenticate checks that the key that signed a write belongs to its account.
+func (e *execution) authenticate(signed *write.Signed) (author, *rejection) {
+	body, fields := e.loadAccount(signed.Account).current.body, e.schema.Accounts.Fields
+	if body == nil {
+		return author{}, rejectf(write.UnknownAccount, "account %q does not exist", signed.Account)
+	}
+	signer := author{
+		owner: signed.Account, publicKey: signed.PublicKey,
+		roles:       fields[schema.AccountRoles].ReadBodyValue(body),
+		isSuspended: fields[schema.AccountSuspended].ReadBodyValue(body).Bool(),
+		writeLimit:  int(fields[schema.AccountWriteLimit].ReadBodyValue(body).Int()),
+	}
+	var keyText [2 * len(signed.PublicKey)]byte
+	hex.Encode(keyText[:], signed.PublicKey[:])
+	for key := range fields[schema.AccountKeys].ReadBodyValue(body).Elements() {
+		if bytes.EqualFold(key, keyText[:]) {
+			return signer, nil
+		}
+	}
+	if !bytes.EqualFold(fields[schema.AccountRecoveryKey].ReadBodyValue(body), keyText[:]) {
+		return author{}, rejectf(write.UnknownKey, "account %q does not have key %s", signed.Account, signed.PublicKey)
+	}
+	// The holder of a stolen key must not be able to prevent recovery by using up the limit.
+	signer.isRecovering, signer.writeLimit = true, 0
+	return signer, nil
+}
+
+// checkAccountLimits checks that author may write operationCount more operations.
+func (e *execution) checkAccountLimits(author *author, operationCount int) *rejection {
+	if author.isSuspended {
+		return rejectf(write.Suspended, "account %q is suspended", author.owner)
+	}
+	if author.writeLimit == 0 {
+		return nil
+	}
+	if count := e.getUsage(author.owner) + operationCount; count > author.writeLimit {
+		return rejectf(write.WriteLimitExceeded, "account %q would have %d operations in this minute, expected at most %d", author.owner, count, author.writeLimit)
+	}
+	return nil
+}
+
+func (e *execution) getWindowStart() int64 {
+	return e.timestamp - e.timestamp%write.WriteLimitWindow.Microseconds()
+}
+
+func (e *execution) getUsageKey(owner string) []byte {
+	return write.AppendAccountKey(binary.BigEndian.AppendUint64(nil, uint64(e.getWindowStart())), owner)
+}
+
+func (e *execution) getUsage(owner string) int {
+	if count, found := e.usage[owner]; found {
+		return count
+	}
+	return int(schema.DecodeCount(e.readLeaf(usageTree, e.getUsageKey(owner))))
+}
+
+// countUsage adds to the usage of a limited account. An unlimited one costs no state.
+func (e *execution) countUsage(author *author, operationCount int) {
+	if author.writeLimit != 0 {
+		e.usage[author.owner] = e.getUsage(author.owner) + operationCount
+	}
+}
+
+func (e *execution) writeUsage() {
+	e.pruneBefore(usageTree, e.getWindowStart())
+	for owner, count := range e.usage {
+		e.writeLeaf(usageTree, e.getUsageKey(owner), schema.AppendCount(nil, uint64(count)))
+	}
+}
+
+func (e *execution) applyAccountOperation(author *author, operation *write.Operation) *rejection {
+	request := operation.Account
+	d := e.loadAccount(request.Owner)
+	account := request
+	if operation.Kind != write.CreateAccount {
+		if d.current.body == nil {
+			return rejectf(write.UnknownAccount, "account %q does not exist", request.Owner)
+		}
+		var err error
+		if account, err = write.DecodeAccount(e.schema, d.key, d.current.body); err != nil {
+			return &rejection{write.InvalidAccount, err}
+		}
+	}
+	if !author.mayChangeAccount(operation.Kind, account) {
+		return rejectf(write.PermissionDenied, "account %q may not apply %v to account %q with this key", author.owner, operation.Kind, request.Owner)
+	}
+	switch operation.Kind {
+	case write.CreateAccount:
+		if d.current.body != nil {
+			return rejectf(write.AccountExists, "account %q already exists", request.Owner)
+		}
+	case write.AddKeys:
+		account.Keys = append(removeKeys(account.Keys, request.Keys), request.Keys...)
+	case write.RevokeKeys:
+		for _, key := range request.Keys {
+			if !slices.Contains(account.Keys, key) {
+				return rejectf(write.InvalidAccount, "account %q does not have key %s", account.Owner, key)
+			}
+		}
+		account.Keys = removeKeys(account.Keys, request.Keys)
+	case write.ReplaceKeys:
+		account.Keys = request.Keys
+	case write.SetRecoveryKey:
+		account.RecoveryKey = request.RecoveryKey
+	case write.SetRoles:
+		account.Roles = request.Roles
+	case write.SetSuspended:
+		account.Suspended = request.Suspended
+	case write.SetWriteLimit:
+		account.WriteLimit = request.WriteLimit
+	}
+	return e.storeAccount(author, d, account)
+}
+
+func removeKeys(keys, removed []write.PublicKey) []write.PublicKey {
+	return slices.DeleteFunc(keys, func(key write.PublicKey) bool { return slices.Contains(removed, key) })
+}
+
+// mayChangeAccount reports whether the author may apply an operation of this kind to account, which
+// for CreateAccount is the new one.
+func (a *author) mayChangeAccount(kind write.Kind, account *write.Account) bool {
+	isOwn := a.owner == account.Owner
+	if a.isRecovering {
+		return isOwn && (kind == write.ReplaceKeys || kind == write.SetRecoveryKey)
+	}
+	if a.hasRole() && (!isOwn || kind != write.SetRecoveryKey) {
+		return true
+	}
+	switch kind {
+	case write.CreateAccount:
+		return a.hasRole(write.RoleRegistrar) && len(account.Roles) == 0
+	case write.AddKeys, write.RevokeKeys, write.ReplaceKeys:
+		return isOwn
+	case write.SetRecoveryKey:
+		// A stolen signing key must not be able to replace the recovery key.
+		return isOwn && account.RecoveryKey == nil
+	case write.SetSuspended, write.SetWriteLimit:
+		return a.hasRole(write.RoleModerator) && len(account.Roles) == 0
+	}
+	return false
+}
+
+// importAccount replaces the account d with a body that conforms to the schema.
+func (e *execution) importAccount(author *author, d *document, body []byte) *rejection {
+	account, err := write.DecodeAccount(e.schema, d.key, body)
+	if err != nil {
+		return &rejection{write.InvalidAccount, err}
+	}
+	if account.Owner == author.owner && !slices.Contains(account.Keys, author.publicKey) {
+		return rejectf(write.InvalidAccount, "the import would remove its own signing key from account %q", author.owner)
+	}
+	return e.storeAccount(author, d, account)
+}
+
+func (e *execution) storeAccount(author *author, d *document, account *write.Account) *rejection {
+	e.work += keyValidationWork * len(account.Keys)
+	if err := account.Validate(); err != nil {
+		return &rejection{write.InvalidAccount, err}
+	}
+	// This guarantees that the cluster always has an active admin.
+	if account.Owner == author.owner && author.hasRole() && (account.Suspended || !slices.Contains(account.Roles, write.RoleAdmin)) {
+		return rejectf(write.InvalidAccount, "admin account %q cannot suspend itself or remove its own admin role", author.owner)
+	}
+	e.setBody(d, account.Encode(e.schema).Body, nil)
+	return nil
+}

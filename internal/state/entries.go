@@ -1,0 +1,76 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// writeIndexEntries writes the entries of each changed document to the batch, one goroutine for each index.
+func (e *execution) writeIndexEntries() {
+	for _, c := range e.collections {
+		if len(c.Indexes) == 1 {
+			continue
+		}
+		for _, d := range c.dirty {
+			e.getValues(d, &d.stored)
+			e.getValues(d, &d.current)
+		}
+	}
+	if e.err != nil {
+		return
+	}
+	var writers sync.WaitGroup
+	for _, c := range e.collections {
+		if len(c.dirty) == 0 {
+			continue
+		}
+		for _, index := range c.Indexes {
+			writer := &entryWriter{index: index, tree: e.batch.Tree(index.Tree, index.Kind)}
+			writers.Go(func() {
+				for _, d := range c.dirty {
+					writer.writeEntries(d)
+				}
+			})
+		}
+	}
+	writers.Wait()
+}
+
+// entryWriter writes the changes of one index. It only reads the documents.
+type entryWriter struct {
+	index                   *schema.Index
+	tree                    *storage.BatchTree
+	storedKeys, currentKeys keyBuilder
+	value                   trie.Value
+}
+
+func (w *entryWriter) writeEntries(d *document) {
+	index := w.index
+	isBackfilled := d.isBackfilled && index.Backfilling
+	if !isBackfilled && !d.havePartsChanged(0, index.PartCount) {
+		return
+	}
+	w.value = trie.AppendValue(w.value[:0], d.current.parts[:index.PartCount]...)
+	if index.Number == 0 {
+		if d.current.body != nil {
+			w.tree.Put(d.key, w.value)
+		} else if d.stored.body != nil {
+			w.tree.Delete(d.key)
+		}
+		return
+	}
+	currentKeys := w.currentKeys.buildKeys(index, &d.current)
+	for _, key := range w.storedKeys.buildKeys(index, &d.stored) {
+		if _, isKept := slices.BinarySearchFunc(currentKeys, key, bytes.Compare); !isKept {
+			w.tree.Delete(key)
+		}
+	}
+	for _, key := range currentKeys {
+		w.tree.Put(key, w.value)
+	}
+}

@@ -1,0 +1,206 @@
+// Package state is the deterministic state machine: it executes blocks of signed writes, and
+// maintains every index and the join index. It uses no clock and no network.
+//
+// A block reads only the snapshot before it. It executes its writes on an in-memory set of documents,
+// then derives their embedded values, then their pins, and only then writes each changed index entry,
+// once. docs/spec/write.md specifies the rules, and docs/join-index.md explains the join index.
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// Options configures a Machine. All replicas of a cluster must have equal options.
+type Options struct {
+	// ChangeMembership returns the membership document that results from the body of an admin's
+	// SetMembership operation, or an error to reject it. stored is nil before the first change.
+	// It must be deterministic. If it is nil, each such operation is rejected.
+	ChangeMembership func(stored, request []byte) ([]byte, error)
+	// MaxBlockWork is the work limit of a block, in rewritten index entries. 0 selects DefaultMaxBlockWork.
+	MaxBlockWork int
+}
+
+// Machine executes blocks on a store, of which it is the only writer. It is not safe for concurrent use.
+type Machine struct {
+	store   *storage.Store
+	options Options
+	// schema is the schema of the store's latest snapshot.
+	schema *schema.Schema
+}
+
+// Effects is what a replica must know about an executed block, beyond its snapshot.
+type Effects struct {
+	// Outcomes has one element for each write of the block.
+	Outcomes []Outcome
+	// Deferred holds the writes that did not fit the block's work limit, in wire form. They have no
+	// result, and the leader proposes them again.
+	Deferred [][]byte
+	// Membership is the new membership document, or nil if it did not change.
+	Membership []byte
+	// TakedownCount is the number of applied Takedown operations.
+	TakedownCount int
+	// SchemaChanged means that the snapshot has another schema than the one before it.
+	SchemaChanged bool
+}
+
+// Outcome is what became of one write of a block.
+type Outcome struct {
+	// Key is zero if the write is malformed or its signature is invalid.
+	Key write.ResultKey
+	// Result is the stored result, which may come from an earlier block. Without one, its Status is
+	// Expired or Pending.
+	Result write.Result
+	// Reason explains why this block rejected or ignored the write. It is not part of the state.
+	Reason error
+}
+
+// The reasons for which a block ignores a write, and stores no result.
+var (
+	ErrInvalidSignature = errors.New("the write is malformed or its signature is invalid")
+	ErrExpiryTooLate    = errors.New("the write's expiry is too far ahead of the cluster's time")
+)
+
+// NewMachine returns a machine that continues from the latest snapshot of store, which has a schema.
+func NewMachine(store *storage.Store, options Options) (*Machine, error) {
+	current, err := LoadSchema(store.Latest())
+	if err != nil {
+		return nil, err
+	}
+	if options.MaxBlockWork == 0 {
+		options.MaxBlockWork = DefaultMaxBlockWork
+	}
+	return &Machine{store: store, options: options, schema: current}, nil
+}
+
+// LoadSchema parses the schema that snapshot holds.
+func LoadSchema(snapshot *storage.Snapshot) (*schema.Schema, error) {
+	value, found, err := snapshot.Tree(schema.Tree).Get([]byte(schema.TreeKey))
+	if err != nil {
+		return nil, fmt.Errorf("read the schema: %w", err)
+	}
+	if !found {
+		return nil, fmt.Errorf("the state has no tree %q", schema.Tree)
+	}
+	return schema.Parse(value.GetPart(0).Data)
+}
+
+// GetSchema returns the schema of the latest snapshot.
+func (m *Machine) GetSchema() *schema.Schema { return m.schema }
+
+// Execute executes a block, whose writes come from VerifyWrites, and commits its snapshot. Heights and
+// timestamps strictly increase. An invalid write is never an error: an error means that storage
+// failed, and the replica must stop.
+func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed) (*storage.Snapshot, *Effects, error) {
+	e := newExecution(m, height, timestamp, len(writes))
+	for position, signed := range writes {
+		e.effects.Outcomes[position] = e.executeWrite(position, signed)
+	}
+	e.backfillIndexes()
+	e.updateEmbedded()
+	e.updatePins()
+	snapshot, err := e.commit()
+	if err != nil {
+		return nil, nil, fmt.Errorf("execute block %d: %w", height, err)
+	}
+	e.effects.SchemaChanged = e.nextSchema != m.schema
+	m.schema = e.nextSchema
+	return snapshot, e.effects, nil
+}
+
+// execution is the state of one block while it executes.
+type execution struct {
+	options   *Options
+	height    uint64
+	timestamp int64
+	// snapshot is the state before the block, and the only source of reads. batch is never read.
+	snapshot *storage.Snapshot
+	batch    *storage.Batch
+	// schema governs the whole block. nextSchema is the schema of the resulting state.
+	schema, nextSchema *schema.Schema
+	// collections is indexed by schema.Collection.Number, and collectionsByName holds the same.
+	collections       []*collection
+	collectionsByName map[string]*collection
+
+	// results holds the results that this block stores.
+	results map[write.ResultKey]write.Result
+	// usage caches the operation counts of limited accounts in the current window.
+	usage   map[string]int
+	effects *Effects
+	// work is the cost of the block's writes so far; see DefaultMaxBlockWork.
+	work int
+	// undoLog reverts the current write.
+	undoLog []undoRecord
+
+	// err is the first storage error. After it, reads find nothing and the block is not committed.
+	err error
+
+	arena
+}
+
+func newExecution(m *Machine, height uint64, timestamp int64, writeCount int) *execution {
+	e := &execution{
+		options: &m.options, height: height, timestamp: timestamp, snapshot: m.store.Latest(), batch: m.store.NewBatch(),
+		schema: m.schema, nextSchema: m.schema, collectionsByName: map[string]*collection{},
+		results: make(map[write.ResultKey]write.Result, writeCount), usage: map[string]int{},
+		effects: &Effects{Outcomes: make([]Outcome, writeCount)},
+	}
+	for _, definition := range m.schema.Collections {
+		c := newCollection(definition, e.snapshot)
+		e.collections, e.collectionsByName[c.Name] = append(e.collections, c), c
+	}
+	return e
+}
+
+// recordError keeps err if it is the first storage error.
+func (e *execution) recordError(err error) {
+	if e.err == nil {
+		e.err = err
+	}
+}
+
+// readValue returns the value of key in tree, or nil.
+func (e *execution) readValue(tree storage.Tree, key []byte) trie.Value {
+	value, _, err := tree.Get(key)
+	e.recordError(err)
+	return value
+}
+
+// readLeaf returns the first part of the leaf of key in the tree with this name, or nil.
+func (e *execution) readLeaf(treeName string, key []byte) []byte {
+	return e.readValue(e.snapshot.Tree(treeName), key).GetPart(0).Data
+}
+
+// writeLeaf sets the only part of a leaf in a Plain tree, and deletes the leaf if data is empty.
+func (e *execution) writeLeaf(treeName string, key, data []byte) {
+	if tree := e.batch.Tree(treeName, trie.Plain); len(data) == 0 {
+		tree.Delete(key)
+	} else {
+		tree.Put(key, trie.AppendValue(nil, trie.NewPart(data)))
+	}
+}
+
+// pruneBefore deletes the leaves of a Plain tree whose keys start with a big-endian time before timestamp.
+func (e *execution) pruneBefore(treeName string, timestamp int64) {
+	end := binary.BigEndian.AppendUint64(nil, uint64(max(timestamp, 0)))
+	e.recordError(e.batch.Tree(treeName, trie.Plain).DeleteRange(trie.Range{End: end}))
+}
+
+func (e *execution) commit() (*storage.Snapshot, error) {
+	if e.nextSchema != e.schema {
+		e.writeLeaf(schema.Tree, []byte(schema.TreeKey), e.nextSchema.JSON)
+	}
+	e.writeResults()
+	e.writeUsage()
+	e.writeIndexEntries()
+	if e.err != nil {
+		return nil, e.err
+	}
+	return e.batch.Commit()
+}

@@ -1,0 +1,45 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// The Plain tree, and the key of its one leaf, that holds the membership document.
+const (
+	membershipTree = "$membership"
+	membershipKey  = "m"
+)
+
+// LoadMembership returns the membership document of snapshot, or nil if it has none.
+func LoadMembership(snapshot *storage.Snapshot) ([]byte, error) {
+	value, _, err := snapshot.Tree(membershipTree).Get([]byte(membershipKey))
+	if err != nil {
+		return nil, fmt.Errorf("read the membership: %w", err)
+	}
+	return value.GetPart(0).Data, nil
+}
+
+// changeMembership applies an admin's SetMembership. It is its write's only operation and has no
+// work, so nothing rolls it back.
+func (e *execution) changeMembership(operation *write.Operation) *rejection {
+	if e.options.ChangeMembership == nil {
+		return rejectf(write.InvalidMembership, "the cluster does not support membership changes")
+	}
+	stored := e.effects.Membership
+	if stored == nil {
+		stored = e.readLeaf(membershipTree, []byte(membershipKey))
+	}
+	if !operation.Condition.Holds(stored) {
+		return rejectf(write.ConditionFailed, "the condition on the membership does not hold")
+	}
+	next, err := e.options.ChangeMembership(stored, operation.Body)
+	if err != nil {
+		return &rejection{write.InvalidMembership, err}
+	}
+	e.effects.Membership = next
+	e.writeLeaf(membershipTree, []byte(membershipKey), next)
+	return nil
+}

@@ -1,0 +1,208 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// applyOperation applies one operation. After a rejection, the caller rolls the write back.
+func (e *execution) applyOperation(author *author, operation *write.Operation) *rejection {
+	switch kind := operation.Kind; {
+	case kind.IsAccountOperation():
+		return e.applyAccountOperation(author, operation)
+	case author.isRecovering:
+		return rejectf(write.PermissionDenied, "a recovery key cannot sign %v", kind)
+	case kind.IsDocumentOperation():
+		return e.applyDocumentOperation(author, operation)
+	case !author.hasRole():
+		return rejectf(write.PermissionDenied, "%v needs the role %q", kind, write.RoleAdmin)
+	case kind == write.SetSchema:
+		return e.changeSchema(operation)
+	}
+	return e.changeMembership(operation)
+}
+
+func (e *execution) applyDocumentOperation(author *author, operation *write.Operation) *rejection {
+	c := e.collectionsByName[operation.Collection]
+	if c == nil {
+		_, err := e.schema.FindCollection(operation.Collection)
+		return &rejection{write.UnknownCollection, err}
+	}
+	values, err := e.splitOperation(c, operation)
+	if err != nil {
+		return &rejection{write.InvalidDocument, err}
+	}
+	d := e.loadDocument(c, operation.Key)
+	if rejected := e.authorizeDocumentOperation(author, operation.Kind, d, values); rejected != nil {
+		return rejected
+	}
+	if !operation.Condition.Holds(d.current.body) {
+		return rejectf(write.ConditionFailed, "the condition on a document of %q does not hold", c.Name)
+	}
+	switch operation.Kind {
+	case write.Put, write.Import:
+		return e.putDocument(author, d, operation, values)
+	case write.Delete:
+		if c.Tombstones && d.current.body != nil {
+			e.addTombstone(d, false)
+		}
+		e.setBody(d, nil, nil)
+	case write.Takedown:
+		e.addTombstone(d, true)
+		e.setBody(d, nil, nil)
+		e.effects.TakedownCount++
+		e.undoLog = append(e.undoLog, undoRecord{revert: func() { e.effects.TakedownCount-- }})
+	}
+	return nil
+}
+
+// splitOperation returns the fields of the operation's key and, if it has one, of its body.
+func (e *execution) splitOperation(c *collection, operation *write.Operation) ([]schema.Value, error) {
+	buffer := e.valueSlab.allocate(len(c.Fields))
+	if operation.Kind == write.Put || operation.Kind == write.Import {
+		return c.Split(buffer, operation.Key, operation.Body)
+	}
+	return c.SplitKey(buffer, operation.Key)
+}
+
+// authorizeDocumentOperation checks that author may apply an operation with these values to d.
+func (e *execution) authorizeDocumentOperation(author *author, kind write.Kind, d *document, values []schema.Value) *rejection {
+	c := d.collection
+	var isAllowed bool
+	switch {
+	case kind == write.Check:
+		isAllowed = true
+	case kind == write.Import:
+		isAllowed = author.hasRole()
+	case c.Collection == e.schema.Accounts || c.Collection == e.schema.Tombstones:
+	case kind == write.Takedown:
+		isAllowed = author.hasRole(c.TakedownRoles...)
+	default:
+		isAllowed = author.ownsDocument(d, values) || author.hasRole(c.WriteRoles...)
+	}
+	if !isAllowed {
+		return rejectf(write.PermissionDenied, "account %q may not %v this document of %q", author.owner, kind, c.Name)
+	}
+	return nil
+}
+
+// ownsDocument reports whether the owner field names the author, both in d and in values, where present.
+func (a *author) ownsDocument(d *document, values []schema.Value) bool {
+	field := d.collection.OwnerField
+	if field == nil || values[field.Number] != nil && string(values[field.Number]) != a.owner {
+		return false
+	}
+	return d.current.body == nil || string(d.collection.ReadValue(field, d.key, d.current.body)) == a.owner
+}
+
+func (e *execution) putDocument(author *author, d *document, operation *write.Operation, values []schema.Value) *rejection {
+	c, body := d.collection, operation.Body
+	if field := c.BlockTimeField; field != nil && (operation.Kind == write.Put || values[field.Number] == nil) {
+		if d.current.body != nil {
+			values[field.Number] = field.ReadBodyValue(d.current.body)
+		} else {
+			values[field.Number] = e.keepScratch(schema.AppendInt(e.scratch[:0], e.timestamp))
+		}
+		body = e.keepScratch(c.AppendBody(e.scratch[:0], values))
+	}
+	if err := c.CheckValues(values); err != nil {
+		return &rejection{write.InvalidDocument, err}
+	}
+	if c.Collection == e.schema.Accounts {
+		return e.importAccount(author, d, body)
+	}
+	if d.current.body == nil && e.hasTombstone(d) {
+		return rejectf(write.KeyDeleted, "the key was permanently deleted from %q", c.Name)
+	}
+	if c.Collection == e.schema.Tombstones {
+		for _, source := range e.collections {
+			source.mayHaveTombstones = new(true)
+		}
+	}
+	e.setBody(d, body, values)
+	return e.claimUniqueValues(d)
+}
+
+// loadTombstone returns the tombstone of the primary key of d, which may be absent.
+func (e *execution) loadTombstone(d *document) *document {
+	hash := sha256.Sum256(d.key)
+	var text [2 * sha256.Size]byte
+	hex.Encode(text[:], hash[:])
+	e.scratch = schema.String.AppendComponent(e.scratch[:0], schema.Value(d.collection.Name))
+	e.scratch = schema.String.AppendComponent(e.scratch, text[:])
+	return e.loadDocument(e.getCollection(e.schema.Tombstones), e.scratch)
+}
+
+// hasTombstone reports whether the primary key of d can never be used again. Most collections have
+// no tombstone, which one scan for each block establishes.
+func (e *execution) hasTombstone(d *document) bool {
+	c := d.collection
+	if c.mayHaveTombstones == nil {
+		c.mayHaveTombstones = new(false)
+		keys := trie.NewPrefixRange(schema.String.AppendComponent(nil, schema.Value(c.Name)))
+		e.recordError(e.getCollection(e.schema.Tombstones).trees[0].Scan(keys, false, func([]byte, trie.Value) bool {
+			*c.mayHaveTombstones = true
+			return false
+		}))
+	}
+	return *c.mayHaveTombstones && e.loadTombstone(d).current.body != nil
+}
+
+func (e *execution) addTombstone(d *document, isTakedown bool) {
+	var values [schema.TombstoneTakedown + 1]schema.Value
+	if isTakedown {
+		values[schema.TombstoneTakedown] = schema.Value{1}
+	}
+	e.setBody(e.loadTombstone(d), e.schema.Tombstones.AppendBody(nil, values[:]), nil)
+	d.collection.mayHaveTombstones = new(true)
+}
+
+// uniqueClaim is the values of the declared fields of a unique index.
+type uniqueClaim struct {
+	index  *schema.Index
+	prefix string
+}
+
+// claimUniqueValues checks that no other document has the values of d in a unique index.
+func (e *execution) claimUniqueValues(d *document) *rejection {
+	c := d.collection
+	for _, index := range c.Indexes {
+		if !index.Unique {
+			continue
+		}
+		for _, key := range e.getIndexKeys(index, d, &d.current) {
+			prefix := index.GetDeclaredPrefix(key)
+			claim := uniqueClaim{index, string(prefix)}
+			claimant := c.uniqueClaims[claim]
+			holder := claimant
+			if holder == nil {
+				holder = e.findStoredHolder(c, index, prefix)
+			}
+			if holder != nil && holder != d && e.hasKeyWithPrefix(holder, index, prefix) {
+				return rejectf(write.UniqueViolation, "another document of %q has the same values in unique index %q", c.Name, index.Name)
+			}
+			c.uniqueClaims[claim] = d
+			e.undoLog = append(e.undoLog, undoRecord{revert: func() { c.uniqueClaims[claim] = claimant }})
+		}
+	}
+	return nil
+}
+
+// findStoredHolder returns the document that had a key with prefix in index before the block, or nil.
+func (e *execution) findStoredHolder(c *collection, index *schema.Index, prefix []byte) (holder *document) {
+	e.recordError(c.trees[index.Number].Scan(trie.NewPrefixRange(prefix), false, func(key []byte, _ trie.Value) bool {
+		holder = e.loadDocument(c, index.AppendPrimaryKey(nil, key))
+		return false
+	}))
+	return holder
+}
+
+func (e *execution) hasKeyWithPrefix(d *document, index *schema.Index, prefix []byte) bool {
+	return slices.ContainsFunc(e.getIndexKeys(index, d, &d.current), func(key []byte) bool { return bytes.HasPrefix(key, prefix) })
+}

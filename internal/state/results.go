@@ -1,0 +1,128 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// rejection is the reason for which a write stores a result other than Applied.
+type rejection struct {
+	status write.Status
+	reason error
+}
+
+func rejectf(status write.Status, format string, arguments ...any) *rejection {
+	return &rejection{status, fmt.Errorf(format, arguments...)}
+}
+
+// errDeferred is the Outcome.Reason of a write in Effects.Deferred.
+var errDeferred = errors.New("the write is deferred, because the block reached its work limit")
+
+// executeWrite executes the write at position in the block, at most once in the life of the cluster.
+func (e *execution) executeWrite(position int, signed *write.Signed) Outcome {
+	if signed == nil {
+		return Outcome{Reason: ErrInvalidSignature}
+	}
+	outcome := Outcome{Key: signed.GetResultKey()}
+	if outcome.Result = e.findResult(&outcome.Key); outcome.Result.Status.IsStored() {
+		return outcome
+	}
+	if signed.Expiry < e.timestamp {
+		outcome.Result.Status = write.Expired
+		return outcome
+	}
+	if signed.Expiry > e.timestamp+write.MaxLifetime.Microseconds() {
+		outcome.Reason = ErrExpiryTooLate
+		return outcome
+	}
+
+	result := write.Result{Status: write.Applied, Height: e.height, Timestamp: e.timestamp, Position: position}
+	author, rejected := e.authenticate(signed)
+	if rejected == nil {
+		var isDeferred bool
+		if result.OperationIndex, rejected, isDeferred = e.applyAtomically(&author, signed); isDeferred {
+			e.effects.Deferred, outcome.Reason = append(e.effects.Deferred, signed.Bytes), errDeferred
+			return outcome
+		}
+		e.supersedeWrites(signed, position)
+	}
+	if rejected != nil {
+		result.Status, outcome.Reason = rejected.status, rejected.reason
+	}
+	outcome.Result, e.results[outcome.Key] = result, result
+	return outcome
+}
+
+// applyAtomically applies all operations of an authenticated write, or none. A deferred write leaves no trace.
+func (e *execution) applyAtomically(author *author, signed *write.Signed) (operationIndex int, rejected *rejection, isDeferred bool) {
+	if rejected := e.checkAccountLimits(author, len(signed.Operations)); rejected != nil {
+		return 0, rejected, false
+	}
+	if e.work >= e.options.MaxBlockWork {
+		return 0, nil, true
+	}
+	e.undoLog = e.undoLog[:0]
+	workBefore := e.work
+	for index := range signed.Operations {
+		if rejected = e.applyOperation(author, &signed.Operations[index]); rejected != nil {
+			operationIndex = index
+			break
+		}
+		if work := e.work - workBefore; work > e.options.MaxBlockWork {
+			operationIndex = index
+			rejected = rejectf(write.TooExpensive, "the write has work %d up to this operation, expected at most %d", work, e.options.MaxBlockWork)
+			break
+		}
+	}
+	isDeferred = rejected == nil && e.work > e.options.MaxBlockWork
+	if rejected != nil || isDeferred {
+		e.rollBack()
+		e.work = workBefore
+	}
+	if !isDeferred {
+		e.countUsage(author, len(signed.Operations))
+	}
+	return operationIndex, rejected, isDeferred
+}
+
+// supersedeWrites stores Superseded for each write that signed names and that could still execute.
+func (e *execution) supersedeWrites(signed *write.Signed, position int) {
+	for _, reference := range signed.Supersedes {
+		key := write.NewResultKey(signed.Account, reference)
+		if reference.Expiry >= e.timestamp && !e.findResult(&key).Status.IsStored() {
+			e.results[key] = write.Result{Status: write.Superseded, Height: e.height, Timestamp: e.timestamp, Position: position}
+			e.work++
+		}
+	}
+}
+
+// findResult returns the stored result of key, or one with the status Pending.
+func (e *execution) findResult(key *write.ResultKey) write.Result {
+	if result, found := e.results[*key]; found {
+		return result
+	}
+	data := e.readLeaf(write.ResultsTree, key[:])
+	if data == nil {
+		return write.Result{}
+	}
+	result, err := write.ParseResult(data, key.GetExpiry())
+	e.recordError(err)
+	return result
+}
+
+// writeResults prunes the results whose retention has ended, and stores those of the block.
+func (e *execution) writeResults() {
+	e.pruneBefore(write.ResultsTree, e.timestamp-write.ResultRetention.Microseconds())
+	tree := e.batch.Tree(write.ResultsTree, trie.Plain)
+	var key write.ResultKey
+	var result write.Result
+	var data, value []byte
+	for key, result = range e.results {
+		data = write.AppendResult(data[:0], result, key.GetExpiry())
+		value = trie.AppendValue(value[:0], trie.NewPart(data))
+		tree.Put(key[:], value)
+	}
+}

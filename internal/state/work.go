@@ -1,0 +1,91 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+)
+
+// DefaultMaxBlockWork bounds the time of a block. Work is a deterministic estimate of the number of
+// index entries that writes cause to be rewritten, pins included, in which an entry counts once more
+// for each bytesPerWork bytes. A write that would take its block over the limit is deferred, and one
+// that exceeds it alone is rejected.
+const DefaultMaxBlockWork = 1 << 18
+
+const (
+	bytesPerWork = 1024
+	// keyValidationWork is the work of validating one public key of an account.
+	keyValidationWork = 4
+)
+
+// getRewriteWork returns the work of rewriting each entry of a document whose parts have byteCount bytes.
+func (c *collection) getRewriteWork(byteCount int) int {
+	return c.maxEntryCount * (1 + byteCount/bytesPerWork)
+}
+
+// chargeBodyChange adds the work of changing d from previous to its current version.
+func (e *execution) chargeBodyChange(d *document, previous *version) {
+	c, byteCount := d.collection, len(d.current.body)
+	for _, p := range c.pins {
+		if p.Parent != nil {
+			continue
+		}
+		// Joining or leaving the referrers of a target moves one other referrer across the limit.
+		previousKey, currentKey := e.getReference(d, previous, p.Field), e.getReference(d, &d.current, p.Field)
+		if previousKey != nil || currentKey != nil {
+			e.work += c.maxEntryCount * p.getPathCount()
+		}
+		if currentKey != nil {
+			byteCount += len(e.loadDocument(e.getCollection(p.Target), currentKey).current.body)
+		}
+	}
+	e.work += c.getRewriteWork(byteCount)
+	e.chargeReferrers(d, len(d.current.body), true)
+
+	for _, embedded := range c.EmbeddedIn {
+		previousKey, currentKey := e.getReference(d, previous, embedded.By), e.getReference(d, &d.current, embedded.By)
+		if bytes.Equal(previousKey, currentKey) {
+			if embedded.IsCount {
+				continue
+			}
+			previousKey = nil
+		}
+		e.chargeEmbeddedChange(embedded, previousKey, d)
+		e.chargeEmbeddedChange(embedded, currentKey, d)
+	}
+}
+
+// chargeEmbeddedChange adds the work of a change that source causes in the document with targetKey,
+// if not nil. All changes of one document's counts in a block share one rewrite.
+func (e *execution) chargeEmbeddedChange(embedded *schema.Embedded, targetKey []byte, source *document) {
+	if targetKey == nil {
+		return
+	}
+	target := e.loadDocument(e.getCollection(embedded.Collection), targetKey)
+	byteCount := max(len(target.primaryValue), len(target.current.body))
+	if !embedded.IsCount {
+		byteCount += len(source.current.body)
+	} else if target.isCharged {
+		return
+	}
+	e.recordUndo(target)
+	target.isCharged = true
+	e.work += target.collection.getRewriteWork(byteCount)
+	e.chargeReferrers(target, byteCount, false)
+}
+
+// chargeReferrers adds the work of copying byteCount bytes of target into the documents that pinned
+// it before the block. A new body can also change their pins along longer paths.
+func (e *execution) chargeReferrers(target *document, byteCount int, hasNewBody bool) {
+	for _, definition := range target.collection.PinnedBy {
+		c := e.getCollection(definition.Collection)
+		p := c.pins[slices.Index(c.Pins, definition)]
+		for _, reverseKey := range e.loadPinningKeys(p, e.getReferrers(p, target.key)) {
+			e.work += c.getRewriteWork(byteCount + len(e.loadReferrer(p, reverseKey).primaryValue))
+			if hasNewBody {
+				e.work += c.maxEntryCount * (p.getPathCount() - 1)
+			}
+		}
+	}
+}
