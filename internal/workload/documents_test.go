@@ -67,8 +67,8 @@ func TestShardsEncodeTheDatasetForAnyShardCount(t *testing.T) {
 		}
 	}
 	if counts["profiles"] != d.UserCount || counts[schema.AccountsName] != d.UserCount || counts["posts"] != d.PostCount ||
-		counts["likes"] != len(index.likedPosts.posts) {
-		t.Errorf("counts are %v, expected %d users, %d posts and %d likes", counts, d.UserCount, d.PostCount, len(index.likedPosts.posts))
+		counts["likes"] != index.CountAllLikes() {
+		t.Errorf("counts are %v, expected %d users, %d posts and %d likes", counts, d.UserCount, d.PostCount, index.CountAllLikes())
 	}
 	requireNear(t, "moderation records", float64(counts["moderation"]), 150, 50)
 }

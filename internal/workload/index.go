@@ -82,6 +82,9 @@ func runInParallel(count int, run func(start, end int)) {
 	group.Wait()
 }
 
+// CountAllLikes returns the number of likes in the dataset.
+func (x *Index) CountAllLikes() int { return len(x.likedPosts.posts) }
+
 // FindProfile implements [reference.Base].
 func (x *Index) FindProfile(owner string) (profile reference.Profile, found bool) {
 	user, found := x.dataset.FindUser(owner)
