@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// election replaces the library's randomized election timer, which does not
+// converge with hundreds of voters. Followers never tick the library. All
+// times are monotonic.
+type election struct {
+	// leader is the sender of the last append or heartbeat, in leaderTerm.
+	leader     uint64
+	leaderTerm uint64
+	// leaderCommit is the highest commit index that it has announced.
+	leaderCommit uint64
+	// leaderClockOffset is how far its clock was ahead of the local one.
+	leaderClockOffset time.Duration
+	// lastHeard is the time of that message, and lastContact the time of the
+	// last one with an acceptable clock, or of a new term or a granted vote.
+	lastHeard, lastContact time.Duration
+	// lastProgress is when leaderCommit or the leader last changed.
+	lastProgress time.Duration
+	// postponedUntil ends the window of the last pre-vote, granted or own.
+	postponedUntil time.Duration
+	// ignoreUntil ends the window of this replica's own pre-vote.
+	ignoreUntil time.Duration
+	// seed orders the voters. They derive it from values that all of them see.
+	seed uint64
+	// failedTerms counts the terms since the last committed entry.
+	failedTerms int
+}
+
+// resetElection lets a new library instance campaign soon. If there is a
+// leader, its followers' leases make that harmless.
+func (c *Core) resetElection() {
+	start := c.now.Monotonic - electionTimeout + leaseMargin
+	if len(c.voters) == 1 {
+		start -= leaseMargin
+	}
+	c.election.lastContact, c.election.lastProgress = start, c.now.Monotonic
+	c.election.seed = c.disk.state.Term
+}
+
+// observeTerm gives the candidates of a new term time to finish.
+func (c *Core) observeTerm() {
+	e := &c.election
+	e.lastContact, e.lastProgress, e.seed = c.now.Monotonic, c.now.Monotonic, c.disk.state.Term
+	e.failedTerms++
+}
+
+// observeLeader records an append or heartbeat of the current or a later term.
+func (c *Core) observeLeader(m *message) {
+	e := &c.election
+	if m.term < e.leaderTerm {
+		return
+	}
+	if m.term > e.leaderTerm || m.senderCommit > e.leaderCommit {
+		e.leaderCommit, e.lastProgress = m.senderCommit, c.now.Monotonic
+	}
+	e.leader, e.leaderTerm, e.lastHeard = makeRaftID(m.peer, m.fromIncarnation), m.term, c.now.Monotonic
+	e.leaderClockOffset = c.now.getClockOffset(m.clock)
+	if c.now.acceptsClock(m.clock) {
+		e.lastContact = c.now.Monotonic
+	}
+	if c.now.Monotonic < c.getLeaderDeadline() {
+		e.seed = m.term
+	}
+	c.catchUp.target = max(c.catchUp.target, m.senderCommit)
+}
+
+// hasLeader reports whether another replica leads and was heard recently.
+func (c *Core) hasLeader() bool {
+	e := &c.election
+	return e.leader != raft.None && e.leaderTerm >= c.disk.state.Term && c.now.Monotonic < e.lastHeard+electionTimeout
+}
+
+// getLeaderDeadline returns when the leader counts as failed because it is
+// silent, has a wrong clock or commits nothing. It backs off when elections
+// take longer than the timeout, as on slow disks.
+func (c *Core) getLeaderDeadline() time.Duration {
+	e := &c.election
+	backoff := time.Duration(min(max(e.failedTerms-1, 0), 8)) * campaignWindow
+	return min(e.lastContact+electionTimeout, e.lastProgress+stallTimeout+getBlockInterval(len(c.voters))) + backoff
+}
+
+// getStagger returns this voter's delay. It is logarithmic in the voter's rank,
+// so k failed voters at the front of the order cost log2(k+1) steps.
+func (c *Core) getStagger() time.Duration {
+	getKey := func(replica uint32) uint64 {
+		return rand.NewPCG(c.election.seed, uint64(replica)*0x9e3779b97f4a7c15).Uint64()
+	}
+	previousLeader, _ := splitRaftID(c.election.leader)
+	rank, ownKey := 0, getKey(c.config.Self)
+	for _, voter := range c.voters {
+		if getKey(voter) < ownKey && (voter != previousLeader || c.election.leader == raft.None) {
+			rank++
+		}
+	}
+	return time.Duration(math.Log2(float64(rank+1)) * float64(staggerStep))
+}
+
+func (c *Core) tickElection() {
+	e := &c.election
+	start := max(c.getLeaderDeadline(), e.postponedUntil)
+	if c.now.Monotonic < start || !c.mayCampaign() || c.now.Monotonic < start+c.getStagger() {
+		return
+	}
+	e.ignoreUntil, e.seed = c.now.Monotonic+campaignWindow, uint64(c.now.Wall)
+	e.postponedUntil = e.ignoreUntil + staggerStep
+	if c.hasLeader() {
+		// The other voters may be right to follow it. Keep replicating.
+		e.postponedUntil += stallTimeout
+	}
+	c.fail(c.raft.node.Campaign())
+	c.processReady()
+}
+
+func (c *Core) mayCampaign() bool {
+	return c.recovery.isComplete() && c.disk.isIdle() && !c.disk.last.precedes(c.recovery.floor) &&
+		c.position.Membership.GetMember(c.config.Self).Role == RoleVoter
+}
+
+// isCampaigningAgainst reports whether messages of the leader of term must be
+// dropped, because they would end a pre-vote against that leader.
+func (c *Core) isCampaigningAgainst(term uint64) bool {
+	return c.now.Monotonic < c.election.ignoreUntil && c.now.Monotonic >= c.getLeaderDeadline() && term == c.disk.state.Term
+}
+
+// handleVoteRequest handles a pre-vote or vote request.
+func (c *Core) handleVoteRequest(m *message) {
+	if m.entry.precedes(c.recovery.floor) {
+		return
+	}
+	hasLease := c.hasLeader() && c.now.Monotonic < c.getLeaderDeadline()-leaseMargin
+	if m.kind == kindPreVote && (hasLease || !c.now.acceptsClock(m.clock)) {
+		return
+	}
+	if m.kind == kindPreVote && m.term > c.disk.state.Term && !m.entry.precedes(c.disk.last) {
+		c.postponeCampaign(m)
+	}
+	// The library's own lease never expires without ticks.
+	c.fail(c.raft.node.ForgetLeader())
+	c.step(m.toRaft(c.raft.id))
+	c.raft.voteRequest = m.entry
+	c.processReady()
+}
+
+// postponeCampaign gives the sender of a pre-vote time to win. Windows do not
+// overlap or adjoin, so candidates that cannot receive do not starve the rest.
+func (c *Core) postponeCampaign(m *message) {
+	e := &c.election
+	if c.now.Monotonic >= e.postponedUntil+staggerStep/2 {
+		e.postponedUntil, e.seed = c.now.Monotonic+campaignWindow, uint64(m.clock)
+	}
+}
+
+// observeResponse binds a granted vote to the log that it was granted to.
+func (c *Core) observeResponse(response *raftpb.Message) {
+	if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
+		response.LogTerm, response.Index = new(c.raft.voteRequest.term), new(c.raft.voteRequest.index)
+		c.election.lastContact = c.now.Monotonic
+	}
+}

@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxUncommittedEntries bounds the leader's entries beyond its position.
+const maxUncommittedEntries = 16
+
+// proposer is the leader's state. Times are monotonic.
+type proposer struct {
+	nextHeartbeat, nextBlock, lastBlock time.Duration
+	// certifiedTimestamp is the last argument of ReportCertified.
+	certifiedTimestamp int64
+	// barrier is the index that must be applied before the next configuration
+	// change: that of the previous change, or of the term's first entry.
+	barrier uint64
+	change  Change
+	joins   map[uint32]join
+}
+
+// ReportCertified gives the timestamp of the newest block that this replica has
+// executed and holds a certificate for. While it is old, a leader proposes only
+// empty blocks, which bounds the backlog of execution.
+func (c *Core) ReportCertified(timestamp int64) {
+	c.proposer.certifiedTimestamp = max(c.proposer.certifiedTimestamp, timestamp)
+}
+
+// ProposeChange makes this replica propose change whenever it leads, until the
+// change has been committed or the next call replaces it.
+func (c *Core) ProposeChange(change Change) {
+	c.proposer.change = change
+}
+
+func (c *Core) setLeading(isLeader bool) {
+	if isLeader == c.raft.isLeader {
+		return
+	}
+	c.raft.isLeader = isLeader
+	if !isLeader {
+		c.election.lastContact, c.election.lastProgress = c.now.Monotonic, c.now.Monotonic
+		return
+	}
+	p := &c.proposer
+	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
+	p.barrier, p.joins = c.disk.last.index+1, map[uint32]join{}
+}
+
+// advanceDeadline returns the deadline one interval after deadline, skipping
+// any that were missed.
+func advanceDeadline(deadline, interval, now time.Duration) time.Duration {
+	return max(deadline+interval, now+interval/2)
+}
+
+func (c *Core) tickLeader() {
+	p, now := &c.proposer, c.now.Monotonic
+	if now >= p.nextHeartbeat {
+		p.nextHeartbeat = advanceDeadline(p.nextHeartbeat, getHeartbeatInterval(len(c.voters)), now)
+		c.raft.node.Tick()
+	}
+	c.processReady()
+	if now < p.nextBlock || !c.raft.isLeader || c.disk.last.index >= c.position.Index+maxUncommittedEntries {
+		return
+	}
+	interval := getBlockInterval(len(c.voters))
+	p.nextBlock = advanceDeadline(p.nextBlock, interval, now)
+	c.proposeBlock(interval)
+	c.processReady()
+	if c.raft.isLeader && c.position.Index >= p.barrier && !c.position.Membership.isJoint() {
+		c.proposeConfChange()
+	}
+}
+
+func (c *Core) proposeBlock(interval time.Duration) {
+	p := &c.proposer
+	block := command{kind: commandBlock, timestamp: c.now.Wall}
+	if -c.now.getClockOffset(p.certifiedTimestamp) <= certificateLagLimit+2*interval {
+		block.payload = c.config.BuildPayload()
+	}
+	if len(block.payload) > MaxPayloadBytes {
+		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.payload), MaxPayloadBytes))
+		return
+	}
+	if len(block.payload) > 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
+		p.lastBlock = c.now.Monotonic
+		c.fail(c.raft.node.Propose(block.encode()))
+	}
+}
+
+// handleJoin queues a request for a new incarnation.
+func (c *Core) handleJoin(m *message) {
+	request := join{replica: m.peer, replaces: m.fromIncarnation, token: m.token}
+	if c.raft.isLeader && c.position.Membership.acceptsJoin(request) {
+		c.proposer.joins[m.peer] = request
+	}
+}
+
+// proposeConfChange proposes all queued joins in one entry, or else the change.
+func (c *Core) proposeConfChange() {
+	p := &c.proposer
+	proposal := command{timestamp: c.now.Wall}
+	switch {
+	case len(p.joins) > 0:
+		proposal.kind = commandJoins
+		proposal.joins = slices.SortedFunc(maps.Values(p.joins), func(a, b join) int { return cmp.Compare(a.replica, b.replica) })
+		clear(p.joins)
+	case p.change.Sequence > c.position.Membership.ChangeCount && c.position.Membership.checkChange(p.change) == nil:
+		proposal.kind, proposal.change = commandChange, p.change
+	default:
+		return
+	}
+	p.barrier = c.disk.last.index + 1
+	// Position.advance derives the actual change from the context.
+	c.fail(c.raft.node.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: proposal.encode()}))
+}

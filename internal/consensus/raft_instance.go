@@ -1,0 +1,268 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// windowEntries and windowBytes bound the committed entries that stay in
+	// memory. The leader sends only those, and a follower that is further
+	// behind fetches from its peers.
+	windowEntries = 16
+	windowBytes   = 32 << 20
+	// maxMessageBytes bounds an append of more than one entry.
+	maxMessageBytes = 1 << 20
+)
+
+// raftInstance is the library's state.
+type raftInstance struct {
+	// node is nil while the Core waits for its writes before it creates a new
+	// instance, and while it has no position.
+	node     *raft.RawNode
+	id       uint64
+	isLeader bool
+	// storage mirrors the end of the durable log.
+	storage *memoryStorage
+	// windowSizes holds the sizes of the committed entries in storage.
+	windowSizes []int
+	// voteRequest is the entry of the vote request that is being handled.
+	voteRequest entryID
+}
+
+// memoryStorage never offers a snapshot: state sync happens outside Raft.
+type memoryStorage struct {
+	*raft.MemoryStorage
+	hardState *raftpb.HardState
+	confState *raftpb.ConfState
+}
+
+func (s *memoryStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.hardState, s.confState, nil
+}
+
+func (s *memoryStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// raftLogger forwards the library's warnings. Its informational lines number
+// thousands per election in a large cluster.
+type raftLogger struct {
+	*raft.DefaultLogger
+	logger *slog.Logger
+}
+
+func (raftLogger) Infof(string, ...any) {}
+
+func (l raftLogger) Warningf(format string, arguments ...any) {
+	l.logger.Warn("raft library", "message", fmt.Sprintf(format, arguments...))
+}
+
+// resetStorage makes the in-memory log consist of entries, after c.position.
+func (c *Core) resetStorage(entries []*raftpb.Entry) {
+	storage := &memoryStorage{MemoryStorage: raft.NewMemoryStorage()}
+	metadata := &raftpb.SnapshotMetadata{Index: new(c.position.Index), Term: new(c.position.Term)}
+	c.fail(errors.Join(storage.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata}), storage.Append(entries)))
+	c.raft.storage, c.raft.windowSizes = storage, nil
+	c.disk.last = c.position.getEntryID()
+	if len(entries) > 0 {
+		c.disk.last = getEntryID(entries[len(entries)-1])
+	}
+}
+
+func getEntryID(entry *raftpb.Entry) entryID {
+	return entryID{term: entry.GetTerm(), index: entry.GetIndex()}
+}
+
+func (c *Core) hasDurableEntry(id entryID) bool {
+	term, err := c.raft.storage.Term(id.index)
+	return err == nil && term == id.term
+}
+
+// stopRaft discards the library's state, as a crash would. TakeOutput creates a
+// follower from the durable state once the queued writes have finished.
+func (c *Core) stopRaft() {
+	c.raft.node, c.raft.isLeader = nil, false
+	c.disk.dropResponses()
+}
+
+// startRaft creates the library's state from the durable state.
+func (c *Core) startRaft() {
+	state := c.disk.state
+	// The library restores a ConfState in quadratic time. Starting from one
+	// voter and adding the rest in one joint change takes linear time.
+	outgoing := c.position.Membership.getOutgoing()
+	first := c.voters[0]
+	seed := Membership{Members: make([]Member, first+1)}
+	seed.Members[first] = outgoing.Members[first]
+	c.raft.storage.confState = &raftpb.ConfState{Voters: []uint64{makeRaftID(first, seed.Members[first].Incarnation)}}
+	c.raft.storage.hardState = &raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: new(max(state.Commit, c.position.Index))}
+	c.raft.id = makeRaftID(c.config.Self, state.Incarnation)
+	if state.Incarnation == 0 {
+		c.raft.id = MaxReplicas // No member has this id.
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        c.raft.id,
+		Storage:                   c.raft.storage,
+		Applied:                   c.position.Index,
+		HeartbeatTick:             1,
+		ElectionTick:              int(quorumTimeout / getHeartbeatInterval(len(c.voters))),
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxPendingBytes,
+		MaxInflightMsgs:           maxUncommittedEntries,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{DefaultLogger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, logger: c.config.Logger},
+	})
+	if err != nil {
+		c.fail(fmt.Errorf("start raft: %w", err))
+		return
+	}
+	c.raft.node = node
+	if change := buildConfChange(seed, outgoing); len(change.Changes) > 0 {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		node.ApplyConfChange(change)
+		node.ApplyConfChange(&raftpb.ConfChangeV2{})
+	}
+	c.reconfigure(outgoing)
+	c.resetElection()
+}
+
+// reconfigure changes the library's configuration from previous to that of
+// c.position.
+func (c *Core) reconfigure(previous Membership) {
+	next := c.position.Membership
+	if slices.Equal(previous.Members, next.Members) {
+		return
+	}
+	change := buildConfChange(previous, next)
+	if next.isJoint() || len(change.Changes) == 0 {
+		c.raft.node.ApplyConfChange(change)
+		return
+	}
+	// The library makes any change of several ids joint. Replacing non-voters
+	// does not need that.
+	for _, single := range change.Changes {
+		c.raft.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{single}})
+	}
+}
+
+// step passes a message to the library, which refuses only responses from ids
+// outside its configuration.
+func (c *Core) step(m *raftpb.Message) {
+	if err := c.raft.node.Step(m); err != nil && !errors.Is(err, raft.ErrStepPeerNotFound) {
+		c.fail(fmt.Errorf("step raft message %s: %w", m.GetType(), err))
+	}
+}
+
+func (c *Core) isFollower() bool {
+	return c.raft.node.BasicStatus().RaftState == raft.StateFollower
+}
+
+// processReady executes the library's pending work.
+func (c *Core) processReady() {
+	for c.raft.node != nil && c.failure == nil && c.raft.node.HasReady() {
+		ready := c.raft.node.Ready()
+		if ready.SoftState != nil {
+			c.setLeading(ready.RaftState == raft.StateLeader)
+		}
+		var voteRequests []*raftpb.Message
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgVote:
+				// Sent only when the new term is durable, so that a crash
+				// cannot make this replica lead one term twice.
+				voteRequests = append(voteRequests, m)
+			case raftpb.MsgStorageAppend:
+				c.queueWrite(m, voteRequests)
+			case raftpb.MsgStorageApply:
+				c.applyEntries(m)
+			default:
+				c.deliver(m)
+			}
+		}
+	}
+}
+
+// deliver routes a message of the library to this replica or to a peer.
+func (c *Core) deliver(m *raftpb.Message) {
+	if c.raft.node == nil {
+		return
+	}
+	if m.GetTo() == c.raft.id {
+		c.step(m)
+		return
+	}
+	types := getRaftTypes()
+	kind := slices.Index(types[:], m.GetType())
+	peer, incarnation := splitRaftID(m.GetTo())
+	if kind < 0 || incarnation == 0 || incarnation < c.position.Membership.GetMember(peer).Incarnation || !c.recovery.isComplete() {
+		return
+	}
+	outgoing := message{
+		kind: messageKind(kind), peer: peer, fromIncarnation: c.disk.state.Incarnation, toIncarnation: incarnation,
+		term: m.GetTerm(), entry: entryID{term: m.GetLogTerm(), index: m.GetIndex()}, commit: m.GetCommit(),
+		reject: m.GetReject(), rejectHint: m.GetRejectHint(), entries: m.GetEntries(),
+	}
+	switch outgoing.kind {
+	case kindHeartbeat:
+		outgoing.commit = min(outgoing.commit, c.position.Index)
+		var err error
+		if outgoing.entry.term, err = c.raft.storage.Term(outgoing.commit); err != nil {
+			outgoing.commit = 0 // The follower is behind the in-memory window.
+		}
+		fallthrough
+	case kindAppend, kindPreVote:
+		outgoing.clock, outgoing.senderCommit = c.now.Wall, c.position.Index
+	}
+	c.send(&outgoing)
+}
+
+// applyEntries advances c.position over committed, durable entries.
+func (c *Core) applyEntries(m *raftpb.Message) {
+	var joins []join
+	for _, entry := range m.GetEntries() {
+		previous := c.position.Membership
+		applied, err := c.position.advance(entry, c.disk.state.Term)
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		if entry.GetType() != raftpb.EntryNormal {
+			c.reconfigure(previous)
+			c.voters = c.position.Membership.ListReplicas(RoleVoter)
+			joins = append(joins, applied.joins...)
+		}
+		c.raft.windowSizes = append(c.raft.windowSizes, len(entry.GetData()))
+	}
+	for _, response := range m.GetResponses() {
+		c.step(response)
+	}
+	c.trimWindow()
+	c.election.failedTerms = 0
+	c.updateIncarnation(joins)
+}
+
+// trimWindow drops old committed entries from memory.
+func (c *Core) trimWindow() {
+	sizes := c.raft.windowSizes
+	kept, bytes := 0, 0
+	for kept < min(len(sizes), windowEntries) && bytes < windowBytes {
+		kept++
+		bytes += sizes[len(sizes)-kept]
+	}
+	if kept < len(sizes) {
+		c.raft.windowSizes = sizes[len(sizes)-kept:]
+		c.fail(c.raft.storage.Compact(c.position.Index - uint64(kept)))
+	}
+}

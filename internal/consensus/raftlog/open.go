@@ -1,0 +1,184 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const segmentSuffix = ".raft"
+
+// errTornHead means that a segment has no valid record at all.
+var errTornHead = fmt.Errorf("%w: segment has no valid record", ErrCorrupt)
+
+// Open reads the log in directory, or creates an empty one. Everything that the
+// returned Log contains is durable. The caller ensures exclusive access.
+func Open(fileSystem vfs.FS, directory string) (*Log, error) {
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create raft log directory: %w", err)
+	}
+	if err := syncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+		return nil, err
+	}
+	log := &Log{fileSystem: fileSystem, directory: directory, oldestSegment: 1}
+	if err := log.loadSegments(); err != nil {
+		return nil, fmt.Errorf("open raft log %s: %w", directory, err)
+	}
+	// A new segment leaves a torn record behind without truncating a file.
+	if err := log.startSegment(log.state, log.base, log.locations); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return log, nil
+}
+
+// listSegments returns the segment numbers in ascending order.
+func (l *Log) listSegments() ([]uint64, error) {
+	names, err := l.fileSystem.List(l.directory)
+	if err != nil {
+		return nil, err
+	}
+	var segments []uint64
+	for _, name := range names {
+		digits, found := strings.CutSuffix(name, segmentSuffix)
+		if segment, err := strconv.ParseUint(digits, 16, 64); found && err == nil {
+			segments = append(segments, segment)
+		}
+	}
+	slices.Sort(segments)
+	return segments, nil
+}
+
+// loadSegments reads the segments from the newest to the oldest, because each
+// head gives the valid length of its predecessor.
+func (l *Log) loadSegments() error {
+	segments, err := l.listSegments()
+	if err != nil || len(segments) == 0 {
+		return err
+	}
+	newest, err := l.readSegment(segments[len(segments)-1])
+	if errors.Is(err, errTornHead) && len(segments) > 1 {
+		// startSegment was interrupted. The next call overwrites the file.
+		segments = segments[:len(segments)-1]
+		newest, err = l.readSegment(segments[len(segments)-1])
+	}
+	if err != nil {
+		return err
+	}
+	l.oldestSegment, l.segment, l.length = newest.head.oldestSegment, segments[len(segments)-1], newest.length
+	l.state, l.base = newest.head.state, newest.head.base
+	if len(newest.records) > 0 {
+		l.state = newest.records[len(newest.records)-1].state
+	}
+
+	records, successor := newest.records, newest.head
+	for segment := l.segment; segment > l.oldestSegment; segment-- {
+		if !slices.Contains(segments, segment-1) {
+			return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.getPath(segment-1))
+		}
+		content, err := l.readSegment(segment - 1)
+		if err != nil {
+			return err
+		}
+		if uint64(content.length) != successor.previousLength {
+			return fmt.Errorf("%w: %s has %d valid bytes, expected %d", ErrCorrupt, l.getPath(segment-1), content.length, successor.previousLength)
+		}
+		records, successor = append(content.records, records...), content.head
+	}
+	if err := l.indexRecords(records); err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		if segment < l.oldestSegment {
+			if err := l.fileSystem.Remove(l.getPath(segment)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// indexRecords replays records into l.locations.
+func (l *Log) indexRecords(records []entriesRecord) error {
+	for _, record := range records {
+		if len(record.locations) == 0 {
+			continue
+		}
+		first, locations := record.firstIndex, record.locations
+		if first <= l.base.Index {
+			first, locations = l.base.Index+1, locations[min(l.base.Index-first+1, uint64(len(locations))):]
+		}
+		if first > l.getLastIndex()+1 {
+			// Entries that a later record replaces can start beyond the end.
+			continue
+		}
+		l.locations = append(l.locations[:first-l.base.Index-1], locations...)
+	}
+	if l.state.Commit > l.getLastIndex() {
+		return fmt.Errorf("%w: commit index %d exceeds last index %d", ErrCorrupt, l.state.Commit, l.getLastIndex())
+	}
+	return nil
+}
+
+// segmentContent is the valid prefix of a segment.
+type segmentContent struct {
+	head    segmentHead
+	records []entriesRecord
+	length  int64
+}
+
+// readSegment reads a segment and syncs it, since a killed process can leave
+// a complete record that is not yet durable.
+func (l *Log) readSegment(segment uint64) (segmentContent, error) {
+	file, err := l.fileSystem.Open(l.getPath(segment))
+	if err != nil {
+		return segmentContent{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return segmentContent{}, err
+	}
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(file, data); err != nil {
+		return segmentContent{}, err
+	}
+	content, err := parseSegment(data, segment)
+	if err != nil {
+		return segmentContent{}, fmt.Errorf("%s: %w", l.getPath(segment), err)
+	}
+	return content, file.Sync()
+}
+
+func parseSegment(data []byte, segment uint64) (segmentContent, error) {
+	var content segmentContent
+	for {
+		offset := int(content.length)
+		body, valid := findRecord(data, segment, offset)
+		var err error
+		switch {
+		case !valid && hasRecordAfter(data, segment, offset):
+			return content, fmt.Errorf("%w: invalid record at offset %d precedes a valid one", ErrCorrupt, offset)
+		case !valid && offset == 0:
+			return content, errTornHead
+		case !valid:
+			return content, nil
+		case offset == 0 && body[0] != formatVersion:
+			return content, fmt.Errorf("segment has format version %d, expected %d", body[0], formatVersion)
+		case offset == 0:
+			content.head, err = parseHead(body)
+		default:
+			var record entriesRecord
+			record, err = parseEntries(body, segment, content.length+frameBytes)
+			content.records = append(content.records, record)
+		}
+		if err != nil {
+			return content, fmt.Errorf("%w: record at offset %d: %w", ErrCorrupt, offset, err)
+		}
+		content.length += int64(frameBytes + len(body))
+	}
+}

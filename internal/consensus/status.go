@@ -1,0 +1,62 @@
+package consensus
+
+import "time"
+
+// Phase is a replica's progress in recovery.
+type Phase string
+
+const (
+	// PhaseChecking means that the replica is comparing its disk with its
+	// peers', or has not yet reached the commit position that they reported.
+	PhaseChecking Phase = "checking"
+	// PhaseJoining means that the replica has no Raft id, because it is new or
+	// has lost data.
+	PhaseJoining Phase = "joining"
+	// PhaseActive means that the replica is a member and has caught up.
+	PhaseActive Phase = "active"
+	// PhaseRemoved means that a Change has removed the replica.
+	PhaseRemoved Phase = "removed"
+)
+
+// Status describes a replica's view of the cluster.
+type Status struct {
+	Phase Phase
+	Voter bool
+	// Leader is valid if HasLeader is set. It may be this replica.
+	HasLeader   bool
+	Leader      uint32
+	Term        uint64
+	Incarnation uint32
+	// CommitIndex, Height and Timestamp describe the last entry that is
+	// committed and durable on this replica.
+	CommitIndex uint64
+	Height      uint64
+	Timestamp   int64
+	// LeaderClockOffset is the leader's clock minus the local clock, less the
+	// delay of the leader's last message.
+	LeaderClockOffset time.Duration
+}
+
+// GetStatus returns the status as of the last TakeOutput.
+func (c *Core) GetStatus() Status {
+	member := c.position.Membership.GetMember(c.config.Self)
+	status := Status{
+		Phase: PhaseActive, Voter: member.Role == RoleVoter, Term: c.disk.state.Term, Incarnation: c.disk.state.Incarnation,
+		CommitIndex: c.position.Index, Height: c.position.Height, Timestamp: c.position.Timestamp,
+	}
+	switch {
+	case member.Role == RoleNone && member.Incarnation > 0:
+		status.Phase = PhaseRemoved
+	case c.recovery.isJoining:
+		status.Phase = PhaseJoining
+	case c.recovery.isChecking || c.position.Index < c.recovery.floor.index:
+		status.Phase = PhaseChecking
+	}
+	if c.raft.isLeader {
+		status.HasLeader, status.Leader = true, c.config.Self
+	} else if c.hasLeader() {
+		status.HasLeader, status.LeaderClockOffset = true, c.election.leaderClockOffset
+		status.Leader, _ = splitRaftID(c.election.leader)
+	}
+	return status
+}

@@ -1,0 +1,66 @@
+package consensus
+
+import "time"
+
+// Time is a reading of a replica's two clocks.
+type Time struct {
+	// Monotonic has an arbitrary origin and drives every timeout.
+	Monotonic time.Duration
+	// Wall is in microseconds since the Unix epoch. It may be wrong and may step.
+	Wall int64
+}
+
+const (
+	// TickInterval is how often the driver calls Core.Tick.
+	TickInterval = 20 * time.Millisecond
+	// ClockTolerance is how far a leader's clock may be ahead of a follower's.
+	ClockTolerance = 500 * time.Millisecond
+	// maxClockLag is how far a leader's clock may be behind a follower's,
+	// including the delay of the message that carries the reading.
+	maxClockLag = 2 * time.Second
+
+	// electionTimeout is the silence of the leader after which the first
+	// voter campaigns.
+	electionTimeout = time.Second
+	// stallTimeout plus one block interval is the same limit for a leader
+	// that is heard but commits nothing.
+	stallTimeout = 1400 * time.Millisecond
+	// leaseMargin is how long before those timeouts a voter starts to grant
+	// pre-votes, since voters hear the leader's last message at different times.
+	leaseMargin = 350 * time.Millisecond
+	// staggerStep is the delay in which the number of campaigning voters doubles.
+	staggerStep = 200 * time.Millisecond
+	// campaignWindow is how long a pre-vote postpones other campaigns.
+	campaignWindow = 500 * time.Millisecond
+	// quorumTimeout is the period of the leader's CheckQuorum. It exceeds the
+	// time that the relay tree needs to bypass a failed relay.
+	quorumTimeout = 1500 * time.Millisecond
+
+	// idleInterval is the least time between empty blocks.
+	idleInterval = 250 * time.Millisecond
+	// certificateLagLimit plus two block intervals is the age of the newest
+	// certified block beyond which the leader proposes only empty blocks.
+	certificateLagLimit = time.Second
+)
+
+// getBlockInterval grows with the cluster because the library's cost per block
+// is quadratic in the number of voters: 100 ms at 4 voters, 500 ms at 1,000.
+func getBlockInterval(voterCount int) time.Duration {
+	return 100*time.Millisecond + time.Duration(voterCount/50)*TickInterval
+}
+
+func getHeartbeatInterval(voterCount int) time.Duration {
+	return min(getBlockInterval(voterCount), 250*time.Millisecond)
+}
+
+// getClockOffset returns how far the wall clock reading is ahead of t.
+func (t Time) getClockOffset(reading int64) time.Duration {
+	const limit = 1 << 52 // Saturates instead of overflowing a Duration.
+	return time.Duration(min(max(float64(reading)-float64(t.Wall), -limit), limit)) * time.Microsecond
+}
+
+// acceptsClock reports whether a peer with the given reading may lead.
+func (t Time) acceptsClock(reading int64) bool {
+	offset := t.getClockOffset(reading)
+	return offset <= ClockTolerance && offset >= -maxClockLag
+}
