@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
@@ -72,7 +71,7 @@ func (p planner) planCondition(n *node, where Condition) (*condition, error) {
 	case operandCount != 1:
 		return nil, errors.New(`expected exactly one of "value", "parameter", "parent" and "sibling"`)
 	case where.Value != nil:
-		c.literals, err = encodeOperand(getElementType(c.target), c.op == In, where.Value)
+		c.literals, err = encodeLiteral(getElementType(c.target), c.op == In, where.Value)
 	case where.Parameter != "":
 		c.parameter, err = p.declareParameter(parameter{name: where.Parameter, elementType: getElementType(c.target), isList: c.op == In})
 	default:
@@ -83,11 +82,14 @@ func (p planner) planCondition(n *node, where Condition) (*condition, error) {
 
 func (p planner) declareParameter(declared parameter) (*parameter, error) {
 	for _, existing := range p.parameters {
-		if existing.name == declared.name && *existing != declared {
+		if existing.name == declared.name && (existing.elementType != declared.elementType || existing.isList != declared.isList) {
 			return nil, fmt.Errorf("parameter %q has another type in an earlier condition", declared.name)
 		} else if existing.name == declared.name {
 			return existing, nil
 		}
+	}
+	if declared.number = len(p.parameters); declared.number == maxParameterCount {
+		return nil, fmt.Errorf("the query has more than %d parameters", maxParameterCount)
 	}
 	p.parameters = append(p.parameters, &declared)
 	return &declared, schema.CheckName(declared.name)
@@ -117,24 +119,14 @@ func (p planner) planFieldOperand(n *node, c *condition, where Condition) (err e
 	return nil
 }
 
-// encodeOperand returns the key components of a scalar or a list, and none for nil.
-func encodeOperand(elementType schema.Type, isList bool, input any) ([][]byte, error) {
-	if input == nil {
-		return nil, nil
-	}
+// encodeLiteral returns the key components of a scalar or a list.
+func encodeLiteral(elementType schema.Type, isList bool, input any) ([][]byte, error) {
 	elements := []any{input}
 	if isList {
-		list := reflect.ValueOf(input)
-		if list.Kind() != reflect.Slice {
-			return nil, fmt.Errorf("value is a %T, expected a list", input)
-		}
-		if list.Len() > MaxLimit {
-			return nil, fmt.Errorf("list has %d elements, expected at most %d", list.Len(), MaxLimit)
-		}
-		elements = make([]any, list.Len())
-		for index := range elements {
-			elements[index] = list.Index(index).Interface()
-		}
+		elements = listValues(input)
+	}
+	if len(elements) > MaxLimit {
+		return nil, fmt.Errorf("list has %d elements, expected at most %d", len(elements), MaxLimit)
 	}
 	components := make([][]byte, len(elements))
 	for index, element := range elements {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/strictjson"
@@ -19,8 +17,7 @@ type Plan struct {
 	// nodes lists all nodes in execution order, which is preorder.
 	nodes []*node
 	// roots lists the siblings, then the page.
-	roots []*node
-	// parameters is sorted by name.
+	roots      []*node
 	parameters []*parameter
 }
 
@@ -91,10 +88,6 @@ func NewPlan(s *schema.Schema, template []byte) (*Plan, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidQuery, err)
-	}
-	slices.SortFunc(p.parameters, func(a, b *parameter) int { return strings.Compare(a.name, b.name) })
-	for number, parameter := range p.parameters {
-		parameter.number = number
 	}
 	p.planJoinIndex()
 	return p.Plan, nil

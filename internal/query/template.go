@@ -87,7 +87,7 @@ type Condition struct {
 	Op Op `json:"op,omitempty"`
 	// Value is a literal, or a list of literals for In.
 	Value any `json:"value,omitempty"`
-	// Parameter names an entry of Arguments.Parameters.
+	// Parameter names an element of Arguments.Parameters.
 	Parameter string `json:"parameter,omitempty"`
 	// Parent names a field of the parent row, which is a string array for In.
 	Parent string `json:"parent,omitempty"`
