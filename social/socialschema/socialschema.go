@@ -1,5 +1,5 @@
 // Package socialschema holds the bundled schema of a social app: profiles, posts, likes and
-// moderation records. It has no dependencies, so both servers and clients can import it.
+// moderation records, and the query templates of its feeds. It has no dependencies, so both servers and clients can import it.
 package socialschema
 
 import _ "embed" // for go:embed
