@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -171,6 +172,10 @@ func (c *call) recordSuccess(accepted *attempt) {
 
 func (c *call) recordFailure(failed *attempt, failure *Failure) {
 	failure.Endpoint = failed.target.name
+	if failure.Kind == Outdated {
+		c.worst = cmp.Or(c.worst, failure)
+		return
+	}
 	if c.pool.config.OnFailure != nil {
 		c.pool.config.OnFailure(failure)
 	}

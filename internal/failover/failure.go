@@ -16,6 +16,9 @@ const (
 	Unreachable Kind = iota
 	// Overloaded means that the replica shed the request.
 	Overloaded
+	// Outdated means that the response was right for its request, but the caller's needs have
+	// changed since. The endpoint is not at fault.
+	Outdated
 	// Behind means that the replica has no acceptable root or result yet.
 	Behind
 	// Incompatible means that the response has an unknown format version.

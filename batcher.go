@@ -1,0 +1,130 @@
+package proofjoin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/failover"
+	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+const (
+	// batchDelay is how long a write waits for others to share its request. A block takes far longer.
+	batchDelay = 5 * time.Millisecond
+	// A batch is sent as soon as it reaches one of these sizes. With one more write of
+	// write.MaxBytes, it is still within the limits of package api.
+	maxBatchCount = 1024
+	maxBatchBytes = 1 << 20
+)
+
+// errPending is the failure of an attempt whose response proves that a write has not executed yet.
+var errPending = errors.New("no block includes the write yet")
+
+// submission is one effort, of at most Options.Timeout, to get the result of a write.
+type submission struct {
+	write *PendingWrite
+	done  chan struct{}
+	// receipt and err are valid once done is closed. Only the batch's goroutine uses isFinished.
+	receipt    Receipt
+	err        error
+	isFinished bool
+}
+
+func (s *submission) finish(receipt Receipt, err error) {
+	s.receipt, s.err, s.isFinished = receipt, err, true
+	close(s.done)
+}
+
+// writeBatcher coalesces the writes of all sessions into requests, in the order of their arrival.
+type writeBatcher struct {
+	client *Client
+	// mutex guards the batch that has not been sent yet.
+	mutex      sync.Mutex
+	batch      []*submission
+	batchBytes int
+}
+
+func (b *writeBatcher) enqueue(pending *PendingWrite) *submission {
+	added := &submission{write: pending, done: make(chan struct{})}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.batch, b.batchBytes = append(b.batch, added), b.batchBytes+len(pending.data)
+	if len(b.batch) >= maxBatchCount || b.batchBytes >= maxBatchBytes {
+		b.flush()
+	} else if len(b.batch) == 1 {
+		time.AfterFunc(batchDelay, func() {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			b.flush()
+		})
+	}
+	return added
+}
+
+// flush requires the mutex.
+func (b *writeBatcher) flush() {
+	if len(b.batch) > 0 {
+		go b.client.sendBatch(b.batch)
+	}
+	b.batch, b.batchBytes = nil, 0
+}
+
+// sendBatch finishes every submission. Each attempt sends the writes that still lack a result.
+func (c *Client) sendBatch(batch []*submission) {
+	ctx, cancel := context.WithTimeout(c.background, c.options.Timeout)
+	defer cancel()
+	response, err := c.call(ctx, c.writePool, failover.Request{Path: api.WritePath, Prepare: func() ([]byte, failover.Verifier) {
+		sent := slices.DeleteFunc(slices.Clone(batch), func(s *submission) bool { return s.isFinished })
+		known := c.trust.newest.Load()
+		request := api.WriteRequest{KnownHeight: getHeight(known), Writes: make([][]byte, len(sent))}
+		keys := make([]write.ResultKey, len(sent))
+		for index, unfinished := range sent {
+			request.Writes[index], keys[index] = unfinished.write.data, write.ResultKey(unfinished.write.id)
+		}
+		return request.Append(nil), func(response *failover.Response) error {
+			var proof trie.Proof
+			header, err := c.verifyResponse(response.Body(), known, &proof)
+			if err != nil {
+				return err
+			}
+			results, err := write.ReadResults(&proof, keys, header.Timestamp)
+			if err != nil {
+				return rejectResponse(err)
+			}
+			c.time.Observe(header.Timestamp, c.readClock())
+			return finishSubmissions(sent, results, header.Height)
+		}
+	}})
+	if err == nil {
+		response.Release()
+	}
+	for _, unfinished := range batch {
+		if !unfinished.isFinished {
+			unfinished.finish(Receipt{}, &UnknownOutcomeError{unfinished.write.id, err})
+		}
+	}
+}
+
+// finishSubmissions needs no fresh root: a result, or an expiry, is final under any certified one.
+func finishSubmissions(sent []*submission, results []write.Result, height uint64) error {
+	pendingCount := 0
+	for index, result := range results {
+		switch current := sent[index]; {
+		case current.isFinished:
+		case result.Status == write.Pending:
+			pendingCount++
+		default:
+			current.finish(current.write.session.finishWrite(current.write.id, result, height))
+		}
+	}
+	if pendingCount > 0 {
+		return failover.Fail(failover.Behind, fmt.Errorf("%w: %d of %d are pending at height %d", errPending, pendingCount, len(sent), height))
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package proofjoin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/query"
+)
+
+// Operator compares a field with an operand in Builder.Where.
+type Operator = query.Op
+
+// The operators. On a string array, Equal and In test its elements. Absent and Present take nil.
+const (
+	Equal          = query.Equal
+	In             = query.In
+	Greater        = query.Greater
+	GreaterOrEqual = query.GreaterOrEqual
+	Less           = query.Less
+	LessOrEqual    = query.LessOrEqual
+	Prefix         = query.Prefix
+	Absent         = query.Absent
+	Present        = query.Present
+)
+
+// Parameter is an operand whose value Query.Bind supplies under this name.
+type Parameter string
+
+// Parent is an operand whose value is this field of the row to which the builder is joined.
+type Parent string
+
+// SiblingField is an operand of In: the values of Field in the rows of the sibling called Name.
+type SiblingField struct{ Name, Field string }
+
+// Builder describes the rows of one collection, and what is joined to each. It is immutable: each
+// method returns a changed copy. Mistakes surface as ErrInvalidRequest when the query runs.
+type Builder struct{ template query.Template }
+
+// From selects the documents of collection.
+func From(collection string) Builder {
+	return Builder{query.Template{Node: query.Node{Collection: collection}}}
+}
+
+// Where adds a condition. operand is a Parameter, a Parent, a SiblingField or a literal value.
+func (b Builder) Where(field string, operator Operator, operand any) Builder {
+	condition := query.Condition{Field: field, Op: operator}
+	switch operand := operand.(type) {
+	case Parameter:
+		condition.Parameter = string(operand)
+	case Parent:
+		condition.Parent = string(operand)
+	case SiblingField:
+		condition.Sibling, condition.Select = operand.Name, operand.Field
+	case time.Time:
+		condition.Value = operand.Truncate(time.Microsecond)
+	default:
+		condition.Value = operand
+	}
+	b.template.Where = append(slices.Clip(b.template.Where), condition)
+	return b
+}
+
+// OrderBy sorts in ascending order by fields or embedded counts. An index must have that order.
+func (b Builder) OrderBy(fields ...string) Builder {
+	b.template.OrderBy = slices.Clone(fields)
+	return b
+}
+
+// Descending reverses the order.
+func (b Builder) Descending() Builder {
+	b.template.Descending = true
+	return b
+}
+
+// Limit sets the largest number of rows, for each parent row in a join. The default is 100.
+func (b Builder) Limit(limit int) Builder {
+	b.template.Limit = limit
+	return b
+}
+
+// UseIndex restricts the planner to one index.
+func (b Builder) UseIndex(name string) Builder {
+	b.template.Index = name
+	return b
+}
+
+// Count returns the number of matching documents instead of rows. It needs a countable index.
+func (b Builder) Count() Builder {
+	b.template.Count = true
+	return b
+}
+
+// Sum returns the number of matching documents and the sum of field, which an index must sum.
+func (b Builder) Sum(field string) Builder {
+	b.template.Sum = field
+	return b
+}
+
+// Join runs joined for each row. Row.GetJoin returns its result by name.
+func (b Builder) Join(name string, joined Builder) Builder {
+	node := b.adoptNode(name, joined)
+	b.template.Join = append(slices.Clip(b.template.Join), node)
+	return b
+}
+
+// Exclude drops each row for which excluded finds a document, and proves each exclusion.
+func (b Builder) Exclude(excluded Builder) Builder {
+	node := b.adoptNode("", excluded)
+	b.template.Exclude = append(slices.Clip(b.template.Exclude), node)
+	return b
+}
+
+// ScanLimit sets the largest number of rows that Exclude examines.
+func (b Builder) ScanLimit(limit int) Builder {
+	b.template.ScanLimit = limit
+	return b
+}
+
+// Sibling runs sibling once, before the page, in the same proof. Result.Sibling returns its result.
+func (b Builder) Sibling(name string, sibling Builder) Builder {
+	node := b.adoptNode(name, sibling)
+	b.template.Siblings = append(slices.Clip(b.template.Siblings), node)
+	return b
+}
+
+// adoptNode returns the node of child, and moves its siblings to b: they exist only at the top level.
+func (b *Builder) adoptNode(name string, child Builder) query.Node {
+	b.template.Siblings = slices.Concat(b.template.Siblings, child.template.Siblings)
+	child.template.Name = name
+	return child.template.Node
+}
+
+// Build returns the query whose page is b.
+func (b Builder) Build() Query { return newQuery(&b.template) }

@@ -1,0 +1,227 @@
+package proofjoin
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/failover"
+	"github.com/proofjoin/proofjoin/internal/freshness"
+	"github.com/proofjoin/proofjoin/internal/manifest"
+	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// Defaults of Options.
+const (
+	DefaultMaxAge          = 5 * time.Second
+	DefaultTimeout         = 10 * time.Second
+	DefaultWriteLifetime   = 30 * time.Second
+	DefaultActiveEndpoints = 4
+)
+
+const (
+	// A read is hedged early enough to hide a replica that has lost power. A write takes a block.
+	minReadHedgeDelay  = 30 * time.Millisecond
+	minWriteHedgeDelay = 750 * time.Millisecond
+	// maxWriteLifetime leaves room for the error of the client's estimate of cluster time.
+	maxWriteLifetime = write.MaxLifetime - 2*confirmationAge
+)
+
+// Options configures a Client. The zero value is ready to use.
+type Options struct {
+	// Endpoints replaces the base URLs of cluster.json, with those of load balancers, for example.
+	Endpoints []string
+	// ActiveEndpoints is the number of endpoints, chosen at random, that share the requests while
+	// they work. A server-side client with much traffic sets it to the number of endpoints.
+	ActiveEndpoints int
+	// MaxAge is the freshness bound of new sessions.
+	MaxAge time.Duration
+	// Timeout limits each call, retries included. A context can only shorten it.
+	Timeout time.Duration
+	// MaxAttempts limits the HTTP requests of one call, unless it is 0. 1 disables retries and hedges.
+	MaxAttempts int
+	// WriteLifetime is how long after its signing a write can execute, and so how long its outcome
+	// can stay unknown. It is at most 40 seconds.
+	WriteLifetime time.Duration
+	// DistrustWallClock makes the first call wait for a nonce exchange, which takes one block.
+	// Without it, a client whose clock is slow by d can be given a first root that is d too old.
+	DistrustWallClock bool
+	// PreferVerifiedRoot asks for the newest root that the client has verified for as long as it
+	// is within the freshness bound. It saves a pairing, about 1 ms, per block, and costs freshness.
+	PreferVerifiedRoot bool
+	// Clock replaces the system's clocks in decisions about freshness and expiry, but not in timeouts.
+	Clock Clock
+	// Transport replaces the client's own HTTP transport. TLSConfig configures the latter.
+	Transport http.RoundTripper
+	TLSConfig *tls.Config
+	// OnFailure, unless nil, is called for each failed attempt, also if a retry hides it. err has
+	// one of this package's classes. It may be called concurrently and must not block.
+	OnFailure func(endpoint string, err error)
+}
+
+// Client holds what all sessions of a process share: connections, verified certificates, the
+// schema, query plans and the estimate of cluster time. It is safe for concurrent use.
+type Client struct {
+	options Options
+	// Reads and writes have separate pools, because a replica that is cut off still serves reads.
+	readPool, writePool *failover.Pool
+	trust               *trustStore
+	time                freshness.Estimator
+	schema              atomic.Pointer[schemaCache]
+	plans               query.Cache
+	batcher             writeBatcher
+	clockTask           backgroundTask
+	epochTask           backgroundTask
+	// background is the context of the requests that no single call owns. Close cancels it.
+	background       context.Context
+	cancelBackground context.CancelFunc
+	ownTransport     *http.Transport
+}
+
+// Open returns a client for the cluster.json at path. It sends no request.
+func Open(path string, options Options) (*Client, error) {
+	cluster, err := manifest.Load(path)
+	if err != nil {
+		return nil, classifyLocalError(err)
+	}
+	return newClient(cluster, options)
+}
+
+// NewClient is Open for the content of a cluster.json, which an app usually embeds.
+func NewClient(clusterJSON []byte, options Options) (*Client, error) {
+	cluster, err := manifest.Parse(clusterJSON)
+	if err != nil {
+		return nil, classifyLocalError(fmt.Errorf("cluster.json: %w", err))
+	}
+	return newClient(cluster, options)
+}
+
+func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
+	if err := options.applyDefaults(cluster); err != nil {
+		return nil, err
+	}
+	signers, err := cluster.NewSignerSet()
+	if err != nil {
+		return nil, fmt.Errorf("cluster.json: %w", err)
+	}
+	client := &Client{options: options, trust: newTrustStore(cluster.ClusterID, signers)}
+	client.batcher.client = client
+	config := failover.Config{
+		Endpoints: options.Endpoints, ActiveCount: options.ActiveEndpoints, Transport: options.Transport,
+		MinHedgeDelay: minReadHedgeDelay, MaxAttempts: options.MaxAttempts,
+	}
+	if config.Transport == nil {
+		client.ownTransport = newTransport(options.TLSConfig)
+		config.Transport = client.ownTransport
+	}
+	if options.OnFailure != nil {
+		config.OnFailure = func(failure *failover.Failure) { options.OnFailure(failure.Endpoint, classifyFailure(failure)) }
+	}
+	if client.readPool, err = failover.NewPool(config); err != nil {
+		return nil, err
+	}
+	config.MinHedgeDelay = minWriteHedgeDelay
+	if client.writePool, err = failover.NewPool(config); err != nil {
+		return nil, err
+	}
+	client.background, client.cancelBackground = context.WithCancel(context.Background())
+	return client, nil
+}
+
+func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
+	if o.MaxAge < 0 || o.Timeout < 0 || o.MaxAttempts < 0 || o.ActiveEndpoints < 0 {
+		return fmt.Errorf("MaxAge is %v, Timeout %v, MaxAttempts %d and ActiveEndpoints %d, expected no negative value",
+			o.MaxAge, o.Timeout, o.MaxAttempts, o.ActiveEndpoints)
+	}
+	if o.WriteLifetime < 0 || o.WriteLifetime > maxWriteLifetime {
+		return fmt.Errorf("WriteLifetime is %v, expected 0 to %v", o.WriteLifetime, maxWriteLifetime)
+	}
+	if len(o.Endpoints) == 0 {
+		o.Endpoints = cluster.Endpoints
+	}
+	if o.Clock == nil {
+		o.Clock = systemClock{time.Now()}
+	}
+	o.ActiveEndpoints = cmp.Or(o.ActiveEndpoints, DefaultActiveEndpoints)
+	o.MaxAge = cmp.Or(o.MaxAge, DefaultMaxAge)
+	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
+	o.WriteLifetime = cmp.Or(o.WriteLifetime, DefaultWriteLifetime)
+	return nil
+}
+
+func newTransport(tlsConfig *tls.Config) *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		TLSClientConfig:     tlsConfig,
+		TLSHandshakeTimeout: DefaultTimeout,
+		// Concurrent calls each need a connection; keeping them all avoids reconnecting under load.
+		MaxIdleConnsPerHost: 1024,
+		IdleConnTimeout:     50 * time.Second,
+		// Replicas do not compress.
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: 64 << 10,
+	}
+}
+
+// Close stops the client's background requests and closes its idle connections. Writes that are
+// in flight end with an unknown outcome.
+func (c *Client) Close() {
+	c.cancelBackground()
+	if c.ownTransport != nil {
+		c.ownTransport.CloseIdleConnections()
+	}
+}
+
+// call runs request on pool, and gives its error a class.
+func (c *Client) call(ctx context.Context, pool *failover.Pool, request failover.Request) (*failover.Response, error) {
+	response, err := pool.Call(ctx, request)
+	var failure *failover.Failure
+	if !errors.As(err, &failure) {
+		return response, err
+	}
+	err = classifyFailure(failure)
+	if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {
+		err = fmt.Errorf("%w (%w)", err, ctx.Err())
+	}
+	return nil, err
+}
+
+// classifyFailure returns failure wrapped with its class of error, unless it has one already.
+func classifyFailure(failure *failover.Failure) error {
+	var refusal *api.Refusal
+	isRefusal := errors.As(failure, &refusal)
+	class := ErrUnavailable
+	switch {
+	case failure.Kind == failover.Overloaded:
+		return fmt.Errorf("%w: %w: %w", ErrUnavailable, ErrOverloaded, failure)
+	case failure.Kind == failover.Unreachable:
+	case failure.Kind == failover.Invalid:
+		class = ErrInvalidProof
+	case failure.Kind == failover.Incompatible || isRefusal && refusal.Code == api.UpgradeRequired:
+		class = ErrUpgradeRequired
+	case isRefusal && refusal.Code == api.NotRetained:
+		class = ErrNotRetained
+	case failure.Kind == failover.Refused:
+		class = ErrInvalidRequest
+	case !errors.Is(failure, errPending):
+		class = ErrStaleRoot
+	}
+	if errors.Is(failure, class) {
+		return failure
+	}
+	return fmt.Errorf("%w: %w", class, failure)
+}
+
+func classifyLocalError(err error) error {
+	if errors.Is(err, manifest.ErrUnknownVersion) {
+		return fmt.Errorf("%w: %w", ErrUpgradeRequired, err)
+	}
+	return err
+}

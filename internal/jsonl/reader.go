@@ -1,0 +1,140 @@
+package jsonl
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"iter"
+	"slices"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/proofjoin/proofjoin/internal/manifest"
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// MaxLineBytes limits a line. It holds the largest document with every byte escaped.
+const MaxLineBytes = 1 << 20
+
+// Reader streams the documents of a plain or gzip-compressed file. It accepts a byte order mark,
+// CRLF and blank lines. Each error names its line.
+type Reader struct {
+	schema     *schema.Schema
+	importer   *manifest.Key
+	scanner    *bufio.Scanner
+	lineNumber int
+	digest     hash.Hash
+	isAmended  bool
+}
+
+// NewReader returns a reader of input. If importer is not nil, a record of that key's own account
+// is amended so that the key remains an admin's: an export of another cluster would otherwise lock
+// out the operator who imports it.
+func NewReader(input io.Reader, current *schema.Schema, importer *manifest.Key) (*Reader, error) {
+	buffered := bufio.NewReaderSize(input, 1<<16)
+	magic, err := buffered.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	input = buffered
+	if string(magic) == "\x1f\x8b" {
+		if input, err = gzip.NewReader(buffered); err != nil {
+			return nil, err
+		}
+	}
+	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, MaxLineBytes+len("\r\n"))
+	return &Reader{schema: current, importer: importer, scanner: scanner, digest: sha256.New()}, nil
+}
+
+// LineNumber returns the number of the last line that was read, counted from 1.
+func (r *Reader) LineNumber() int { return r.lineNumber }
+
+// GetDigest returns a hash of the lines that were read, without their line endings.
+func (r *Reader) GetDigest() []byte { return r.digest.Sum(nil) }
+
+// HasAmendedImporter reports whether a record of the importer's account was changed; see NewReader.
+func (r *Reader) HasAmendedImporter() bool { return r.isAmended }
+
+// SkipLine reads one line without parsing it. It returns io.EOF at the end of the input.
+func (r *Reader) SkipLine() error {
+	if r.scanner.Scan() {
+		r.lineNumber++
+		r.digest.Write(r.scanner.Bytes())
+		r.digest.Write([]byte{'\n'})
+		return nil
+	}
+	switch err := r.scanner.Err(); {
+	case err == nil:
+		return io.EOF
+	case errors.Is(err, bufio.ErrTooLong):
+		return fmt.Errorf("line %d: it exceeds %d bytes; expected one JSON object on each line", r.lineNumber+1, MaxLineBytes)
+	default:
+		return fmt.Errorf("line %d: %w", r.lineNumber+1, err)
+	}
+}
+
+// Read returns the next document, or io.EOF at the end of the input.
+func (r *Reader) Read() (schema.Document, error) {
+	for {
+		if err := r.SkipLine(); err != nil {
+			return schema.Document{}, err
+		}
+		// Concatenated files have a byte order mark on later lines too.
+		line := bytes.TrimSpace(bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff")))
+		if len(line) == 0 {
+			continue
+		}
+		document, err := ParseLine(r.schema, line)
+		if err == nil && document.Collection == schema.AccountsName {
+			document, err = r.checkAccount(document)
+		}
+		if err != nil {
+			// A read error, such as that of a truncated gzip file, explains a partial last line.
+			return schema.Document{}, fmt.Errorf("line %d: %w", r.lineNumber, cmp.Or(r.scanner.Err(), err))
+		}
+		return document, nil
+	}
+}
+
+// All iterates over the documents, and ends after the first error.
+func (r *Reader) All() iter.Seq2[schema.Document, error] {
+	return func(yield func(schema.Document, error) bool) {
+		for {
+			document, err := r.Read()
+			if errors.Is(err, io.EOF) || !yield(document, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (r *Reader) checkAccount(document schema.Document) (schema.Document, error) {
+	account, err := write.DecodeAccount(r.schema, document.Key, document.Body)
+	if err == nil {
+		err = account.Validate()
+	}
+	if err != nil || r.importer == nil || account.Owner != r.importer.Account {
+		return document, err
+	}
+	key := r.importer.PublicKey()
+	if slices.Contains(account.Keys, key) && slices.Contains(account.Roles, write.RoleAdmin) && !account.Suspended {
+		return document, nil
+	}
+	if !slices.Contains(account.Keys, key) {
+		account.Keys = append(account.Keys, key)
+	}
+	if !slices.Contains(account.Roles, write.RoleAdmin) {
+		account.Roles = append(account.Roles, write.RoleAdmin)
+	}
+	account.Suspended, r.isAmended = false, true
+	return account.Encode(r.schema), account.Validate()
+}

@@ -1,0 +1,156 @@
+package proofjoin
+
+import (
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// Fields maps names to values. A value is a string, an integer, a bool, a time.Time, a []string or,
+// in a JSON field, anything that encoding/json marshals. An absent field is omitted or nil.
+type Fields = map[string]any
+
+// Operation is one step of an atomic write. It is checked against the schema when it is written.
+type Operation struct {
+	encoded write.Operation
+	// fields, if not nil, is encoded into the key and body, and expected into a condition.
+	fields, expected Fields
+}
+
+func newDocumentOperation(kind write.Kind, collection string, fields Fields) Operation {
+	if fields == nil {
+		fields = Fields{}
+	}
+	return Operation{encoded: write.Operation{Kind: kind, Collection: collection}, fields: fields}
+}
+
+// Put creates or replaces a document. The cluster sets the collection's block time field, if any.
+func Put(collection string, document Fields) Operation {
+	return newDocumentOperation(write.Put, collection, document)
+}
+
+// Delete removes the document with the primary key fields in key, if it exists.
+func Delete(collection string, key Fields) Operation {
+	return newDocumentOperation(write.Delete, collection, key)
+}
+
+// Takedown is Delete for a moderator. The key can never be written again.
+func Takedown(collection string, key Fields) Operation {
+	return newDocumentOperation(write.Takedown, collection, key)
+}
+
+// Check changes nothing. With a condition, it makes the write depend on another document.
+func Check(collection string, key Fields) Operation {
+	return newDocumentOperation(write.Check, collection, key)
+}
+
+// IfAbsent makes the write fail as "condition_failed" if the operation's document exists.
+func (o Operation) IfAbsent() Operation {
+	o.encoded.Condition, o.expected = write.Condition{Kind: write.IfAbsent}, nil
+	return o
+}
+
+// IfPresent makes the write fail as "condition_failed" unless the operation's document exists.
+func (o Operation) IfPresent() Operation {
+	o.encoded.Condition, o.expected = write.Condition{Kind: write.IfPresent}, nil
+	return o
+}
+
+// IfUnchanged makes the write fail as "condition_failed" unless the operation's document has
+// exactly the fields of document, as an earlier query returned them.
+func (o Operation) IfUnchanged(document Fields) Operation {
+	o.encoded.Condition, o.expected = write.Condition{Kind: write.IfBodyHash}, document
+	return o
+}
+
+func newAccountOperation(kind write.Kind, account Account) Operation {
+	return Operation{encoded: write.Operation{Kind: kind, Account: &account}}
+}
+
+// CreateAccount creates an account. It needs the role "registrar", or "admin" if account has roles.
+func CreateAccount(account Account) Operation {
+	return newAccountOperation(write.CreateAccount, account)
+}
+
+// AddKeys lets more keys sign for the account owner.
+func AddKeys(owner string, keys ...PublicKey) Operation {
+	return newAccountOperation(write.AddKeys, Account{Owner: owner, Keys: keys})
+}
+
+// RevokeKeys removes keys from the account owner. At least one must remain.
+func RevokeKeys(owner string, keys ...PublicKey) Operation {
+	return newAccountOperation(write.RevokeKeys, Account{Owner: owner, Keys: keys})
+}
+
+// ReplaceKeys makes keys the only keys of the account owner. Its recovery key may sign this.
+func ReplaceKeys(owner string, keys ...PublicKey) Operation {
+	return newAccountOperation(write.ReplaceKeys, Account{Owner: owner, Keys: keys})
+}
+
+// SetRecoveryKey sets the recovery key of the account owner, or removes it if key is nil.
+func SetRecoveryKey(owner string, key *PublicKey) Operation {
+	return newAccountOperation(write.SetRecoveryKey, Account{Owner: owner, RecoveryKey: key})
+}
+
+// SetRoles replaces the roles of the account owner. It needs the role "admin".
+func SetRoles(owner string, roles ...string) Operation {
+	return newAccountOperation(write.SetRoles, Account{Owner: owner, Roles: roles})
+}
+
+// SetSuspended suspends or reinstates the account owner. It needs the role "moderator".
+func SetSuspended(owner string, suspended bool) Operation {
+	return newAccountOperation(write.SetSuspended, Account{Owner: owner, Suspended: suspended})
+}
+
+// SetWriteLimit limits the operations per minute of the account owner; 0 removes the limit.
+// It needs the role "moderator".
+func SetWriteLimit(owner string, operationsPerMinute int) Operation {
+	return newAccountOperation(write.SetWriteLimit, Account{Owner: owner, WriteLimit: operationsPerMinute})
+}
+
+// SetSchema replaces the schema with a compatible one. It needs the role "admin", and must be the
+// only operation of its write.
+func SetSchema(schemaJSON []byte) Operation {
+	return Operation{encoded: write.Operation{Kind: write.SetSchema, Body: schemaJSON}}
+}
+
+// NewEncodedOperation wraps an operation that is already in wire form. It is for this module's
+// tools, such as import.
+func NewEncodedOperation(encoded write.Operation) Operation { return Operation{encoded: encoded} }
+
+func encodeOperations(current *schema.Schema, operations []Operation) ([]write.Operation, error) {
+	encoded := make([]write.Operation, len(operations))
+	for index, operation := range operations {
+		var err error
+		if encoded[index], err = operation.encode(current); err != nil {
+			return nil, fmt.Errorf("operation %d: %w", index, err)
+		}
+	}
+	return encoded, nil
+}
+
+func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
+	encoded := o.encoded
+	if o.fields == nil {
+		return encoded, nil
+	}
+	collection, err := current.FindCollection(encoded.Collection)
+	if err != nil {
+		return encoded, err
+	}
+	if encoded.Condition.Kind == write.IfBodyHash {
+		expected, err := collection.Encode(o.expected)
+		if err != nil {
+			return encoded, fmt.Errorf("condition: %w", err)
+		}
+		encoded.Condition = write.NewBodyCondition(expected.Body)
+	}
+	if encoded.Kind != write.Put {
+		encoded.Key, err = collection.EncodeKey(o.fields)
+		return encoded, err
+	}
+	document, err := collection.Encode(o.fields)
+	encoded.Key, encoded.Body = document.Key, document.Body
+	return encoded, err
+}

@@ -1,0 +1,162 @@
+package proofjoin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/failover"
+	"github.com/proofjoin/proofjoin/internal/schema"
+)
+
+// transitMargin is the part of the freshness bound that a request reserves for the way back.
+const transitMargin = 0.05
+
+// Querier is a source of verified answers: a *Session or a *Snapshot.
+type Querier interface {
+	Query(ctx context.Context, query Query) (*Result, error)
+}
+
+// Query returns the verified answer of query, under a root that is within the session's freshness
+// bound and not below its height.
+func (s *Session) Query(ctx context.Context, query Query) (*Result, error) {
+	return s.client.read(ctx, s.newReadScope(), &query)
+}
+
+// readScope says which roots a read accepts: that of snapshot if it is not nil, and otherwise any
+// within maxAge and, if session is not nil, at or above its height.
+type readScope struct {
+	snapshot *Snapshot
+	session  *Session
+	maxAge   time.Duration
+	lease    bool
+}
+
+func (s *Session) newReadScope() readScope {
+	return readScope{session: s, maxAge: time.Duration(s.maxAge.Load())}
+}
+
+// read returns the verified answer of query or, if query is nil, a result that has only the schema.
+func (c *Client) read(ctx context.Context, scope readScope, query *Query) (*Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	var request api.QueryRequest
+	if query != nil {
+		err := c.useSchema(ctx, scope, func(current *schema.Schema) error { return query.encode(&c.plans, current, &request) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	call := failover.Request{Path: api.QueryPath}
+	if err := c.prepareScope(ctx, scope, &call); err != nil {
+		return nil, err
+	}
+	var result *Result
+	call.Prepare = func() ([]byte, failover.Verifier) {
+		attempt := &readAttempt{client: c, scope: scope, request: request, cached: c.schema.Load()}
+		return attempt.encodeRequest(), func(response *failover.Response) (err error) {
+			result, err = attempt.verify(ctx, response)
+			return err
+		}
+	}
+	_, err := c.call(ctx, c.readPool, call)
+	return result, err
+}
+
+func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failover.Request) error {
+	switch {
+	case scope.snapshot != nil && scope.snapshot.height == 0:
+		return fmt.Errorf("%w: the height of a snapshot is 0, expected at least 1", ErrInvalidRequest)
+	case scope.snapshot != nil:
+		call.Preferred = scope.snapshot.leaseEndpoint
+		return nil
+	case scope.maxAge <= 0:
+		return fmt.Errorf("%w: the freshness bound is %v, expected more than 0", ErrInvalidRequest, scope.maxAge)
+	}
+	call.OnBehind = c.suspectClock
+	if c.options.DistrustWallClock && !c.time.IsSynchronized() {
+		return c.synchronizeClock(ctx)
+	}
+	return nil
+}
+
+// readAttempt is one request, with what it told the replica that the client already has.
+type readAttempt struct {
+	client  *Client
+	scope   readScope
+	request api.QueryRequest
+	known   *certificate.Header
+	cached  *schemaCache
+}
+
+func (a *readAttempt) encodeRequest() []byte {
+	root := &a.request.Root
+	if snapshot := a.scope.snapshot; snapshot != nil {
+		a.known, root.Height, root.Lease = snapshot.header.Load(), snapshot.height, snapshot.leaseEndpoint != ""
+	} else {
+		a.known, root.Lease, root.PreferKnown = a.client.trust.newest.Load(), a.scope.lease, a.client.options.PreferVerifiedRoot
+		root.MinTimestamp = a.client.time.Estimate(a.client.readClock()) - int64(float64(a.scope.maxAge.Microseconds())*(1-transitMargin))
+	}
+	if a.scope.session != nil {
+		root.MinHeight = a.scope.session.Height()
+	}
+	root.KnownHeight = getHeight(a.known)
+	if a.cached != nil {
+		a.request.SchemaHash = a.cached.schema.Hash
+	}
+	const fixedBytes = 96
+	return a.request.Append(make([]byte, 0, fixedBytes+len(a.request.Template)+len(a.request.Arguments)+len(a.request.Cursor)))
+}
+
+// verify checks the root's age and height last, so that they hold when the answer is delivered,
+// and so that a response that fails any check leaves the session as it was.
+func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (_ *Result, err error) {
+	start := time.Now()
+	workspace := newWorkspace()
+	defer func() {
+		if err != nil {
+			workspace.release()
+		}
+	}()
+	header, err := a.client.verifyResponse(response.Body(), a.known, &workspace.proof)
+	if err != nil {
+		return nil, err
+	}
+	cache, err := a.client.resolveSchema(&workspace.proof, a.cached, header.Height)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{schema: cache.schema, header: header, response: response, workspace: workspace}
+	result.Info = Info{
+		Height: header.Height, RootTime: header.Time().UTC(), StateRoot: header.StateRoot,
+		ResponseBytes: len(response.Body()), Endpoint: response.Endpoint,
+	}
+	if len(a.request.Template) > 0 {
+		if err := result.execute(&a.client.plans, &a.request); err != nil {
+			return nil, rejectResponse(err)
+		}
+	}
+	result.VerificationTime = time.Since(start)
+	if err := a.acceptHeader(ctx, header); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Header) error {
+	if a.scope.snapshot != nil {
+		return a.scope.snapshot.acceptHeader(header)
+	}
+	if header.Height < a.request.Root.MinHeight {
+		return rejectResponse(fmt.Errorf("%w: its height is %d, expected at least %d", ErrStaleRoot, header.Height, a.request.Root.MinHeight))
+	}
+	if err := a.client.checkFreshness(ctx, header, a.scope.maxAge); err != nil {
+		return err
+	}
+	if session := a.scope.session; session != nil && !session.raiseHeight(header.Height) {
+		return failover.Fail(failover.Outdated, fmt.Errorf("%w: a concurrent call raised the session from height %d to %d", ErrStaleRoot, header.Height, session.Height()))
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package proofjoin
+
+import (
+	"encoding/base64"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/failover"
+	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// Info describes how an answer was proven.
+type Info struct {
+	// Height, RootTime and StateRoot are those of the certified header.
+	Height    uint64
+	RootTime  time.Time
+	StateRoot [32]byte
+	// ResponseBytes is the size of the HTTP body. ProofBytes is that minus the bytes of the
+	// distinct documents in the answer.
+	ResponseBytes, ProofBytes int
+	// VerificationTime covers the certificate, if it was new, the hashes and the query's execution.
+	VerificationTime time.Duration
+	// Endpoint is the base URL that answered.
+	Endpoint string
+}
+
+// Rows is the result of a page, a join or a sibling: Len, At and All give its rows, and Count and
+// Sum its aggregates. IsTruncated reports that an exclusion reached its scan limit.
+type Rows = query.Rows
+
+// Row is a document or, unless Exists, its proven absence. GetString, GetInt, GetBool and GetTime
+// return a field, Fields all of them, and GetJoin a join. They panic on an undeclared name.
+type Row = query.Row
+
+// Result is a verified answer. It is a view of the response, and copies a field only when it is read.
+type Result struct {
+	Info
+	answer    query.Result
+	schema    *schema.Schema
+	header    *certificate.Header
+	response  *failover.Response
+	workspace *workspace
+}
+
+// Page returns the rows of the query's own collection.
+func (r *Result) Page() Rows { return r.answer.Page() }
+
+// Sibling returns the rows of the sibling with this name.
+func (r *Result) Sibling(name string) Rows { return r.answer.Sibling(name) }
+
+// HasMore is false if the proof shows that no rows follow in the direction in which the page was read.
+func (r *Result) HasMore() bool { return r.answer.HasMore() }
+
+// NextCursor returns the cursor of the rows after the page, or "" if it is proven that there are
+// none. The client derives it from the last row; it survives that row's deletion.
+func (r *Result) NextCursor() string {
+	return base64.RawURLEncoding.EncodeToString(r.answer.NextCursor())
+}
+
+// PreviousCursor returns the cursor of the rows before the page. On a newest-first page, polling
+// with each result's PreviousCursor returns each newer row once.
+func (r *Result) PreviousCursor() string {
+	return base64.RawURLEncoding.EncodeToString(r.answer.PreviousCursor())
+}
+
+// Decode returns a copy of the answer for encoding/json, under the keys "page" and "siblings".
+func (r *Result) Decode() map[string]any { return r.answer.Decode() }
+
+// Explanation says how a query was answered.
+type Explanation struct {
+	// Cost is the query's worst-case number of seeks and entries.
+	Cost int `json:"cost"`
+	// Steps has the operator, tree, rows and document bytes of the page and of each join.
+	Steps []query.Step `json:"steps"`
+	// Trees has the nodes and bytes of each tree in the proof.
+	Trees []trie.TreeStatistics `json:"trees"`
+}
+
+// Explain returns the plan, and the bytes of each part of the response.
+func (r *Result) Explain() Explanation {
+	return Explanation{r.answer.Cost(), r.answer.Explain(), r.workspace.proof.GetStatistics()}
+}
+
+// Release lets later calls reuse the result's memory. Afterwards, only Info and copied values are
+// valid, and no Rows or Row. Calling it is optional, and saves a busy client most of its allocation.
+func (r *Result) Release() {
+	if r.workspace != nil {
+		r.workspace.release()
+		r.response.Release()
+		*r = Result{Info: r.Info}
+	}
+}
+
+// execute runs the client's own copy of the query on the verified proof.
+func (r *Result) execute(plans *query.Cache, request *api.QueryRequest) error {
+	plan, err := plans.GetPlan(r.schema, request.Template)
+	if err != nil {
+		return err
+	}
+	if r.answer, err = r.workspace.executor.Execute(plan, request.Arguments, request.Cursor, &r.workspace.proof); err != nil {
+		return err
+	}
+	r.ProofBytes = r.ResponseBytes - r.answer.CountDocumentBytes()
+	return nil
+}
+
+// workspace is the reusable memory of one verification.
+type workspace struct {
+	proof    trie.Proof
+	executor query.Executor
+}
+
+var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
+
+func newWorkspace() *workspace { return workspacePool.Get().(*workspace) }
+
+func (w *workspace) release() { workspacePool.Put(w) }

@@ -1,0 +1,74 @@
+package proofjoin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// schemaCache is a proven schema.
+type schemaCache struct {
+	schema *schema.Schema
+	// height is that of the root under which the schema was first proven.
+	height uint64
+}
+
+// resolveSchema returns the schema that a verified proof commits to. cached, which may be nil, is
+// the schema whose hash the request named.
+func (c *Client) resolveSchema(proof *trie.Proof, cached *schemaCache, height uint64) (*schemaCache, error) {
+	key := []byte(schema.TreeKey)
+	hash, _, err := proof.LookupPartHash(schema.Tree, key, 0)
+	if err != nil {
+		return nil, rejectResponse(err)
+	}
+	for _, candidate := range [...]*schemaCache{cached, c.schema.Load()} {
+		if candidate != nil && candidate.schema.Hash == hash {
+			return candidate, nil
+		}
+	}
+	entries, err := proof.Lookup(nil, schema.Tree, [][]byte{key}, 1)
+	if err != nil {
+		return nil, rejectResponse(err)
+	}
+	parsed, err := schema.Parse(bytes.Clone(entries[0].GetPart(0)))
+	if err != nil {
+		return nil, fmt.Errorf("%w: the cluster's certified schema: %w", ErrUpgradeRequired, err)
+	}
+	resolved := &schemaCache{schema: parsed, height: height}
+	storeIfNewer(&c.schema, resolved, func(cache *schemaCache) uint64 { return cache.height })
+	return resolved, nil
+}
+
+// useSchema calls function with the cached schema. If that fails, the cache may predate a schema
+// change, so it calls function again with the schema of a root in scope.
+func (c *Client) useSchema(ctx context.Context, scope readScope, function func(*schema.Schema) error) error {
+	if cached := c.schema.Load(); cached != nil && function(cached.schema) == nil {
+		return nil
+	}
+	result, err := c.read(ctx, scope, nil)
+	if err != nil {
+		return err
+	}
+	defer result.Release()
+	if err := function(result.schema); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return nil
+}
+
+// FetchSchema returns the cluster's verified schema as JSON.
+func (s *Session) FetchSchema(ctx context.Context) ([]byte, error) {
+	return s.client.fetchSchema(ctx, s.newReadScope())
+}
+
+func (c *Client) fetchSchema(ctx context.Context, scope readScope) ([]byte, error) {
+	result, err := c.read(ctx, scope, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer result.Release()
+	return bytes.Clone(result.schema.JSON), nil
+}

@@ -1,0 +1,102 @@
+package proofjoin
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/manifest"
+)
+
+// Session is one user's sequence of reads and writes. The heights of its answers never decrease,
+// it reads its own acknowledged writes, and its writes to one document take effect in order.
+//
+// A session is a few words of memory and needs no closing. It is safe for concurrent use.
+type Session struct {
+	client *Client
+	maxAge atomic.Int64
+	height atomic.Uint64
+	// mutex orders the signing of writes, and guards unresolved.
+	mutex      sync.Mutex
+	unresolved unresolvedWrites
+}
+
+// NewSession returns a session that has seen no root.
+func (c *Client) NewSession() *Session {
+	session := &Session{client: c}
+	session.SetMaxAge(c.options.MaxAge)
+	return session
+}
+
+// SetMaxAge sets the freshness bound of later reads.
+func (s *Session) SetMaxAge(maxAge time.Duration) { s.maxAge.Store(int64(maxAge)) }
+
+// Height returns the lowest height at which the session's next answer can be.
+func (s *Session) Height() uint64 { return s.height.Load() }
+
+// raiseHeight reports false, and changes nothing, if the session has seen a greater height.
+func (s *Session) raiseHeight(height uint64) bool {
+	for {
+		current := s.height.Load()
+		if height <= current || s.height.CompareAndSwap(current, height) {
+			return height >= current
+		}
+	}
+}
+
+const savedSessionVersion = 1
+
+type savedSession struct {
+	Version   int                   `json:"version"`
+	ClusterID certificate.ClusterID `json:"cluster_id"`
+	Height    uint64                `json:"height"`
+	// Signers is present only if the client has followed epochs beyond its cluster.json.
+	Signers *manifest.Manifest `json:"signers,omitempty"`
+	Writes  []*writeRecord     `json:"unresolved_writes,omitempty"`
+}
+
+// Save returns the state that Client.RestoreSession needs: the height, the writes whose outcome is
+// unknown, and the newest signer set. It holds no secret, but is trusted like cluster.json.
+func (s *Session) Save() ([]byte, error) {
+	trust := s.client.trust
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	saved := savedSession{Version: savedSessionVersion, ClusterID: trust.clusterID, Writes: s.unresolved.list(), Height: s.Height()}
+	if signers := trust.signers.Load(); signers.Epoch() > trust.firstEpoch {
+		saved.Signers = manifest.New(trust.clusterID, signers, nil)
+	}
+	return json.Marshal(saved)
+}
+
+// RestoreSession continues a session from the result of Session.Save, usually in a later process.
+func (c *Client) RestoreSession(data []byte) (*Session, error) {
+	var saved savedSession
+	if err := json.Unmarshal(data, &saved); err != nil {
+		return nil, fmt.Errorf("saved session: %w", err)
+	}
+	if saved.Version != savedSessionVersion {
+		return nil, fmt.Errorf("%w: the saved session has version %d, expected %d", ErrUpgradeRequired, saved.Version, savedSessionVersion)
+	}
+	if saved.ClusterID != c.trust.clusterID {
+		return nil, fmt.Errorf("the saved session is of cluster %s, expected %s", saved.ClusterID, c.trust.clusterID)
+	}
+	if saved.Signers != nil && saved.Signers.Epoch > c.trust.signers.Load().Epoch() {
+		signers, err := saved.Signers.NewSignerSet()
+		if err != nil {
+			return nil, fmt.Errorf("saved session: %w", err)
+		}
+		c.trust.adoptSigners(signers)
+	}
+	session := c.NewSession()
+	session.raiseHeight(saved.Height)
+	for index, record := range saved.Writes {
+		if record == nil {
+			return nil, fmt.Errorf("saved session: unresolved write %d is null", index)
+		}
+		session.unresolved.add(record)
+	}
+	return session, nil
+}

@@ -1,0 +1,120 @@
+package proofjoin
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// writeRecord is what a session remembers of a write until it knows that the write cannot execute
+// any more. Its JSON form is part of a saved session.
+type writeRecord struct {
+	Account     string `json:"account"`
+	Expiry      int64  `json:"expiry"`
+	ContentHash []byte `json:"content_hash"`
+	// Targets holds a hash of each document that the write changes.
+	Targets []uint64 `json:"targets"`
+}
+
+func (r *writeRecord) getReference() write.Reference {
+	reference := write.Reference{Expiry: r.Expiry}
+	copy(reference.ContentHash[:], r.ContentHash)
+	return reference
+}
+
+func (r *writeRecord) getID() WriteID {
+	return WriteID(write.NewResultKey(r.Account, r.getReference()))
+}
+
+// hashTargets identifies the documents that operations change. A collision only makes one write of
+// a session supersede another one needlessly, which its caller is told.
+func hashTargets(operations []write.Operation) []uint64 {
+	targets := make([]uint64, 0, len(operations))
+	var buffer [256]byte
+	for _, operation := range operations {
+		if operation.Kind == write.Check {
+			continue
+		}
+		name := append(append(append(buffer[:0], operation.Collection...), 0), operation.Key...)
+		if operation.Account != nil {
+			name = append(name, operation.Account.Owner...)
+		}
+		hash := sha256.Sum256(name)
+		targets = append(targets, binary.BigEndian.Uint64(hash[:]))
+	}
+	slices.Sort(targets)
+	return slices.Compact(targets)
+}
+
+// unresolvedWrites is a set of records, indexed by target. The zero value is empty.
+type unresolvedWrites struct {
+	byID     map[WriteID]*writeRecord
+	byTarget map[uint64][]*writeRecord
+	// sweepCount is the size at which removeExpired next scans the set.
+	sweepCount int
+}
+
+func (u *unresolvedWrites) add(record *writeRecord) {
+	if u.byID == nil {
+		u.byID, u.byTarget = map[WriteID]*writeRecord{}, map[uint64][]*writeRecord{}
+	}
+	u.byID[record.getID()] = record
+	for _, target := range record.Targets {
+		u.byTarget[target] = append(u.byTarget[target], record)
+	}
+}
+
+func (u *unresolvedWrites) remove(id WriteID) {
+	record := u.byID[id]
+	if record == nil {
+		return
+	}
+	delete(u.byID, id)
+	for _, target := range record.Targets {
+		u.byTarget[target] = slices.DeleteFunc(u.byTarget[target], func(other *writeRecord) bool { return other == record })
+		if len(u.byTarget[target]) == 0 {
+			delete(u.byTarget, target)
+		}
+	}
+}
+
+// removeExpired drops, in amortized constant time, records that expired by a certified timestamp.
+func (u *unresolvedWrites) removeExpired(certifiedTimestamp int64) {
+	if len(u.byID) < u.sweepCount {
+		return
+	}
+	for id, record := range u.byID {
+		if record.Expiry <= certifiedTimestamp {
+			u.remove(id)
+		}
+	}
+	u.sweepCount = 2 * len(u.byID)
+}
+
+// findPredecessors returns the references that a new write of account to targets must supersede.
+// If one cannot be superseded, it returns that record, whose outcome the new write must wait for.
+func (u *unresolvedWrites) findPredecessors(account string, targets []uint64, certifiedTimestamp int64) ([]write.Reference, *writeRecord) {
+	var references []write.Reference
+	for _, target := range targets {
+		for _, record := range u.byTarget[target] {
+			reference := record.getReference()
+			if record.Expiry <= certifiedTimestamp || slices.Contains(references, reference) {
+				continue
+			}
+			if record.Account != account || len(references) == write.MaxSupersedesCount {
+				return nil, record
+			}
+			references = append(references, reference)
+		}
+	}
+	return references, nil
+}
+
+// list returns the records by ascending expiry.
+func (u *unresolvedWrites) list() []*writeRecord {
+	return slices.SortedFunc(maps.Values(u.byID), func(a, b *writeRecord) int { return cmp.Compare(a.Expiry, b.Expiry) })
+}

@@ -1,0 +1,277 @@
+package proofjoin
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/failover"
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// resolveInterval is the time between two lookups of a write that can still execute.
+const resolveInterval = 250 * time.Millisecond
+
+// WriteID identifies a signed write. Its text form is hexadecimal.
+type WriteID write.ResultKey
+
+// String returns the text form of id.
+func (id WriteID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id WriteID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *WriteID) UnmarshalText(text []byte) error {
+	if len(text) != 2*len(id) {
+		return fmt.Errorf("write id has %d characters, expected %d hexadecimal digits", len(text), 2*len(id))
+	}
+	_, err := hex.Decode(id[:], text)
+	return err
+}
+
+// Receipt is the verified result of a write that was applied.
+type Receipt struct {
+	ID WriteID `json:"write_id"`
+	// Height and Time are those of the block that applied the write. Position is its index there.
+	Height   uint64    `json:"height"`
+	Time     time.Time `json:"time"`
+	Position int       `json:"position"`
+}
+
+// RejectedError is the verified result of a write that had no effect and never will have one.
+type RejectedError struct {
+	ID WriteID
+	// Reason is a stable identifier, such as "permission_denied", "condition_failed" or "expired".
+	Reason string
+	// OperationIndex is the index of the rejected operation, or 0 if Reason concerns the whole write.
+	OperationIndex int
+	// Height is that of the block that rejected the write, or under which it is proven expired.
+	Height      uint64
+	description string
+}
+
+// Error implements error.
+func (e *RejectedError) Error() string {
+	return fmt.Sprintf("%v (%s, operation %d): %s", ErrWriteRejected, e.Reason, e.OperationIndex, e.description)
+}
+
+// Is matches ErrWriteRejected.
+func (e *RejectedError) Is(target error) bool { return target == ErrWriteRejected }
+
+// UnknownOutcomeError means that a signed write has no verified result yet. It may have been
+// applied, or may be until it expires. Session.Resolve returns its final outcome.
+type UnknownOutcomeError struct {
+	ID    WriteID
+	Cause error
+}
+
+// Error implements error.
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("%v of write %s: %v", ErrUnknownOutcome, e.ID, e.Cause)
+}
+
+// Unwrap returns ErrUnknownOutcome and the cause.
+func (e *UnknownOutcomeError) Unwrap() []error { return []error{ErrUnknownOutcome, e.Cause} }
+
+// Write applies operations atomically as the account of key, and returns the verified receipt.
+// Concurrent writes of all the client's sessions share HTTP requests and proofs.
+//
+// An error is a *RejectedError, an *UnknownOutcomeError, or means that nothing was sent.
+func (s *Session) Write(ctx context.Context, key *Key, operations ...Operation) (Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.client.options.Timeout)
+	defer cancel()
+	pending, err := s.Submit(ctx, key, operations...)
+	if err != nil {
+		return Receipt{}, err
+	}
+	return pending.Wait(ctx)
+}
+
+// Submit signs and starts to send a write, without waiting for its result. After an error, nothing
+// was sent. If an earlier write of the session to one of the same documents has not executed when
+// this one does, that earlier write is rejected whole, as "superseded".
+func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation) (*PendingWrite, error) {
+	if err := validateKey(key); err != nil {
+		return nil, err
+	}
+	unsigned := write.Write{Account: key.Account}
+	_, _ = rand.Read(unsigned.ID[:]) // It never returns an error.
+	err := s.client.useSchema(ctx, s.newReadScope(), func(current *schema.Schema) (err error) {
+		unsigned.Operations, err = encodeOperations(current, operations)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	targets := hashTargets(unsigned.Operations)
+	for {
+		if unsigned.Expiry, err = s.client.chooseExpiry(ctx); err != nil {
+			return nil, err
+		}
+		pending, blocker, err := s.signWrite(&unsigned, key, targets)
+		if blocker == nil {
+			return pending, err
+		}
+		var unknown *UnknownOutcomeError
+		if _, err := s.Resolve(ctx, blocker.getID()); errors.As(err, &unknown) && !errors.Is(err, ErrNotRetained) {
+			return nil, fmt.Errorf("wait for the session's earlier write %s to the same document: %w", unknown.ID, unknown.Cause)
+		}
+	}
+}
+
+// chooseExpiry dates a write by an estimate of cluster time that a recent root confirms. A write
+// dated by a clock that is an hour fast could otherwise be withheld and executed an hour later.
+func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
+	for {
+		now := c.time.Estimate(c.readClock())
+		if now-c.time.GetNewestTimestamp() <= confirmationAge.Microseconds() {
+			return now + c.options.WriteLifetime.Microseconds(), nil
+		}
+		if _, err := c.fetchSchema(ctx, readScope{maxAge: DefaultMaxAge}); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// signWrite enqueues the write, or returns the earlier write that it has to wait for.
+func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	certifiedTimestamp := s.client.time.GetNewestTimestamp()
+	s.unresolved.removeExpired(certifiedTimestamp)
+	var blocker *writeRecord
+	if unsigned.Supersedes, blocker = s.unresolved.findPredecessors(key.Account, targets, certifiedTimestamp); blocker != nil {
+		return nil, blocker, nil
+	}
+	signed, err := write.Sign(unsigned, s.client.trust.clusterID[:], key.PrivateKey)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	s.unresolved.add(&writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})
+	pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
+	pending.submission = s.client.batcher.enqueue(pending)
+	return pending, nil, nil
+}
+
+// PendingWrite is a signed write that is being sent. It is safe for concurrent use.
+type PendingWrite struct {
+	session *Session
+	id      WriteID
+	data    []byte
+	// mutex guards submission, which is nil once Wait has reported that it ended without a result.
+	mutex      sync.Mutex
+	submission *submission
+}
+
+// ID returns the id by which Session.Resolve finds the write's outcome.
+func (p *PendingWrite) ID() WriteID { return p.id }
+
+// Wait returns what Session.Write does. After an *UnknownOutcomeError, another Wait sends the same
+// signed write again, which applies at most once.
+func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
+	p.mutex.Lock()
+	if p.submission == nil {
+		p.submission = p.session.client.batcher.enqueue(p)
+	}
+	current := p.submission
+	p.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+		return Receipt{}, &UnknownOutcomeError{p.id, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())}
+	case <-current.done:
+	}
+	if errors.Is(current.err, ErrUnknownOutcome) {
+		p.mutex.Lock()
+		if p.submission == current {
+			p.submission = nil
+		}
+		p.mutex.Unlock()
+	}
+	return current.receipt, current.err
+}
+
+// finishWrite records a result that is not write.Pending and was proven at provenHeight.
+func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint64) (Receipt, error) {
+	height := provenHeight
+	if result.Status.IsStored() {
+		height = result.Height
+	}
+	s.raiseHeight(height)
+	s.mutex.Lock()
+	s.unresolved.remove(id)
+	s.mutex.Unlock()
+	switch result.Status {
+	case write.Applied:
+		return Receipt{id, height, time.UnixMicro(result.Timestamp).UTC(), result.Position}, nil
+	case write.Pruned:
+		return Receipt{}, &UnknownOutcomeError{id, fmt.Errorf("%w: the write expired more than %v ago", ErrNotRetained, write.ResultRetention)}
+	default:
+		return Receipt{}, &RejectedError{id, result.Status.String(), result.OperationIndex, height, result.Status.GetDescription()}
+	}
+}
+
+// Resolve returns the final outcome of a write, as Write does, without sending the write again.
+// It waits until the write has a result or has expired, which can take Options.WriteLifetime.
+// Results are retained for two minutes after expiry.
+func (s *Session) Resolve(ctx context.Context, id WriteID) (Receipt, error) {
+	for {
+		result, height, err := s.client.fetchResult(ctx, id)
+		if err != nil {
+			return Receipt{}, &UnknownOutcomeError{id, err}
+		}
+		if result.Status != write.Pending {
+			return s.finishWrite(id, result, height)
+		}
+		select {
+		case <-ctx.Done():
+			return Receipt{}, &UnknownOutcomeError{id, ctx.Err()}
+		case <-time.After(resolveInterval):
+		}
+	}
+}
+
+// ListUnresolved returns the session's writes that have no known outcome, for Resolve after a restore.
+func (s *Session) ListUnresolved() []WriteID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var ids []WriteID
+	for _, record := range s.unresolved.list() {
+		ids = append(ids, record.getID())
+	}
+	return ids
+}
+
+// fetchResult returns the result of a write under a root that is fresh if the result is pending.
+func (c *Client) fetchResult(ctx context.Context, id WriteID) (result write.Result, height uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	prepare := func() ([]byte, failover.Verifier) {
+		known := c.trust.newest.Load()
+		request := api.ResultsRequest{Root: api.RootSelector{KnownHeight: getHeight(known)}, Keys: [][]byte{id[:]}}
+		return request.Append(nil), func(response *failover.Response) error {
+			var proof trie.Proof
+			header, err := c.verifyResponse(response.Body(), known, &proof)
+			if err != nil {
+				return err
+			}
+			results, err := write.ReadResults(&proof, []write.ResultKey{write.ResultKey(id)}, header.Timestamp)
+			if err != nil {
+				return rejectResponse(err)
+			}
+			if result, height = results[0], header.Height; result.Status != write.Pending {
+				return nil
+			}
+			return c.checkFreshness(ctx, header, DefaultMaxAge)
+		}
+	}
+	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnBehind: c.suspectClock})
+	return result, height, err
+}
