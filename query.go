@@ -20,18 +20,11 @@ import (
 type Query struct {
 	template []byte
 	// source is the text that ParseQuery was given, so that an error names a line of that text.
-	source     []byte
-	parameters []parameterValue
-	limit      int
-	offset     uint64
-	cursor     string
+	source    []byte
+	arguments query.Arguments
+	cursor    string
 	// err is a failure to build template, which every call returns.
 	err error
-}
-
-type parameterValue struct {
-	name  string
-	value any
 }
 
 // ParseQuery returns the query of a JSON template, the format of query files. Collections, fields
@@ -54,19 +47,19 @@ func newQuery(template *query.Template) Query {
 // Bind returns a copy of q in which the parameter name has value: a value as in Fields, or a slice
 // of them for In. nil matches no document.
 func (q Query) Bind(name string, value any) Query {
-	q.parameters = append(slices.Clip(q.parameters), parameterValue{name, value})
+	q.arguments.Parameters = append(slices.Clip(q.arguments.Parameters), query.Parameter{Name: name, Value: value})
 	return q
 }
 
 // WithLimit returns a copy of q whose page has this limit. 0 restores the template's.
 func (q Query) WithLimit(limit int) Query {
-	q.limit = limit
+	q.arguments.Limit = limit
 	return q
 }
 
 // WithOffset returns a copy of q whose page skips offset rows of a countable index.
 func (q Query) WithOffset(offset uint64) Query {
-	q.offset = offset
+	q.arguments.Offset = offset
 	return q
 }
 
@@ -91,11 +84,26 @@ func (q Query) BypassJoinIndex() Query {
 	return q
 }
 
-// encode checks q against current, as a replica will, and sets the query's fields of request.
-func (q *Query) encode(plans *query.Cache, current *schema.Schema, request *api.QueryRequest) error {
+// encode sets the query's fields of request. It needs no schema.
+func (q *Query) encode(request *api.QueryRequest) (err error) {
 	if q.err != nil {
 		return q.err
 	}
+	if len(q.template) == 0 {
+		return errors.New("the query is the zero Query")
+	}
+	request.Template = q.template
+	if request.Arguments, err = q.arguments.Append(make([]byte, 0, 64)); err != nil {
+		return err
+	}
+	if request.Cursor, err = base64.RawURLEncoding.Strict().DecodeString(q.cursor); err != nil {
+		return fmt.Errorf("cursor %.64q is not one that a result returned: %w", q.cursor, err)
+	}
+	return nil
+}
+
+// validate checks the encoded query against current, as a replica does.
+func (q *Query) validate(plans *query.Cache, current *schema.Schema, request *api.QueryRequest) error {
 	plan, err := plans.GetPlan(current, q.template)
 	if err != nil {
 		if q.source != nil {
@@ -103,17 +111,6 @@ func (q *Query) encode(plans *query.Cache, current *schema.Schema, request *api.
 			err = cmp.Or(sourceErr, err)
 		}
 		return err
-	}
-	arguments := query.Arguments{Parameters: make(map[string]any, len(q.parameters)), Limit: q.limit, Offset: q.offset}
-	for _, parameter := range q.parameters {
-		arguments.Parameters[parameter.name] = parameter.value
-	}
-	request.Template = q.template
-	if request.Arguments, err = plan.AppendArguments(nil, arguments); err != nil {
-		return err
-	}
-	if request.Cursor, err = base64.RawURLEncoding.Strict().DecodeString(q.cursor); err != nil {
-		return fmt.Errorf("cursor %.64q is not one that a result returned: %w", q.cursor, err)
 	}
 	workspace := newWorkspace()
 	defer workspace.release()

@@ -1,13 +1,16 @@
 package proofjoin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/certificate"
 	"github.com/proofjoin/proofjoin/internal/failover"
+	"github.com/proofjoin/proofjoin/internal/query"
 	"github.com/proofjoin/proofjoin/internal/schema"
 )
 
@@ -22,7 +25,7 @@ type Querier interface {
 // Query returns the verified answer of query, under a root that is within the session's freshness
 // bound and not below its height.
 func (s *Session) Query(ctx context.Context, query Query) (*Result, error) {
-	return s.client.read(ctx, s.newReadScope(), &query)
+	return s.client.runQuery(ctx, s.newReadScope(), &query)
 }
 
 // readScope says which roots a read accepts: that of snapshot if it is not nil, and otherwise any
@@ -38,24 +41,44 @@ func (s *Session) newReadScope() readScope {
 	return readScope{session: s, maxAge: time.Duration(s.maxAge.Load())}
 }
 
-// read returns the verified answer of query or, if query is nil, a result that has only the schema.
-func (c *Client) read(ctx context.Context, scope readScope, query *Query) (*Result, error) {
+func (c *Client) runQuery(ctx context.Context, scope readScope, query *Query) (*Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	var request api.QueryRequest
-	if query != nil {
-		err := c.useSchema(ctx, scope, func(current *schema.Schema) error { return query.encode(&c.plans, current, &request) })
-		if err != nil {
+	if err := query.encode(&request); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	validate := func(current *schema.Schema) error { return query.validate(&c.plans, current, &request) }
+	// A client without a schema gets it with its first answer. If the replicas refuse that query,
+	// the proven schema gives an error that does not depend on their word.
+	isValidated := c.schema.Load() != nil
+	if isValidated {
+		if err := c.useSchema(ctx, scope, validate); err != nil {
 			return nil, err
 		}
 	}
+	result, err := c.read(ctx, scope, &request)
+	if !isValidated && errors.Is(err, ErrInvalidRequest) {
+		return nil, cmp.Or(c.useSchema(ctx, scope, validate), err)
+	}
+	return result, err
+}
+
+// readSchema returns a result that has only the header and the schema.
+func (c *Client) readSchema(ctx context.Context, scope readScope) (*Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	return c.read(ctx, scope, &api.QueryRequest{})
+}
+
+func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRequest) (*Result, error) {
 	call := failover.Request{Path: api.QueryPath}
 	if err := c.prepareScope(ctx, scope, &call); err != nil {
 		return nil, err
 	}
 	var result *Result
 	call.Prepare = func() ([]byte, failover.Verifier) {
-		attempt := &readAttempt{client: c, scope: scope, request: request, cached: c.schema.Load()}
+		attempt := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load()}
 		return attempt.encodeRequest(), func(response *failover.Response) (err error) {
 			result, err = attempt.verify(ctx, response)
 			return err
@@ -134,13 +157,18 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 		ResponseBytes: len(response.Body()), Endpoint: response.Endpoint,
 	}
 	if len(a.request.Template) > 0 {
-		if err := result.execute(&a.client.plans, &a.request); err != nil {
-			return nil, rejectResponse(err)
-		}
+		err = result.execute(&a.client.plans, &a.request)
+	}
+	// The schema or the data can prove a query invalid, which counts only under an acceptable root.
+	if err != nil && !errors.Is(err, query.ErrInvalidQuery) {
+		return nil, rejectResponse(err)
 	}
 	result.VerificationTime = time.Since(start)
 	if err := a.acceptHeader(ctx, header); err != nil {
 		return nil, err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	return result, nil
 }

@@ -48,7 +48,7 @@ func (c *Client) useSchema(ctx context.Context, scope readScope, function func(*
 	if cached := c.schema.Load(); cached != nil && function(cached.schema) == nil {
 		return nil
 	}
-	result, err := c.read(ctx, scope, nil)
+	result, err := c.readSchema(ctx, scope)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (s *Session) FetchSchema(ctx context.Context) ([]byte, error) {
 }
 
 func (c *Client) fetchSchema(ctx context.Context, scope readScope) ([]byte, error) {
-	result, err := c.read(ctx, scope, nil)
+	result, err := c.readSchema(ctx, scope)
 	if err != nil {
 		return nil, err
 	}

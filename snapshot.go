@@ -30,7 +30,7 @@ func (c *Client) AtHeight(height uint64) *Snapshot { return &Snapshot{client: c,
 func (s *Session) LeaseSnapshot(ctx context.Context) (*Snapshot, error) {
 	scope := s.newReadScope()
 	scope.lease = true
-	result, err := s.client.read(ctx, scope, nil)
+	result, err := s.client.readSchema(ctx, scope)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func (s *Snapshot) Height() uint64 { return s.height }
 
 // Query returns the verified answer of query at the snapshot's height.
 func (s *Snapshot) Query(ctx context.Context, query Query) (*Result, error) {
-	return s.client.read(ctx, readScope{snapshot: s}, &query)
+	return s.client.runQuery(ctx, readScope{snapshot: s}, &query)
 }
 
 // FetchSchema returns the verified schema at the snapshot's height. Like Query, it renews a lease.
