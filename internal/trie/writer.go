@@ -83,8 +83,11 @@ func (w *Writer) AppendPruned(kind Kind, digest *Digest) {
 // IsSmallLeaf reports whether a leaf is shorter than its hash when opened. A value with a long part
 // never is, because it holds that part's hash.
 func IsSmallLeaf(knownBits int, key []byte, value Value) bool {
-	return 2+len(key)-knownBits>>3+len(value) < HashBytes
+	return IsSmallLeafLength(knownBits, len(key)+len(value))
 }
+
+// IsSmallLeafLength is IsSmallLeaf for a leaf whose key and value have leafBytes bytes in total.
+func IsSmallLeafLength(knownBits, leafBytes int) bool { return 2+leafBytes-knownBits>>3 < HashBytes }
 
 // AppendLeaf appends a leaf. It withholds the long parts that are not in revealed.
 func (w *Writer) AppendLeaf(knownBits int, key []byte, value Value, revealed PartMask) {

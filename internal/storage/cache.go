@@ -1,0 +1,191 @@
+package storage
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// blockCacheDivisor gives Pebble's block cache an eighth of the cache, for indexes and filters.
+	blockCacheDivisor = 8
+	// epochsPerLimit is the number of epochs in which the cache turns over once.
+	epochsPerLimit = 32
+	// maxAge is the age in epochs from which pages count as equally old.
+	maxAge = 255
+	// evictionDivisor makes one eviction free an eighth of the limit, which amortizes its traversal.
+	evictionDivisor = 8
+)
+
+// cache approximates LRU without a list or a lock. A visit stamps a page with the current epoch,
+// and eviction clears the pointers to the oldest saved pages of the latest snapshot.
+type cache struct {
+	limitBytes int64
+	// residentBytes is exact after an eviction, and estimated from loads and commits in between.
+	residentBytes atomic.Int64
+	addedBytes    atomic.Int64
+	epoch         atomic.Uint32
+	// thresholdBytes is the size that starts an eviction. It exceeds limitBytes while dirty pages do.
+	thresholdBytes atomic.Int64
+	wake           chan struct{}
+	stop, stopped  chan struct{}
+}
+
+func (c *cache) addBytes(byteCount int64) {
+	if byteCount > 0 {
+		epochBytes := c.limitBytes/epochsPerLimit + 1
+		if total := c.addedBytes.Add(byteCount); total/epochBytes != (total-byteCount)/epochBytes {
+			c.epoch.Add(1)
+		}
+	}
+	if c.residentBytes.Add(byteCount) > c.thresholdBytes.Load() {
+		c.requestEviction()
+	}
+}
+
+func (c *cache) requestEviction() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) startEviction(limitBytes int64) {
+	c := &s.cache
+	c.limitBytes, c.wake, c.stop, c.stopped = limitBytes, make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+	c.thresholdBytes.Store(limitBytes)
+	go func() {
+		defer close(c.stopped)
+		for {
+			select {
+			case <-c.wake:
+				if c.residentBytes.Load() > limitBytes {
+					s.evictPages(limitBytes - limitBytes/evictionDivisor)
+				}
+			case <-c.stop:
+				return
+			}
+		}
+	}()
+}
+
+func (s *Store) stopEviction() {
+	close(s.cache.stop)
+	<-s.cache.stopped
+}
+
+// eviction is one pass over the pages in memory.
+type eviction struct {
+	epoch, savedVersion uint32
+	totalBytes          int64
+	// bytesByAge counts the saved pages.
+	bytesByAge [maxAge + 1]int64
+	// Saved pages older than cutoffAge are evicted, and cutoffBytes of those of that age.
+	cutoffAge   uint32
+	cutoffBytes int64
+}
+
+// evictPages evicts the least recently used saved pages until targetBytes remain.
+func (s *Store) evictPages(targetBytes int64) {
+	s.mutex.Lock()
+	trees := s.Latest().trees
+	pass := eviction{epoch: s.cache.epoch.Load(), savedVersion: s.savedVersion}
+	estimatedBytes := s.cache.residentBytes.Load()
+	s.mutex.Unlock()
+	for _, tree := range trees {
+		pass.measure(tree.top, 0)
+	}
+	pass.cutoffAge, pass.cutoffBytes = maxAge, pass.totalBytes-targetBytes
+	for ; pass.cutoffAge > 0 && pass.cutoffBytes > pass.bytesByAge[pass.cutoffAge]; pass.cutoffAge-- {
+		pass.cutoffBytes -= pass.bytesByAge[pass.cutoffAge]
+	}
+	if pass.totalBytes > targetBytes {
+		pass.totalBytes = 0
+		for _, tree := range trees {
+			pass.evict(tree.top, 0)
+		}
+	}
+	s.cache.residentBytes.Add(pass.totalBytes - estimatedBytes)
+	s.cache.thresholdBytes.Store(max(s.cache.limitBytes, pass.totalBytes+s.cache.limitBytes/evictionDivisor))
+}
+
+// getAge returns the age of p, which is at least that of its parent.
+func (e *eviction) getAge(p *page, parentAge uint32) uint32 {
+	return max(parentAge, min(maxAge, e.epoch-min(e.epoch, p.lastUse.Load())))
+}
+
+// visitResident calls visit for each child of parent that is in memory. A dirty child has age 0.
+func (e *eviction) visitResident(parent *page, parentAge uint32, visit func(index int, child *page, age uint32, saved bool)) {
+	for index := range int(parent.count) {
+		if child := parent.getChildren()[index].Load(); child == nil {
+			continue
+		} else if parent.getSlot(index).version <= e.savedVersion {
+			visit(index, child, e.getAge(child, parentAge), true)
+		} else {
+			visit(index, child, 0, false)
+		}
+	}
+}
+
+func (e *eviction) measure(parent *page, parentAge uint32) {
+	e.visitResident(parent, parentAge, func(_ int, child *page, age uint32, saved bool) {
+		if e.totalBytes += int64(child.allocatedBytes); saved {
+			e.bytesByAge[age] += int64(child.allocatedBytes)
+		}
+		if child.height > 0 {
+			e.measure(child, age)
+		}
+	})
+}
+
+// evict visits children first, and evicts a page only once none of them is left.
+func (e *eviction) evict(parent *page, parentAge uint32) (hasResidentChild bool) {
+	e.visitResident(parent, parentAge, func(index int, child *page, age uint32, saved bool) {
+		isNeeded := child.height > 0 && e.evict(child, age)
+		if isNeeded || !saved || age < e.cutoffAge || age == e.cutoffAge && e.cutoffBytes <= 0 {
+			e.totalBytes, hasResidentChild = e.totalBytes+int64(child.allocatedBytes), true
+			return
+		}
+		if parent.getChildren()[index].Store(nil); age == e.cutoffAge {
+			e.cutoffBytes -= int64(child.allocatedBytes)
+		}
+	})
+	return hasResidentChild
+}
+
+// preloadTaskBytes is the data size of the subtrees that Preload reads from one snapshot.
+const preloadTaskBytes = 4 << 20
+
+// Preload reads pages in parallel until all are in memory or the cache is nearly full, inner pages
+// first. It only saves later reads their latency, so run it in the background.
+func (s *Store) Preload(ctx context.Context) error {
+	for _, minHeight := range []uint16{1, 0} {
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
+		hasRoom := func() bool {
+			return groupContext.Err() == nil && s.cache.residentBytes.Load() < s.cache.limitBytes-2*(s.cache.limitBytes/evictionDivisor)
+		}
+		for _, size := range s.Latest().ListTrees() {
+			tree := s.Latest().Tree(size.Name)
+			subtrees, err := tree.listSubtrees(preloadTaskBytes)
+			if err != nil {
+				group.Go(func() error { return err })
+			}
+			for _, subtree := range subtrees {
+				group.Go(func() error {
+					// An old snapshot would retain every replaced page, and load pages that no reader uses.
+					if tree := s.Latest().Tree(size.Name); tree.top != nil && hasRoom() {
+						return tree.loadRange(tree.top, getIDRange(subtree.getKey()), minHeight)
+					}
+					return nil
+				})
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,125 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maxDirtyDivisor makes a checkpoint due when dirty pages take a quarter of the page cache.
+const maxDirtyDivisor = 4
+
+// NeedsCheckpoint reports whether unsaved pages, which cannot be evicted, fill their share of the cache.
+func (s *Store) NeedsCheckpoint() bool { return s.getDirtyBytes() > s.cache.limitBytes/maxDirtyDivisor }
+
+// Checkpoint stores snapshot and metadata atomically and durably. It may run beside later batches.
+// snapshot must not be older than the last checkpoint. After an error that checkpoint is intact,
+// and the call can be repeated.
+func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if snapshot.store != s || snapshot.view != nil {
+		return fmt.Errorf("snapshot %x belongs to a view or to another store", snapshot.Root())
+	}
+	// Only these are kept, because snapshot retains all that later commits replace.
+	version, dirtyTotal, trees := snapshot.version, snapshot.dirtyTotal, snapshot.trees
+	s.mutex.Lock()
+	savedVersion := s.savedVersion
+	obsolete := s.obsolete[:sort.Search(len(s.obsolete), func(index int) bool { return s.obsolete[index].version > version })]
+	s.mutex.Unlock()
+	if version < savedVersion {
+		return fmt.Errorf("snapshot has version %d, expected at least that of the last checkpoint, %d", version, savedVersion)
+	}
+	if s.isClosed {
+		return ErrClosed
+	}
+	paths, err := s.writeChanges(trees, obsolete, savedVersion)
+	if err == nil {
+		err = s.disk.ingest(paths, trees, metadata)
+	}
+	if err != nil {
+		s.disk.removeTables(paths)
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	s.mutex.Lock()
+	s.savedVersion, s.savedDirtyTotal, s.metadata = version, dirtyTotal, bytes.Clone(metadata)
+	s.obsolete = slices.Clone(s.obsolete[len(obsolete):])
+	s.mutex.Unlock()
+	s.cache.requestEviction()
+	return nil
+}
+
+// changeWriter writes the dirty pages and the obsolete keys of a checkpoint in key order.
+type changeWriter struct {
+	tables       tableWriter
+	records      recordWriter
+	savedVersion uint32
+	// obsolete holds the sorted keys that are still to be deleted or overwritten.
+	obsolete [][]byte
+	key, id  []byte
+}
+
+func (s *Store) writeChanges(trees map[string]treeState, obsolete []obsoleteKeys, savedVersion uint32) ([]string, error) {
+	writer := changeWriter{tables: tableWriter{disk: s.disk}, savedVersion: savedVersion}
+	for _, commit := range obsolete {
+		writer.obsolete = append(writer.obsolete, commit.keys...)
+	}
+	slices.SortFunc(writer.obsolete, bytes.Compare)
+	writer.obsolete = slices.CompactFunc(writer.obsolete, bytes.Equal)
+	for _, tree := range sortTrees(trees) {
+		for _, pages := range collectDirtyPages(nil, tree.top, savedVersion) {
+			for _, p := range pages {
+				writer.writePage(tree.name, p)
+			}
+		}
+	}
+	for _, key := range writer.obsolete {
+		writer.tables.add(pebble.InternalKeyKindDelete, key, nil)
+	}
+	return writer.tables.finish()
+}
+
+// collectDirtyPages appends the pages below parent that are newer than savedVersion to the list of
+// their height. A page is higher than its children, so each list is in key order.
+func collectDirtyPages(pagesByHeight [][]*page, parent *page, savedVersion uint32) [][]*page {
+	for index := range int(parent.count) {
+		slot := parent.getSlot(index)
+		if slot.version <= savedVersion {
+			continue
+		}
+		for len(pagesByHeight) <= int(slot.childHeight) {
+			pagesByHeight = append(pagesByHeight, nil)
+		}
+		child := parent.getChildren()[index].Load()
+		pagesByHeight[slot.childHeight] = append(pagesByHeight[slot.childHeight], child)
+		if slot.childHeight > 0 {
+			pagesByHeight = collectDirtyPages(pagesByHeight, child, savedVersion)
+		}
+	}
+	return pagesByHeight
+}
+
+func (w *changeWriter) writePage(tree string, p *page) {
+	w.id = p.appendID(w.id[:0])
+	w.key = appendPageKey(w.key[:0], tree, p.height, w.id)
+	for ; len(w.obsolete) > 0 && bytes.Compare(w.obsolete[0], w.key) <= 0; w.obsolete = w.obsolete[1:] {
+		if !bytes.Equal(w.obsolete[0], w.key) {
+			w.tables.add(pebble.InternalKeyKindDelete, w.obsolete[0], nil)
+		}
+	}
+	changedCount := 0
+	for index := range int(p.count) {
+		if p.getSlot(index).version > w.savedVersion {
+			changedCount++
+		}
+	}
+	// A whole record ends a later read at its level, which is worth up to twice the bytes.
+	if p.baseVersion > w.savedVersion || 2*changedCount >= int(p.count) {
+		w.tables.add(pebble.InternalKeyKindSet, w.key, w.records.encodePage(p, 0))
+	} else {
+		w.tables.add(pebble.InternalKeyKindMerge, w.key, w.records.encodePage(p, w.savedVersion+1))
+	}
+}

@@ -1,0 +1,224 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// disk is the Pebble database of a store. Every write is an ingestion of sorted tables, which is
+// atomic and durable without a write-ahead log, and which reports a full disk to its caller.
+type disk struct {
+	options *pebble.Options
+	// stagingDirectory holds the tables that wait for ingestion.
+	stagingDirectory string
+	tableCount       atomic.Int64
+	pageLoadCount    atomic.Int64
+	decoders         sync.Pool
+
+	// mutex is held for reading during each use of database, which panics once it is closed.
+	mutex    sync.RWMutex
+	database *pebble.DB
+	closed   bool
+	views    map[*pebble.Snapshot]struct{}
+}
+
+func newPebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FS:                         options.FS,
+		Logger:                     pebbleLogger{options.Logger},
+		CacheSize:                  options.CacheBytes / blockCacheDivisor,
+		DisableWAL:                 true,
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		Merger:                     newRecordMerger(),
+		MemTableSize:               256 << 10,
+		LBaseMaxBytes:              512 << 20,
+		MaxOpenFiles:               16384,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { options.Logger.Error("storage background operation failed", "error", err) },
+			// The default handler ends the process. The failed read reports the error too.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				options.Logger.Error("storage file is corrupt", "path", info.Path, "error", info.Details)
+			},
+		},
+	}
+	for level := range result.Levels {
+		result.Levels[level].BlockSize = 8 << 10
+		result.Levels[level].IndexBlockSize = 32 << 10
+		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		result.TargetFileSizes[level] = min(int64(16<<20)<<level, maxTableBytes)
+	}
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	result.EnsureDefaults()
+	return result
+}
+
+func openDisk(directory string, options Options) (*disk, error) {
+	d := &disk{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(directory, "staging"), views: map[*pebble.Snapshot]struct{}{}}
+	d.decoders.New = func() any { return new(itemDecoder) }
+	var err error
+	if d.database, err = pebble.Open(directory, d.options); err != nil {
+		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))
+	}
+	if err = options.FS.RemoveAll(d.stagingDirectory); err == nil {
+		err = options.FS.MkdirAll(d.stagingDirectory, 0o755)
+	}
+	if err != nil {
+		return nil, errors.Join(classifyError(err), d.close())
+	}
+	return d, nil
+}
+
+func (d *disk) close() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.closed {
+		return nil
+	}
+	d.closed = true
+	var err error
+	for view := range d.views {
+		err = errors.Join(err, view.Close())
+	}
+	clear(d.views)
+	return errors.Join(err, d.database.Close(), d.options.FS.RemoveAll(d.stagingDirectory))
+}
+
+// use calls operation unless the database is closed, and classifies its error.
+func (d *disk) use(operation func() error) error {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if d.closed {
+		return ErrClosed
+	}
+	return classifyError(operation())
+}
+
+// useSource is use for an operation on source, which is the database or one of its views.
+func (d *disk) useSource(source pebble.Reader, operation func() error) error {
+	return d.use(func() error {
+		if view, isView := source.(*pebble.Snapshot); isView {
+			if _, isOpen := d.views[view]; !isOpen {
+				return ErrClosed
+			}
+		}
+		return operation()
+	})
+}
+
+func classifyError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	default:
+		return err
+	}
+}
+
+// readRecord calls decode with the record of key, from the database or from one of its views.
+func (d *disk) readRecord(source pebble.Reader, key []byte, decode func(record []byte) error) error {
+	return d.useSource(source, func() error {
+		record, closer, err := source.Get(key)
+		if err != nil {
+			return err
+		}
+		return errors.Join(decode(record), closer.Close())
+	})
+}
+
+// readState returns the last checkpoint of source, which is empty if there is none.
+func (d *disk) readState(source pebble.Reader) (trees map[string]treeState, metadata []byte, err error) {
+	err = d.readRecord(source, []byte(stateKey), func(record []byte) (err error) {
+		trees, metadata, err = decodeState(record)
+		return err
+	})
+	if errors.Is(err, pebble.ErrNotFound) {
+		return map[string]treeState{}, nil, nil
+	}
+	return trees, metadata, err
+}
+
+// readPage reads a child of parent and checks it against what parent holds.
+func (d *disk) readPage(source pebble.Reader, tree treeState, parent *page, index int) (*page, error) {
+	d.pageLoadCount.Add(1)
+	decoder := d.decoders.Get().(*itemDecoder)
+	defer d.decoders.Put(decoder)
+	id, height := parent.getKey(index), parent.getSlot(index).childHeight
+	decoder.value = appendPageKey(decoder.value[:0], tree.name, height, id)
+	var items []item
+	err := d.readRecord(source, decoder.value, func(record []byte) (err error) {
+		if items, err = decoder.decodeItems(tree.kind, height, record, maxItemCount); err != nil {
+			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		return nil
+	})
+	if errors.Is(err, pebble.ErrNotFound) {
+		err = fmt.Errorf("%w: record is missing", ErrCorrupt)
+	}
+	if err == nil && height > 0 && len(items) == 1 {
+		err = fmt.Errorf("%w: inner page has 1 child, expected at least 2", ErrCorrupt)
+	}
+	if err == nil {
+		child, hash := buildPage(tree.kind, height, items)
+		if err = checkChild(parent, index, decoder.arena.newPageItem(tree.kind, child, &hash)); err == nil {
+			return child, nil
+		}
+	}
+	return nil, fmt.Errorf("read page %x of tree %q: %w", id, tree.name, err)
+}
+
+func checkChild(parent *page, index int, child item) error {
+	if expected := parent.getItemHash(index); *child.hash != *expected || !bytes.Equal(child.data, parent.getData(index)) {
+		return fmt.Errorf("%w: page has hash %x and description %x, expected %x and %x", ErrCorrupt, *child.hash, child.data, *expected, parent.getData(index))
+	}
+	return nil
+}
+
+// ingest adds the staged tables at paths, which do not overlap, and the state record atomically.
+func (d *disk) ingest(paths []string, trees map[string]treeState, metadata []byte) error {
+	writer := tableWriter{disk: d}
+	writer.add(pebble.InternalKeyKindSet, []byte(stateKey), encodeState(trees, metadata))
+	statePaths, err := writer.finish()
+	if err != nil {
+		return err
+	}
+	if err = d.use(func() error { return d.database.Ingest(context.Background(), append(statePaths, paths...)) }); err != nil {
+		d.removeTables(statePaths)
+	}
+	return err
+}
+
+// removeTables frees the space of staged tables. The next Open removes any that remain.
+func (d *disk) removeTables(paths []string) {
+	for _, path := range paths {
+		_ = d.options.FS.Remove(path)
+	}
+}
+
+// pebbleLogger sends Pebble's errors to a slog.Logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+// Infof implements pebble.Logger.
+func (pebbleLogger) Infof(string, ...any) {}
+
+// Errorf implements pebble.Logger.
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("storage engine failed", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf implements pebble.Logger. Pebble calls it when its durable state is unknown, such as after
+// a failed write to its manifest, and requires that it does not return.
+func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

@@ -1,0 +1,281 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/proofjoin/proofjoin/internal/codec"
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// The database holds one record for each page, and one state record:
+//
+//	pageKeyTag, tree name, 0x00, height (2 bytes), id  ->  items
+//	stateKey                                           ->  format version, metadata, each tree's root item
+//
+// An item is the length of the prefix that its key shares with the previous key, the rest of the key,
+// and a payload. An entry's payload is its value without hashes. A child's payload is its hash,
+// height and summary. No other hash is stored: a load recomputes them and compares the result with
+// the parent's. The changed items of a page may be stored as a Pebble merge operand in the same format.
+const (
+	formatVersion = 1
+	pageKeyTag    = 'p'
+	stateKey      = "s"
+)
+
+const (
+	maxIDBytes      = trie.MaxKeyBytes + 1
+	maxPayloadBytes = trie.MaxPartCount * (trie.MaxPartBytes + binary.MaxVarintLen32)
+)
+
+func appendPageKey(destination []byte, tree string, height uint16, id []byte) []byte {
+	destination = append(append(append(destination, pageKeyTag), tree...), 0)
+	return append(binary.BigEndian.AppendUint16(destination, height), id...)
+}
+
+// recordWriter encodes sorted items.
+type recordWriter struct {
+	record, previousKey, payload []byte
+}
+
+func (w *recordWriter) reset() { w.record, w.previousKey = w.record[:0], w.previousKey[:0] }
+
+func (w *recordWriter) appendItem(key, payload []byte) {
+	sharedLength := countSharedBits(key, w.previousKey) / 8
+	w.record = codec.AppendPrefixed(binary.AppendUvarint(w.record, uint64(sharedLength)), key[sharedLength:])
+	w.record = codec.AppendPrefixed(w.record, payload)
+	w.previousKey = append(w.previousKey[:sharedLength], key[sharedLength:]...)
+}
+
+func (w *recordWriter) appendEntry(key []byte, value trie.Value) {
+	w.payload = value.AppendStripped(w.payload[:0])
+	w.appendItem(key, w.payload)
+}
+
+// appendPageItem appends the item of p at index.
+func (w *recordWriter) appendPageItem(p *page, index int) {
+	if p.height == 0 {
+		w.appendEntry(p.getKey(index), p.getValue(index))
+		return
+	}
+	w.appendChild(p.getKey(index), p.getSlot(index).childHeight, p.getItemHash(index), decodeSummary(p.getValue(index)))
+}
+
+func (w *recordWriter) appendChild(id []byte, height uint16, hash *trie.Hash, total summary) {
+	w.payload = binary.AppendUvarint(append(w.payload[:0], hash[:]...), uint64(height))
+	w.payload = binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(w.payload, total.Count), total.byteCount), total.Sum)
+	w.appendItem(id, w.payload)
+}
+
+// encodePage returns the record of the items of p whose version is at least minVersion. It is valid
+// until the next call.
+func (w *recordWriter) encodePage(p *page, minVersion uint32) []byte {
+	w.reset()
+	for index := range int(p.count) {
+		if p.getSlot(index).version >= minVersion {
+			w.appendPageItem(p, index)
+		}
+	}
+	return w.record
+}
+
+// recordReader decodes items from untrusted input. key and payload are valid until the next item.
+type recordReader struct {
+	codec.Reader
+	key, payload []byte
+}
+
+func (r *recordReader) reset(record []byte) { r.Reader, r.key = codec.NewReader(record), r.key[:0] }
+
+// readItem advances to the next item. It returns false at the end and after an error.
+func (r *recordReader) readItem() bool {
+	if r.Remaining() == 0 {
+		return false
+	}
+	sharedLength := r.ReadCount("shared key length", len(r.key))
+	r.key = append(r.key[:sharedLength], r.ReadPrefixed("key suffix", maxIDBytes-sharedLength)...)
+	r.payload = r.ReadPrefixed("payload", maxPayloadBytes)
+	return r.Err() == nil
+}
+
+// itemDecoder turns records into items. Its buffers are reusable.
+type itemDecoder struct {
+	reader recordReader
+	items  []item
+	arena  arena
+	value  []byte
+}
+
+// decodeEntryValue returns the value of the current item, which is valid until the next call.
+func (d *itemDecoder) decodeEntryValue() (value trie.Value, err error) {
+	if err = checkKey(d.reader.key); err == nil {
+		d.value, err = trie.AppendRehashed(d.value[:0], d.reader.payload)
+	}
+	return d.value, err
+}
+
+func (d *itemDecoder) decodeChild(kind trie.Kind) (item, error) {
+	id, payload := d.reader.key, codec.NewReader(d.reader.payload)
+	var hash trie.Hash
+	payload.ReadInto(hash[:])
+	height := uint16(payload.ReadCount("height", math.MaxUint16))
+	var total summary
+	total.Count, total.byteCount, total.Sum = payload.ReadUvarint(), payload.ReadUvarint(), payload.ReadVarint()
+	if !isValidID(id) {
+		payload.Failf("page id %x is invalid", id)
+	}
+	return d.arena.newChildItem(kind, id, height, &hash, total), payload.Finish()
+}
+
+// decodeItems returns the 1 to maxCount linked items of a record, which are valid until the next call.
+func (d *itemDecoder) decodeItems(kind trie.Kind, height uint16, record []byte, maxCount int) ([]item, error) {
+	d.reader.reset(record)
+	d.arena.reset()
+	d.items = d.items[:0]
+	for len(d.items) < maxCount && d.reader.readItem() {
+		if height == 0 {
+			value, err := d.decodeEntryValue()
+			if err != nil {
+				return nil, err
+			}
+			d.items = append(d.items, d.arena.newEntryItem(d.reader.key, value))
+			continue
+		}
+		child, err := d.decodeChild(kind)
+		if err != nil {
+			return nil, err
+		}
+		d.items = append(d.items, child)
+	}
+	if len(d.items) == 0 {
+		d.reader.Failf("record has no item")
+	}
+	if err := d.reader.Finish(); err != nil {
+		return nil, err
+	}
+	return d.items, linkItems(height, d.items)
+}
+
+func sortTrees(trees map[string]treeState) []treeState {
+	return slices.SortedFunc(maps.Values(trees), func(a, b treeState) int { return strings.Compare(a.name, b.name) })
+}
+
+// treeRecord is a tree with a record of subtrees that cover it.
+type treeRecord struct {
+	name   string
+	kind   trie.Kind
+	record []byte
+}
+
+func (t treeRecord) append(destination []byte) []byte {
+	return codec.AppendPrefixed(append(codec.AppendPrefixed(destination, t.name), byte(t.kind)), t.record)
+}
+
+// readTreeRecords reads trees in name order until the end of the input.
+func readTreeRecords(reader *codec.Reader) ([]treeRecord, error) {
+	var trees []treeRecord
+	for reader.Remaining() > 0 {
+		tree := treeRecord{string(reader.ReadPrefixed("tree name", trie.MaxTreeNameBytes)), trie.Kind(reader.ReadUint8()), reader.ReadPrefixed("tree", math.MaxInt)}
+		if err := checkTree(tree.name, tree.kind); err != nil {
+			reader.Failf("%v", err)
+		}
+		if len(trees) > 0 && trees[len(trees)-1].name >= tree.name {
+			reader.Failf("tree %q follows tree %q, expected increasing names", tree.name, trees[len(trees)-1].name)
+		}
+		trees = append(trees, tree)
+	}
+	return trees, reader.Err()
+}
+
+func encodeState(trees map[string]treeState, metadata []byte) []byte {
+	record := codec.AppendPrefixed([]byte{formatVersion}, metadata)
+	var writer recordWriter
+	for _, tree := range sortTrees(trees) {
+		record = treeRecord{tree.name, tree.kind, writer.encodePage(tree.top, 0)}.append(record)
+	}
+	return record
+}
+
+func decodeState(record []byte) (trees map[string]treeState, metadata []byte, err error) {
+	reader := codec.NewReader(record)
+	if version := reader.ReadUint8(); version != formatVersion {
+		return nil, nil, fmt.Errorf("store has format version %d, expected %d", version, formatVersion)
+	}
+	metadata = bytes.Clone(reader.ReadPrefixed("metadata", math.MaxInt))
+	records, err := readTreeRecords(&reader)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: state record: %w", ErrCorrupt, err)
+	}
+	trees = map[string]treeState{}
+	var decoder itemDecoder
+	for _, tree := range records {
+		items, err := decoder.decodeItems(tree.kind, 1, tree.record, 1)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%w: root of tree %q: %w", ErrCorrupt, tree.name, err)
+		}
+		trees[tree.name] = treeState{tree.name, tree.kind, buildTopPage(tree.kind, items[0])}
+	}
+	return trees, metadata, nil
+}
+
+// recordMerger is the pebble.ValueMerger of page records: the union of the items, where the newer
+// item of a key wins.
+type recordMerger struct{ record []byte }
+
+func newRecordMerger() *pebble.Merger {
+	return &pebble.Merger{
+		Name: "proofjoin.page.v1",
+		Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+			return &recordMerger{bytes.Clone(value)}, nil
+		},
+	}
+}
+
+// MergeNewer implements pebble.ValueMerger.
+func (m *recordMerger) MergeNewer(value []byte) error { return m.merge(m.record, value) }
+
+// MergeOlder implements pebble.ValueMerger.
+func (m *recordMerger) MergeOlder(value []byte) error { return m.merge(value, m.record) }
+
+// Finish implements pebble.ValueMerger.
+func (m *recordMerger) Finish(bool) ([]byte, io.Closer, error) { return m.record, nil, nil }
+
+func (m *recordMerger) merge(olderRecord, newerRecord []byte) error {
+	const keyCapacity = 96
+	buffer := make([]byte, 3*keyCapacity+len(olderRecord)+len(newerRecord))
+	older := recordReader{Reader: codec.NewReader(olderRecord), key: buffer[:0:keyCapacity]}
+	newer := recordReader{Reader: codec.NewReader(newerRecord), key: buffer[keyCapacity : keyCapacity : 2*keyCapacity]}
+	writer := recordWriter{previousKey: buffer[2*keyCapacity : 2*keyCapacity : 3*keyCapacity], record: buffer[3*keyCapacity : 3*keyCapacity]}
+	for hasOlder, hasNewer := older.readItem(), newer.readItem(); hasOlder || hasNewer; {
+		order := -1
+		if !hasOlder {
+			order = 1
+		} else if hasNewer {
+			order = bytes.Compare(older.key, newer.key)
+		}
+		if order < 0 {
+			writer.appendItem(older.key, older.payload)
+		} else {
+			writer.appendItem(newer.key, newer.payload)
+			hasNewer = newer.readItem()
+		}
+		if order <= 0 {
+			hasOlder = older.readItem()
+		}
+	}
+	for _, err := range []error{older.Err(), newer.Err()} {
+		if err != nil {
+			return fmt.Errorf("%w: page record: %w", ErrCorrupt, err)
+		}
+	}
+	m.record = writer.record
+	return nil
+}

@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// treeState is one version of a tree.
+type treeState struct {
+	name string
+	kind trie.Kind
+	// top is nil for an empty tree. Otherwise it is an inner page whose only child is the root
+	// page, so that the root page is loaded and evicted like any other.
+	top *page
+}
+
+func buildTopPage(kind trie.Kind, root item) *page {
+	top, _ := buildPage(kind, 1, []item{root})
+	return top
+}
+
+// Snapshot is an immutable state. It is safe for concurrent use and needs no release, but it
+// retains the pages that later commits replace, so drop references to old snapshots. A View suits
+// a reader that takes minutes.
+type Snapshot struct {
+	store     *Store
+	trees     map[string]treeState
+	directory *trie.Directory
+	// version counts the commits since Open.
+	version uint32
+	// dirtyTotal is the sum, over those commits, of the growth of the pages that no checkpoint held.
+	dirtyTotal int64
+	// undo lists what later commits replaced.
+	undo *undoLog
+	// view is set for the snapshot of a View, which reads that and not the latest checkpoint.
+	view *pebble.Snapshot
+}
+
+// undoLog makes versioned disk reads unnecessary. A checkpoint overwrites pages that an older
+// snapshot may not have in memory. So a commit, which loads every page that it replaces, appends
+// those that were on disk to this list. The links point forward in time, and the garbage collector
+// frees a link when no older snapshot is left.
+type undoLog struct {
+	pages []undoPage
+	next  atomic.Pointer[undoLog]
+}
+
+type undoPage struct {
+	page *page
+	hash trie.Hash
+}
+
+// findPage returns a page with this hash that a later commit replaced, or nil.
+func (l *undoLog) findPage(hash *trie.Hash) *page {
+	for l = l.next.Load(); l != nil; l = l.next.Load() {
+		for _, replaced := range l.pages {
+			if replaced.hash == *hash {
+				return replaced.page
+			}
+		}
+	}
+	return nil
+}
+
+func newSnapshot(store *Store, trees map[string]treeState) *Snapshot {
+	return &Snapshot{store: store, trees: trees, directory: newDirectory(trees), undo: &undoLog{}}
+}
+
+func newDirectory(trees map[string]treeState) *trie.Directory {
+	roots := make([]trie.TreeRoot, 0, len(trees))
+	for _, tree := range trees {
+		root := trie.TreeRoot{Name: tree.name, Kind: tree.kind}
+		tree.top.readDigest(&root.Digest, tree.kind, tree.top.root, 0, 1)
+		roots = append(roots, root)
+	}
+	return trie.NewDirectory(roots)
+}
+
+// Root returns the state root.
+func (s *Snapshot) Root() trie.Hash { return s.directory.Root() }
+
+// Tree returns the tree with this name, which is empty if it does not exist.
+func (s *Snapshot) Tree(name string) Tree {
+	state := s.trees[name]
+	state.name = name
+	return Tree{state, s, s.store.cache.epoch.Load()}
+}
+
+// TreeSize describes a non-empty tree.
+type TreeSize struct {
+	Name string
+	Kind trie.Kind
+	// ByteCount is the total length of the keys and values.
+	EntryCount, ByteCount uint64
+}
+
+// ListTrees returns the non-empty trees in name order.
+func (s *Snapshot) ListTrees() []TreeSize {
+	var sizes []TreeSize
+	for _, tree := range sortTrees(s.trees) {
+		total := decodeSummary(tree.top.getValue(0))
+		sizes = append(sizes, TreeSize{tree.name, tree.kind, total.Count, total.byteCount})
+	}
+	return sizes
+}
+
+// getChild returns a child of the inner page parent, from memory or from disk.
+func (t *Tree) getChild(parent *page, index int) (*page, error) {
+	child := parent.getChildren()[index].Load()
+	if child == nil {
+		return t.loadChild(parent, index)
+	}
+	t.markUsed(child)
+	return child, nil
+}
+
+func (t *Tree) markUsed(p *page) {
+	if p.lastUse.Load() < t.epoch {
+		p.lastUse.Store(t.epoch)
+	}
+}
+
+// minViewCachedHeight is the height from which the snapshot of a View keeps the pages that it
+// loads. They are about a thousandth of the state.
+const minViewCachedHeight = 2
+
+func (t *Tree) loadChild(parent *page, index int) (*page, error) {
+	store, pointer := t.snapshot.store, &parent.getChildren()[index]
+	if t.snapshot.view != nil {
+		child, err := store.disk.readPage(t.snapshot.view, t.treeState, parent, index)
+		if err == nil && child.height >= minViewCachedHeight {
+			pointer.CompareAndSwap(nil, child)
+		}
+		return child, err
+	}
+	// Readers use snapshots that are a few commits old. A page that only such a snapshot's copy of
+	// parent pointed to would be read again for each new snapshot.
+	if latest := store.Latest(); latest != t.snapshot {
+		latestTree := latest.Tree(t.name)
+		if latestParent, latestIndex := latestTree.findChild(parent.getKey(index), parent.getItemHash(index)); latestParent != nil {
+			child, err := latestTree.getChild(latestParent, latestIndex)
+			pointer.CompareAndSwap(nil, child)
+			return child, err
+		}
+	}
+	child, err := store.disk.readPage(store.disk.database, t.treeState, parent, index)
+	if errors.Is(err, ErrCorrupt) {
+		if replaced := t.snapshot.undo.findPage(parent.getItemHash(index)); replaced != nil {
+			pointer.CompareAndSwap(nil, replaced)
+			return replaced, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	child.lastUse.Store(t.epoch)
+	if pointer.CompareAndSwap(nil, child) {
+		store.cache.addBytes(int64(child.allocatedBytes))
+	}
+	return child, nil
+}
+
+// findChild returns the position of the page with this id and hash, if its parent is in memory.
+func (t *Tree) findChild(id []byte, hash *trie.Hash) (parent *page, index int) {
+	for parent = t.top; parent != nil && parent.height > 0; parent = parent.getChildren()[index].Load() {
+		if index = parent.findItem(id); *parent.getItemHash(index) == *hash {
+			return parent, index
+		}
+	}
+	return nil, 0
+}

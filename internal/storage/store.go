@@ -1,0 +1,180 @@
+// Package storage keeps the Merkle trees of a replica: immutable snapshots, the batches that derive
+// one from another, proofs, and checkpoints on disk.
+//
+// A tree is cut into pages, each a connected piece of the crit-bit tree, and a commit copies the
+// pages on the paths that it changes. Readers take no lock. Pages are read from disk on first use,
+// checked against their parent's hash, and evicted when the cache is full, so opening a store takes
+// constant time. The root does not depend on how the pages are cut.
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// DefaultCacheBytes is the default of Options.CacheBytes.
+const DefaultCacheBytes = 1 << 30
+
+// Options configures a store. The zero value is valid.
+type Options struct {
+	// CacheBytes bounds the memory of cached pages and disk blocks. 0 selects DefaultCacheBytes.
+	// Pages that no checkpoint holds yet stay in memory even beyond it; see NeedsCheckpoint.
+	CacheBytes int64
+	// FS is the file system; nil selects the operating system's. Tests pass vfs.NewMem().
+	FS vfs.FS
+	// Logger receives background errors; nil discards them.
+	Logger *slog.Logger
+
+	// limits and chunkBytes let tests build deep trees and many chunks from few entries.
+	limits     pageLimits
+	chunkBytes uint64
+}
+
+func (o Options) withDefaults() Options {
+	if o.CacheBytes <= 0 {
+		o.CacheBytes = DefaultCacheBytes
+	}
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.limits = cmp.Or(o.limits, pageLimits{leafItemCount: 32, leafBytes: 6 << 10, innerItemCount: 32})
+	o.chunkBytes = cmp.Or(o.chunkBytes, 8<<20)
+	return o
+}
+
+// Store is a durable sequence of snapshots. Its methods are safe for concurrent use.
+type Store struct {
+	disk       *disk
+	readers    *readerPool
+	cache      cache
+	limits     pageLimits
+	chunkBytes uint64
+	// checkpointMutex is held for the whole of a checkpoint, and guards isClosed.
+	checkpointMutex sync.Mutex
+	isClosed        bool
+
+	// mutex guards the fields below, and stores to latest. A commit decides under it which replaced
+	// pages the undo log needs, and eviction reads latest and savedVersion under it, so a page is
+	// evicted only if the commit that replaces it logs it.
+	mutex  sync.Mutex
+	latest atomic.Pointer[Snapshot]
+	// savedVersion, savedDirtyTotal and metadata belong to the last checkpoint.
+	savedVersion    uint32
+	savedDirtyTotal int64
+	metadata        []byte
+	// obsolete lists the obsolete keys of the commits after savedVersion, oldest first.
+	obsolete []obsoleteKeys
+}
+
+type obsoleteKeys struct {
+	version uint32
+	keys    [][]byte
+}
+
+// Open opens the store in directory at its last checkpoint, or creates an empty one.
+func Open(directory string, options Options) (*Store, error) {
+	options = options.withDefaults()
+	disk, err := openDisk(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	trees, metadata, err := disk.readState(disk.database)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), disk.close())
+	}
+	store := &Store{disk: disk, readers: newReaderPool(), limits: options.limits, chunkBytes: options.chunkBytes, metadata: metadata}
+	store.latest.Store(newSnapshot(store, trees))
+	store.startEviction(options.CacheBytes - options.CacheBytes/blockCacheDivisor)
+	return store, nil
+}
+
+// Close releases the store and its views. It writes no checkpoint. Later reads that need the disk
+// return ErrClosed.
+func (s *Store) Close() error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if s.isClosed {
+		return nil
+	}
+	s.isClosed = true
+	s.stopEviction()
+	s.readers.close()
+	return s.disk.close()
+}
+
+// Latest returns the snapshot of the last commit.
+func (s *Store) Latest() *Snapshot { return s.latest.Load() }
+
+// Metadata returns the metadata of the last checkpoint, or nil if there is none. It is read-only.
+func (s *Store) Metadata() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.metadata
+}
+
+// publish makes next, which updates derived from base, the latest snapshot.
+func (s *Store) publish(base, next *Snapshot, updates []treeUpdate) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if latest := s.Latest(); latest != base {
+		return fmt.Errorf("batch started at version %d, expected the latest version %d", base.version, latest.version)
+	}
+	next.version, next.dirtyTotal = base.version+1, base.dirtyTotal
+	var growth int64
+	for index := range updates {
+		update := &updates[index]
+		growth += update.allocatedBytes
+		next.dirtyTotal += update.allocatedBytes
+		for _, replaced := range update.replaced {
+			growth -= int64(replaced.page.allocatedBytes)
+			if replaced.version <= s.savedVersion {
+				next.undo.pages = append(next.undo.pages, undoPage{replaced.page, *replaced.hash})
+			} else {
+				next.dirtyTotal -= int64(replaced.page.allocatedBytes)
+			}
+		}
+		if len(update.obsoleteKeys) > 0 {
+			s.obsolete = append(s.obsolete, obsoleteKeys{next.version, update.obsoleteKeys})
+		}
+	}
+	base.undo.next.Store(next.undo)
+	s.latest.Store(next)
+	s.cache.addBytes(growth)
+	return nil
+}
+
+// Statistics holds a store's gauges and counters.
+type Statistics struct {
+	// ResidentBytes estimates the pages in memory, and DirtyBytes those that no checkpoint holds.
+	ResidentBytes, DirtyBytes int64
+	// DiskBytes is the size of the files.
+	DiskBytes, CompactionDebtBytes int64
+	// PageLoadCount, CheckpointedBytes and CompactedBytes count pages read and bytes written since Open.
+	PageLoadCount, CheckpointedBytes, CompactedBytes int64
+}
+
+// GetStatistics returns the current statistics. Those of the disk are 0 after Close.
+func (s *Store) GetStatistics() Statistics {
+	result := Statistics{ResidentBytes: s.cache.residentBytes.Load(), DirtyBytes: s.getDirtyBytes(), PageLoadCount: s.disk.pageLoadCount.Load()}
+	_ = s.disk.use(func() error {
+		metrics := s.disk.database.Metrics()
+		result.DiskBytes, result.CompactionDebtBytes = int64(metrics.DiskSpaceUsage()), int64(metrics.Compact.EstimatedDebt)
+		for _, level := range metrics.Levels {
+			result.CheckpointedBytes += int64(level.TableBytesIngested)
+			result.CompactedBytes += int64(level.TableBytesCompacted)
+		}
+		return nil
+	})
+	return result
+}
+
+func (s *Store) getDirtyBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(0, s.Latest().dirtyTotal-s.savedDirtyTotal)
+}
