@@ -14,6 +14,8 @@ import "fmt"
 const (
 	// MaxPeerID is the largest replica index.
 	MaxPeerID = 1<<16 - 1
+	// Everyone is the Message.To that addresses all replicas except the sender.
+	Everyone = MaxPeerID + 1
 	// MaxMessageBytes bounds a message's payload and bodies together, and a call's request or response.
 	MaxMessageBytes = 64 << 20
 )

@@ -80,7 +80,15 @@ func (r *Router) Send(now time.Time, messages ...Message) error {
 			outgoing.bodies = append(outgoing.bodies, r.cache.intern(now, data))
 		}
 		outgoing.computeChecksum()
-		r.routeMessage(now, r.topology.self, message.To, &outgoing, now)
+		if message.To != Everyone {
+			r.routeMessage(now, r.topology.self, message.To, &outgoing, now)
+			continue
+		}
+		for _, member := range slices.Concat(r.topology.grid.rows...) {
+			if member != r.topology.self {
+				r.routeMessage(now, r.topology.self, member, &outgoing, now)
+			}
+		}
 	}
 	return errors.Join(failures...)
 }
