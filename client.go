@@ -170,6 +170,9 @@ func newTransport(tlsConfig *tls.Config) *http.Transport {
 	}
 }
 
+// ClusterID returns the id of the client's cluster, in hexadecimal.
+func (c *Client) ClusterID() string { return c.trust.clusterID.String() }
+
 // Close stops the client's background requests and closes its idle connections. Writes that are
 // in flight end with an unknown outcome.
 func (c *Client) Close() {
