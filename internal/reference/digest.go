@@ -20,12 +20,11 @@ const (
 // Digest is a short hash of a page, with one part for each kind of content, so that a mismatch names its cause.
 type Digest [partCount]uint64
 
-// ComputeDigest hashes the entries of a page. It leaves out the time of an entry's position, which for a liked-posts
-// page determines the order and is not otherwise shown.
+// ComputeDigest hashes the entries of a page.
 func ComputeDigest(entries []Entry) Digest {
 	var parts [partCount][]byte
 	for _, entry := range entries {
-		parts[entriesPart] = appendStrings(parts[entriesPart], entry.Position.PostID)
+		parts[entriesPart] = binary.AppendVarint(appendStrings(parts[entriesPart], entry.Position.PostID), entry.Position.Time)
 		for _, post := range []*JoinedPost{entry.Post, entry.Quoted} {
 			parts[postsPart] = fmt.Append(parts[postsPart], post != nil)
 			if post == nil {
