@@ -91,6 +91,12 @@ func LoadSchema(snapshot *storage.Snapshot) (*schema.Schema, error) {
 	return schema.Parse(value.GetPart(0).Data)
 }
 
+// ListUnderivedTrees returns the names of the Plain trees that are neither the schema nor a function
+// of the documents. They are empty at genesis.
+func ListUnderivedTrees() []string {
+	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree}
+}
+
 // GetSchema returns the schema of the latest snapshot.
 func (m *Machine) GetSchema() *schema.Schema { return m.schema }
 

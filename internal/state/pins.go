@@ -130,7 +130,7 @@ func (e *execution) updatePins() {
 	for _, c := range e.collections {
 		for _, p := range c.pins {
 			for _, d := range c.dirty {
-				if d.hasBodyChanged() || p.Parent != nil && d.havePartsChanged(p.Parent.Part, p.Parent.Part+1) {
+				if d.hasBodyChanged() || p.Parent != nil && d.havePartsChanged(c.corePartCount, p.Parent.Part+1) {
 					e.moveReferrer(p, d)
 				}
 			}
