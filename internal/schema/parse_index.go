@@ -211,6 +211,11 @@ func (c compiler) compilePins(collection *Collection, definition *CollectionDefi
 		}
 		index.CarriesPins, index.PartCount = true, partCount
 	}
+	if !slices.ContainsFunc(collection.Indexes, func(index *Index) bool {
+		return index.CarriesPins && !slices.ContainsFunc(index.Columns, Column.OmitsDocuments)
+	}) {
+		return c.Errorf(path+".indexes", "expected at least one index with an entry for every document, so not sparse and not on an array")
+	}
 	return nil
 }
 
