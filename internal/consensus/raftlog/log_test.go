@@ -1,0 +1,246 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const testDirectory = "/log"
+
+// model is the content that a log is expected to have.
+type model struct {
+	state   State
+	base    Base
+	entries []*raftpb.Entry
+}
+
+func (m model) describe() string {
+	description := fmt.Sprintf("%+v base %d/%d %x", m.state, m.base.Index, m.base.Term, m.base.Data)
+	for _, entry := range m.entries {
+		description += fmt.Sprintf(" %d/%d:%d:%08x", entry.GetIndex(), entry.GetTerm(), entry.GetType(), computeChecksum(entry.GetData()))
+	}
+	return description
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openLog(t testing.TB, fileSystem vfs.FS) *Log {
+	t.Helper()
+	log, err := Open(fileSystem, testDirectory)
+	requireNoError(t, err)
+	return log
+}
+
+func readModel(t testing.TB, log *Log) model {
+	t.Helper()
+	entries, err := log.Read(log.GetBase().Index, math.MaxUint64, math.MaxInt)
+	requireNoError(t, err)
+	return model{state: log.GetState(), base: log.GetBase(), entries: entries}
+}
+
+// applyRandomOperation appends, overwrites, compacts or resets. It returns the
+// content after the operation, even if the operation fails.
+func applyRandomOperation(random *rand.Rand, log *Log, m model) (model, error) {
+	last := m.base.Index + uint64(len(m.entries))
+	switch choice := random.IntN(12); {
+	case choice == 0:
+		m.state.Commit = last + 5
+		m.base, m.entries = Base{Index: m.state.Commit, Term: m.state.Term, Data: []byte{1, 2}}, nil
+		return m, log.Write(Batch{Reset: &m.base, State: m.state})
+	case choice < 4 && m.state.Commit > m.base.Index:
+		count := 1 + random.Uint64N(m.state.Commit-m.base.Index)
+		m.base, m.entries = Base{Index: m.base.Index + count, Term: m.entries[count-1].GetTerm(), Data: []byte{3}}, m.entries[count:]
+		return m, log.Compact(m.base)
+	}
+	first := last + 1 - random.Uint64N(last-m.state.Commit+1)
+	m.state.Term++
+	var entries []*raftpb.Entry
+	for index := range 1 + random.Uint64N(4) {
+		data := bytes.Repeat([]byte{byte(random.Uint32())}, []int{0, 10, 6000}[random.IntN(3)])
+		entries = append(entries, &raftpb.Entry{Index: new(first + index), Term: new(m.state.Term), Type: raftpb.EntryType(index % 3).Enum(), Data: data})
+	}
+	m.entries = slices.Concat(m.entries[:first-m.base.Index-1], entries)
+	m.state.Commit += random.Uint64N(first - m.state.Commit)
+	return m, log.Write(Batch{State: m.state, Entries: entries})
+}
+
+// Each round fails a random file operation, then either restarts the process
+// or cuts the power, which keeps a random part of the unsynced blocks.
+func TestCrashKeepsEveryFinishedWrite(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		files, expected := vfs.NewCrashableMem(), model{}
+		for range 25 {
+			remaining := random.IntN(60)
+			failing := errorfs.Wrap(files, errorfs.InjectorFunc(func(errorfs.Op) error {
+				if remaining--; remaining < 0 {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}))
+			interrupted := expected
+			log, err := Open(failing, testDirectory)
+			for err == nil {
+				expected = interrupted
+				interrupted, err = applyRandomOperation(random, log, expected)
+			}
+			if !errors.Is(err, errorfs.ErrInjected) {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			if random.IntN(2) == 0 {
+				files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+			}
+			log, err = Open(files, testDirectory)
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			actual := readModel(t, log)
+			if actual.describe() != expected.describe() && actual.describe() != interrupted.describe() {
+				t.Fatalf("seed %d: log is\n%s\nexpected\n%s\nor\n%s", seed, actual.describe(), expected.describe(), interrupted.describe())
+			}
+			// What Open returned must survive a power loss.
+			files, expected = files.CrashClone(vfs.CrashCloneCfg{}), actual
+		}
+	}
+}
+
+func readFile(t testing.TB, fileSystem vfs.FS, path string) []byte {
+	t.Helper()
+	file, err := fileSystem.Open(path)
+	requireNoError(t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	requireNoError(t, err)
+	return content
+}
+
+func writeFile(t testing.TB, fileSystem vfs.FS, path string, content []byte) {
+	t.Helper()
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.Write(slices.Clone(content))
+	requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+func appendEntry(t testing.TB, log *Log, index uint64, data string) {
+	t.Helper()
+	entry := &raftpb.Entry{Index: new(index), Term: new(uint64(1)), Data: []byte(data)}
+	requireNoError(t, log.Write(Batch{State: State{Term: 1, Commit: index}, Entries: []*raftpb.Entry{entry}}))
+}
+
+// buildTwoSegments returns a log with entries 1 and 2, then 3 and 4, and the
+// offset of its last record.
+func buildTwoSegments(t testing.TB) (files *vfs.MemFS, log *Log, lastOffset int64) {
+	files = vfs.NewCrashableMem()
+	for index := range uint64(4) {
+		if index%2 == 0 {
+			log = openLog(t, files)
+		}
+		lastOffset = log.length
+		appendEntry(t, log, index+1, "payload")
+	}
+	return files, log, lastOffset
+}
+
+func TestEveryDamagedByteIsDetected(t *testing.T) {
+	original, log, lastOffset := buildTwoSegments(t)
+	for segment := uint64(1); segment <= 2; segment++ {
+		path := log.getPath(segment)
+		content := readFile(t, original, path)
+		for offset := range content {
+			files, damaged := original.CrashClone(vfs.CrashCloneCfg{}), slices.Clone(content)
+			damaged[offset] ^= 0x10
+			writeFile(t, files, path, damaged)
+			reopened, err := Open(files, testDirectory)
+			if segment == 2 && int64(offset) >= lastOffset {
+				requireNoError(t, err)
+				if count := len(readModel(t, reopened).entries); count != 3 {
+					t.Fatalf("offset %d of the last record: log has %d entries, expected 3", offset, count)
+				}
+			} else if !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("segment %d, offset %d: error is %v, expected ErrCorrupt", segment, offset, err)
+			}
+		}
+	}
+}
+
+func TestMissingSegmentIsCorruption(t *testing.T) {
+	files, log, _ := buildTwoSegments(t)
+	requireNoError(t, files.Remove(log.getPath(1)))
+	if _, err := Open(files, testDirectory); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error is %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestReadChecksData(t *testing.T) {
+	files, log, _ := buildTwoSegments(t)
+	path := log.getPath(1)
+	writeFile(t, files, path, bytes.ReplaceAll(readFile(t, files, path), []byte("payload"), []byte("PAYLOAD")))
+	if _, err := log.Read(0, 4, math.MaxInt); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error is %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestCompactDeletesSegments(t *testing.T) {
+	files, log, _ := buildTwoSegments(t)
+	requireNoError(t, log.Compact(Base{Index: 4, Term: 1}))
+	names, err := files.List(testDirectory)
+	requireNoError(t, err)
+	if len(names) != 1 || bytes.Contains(readFile(t, files, files.PathJoin(testDirectory, names[0])), []byte("payload")) {
+		t.Errorf("files %v remain, expected one without entries", names)
+	}
+	if _, err := log.Read(3, 4, 1); !errors.Is(err, ErrCompacted) {
+		t.Errorf("error is %v, expected ErrCompacted", err)
+	}
+}
+
+func TestLargeLogSpansSegments(t *testing.T) {
+	files := vfs.NewMem()
+	log := openLog(t, files)
+	for index := range uint64(3) {
+		appendEntry(t, log, index+1, string(make([]byte, segmentBytes/2)))
+	}
+	if log.segment != 2 {
+		t.Errorf("current segment is %d, expected 2", log.segment)
+	}
+	entries, err := openLog(t, files).Read(1, 3, 1)
+	requireNoError(t, err)
+	if len(entries) != 1 || entries[0].GetIndex() != 2 {
+		t.Errorf("read %d entries, expected only entry 2", len(entries))
+	}
+}
+
+func FuzzParseSegment(f *testing.F) {
+	f.Add(appendHead(nil, segmentHead{oldestSegment: 1}), appendEntries(nil, State{Commit: 1}, []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("a")}}))
+	f.Fuzz(func(t *testing.T, head, entries []byte) {
+		var content []byte
+		for _, body := range [][]byte{head, entries} {
+			record := append(make([]byte, frameBytes), body...)
+			sealRecord(record, 1, int64(len(content)))
+			content = append(content, record...)
+		}
+		files := vfs.NewMem()
+		requireNoError(t, files.MkdirAll(testDirectory, 0o700))
+		writeFile(t, files, (&Log{fileSystem: files, directory: testDirectory}).getPath(1), content)
+		if log, err := Open(files, testDirectory); err == nil {
+			if first, second := readModel(t, log), readModel(t, openLog(t, files)); first.describe() != second.describe() {
+				t.Fatalf("reopened log is %s, expected %s", second.describe(), first.describe())
+			}
+		}
+	})
+}
