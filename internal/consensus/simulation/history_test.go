@@ -31,6 +31,8 @@ type history struct {
 	// newest is the state after the highest block, and headers[h] the header at height h.
 	newest  applicationState
 	headers []certificate.Header
+	// blockTerms[h] is the term of the block at height h.
+	blockTerms []uint64
 	// terms holds the term of each index that was seen committed.
 	terms    map[uint64]uint64
 	leaders  map[uint64]uint32
@@ -48,7 +50,7 @@ type history struct {
 
 func newHistory(initial applicationState) history {
 	return history{
-		newest: initial, headers: []certificate.Header{initial.header}, leastVoterCount: initial.signers.Len(),
+		newest: initial, headers: []certificate.Header{initial.header}, blockTerms: []uint64{1}, leastVoterCount: initial.signers.Len(),
 		terms: map[uint64]uint64{}, leaders: map[uint64]uint32{}, payloads: map[string]bool{},
 		writers: map[entryID][]uint32{}, incarnations: map[uint32]uint32{}, transitions: map[uint64]bool{},
 	}
@@ -112,7 +114,7 @@ func (c *cluster) checkBlock(p *process, block consensus.Block) {
 	if block.Payload != nil {
 		h.payloads[string(block.Payload)] = true
 	}
-	h.newest, h.headers = p.state, append(h.headers, header)
+	h.newest, h.headers, h.blockTerms = p.state, append(h.headers, header), append(h.blockTerms, block.Term)
 	h.leastVoterCount = min(h.leastVoterCount, p.state.signers.Len())
 }
 

@@ -1,0 +1,210 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/consensus"
+)
+
+var (
+	fleetVoters   = flag.Int("voters", 60, "voter count of the large scenarios")
+	scenarioSeeds = flag.Uint64("trials", 2, "seeds per large scenario; small ones use ten times as many")
+)
+
+// failoverLimit is the promised time from a leader's failure to the next certificate.
+const failoverLimit = 3 * time.Second
+
+func requireNoViolation(t *testing.T, c *cluster) {
+	t.Helper()
+	if c.violation != nil {
+		t.Fatalf("seed %d: %v", c.seed, c.violation)
+	}
+}
+
+// startSteadyCluster returns a running cluster at a random point of its timers.
+func startSteadyCluster(t *testing.T, config options) *cluster {
+	t.Helper()
+	if *scheduleCount == 1 {
+		config.trace = os.Stdout
+	}
+	c := newCluster(config)
+	c.requireProgress(15 * time.Second)
+	c.runFor(c.drawDuration(time.Second, 2*time.Second))
+	requireNoViolation(t, c)
+	return c
+}
+
+// measureFailover returns the time until a majority serves a block that was
+// stamped after now, under a leader other than failed.
+func (c *cluster) measureFailover(failed *machine) time.Duration {
+	start, since := c.now, c.getTrueWall()
+	if !c.runUntil(20*time.Second, func() bool {
+		count := 0
+		for _, m := range c.machines {
+			if m != failed && c.isCurrent(m, since) && c.history.leaders[c.history.blockTerms[m.process.certified.Height]] != failed.index {
+				count++
+			}
+		}
+		return count > c.voterCount/2
+	}) {
+		c.check(fmt.Errorf("%w: no new leader", errNoProgress))
+	}
+	return c.now - start
+}
+
+type leaderFault struct {
+	name   string
+	inject func(c *cluster, leader *machine)
+}
+
+func listLeaderFaults() []leaderFault {
+	faults := []leaderFault{
+		{"crash", (*cluster).crashProcess},
+		{"pause", func(_ *cluster, leader *machine) { leader.process.isPaused = true }},
+		{"cannot_send", func(c *cluster, leader *machine) {
+			c.network.isBlocked = func(from, _ uint32) bool { return from == leader.index }
+		}},
+		{"cannot_receive", func(c *cluster, leader *machine) {
+			c.network.isBlocked = func(_, to uint32) bool { return to == leader.index }
+		}},
+		{"crash_with_30_percent", func(c *cluster, leader *machine) {
+			c.crashProcess(leader)
+			for _, index := range c.random.Perm(len(c.machines))[:c.voterCount*3/10-1] {
+				c.crashProcess(c.machines[index])
+			}
+		}},
+	}
+	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
+		faults = append(faults, leaderFault{"clock_" + offset.String(), func(_ *cluster, leader *machine) { leader.clockOffset = offset }})
+	}
+	return faults
+}
+
+func TestFailoverTime(t *testing.T) {
+	for voterCount, seedCount := range map[int]uint64{4: 10 * *scenarioSeeds, *fleetVoters: *scenarioSeeds} {
+		keys := newKeyring(t, voterCount)
+		for _, roundTrip := range []time.Duration{4 * time.Millisecond, 80 * time.Millisecond} {
+			for _, fault := range listLeaderFaults() {
+				t.Run(fmt.Sprintf("%d_voters/%v/%s", voterCount, roundTrip, fault.name), func(t *testing.T) {
+					t.Parallel()
+					var durations []time.Duration
+					for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
+						c := startSteadyCluster(t, options{seed: seed, voterCount: voterCount, latency: roundTrip / 2, keys: keys})
+						leader := c.findLeader()
+						c.tracef("inject %s", fault.name)
+						fault.inject(c, leader)
+						duration := c.measureFailover(leader)
+						requireNoViolation(t, c)
+						if durations = append(durations, duration); duration > failoverLimit {
+							t.Errorf("seed %d: failover took %v, expected at most %v", seed, duration, failoverLimit)
+						}
+					}
+					slices.Sort(durations)
+					t.Logf("%s: median %v, maximum %v", t.Name(), durations[len(durations)/2], durations[len(durations)-1])
+				})
+			}
+		}
+	}
+}
+
+func TestFaultyFollowerCausesNoElection(t *testing.T) {
+	keys := newKeyring(t, 4)
+	for _, fault := range listLeaderFaults() {
+		for seed := range *scenarioSeeds {
+			c := startSteadyCluster(t, options{seed: seed, voterCount: 4, latency: 2 * time.Millisecond, keys: keys})
+			leader := c.findLeader()
+			term, follower := leader.process.status.Term, c.machines[(leader.index+1)%4]
+			fault.inject(c, follower)
+			c.runFor(10 * time.Second)
+			if age := c.getTrueWall() - leader.process.certified.Timestamp; age > time.Second.Microseconds() {
+				t.Errorf("%s: the newest certified block is %d µs old", fault.name, age)
+			}
+			c.network.isBlocked, follower.clockOffset = nil, 0
+			c.startProcess(follower)
+			follower.process.resume()
+			c.requireProgress(10 * time.Second)
+			requireNoViolation(t, c)
+			if actual := c.findLeader().process.status.Term; actual != term {
+				t.Errorf("%s: term is %d, expected %d", fault.name, actual, term)
+			}
+		}
+	}
+}
+
+// Three in ten voters stop at once and return, a third of them with empty disks.
+func TestMassRestart(t *testing.T) {
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: *fleetVoters, latency: 2 * time.Millisecond, keys: newKeyring(t, *fleetVoters)})
+	leader := c.findLeader()
+	victims := slices.DeleteFunc(c.random.Perm(len(c.machines)), func(index int) bool { return index == int(leader.index) })[:c.voterCount*3/10]
+	for order, index := range victims {
+		if c.crashProcess(c.machines[index]); order%3 == 0 {
+			c.machines[index].disk = disk{files: vfs.NewMem()}
+		}
+	}
+	c.runFor(logRetention)
+	start, term := c.now, leader.process.status.Term
+	for _, index := range victims {
+		c.startProcess(c.machines[index])
+	}
+	c.requireProgress(30 * time.Second)
+	requireNoViolation(t, c)
+	t.Logf("%d replicas recovered in %v with %d state syncs", len(victims), c.now-start, c.history.stateSyncCount)
+	if actual := c.findLeader().process.status.Term; actual != term {
+		t.Errorf("term is %d, expected %d", actual, term)
+	}
+}
+
+func TestPartitionsAroundTheMajority(t *testing.T) {
+	keys := newKeyring(t, *fleetVoters)
+	for _, smallSide := range []int{*fleetVoters/2 - 1, *fleetVoters / 2} {
+		c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: *fleetVoters, latency: 2 * time.Millisecond, keys: keys})
+		// The leader is on the small side, and the sides are random.
+		leader, order := c.findLeader(), c.random.Perm(len(c.machines))
+		order[slices.Index(order, 0)], order[leader.index] = order[leader.index], 0
+		c.network.isBlocked = func(from, to uint32) bool { return (order[from] < smallSide) != (order[to] < smallSide) }
+		if smallSide < c.voterCount/2 {
+			t.Logf("failover with %d voters cut off took %v", smallSide, c.measureFailover(leader))
+		}
+		c.runFor(time.Second)
+		height := leader.process.status.Height
+		c.runFor(logRetention)
+		if actual := leader.process.status.Height; actual != height {
+			t.Errorf("the side of %d voters advanced from height %d to %d", smallSide, height, actual)
+		}
+		c.network.isBlocked = nil
+		start := c.now
+		c.requireProgress(30 * time.Second)
+		requireNoViolation(t, c)
+		t.Logf("all replicas were current %v after a partition of %d voters healed", c.now-start, smallSide)
+	}
+}
+
+func TestSingleVoterGrowsAndShrinks(t *testing.T) {
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 1, spareCount: 3, latency: time.Millisecond, keys: newKeyring(t, 4)})
+	change := func(replica uint32, role consensus.Role) {
+		c.pendingChange = consensus.Change{Sequence: c.pendingChange.Sequence + 1, Replica: replica, Role: role}
+		c.requireProgress(20 * time.Second)
+		requireNoViolation(t, c)
+	}
+	for replica := uint32(1); replica < 4; replica++ {
+		change(replica, consensus.RoleNonVoter)
+		change(replica, consensus.RoleVoter)
+	}
+	for range 3 {
+		leader := c.findLeader()
+		change(leader.index, consensus.RoleNone)
+		c.crashProcess(leader)
+	}
+	c.requireProgress(5 * time.Second)
+	requireNoViolation(t, c)
+	if epoch := c.history.newest.signers.Epoch(); epoch != 7 || len(c.history.transitions) != 6 {
+		t.Errorf("epoch is %d with %d certified transitions, expected 7 with 6", epoch, len(c.history.transitions))
+	}
+}
