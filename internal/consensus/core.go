@@ -142,6 +142,7 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 	case !c.isAddressee(&m):
 	case m.kind == kindPreVote || m.kind == kindVote:
 		c.handleVoteRequest(&m)
+	case m.kind == kindPreVoteResponse && !m.reject && c.election.hasYielded:
 	case m.kind == kindVoteResponse && !m.reject && m.entry != c.disk.last:
 		// The vote was granted to another log: this replica's before a rollback.
 	default:

@@ -29,6 +29,10 @@ type election struct {
 	postponedUntil time.Duration
 	// ignoreUntil ends the window of this replica's own pre-vote.
 	ignoreUntil time.Duration
+	// campaignClock is the wall clock at that pre-vote. hasYielded means that a
+	// competing pre-vote takes precedence.
+	campaignClock int64
+	hasYielded    bool
 	// seed orders the voters. They derive it from values that all of them see.
 	seed uint64
 	// failedTerms counts the terms since the last committed entry.
@@ -85,7 +89,7 @@ func (c *Core) hasLeader() bool {
 func (c *Core) getLeaderDeadline() time.Duration {
 	e := &c.election
 	backoff := time.Duration(min(max(e.failedTerms-1, 0), 8)) * campaignWindow
-	return min(e.lastContact+electionTimeout, e.lastProgress+stallTimeout+getBlockInterval(len(c.voters))) + backoff
+	return min(e.lastContact+electionTimeout, e.lastProgress+stallTimeout+max(idleInterval, getBlockInterval(len(c.voters)))) + backoff
 }
 
 // getStagger returns this voter's delay. It is logarithmic in the voter's rank,
@@ -111,7 +115,7 @@ func (c *Core) tickElection() {
 		return
 	}
 	e.ignoreUntil, e.seed = c.now.Monotonic+campaignWindow, uint64(c.now.Wall)
-	e.postponedUntil = e.ignoreUntil + staggerStep
+	e.postponedUntil, e.campaignClock, e.hasYielded = e.ignoreUntil+staggerStep, c.now.Wall, false
 	if c.hasLeader() {
 		// The other voters may be right to follow it. Keep replicating.
 		e.postponedUntil += stallTimeout
@@ -152,8 +156,14 @@ func (c *Core) handleVoteRequest(m *message) {
 
 // postponeCampaign gives the sender of a pre-vote time to win. Windows do not
 // overlap or adjoin, so candidates that cannot receive do not starve the rest.
+//
+// Voters grant any number of pre-votes, so two that overlap would split the
+// real vote. The candidate with the shorter log or the later start yields.
 func (c *Core) postponeCampaign(m *message) {
 	e := &c.election
+	if c.disk.last.precedes(m.entry) || m.clock < e.campaignClock || (m.clock == e.campaignClock && m.peer < c.config.Self) {
+		e.hasYielded = true
+	}
 	if c.now.Monotonic >= e.postponedUntil+staggerStep/2 {
 		e.postponedUntil, e.seed = c.now.Monotonic+campaignWindow, uint64(m.clock)
 	}

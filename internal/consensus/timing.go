@@ -22,9 +22,9 @@ const (
 	// electionTimeout is the silence of the leader after which the first
 	// voter campaigns.
 	electionTimeout = time.Second
-	// stallTimeout plus one block interval is the same limit for a leader
+	// stallTimeout plus the time between blocks is the same limit for a leader
 	// that is heard but commits nothing.
-	stallTimeout = 1400 * time.Millisecond
+	stallTimeout = 1150 * time.Millisecond
 	// leaseMargin is how long before those timeouts a voter starts to grant
 	// pre-votes, since voters hear the leader's last message at different times.
 	leaseMargin = 350 * time.Millisecond

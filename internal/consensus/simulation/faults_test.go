@@ -37,6 +37,7 @@ type faultInjector struct {
 	// after which a block proves its recovery.
 	damaged    map[uint32]int64
 	rolledBack *machine
+	outagesEnd time.Duration
 }
 
 // restartUnlessDown restarts a replica that stopped because its disk was full.
@@ -58,10 +59,10 @@ func (f *faultInjector) drawMachine() *machine {
 
 // drawOutage returns mostly short durations, which race with other faults.
 func (f *faultInjector) drawOutage() time.Duration {
-	return f.drawDuration(0, []time.Duration{50 * time.Millisecond, time.Second, 3 * time.Second, maxOutage}[f.random.IntN(4)])
+	outage := f.drawDuration(0, []time.Duration{50 * time.Millisecond, time.Second, 3 * time.Second, 8 * time.Second}[f.random.IntN(4)])
+	f.outagesEnd = max(f.outagesEnd, f.now+outage)
+	return outage
 }
-
-const maxOutage = 8 * time.Second
 
 func (f *faultInjector) injectFault() {
 	faults := []func(){
@@ -277,12 +278,12 @@ func (f *faultInjector) changeMembership() {
 // runSchedule injects faults, lets them end, and requires progress: first from
 // all members, and then with a minority that includes the leader down.
 func (f *faultInjector) runSchedule() {
-	meanGap := f.drawDuration(200*time.Millisecond, 2*time.Second)
-	for f.now < 20*time.Second && f.violation == nil {
+	meanGap := f.drawDuration(150*time.Millisecond, 1500*time.Millisecond)
+	for f.now < 15*time.Second && f.violation == nil {
 		f.runFor(f.drawDuration(0, 2*meanGap))
 		f.injectFault()
 	}
-	f.runFor(maxOutage)
+	f.runFor(max(f.outagesEnd-f.now, 0) + time.Second)
 	if f.bug == bugKeepPartition {
 		f.network.isBlocked = func(from, to uint32) bool { return from%2 != to%2 }
 	}

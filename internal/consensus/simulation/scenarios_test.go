@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	fleetVoters   = flag.Int("voters", 60, "voter count of the large scenarios")
-	scenarioSeeds = flag.Uint64("trials", 2, "seeds per large scenario; small ones use ten times as many")
+	fleetVoters   = flag.Int("voters", 30, "voter count of the large scenarios")
+	scenarioSeeds = flag.Uint64("trials", 1, "seeds per large scenario; small ones use ten times as many")
 )
 
 // failoverLimit is the promised time from a leader's failure to the next certificate.

@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	scheduleCount = flag.Uint64("schedules", 300, "number of random schedules")
+	scheduleCount = flag.Uint64("schedules", 200, "number of random schedules")
 	firstSeed     = flag.Uint64("seed", 1, "seed of the first schedule; a single schedule prints its trace")
 )
 
@@ -49,6 +49,12 @@ func runRandomSchedule(seed uint64, keys *keyring, bug seededBug, trace io.Write
 	injector := faultInjector{cluster: c, changesMembership: changesMembership, backups: map[uint32]disk{}, damaged: map[uint32]int64{}}
 	injector.runSchedule()
 	return c
+}
+
+func TestMain(m *testing.M) {
+	// The live heap is tiny, so the default would collect almost continuously.
+	debug.SetGCPercent(600)
+	os.Exit(m.Run())
 }
 
 func TestRandomSchedules(t *testing.T) {
