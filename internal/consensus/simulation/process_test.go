@@ -47,6 +47,9 @@ type process struct {
 	// activeWrite is the batch that the disk is writing.
 	activeWrite *raftlog.Batch
 	isSyncing   bool
+	// awaitsTransition stops execution at the last header of an epoch until that
+	// has a certificate, without which clients could not follow the epochs.
+	awaitsTransition bool
 	// deferred holds the events of a paused process.
 	isPaused bool
 	deferred []func()
@@ -86,6 +89,7 @@ func (c *cluster) startProcess(m *machine) {
 		p.core.Tick(p.readClocks())
 	})
 	p.repeat(checkpointInterval, p.writeCheckpoint)
+	p.repeat(200*time.Millisecond, p.fetchTransition)
 }
 
 func (c *cluster) buildPayload() []byte {
@@ -188,7 +192,7 @@ func (p *process) flushConsensus() {
 
 func (p *process) executeBlocks() {
 	c := p.cluster
-	for !p.isSyncing && c.violation == nil {
+	for !p.isSyncing && !p.awaitsTransition && c.violation == nil {
 		block, found, err := consensus.ReadBlock(p.log, &p.state.position, p.core.GetPosition())
 		if errors.Is(err, consensus.ErrStateSyncRequired) || (err == nil && !found && p.core.NeedsStateSync()) {
 			p.startStateSync()
@@ -201,6 +205,7 @@ func (p *process) executeBlocks() {
 		if block.Change != nil {
 			if voters := block.Membership.ListReplicas(consensus.RoleVoter); len(voters) != signers.Len() {
 				p.state.signers = c.keys.getSignerSet(signers.Epoch()+1, voters)
+				p.awaitsTransition = true
 			}
 		}
 		p.state.header = certificate.Header{
@@ -247,6 +252,7 @@ func (p *process) flushCertifier() (hasInput bool) {
 	for _, verified := range output.Certificates {
 		c.checkCertificate(verified)
 		p.certified = verified.Header
+		p.awaitsTransition = p.awaitsTransition && p.certified != p.state.header
 		p.core.ReportCertified(verified.Header.Timestamp)
 	}
 	p.scheduleWake(output.Deadline)
@@ -254,12 +260,28 @@ func (p *process) flushCertifier() (hasInput bool) {
 }
 
 func (p *process) writeCheckpoint() {
-	if p.isSyncing || p.machine.isDiskFull || p.state.position.Index <= p.machine.disk.checkpoint.position.Index {
+	if p.isSyncing || p.awaitsTransition || p.machine.isDiskFull || p.state.position.Index <= p.machine.disk.checkpoint.position.Index {
 		return
 	}
 	p.machine.disk.checkpoint = p.state
 	if base, found := p.retention.AddCheckpoint(p.state.position, p.log.GetBase()); found {
 		p.cluster.check(p.log.Compact(base))
+	}
+}
+
+func (p *process) canCall(peer *process) bool {
+	return peer != nil && peer.isRunning() && !peer.isPaused &&
+		!p.cluster.isBlocked(peer.machine.index, p.machine.index) && !p.cluster.isBlocked(p.machine.index, peer.machine.index)
+}
+
+// fetchTransition asks a random peer for a certificate that this process missed.
+func (p *process) fetchTransition() {
+	if !p.awaitsTransition {
+		return
+	}
+	peer := p.cluster.machines[p.cluster.random.IntN(len(p.cluster.machines))].process
+	if p.canCall(peer) && peer.state.header.Epoch > p.state.header.Epoch {
+		p.awaitsTransition = false
 	}
 }
 
@@ -270,17 +292,14 @@ func (p *process) startStateSync() {
 	p.isSyncing = true
 	source := c.machines[c.random.IntN(len(c.machines))]
 	peer, checkpoint := source.process, source.disk.checkpoint
-	isReachable := func() bool {
-		return peer.isRunning() && !peer.isPaused && !c.isBlocked(source.index, p.machine.index) && !c.isBlocked(p.machine.index, source.index)
-	}
-	if peer == nil || !isReachable() || checkpoint.position.Index <= p.state.position.Index {
+	if !p.canCall(peer) || checkpoint.position.Index <= p.state.position.Index {
 		p.schedule(50*time.Millisecond, func() { p.isSyncing = false })
 		return
 	}
 	duration := c.drawDuration(100*time.Millisecond, 2*logRetention)
 	c.schedule(duration+logRetention, peer.retention.AddHold(checkpoint.position))
 	p.schedule(duration, func() {
-		if p.isSyncing = false; !isReachable() {
+		if p.isSyncing = false; !p.canCall(peer) {
 			return
 		}
 		c.tracef("replica %d installs height %d from replica %d", p.machine.index, checkpoint.header.Height, source.index)
