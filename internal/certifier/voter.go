@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/relay"
 )
 
 const (
@@ -116,7 +117,11 @@ func (c *Core) resendIfStalled(now time.Time) {
 func (c *Core) sendNewestShare(now time.Time) {
 	v := &c.voter
 	v.nextResend = now.Add(resendInterval)
+	_, isSigner := c.findOwnPosition(c.sets[len(c.sets)-1].Epoch())
 	switch {
+	case !isSigner:
+		// A removed voter hears no leader, and the last header of its epoch may need its signature.
+		c.send(relay.Everyone, v.newest.encode())
 	case !c.hasLeader:
 	case c.leader == c.config.Self:
 		// The round may have expired.

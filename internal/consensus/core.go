@@ -13,6 +13,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -30,6 +31,10 @@ type CoreConfig struct {
 	// BuildPayload returns the next block's payload, or nil if nothing is
 	// waiting. Only a leader calls it. It must not block.
 	BuildPayload func() []byte
+	// BlockInterval is the time between blocks with payloads, from TickInterval
+	// to MaxBlockInterval. Zero selects it by the number of voters. It must be
+	// equal on all replicas.
+	BlockInterval time.Duration
 	// Random must not repeat its output after a restart.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -70,6 +75,9 @@ type Core struct {
 
 // NewCore returns the Core for the content of log, which it does not retain.
 func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
+	if interval := config.BlockInterval; interval != 0 && (interval < TickInterval || interval > MaxBlockInterval) {
+		return nil, fmt.Errorf("block interval is %v, expected %v to %v", interval, TickInterval, MaxBlockInterval)
+	}
 	c := &Core{config: config, now: now}
 	c.disk.state = log.GetState()
 	if base := log.GetBase(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {

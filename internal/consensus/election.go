@@ -89,7 +89,7 @@ func (c *Core) hasLeader() bool {
 func (c *Core) getLeaderDeadline() time.Duration {
 	e := &c.election
 	backoff := time.Duration(min(max(e.failedTerms-1, 0), 8)) * campaignWindow
-	return min(e.lastContact+electionTimeout, e.lastProgress+stallTimeout+max(idleInterval, getBlockInterval(len(c.voters)))) + backoff
+	return min(e.lastContact+electionTimeout, e.lastProgress+stallTimeout+max(idleInterval, c.getBlockInterval())) + backoff
 }
 
 // getStagger returns this voter's delay. It is logarithmic in the voter's rank,

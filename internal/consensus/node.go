@@ -47,6 +47,8 @@ type Config struct {
 	BuildPayload func() []byte
 	// OnStatus, if not nil, is called when the phase, role or leader changes.
 	OnStatus func(Status)
+	// BlockInterval is CoreConfig.BlockInterval.
+	BlockInterval time.Duration
 	// Retention defaults to DefaultRetention.
 	Retention time.Duration
 	// Now is the wall clock. It defaults to time.Now.
@@ -108,7 +110,7 @@ func Open(config Config) (*Node, error) {
 		stopped: make(chan struct{}), changed: make(chan struct{}),
 	}
 	n.core, err = NewCore(CoreConfig{
-		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload,
+		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
 	}, log, n.readClocks())
 	if err != nil {

@@ -61,14 +61,14 @@ func advanceDeadline(deadline, interval, now time.Duration) time.Duration {
 func (c *Core) tickLeader() {
 	p, now := &c.proposer, c.now.Monotonic
 	if now >= p.nextHeartbeat {
-		p.nextHeartbeat = advanceDeadline(p.nextHeartbeat, getHeartbeatInterval(len(c.voters)), now)
+		p.nextHeartbeat = advanceDeadline(p.nextHeartbeat, c.getHeartbeatInterval(), now)
 		c.raft.node.Tick()
 	}
 	c.processReady()
 	if now < p.nextBlock || !c.raft.isLeader || c.disk.last.index >= c.position.Index+maxUncommittedEntries {
 		return
 	}
-	interval := getBlockInterval(len(c.voters))
+	interval := c.getBlockInterval()
 	p.nextBlock = advanceDeadline(p.nextBlock, interval, now)
 	c.proposeBlock(interval)
 	c.processReady()

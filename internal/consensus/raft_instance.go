@@ -113,7 +113,7 @@ func (c *Core) startRaft() {
 		Storage:                   c.raft.storage,
 		Applied:                   c.position.Index,
 		HeartbeatTick:             1,
-		ElectionTick:              int(quorumTimeout / getHeartbeatInterval(len(c.voters))),
+		ElectionTick:              int(quorumTimeout / c.getHeartbeatInterval()),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageBytes,
 		MaxCommittedSizePerReady:  maxPendingBytes,

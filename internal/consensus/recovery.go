@@ -140,7 +140,7 @@ func (c *Core) tickRecovery() {
 		return
 	}
 	if r.isChecking {
-		r.nextRequest = c.now.Monotonic + queryInterval + getBlockInterval(len(c.voters))
+		r.nextRequest = c.now.Monotonic + queryInterval + c.getBlockInterval()
 		for _, voter := range c.voters {
 			if voter != c.config.Self && !r.answered[voter] {
 				c.send(&message{kind: kindQuery, peer: voter, token: r.token})

@@ -1,6 +1,9 @@
 package consensus
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Time is a reading of a replica's two clocks.
 type Time struct {
@@ -36,6 +39,9 @@ const (
 	// time that the relay tree needs to bypass a failed relay.
 	quorumTimeout = 1500 * time.Millisecond
 
+	// MaxBlockInterval is the longest block interval with which a stalled leader
+	// is still replaced within 3 seconds.
+	MaxBlockInterval = 500 * time.Millisecond
 	// idleInterval is the least time between empty blocks.
 	idleInterval = 250 * time.Millisecond
 	// certificateLagLimit plus two block intervals is the age of the newest
@@ -45,12 +51,16 @@ const (
 
 // getBlockInterval grows with the cluster because the library's cost per block
 // is quadratic in the number of voters: 100 ms at 4 voters, 500 ms at 1,000.
-func getBlockInterval(voterCount int) time.Duration {
-	return 100*time.Millisecond + time.Duration(voterCount/50)*TickInterval
+func (c *Core) getBlockInterval() time.Duration {
+	return cmp.Or(c.config.BlockInterval, c.getDefaultBlockInterval())
 }
 
-func getHeartbeatInterval(voterCount int) time.Duration {
-	return min(getBlockInterval(voterCount), 250*time.Millisecond)
+func (c *Core) getDefaultBlockInterval() time.Duration {
+	return min(100*time.Millisecond+time.Duration(len(c.voters)/50)*TickInterval, MaxBlockInterval)
+}
+
+func (c *Core) getHeartbeatInterval() time.Duration {
+	return min(c.getDefaultBlockInterval(), 250*time.Millisecond)
 }
 
 // getClockOffset returns how far the wall clock reading is ahead of t.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/proofjoin/proofjoin/internal/consensus/raftlog"
@@ -47,11 +49,9 @@ func (q *writeQueue) addEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	queued := q.next.batch.Entries
-	for len(queued) > 0 && queued[len(queued)-1].GetIndex() >= entries[0].GetIndex() {
-		queued = queued[:len(queued)-1]
-	}
-	q.next.batch.Entries, q.next.required = append(queued, entries...), true
+	isReplaced := func(queued *raftpb.Entry) bool { return queued.GetIndex() >= entries[0].GetIndex() }
+	q.next.batch.Entries = append(slices.DeleteFunc(q.next.batch.Entries, isReplaced), entries...)
+	q.next.required = true
 	q.last = getEntryID(entries[len(entries)-1])
 	for _, entry := range entries {
 		q.pendingBytes += len(entry.GetData())
@@ -85,7 +85,7 @@ func (c *Core) queueWrite(m *raftpb.Message, voteRequests []*raftpb.Message) {
 		c.disk.setState(state)
 	}
 	c.disk.addEntries(m.GetEntries())
-	responses := append(voteRequests, m.GetResponses()...) //nolint:gocritic // The caller does not reuse voteRequests.
+	responses := slices.Concat(voteRequests, m.GetResponses())
 	for _, response := range responses {
 		c.observeResponse(response)
 	}

@@ -257,7 +257,7 @@ func (f *faultInjector) corruptLog() {
 // voters remain.
 func (f *faultInjector) changeMembership() {
 	membership := f.history.newest.position.Membership
-	if !f.changesMembership || f.pendingChange.Sequence > membership.ChangeCount {
+	if !f.changesMembership || f.pendingChange.Sequence > membership.ChangeCount || f.history.newest.header.Epoch < f.history.newest.signers.Epoch() {
 		return
 	}
 	replica := f.drawMachine().index

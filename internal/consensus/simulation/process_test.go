@@ -232,7 +232,7 @@ func (p *process) flushCertifier() (hasInput bool) {
 	if core == nil {
 		return false
 	}
-	if p.status.Phase == consensus.PhaseActive {
+	if p.status.Phase == consensus.PhaseActive || p.status.Phase == consensus.PhaseRemoved {
 		core.EnableSigning()
 	}
 	if p.status.HasLeader {
@@ -252,7 +252,9 @@ func (p *process) flushCertifier() (hasInput bool) {
 	for _, verified := range output.Certificates {
 		c.checkCertificate(verified)
 		p.certified = verified.Header
-		p.awaitsTransition = p.awaitsTransition && p.certified != p.state.header
+		if p.awaitsTransition && p.certified == p.state.header {
+			p.finishEpoch()
+		}
 		p.core.ReportCertified(verified.Header.Timestamp)
 	}
 	p.scheduleWake(output.Deadline)
@@ -280,9 +282,15 @@ func (p *process) fetchTransition() {
 		return
 	}
 	peer := p.cluster.machines[p.cluster.random.IntN(len(p.cluster.machines))].process
-	if p.canCall(peer) && peer.state.header.Epoch > p.state.header.Epoch {
-		p.awaitsTransition = false
+	if p.canCall(peer) && peer.machine.disk.checkpoint.signers != nil && peer.machine.disk.checkpoint.signers.Epoch() > p.state.header.Epoch {
+		p.finishEpoch()
 	}
+}
+
+// finishEpoch makes the transition durable before execution continues. A voter
+// that has signed a later header cannot sign this one again after a restart.
+func (p *process) finishEpoch() {
+	p.awaitsTransition, p.machine.disk.checkpoint = false, p.state
 }
 
 // startStateSync copies the checkpoint of a random peer, which takes longer than
