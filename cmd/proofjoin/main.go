@@ -31,7 +31,17 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
 	})
-	root.AddCommand()
+	root.AddCommand(
+		newAccountCommand(),
+		newDeleteCommand(),
+		newExportCommand(),
+		newFeedCommand(),
+		newImportCommand(),
+		newPutCommand(),
+		newQueryCommand(),
+		newResolveCommand(),
+		newSchemaCommand(),
+	)
 	return root
 }
 
@@ -40,4 +50,15 @@ func requireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+}
+
+// newCommandGroup returns a command that only holds subcommands. Cobra checks the arguments of
+// runnable commands only, so a misspelled subcommand would otherwise succeed.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
@@ -143,4 +144,32 @@ func AppendLine(destination []byte, collection *schema.Collection, fields map[st
 	}
 	buffer.WriteString("}\n")
 	return buffer.Bytes(), nil
+}
+
+// ParseAssignments converts FIELD=VALUE arguments for collection.Encode. The value of a JSON field
+// or of a string array is JSON; any other is plain text.
+func ParseAssignments(collection *schema.Collection, assignments []string) (map[string]any, error) {
+	fields := map[string]any{}
+	for _, assignment := range assignments {
+		name, text, found := strings.Cut(assignment, "=")
+		if _, isRepeated := fields[name]; !found || isRepeated {
+			return nil, fmt.Errorf("argument is %.64q, expected FIELD=VALUE with each field at most once", assignment)
+		}
+		field, err := collection.FindField(name)
+		if err != nil {
+			return nil, err
+		}
+		if fields[name] = text; field.Type != schema.JSON && field.Type != schema.StringArray {
+			continue
+		}
+		if err := checkText([]byte(text)); err != nil || !json.Valid([]byte(text)) {
+			return nil, fmt.Errorf("field %q: value is %.64q, expected JSON", name, text)
+		}
+		decoded, err := DecodeFields(collection, map[string]json.RawMessage{name: json.RawMessage(strings.TrimSpace(text))})
+		if err != nil {
+			return nil, err
+		}
+		fields[name] = decoded[name]
+	}
+	return fields, nil
 }

@@ -43,7 +43,10 @@ func GetCheckpointPath(clusterID, inputPath string) (string, error) {
 	}
 	hash := sha256.Sum256([]byte(clusterID + absolutePath))
 	directory = filepath.Join(directory, "proofjoin")
-	return filepath.Join(directory, fmt.Sprintf("import-%x.json", hash[:12])), os.MkdirAll(directory, 0o700)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
+	}
+	return filepath.Join(directory, fmt.Sprintf("import-%x.json", hash[:12])), nil
 }
 
 // FileImport is a resumable import.

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/proofjoin/proofjoin"
+)
+
+// clientFlags are the flags of every command that uses the SDK.
+type clientFlags struct {
+	clusterPath, caPath, sessionPath string
+	options                          proofjoin.Options
+}
+
+func (f *clientFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.clusterPath, "cluster", "", "the cluster's cluster.json")
+	flags.StringSliceVar(&f.options.Endpoints, "endpoint", nil, "base URLs to use in place of those in cluster.json")
+	flags.DurationVar(&f.options.MaxAge, "max-age", proofjoin.DefaultMaxAge, "refuse a root that is older than this")
+	flags.DurationVar(&f.options.Timeout, "timeout", proofjoin.DefaultTimeout, "time limit of each request, retries included")
+	flags.StringVar(&f.caPath, "ca-file", "", "PEM certificates to trust for https endpoints, in place of the system's")
+	requireFlags(command, "cluster")
+}
+
+// registerWithSession is register for a command that calls runSession.
+func (f *clientFlags) registerWithSession(command *cobra.Command) {
+	f.register(command)
+	command.Flags().StringVar(&f.sessionPath, "session", "", "file that carries the session from one command to the next, so that its height never decreases")
+}
+
+func (f *clientFlags) openClient() (*proofjoin.Client, error) {
+	if f.options.MaxAge <= 0 || f.options.Timeout <= 0 {
+		return nil, fmt.Errorf("--max-age is %v and --timeout is %v, expected both to be more than 0", f.options.MaxAge, f.options.Timeout)
+	}
+	if f.caPath != "" {
+		certificates, err := os.ReadFile(f.caPath)
+		if err != nil {
+			return nil, err
+		}
+		f.options.TLSConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !f.options.TLSConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("--ca-file %s holds no PEM certificate", f.caPath)
+		}
+	}
+	return proofjoin.Open(f.clusterPath, f.options)
+}
+
+// runSession calls function with the session of --session, or a new one, and saves it afterwards.
+func (f *clientFlags) runSession(function func(*proofjoin.Client, *proofjoin.Session) error) error {
+	client, err := f.openClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	session := client.NewSession()
+	if f.sessionPath == "" {
+		return function(client, session)
+	}
+	saved, err := os.ReadFile(f.sessionPath)
+	if err == nil {
+		session, err = client.RestoreSession(saved)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("--session %s: %w", f.sessionPath, err)
+	}
+	functionErr := function(client, session)
+	if saved, err = session.Save(); err == nil {
+		err = renameio.WriteFile(f.sessionPath, saved, 0o600)
+	}
+	return errors.Join(functionErr, err)
+}
+
+// readFlags are the flags of the commands that run one query.
+type readFlags struct {
+	clientFlags
+	height uint64
+}
+
+func (f *readFlags) register(command *cobra.Command) {
+	f.registerWithSession(command)
+	command.Flags().Uint64Var(&f.height, "height", 0, "read at this recent height, however old its root is")
+}
+
+func (f *readFlags) runQuerier(function func(proofjoin.Querier) error) error {
+	return f.runSession(func(client *proofjoin.Client, session *proofjoin.Session) error {
+		if f.height != 0 {
+			return function(client.AtHeight(f.height))
+		}
+		return function(session)
+	})
+}
+
+// maxInputBytes bounds the memory that a query, schema or document file can take. Each parser has
+// a lower limit of its own.
+const maxInputBytes = 2 << 20
+
+// readInput returns the content of the file at path, or of standard input if path is "-".
+func readInput(command *cobra.Command, path string) ([]byte, error) {
+	input := command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	data, err := io.ReadAll(io.LimitReader(input, maxInputBytes+1))
+	if len(data) > maxInputBytes {
+		return nil, fmt.Errorf("%s exceeds %d bytes", path, maxInputBytes)
+	}
+	return data, err
+}
+
+// printJSON prints value on one line, or indented for a person.
+func printJSON(command *cobra.Command, value any, isCompact bool) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetEscapeHTML(false)
+	if !isCompact {
+		encoder.SetIndent("", "  ")
+	}
+	return encoder.Encode(value)
+}

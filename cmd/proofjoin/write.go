@@ -1,0 +1,171 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/jsonl"
+)
+
+// writeFlags are the flags of the commands that send one signed write.
+type writeFlags struct {
+	clientFlags
+	keyPath string
+	isJSON  bool
+}
+
+func (f *writeFlags) register(command *cobra.Command) {
+	f.registerWithSession(command)
+	command.Flags().StringVar(&f.keyPath, "key", "", "key file of the account that signs")
+	command.Flags().BoolVar(&f.isJSON, "json", false, "print the receipt as JSON")
+	requireFlags(command, "key")
+}
+
+// runWrite signs the operation that build returns, and prints its receipt. After a timeout it waits
+// for the final outcome.
+func (f *writeFlags) runWrite(command *cobra.Command, build func(*proofjoin.Session) (proofjoin.Operation, error)) error {
+	key, err := proofjoin.LoadKey(f.keyPath)
+	if err != nil {
+		return err
+	}
+	return f.runSession(func(_ *proofjoin.Client, session *proofjoin.Session) error {
+		operation, err := build(session)
+		if err != nil {
+			return err
+		}
+		receipt, err := session.Write(command.Context(), key, operation)
+		var unknown *proofjoin.UnknownOutcomeError
+		if errors.As(err, &unknown) {
+			command.PrintErrf("%v\nwaiting for the final outcome; `proofjoin resolve` also finds it by that id\n", err)
+			receipt, err = session.Resolve(command.Context(), unknown.ID)
+		}
+		if err != nil {
+			return err
+		}
+		return printReceipt(command, receipt, f.isJSON)
+	})
+}
+
+func printReceipt(command *cobra.Command, receipt proofjoin.Receipt, isJSON bool) error {
+	if isJSON {
+		return printJSON(command, receipt, true)
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), "applied at height %d, with a verified receipt\n", receipt.Height)
+	return err
+}
+
+const documentSyntax = "The fields are FIELD=VALUE arguments, one JSON object, or - for a JSON object on standard input."
+
+func newPutCommand() *cobra.Command {
+	var write writeFlags
+	var ifAbsent, ifPresent bool
+	command := &cobra.Command{
+		Use:     "put --cluster FILE --key FILE COLLECTION FIELD=VALUE...",
+		Short:   "Create or replace a document",
+		Long:    "Create or replace a document. " + documentSyntax,
+		Example: "  proofjoin put --cluster c/cluster.json --key alice.key posts id=p1 owner=alice topic=go text=hello",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return write.runWrite(command, func(session *proofjoin.Session) (proofjoin.Operation, error) {
+				fields, err := parseFields(command, session, arguments[0], arguments[1:])
+				operation := proofjoin.Put(arguments[0], fields)
+				if ifAbsent {
+					operation = operation.IfAbsent()
+				} else if ifPresent {
+					operation = operation.IfPresent()
+				}
+				return operation, err
+			})
+		},
+	}
+	write.register(command)
+	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "fail if the document exists")
+	command.Flags().BoolVar(&ifPresent, "if-present", false, "fail unless the document exists")
+	command.MarkFlagsMutuallyExclusive("if-absent", "if-present")
+	return command
+}
+
+func newDeleteCommand() *cobra.Command {
+	var write writeFlags
+	var ifPresent, isTakedown bool
+	command := &cobra.Command{
+		Use:     "delete --cluster FILE --key FILE COLLECTION FIELD=VALUE...",
+		Short:   "Delete a document by its primary key",
+		Long:    "Delete a document by its primary key. " + documentSyntax,
+		Example: "  proofjoin delete --cluster c/cluster.json --key alice.key likes owner=alice post=p1",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return write.runWrite(command, func(session *proofjoin.Session) (proofjoin.Operation, error) {
+				fields, err := parseFields(command, session, arguments[0], arguments[1:])
+				operation := proofjoin.Delete(arguments[0], fields)
+				if isTakedown {
+					operation = proofjoin.Takedown(arguments[0], fields)
+				}
+				if ifPresent {
+					operation = operation.IfPresent()
+				}
+				return operation, err
+			})
+		},
+	}
+	write.register(command)
+	command.Flags().BoolVar(&ifPresent, "if-present", false, "fail unless the document exists")
+	command.Flags().BoolVar(&isTakedown, "takedown", false, "delete permanently, as a moderator: the key can never be written again")
+	return command
+}
+
+// parseFields reads a document in one of the forms of documentSyntax.
+func parseFields(command *cobra.Command, session *proofjoin.Session, collectionName string, arguments []string) (proofjoin.Fields, error) {
+	current, err := fetchSchema(command, session)
+	if err != nil {
+		return nil, err
+	}
+	collection, err := current.FindCollection(collectionName)
+	if err != nil {
+		return nil, err
+	}
+	object := []byte(arguments[0])
+	if len(arguments) > 1 || arguments[0] != "-" && !isJSONObject(arguments[0]) {
+		return jsonl.ParseAssignments(collection, arguments)
+	}
+	if arguments[0] == "-" {
+		if object, err = readInput(command, "-"); err != nil {
+			return nil, err
+		}
+	}
+	values, err := jsonl.ParseObject(bytes.TrimPrefix(object, []byte("\ufeff")))
+	if err != nil {
+		return nil, err
+	}
+	return jsonl.DecodeFields(collection, values)
+}
+
+func newResolveCommand() *cobra.Command {
+	var client clientFlags
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "resolve --cluster FILE WRITE_ID",
+		Short: "Print the final outcome of a write that timed out",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var id proofjoin.WriteID
+			if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
+				return err
+			}
+			return client.runSession(func(_ *proofjoin.Client, session *proofjoin.Session) error {
+				receipt, err := session.Resolve(command.Context(), id)
+				if err != nil {
+					return err
+				}
+				return printReceipt(command, receipt, isJSON)
+			})
+		},
+	}
+	client.registerWithSession(command)
+	command.Flags().BoolVar(&isJSON, "json", false, "print the receipt as JSON")
+	return command
+}
