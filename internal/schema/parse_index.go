@@ -210,6 +210,12 @@ func (c compiler) compilePins(collection *Collection, definition *CollectionDefi
 			return c.Errorf(strictjson.JoinIndex(path, "indexes", number), "%w", err)
 		}
 		index.CarriesPins, index.PartCount = true, partCount
+		if collection.PinIndex == nil && !slices.ContainsFunc(index.Columns, Column.OmitsDocuments) || index.Number == 0 {
+			collection.PinIndex = index
+		}
+	}
+	if collection.PinIndex == nil {
+		return c.Errorf(path+".indexes", "expected at least one index that is neither sparse nor on an array")
 	}
 	if !slices.ContainsFunc(collection.Indexes, func(index *Index) bool {
 		return index.CarriesPins && !slices.ContainsFunc(index.Columns, Column.OmitsDocuments)

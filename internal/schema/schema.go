@@ -83,6 +83,8 @@ type Collection struct {
 	Pins []*Pin
 	// PinOrder, then the primary key, orders the referrers of a target. The greatest ones pin it.
 	PinOrder *Field
+	// PinIndex carries the pins and has exactly one entry for each document. It is nil without pins.
+	PinIndex *Index
 	// PinnedBy lists the pin paths whose Target is this collection.
 	PinnedBy []*Pin
 }

@@ -22,8 +22,6 @@ type collection struct {
 	// corePartCount is the number of parts before the pins: the body and the embedded values.
 	// partCount includes the pins.
 	corePartCount, partCount int
-	// pinIndex carries the pins and has one entry for each document. It is nil without pins.
-	pinIndex *schema.Index
 	// pins is parallel to Collection.Pins.
 	pins []*pin
 	// maxEntryCount is the largest number of index entries of one document.
@@ -43,9 +41,6 @@ func newCollection(definition *schema.Collection, snapshot *storage.Snapshot) *c
 	for _, index := range definition.Indexes {
 		c.trees = append(c.trees, snapshot.Tree(index.Tree))
 		c.partCount = max(c.partCount, index.PartCount)
-		if c.pinIndex == nil && index.CarriesPins && !slices.ContainsFunc(index.Columns, schema.Column.OmitsDocuments) {
-			c.pinIndex = index
-		}
 		entryCount := 1
 		for _, column := range index.Columns {
 			if column.Field.Type == schema.StringArray {
@@ -161,9 +156,9 @@ func (e *execution) loadParts(d *document) {
 	d.primaryValue.AppendParts(d.stored.parts[:0])
 	if d.stored.body == nil {
 		e.loadEmbeddedOfAbsent(d)
-	} else if c.pinIndex != nil && c.pinIndex.Number != 0 {
-		key := e.getIndexKeys(c.pinIndex, d, &d.stored)[0]
-		e.readValue(c.trees[c.pinIndex.Number], key).AppendParts(d.stored.parts[:0])
+	} else if c.PinIndex != nil && c.PinIndex.Number != 0 {
+		key := e.getIndexKeys(c.PinIndex, d, &d.stored)[0]
+		e.readValue(c.trees[c.PinIndex.Number], key).AppendParts(d.stored.parts[:0])
 	}
 	d.current.parts = e.partSlab.clone(d.stored.parts)
 	if d.hasBodyChanged() {
