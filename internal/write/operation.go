@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -158,8 +159,8 @@ func appendOperation(data []byte, operation *Operation) []byte {
 			data = append(data, operation.Condition.BodyHash[:]...)
 		}
 	}
-	if fields&fieldOwner != 0 && operation.Account != nil {
-		data = appendAccountFields(data, operation.Account, fields)
+	if fields&fieldOwner != 0 {
+		data = appendAccountFields(data, cmp.Or(operation.Account, &Account{}), fields)
 	}
 	return data
 }

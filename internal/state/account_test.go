@@ -1,0 +1,120 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+func newAccountOperation(kind write.Kind, account write.Account) write.Operation {
+	return write.Operation{Kind: kind, Account: &account}
+}
+
+func newKeysOperation(kind write.Kind, owner string, keyNames ...string) write.Operation {
+	return newAccountOperation(kind, write.Account{Owner: owner, Keys: derivePublicKeys(keyNames...)})
+}
+
+func newSetRecoveryKey(owner, keyName string) write.Operation {
+	return newAccountOperation(write.SetRecoveryKey, write.Account{Owner: owner, RecoveryKey: &derivePublicKeys(keyName)[0]})
+}
+
+// expectStatusWithKey is expectStatus for a write that is signed by the key with keyName.
+func (f *fixture) expectStatusWithKey(expected write.Status, account, keyName string, operations ...write.Operation) {
+	f.Helper()
+	f.expectOutcome(expected, f.signWith(keyName, f.newWrite(account, operations...)))
+}
+
+func TestRegistrarCreatesAccountsWithoutRoles(t *testing.T) {
+	f := newDefaultFixture(t)
+	create := newKeysOperation(write.CreateAccount, "dan", "dan")
+	f.expectStatus(write.PermissionDenied, "ann", create)
+	f.expectStatus(write.PermissionDenied, "moderator", create)
+	f.expectStatus(write.PermissionDenied, "registrar", newAccountOperation(write.CreateAccount, write.Account{Owner: "dan", Keys: derivePublicKeys("dan"), Roles: []string{"moderator"}}))
+	f.expectStatus(write.InvalidAccount, "registrar", newKeysOperation(write.CreateAccount, "dan"))
+	f.expectStatus(write.InvalidAccount, "registrar", newAccountOperation(write.CreateAccount, write.Account{Owner: "dan", Keys: []write.PublicKey{{1}}}))
+	if outcomes := f.executeBlock(f.signWrite("registrar", create), f.signWrite("dan", f.newLike("dan", "p"))).Outcomes; outcomes[1].Result.Status != write.Applied {
+		t.Errorf("outcomes are %+v, expected the new account to write in the same block", outcomes)
+	}
+	f.expectStatus(write.AccountExists, "registrar", newKeysOperation(write.CreateAccount, "dan", "registrar"))
+	f.expectStatus(write.PermissionDenied, "registrar", newKeysOperation(write.ReplaceKeys, "dan", "registrar"))
+	f.expectStatus(write.PermissionDenied, "dan", newAccountOperation(write.SetRoles, write.Account{Owner: "dan", Roles: []string{"admin"}}))
+	f.expectStatus(write.Applied, "admin", newAccountOperation(write.SetRoles, write.Account{Owner: "dan", Roles: []string{"moderator"}}))
+	f.expectStatus(write.Applied, "dan", f.newPut("moderation", fields{"post": "p", "reason": ""}))
+}
+
+func TestSeveralKeysAndRevocation(t *testing.T) {
+	f := newDefaultFixture(t)
+	like := f.newLike("ann", "p")
+	f.expectStatusWithKey(write.UnknownKey, "ann", "phone", like)
+	f.expectStatus(write.PermissionDenied, "bob", newKeysOperation(write.AddKeys, "ann", "phone"))
+	f.expectStatus(write.Applied, "ann", newKeysOperation(write.AddKeys, "ann", "phone", "ann"))
+	f.expectStatusWithKey(write.Applied, "ann", "phone", like)
+	f.expectStatus(write.InvalidAccount, "ann", newKeysOperation(write.RevokeKeys, "ann", "tablet"))
+	f.expectStatus(write.InvalidAccount, "ann", newKeysOperation(write.RevokeKeys, "ann", "ann", "phone"))
+	signedBeforeRevocation := f.signWith("phone", f.newWrite("ann", like))
+	f.expectStatus(write.Applied, "ann", newKeysOperation(write.RevokeKeys, "ann", "phone"))
+	f.expectOutcome(write.UnknownKey, signedBeforeRevocation)
+}
+
+func TestRecoveryKeyOverridesStolenKey(t *testing.T) {
+	f := newDefaultFixture(t)
+	f.expectStatus(write.Applied, "ann", newSetRecoveryKey("ann", "recovery"))
+	f.expectStatus(write.Applied, "moderator", newAccountOperation(write.SetWriteLimit, write.Account{Owner: "ann", WriteLimit: 2}))
+	f.expectStatus(write.Applied, "ann", newKeysOperation(write.ReplaceKeys, "ann", "stolen"))
+	f.expectStatusWithKey(write.PermissionDenied, "ann", "stolen", newSetRecoveryKey("ann", "other"))
+	f.expectStatusWithKey(write.WriteLimitExceeded, "ann", "stolen", f.newLike("ann", "p"))
+
+	f.expectStatusWithKey(write.PermissionDenied, "ann", "recovery", f.newLike("ann", "p"))
+	f.expectStatusWithKey(write.PermissionDenied, "ann", "recovery", newKeysOperation(write.ReplaceKeys, "bob", "new"))
+	f.expectStatusWithKey(write.Applied, "ann", "recovery", newKeysOperation(write.ReplaceKeys, "ann", "new"), newSetRecoveryKey("ann", "second recovery"))
+	f.expectStatusWithKey(write.UnknownKey, "ann", "stolen", f.newLike("ann", "p"))
+	f.expectStatusWithKey(write.UnknownKey, "ann", "recovery", newKeysOperation(write.ReplaceKeys, "ann", "stolen"))
+}
+
+func TestAdminRotatesItsKeyAndCannotLockItselfOut(t *testing.T) {
+	f := newDefaultFixture(t)
+	f.expectStatus(write.InvalidAccount, "admin", newAccountOperation(write.SetSuspended, write.Account{Owner: "admin", Suspended: true}))
+	f.expectStatus(write.InvalidAccount, "admin", newAccountOperation(write.SetRoles, write.Account{Owner: "admin"}))
+	foreign := write.NewAdminAccount(derivePublicKeys("foreign")[0]).Encode(f.machine.GetSchema())
+	f.expectStatus(write.InvalidAccount, "admin", write.Operation{Kind: write.Import, Collection: foreign.Collection, Key: foreign.Key, Body: foreign.Body})
+
+	f.expectStatus(write.Applied, "admin", newKeysOperation(write.AddKeys, "admin", "next"), newKeysOperation(write.RevokeKeys, "admin", "admin"))
+	recoverAccount := newKeysOperation(write.ReplaceKeys, "ann", "new")
+	f.expectStatus(write.UnknownKey, "admin", recoverAccount)
+	f.expectStatusWithKey(write.Applied, "admin", "next", recoverAccount)
+	f.expectStatusWithKey(write.Applied, "ann", "new", f.newLike("ann", "p"))
+}
+
+func TestSuspension(t *testing.T) {
+	f := newDefaultFixture(t)
+	setSuspended := func(owner string, suspended bool) write.Operation {
+		return newAccountOperation(write.SetSuspended, write.Account{Owner: owner, Suspended: suspended})
+	}
+	f.expectStatus(write.PermissionDenied, "bob", setSuspended("ann", true))
+	f.expectStatus(write.PermissionDenied, "moderator", setSuspended("admin", true))
+	f.expectStatus(write.UnknownAccount, "moderator", setSuspended("dan", true))
+	f.expectStatus(write.Applied, "moderator", setSuspended("ann", true))
+	f.expectStatus(write.Suspended, "ann", f.newLike("ann", "p"))
+	f.expectStatus(write.Suspended, "ann", setSuspended("ann", false))
+	f.expectStatus(write.Applied, "moderator", setSuspended("ann", false))
+	f.expectStatus(write.Applied, "ann", f.newLike("ann", "p"))
+}
+
+func TestWriteLimitCountsOperationsInEachWindow(t *testing.T) {
+	f := newDefaultFixture(t)
+	like := f.newLike("ann", "p")
+	f.expectStatus(write.Applied, "moderator", newAccountOperation(write.SetWriteLimit, write.Account{Owner: "ann", WriteLimit: 4}))
+	f.expectStatus(write.PermissionDenied, "ann", newAccountOperation(write.SetWriteLimit, write.Account{Owner: "ann"}))
+	outcomes := f.executeBlock(f.signWrite("ann", like, like), f.signWrite("ann", like, like), f.signWrite("ann", like)).Outcomes
+	for position, expected := range []write.Status{write.Applied, write.WriteLimitExceeded, write.Applied} {
+		if status := outcomes[position].Result.Status; status != expected {
+			t.Errorf("write %d: status is %v, expected %v", position, status, expected)
+		}
+	}
+	f.expectStatus(write.WriteLimitExceeded, "ann", like)
+	f.timestamp += write.WriteLimitWindow.Microseconds()
+	f.expectStatus(write.Applied, "ann", like, like, like, like)
+	if count := f.countLeaves("$usage"); count != 1 {
+		t.Errorf("%d usage counters are stored, expected 1", count)
+	}
+}

@@ -1,0 +1,204 @@
+package state_test
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	_ "embed"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/state/statetest"
+	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// testSchemaJSON has every kind of index, embedded value and pin path.
+//
+//go:embed testdata/schema.json
+var testSchemaJSON string
+
+const (
+	testClusterID = "test cluster"
+	blockInterval = 200 * time.Millisecond
+	writeLifetime = 10 * time.Second
+)
+
+type fields = map[string]any
+
+// fixture is a machine on an in-memory store, with the accounts admin, moderator, registrar, ann, bob and cat.
+type fixture struct {
+	testing.TB
+	store      *storage.Store
+	machine    *state.Machine
+	height     uint64
+	timestamp  int64
+	writeCount uint64
+}
+
+func parseSchema(t testing.TB, text string) *schema.Schema {
+	t.Helper()
+	parsed, err := schema.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed
+}
+
+// deriveKey returns the key with this name. An account starts with the key that has its own name.
+func deriveKey(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func derivePublicKeys(names ...string) (keys []write.PublicKey) {
+	for _, name := range names {
+		keys = append(keys, write.GetPublicKey(deriveKey(name)))
+	}
+	return keys
+}
+
+func newFixture(t testing.TB, s *schema.Schema, options state.Options, documents ...schema.Document) *fixture {
+	t.Helper()
+	for _, role := range []string{write.RoleAdmin, write.RoleModerator, write.RoleRegistrar} {
+		documents = append(documents, (&write.Account{Owner: role, Keys: derivePublicKeys(role), Roles: []string{role}}).Encode(s))
+	}
+	for _, owner := range []string{"ann", "bob", "cat"} {
+		documents = append(documents, (&write.Account{Owner: owner, Keys: derivePublicKeys(owner)}).Encode(s))
+	}
+	f := &fixture{TB: t, store: statetest.NewStore(t, s, documents), timestamp: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()}
+	f.restartMachine(options)
+	return f
+}
+
+func newDefaultFixture(t testing.TB) *fixture {
+	return newFixture(t, parseSchema(t, testSchemaJSON), state.Options{})
+}
+
+func (f *fixture) restartMachine(options state.Options) {
+	f.Helper()
+	var err error
+	if f.machine, err = state.NewMachine(f.store, options); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) newWrite(account string, operations ...write.Operation) *write.Write {
+	unsigned := &write.Write{Account: account, Expiry: f.timestamp + writeLifetime.Microseconds(), Operations: operations}
+	f.writeCount++
+	binary.BigEndian.PutUint64(unsigned.ID[:], f.writeCount)
+	return unsigned
+}
+
+func (f *fixture) signWith(keyName string, unsigned *write.Write) *write.Signed {
+	f.Helper()
+	signed, err := write.Sign(unsigned, []byte(testClusterID), deriveKey(keyName))
+	if err != nil {
+		f.Fatal(err)
+	}
+	return signed
+}
+
+func (f *fixture) signWrite(account string, operations ...write.Operation) *write.Signed {
+	f.Helper()
+	return f.signWith(account, f.newWrite(account, operations...))
+}
+
+func (f *fixture) executeBlock(writes ...*write.Signed) *state.Effects {
+	f.Helper()
+	f.height++
+	f.timestamp += blockInterval.Microseconds()
+	_, effects, err := f.machine.Execute(f.height, f.timestamp, writes)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return effects
+}
+
+// expectOutcome executes signed in a block of its own and checks its status.
+func (f *fixture) expectOutcome(expected write.Status, signed *write.Signed) state.Outcome {
+	f.Helper()
+	outcome := f.executeBlock(signed).Outcomes[0]
+	if outcome.Result.Status != expected {
+		f.Fatalf("status is %v (%v), expected %v", outcome.Result.Status, outcome.Reason, expected)
+	}
+	return outcome
+}
+
+// expectStatus is expectOutcome for a new write that account signs with its first key.
+func (f *fixture) expectStatus(expected write.Status, account string, operations ...write.Operation) state.Outcome {
+	f.Helper()
+	return f.expectOutcome(expected, f.signWrite(account, operations...))
+}
+
+func (f *fixture) encodeDocument(collection string, content fields) schema.Document {
+	f.Helper()
+	document, err := f.machine.GetSchema().Encode(schema.Record{Collection: collection, Fields: content})
+	if err != nil {
+		f.Fatal(err)
+	}
+	return document
+}
+
+func (f *fixture) newPut(collection string, content fields) write.Operation {
+	f.Helper()
+	document := f.encodeDocument(collection, content)
+	return write.Operation{Kind: write.Put, Collection: collection, Key: document.Key, Body: document.Body}
+}
+
+func newPost(id, owner string) fields {
+	return fields{"id": id, "owner": owner, "text": "", "score": 0}
+}
+
+func encodeKey(components ...string) (key []byte) {
+	for _, component := range components {
+		key = schema.String.AppendComponent(key, schema.Value(component))
+	}
+	return key
+}
+
+func newKeyOperation(kind write.Kind, collection string, keyComponents ...string) write.Operation {
+	return write.Operation{Kind: kind, Collection: collection, Key: encodeKey(keyComponents...)}
+}
+
+// readBody returns the stored body of a document, or nil.
+func (f *fixture) readBody(collection string, keyComponents ...string) []byte {
+	f.Helper()
+	value, _, err := f.store.Latest().Tree(collection).Get(encodeKey(keyComponents...))
+	if err != nil {
+		f.Fatal(err)
+	}
+	return value.GetPart(schema.BodyPart).Data
+}
+
+// readFields returns the fields of a document that exists.
+func (f *fixture) readFields(collection string, keyComponents ...string) fields {
+	f.Helper()
+	document := schema.Document{Collection: collection, Key: encodeKey(keyComponents...), Body: f.readBody(collection, keyComponents...)}
+	record, err := f.machine.GetSchema().Decode(document)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return record.Fields
+}
+
+// readResult returns what a receipt under the latest block proves about signed.
+func (f *fixture) readResult(signed *write.Signed) write.Result {
+	f.Helper()
+	var prover storage.Prover
+	prover.Reset(f.store.Latest())
+	results, err := write.ReadResults(&prover, []write.ResultKey{signed.GetResultKey()}, f.timestamp)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return results[0]
+}
+
+func (f *fixture) checkRoot() {
+	f.Helper()
+	if err := statetest.CheckRoot(f.store.Latest()); err != nil {
+		f.Fatalf("height %d: %v", f.height, err)
+	}
+}
