@@ -33,14 +33,21 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newAccountCommand(),
+		newBackupCommand(),
+		newCheckCommand(),
+		newClusterCommand(),
 		newDeleteCommand(),
 		newExportCommand(),
 		newFeedCommand(),
 		newImportCommand(),
+		newMemberCommand(),
 		newPutCommand(),
 		newQueryCommand(),
 		newResolveCommand(),
+		newRestoreCommand(),
 		newSchemaCommand(),
+		newServeCommand(),
+		newStatusCommand(),
 	)
 	return root
 }

@@ -3,9 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/config"
 )
 
@@ -24,9 +23,10 @@ const (
 	// output of its process.
 	LogFileName = "replica.log"
 
-	stopTimeout       = 15 * time.Second
-	readyPollInterval = 20 * time.Millisecond
-	logTailSize       = 2000
+	stopTimeout          = 30 * time.Second
+	minReadyPollInterval = 10 * time.Millisecond
+	maxReadyPollInterval = 250 * time.Millisecond
+	logTailSize          = 4000
 )
 
 // Process controls the `proofjoin serve` process of one replica directory. It
@@ -75,6 +75,8 @@ func (p *Process) Start() error {
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
+	// In its own process group, the replica gets one signal from Stop and none from the terminal.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), p.options.Environment...)
 	if err := command.Start(); err != nil {
@@ -167,54 +169,50 @@ func (p *Process) SetFaults(faults config.Faults) error {
 }
 
 // AdminURL returns the base URL of the replica's admin endpoints: /ready,
-// /status, /metrics and /debug/pprof/.
-func (p *Process) AdminURL() (string, error) {
-	replica, err := config.Load(p.Directory)
+// /v1/status, /metrics and /debug/pprof/.
+func (p *Process) AdminURL() (string, error) { return getAdminURL(p.Directory) }
+
+func getAdminURL(replicaDirectory string) (string, error) {
+	replica, err := config.Load(replicaDirectory)
 	if err != nil {
 		return "", err
 	}
 	return "http://" + replica.AdminListen, nil
 }
 
+// FetchStatus returns what the replica reports about itself.
+func (p *Process) FetchStatus(ctx context.Context) (status api.Status, err error) {
+	url, err := p.AdminURL()
+	if err != nil {
+		return status, err
+	}
+	return FetchStatus(ctx, http.DefaultClient, url)
+}
+
 // WaitUntilReady returns once the replica serves a fresh certified root. It
 // fails early, with the end of the log, if the process exits.
 func (p *Process) WaitUntilReady(ctx context.Context) error {
-	for {
-		_, err := p.getAdmin(ctx, "/ready")
+	url, err := p.AdminURL()
+	if err != nil {
+		return err
+	}
+	var lastErr error
+	for delay := minReadyPollInterval; ; delay = min(delay*5/4, maxReadyPollInterval) {
+		body, err := openURL(ctx, http.DefaultClient, url+api.ReadyPath)
 		if err == nil {
-			return nil
+			return body.Close()
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
 		}
 		select {
-		case <-time.After(readyPollInterval):
+		case <-time.After(delay):
 		case <-p.Exited():
 			return fmt.Errorf("replica in %s exited; its log ends with:\n%s", p.Directory, p.ReadLogTail())
 		case <-ctx.Done():
-			return fmt.Errorf("replica in %s is not ready: %w; its log ends with:\n%s", p.Directory, err, p.ReadLogTail())
+			return fmt.Errorf("replica in %s is not ready: %w", p.Directory, lastErr)
 		}
 	}
-}
-
-// getAdmin returns the body of an admin endpoint, or an error for any status
-// other than 200.
-func (p *Process) getAdmin(ctx context.Context, path string) ([]byte, error) {
-	url, err := p.AdminURL()
-	if err != nil {
-		return nil, err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = errors.New(string(body))
-	}
-	return body, err
 }
 
 // ReadLogTail returns the end of the replica's log, for use in error messages.

@@ -12,7 +12,7 @@ type Faults struct {
 	// ClockOffset is added to the replica's wall clock.
 	ClockOffset time.Duration `json:"clock_offset"`
 	// ExtraWrites are encoded writes that the replica, while it leads, adds to
-	// its next block without checking their signatures.
+	// each of its blocks without checking their signatures.
 	ExtraWrites [][]byte `json:"extra_writes"`
 	// ExecutionDelay postpones the execution of each block, so that the replica
 	// lags by this much.

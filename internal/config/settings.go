@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 )
 
@@ -16,7 +17,7 @@ const MinMemory = 64 << 20
 // default, and replicas of one cluster may differ in any of them.
 type Settings struct {
 	// Memory is the target size of the process. It bounds the caches and sets
-	// the garbage collector's limit. Default: 4 GiB.
+	// the garbage collector's limit. Default: half of the machine's memory.
 	Memory ByteSize `json:"memory,omitzero"`
 	// BlockInterval is the time between the blocks that this replica proposes
 	// as leader. The default depends on the number of voters.
@@ -25,7 +26,7 @@ type Settings struct {
 	// the log replay after a crash. Default: 5 s.
 	CheckpointInterval Duration `json:"checkpoint_interval,omitzero"`
 	// SnapshotRetention is how long a certified height stays available to
-	// requests that name it. Default: 10 s.
+	// requests that name it, unless old heights exceed an eighth of Memory. Default: 60 s.
 	SnapshotRetention Duration `json:"snapshot_retention,omitzero"`
 	// DrainDelay is how long the replica keeps answering after SIGTERM while
 	// its readiness endpoint fails, so that a load balancer can remove it.
@@ -43,11 +44,19 @@ type Settings struct {
 
 // WithDefaults returns the settings with zero fields replaced by their defaults.
 func (s Settings) WithDefaults() Settings {
-	s.Memory = cmp.Or(s.Memory, 4<<30)
+	s.Memory = cmp.Or(s.Memory, GetDefaultMemory(1))
 	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(5*time.Second))
-	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(10*time.Second))
+	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(time.Minute))
 	s.MaxConnections = cmp.Or(s.MaxConnections, 16384)
 	return s
+}
+
+// GetDefaultMemory divides half of this machine's memory, or of the container's limit, among
+// replicaCount replicas. The other half is for the page cache.
+func GetDefaultMemory(replicaCount int) ByteSize {
+	total, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // It is 0 after an error.
+	const mebibyte = 1 << 20
+	return max(ByteSize(total/2/uint64(replicaCount)/mebibyte*mebibyte), MinMemory)
 }
 
 // Validate reports the first setting that is out of range.
@@ -56,8 +65,8 @@ func (s Settings) Validate() error {
 	switch {
 	case s.Memory != 0 && s.Memory < MinMemory:
 		return fmt.Errorf("memory is %s, expected at least %s", s.Memory, ByteSize(MinMemory))
-	case interval != 0 && (interval < 10*time.Millisecond || interval > time.Second):
-		return fmt.Errorf("block_interval is %s, expected 10ms to 1s", interval)
+	case interval != 0 && (interval < 20*time.Millisecond || interval > 500*time.Millisecond):
+		return fmt.Errorf("block_interval is %s, expected 20ms to 500ms", interval)
 	case s.MaxConnections < 0:
 		return fmt.Errorf("max_connections is %d, expected a positive number", s.MaxConnections)
 	case (s.TLSCertificateFile == "") != (s.TLSKeyFile == ""):

@@ -154,28 +154,31 @@ func DecodeChanges(data []byte) ([]Change, error) {
 	return decoded.Changes, nil
 }
 
-// ValidateUpdate returns nil if the document proposed is the document current with one allowed
-// change appended. c is the genesis configuration. The result is deterministic.
-func (c Configuration) ValidateUpdate(current, proposed []byte) error {
-	currentChanges, err := DecodeChanges(current)
+// AppendChange returns the membership document that results from stored and an admin's request,
+// which is a document with one change. c is the genesis configuration. The result is deterministic.
+func (c Configuration) AppendChange(stored, request []byte) ([]byte, error) {
+	changes, err := DecodeChanges(stored)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	changes, err := DecodeChanges(proposed)
+	requested, err := DecodeChanges(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(changes) != len(currentChanges)+1 || !slices.Equal(changes[:len(currentChanges)], currentChanges) {
-		return fmt.Errorf("the document has %d changes, expected the current %d and one more", len(changes), len(currentChanges))
+	if len(requested) != 1 {
+		return nil, fmt.Errorf("the request has %d changes, expected 1", len(requested))
 	}
+	changes = append(changes, requested[0])
 	next, err := c.Apply(changes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if voterCount := len(next.ListIndexes(Voter)); voterCount > certificate.MaxSigners {
-		return fmt.Errorf("the cluster would have %d voters, expected at most %d", voterCount, certificate.MaxSigners)
+		return nil, fmt.Errorf("the cluster would have %d voters, expected at most %d", voterCount, certificate.MaxSigners)
 	}
 	// A set of one signer checks the key and its proof of possession.
-	_, err = certificate.NewSignerSet(0, 1, []certificate.Signer{changes[len(changes)-1].Member.getSigner()})
-	return err
+	if _, err := certificate.NewSignerSet(0, 1, []certificate.Signer{requested[0].Member.getSigner()}); err != nil {
+		return nil, err
+	}
+	return EncodeChanges(changes)
 }

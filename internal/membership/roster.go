@@ -83,3 +83,9 @@ func decodeVersioned(content []byte, destination any) error {
 	}
 	return json.Unmarshal(content, destination)
 }
+
+// ListMembers returns the members after all changes of the roster.
+func (r *Roster) ListMembers() ([]Member, error) {
+	current, err := r.Genesis.Apply(r.Changes)
+	return current.Members, err
+}

@@ -207,7 +207,7 @@ func encodeState(trees map[string]treeState, metadata []byte) []byte {
 func decodeState(record []byte) (trees map[string]treeState, metadata []byte, err error) {
 	reader := codec.NewReader(record)
 	if version := reader.ReadUint8(); version != formatVersion {
-		return nil, nil, fmt.Errorf("store has format version %d, expected %d", version, formatVersion)
+		return nil, nil, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, version, formatVersion)
 	}
 	metadata = bytes.Clone(reader.ReadPrefixed("metadata", math.MaxInt))
 	records, err := readTreeRecords(&reader)

@@ -34,11 +34,17 @@ type Snapshot struct {
 	version uint32
 	// dirtyTotal is the sum, over those commits, of the growth of the pages that no checkpoint held.
 	dirtyTotal int64
+	// supersededTotal is the sum, over those commits, of the pages that they replaced.
+	supersededTotal int64
 	// undo lists what later commits replaced.
 	undo *undoLog
 	// view is set for the snapshot of a View, which reads that and not the latest checkpoint.
 	view *pebble.Snapshot
 }
+
+// GetSupersededBytes returns the memory of all pages that the commits up to s replaced. The
+// difference between two snapshots is what retaining the older one costs.
+func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededTotal }
 
 // undoLog makes versioned disk reads unnecessary. A checkpoint overwrites pages that an older
 // snapshot may not have in memory. So a commit, which loads every page that it replaces, appends

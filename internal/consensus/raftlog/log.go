@@ -19,6 +19,8 @@ import (
 var (
 	// ErrCorrupt means that synced data is missing or fails its checksum.
 	ErrCorrupt = errors.New("raft log is corrupt")
+	// ErrUnknownVersion means that a segment was written in a format that this code does not read.
+	ErrUnknownVersion = errors.New("unknown raft log format version")
 	// ErrCompacted means that the requested entries have been removed.
 	ErrCompacted = errors.New("raft log entries are compacted")
 )

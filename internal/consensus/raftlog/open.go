@@ -168,7 +168,7 @@ func parseSegment(data []byte, segment uint64) (segmentContent, error) {
 		case !valid:
 			return content, nil
 		case offset == 0 && body[0] != formatVersion:
-			return content, fmt.Errorf("segment has format version %d, expected %d", body[0], formatVersion)
+			return content, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, body[0], formatVersion)
 		case offset == 0:
 			content.head, err = parseHead(body)
 		default:

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofjoin/proofjoin/internal/cluster"
+)
+
+func newBackupCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use: "backup FILE", Short: "Write a certified snapshot of a running replica", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			header, err := cluster.Backup(command.Context(), directory, arguments[0], command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Wrote and verified %s: height %d, %s.\n", arguments[0], header.Height, header.Time().UTC().Format(time.RFC3339))
+			return nil
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "`directory` of a replica or a cluster that runs on this machine")
+	requireFlags(command, "dir")
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var options cluster.RestoreOptions
+	command := &cobra.Command{
+		Use: "restore FILE", Short: "Verify a backup and make it the state of stopped replicas", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.BackupPath, options.Progress = arguments[0], command.ErrOrStderr()
+			header, height, err := cluster.Restore(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Restored the state of height %d, %s. Restore any other replica with --height %d.\n",
+				header.Height, header.Time().UTC().Format(time.RFC3339), height)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&options.Directory, "dir", "", "`directory` of a replica or a cluster, without data directories")
+	command.Flags().Uint64Var(&options.Height, "height", 0, "height to resume at, as printed by the first replica's restore")
+	requireFlags(command, "dir")
+	return command
+}

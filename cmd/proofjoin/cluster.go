@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofjoin/proofjoin/internal/bulkload"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/jsonl"
+	"github.com/proofjoin/proofjoin/internal/manifest"
+	"github.com/proofjoin/proofjoin/internal/membership"
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cluster", Short: "Create a cluster and run it on this machine", Args: cobra.NoArgs, RunE: showHelp}
+	command.AddCommand(newClusterInitCommand(), newClusterUpCommand(), newClusterKeygenCommand())
+	return command
+}
+
+// showHelp runs a command that only groups others, so that cobra refuses an unknown subcommand.
+func showHelp(command *cobra.Command, _ []string) error { return command.Help() }
+
+// addSettingsFlags defines the flags that set a new replica's config.Settings.
+func addSettingsFlags(command *cobra.Command, settings *config.Settings) {
+	flags := command.Flags()
+	flags.Var(&settings.Memory, "memory", "memory of each replica, such as 16GiB (default: half of a host's, divided among its replicas)")
+	flags.Lookup("memory").DefValue = "0"
+	flags.StringVar(&settings.TLSCertificateFile, "tls-certificate", "", "PEM `file` for HTTPS, as a path on each host, absolute or within the replica's directory")
+	flags.StringVar(&settings.TLSKeyFile, "tls-key", "", "PEM `file` of that certificate's key")
+}
+
+// genesisFlags name the files from which a new cluster is made.
+type genesisFlags struct {
+	schemaPath, importPath, workloadPath string
+	scale                                float64
+	identityPaths                        []string
+}
+
+func newClusterInitCommand() *cobra.Command {
+	var options cluster.InitOptions
+	var genesis genesisFlags
+	command := &cobra.Command{
+		Use: "init", Short: "Create the directories, keys and initial state of a cluster", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := genesis.apply(command, &options); err != nil {
+				return err
+			}
+			options.Progress = command.ErrOrStderr()
+			options.Summary = command.OutOrStdout()
+			return cluster.Init(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "", "cluster `directory` to create")
+	flags.IntVar(&options.Replicas, "replicas", 4, "number of voting replicas")
+	flags.IntVar(&options.NonVoting, "non-voting", 0, "number of further replicas that only serve")
+	flags.IntVar(&options.Quorum, "quorum", 0, "signatures in a certificate (default: a majority; required for an odd number of replicas)")
+	flags.StringSliceVar(&options.Hosts, "hosts", nil, "`hosts` that the replicas are assigned to in turn (default: loopback)")
+	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first port on each host; a replica takes three (default: %d with --hosts, else free ports)", cluster.DefaultBasePort))
+	flags.BoolVar(&options.LinkState, "link-state", false, "hard-link the replicas' initial tables instead of copying them; for benchmarks")
+	flags.StringVar(&genesis.schemaPath, "schema", "", "schema `file` (default: the bundled social schema)")
+	flags.StringVar(&genesis.importPath, "import", "", "JSON Lines `file` of initial documents, plain or gzip")
+	flags.StringVar(&genesis.workloadPath, "workload", "", "workload `file` from which to generate initial documents")
+	flags.Float64Var(&genesis.scale, "scale", 0, "fraction of the workload's size")
+	flags.StringSliceVar(&genesis.identityPaths, "identities", nil, "identity.json `files` from \"cluster keygen\", one for each replica (default: generate the keys here)")
+	addSettingsFlags(command, &options.Settings)
+	requireFlags(command, "dir")
+	command.MarkFlagsMutuallyExclusive("import", "workload")
+	command.MarkFlagsRequiredTogether("workload", "scale")
+	return command
+}
+
+func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOptions) (err error) {
+	for _, path := range g.identityPaths {
+		identity, err := membership.LoadIdentity(path)
+		if err != nil {
+			return err
+		}
+		options.Identities = append(options.Identities, identity)
+	}
+	if g.schemaPath != "" {
+		if options.SchemaJSON, err = os.ReadFile(g.schemaPath); err != nil {
+			return err
+		}
+	}
+	if g.importPath != "" {
+		file, err := os.Open(g.importPath)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(command.Context(), func() { file.Close() })
+		options.Genesis = func(dataSchema *schema.Schema, adminKey ed25519.PrivateKey) ([]bulkload.Shard, error) {
+			reader, err := jsonl.NewReader(file, dataSchema, &manifest.Key{Account: write.AdminAccount, PrivateKey: adminKey})
+			if err != nil {
+				return nil, err
+			}
+			return []bulkload.Shard{reader.All()}, nil
+		}
+	}
+	if g.workloadPath != "" {
+		spec, err := workload.Load(g.workloadPath)
+		if err != nil {
+			return err
+		}
+		dataset, err := workload.NewDataset(spec, g.scale)
+		if err != nil {
+			return err
+		}
+		options.Genesis = dataset.Genesis
+	}
+	return nil
+}
+
+func newClusterUpCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use: "up", Short: "Run one process for each replica of a cluster directory, until SIGTERM", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return cluster.RunUntilCanceled(command.Context(), directory, command.OutOrStdout(), command.ErrOrStderr())
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "cluster `directory`")
+	requireFlags(command, "dir")
+	return command
+}
+
+func newClusterKeygenCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use: "keygen", Short: "Generate one replica's keys on its own host", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if _, err := membership.CreateKeys(directory); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Created %s, which stays on this host, and %s, which is public.\n",
+				filepath.Join(directory, membership.KeyFileName), filepath.Join(directory, membership.IdentityFileName))
+			return nil
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "the replica's `directory`")
+	requireFlags(command, "dir")
+	return command
+}

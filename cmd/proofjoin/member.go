@@ -1,0 +1,90 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/manifest"
+	"github.com/proofjoin/proofjoin/internal/membership"
+)
+
+func newMemberCommand() *cobra.Command {
+	command := &cobra.Command{Use: "member", Short: "Add, promote or remove a replica of a running cluster", Args: cobra.NoArgs, RunE: showHelp}
+	command.AddCommand(
+		newMemberAddCommand(),
+		newMemberRoleCommand("promote", "Make a non-voting replica a voter", membership.Voter),
+		newMemberRoleCommand("remove", "Remove a replica for good", membership.Removed),
+	)
+	return command
+}
+
+// addAdminFlags defines --cluster and --key, and returns the function that connects with them.
+func addAdminFlags(command *cobra.Command) func() (*cluster.Admin, error) {
+	manifestPath := command.Flags().String("cluster", "", "cluster.json `file`")
+	keyPath := command.Flags().String("key", "", "key `file` of an admin")
+	requireFlags(command, "cluster", "key")
+	return func() (*cluster.Admin, error) {
+		target, err := manifest.Load(*manifestPath)
+		if err != nil {
+			return nil, err
+		}
+		key, err := proofjoin.LoadKey(*keyPath)
+		if err != nil {
+			return nil, err
+		}
+		return cluster.NewAdmin(command.Context(), target, key)
+	}
+}
+
+func newMemberAddCommand() *cobra.Command {
+	var options cluster.AddOptions
+	command := &cobra.Command{Use: "add", Short: "Add a non-voting replica and write its directory", Args: cobra.NoArgs}
+	openAdmin := addAdminFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		admin, err := openAdmin()
+		if err != nil {
+			return err
+		}
+		member, err := admin.AddMember(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Added replica %d at %s as a non-voter. Start it with: proofjoin serve --dir %s\n", member.Index, member.Endpoint, options.Directory)
+		return nil
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "", "the new replica's `directory`; keys are generated unless it holds an identity.json")
+	flags.StringVar(&options.Host, "host", "", "the new replica's `host` (default: loopback)")
+	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of its three ports (default: %d with --host, else free ports)", cluster.DefaultBasePort))
+	addSettingsFlags(command, &options.Settings)
+	requireFlags(command, "dir")
+	return command
+}
+
+func newMemberRoleCommand(name, description string, role membership.Role) *cobra.Command {
+	command := &cobra.Command{Use: name + " INDEX", Short: description, Args: cobra.ExactArgs(1)}
+	openAdmin := addAdminFlags(command)
+	quorum := command.Flags().Int("quorum", 0, "quorum after the change (default: the smallest of which any two share two voters)")
+	isForced := command.Flags().Bool("force", false, "do not check that a quorum of the new voters is serving")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		index, err := strconv.ParseUint(arguments[0], 10, 32)
+		if err != nil {
+			return fmt.Errorf("the replica index is %q, expected a number from `proofjoin status`", arguments[0])
+		}
+		admin, err := openAdmin()
+		if err != nil {
+			return err
+		}
+		newQuorum, err := admin.SetRole(command.Context(), uint32(index), role, *quorum, *isForced)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "The role of replica %d is %s, and the quorum is %d. Take a new backup: older ones cannot be restored.\n", index, role, newQuorum)
+		return nil
+	}
+	return command
+}

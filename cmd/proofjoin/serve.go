@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofjoin/proofjoin/internal/server"
+)
+
+func newServeCommand() *cobra.Command {
+	var directory string
+	var level slog.Level
+	var isJSON, shouldWatchInput bool
+	command := &cobra.Command{
+		Use: "serve", Short: "Run one replica, until SIGTERM", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options := &slog.HandlerOptions{Level: level}
+			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
+			if isJSON {
+				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+			}
+			ctx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			if shouldWatchInput {
+				go func() {
+					_, _ = io.Copy(io.Discard, command.InOrStdin()) // An error also means that the input has ended.
+					cancel()
+				}()
+			}
+			return server.Run(ctx, directory, slog.New(handler))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&directory, "dir", "", "the replica's `directory`")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
+	flags.BoolVar(&isJSON, "log-json", false, "log JSON objects instead of key=value lines")
+	flags.BoolVar(&shouldWatchInput, "stop-on-stdin-close", false, "stop when standard input ends, so that the replica does not outlive its parent")
+	requireFlags(command, "dir")
+	return command
+}

@@ -1,0 +1,82 @@
+package api
+
+import "time"
+
+// State says whether a replica serves.
+type State string
+
+// The states of a replica. It answers only in Serving and Draining.
+const (
+	// Starting means that the replica opens its disk, or checks with its peers that the disk is current.
+	Starting State = "starting"
+	// Syncing means that the replica copies the state from its peers.
+	Syncing State = "syncing"
+	// CatchingUp means that the replica executes the blocks that it missed.
+	CatchingUp State = "catching-up"
+	// Serving means that the replica answers under its newest certified root.
+	Serving State = "serving"
+	// Draining means that the replica still answers, and is about to exit.
+	Draining State = "draining"
+	// Recovering means that an error interrupted the replica, and that it restarts by itself.
+	Recovering State = "recovering"
+	// Stopped means that the replica needs an operator.
+	Stopped State = "stopped"
+)
+
+// Status is the JSON body at StatusPath. It is a replica's own report, and nothing proves it.
+type Status struct {
+	Version   int    `json:"version"`
+	ClusterID string `json:"cluster_id"`
+	Replica   uint32 `json:"replica"`
+	// Role is "leader", "follower", "non-voter", "joining" or "removed".
+	Role  string `json:"role"`
+	State State  `json:"state"`
+	// Reason explains a State other than Serving, or what impairs a serving replica.
+	Reason string `json:"reason,omitempty"`
+	// Leader is null while the replica knows no leader.
+	Leader *uint32 `json:"leader"`
+	Term   uint64  `json:"term"`
+
+	CommittedHeight  uint64 `json:"committed_height"`
+	ExecutedHeight   uint64 `json:"executed_height"`
+	CertifiedHeight  uint64 `json:"certified_height"`
+	CheckpointHeight uint64 `json:"checkpoint_height"`
+	// OldestHeight is the lowest height that a request can still name.
+	OldestHeight uint64 `json:"oldest_height"`
+
+	// Time is the replica's clock, and RootAgeSeconds the age of its newest root by that clock.
+	Time           time.Time `json:"time"`
+	RootAgeSeconds float64   `json:"root_age_seconds"`
+	// ClockOffsetSeconds is the replica's clock minus the leader's, plus the network delay between them.
+	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
+
+	Epoch      uint64 `json:"epoch"`
+	VoterCount int    `json:"voter_count"`
+	Quorum     int    `json:"quorum"`
+	// MissingSigners lists the voters whose signature is in no recent certificate. A certificate
+	// needs only a quorum, so a voter that is merely the slowest can be listed.
+	MissingSigners []uint32 `json:"missing_signers"`
+	// MembershipChanges counts the changes that have taken effect.
+	MembershipChanges uint64 `json:"membership_changes"`
+
+	// Documents counts the documents of each collection under the newest root.
+	Documents     map[string]uint64 `json:"documents"`
+	QueriesServed uint64            `json:"queries_served"`
+	// StartTime is when the process started, and its counters with it.
+	StartTime time.Time `json:"start_time"`
+	// CPUSeconds is the user and system time of the process.
+	CPUSeconds    float64 `json:"cpu_seconds"`
+	ResidentBytes uint64  `json:"resident_bytes"`
+	DiskBytes     uint64  `json:"disk_bytes"`
+}
+
+// The paths for operators that the client address also serves.
+const (
+	// ReadyPath answers a GET with status 200 while the replica serves a fresh root, and 503 otherwise.
+	ReadyPath = "/ready"
+	// MembersPath answers a GET with the replica's members.json.
+	MembersPath = "/v1/members"
+)
+
+// BackupPath, which only the admin address serves, answers a GET with a backup of the newest root.
+const BackupPath = "/backup"

@@ -1,0 +1,147 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/manifest"
+)
+
+const (
+	statusTimeout = 3 * time.Second
+	// maxStatusRequestCount limits the concurrent requests of one poll.
+	maxStatusRequestCount = 256
+)
+
+// EndpointStatus is the status of the replica at one endpoint, or the reason why there is none.
+type EndpointStatus struct {
+	Endpoint string `json:"endpoint"`
+	Error    string `json:"error,omitempty"`
+	*api.Status
+}
+
+// FetchStatuses asks every replica of a cluster for its status, those added later included.
+func FetchStatuses(ctx context.Context, cluster *manifest.Manifest) []EndpointStatus {
+	statuses := fetchStatuses(ctx, cluster, cluster.Endpoints)
+	changed := slices.IndexFunc(statuses, func(s EndpointStatus) bool { return s.Status != nil && s.MembershipChanges > 0 })
+	if changed < 0 {
+		return statuses
+	}
+	roster, err := fetchRoster(ctx, cluster, []string{statuses[changed].Endpoint})
+	if err != nil {
+		return statuses
+	}
+	added, removed := listChangedEndpoints(roster, cluster.Endpoints)
+	statuses = slices.DeleteFunc(statuses, func(s EndpointStatus) bool { return slices.Contains(removed, s.Endpoint) })
+	return append(statuses, fetchStatuses(ctx, cluster, added)...)
+}
+
+func fetchStatuses(ctx context.Context, cluster *manifest.Manifest, endpoints []string) []EndpointStatus {
+	statuses := make([]EndpointStatus, len(endpoints))
+	var group errgroup.Group
+	group.SetLimit(maxStatusRequestCount)
+	for index, endpoint := range endpoints {
+		group.Go(func() error {
+			status, err := FetchStatus(ctx, http.DefaultClient, endpoint)
+			if err == nil && status.ClusterID != cluster.ClusterID.String() {
+				err = fmt.Errorf("the replica belongs to cluster %q, expected %s", status.ClusterID, cluster.ClusterID)
+			}
+			statuses[index] = EndpointStatus{Endpoint: endpoint, Status: &status}
+			if err != nil {
+				statuses[index] = EndpointStatus{Endpoint: endpoint, Error: err.Error()}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Every error is in statuses.
+	return statuses
+}
+
+// FetchStatus returns what the replica at endpoint reports about itself.
+func FetchStatus(ctx context.Context, client *http.Client, endpoint string) (status api.Status, err error) {
+	err = fetchJSON(ctx, client, strings.TrimSuffix(endpoint, "/")+api.StatusPath, &status)
+	return status, err
+}
+
+// fetchJSON decodes the body at url into destination.
+func fetchJSON(ctx context.Context, client *http.Client, url string, destination any) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	body, err := openURL(ctx, client, url)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(io.LimitReader(body, api.MaxResponseBytes)).Decode(destination)
+}
+
+// openURL returns the body of a GET whose status is 200. For another status, the error quotes the body.
+func openURL(ctx context.Context, client *http.Client, url string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, api.MaxMessageBytes)) // A part is better than nothing.
+	return nil, fmt.Errorf("%s answered with status %d: %q", url, response.StatusCode, strings.TrimSpace(string(text)))
+}
+
+// PrintStatuses writes statuses as a table, followed by the causes of the replicas' problems.
+func PrintStatuses(output io.Writer, statuses []EndpointStatus) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "REPLICA\tENDPOINT\tROLE\tSTATE\tCOMMITTED\tEXECUTED\tCERTIFIED\tROOT AGE\tCLOCK OFFSET")
+	var notes []string
+	var newest *api.Status
+	for _, entry := range statuses {
+		endpoint, status := escapeText(entry.Endpoint), entry.Status
+		if status == nil {
+			fmt.Fprintf(table, "-\t%s\t-\tunreachable\t-\t-\t-\t-\t-\n", endpoint)
+			notes = append(notes, endpoint+": "+escapeText(entry.Error))
+			continue
+		}
+		rootAge := "-"
+		if status.CertifiedHeight > 0 {
+			rootAge = fmt.Sprintf("%.2fs", status.RootAgeSeconds)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%+.3fs\n", status.Replica, endpoint, escapeText(status.Role), escapeText(string(status.State)),
+			status.CommittedHeight, status.ExecutedHeight, status.CertifiedHeight, rootAge, status.ClockOffsetSeconds)
+		if status.Reason != "" {
+			notes = append(notes, fmt.Sprintf("replica %d: %s", status.Replica, escapeText(status.Reason)))
+		}
+		if status.CertifiedHeight > 0 && (newest == nil || status.CertifiedHeight > newest.CertifiedHeight) {
+			newest = status
+		}
+	}
+	if newest != nil {
+		fmt.Fprintf(table, "\nEpoch %d: %d voters, quorum %d. Voters in no recent certificate: %v\n", newest.Epoch, newest.VoterCount, newest.Quorum, newest.MissingSigners)
+	}
+	for _, note := range notes {
+		fmt.Fprintln(table, note)
+	}
+	return table.Flush()
+}
+
+// escapeText keeps a replica's text from controlling the terminal.
+func escapeText(text string) string {
+	quoted := strconv.Quote(text)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}

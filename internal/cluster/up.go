@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+)
+
+// startupReportInterval is how often RunUntilCanceled says which replica it waits for.
+const startupReportInterval = 5 * time.Second
+
+// RunUntilCanceled runs the replicas of a cluster directory until ctx ends. It
+// prints the line "ready" to output once all serve, and everything else to progress. It does not
+// restart a replica that exits, so that one can be stopped and run by hand.
+func RunUntilCanceled(ctx context.Context, directory string, output, progress io.Writer) error {
+	cluster, err := Open(directory, StartOptions{})
+	if err != nil {
+		return err
+	}
+	exits := make(chan *Process, len(cluster.Replicas))
+	for _, process := range cluster.Replicas {
+		if err := process.Start(); err != nil {
+			return errors.Join(err, cluster.Stop())
+		}
+		fmt.Fprintf(progress, "started process %d, which logs to %s\n", process.PID(), filepath.Join(process.Directory, LogFileName))
+		go func() {
+			<-process.Exited()
+			exits <- process
+		}()
+	}
+	for {
+		waitContext, cancel := context.WithTimeout(ctx, startupReportInterval)
+		err = cluster.WaitUntilReady(waitContext)
+		isTimeout := waitContext.Err() != nil
+		cancel()
+		if ctx.Err() != nil {
+			return cluster.Stop()
+		}
+		if err == nil {
+			break
+		}
+		if !isTimeout {
+			return errors.Join(err, cluster.Stop())
+		}
+		fmt.Fprintln(progress, err)
+	}
+	fmt.Fprintln(output, "ready")
+	for {
+		select {
+		case process := <-exits:
+			fmt.Fprintf(progress, "the replica in %s has exited\n", process.Directory)
+		case <-ctx.Done():
+			return cluster.Stop()
+		}
+	}
+}

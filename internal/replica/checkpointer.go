@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/storage"
+)
+
+// roomPollInterval is how often a paused execution checks whether a checkpoint has freed memory.
+const roomPollInterval = 10 * time.Millisecond
+
+// checkpointer writes the state to disk beside execution, and lets consensus truncate the log.
+type checkpointer struct {
+	pipeline *pipeline
+	requests chan struct{}
+	// height is that of the last checkpoint.
+	height atomic.Uint64
+	leases leaseTable
+
+	// mutex serializes checkpoints, whose heights must ascend, and guards isClosed.
+	mutex    sync.Mutex
+	isClosed bool
+}
+
+func newCheckpointer(p *pipeline) *checkpointer {
+	c := &checkpointer{pipeline: p, requests: make(chan struct{}, 1)}
+	c.height.Store(p.position.Height)
+	return c
+}
+
+func (c *checkpointer) requestCheckpoint() {
+	select {
+	case c.requests <- struct{}{}:
+	default:
+	}
+}
+
+// waitForRoom pauses execution while unsaved pages, which cannot be evicted, fill half the cache.
+// That happens only if the disk is full or slower than the writes.
+func (c *checkpointer) waitForRoom(ctx context.Context) {
+	store, limit := c.pipeline.store, int64(c.pipeline.replica.settings.Memory)/cacheMemoryDivisor/2
+	for store.NeedsCheckpoint() {
+		c.requestCheckpoint()
+		if store.GetStatistics().DirtyBytes <= limit || !sleep(ctx, roomPollInterval) {
+			return
+		}
+	}
+}
+
+func (c *checkpointer) run(ctx context.Context) error {
+	r := c.pipeline.replica
+	for {
+		select {
+		case <-time.After(time.Duration(r.settings.CheckpointInterval)):
+		case <-c.requests:
+		case <-ctx.Done():
+			return nil
+		}
+		c.leases.removeExpired(time.Now())
+		err := c.saveNewest()
+		if errors.Is(err, storage.ErrDiskFull) {
+			// The previous checkpoint and the log are intact, so the replica goes on from memory.
+			r.logger.Error("checkpoint failed", "error", err)
+			c.setReason(err.Error())
+			sleep(ctx, recoveryDelay)
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("checkpoint: %w", err)
+		}
+		c.setReason("")
+	}
+}
+
+// setReason says what impairs the replica, if it serves.
+func (c *checkpointer) setReason(reason string) {
+	if current := c.pipeline.replica.condition.Load(); current.state == api.Serving {
+		c.pipeline.replica.condition.CompareAndSwap(current, &condition{api.Serving, reason})
+	}
+}
+
+// saveNewest prefers a certified root, which keeps the later ones available to leases. A replica
+// that replays its log has none, and saves the newest executed root.
+func (c *checkpointer) saveNewest() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	root := c.pipeline.publisher.getCertified()
+	if root == nil || root.Header.Height <= c.height.Load() {
+		root = c.pipeline.latest.Load()
+	}
+	if root == nil {
+		return nil
+	}
+	return c.saveLocked(root)
+}
+
+func (c *checkpointer) save(root *Root) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.saveLocked(root)
+}
+
+func (c *checkpointer) saveLocked(root *Root) error {
+	if root.Header.Height <= c.height.Load() {
+		return nil
+	}
+	start := time.Now()
+	if err := c.pipeline.store.Checkpoint(root.Snapshot, root.getMetadata().Encode()); err != nil {
+		return err
+	}
+	c.height.Store(root.Header.Height)
+	c.pipeline.node.ReportCheckpoint(root.position)
+	c.pipeline.replica.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())
+	return nil
+}
+
+// close ends the leases, after an optional last checkpoint.
+func (c *checkpointer) close(shouldSave bool) {
+	if shouldSave {
+		if err := c.saveNewest(); err != nil {
+			c.pipeline.replica.logger.Warn("the last checkpoint failed; the next start replays the log", "error", err)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	c.leases.removeAll()
+}

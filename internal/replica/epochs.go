@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/certifier"
+	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/membership"
+	"github.com/proofjoin/proofjoin/internal/relay"
+)
+
+// transitionPollInterval is the time between two requests to peers for a missed transition.
+const transitionPollInterval = 200 * time.Millisecond
+
+// getNextSigners returns the set that signs the header after a block with change, which may be nil.
+func (p *pipeline) getNextSigners(change *consensus.Change) (*certificate.SignerSet, error) {
+	signers := p.chain.GetSigners()
+	if change == nil {
+		return signers, nil
+	}
+	if change.Sequence == 0 || change.Sequence > uint64(len(p.changes)) || *change != p.getConsensusChange(change.Sequence) {
+		// Only a faulty leader commits this. It can disturb the ordering, but gains no signer.
+		p.replica.logger.Error("ignored a membership change that the admin did not request", "change", *change)
+		return signers, nil
+	}
+	next, err := p.replica.roster.Load().Genesis.Apply(p.changes[:change.Sequence])
+	if err != nil {
+		return nil, err
+	}
+	member := next.Members[change.Replica]
+	p.replica.logger.Info("membership changed", "member", member.Index, "role", member.Role)
+	if _, wasSigner := signers.FindPosition(member.Index); wasSigner == (member.Role == membership.Voter) {
+		return signers, nil
+	}
+	return signers.NewSuccessor(next.Quorum, next.ListSigners())
+}
+
+// finishEpoch waits for the certificate of root, the last header of its epoch. No client can verify
+// a later header without it, and it exists only while the old voters can still sign. So execution
+// continues only once a checkpoint holds the transition: a voter that has signed a later header
+// could not sign this one again after a crash.
+func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *certificate.SignerSet) error {
+	p.certifier.Executed(root.Header, nextSigners)
+	for {
+		var transition *certificate.Transition
+		select {
+		case verified := <-p.publisher.lastCertificate:
+			if verified.Header.Height == root.Header.Height {
+				transition = certificate.NewTransition(verified, nextSigners)
+			}
+		case <-time.After(transitionPollInterval):
+			transition = p.replica.fetchTransition(ctx, root.Header.Epoch)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if transition == nil {
+			continue
+		}
+		chain, err := p.chain.Extend(transition)
+		if err != nil {
+			p.replica.logger.Warn("ignored an invalid transition", "error", err)
+			continue
+		}
+		if transition.Certificate.Header != root.Header {
+			return fmt.Errorf("%w: epoch %d ends with another header than this replica's at height %d", certifier.ErrDiverged, root.Header.Epoch, root.Header.Height)
+		}
+		p.chain, root.chain = chain, chain
+		root = root.withCertificate(transition.Certificate)
+		p.latest.Store(root)
+		p.publisher.addCertified(root)
+		return p.checkpointer.save(root)
+	}
+}
+
+// fetchTransition asks a random peer for the transition that ends epoch. It returns nil on failure.
+func (r *Replica) fetchTransition(ctx context.Context, epoch uint64) *certificate.Transition {
+	peers := r.listPeerIndexes()
+	if len(peers) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	response, err := r.network.Call(ctx, peers[rand.IntN(len(peers))], relay.ChannelCertifier, binary.BigEndian.AppendUint64(nil, epoch))
+	if err != nil {
+		return nil
+	}
+	transition, _ := certificate.DecodeTransition(response) // It is nil after an error.
+	return transition
+}
+
+// serveTransition answers fetchTransition.
+func (r *Replica) serveTransition(_ context.Context, _ uint32, request []byte) ([]byte, error) {
+	if len(request) != 8 {
+		return nil, fmt.Errorf("transition request has %d bytes, expected 8", len(request))
+	}
+	transitions, err := r.ListTransitions(binary.BigEndian.Uint64(request))
+	if err != nil || len(transitions) == 0 {
+		return nil, errors.Join(errors.New("the transition is not known"), err)
+	}
+	return transitions[0], nil
+}
+
+// ListTransitions returns the first encoded transitions that lead from epoch to later epochs.
+func (r *Replica) ListTransitions(epoch uint64) ([][]byte, error) {
+	p := r.pipeline.Load()
+	if p == nil {
+		return nil, r.refuseAsUnavailable()
+	}
+	chain := p.initialChain
+	if latest := p.latest.Load(); latest != nil {
+		chain = latest.chain
+	}
+	transitions := chain.ListTransitions(epoch)
+	encoded := make([][]byte, min(len(transitions), api.MaxTransitionCount))
+	for index := range encoded {
+		encoded[index] = transitions[index].Append(nil)
+	}
+	return encoded, nil
+}

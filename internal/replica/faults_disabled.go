@@ -1,0 +1,23 @@
+//go:build !faultinjection
+
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/state"
+)
+
+// faultInjector injects nothing. Tests build with the tag "faultinjection" to get one that does.
+type faultInjector struct{}
+
+func newFaultInjector(string) *faultInjector { return &faultInjector{} }
+
+func (*faultInjector) run(context.Context) {}
+
+func (*faultInjector) readClock() time.Time { return time.Now() }
+
+func (*faultInjector) delayBlock(context.Context, int64) {}
+
+func (*faultInjector) alterBlock(*state.Block) {}

@@ -1,0 +1,58 @@
+//go:build faultinjection
+
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/state"
+)
+
+const faultsPollInterval = 20 * time.Millisecond
+
+// faultInjector makes the replica misbehave as its faults.json says.
+type faultInjector struct {
+	path   string
+	faults atomic.Pointer[config.Faults]
+}
+
+func newFaultInjector(directory string) *faultInjector {
+	injector := &faultInjector{path: filepath.Join(directory, config.FaultsFileName)}
+	injector.load()
+	return injector
+}
+
+// load treats a missing or malformed file as one without faults.
+func (f *faultInjector) load() {
+	faults := &config.Faults{}
+	if content, err := os.ReadFile(f.path); err != nil || json.Unmarshal(content, faults) != nil {
+		faults = &config.Faults{}
+	}
+	f.faults.Store(faults)
+}
+
+func (f *faultInjector) run(ctx context.Context) {
+	for sleep(ctx, faultsPollInterval) {
+		f.load()
+	}
+}
+
+func (f *faultInjector) readClock() time.Time {
+	return time.Now().Round(0).Add(f.faults.Load().ClockOffset)
+}
+
+func (f *faultInjector) delayBlock(ctx context.Context, timestamp int64) {
+	if delay := f.faults.Load().ExecutionDelay; delay > 0 {
+		sleep(ctx, time.Until(time.UnixMicro(timestamp).Add(delay)))
+	}
+}
+
+func (f *faultInjector) alterBlock(block *state.Block) {
+	block.Writes = append(block.Writes, f.faults.Load().ExtraWrites...)
+}

@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+const (
+	// intakeInterval is the shortest time between two batches of signature checks. A signature in a
+	// batch costs about half of one alone.
+	intakeInterval = 10 * time.Millisecond
+	// maxHeldWriteCount bounds the writes of the requests that a replica holds at one time.
+	maxHeldWriteCount = 1 << 16
+)
+
+// signaturePrefix is the first half of a signature, which differs between honestly signed writes.
+type signaturePrefix [ed25519.SignatureSize / 2]byte
+
+// intake checks the signatures of the writes that clients submit to this replica, in batches that
+// span requests. It remembers those writes while their requests wait, so that each signature is
+// checked once although it comes back in a block.
+type intake struct {
+	clusterID certificate.ClusterID
+	requests  chan *intakeRequest
+	stopped   chan struct{}
+
+	mutex     sync.Mutex
+	heldCount int
+	verified  map[signaturePrefix]*write.Signed
+}
+
+type intakeRequest struct {
+	encoded [][]byte
+	// verified receives the result of state.VerifyWrites.
+	verified chan []*write.Signed
+}
+
+func newIntake(clusterID certificate.ClusterID) *intake {
+	return &intake{
+		clusterID: clusterID, requests: make(chan *intakeRequest, 1024), stopped: make(chan struct{}),
+		verified: make(map[signaturePrefix]*write.Signed),
+	}
+}
+
+func (i *intake) run(ctx context.Context) {
+	defer close(i.stopped)
+	for {
+		var batch []*intakeRequest
+		select {
+		case first := <-i.requests:
+			batch = append(batch, first)
+		case <-ctx.Done():
+			return
+		}
+		start := time.Now()
+		for range len(i.requests) {
+			batch = append(batch, <-i.requests)
+		}
+		var encoded [][]byte
+		for _, request := range batch {
+			encoded = append(encoded, request.encoded...)
+		}
+		verified := state.VerifyWrites(encoded, i.clusterID[:])
+		for _, request := range batch {
+			count := len(request.encoded)
+			request.verified <- verified[:count:count]
+			verified = verified[count:]
+		}
+		sleep(ctx, intakeInterval-time.Since(start))
+	}
+}
+
+// hold returns the parsed writes if all are well formed and validly signed. The caller passes them
+// to release when its request ends.
+func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
+	if !i.reserve(len(encoded)) {
+		return nil, api.Refusef(api.Overloaded, "the replica holds %d writes, which is its limit", maxHeldWriteCount)
+	}
+	writes, err := i.verifyRequest(encoded)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if err != nil {
+		i.heldCount -= len(encoded)
+		return nil, err
+	}
+	for _, signed := range writes {
+		i.verified[getSignaturePrefix(signed.Bytes)] = signed
+	}
+	return writes, nil
+}
+
+func (i *intake) reserve(count int) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.heldCount+count > maxHeldWriteCount {
+		return false
+	}
+	i.heldCount += count
+	return true
+}
+
+func (i *intake) release(writes []*write.Signed) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.heldCount -= len(writes)
+	for _, signed := range writes {
+		delete(i.verified, getSignaturePrefix(signed.Bytes))
+	}
+}
+
+func (i *intake) verifyRequest(encoded [][]byte) ([]*write.Signed, error) {
+	request := &intakeRequest{encoded, make(chan []*write.Signed, 1)}
+	select {
+	case i.requests <- request:
+	case <-i.stopped:
+	}
+	var writes []*write.Signed
+	select {
+	case writes = <-request.verified:
+	case <-i.stopped:
+		return nil, api.Refusef(api.Unavailable, "the replica has stopped")
+	}
+	for index, signed := range writes {
+		if signed != nil {
+			continue
+		}
+		_, err := write.Parse(encoded[index])
+		if len(encoded[index]) > 0 && encoded[index][0] != write.Version {
+			return nil, api.Refusef(api.UpgradeRequired, "write %d: %v", index, err)
+		}
+		if err != nil {
+			return nil, api.Refusef(api.BadRequest, "write %d: %v", index, err)
+		}
+		return nil, api.Refusef(api.BadRequest, "write %d: the signature is not valid for cluster %s", index, i.clusterID)
+	}
+	return writes, nil
+}
+
+// verifyBlock is state.VerifyWrites, except that it reuses the result for a write that is held.
+func (i *intake) verifyBlock(encoded [][]byte) []*write.Signed {
+	writes := make([]*write.Signed, len(encoded))
+	unknown := make([][]byte, 0, len(encoded))
+	i.mutex.Lock()
+	for index, data := range encoded {
+		if held := i.verified[getSignaturePrefix(data)]; held != nil && bytes.Equal(held.Bytes, data) {
+			writes[index] = held
+		} else {
+			unknown = append(unknown, data)
+		}
+	}
+	i.mutex.Unlock()
+	verified := state.VerifyWrites(unknown, i.clusterID[:])
+	for index := range writes {
+		if writes[index] == nil {
+			writes[index], verified = verified[0], verified[1:]
+		}
+	}
+	return writes
+}
+
+// getSignaturePrefix accepts any bytes. A signed write ends with its signature.
+func getSignaturePrefix(data []byte) (prefix signaturePrefix) {
+	copy(prefix[:], data[max(0, len(data)-ed25519.SignatureSize):])
+	return prefix
+}

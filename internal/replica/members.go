@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/membership"
+	"github.com/proofjoin/proofjoin/internal/relay"
+)
+
+// removalDelay is how long a removed replica still offers its epoch's transition to its peers.
+const removalDelay = 10 * time.Second
+
+var errRemoved = errors.New("the replica was removed from the cluster")
+
+// loadOwnKeys returns the keys in directory, if they are those that roster lists for index.
+func loadOwnKeys(directory string, roster *membership.Roster, index uint32) (*membership.Keys, error) {
+	members, err := roster.ListMembers()
+	if err != nil {
+		return nil, err
+	}
+	if int(index) >= len(members) {
+		return nil, fmt.Errorf("index is %d, but %s lists %d replicas", index, membership.RosterFileName, len(members))
+	}
+	keys, err := membership.LoadKeys(directory)
+	if errors.Is(err, os.ErrNotExist) && members[index].Role == membership.Removed {
+		return nil, errRemoved
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !keys.Matches(members[index].Identity) {
+		return nil, fmt.Errorf("%s does not hold the keys that %s lists for replica %d", membership.KeyFileName, membership.RosterFileName, index)
+	}
+	return keys, nil
+}
+
+// listPeers returns the members that may connect. The member that the last change removes is among
+// them, because it may have to sign the last header of its epoch.
+func (r *Replica) listPeers(roster *membership.Roster) ([]relay.Peer, error) {
+	members, err := roster.ListMembers()
+	if err != nil {
+		return nil, err
+	}
+	var peers []relay.Peer
+	for _, member := range members {
+		if member.Role == membership.Removed && roster.Changes[len(roster.Changes)-1].Member.Index != member.Index {
+			continue
+		}
+		peer := relay.Peer{ID: member.Index, Address: member.PeerAddress, PublicKey: member.Identity.PeerKey[:]}
+		if int(member.Index) < len(r.config.Peers) && r.config.Peers[member.Index] != "" {
+			peer.Address = r.config.Peers[member.Index]
+		}
+		peers = append(peers, peer)
+	}
+	return peers, nil
+}
+
+// listPeerIndexes returns the indexes of the other replicas that have not been removed.
+func (r *Replica) listPeerIndexes() []uint32 {
+	members, _ := r.roster.Load().ListMembers() // The roster was validated before it was stored.
+	var indexes []uint32
+	for _, member := range members {
+		if member.Index != r.config.Index && member.Role != membership.Removed {
+			indexes = append(indexes, member.Index)
+		}
+	}
+	return indexes
+}
+
+// GetRoster returns the members as far as the replica knows them. The caller must not modify it.
+func (r *Replica) GetRoster() *membership.Roster { return r.roster.Load() }
+
+// setChanges takes the membership document of the executed state, and connects to new members.
+func (p *pipeline) setChanges(document []byte) (err error) {
+	if p.changes, err = membership.DecodeChanges(document); err != nil {
+		return err
+	}
+	r := p.replica
+	roster := *r.roster.Load()
+	if len(p.changes) <= len(roster.Changes) {
+		return nil
+	}
+	roster.Changes = p.changes
+	peers, err := r.listPeers(&roster)
+	if err != nil {
+		return err
+	}
+	if err := roster.Save(r.directory); err != nil {
+		return err
+	}
+	r.roster.Store(&roster)
+	return r.network.SetPeers(peers)
+}
+
+// getConsensusChange returns the change with a sequence number, counted from 1, as consensus sees it.
+func (p *pipeline) getConsensusChange(sequence uint64) consensus.Change {
+	member := p.changes[sequence-1].Member
+	change := consensus.Change{Sequence: sequence, Replica: member.Index, Role: consensus.RoleNone}
+	switch member.Role {
+	case membership.Voter:
+		change.Role = consensus.RoleVoter
+	case membership.NonVoter:
+		change.Role = consensus.RoleNonVoter
+	}
+	return change
+}
+
+// advanceMembership proposes the next change that the admin has requested. Once the replica's own
+// removal has taken effect, it erases the keys, so that they cannot sign for an old epoch later.
+func (p *pipeline) advanceMembership(ctx context.Context) error {
+	activeCount := min(p.position.Membership.ChangeCount, uint64(len(p.changes)))
+	for _, change := range p.changes[:activeCount] {
+		if change.Member.Index == p.replica.config.Index && change.Member.Role == membership.Removed {
+			if err := os.Remove(filepath.Join(p.replica.directory, membership.KeyFileName)); err != nil {
+				return fmt.Errorf("%w, but its keys were not erased: %w", errRemoved, err)
+			}
+			sleep(ctx, removalDelay)
+			return errRemoved
+		}
+	}
+	if activeCount < uint64(len(p.changes)) {
+		p.node.ProposeChange(p.getConsensusChange(activeCount + 1))
+	}
+	return nil
+}

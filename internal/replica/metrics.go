@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/proofjoin/proofjoin/internal/storage"
+)
+
+type metrics struct {
+	verificationSeconds, executionSeconds, certificationSeconds, checkpointSeconds prometheus.Histogram
+	executedWrites, recoveries, stateSyncs                                         prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, r *Replica) *metrics {
+	factory := promauto.With(registerer)
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.001, 2, 15)})
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	registerer.MustRegister(collector{r})
+	return &metrics{
+		verificationSeconds:  newHistogram("block_verification_seconds", "Time to check the signatures of a block."),
+		executionSeconds:     newHistogram("block_execution_seconds", "Time to execute and hash a block."),
+		certificationSeconds: newHistogram("block_certification_seconds", "Time from a block's timestamp until its root is served."),
+		checkpointSeconds:    newHistogram("checkpoint_seconds", "Time to write a checkpoint."),
+		executedWrites:       newCounter("writes_executed_total", "Writes in executed blocks."),
+		recoveries:           newCounter("recoveries_total", "Restarts from disk after an error."),
+		stateSyncs:           newCounter("state_syncs_total", "Completed state syncs."),
+	}
+}
+
+// collector reports the values that the replica's parts keep themselves.
+type collector struct{ replica *Replica }
+
+func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	status, network := c.replica.GetStatus(), c.replica.network.GetStats()
+	var store storage.Statistics
+	if p := c.replica.pipeline.Load(); p != nil {
+		store = p.store.GetStatistics()
+	}
+	toNumber := map[bool]float64{true: 1}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	for _, metric := range []struct {
+		name, help string
+		kind       prometheus.ValueType
+		value      float64
+	}{
+		{"ready", "1 if the replica serves a fresh root.", gauge, toNumber[c.replica.CheckReady() == nil]},
+		{"leader", "1 if the replica leads.", gauge, toNumber[status.Role == "leader"]},
+		{"term", "Raft term.", gauge, float64(status.Term)},
+		{"epoch", "Epoch of the signer set.", gauge, float64(status.Epoch)},
+		{"committed_height", "Highest committed height.", gauge, float64(status.CommittedHeight)},
+		{"executed_height", "Highest executed height.", gauge, float64(status.ExecutedHeight)},
+		{"certified_height", "Highest served height.", gauge, float64(status.CertifiedHeight)},
+		{"checkpoint_height", "Height of the last checkpoint.", gauge, float64(status.CheckpointHeight)},
+		{"root_age_seconds", "Age of the newest served root.", gauge, status.RootAgeSeconds},
+		{"clock_offset_seconds", "Difference between this clock and the leader's.", gauge, status.ClockOffsetSeconds},
+		{"missing_signers", "Voters in no recent certificate.", gauge, float64(len(status.MissingSigners))},
+		{"store_resident_bytes", "Memory of cached pages.", gauge, float64(store.ResidentBytes)},
+		{"store_dirty_bytes", "Memory of pages that no checkpoint holds.", gauge, float64(store.DirtyBytes)},
+		{"store_disk_bytes", "Size of the store on disk.", gauge, float64(store.DiskBytes)},
+		{"store_compaction_debt_bytes", "Bytes that wait for compaction.", gauge, float64(store.CompactionDebtBytes)},
+		{"store_page_loads_total", "Pages read from disk.", counter, float64(store.PageLoadCount)},
+		{"peer_connections", "Open connections to other replicas.", gauge, float64(network.Connections)},
+		{"peer_sent_bytes_total", "Bytes sent to other replicas.", counter, float64(network.SentBytes)},
+		{"peer_received_bytes_total", "Bytes received from other replicas.", counter, float64(network.ReceivedBytes)},
+		{"peer_dropped_packets_total", "Packets that met a full queue or a failed connection.", counter, float64(network.DroppedPackets)},
+	} {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.kind, metric.value)
+	}
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/relay"
+	"github.com/proofjoin/proofjoin/internal/statesync"
+	"github.com/proofjoin/proofjoin/internal/storage"
+)
+
+// syncRetryDelay is the pause after a state sync that no peer could serve.
+const syncRetryDelay = 250 * time.Millisecond
+
+// openedStore is a store with the metadata of the checkpoint at which it was opened.
+type openedStore struct {
+	*storage.Store
+	metadata *checkpoint.Metadata
+}
+
+// openStore returns nil if the replica has no state.
+func (r *Replica) openStore() (*openedStore, error) {
+	if _, err := os.Stat(r.paths.State); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	store, err := storage.Open(r.paths.State, storage.Options{CacheBytes: int64(r.settings.Memory) / cacheMemoryDivisor, Logger: r.logger})
+	if err != nil {
+		return nil, fmt.Errorf("open the state: %w", err)
+	}
+	metadata, err := checkpoint.DecodeMetadata(store.Metadata())
+	if err != nil {
+		if !isUnknownFormat(err) {
+			err = fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+		}
+		return nil, errors.Join(err, store.Close())
+	}
+	return &openedStore{store, metadata}, nil
+}
+
+// runNode runs consensus and execution from what is on disk, until ctx ends or an error occurs.
+func (r *Replica) runNode(ctx context.Context) error {
+	if err := os.MkdirAll(r.paths.Data, 0o700); err != nil {
+		return err
+	}
+	store, err := r.openStore()
+	if err != nil {
+		return err
+	}
+	nodeConfig := consensus.Config{
+		Directory: r.paths.Log, Self: r.config.Index, Send: r.network.Send,
+		BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
+		OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
+	}
+	if store != nil {
+		nodeConfig.Checkpoint = store.metadata.Position
+	}
+	node, err := consensus.Open(nodeConfig)
+	if err != nil {
+		if store != nil {
+			store.Close()
+		}
+		return fmt.Errorf("open the log: %w", err)
+	}
+	r.node.Store(node)
+	defer r.setLeadership(consensus.Status{})
+	defer r.node.Store(nil)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return node.Run(ctx) })
+	group.Go(func() error { return r.followLog(ctx, node, store) })
+	return group.Wait()
+}
+
+// followLog executes the log on store, and replaces the store whenever the log no longer reaches
+// back to it. It closes store, which may be nil.
+func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *openedStore) error {
+	var renewLog func(context.Context)
+	for {
+		if store != nil {
+			err := r.runPipeline(ctx, node, store, renewLog)
+			if err = errors.Join(err, store.Close()); !errors.Is(err, consensus.ErrStateSyncRequired) {
+				return err
+			}
+		}
+		fetcher := r.newFetcher()
+		result, err := r.syncState(ctx, fetcher)
+		if err != nil {
+			return fmt.Errorf("state sync: %w", err)
+		}
+		node.Restore(result.Metadata.Position, result.Sources...)
+		if store, err = r.openStore(); err != nil {
+			return err
+		}
+		renewLog = func(ctx context.Context) { fetcher.Renew(ctx, result) }
+	}
+}
+
+func (r *Replica) newFetcher() *statesync.Fetcher {
+	return &statesync.Fetcher{
+		Genesis: r.genesis, Logger: r.logger,
+		Call: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
+			return r.network.Call(ctx, peer, relay.ChannelSync, request)
+		},
+		OnProgress: func(doneCount, totalCount int) {
+			r.setCondition(api.Syncing, fmt.Sprintf("copied %d of %d chunks", doneCount, totalCount))
+		},
+	}
+}
+
+// syncState replaces the closed store with a recent certified state. It waits for a peer that has one.
+func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher) (statesync.Result, error) {
+	r.setCondition(api.Syncing, "looking for peers")
+	for {
+		if err := os.RemoveAll(r.paths.Incoming); err != nil {
+			return statesync.Result{}, err
+		}
+		start := time.Now()
+		result, err := fetcher.Fetch(ctx, r.paths.Incoming, r.listPeerIndexes())
+		switch {
+		case err == nil:
+			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))
+			r.metrics.stateSyncs.Inc()
+			return result, r.installIncomingStore()
+		case errors.Is(err, storage.ErrDiskFull):
+			// Peers have offered a newer certified state, so the old ones are not needed.
+			return result, errors.Join(err, os.RemoveAll(r.paths.Incoming), r.removeOldStores())
+		case !errors.Is(err, statesync.ErrNoSource):
+			return result, err
+		}
+		r.setCondition(api.Syncing, err.Error())
+		if !sleep(ctx, syncRetryDelay) {
+			return result, ctx.Err()
+		}
+	}
+}
+
+// removeOldStores renames the store first, so that a crash never leaves a part of it in use.
+func (r *Replica) removeOldStores() error {
+	if err := r.setAsideCorruptStore(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(r.paths.Corrupt)
+}
+
+func (r *Replica) installIncomingStore() error {
+	if err := r.removeOldStores(); err != nil {
+		return err
+	}
+	if err := os.Rename(r.paths.Incoming, r.paths.State); err != nil {
+		return err
+	}
+	return checkpoint.SyncDirectory(r.paths.Data)
+}

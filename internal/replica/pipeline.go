@@ -1,0 +1,244 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/certifier"
+	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/membership"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/statesync"
+	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// pipeline executes the log on one store. The signatures of a block are checked while the block
+// before it executes and the one before that is certified.
+type pipeline struct {
+	replica      *Replica
+	node         *consensus.Node
+	store        *storage.Store
+	certifier    *certifier.Certifier
+	publisher    *publisher
+	checkpointer *checkpointer
+	// failure holds the first error that fail received.
+	failure chan error
+	// initialChain is that of the checkpoint at which the pipeline started.
+	initialChain *checkpoint.Chain
+	// latest is the newest executed root, or nil.
+	latest atomic.Pointer[Root]
+
+	// Only the executing goroutine uses these. They describe the state after the last block.
+	machine    *state.Machine
+	position   consensus.Position
+	headerHash certificate.Hash
+	chain      *checkpoint.Chain
+	changes    []membership.Change
+}
+
+// checkedBlock is a committed block whose signatures have been checked.
+type checkedBlock struct {
+	consensus.Block
+	content *state.Block
+	writes  []*write.Signed
+}
+
+// runPipeline runs until ctx ends or an error occurs. renewLog, unless nil, keeps the log at the
+// sources of a state sync, and is called until the replica has caught up.
+func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *openedStore, renewLog func(context.Context)) error {
+	r.setCondition(api.Starting, "")
+	p, err := r.newPipeline(node, store)
+	if err != nil {
+		return err
+	}
+	r.logger.Info("state opened", "height", p.position.Height, "epoch", p.chain.GetSigners().Epoch())
+	r.pipeline.Store(p)
+
+	group, groupContext := errgroup.WithContext(ctx)
+	blocks := make(chan checkedBlock, 1)
+	group.Go(func() error { return p.checkBlocks(groupContext, blocks) })
+	group.Go(func() error { return p.executeBlocks(groupContext, blocks) })
+	group.Go(func() error { return p.checkpointer.run(groupContext) })
+	group.Go(func() error { return p.store.Preload(groupContext) })
+	group.Go(func() error { return p.followLeadership(groupContext) })
+	group.Go(func() error {
+		for renewLog != nil && sleep(groupContext, statesync.RenewalInterval) && r.GetNewestRoot() == nil {
+			renewLog(groupContext)
+		}
+		return nil
+	})
+	err = group.Wait()
+
+	r.pipeline.Store(nil)
+	closeErr := p.certifier.Close()
+	// A last checkpoint spares the next start a replay.
+	p.checkpointer.close(ctx.Err() != nil)
+	r.window.clear()
+	return errors.Join(err, closeErr)
+}
+
+func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeline, error) {
+	p := &pipeline{replica: r, node: node, store: store.Store, position: store.metadata.Position, headerHash: store.metadata.HeaderHash}
+	p.failure = make(chan error, 1)
+	p.publisher = newPublisher(r, node)
+	p.checkpointer = newCheckpointer(p)
+	roster := r.roster.Load()
+	var err error
+	if p.chain, err = r.genesis.Extend(store.metadata.Transitions...); err != nil {
+		return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	}
+	p.initialChain = p.chain
+	if p.machine, err = state.NewMachine(p.store, state.Options{ChangeMembership: roster.Genesis.AppendChange}); err != nil {
+		return nil, err
+	}
+	document, err := state.LoadMembership(p.store.Latest())
+	if err != nil {
+		return nil, err
+	}
+	if err := p.setChanges(document); err != nil {
+		return nil, err
+	}
+	p.certifier, err = certifier.Start(certifier.Config{
+		ClusterID: roster.ClusterID, Self: r.config.Index, Key: r.keys.Signing, SignerSet: p.chain.GetSigners(), RecordPath: r.paths.Signed,
+		Send: r.network.Send, FindNextHop: r.network.FindNextHop, OnCertificate: p.publisher.addCertificate, OnFailure: p.fail, Logger: r.logger,
+	})
+	return p, err
+}
+
+// fail stops the pipeline with err.
+func (p *pipeline) fail(err error) {
+	select {
+	case p.failure <- err:
+	default:
+	}
+}
+
+// followLeadership tells the certifier and the publisher what consensus reports. The replica signs
+// and answers only after consensus has established that its log is not behind what it once promised.
+func (p *pipeline) followLeadership(ctx context.Context) error {
+	for {
+		current := p.replica.leadership.Load()
+		if current.HasLeader {
+			p.certifier.SetLeader(current.Leader)
+		}
+		// The old quorum may need the signature of a voter for the block that removes it.
+		if current.Phase == consensus.PhaseActive || current.Phase == consensus.PhaseRemoved {
+			p.certifier.EnableSigning()
+		}
+		if current.Phase == consensus.PhaseActive {
+			p.publisher.enable(p.node.GetStatus().Height)
+		}
+		select {
+		case <-current.replaced:
+		case err := <-p.failure:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) error {
+	for {
+		block, err := p.node.NextBlock(ctx)
+		if err != nil {
+			return err
+		}
+		if err := p.waitForClock(ctx, time.UnixMicro(block.Timestamp)); err != nil {
+			return err
+		}
+		p.replica.faults.delayBlock(ctx, block.Timestamp)
+		start := time.Now()
+		content := &state.Block{}
+		if len(block.Payload) > 0 {
+			if content, err = state.ParseBlock(block.Payload); err != nil {
+				// Only a faulty leader proposes this. Every replica executes it as an empty block.
+				p.replica.logger.Warn("ignored the content of a malformed block", "height", block.Height, "error", err)
+				content = &state.Block{}
+			}
+		}
+		writes := p.replica.intake.verifyBlock(content.Writes)
+		p.replica.metrics.verificationSeconds.Observe(time.Since(start).Seconds())
+		select {
+		case output <- checkedBlock{block, content, writes}:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// waitForClock keeps the replica from signing a header from the future, which would stay fresh for
+// too long.
+func (p *pipeline) waitForClock(ctx context.Context, blockTime time.Time) error {
+	for blockTime.Sub(p.replica.faults.readClock()) > consensus.ClockTolerance {
+		if !sleep(ctx, consensus.TickInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock) error {
+	for {
+		if err := p.advanceMembership(ctx); err != nil {
+			return err
+		}
+		select {
+		case block := <-input:
+			if err := p.executeBlock(ctx, block); err != nil {
+				return fmt.Errorf("block %d: %w", block.Height, err)
+			}
+			p.checkpointer.waitForRoom(ctx)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
+	r, start := p.replica, time.Now()
+	snapshot, effects, err := p.machine.Execute(block.Height, block.Timestamp, block.writes)
+	if err != nil {
+		return err
+	}
+	r.metrics.executionSeconds.Observe(time.Since(start).Seconds())
+	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
+	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
+		r.pool.addDeferred(effects.Deferred)
+	}
+	if effects.Membership != nil {
+		if err := p.setChanges(effects.Membership); err != nil {
+			return err
+		}
+	}
+	signers := p.chain.GetSigners()
+	nextSigners, err := p.getNextSigners(block.Change)
+	if err != nil {
+		return err
+	}
+	root := &Root{
+		Header: certificate.Header{
+			ClusterID: r.roster.Load().ClusterID, Epoch: signers.Epoch(), Height: block.Height, Timestamp: block.Timestamp,
+			StateRoot: snapshot.Root(), NonceRoot: api.NewNonceSet(block.content.NonceRoots).Root(),
+			PreviousHash: p.headerHash, NextSignerSetHash: nextSigners.Hash(),
+		},
+		Snapshot: snapshot, Schema: p.machine.GetSchema(), position: block.Position, chain: p.chain, nonceRoots: block.content.NonceRoots,
+	}
+	p.position, p.headerHash = block.Position, root.Header.Hash()
+	if nextSigners != signers {
+		return p.finishEpoch(ctx, root, nextSigners)
+	}
+	p.latest.Store(root)
+	p.publisher.addExecuted(root)
+	p.certifier.Executed(root.Header, signers)
+	return nil
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/relay"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+const (
+	// maxBlockWriteCount keeps the execution of one block well below the freshness bound.
+	maxBlockWriteCount = 1 << 14
+	// maxBlockWriteBytes leaves room for the nonce roots and the lengths.
+	maxBlockWriteBytes = consensus.MaxPayloadBytes - state.MaxBlockNonceRootCount*trie.HashBytes - (maxBlockWriteCount+3)*binary.MaxVarintLen32
+	// The pool holds at most four blocks, and drops what is forwarded beyond that.
+	maxPoolWriteCount = 4 * maxBlockWriteCount
+	maxPoolBytes      = 4 * maxBlockWriteBytes
+	// duplicateWindow is how long after its proposal a write is ignored if it is forwarded again.
+	duplicateWindow = 2500 * time.Millisecond
+)
+
+// pool holds what the leader will propose, in order of arrival. Losing its content is harmless,
+// because the forwarding replicas resend it; so is a duplicate, which only wastes work.
+type pool struct {
+	seed maphash.Seed
+
+	mutex      sync.Mutex
+	writes     [][]byte
+	byteCount  int
+	nonceRoots []trie.Hash
+	// known holds the hashes of writes, and of those in proposals.
+	known     map[uint64]struct{}
+	proposals []proposal // oldest first
+}
+
+type proposal struct {
+	time   time.Time
+	hashes []uint64
+}
+
+func newPool() *pool { return &pool{seed: maphash.MakeSeed(), known: make(map[uint64]struct{})} }
+
+func (p *pool) clear() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.writes, p.byteCount, p.nonceRoots, p.proposals, p.known = nil, 0, nil, nil, make(map[uint64]struct{})
+}
+
+// add appends content, without duplicates and as far as it fits.
+func (p *pool) add(content *state.Block) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.nonceRoots = append(p.nonceRoots, content.NonceRoots[:min(len(content.NonceRoots), state.MaxBlockNonceRootCount-len(p.nonceRoots))]...)
+	for _, data := range content.Writes {
+		if len(p.writes) >= maxPoolWriteCount || p.byteCount+len(data) > maxPoolBytes {
+			return
+		}
+		hash := maphash.Bytes(p.seed, data)
+		if _, isKnown := p.known[hash]; !isKnown {
+			p.known[hash] = struct{}{}
+			p.writes, p.byteCount = append(p.writes, data), p.byteCount+len(data)
+		}
+	}
+}
+
+// addDeferred puts first the writes that did not fit the work limit of their block.
+func (p *pool) addDeferred(writes [][]byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.writes = slices.Concat(writes, p.writes)
+	for _, data := range writes {
+		p.byteCount += len(data)
+	}
+}
+
+// takeBlock removes and returns the content of the next block.
+func (p *pool) takeBlock(now time.Time) *state.Block {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for ; len(p.proposals) > 0 && now.Sub(p.proposals[0].time) > duplicateWindow; p.proposals = p.proposals[1:] {
+		for _, hash := range p.proposals[0].hashes {
+			delete(p.known, hash)
+		}
+	}
+	var hashes []uint64
+	blockBytes := 0
+	for _, data := range p.writes[:min(len(p.writes), maxBlockWriteCount)] {
+		if blockBytes+len(data) > maxBlockWriteBytes {
+			break
+		}
+		hashes, blockBytes = append(hashes, maphash.Bytes(p.seed, data)), blockBytes+len(data)
+	}
+	count := len(hashes)
+	block := &state.Block{NonceRoots: p.nonceRoots, Writes: p.writes[:count:count]}
+	p.writes, p.byteCount, p.nonceRoots = slices.Clone(p.writes[count:]), p.byteCount-blockBytes, nil
+	p.proposals = append(p.proposals, proposal{now, hashes})
+	return block
+}
+
+// receiveForwarded handles relay.ChannelWrites.
+func (r *Replica) receiveForwarded(message relay.Message) {
+	if !r.isLeader(r.leadership.Load().Status) {
+		return
+	}
+	content, err := state.ParseBlock(message.Payload)
+	if err != nil {
+		r.logger.Warn("ignored malformed forwarded writes", "peer", message.From, "error", err)
+		return
+	}
+	r.pool.add(content)
+}
+
+// buildPayload returns the payload of the next block, or nil if it is empty.
+func (r *Replica) buildPayload() []byte {
+	block := r.pool.takeBlock(time.Now())
+	r.faults.alterBlock(block)
+	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 {
+		return nil
+	}
+	return block.Append(nil)
+}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/consensus"
+)
+
+// maxCertificateDelay is how long, in block time, an executed root waits for its certificate. It
+// bounds the memory of a replay, whose old roots get none.
+const maxCertificateDelay = 4 * time.Second
+
+// publisher pairs executed roots with their certificates, and adds them to the window once the
+// replica has caught up.
+type publisher struct {
+	replica *Replica
+	node    *consensus.Node
+	// lastCertificate holds the newest certificate that has not been received, for finishEpoch.
+	lastCertificate chan *certificate.Certificate
+
+	mutex sync.Mutex
+	// uncertified is in ascending order of height.
+	uncertified []*Root
+	// certified is the newest certified root, published or not, or nil.
+	certified *Root
+	// Roots are published from minHeight on, once isEnabled is set.
+	isEnabled bool
+	minHeight uint64
+}
+
+func newPublisher(replica *Replica, node *consensus.Node) *publisher {
+	return &publisher{replica: replica, node: node, lastCertificate: make(chan *certificate.Certificate, 1)}
+}
+
+// enable allows the roots from committedHeight on to be served. Only the first call has an effect.
+func (p *publisher) enable(committedHeight uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isEnabled {
+		p.isEnabled, p.minHeight = true, committedHeight
+		p.replica.setCondition(api.CatchingUp, "")
+	}
+}
+
+// addExecuted keeps root until its certificate arrives.
+func (p *publisher) addExecuted(root *Root) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.uncertified) > 0 && root.Header.Time().Sub(p.uncertified[0].Header.Time()) > maxCertificateDelay {
+		p.uncertified = slices.Delete(p.uncertified, 0, 1)
+	}
+	p.uncertified = append(p.uncertified, root)
+}
+
+// addCertificate receives a verified certificate of an executed header, from one goroutine.
+func (p *publisher) addCertificate(verified *certificate.Certificate) {
+	p.node.ReportCertified(verified.Header.Timestamp)
+	select {
+	case <-p.lastCertificate:
+	default:
+	}
+	p.lastCertificate <- verified
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.IndexFunc(p.uncertified, func(root *Root) bool { return root.Header == verified.Header }); index >= 0 {
+		p.publishLocked(p.uncertified[index].withCertificate(verified))
+	}
+}
+
+// addCertified receives a root that already has its certificate.
+func (p *publisher) addCertified(root *Root) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.publishLocked(root)
+}
+
+func (p *publisher) publishLocked(root *Root) {
+	p.uncertified = slices.DeleteFunc(p.uncertified, func(waiting *Root) bool { return waiting.Header.Height <= root.Header.Height })
+	p.certified = root
+	if !p.isEnabled || root.Header.Height < p.minHeight {
+		return
+	}
+	if p.replica.GetNewestRoot() == nil {
+		p.replica.logger.Info("serving", "height", root.Header.Height)
+		p.replica.setCondition(api.Serving, "")
+	}
+	p.replica.window.publish(root)
+	p.replica.metrics.certificationSeconds.Observe(p.replica.faults.readClock().Sub(root.Header.Time()).Seconds())
+}
+
+func (p *publisher) getCertified() *Root {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.certified
+}

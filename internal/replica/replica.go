@@ -1,0 +1,232 @@
+// Package replica runs one replica. It connects the parts of the write path,
+//
+//	intake -> leader's pool -> consensus -> signature checks -> execution -> signing -> window
+//
+// and keeps them running through disk failures. Three lifetimes are nested. A Replica, with its
+// peer network and its window of certified roots, lasts as long as the process. A consensus node is
+// reopened after an error. A pipeline, which owns the store, is also replaced by a state sync.
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certifier"
+	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/membership"
+	"github.com/proofjoin/proofjoin/internal/relay"
+	"github.com/proofjoin/proofjoin/internal/statesync"
+	"github.com/proofjoin/proofjoin/internal/storage"
+)
+
+// recoveryDelay is the pause before the replica restarts after an error, such as a full disk.
+const recoveryDelay = time.Second
+
+// Options configures a Replica.
+type Options struct {
+	// Directory is the replica's directory, and Config its replica.json.
+	Directory string
+	Config    *config.Replica
+	// PeerListener accepts the connections of peers. Run closes it.
+	PeerListener net.Listener
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+}
+
+// Replica is one replica. It is safe for concurrent use.
+type Replica struct {
+	directory string
+	paths     checkpoint.Paths
+	config    *config.Replica
+	settings  config.Settings
+	keys      *membership.Keys
+	genesis   *checkpoint.Chain
+	logger    *slog.Logger
+	metrics   *metrics
+	faults    *faultInjector
+
+	roster  atomic.Pointer[membership.Roster]
+	network *relay.Network
+	window  *window
+	intake  *intake
+	pool    *pool
+	nonces  nonceBatcher
+
+	// node and pipeline are nil while they do not run.
+	node       atomic.Pointer[consensus.Node]
+	pipeline   atomic.Pointer[pipeline]
+	leadership atomic.Pointer[leadership]
+	condition  atomic.Pointer[condition]
+}
+
+// leadership is the last status that consensus reported.
+type leadership struct {
+	consensus.Status
+	// replaced is closed when a newer status arrives.
+	replaced chan struct{}
+}
+
+// condition is the state that the replica reports, and its cause.
+type condition struct {
+	state  api.State
+	reason string
+}
+
+// New reads the replica's keys and roster. It does not touch the data directory.
+func New(options Options) (*Replica, error) {
+	roster, err := membership.LoadRoster(filepath.Join(options.Directory, membership.RosterFileName))
+	if err != nil {
+		return nil, err
+	}
+	settings := options.Config.WithDefaults()
+	r := &Replica{
+		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings,
+		logger: options.Logger, faults: newFaultInjector(options.Directory), pool: newPool(),
+		window: newWindow(time.Duration(settings.SnapshotRetention), int64(settings.Memory)/windowMemoryDivisor),
+		intake: newIntake(roster.ClusterID),
+	}
+	r.roster.Store(roster)
+	r.leadership.Store(&leadership{replaced: make(chan struct{})})
+	r.setCondition(api.Starting, "")
+	if r.keys, err = loadOwnKeys(options.Directory, roster, options.Config.Index); err != nil {
+		return nil, err
+	}
+	if r.genesis, err = checkpoint.NewChain(roster); err != nil {
+		return nil, err
+	}
+	if r.network, err = r.newNetwork(roster, options.PeerListener); err != nil {
+		return nil, err
+	}
+	r.metrics = newMetrics(options.Metrics, r)
+	return r, nil
+}
+
+// The shares of config.Settings.Memory. The rest is headroom for the garbage collector.
+const (
+	cacheMemoryDivisor  = 2
+	windowMemoryDivisor = 8
+)
+
+func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (*relay.Network, error) {
+	peers, err := r.listPeers(roster)
+	if err != nil {
+		return nil, err
+	}
+	return relay.New(relay.Config{
+		ClusterID: sha256.Sum256(binary.BigEndian.AppendUint64(roster.ClusterID[:], roster.RestoreHeight)),
+		Self:      r.config.Index, Key: r.keys.Peer, Listener: listener, Peers: peers, Logger: r.logger,
+		Handlers: map[relay.Channel]func(relay.Message){
+			relay.ChannelConsensus: func(message relay.Message) {
+				if node := r.node.Load(); node != nil {
+					node.Receive(message)
+				}
+			},
+			relay.ChannelCertifier: func(message relay.Message) {
+				if p := r.pipeline.Load(); p != nil {
+					p.certifier.Receive(message)
+				}
+			},
+			relay.ChannelWrites: r.receiveForwarded,
+		},
+		CallHandlers: map[relay.Channel]relay.CallHandler{
+			relay.ChannelSync: func(ctx context.Context, _ uint32, request []byte) ([]byte, error) {
+				return statesync.Serve(ctx, r, request)
+			},
+			relay.ChannelCertifier: r.serveTransition,
+		},
+	})
+}
+
+// Run runs the replica until ctx ends, and recovers from errors by itself. It returns an error only
+// for data in a format that this binary does not know. A replica that must not continue, because it
+// diverged or was removed, keeps reporting that in its status.
+func (r *Replica) Run(ctx context.Context) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { r.faults.run(ctx) })
+	background.Go(func() { r.intake.run(ctx) })
+	r.network.Start()
+	defer r.network.Close()
+
+	for {
+		err := r.runNode(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case isUnknownFormat(err):
+			return fmt.Errorf("refusing the data directory %s: %w", r.paths.Data, err)
+		case errors.Is(err, certifier.ErrDiverged), errors.Is(err, errRemoved):
+			r.logger.Error("replica stopped", "error", err)
+			r.setCondition(api.Stopped, err.Error())
+			<-ctx.Done()
+			return nil
+		case errors.Is(err, storage.ErrCorrupt):
+			err = errors.Join(err, r.setAsideCorruptStore())
+		}
+		r.logger.Error("replica restarts after an error", "error", err)
+		r.metrics.recoveries.Inc()
+		r.setCondition(api.Recovering, err.Error())
+		if !sleep(ctx, recoveryDelay) {
+			return nil
+		}
+	}
+}
+
+func isUnknownFormat(err error) bool {
+	return errors.Is(err, checkpoint.ErrUnknownVersion) || errors.Is(err, storage.ErrUnknownVersion) || errors.Is(err, raftlog.ErrUnknownVersion)
+}
+
+// setAsideCorruptStore keeps the files until a state sync succeeds: they may be the only copy.
+func (r *Replica) setAsideCorruptStore() error {
+	if _, err := os.Stat(r.paths.State); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(r.paths.Corrupt); err != nil {
+		return err
+	}
+	return os.Rename(r.paths.State, r.paths.Corrupt)
+}
+
+func (r *Replica) setCondition(state api.State, reason string) {
+	r.condition.Store(&condition{state, reason})
+}
+
+func (r *Replica) setLeadership(status consensus.Status) {
+	previous := r.leadership.Swap(&leadership{status, make(chan struct{})})
+	if previous.Term != status.Term || !r.isLeader(status) {
+		r.pool.clear()
+	}
+	close(previous.replaced)
+}
+
+func (r *Replica) isLeader(status consensus.Status) bool {
+	return status.HasLeader && status.Leader == r.config.Index
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+)
+
+const (
+	// maxRootWait is how long a request waits for a root within its bounds.
+	maxRootWait = 500 * time.Millisecond
+	// A request that is further ahead than this is refused without a wait.
+	maxAwaitedHeights = 32
+	maxAwaitedTime    = time.Second
+)
+
+// GetNewestRoot returns the newest certified root, or nil while the replica does not serve.
+func (r *Replica) GetNewestRoot() *Root { return r.window.current.Load().getNewest() }
+
+// SelectRoot returns the certified root that selector selects. If the replica is slightly behind,
+// it waits briefly. An error is an *api.Refusal, or a storage error.
+//
+// A request that the window can answer takes no lock and allocates nothing.
+func (r *Replica) SelectRoot(selector *api.RootSelector) (*Root, error) {
+	if !selector.Lease && selector.Height == 0 {
+		return r.waitForRoot(selector)
+	}
+	p := r.pipeline.Load()
+	if p == nil {
+		return nil, r.refuseAsUnavailable()
+	}
+	if selector.Lease {
+		held, err := p.checkpointer.acquireLease(selector, maxClientLeaseCount)
+		if err != nil {
+			return nil, err
+		}
+		return held.root, nil
+	}
+	root, err := r.waitForRoot(selector)
+	if err != nil {
+		if held := p.checkpointer.leases.findAtHeight(selector.Height); held != nil {
+			return held.root, nil
+		}
+	}
+	return root, err
+}
+
+// waitForRoot is SelectRoot without leases.
+func (r *Replica) waitForRoot(selector *api.RootSelector) (*Root, error) {
+	var timeout <-chan time.Time
+	for {
+		current := r.window.current.Load()
+		newest := current.getNewest()
+		if newest == nil {
+			return nil, r.refuseAsUnavailable()
+		}
+		neededHeight := max(selector.MinHeight, selector.Height)
+		if newest.Header.Height >= neededHeight && newest.Header.Timestamp >= selector.MinTimestamp {
+			return current.selectRetained(selector)
+		}
+		if neededHeight > newest.Header.Height+maxAwaitedHeights || selector.MinTimestamp > newest.Header.Timestamp+maxAwaitedTime.Microseconds() {
+			return nil, refuseAsLagging(newest, selector)
+		}
+		if timeout == nil {
+			timeout = time.After(maxRootWait)
+		}
+		select {
+		case <-current.replaced:
+		case <-timeout:
+			return nil, refuseAsLagging(newest, selector)
+		}
+	}
+}
+
+// selectRetained requires that the newest root is within the bounds of selector and not below its Height.
+func (s *windowState) selectRetained(selector *api.RootSelector) (*Root, error) {
+	if selector.Height != 0 {
+		root := s.findRoot(selector.Height)
+		if root == nil {
+			return nil, api.Refusef(api.NotRetained, "height %d is not retained; the oldest is %d", selector.Height, s.roots[0].Header.Height)
+		}
+		if !root.isWithinBounds(selector) {
+			return nil, api.Refusef(api.BadRequest, "the root at height %d is outside the request's own bounds", selector.Height)
+		}
+		return root, nil
+	}
+	if selector.PreferKnown {
+		if root := s.findRoot(selector.KnownHeight); root != nil && root.isWithinBounds(selector) {
+			return root, nil
+		}
+	}
+	return s.getNewest(), nil
+}
+
+func refuseAsLagging(newest *Root, selector *api.RootSelector) error {
+	return api.Refusef(api.Lagging, "the newest root has height %d and time %s, expected at least height %d and time %s",
+		newest.Header.Height, newest.Header.Time().UTC().Format(time.RFC3339Nano),
+		max(selector.MinHeight, selector.Height), time.UnixMicro(selector.MinTimestamp).UTC().Format(time.RFC3339Nano))
+}
+
+func (r *Replica) refuseAsUnavailable() error {
+	return api.Refusef(api.Unavailable, "replica %d does not answer in state %s", r.config.Index, r.condition.Load().state)
+}

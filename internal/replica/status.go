@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/storage"
+)
+
+// maxReadyRootAge is the root age above which a replica is not ready. It is below the clients'
+// default freshness bound, and above the time that an election takes.
+const maxReadyRootAge = 4 * time.Second
+
+// CheckReady returns nil if the replica serves a root that clients will accept as fresh.
+func (r *Replica) CheckReady() error {
+	root := r.GetNewestRoot()
+	if root == nil {
+		current := r.condition.Load()
+		return fmt.Errorf("state is %s: %s", current.state, current.reason)
+	}
+	if age := r.faults.readClock().Sub(root.Header.Time()); age > maxReadyRootAge {
+		return fmt.Errorf("the newest root is %s old, expected at most %s", age.Round(time.Millisecond), maxReadyRootAge)
+	}
+	return nil
+}
+
+// GetStatus returns the status, without the fields that describe the process and the HTTP server.
+func (r *Replica) GetStatus() api.Status {
+	current := r.condition.Load()
+	status := api.Status{
+		Version: api.Version, ClusterID: r.roster.Load().ClusterID.String(), Replica: r.config.Index, Role: "joining",
+		State: current.state, Reason: current.reason, Time: r.faults.readClock().UTC(),
+		MissingSigners: []uint32{}, Documents: map[string]uint64{},
+	}
+	if node := r.node.Load(); node != nil {
+		r.addConsensusStatus(&status, node.GetStatus())
+	}
+	if p := r.pipeline.Load(); p != nil {
+		status.CheckpointHeight = p.checkpointer.height.Load()
+		status.ExecutedHeight = status.CheckpointHeight
+		status.DiskBytes = uint64(p.store.GetStatistics().DiskBytes)
+		if latest := p.latest.Load(); latest != nil {
+			status.ExecutedHeight = latest.Header.Height
+		}
+	}
+	if roots := r.window.current.Load(); roots.getNewest() != nil {
+		addWindowStatus(&status, roots)
+	}
+	return status
+}
+
+func (r *Replica) addConsensusStatus(status *api.Status, node consensus.Status) {
+	status.Term, status.CommittedHeight, status.ClockOffsetSeconds = node.Term, node.Height, (-node.LeaderClockOffset).Seconds()
+	if node.HasLeader {
+		status.Leader = &node.Leader
+	}
+	switch {
+	case node.Phase == consensus.PhaseRemoved:
+		status.Role = "removed"
+	case node.Phase != consensus.PhaseActive:
+	case r.isLeader(node):
+		status.Role = "leader"
+	case node.Voter:
+		status.Role = "follower"
+	default:
+		status.Role = "non-voter"
+	}
+}
+
+// signerSampleCount is the number of recent certificates in which a voter's signature is looked for.
+const signerSampleCount = 50
+
+func addWindowStatus(status *api.Status, current *windowState) {
+	newest := current.getNewest()
+	signers := newest.chain.GetSigners()
+	status.CertifiedHeight, status.OldestHeight = newest.Header.Height, current.roots[0].Header.Height
+	status.RootAgeSeconds = status.Time.Sub(newest.Header.Time()).Seconds()
+	status.Epoch, status.VoterCount, status.Quorum = signers.Epoch(), signers.Len(), signers.Quorum()
+	status.MembershipChanges = newest.position.Membership.ChangeCount
+	recent := current.roots[max(0, len(current.roots)-signerSampleCount):]
+	for position, signer := range signers.Signers() {
+		if !slices.ContainsFunc(recent, func(root *Root) bool {
+			return root.Header.Epoch == signers.Epoch() && root.certificate.Signers.Contains(position)
+		}) {
+			status.MissingSigners = append(status.MissingSigners, signer.Replica)
+		}
+	}
+	for _, collection := range newest.Schema.Collections {
+		status.Documents[collection.Name] = 0
+	}
+	for _, tree := range newest.Snapshot.ListTrees() {
+		if _, isCollection := status.Documents[tree.Name]; isCollection {
+			status.Documents[tree.Name] = tree.EntryCount
+		}
+	}
+}
+
+// ReportReadError tells the replica that a read of its state failed. If the store is corrupt, the
+// replica replaces it.
+func (r *Replica) ReportReadError(err error) {
+	if p := r.pipeline.Load(); p != nil && errors.Is(err, storage.ErrCorrupt) {
+		p.fail(err)
+	}
+}

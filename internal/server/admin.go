@@ -1,0 +1,68 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+)
+
+// newAdminServer returns the server of the endpoints that are not for the public.
+func (s *server) newAdminServer() *http.Server {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET "+api.StatusPath, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/json")
+		_ = s.writeStatus(response) // Only the client that has gone would learn of an error.
+	})
+	mux.HandleFunc("GET "+api.ReadyPath, func(response http.ResponseWriter, _ *http.Request) {
+		statusCode, text := s.getReadiness()
+		response.WriteHeader(statusCode)
+		fmt.Fprintln(response, text)
+	})
+	mux.HandleFunc("GET "+api.BackupPath, s.handleBackup)
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return &http.Server{Handler: mux, ReadHeaderTimeout: readTimeout}
+}
+
+func (s *server) handleBackup(response http.ResponseWriter, _ *http.Request) {
+	writeBackup, err := s.replica.PrepareBackup()
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	response.Header().Set("Content-Type", api.ContentType)
+	if err := writeBackup(response); err != nil {
+		s.logger.Error("backup failed", "error", err)
+		s.replica.ReportReadError(err)
+		panic(http.ErrAbortHandler) // The connection is cut, so that the body does not look complete.
+	}
+}
+
+func (s *server) writeStatus(output io.Writer) error {
+	status := s.replica.GetStatus()
+	if status.State == api.Serving && s.isDraining.Load() {
+		status.State = api.Draining
+	}
+	status.StartTime = s.startTime
+	status.QueriesServed = s.routes[api.QueryPath].metrics.answerCount.Load()
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		status.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	if process, err := procfs.Self(); err == nil {
+		statistics, _ := process.Stat() // It is zero after an error.
+		status.ResidentBytes = uint64(statistics.ResidentMemory())
+	}
+	return json.NewEncoder(output).Encode(status)
+}

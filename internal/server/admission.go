@@ -1,0 +1,200 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// probeInterval is the time between probes while no read is queued.
+	probeInterval = 20 * time.Millisecond
+	// congestionDelay is the probe delay above which reads are queued.
+	congestionDelay = 20 * time.Millisecond
+	// newestFirstDelay is the age of the oldest queued read above which the newest go first, so
+	// that the reads served during a lasting overload still have a low latency.
+	newestFirstDelay = 100 * time.Millisecond
+	// queueTimeout is how long a read is queued before it is refused. A refusal costs a fifth of a
+	// feed, so refusing at once would use the capacity up; a held request occupies its connection,
+	// which limits the rate of refusals to connections / queueTimeout.
+	queueTimeout = 500 * time.Millisecond
+	// dispatchPerProcessor is the number of reads released after each probe.
+	dispatchPerProcessor = 32
+	// activePerProcessor limits the reads that execute at once, most of them waiting for the disk.
+	activePerProcessor = 128
+)
+
+// admission gives reads a lower priority than all other work of the process.
+//
+// The Go scheduler has no priorities, and in an overload the backlog forms in the network poller,
+// in front of the peers' messages too. So a probe measures the delay of that path. While it is
+// short, enter costs two atomic operations. When it is long, reads wait in an explicit queue, and a
+// batch is released only after each probe, that is, after everything else has had its turn.
+type admission struct {
+	dispatchCount int
+	activeLimit   int64
+
+	isQueueing atomic.Bool
+	active     atomic.Int64
+	wake       chan struct{}
+
+	mutex    sync.Mutex
+	queue    []queuedRead // oldest first; at most one for each connection
+	isClosed bool
+}
+
+type queuedRead struct {
+	arrival  time.Time
+	admitted chan bool
+}
+
+func newAdmission() *admission {
+	processorCount := runtime.GOMAXPROCS(0)
+	return &admission{
+		dispatchCount: dispatchPerProcessor * processorCount,
+		activeLimit:   int64(activePerProcessor * processorCount),
+		wake:          make(chan struct{}, 1),
+	}
+}
+
+// tryEnter admits a read if it need not be queued. An admitted read calls leave.
+func (a *admission) tryEnter() bool {
+	if a.isQueueing.Load() {
+		return false
+	}
+	if a.active.Add(1) > a.activeLimit {
+		a.leave()
+		return false
+	}
+	return true
+}
+
+// waitToEnter queues a read, and reports whether it was admitted within queueTimeout.
+func (a *admission) waitToEnter() bool {
+	admitted := make(chan bool, 1)
+	a.mutex.Lock()
+	if a.isClosed {
+		a.mutex.Unlock()
+		return false
+	}
+	a.queue = append(a.queue, queuedRead{time.Now(), admitted})
+	a.mutex.Unlock()
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+	return <-admitted
+}
+
+func (a *admission) leave() { a.active.Add(-1) }
+
+func (a *admission) getQueueLength() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.queue)
+}
+
+// run probes and dispatches until ctx ends, and then refuses the queued reads.
+func (a *admission) run(ctx context.Context) error {
+	defer a.close()
+	probe, err := newPollerProbe()
+	if err != nil {
+		return err
+	}
+	defer probe.close()
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		delay, err := probe.measure()
+		if err != nil {
+			return err
+		}
+		releasedCount, queuedCount := a.dispatch(time.Now())
+		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay)
+		switch {
+		case releasedCount > 0:
+		case queuedCount > 0:
+			time.Sleep(time.Millisecond) // Every slot belongs to a read that waits for the disk.
+		default:
+			select {
+			case <-a.wake:
+			case <-ticker.C:
+			}
+		}
+	}
+	return nil
+}
+
+// dispatch refuses the reads that have timed out and admits one batch of the others.
+func (a *admission) dispatch(now time.Time) (releasedCount, queuedCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for len(a.queue) > 0 && now.Sub(a.queue[0].arrival) >= queueTimeout {
+		a.queue[0].admitted <- false
+		a.queue = a.queue[1:]
+	}
+	releasedCount = min(len(a.queue), a.dispatchCount, int(a.activeLimit-a.active.Load()))
+	if releasedCount <= 0 {
+		return 0, len(a.queue)
+	}
+	var released []queuedRead
+	if now.Sub(a.queue[0].arrival) > newestFirstDelay {
+		keptCount := len(a.queue) - releasedCount
+		a.queue, released = a.queue[:keptCount], a.queue[keptCount:]
+	} else {
+		released, a.queue = a.queue[:releasedCount], a.queue[releasedCount:]
+	}
+	a.active.Add(int64(releasedCount))
+	for _, read := range released {
+		read.admitted <- true
+	}
+	return releasedCount, len(a.queue)
+}
+
+func (a *admission) close() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, read := range a.queue {
+		read.admitted <- false
+	}
+	a.queue, a.isClosed = nil, true
+}
+
+// pollerProbe measures how long a readable file descriptor waits for its goroutine to run.
+type pollerProbe struct {
+	writer  *os.File
+	results chan error
+	token   [1]byte
+}
+
+func newPollerProbe() (*pollerProbe, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("create the pipe of the load probe: %w", err)
+	}
+	probe := &pollerProbe{writer: writer, results: make(chan error, 1)}
+	go func() {
+		defer reader.Close()
+		var token [1]byte
+		for err := error(nil); err == nil; {
+			_, err = reader.Read(token[:])
+			probe.results <- err
+		}
+	}()
+	return probe, nil
+}
+
+func (p *pollerProbe) measure() (time.Duration, error) {
+	start := time.Now()
+	if _, err := p.writer.Write(p.token[:]); err != nil {
+		return 0, fmt.Errorf("write to the pipe of the load probe: %w", err)
+	}
+	err := <-p.results
+	return time.Since(start), err
+}
+
+func (p *pollerProbe) close() { p.writer.Close() }

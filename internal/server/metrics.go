@@ -1,0 +1,69 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/valyala/fasthttp"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+)
+
+type metrics struct {
+	registry *prometheus.Registry
+	// registerer adds the prefix of proofjoin's own metrics.
+	registerer     prometheus.Registerer
+	refusals       *prometheus.CounterVec
+	responseBytes  *prometheus.CounterVec
+	requestSeconds *prometheus.HistogramVec
+}
+
+func newMetrics() *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registerer := prometheus.WrapRegistererWithPrefix("proofjoin_", registry)
+	factory := promauto.With(registerer)
+	return &metrics{
+		registry: registry, registerer: registerer,
+		refusals:      factory.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total", Help: "Refused requests."}, []string{"path", "code"}),
+		responseBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: "response_bytes_total", Help: "Bytes of the bodies of answers."}, []string{"path"}),
+		requestSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "request_seconds", Help: "Time from the arrival of an answered request until its response is built.",
+			Buckets: prometheus.ExponentialBuckets(25e-6, 2, 18),
+		}, []string{"path"}),
+	}
+}
+
+func (m *metrics) registerQueueLength(getLength func() int) {
+	options := prometheus.GaugeOpts{Name: "queued_reads", Help: "Reads that wait because the replica is overloaded."}
+	promauto.With(m.registerer).NewGaugeFunc(options, func() float64 { return float64(getLength()) })
+}
+
+// routeMetrics holds the series of one path, so that an answer needs no lookup by label.
+type routeMetrics struct {
+	answerCount    atomic.Uint64
+	refusals       *prometheus.CounterVec
+	responseBytes  prometheus.Counter
+	requestSeconds prometheus.Observer
+}
+
+func (m *metrics) newRouteMetrics(path string) *routeMetrics {
+	return &routeMetrics{
+		refusals:      m.refusals.MustCurryWith(prometheus.Labels{"path": path}),
+		responseBytes: m.responseBytes.WithLabelValues(path), requestSeconds: m.requestSeconds.WithLabelValues(path),
+	}
+}
+
+// record counts a request that was refused with code, or answered if code is 0.
+func (m *routeMetrics) record(request *fasthttp.RequestCtx, code api.Code) {
+	if code != 0 {
+		m.refusals.WithLabelValues(code.String()).Inc()
+		return
+	}
+	m.answerCount.Add(1)
+	m.responseBytes.Add(float64(len(request.Response.Body())))
+	m.requestSeconds.Observe(time.Since(request.Time()).Seconds())
+}

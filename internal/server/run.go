@@ -1,0 +1,129 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/replica"
+)
+
+// shutdownTimeout is how long a stopping replica waits for its open requests.
+const shutdownTimeout = (api.WriteWaitSeconds + 1) * time.Second
+
+// garbagePercent is GOGC. Most of the heap is long-lived pages, so a collection costs the same
+// whenever it runs, and the memory limit caps what the higher value costs.
+const garbagePercent = 300
+
+// Run serves the replica in directory until ctx ends, and then drains and stops it. It changes the
+// settings of the garbage collector, so a process calls it once.
+func Run(ctx context.Context, directory string, logger *slog.Logger) error {
+	replicaConfig, err := config.Load(directory)
+	if err != nil {
+		return err
+	}
+	replicaConfig.Settings = replicaConfig.WithDefaults()
+	configureGarbageCollector(replicaConfig.Memory)
+	logger = logger.With("replica", replicaConfig.Index)
+
+	clientListener, clientErr := listenForClients(directory, replicaConfig)
+	peerListener, peerErr := net.Listen("tcp", replicaConfig.PeerListen)
+	adminListener, adminErr := net.Listen("tcp", replicaConfig.AdminListen)
+	for _, listener := range []net.Listener{clientListener, peerListener, adminListener} {
+		if listener != nil {
+			defer listener.Close()
+		}
+	}
+	if err := errors.Join(clientErr, peerErr, adminErr); err != nil {
+		return err
+	}
+	metrics := newMetrics()
+	served, err := replica.New(replica.Options{Directory: directory, Config: replicaConfig, PeerListener: peerListener, Logger: logger, Metrics: metrics.registerer})
+	if err != nil {
+		return err
+	}
+	logger.Info("listening", "client", replicaConfig.ClientListen, "peer", replicaConfig.PeerListen, "admin", replicaConfig.AdminListen, "memory", replicaConfig.Memory.String())
+	return newServer(served, replicaConfig.Settings, logger, metrics).run(ctx, clientListener, adminListener)
+}
+
+// configureGarbageCollector leaves alone what the environment sets.
+func configureGarbageCollector(memory config.ByteSize) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(memory))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
+	}
+}
+
+func listenForClients(directory string, replicaConfig *config.Replica) (net.Listener, error) {
+	if replicaConfig.TLSCertificateFile == "" {
+		return net.Listen("tcp", replicaConfig.ClientListen)
+	}
+	resolve := func(path string) string {
+		if filepath.IsAbs(path) {
+			return path
+		}
+		return filepath.Join(directory, path)
+	}
+	keyPair, err := tls.LoadX509KeyPair(resolve(replicaConfig.TLSCertificateFile), resolve(replicaConfig.TLSKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
+	}
+	// A client needs the whole response to verify it, so small records would only add system calls.
+	return tls.Listen("tcp", replicaConfig.ClientListen, &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true})
+}
+
+// run keeps the replica running until the open requests, which may wait for a block, have ended.
+func (s *server) run(ctx context.Context, clientListener, adminListener net.Listener) error {
+	clientServer, adminServer := s.newHTTPServer(), s.newAdminServer()
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	group, running := errgroup.WithContext(running)
+	group.Go(func() error { return s.replica.Run(running) })
+	group.Go(func() error { return s.admission.run(running) })
+	group.Go(func() error { return clientServer.Serve(clientListener) })
+	group.Go(func() error {
+		if err := adminServer.Serve(adminListener); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	select {
+	case <-ctx.Done():
+		s.drain(clientServer)
+	case <-running.Done():
+	}
+	stop()
+	clientListener.Close()
+	adminServer.Close()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	s.logger.Info("stopped")
+	return nil
+}
+
+func (s *server) drain(clientServer *fasthttp.Server) {
+	s.logger.Info("draining")
+	s.isDraining.Store(true)
+	time.Sleep(time.Duration(s.settings.DrainDelay))
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := clientServer.ShutdownWithContext(ctx); err != nil {
+		s.logger.Warn("some connections were still open at shutdown", "error", err)
+	}
+}
