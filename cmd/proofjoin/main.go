@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAccountCommand(),
 		newBackupCommand(),
+		newBenchCommand(),
 		newCheckCommand(),
 		newClusterCommand(),
 		newDeleteCommand(),

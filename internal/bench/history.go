@@ -1,0 +1,123 @@
+package bench
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/reference"
+	"github.com/proofjoin/proofjoin/internal/workload"
+)
+
+const maxReservedWrites = 1 << 26
+
+// history is what one process observed during a whole run, warm-up and rate search included.
+type history struct {
+	// Writes holds every write that was or may have been applied. It is empty if no answers are sampled.
+	Writes []writeRecord
+	// BlockTimes maps the height of each applied write to its block's timestamp.
+	BlockTimes map[uint64]int64
+	// Samples is a uniform sample of the verified answers.
+	Samples []sampledAnswer
+	// Roots holds each distinct root of a verified answer.
+	Roots []observedRoot
+	// HeightSteps counts, for each difference, the consecutive answers of one session whose heights differ by it.
+	HeightSteps map[int64]int64
+	// FailedAttemptCount counts failed HTTP requests, also those that a retry replaced.
+	// InvalidResponseCount counts those of them whose response failed verification.
+	FailedAttemptCount, InvalidResponseCount int64
+}
+
+// writeRecord is a write and its position in the execution order.
+type writeRecord struct {
+	Write workload.Write
+	// Unknown means that the outcome could not be learned. Height is then a lower bound, and Position is unset.
+	Unknown  bool
+	Height   uint64
+	Position uint32
+}
+
+// sampledAnswer is a verified answer, reduced to a digest.
+type sampledAnswer struct {
+	Request workload.Request
+	Height  uint64
+	Digest  reference.Digest
+}
+
+// observedRoot holds the first 8 bytes of a state root. They only need to detect a fork that a quorum certified.
+type observedRoot struct{ Height, RootPrefix uint64 }
+
+// recorder builds a history. It is safe for concurrent use.
+type recorder struct {
+	sampleLimit int
+
+	mutex       sync.Mutex
+	history     history
+	roots       map[observedRoot]bool
+	answerCount int
+}
+
+func newRecorder(sampleLimit int) *recorder {
+	return &recorder{
+		sampleLimit: sampleLimit,
+		history:     history{BlockTimes: map[uint64]int64{}, HeightSteps: map[int64]int64{}},
+		roots:       map[observedRoot]bool{},
+	}
+}
+
+// reserveWrites allocates the write history in advance, since copying it as it grows would delay the calls.
+func (r *recorder) reserveWrites(expectedCount float64) {
+	if r.sampleLimit > 0 {
+		r.history.Writes = make([]writeRecord, 0, int(min(1.1*expectedCount, maxReservedWrites)))
+	}
+}
+
+// recordAnswer notes a verified answer. previousHeight is that of its session's previous answer, or 0.
+// It calls computeDigest only if the answer enters the sample (reservoir sampling).
+func (r *recorder) recordAnswer(request workload.Request, height, previousHeight uint64, root [32]byte, computeDigest func() reference.Digest) {
+	r.mutex.Lock()
+	if observed := (observedRoot{height, binary.BigEndian.Uint64(root[:])}); !r.roots[observed] {
+		r.roots[observed] = true
+		r.history.Roots = append(r.history.Roots, observed)
+	}
+	if previousHeight != 0 {
+		r.history.HeightSteps[int64(height-previousHeight)]++
+	}
+	r.answerCount++
+	isSampled := rand.IntN(r.answerCount) < r.sampleLimit
+	r.mutex.Unlock()
+	if !isSampled {
+		return
+	}
+
+	sample := sampledAnswer{Request: request, Height: height, Digest: computeDigest()}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.history.Samples) < r.sampleLimit {
+		r.history.Samples = append(r.history.Samples, sample)
+	} else {
+		r.history.Samples[rand.IntN(r.sampleLimit)] = sample
+	}
+}
+
+// recordWrite notes a write. blockTime is ignored if its outcome is unknown.
+func (r *recorder) recordWrite(record writeRecord, blockTime int64) {
+	if r.sampleLimit == 0 {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Writes = append(r.history.Writes, record)
+	if !record.Unknown {
+		r.history.BlockTimes[record.Height] = blockTime
+	}
+}
+
+func (r *recorder) recordFailedAttempt(isInvalidResponse bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.FailedAttemptCount++
+	if isInvalidResponse {
+		r.history.InvalidResponseCount++
+	}
+}

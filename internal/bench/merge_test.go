@@ -1,0 +1,298 @@
+package bench
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/reference"
+	"github.com/proofjoin/proofjoin/internal/workload"
+)
+
+const testScale = 0.01
+
+var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func newTestReport(processIndex, processCount int, duration time.Duration) *Report {
+	return &Report{
+		Run: Run{
+			Workload: *workload.Default(), Scale: testScale, StartMicroseconds: testStart.UnixMicro(), Duration: duration,
+			ProcessCount: processCount, SamplesAnswers: true,
+		},
+		ProcessIndex: processIndex,
+		Measurement:  newMeasurement(duration),
+		History:      newRecorder(0).history,
+	}
+}
+
+func mergeReports(t *testing.T, reports []*Report, options MergeOptions) *Summary {
+	t.Helper()
+	summary, err := Merge(reports, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return summary
+}
+
+func encodeReport(t testing.TB, report *Report) []byte {
+	t.Helper()
+	var encoded bytes.Buffer
+	if err := report.encode(&encoded); err != nil {
+		t.Fatal(err)
+	}
+	return encoded.Bytes()
+}
+
+func drawCall(random *rand.Rand, duration time.Duration) readCall {
+	scheduled := testStart.Add(time.Duration(random.Int64N(int64(duration))))
+	call := readCall{
+		timedCall: timedCall{scheduled: scheduled, finished: scheduled.Add(time.Duration(random.ExpFloat64() * 8e6))},
+		postCount: random.IntN(101), responseBytes: random.IntN(150_000), proofBytes: int(random.ExpFloat64() * 20_000),
+		rootAge: time.Duration(random.Int64N(2e9)), verifyTime: time.Duration(random.ExpFloat64() * 3e5),
+	}
+	if random.IntN(500) == 0 {
+		call.outcome = outcome(random.IntN(int(outcomeCount)))
+	}
+	return call
+}
+
+func TestMergeOfSavedReportsEqualsOneProcess(t *testing.T) {
+	const processCount, duration = 5, 3500 * time.Millisecond
+	random, whole := rand.New(rand.NewPCG(1, 2)), newWindow(testStart, duration)
+	var paths []string
+	for index := range processCount {
+		part := newWindow(testStart, duration)
+		for range 1000 << index {
+			read, write := drawCall(random, duration), drawCall(random, duration).timedCall
+			for _, window := range []*window{whole, part} {
+				window.recordRead(read)
+				window.recordWrite(write)
+			}
+		}
+		report := newTestReport(index, processCount, duration)
+		report.Measurement = part.measurement
+		paths = append(paths, filepath.Join(t.TempDir(), "report"))
+		if err := report.Save(paths[index]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	reports, err := LoadReports(paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	single := newTestReport(0, 1, duration)
+	single.Measurement = whole.measurement
+	actual, expected := mergeReports(t, reports, MergeOptions{}), mergeReports(t, []*Report{single}, MergeOptions{})
+	expected.GeneratorCount = processCount
+	if !reflect.DeepEqual(actual, expected) || actual.ReadCount != 31_000 {
+		t.Errorf("merged summary is\n%+v, expected 31000 reads and\n%+v", actual, expected)
+	}
+}
+
+func TestWindowCountsLateCallInLatencyButNotInThroughput(t *testing.T) {
+	window := newWindow(testStart, time.Second)
+	window.recordRead(readCall{timedCall: timedCall{scheduled: testStart.Add(-time.Second), finished: testStart}})
+	window.recordRead(readCall{timedCall: timedCall{scheduled: testStart, finished: testStart.Add(1200 * time.Millisecond)}})
+	window.recordRead(readCall{timedCall: timedCall{scheduled: testStart, finished: testStart.Add(10 * time.Second), outcome: timedOut}})
+	report := newTestReport(0, 1, time.Second)
+	report.Measurement = window.measurement
+	s := summarize([]*Report{report})
+	if s.FeedsPerSecond != 1 || s.ReadP50Milliseconds != 1200 || s.TimedOut != 1 || s.ReadCount != 2 || s.MeetsTarget {
+		t.Errorf("summary is %+v, expected 1 feed/s, p50 1200 ms, 1 of 2 reads timed out and a missed target", s)
+	}
+}
+
+func TestServerFiguresNeedEveryReadReplica(t *testing.T) {
+	s := &Summary{FeedsPerSecond: 6000, ReadReplicaCount: 2, Replicas: []ReplicaUsage{
+		{Index: 0, ServesReads: true, Cores: 1}, {Index: 1, ServesReads: true, Error: "restarted"}, {Index: 2, Cores: 7},
+	}}
+	if s.setServerFigures(); s.FeedsPerServerCPUSecond != 0 {
+		t.Errorf("feeds per CPU second are %v with an unmeasured replica, expected 0", s.FeedsPerServerCPUSecond)
+	}
+	s.Replicas[1] = ReplicaUsage{Index: 1, ServesReads: true, Cores: 2}
+	if s.setServerFigures(); s.FeedsPerServerCPUSecond != 2000 || s.CoresPerReadReplica != 1.5 {
+		t.Errorf("figures are %v and %v, expected 2000 and 1.5", s.FeedsPerServerCPUSecond, s.CoresPerReadReplica)
+	}
+}
+
+// simulateRun returns the reports of three processes that used a correct cluster. Every block holds writes of all of
+// them, and several writes to one profile.
+func simulateRun(t *testing.T) []*Report {
+	t.Helper()
+	dataset, err := workload.NewDataset(workload.Default(), testScale)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const processCount = 3
+	cluster, random := reference.NewModel(dataset.NewIndex()), rand.New(rand.NewPCG(3, 4))
+	reads, writes := dataset.NewReads(workload.Process{Count: 1}), dataset.NewWrites(workload.Process{Count: 1}, 2000)
+	recorders := []*recorder{newRecorder(20), newRecorder(20), newRecorder(20)}
+	for height := uint64(1); height <= 30; height++ {
+		for position := range uint32(200) {
+			write := writes.DrawWrite(testStart, time.Duration(height)*100*time.Millisecond)
+			if position%20 == 0 {
+				write = workload.Write{Kind: workload.UpdateProfile, User: dataset.UserAtRank(0), ProfileSeed: random.Uint32()}
+			}
+			blockTime := testStart.UnixMicro() + int64(height)
+			dataset.ApplyWrite(cluster, height, blockTime, write)
+			writes.RecordAcknowledgement(write)
+			recorders[random.IntN(processCount)].recordWrite(writeRecord{Write: write, Height: height, Position: position}, blockTime)
+		}
+		for _, recorder := range recorders {
+			request := reads.DrawSession(0)
+			recorder.recordAnswer(request, height, height-1, [32]byte{byte(height)}, func() reference.Digest {
+				return reference.ComputeDigest(cluster.ReadFeed(height, request.Query()).Entries)
+			})
+		}
+	}
+	var reports []*Report
+	for index, recorder := range recorders {
+		reports = append(reports, newTestReport(index, processCount, time.Second))
+		reports[index].History = recorder.history
+		slices.Reverse(reports[index].History.Writes)
+	}
+	return reports
+}
+
+func TestMergeAcceptsCorrectRun(t *testing.T) {
+	actual := mergeReports(t, simulateRun(t), MergeOptions{}).Checks
+	if expected := (Checks{AnswersCompared: 60, HeightsObserved: 30, SessionSteps: 87}); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("checks are %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestMergeDetectsEachViolation(t *testing.T) {
+	for expected, corrupt := range map[string]func(*history){
+		"differs in: moderation":            func(h *history) { h.Samples[0].Digest[5]++ },
+		"like counts":                       func(h *history) { h.Writes = nil },
+		"height 7 has the roots":            func(h *history) { h.Roots[6].RootPrefix++ },
+		"a session's height decreased by 2": func(h *history) { h.HeightSteps[-2] = 1 },
+		"differs in: profiles": func(h *history) {
+			for index := range h.Writes {
+				if h.Writes[index].Write.Kind == workload.UpdateProfile {
+					h.Writes[index].Position += 1000
+				}
+			}
+		},
+	} {
+		reports := simulateRun(t)
+		corrupt(&reports[1].History)
+		if err := mergeReports(t, reports, MergeOptions{}).Err(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestUnknownWritesMakeAnswersInconclusive(t *testing.T) {
+	reports := simulateRun(t)
+	for index := 0; index < len(reports[0].History.Writes); index += 50 {
+		reports[0].History.Writes[index].Unknown = true
+	}
+	checks := mergeReports(t, reports, MergeOptions{}).Checks
+	if checks.Err() != nil || checks.AnswersInconclusive == 0 || checks.AnswersCompared+checks.AnswersInconclusive != 60 {
+		t.Errorf("checks are %+v, expected no violation and some of 60 answers inconclusive", checks)
+	}
+}
+
+func TestMergeUsesWritesOfEarlierRun(t *testing.T) {
+	earlier, later := simulateRun(t), simulateRun(t)
+	for _, report := range later {
+		report.Run.StartMicroseconds++
+		report.History.Writes = nil
+		report.DocumentsBefore = map[string]int64{"posts": 10_900}
+	}
+	if s := mergeReports(t, later, MergeOptions{}); !strings.Contains(s.ComparisonSkipped, "10900 posts, expected 10000") || s.AnswersCompared != 0 {
+		t.Errorf("checks without the earlier run are %+v, expected a skipped comparison", s.Checks)
+	}
+	if s := mergeReports(t, later, MergeOptions{Earlier: earlier}); s.Err() != nil || s.AnswersCompared != 60 {
+		t.Errorf("checks with the earlier run are %+v, expected 60 correct answers", s.Checks)
+	}
+}
+
+func TestMergeRejectsInconsistentReports(t *testing.T) {
+	first, second, other := newTestReport(0, 2, time.Second), newTestReport(1, 2, time.Second), newTestReport(1, 2, time.Second)
+	other.Run.WriteRate = 5
+	for expected, reports := range map[string][]*Report{
+		"no report":                     nil,
+		"missing one is of generator 0": {second},
+		"generator 0 has two reports":   {first, first},
+		"they differ in WriteRate":      {first, other},
+	} {
+		if _, err := Merge(reports, MergeOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+	if s := mergeReports(t, []*Report{second}, MergeOptions{AllowMissing: true}); s.ComparisonSkipped == "" {
+		t.Error("answers were compared although a process's writes are missing")
+	}
+}
+
+// One of 1,000 processes that send 150,000 feeds/s and 2,000 writes/s for two minutes.
+func TestReportOfLargeRunIsCompact(t *testing.T) {
+	const duration = 2 * time.Minute
+	dataset, err := workload.NewDataset(workload.Default(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	process, random := workload.Process{Index: 5, Count: 1000}, rand.New(rand.NewPCG(5, 6))
+	reads, writes := dataset.NewReads(process), dataset.NewWrites(process, 2000)
+	window, recorder := newWindow(testStart, duration), newRecorder(minSamplesPerProcess)
+	for index := range 150 * 120 {
+		elapsed := time.Duration(index) * time.Second / 150
+		height := uint64(1 + elapsed/(250*time.Millisecond))
+		window.recordRead(drawCall(random, duration))
+		recorder.recordAnswer(reads.DrawSession(elapsed), height, height-1, sha256.Sum256(fmt.Append(nil, height)), func() (digest reference.Digest) {
+			for part := range digest {
+				digest[part] = random.Uint64()
+			}
+			return digest
+		})
+		if index%75 == 0 {
+			window.recordWrite(drawCall(random, duration).timedCall)
+			record := writeRecord{Write: writes.DrawWrite(testStart, elapsed), Height: height, Position: random.Uint32N(500)}
+			recorder.recordWrite(record, testStart.Add(elapsed).UnixMicro())
+		}
+	}
+	report := newTestReport(process.Index, process.Count, duration)
+	report.Measurement, report.History = window.measurement, recorder.history
+	size := len(encodeReport(t, report))
+	t.Logf("the report has %d bytes", size)
+	if size > 64_000 {
+		t.Errorf("the report has %d bytes, expected at most 64000", size)
+	}
+}
+
+func TestDecodeReportRejectsDamage(t *testing.T) {
+	encoded := encodeReport(t, newTestReport(0, 1, time.Second))
+	for length := range encoded {
+		if _, err := decodeReport(bytes.NewReader(encoded[:length])); err == nil {
+			t.Fatalf("the first %d of %d bytes were accepted", length, len(encoded))
+		}
+	}
+	encoded[len(reportHeader)-2]++
+	if _, err := decodeReport(bytes.NewReader(encoded)); err == nil || !strings.Contains(err.Error(), "report 2") {
+		t.Errorf("error is %v, expected it to name version 2", err)
+	}
+}
+
+func FuzzHistogram(f *testing.F) {
+	seed := newHistogram(coarseFigures)
+	seed.record(12_345)
+	data, _ := seed.MarshalBinary()
+	f.Add(data)
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		var decoded histogram
+		if decoded.UnmarshalBinary(data) == nil {
+			total := newHistogram(fineFigures)
+			total.merge(decoded)
+			total.percentile(99)
+		}
+	})
+}

@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/feedcheck"
+	"github.com/proofjoin/proofjoin/internal/reference"
+	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/social"
+)
+
+// maxReadsInFlight allows 30,000 feeds/s over a round trip of 130 ms. Each read in flight holds a connection.
+const maxReadsInFlight = 4096
+
+// reader sends the feed requests of one process.
+type reader struct {
+	*generator
+	client   *proofjoin.Client
+	arrivals *workload.Arrivals
+	reads    *workload.Reads
+
+	mutex sync.Mutex
+	// paused holds the sessions that continue, in the order in which they become ready.
+	paused []readSession
+}
+
+// readSession is a simulated user between two requests.
+type readSession struct {
+	session *proofjoin.Session
+	request workload.Request
+	// height is that of the previous answer, or 0.
+	height  uint64
+	readyAt time.Time
+}
+
+func newReader(g *generator, client *proofjoin.Client, arrivals *workload.Arrivals) *reader {
+	return &reader{generator: g, client: client, arrivals: arrivals, reads: g.Dataset.NewReads(g.Process)}
+}
+
+// checkDataset reads the newest dataset post, which no run deletes. Its ID and author depend on the seed and scale.
+func (r *reader) checkDataset(ctx context.Context) error {
+	d := r.Dataset
+	post := d.PostCount - 1
+	request := workload.Request{
+		Kind: reference.AuthorTimeline, Subject: d.Post(post).Author, PageSize: 1,
+		Before: workload.Position{Time: d.PostTime(post), Post: d.PostNumber(post) + 1},
+	}
+	feed, err := social.ReadFeed(ctx, r.client.NewSession(), feedcheck.NewFeedQuery(request.Query()))
+	if err != nil {
+		return fmt.Errorf("read a first feed: %w", err)
+	}
+	if feed.Len() == 0 || feed.GetEntry(0).ID() != d.PostNumber(post).ID() {
+		return fmt.Errorf("the cluster does not hold the dataset of workload %q at scale %v; create it with `cluster init --workload FILE --scale %[2]v`",
+			d.Spec.Name, d.Scale)
+	}
+	return nil
+}
+
+// send reads at a rate from one time until another, or until stop is done, and returns once all reads have finished.
+func (r *reader) send(ctx, stop context.Context, clusterRate float64, from, until time.Time) {
+	schedule{r.arrivals, clusterRate, from, until, maxReadsInFlight}.run(stop, func(scheduled time.Time) func() {
+		session := r.takeSession(scheduled)
+		return func() { r.sendRead(ctx, scheduled, session) }
+	})
+}
+
+// takeSession returns the session that has been ready the longest, or a new one.
+func (r *reader) takeSession(scheduled time.Time) readSession {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.paused) == 0 || r.paused[0].readyAt.After(scheduled) {
+		return readSession{session: r.client.NewSession(), request: r.reads.DrawSession(scheduled.Sub(r.start))}
+	}
+	session := r.paused[0]
+	r.paused = r.paused[1:]
+	return session
+}
+
+func (r *reader) sendRead(ctx context.Context, scheduled time.Time, s readSession) {
+	var feed *social.Feed
+	err := errNotSent
+	if time.Since(scheduled) < r.Timeout {
+		query := feedcheck.NewFeedQuery(s.request.Query())
+		query.BypassJoinIndex = r.BypassJoinIndex
+		feed, err = social.ReadFeed(ctx, s.session, query)
+	}
+	call := readCall{timedCall: r.finishCall(scheduled, err)}
+	if err != nil {
+		r.window.Load().recordRead(call)
+		return
+	}
+	defer feed.Release()
+	call.postCount, call.responseBytes, call.proofBytes = feed.Len(), feed.ResponseBytes, feed.ProofBytes
+	call.rootAge, call.verifyTime = call.finished.Sub(feed.RootTime), feed.VerificationTime
+	r.window.Load().recordRead(call)
+	r.recorder.recordAnswer(s.request, feed.Height, s.height, feed.StateRoot, func() reference.Digest {
+		return reference.ComputeDigest(feedcheck.ConvertFeed(feed))
+	})
+	if feed.Height > r.newestHeight.Load() {
+		r.newestHeight.Store(feed.Height)
+	}
+	if r.WriteRate > 0 && s.request.Kind != reference.LikedPosts {
+		r.offerPageToWriter(s.request.Viewer, feed)
+	}
+	if call.outcome == succeeded {
+		r.continueSession(s, feed, call.finished)
+	}
+}
+
+func (r *reader) offerPageToWriter(viewer int, feed *social.Feed) {
+	unliked := make([]workload.PostNumber, 0, social.MaxFeedLimit)
+	for index := range feed.Len() {
+		if entry := feed.GetEntry(index); !entry.ViewerLiked() {
+			// A cluster that was not freshly loaded may hold posts that no generator created.
+			if number := workload.ParsePostID(entry.ID()); number != 0 {
+				unliked = append(unliked, number)
+			}
+		}
+	}
+	r.writer.writes.RecordPage(viewer, unliked)
+}
+
+func (r *reader) continueSession(s readSession, feed *social.Feed, answered time.Time) {
+	var last workload.Position
+	if feed.Len() > 0 {
+		entry := feed.GetEntry(feed.Len() - 1)
+		last = workload.Position{Time: entry.Time().UnixMicro(), Post: workload.ParsePostID(entry.ID())}
+	}
+	next, continues := r.reads.DrawNextRequest(s.request, feed.Len(), last)
+	if !continues {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.paused = append(r.paused, readSession{s.session, next, feed.Height, answered.Add(workload.SessionPause)})
+}
