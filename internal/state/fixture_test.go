@@ -128,9 +128,9 @@ func (f *fixture) expectOutcome(expected write.Status, signed *write.Signed) sta
 }
 
 // expectStatus is expectOutcome for a new write that account signs with its first key.
-func (f *fixture) expectStatus(expected write.Status, account string, operations ...write.Operation) state.Outcome {
+func (f *fixture) expectStatus(expected write.Status, account string, operations ...write.Operation) {
 	f.Helper()
-	return f.expectOutcome(expected, f.signWrite(account, operations...))
+	f.expectOutcome(expected, f.signWrite(account, operations...))
 }
 
 func (f *fixture) encodeDocument(collection string, content fields) schema.Document {

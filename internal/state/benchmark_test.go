@@ -1,0 +1,197 @@
+package state_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/bulkload"
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/social/socialschema"
+)
+
+var (
+	workloadFile    = flag.String("workload", "", "workload file; the default is the bundled one")
+	benchmarkScale  = flag.Float64("scale", 0.01, "scale of the workload")
+	benchmarkSchema = flag.String("schema", "", "file with a variant of the social schema")
+	benchmarkData   = flag.String("data", "", "directory in which to keep the loaded dataset between runs")
+	benchmarkCache  = flag.Int64("cache", 16<<30, "bytes of page cache; pages are preloaded until it is full")
+	blockWriteCount = flag.Int("block-writes", 4000, "number of writes in a block")
+)
+
+func getProcessCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// openDataset returns a fixture on the loaded dataset. It writes no checkpoint, so the directory can be reused.
+func openDataset(b *testing.B, dataset *workload.Dataset) *fixture {
+	schemaText, err := []byte(socialschema.JSON), error(nil)
+	if *benchmarkSchema != "" {
+		if schemaText, err = os.ReadFile(*benchmarkSchema); err != nil {
+			b.Fatal(err)
+		}
+	}
+	s := parseSchema(b, string(schemaText))
+	directory := filepath.Join(cmp.Or(*benchmarkData, b.TempDir()), fmt.Sprintf("%x-%s-%v", s.Hash[:4], dataset.Spec.Name, dataset.Scale))
+	if _, err := os.Stat(directory); err != nil {
+		shards, err := dataset.Genesis(s, deriveKey(write.AdminAccount))
+		if err != nil {
+			b.Fatal(err)
+		}
+		admin := write.NewAdminAccount(derivePublicKeys(write.AdminAccount)[0]).Encode(s)
+		shards = append(shards, func(yield func(schema.Document, error) bool) { yield(admin, nil) })
+		if _, err := bulkload.Load(b.Context(), directory, s, shards, bulkload.Options{}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	store, err := storage.Open(directory, storage.Options{CacheBytes: *benchmarkCache})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { store.Close() })
+	if err := store.Preload(b.Context()); err != nil {
+		b.Fatal(err)
+	}
+	f := &fixture{TB: b, store: store, timestamp: workload.HistoryEnd}
+	f.restartMachine(state.Options{})
+	return f
+}
+
+func (f *fixture) newWorkloadOperation(dataset *workload.Dataset, drawn workload.Write) write.Operation {
+	owner, post := workload.UserID(drawn.User), drawn.Post.ID()
+	switch drawn.Kind {
+	case workload.Like:
+		return f.newLike(owner, post)
+	case workload.Unlike:
+		return newKeyOperation(write.Delete, "likes", owner, post)
+	case workload.CreatePost:
+		content := fields{"id": post, "owner": owner, "topic": workload.TopicID(drawn.Topic), "text": dataset.WriteText(drawn)}
+		if drawn.Quote != 0 {
+			content["quote"] = drawn.Quote.ID()
+		}
+		return f.newPut("posts", content)
+	case workload.DeletePost:
+		return newKeyOperation(write.Delete, "posts", post)
+	case workload.UpdateProfile:
+		name, bio := dataset.WriteProfile(drawn)
+		return f.newPut("profiles", fields{"id": owner, "owner": owner, "name": name, "bio": bio})
+	}
+	return f.newPut("moderation", fields{"post": post, "label": drawn.Label})
+}
+
+// generateBlocks returns blockCount blocks of the workload's writes, which it signs on all cores.
+func (f *fixture) generateBlocks(dataset *workload.Dataset, blockCount int) []state.Block {
+	writes := dataset.NewWrites(workload.Process{Count: 1}, float64(*blockWriteCount)/blockInterval.Seconds())
+	adminKey, blocks := deriveKey(write.AdminAccount), make([]state.Block, blockCount)
+	done := make(chan error, blockCount)
+	for blockIndex := range blocks {
+		drawn, unsigned := make([]workload.Write, *blockWriteCount), make([]*write.Write, *blockWriteCount)
+		for index := range drawn {
+			elapsed := time.Duration(blockIndex)*blockInterval + time.Duration(index)*blockInterval/time.Duration(len(drawn))
+			drawn[index] = writes.DrawWrite(time.UnixMicro(f.timestamp), elapsed)
+			unsigned[index] = f.newWrite(workload.UserID(drawn[index].User), f.newWorkloadOperation(dataset, drawn[index]))
+			unsigned[index].Expiry += elapsed.Microseconds()
+		}
+		for _, acknowledged := range drawn {
+			writes.RecordAcknowledgement(acknowledged)
+		}
+		go func() {
+			for index := range drawn {
+				key := workload.DeriveUserKey(adminKey, drawn[index].User)
+				if drawn[index].Kind == workload.Moderate {
+					key, unsigned[index].Account = adminKey, write.AdminAccount
+				}
+				signed, err := write.Sign(unsigned[index], []byte(testClusterID), key)
+				if err != nil {
+					done <- err
+					return
+				}
+				blocks[blockIndex].Writes = append(blocks[blockIndex].Writes, signed.Bytes)
+			}
+			done <- nil
+		}()
+	}
+	for range blocks {
+		if err := <-done; err != nil {
+			f.Fatal(err)
+		}
+	}
+	return blocks
+}
+
+// BenchmarkExecute parses and executes blocks of a workload, without signature verification
+// and checkpoints. One iteration is one block; set their number with -benchtime, such as 200x.
+func BenchmarkExecute(b *testing.B) {
+	for _, name := range []string{"mix", "likes"} {
+		b.Run(name, func(b *testing.B) {
+			spec, err := workload.Default(), error(nil)
+			if *workloadFile != "" {
+				if spec, err = workload.Load(*workloadFile); err != nil {
+					b.Fatal(err)
+				}
+			}
+			if name == "likes" {
+				spec.Writes.Mix = workload.WriteMix{Like: 1}
+			}
+			dataset, err := workload.NewDataset(spec, *benchmarkScale)
+			if err != nil {
+				b.Fatal(err)
+			}
+			f := openDataset(b, dataset)
+			blocks := f.generateBlocks(dataset, b.N)
+			runtime.GC()
+			b.ReportAllocs()
+			b.ResetTimer()
+			startCPUTime := getProcessCPUTime(b)
+			for _, block := range blocks {
+				f.executeUnverified(block)
+			}
+			writeCount := float64(b.N * *blockWriteCount)
+			b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/writeCount, "cpu-µs/write")
+			b.ReportMetric(writeCount/b.Elapsed().Seconds(), "writes/s")
+		})
+	}
+}
+
+func (f *fixture) executeUnverified(block state.Block) {
+	writes := make([]*write.Signed, len(block.Writes))
+	for index, data := range block.Writes {
+		writes[index], _ = write.Parse(data)
+	}
+	for _, outcome := range f.executeBlock(writes...).Outcomes {
+		if outcome.Result.Status != write.Applied {
+			f.Fatalf("status is %v (%v), expected applied", outcome.Result.Status, outcome.Reason)
+		}
+	}
+}
+
+func BenchmarkVerifyWrites(b *testing.B) {
+	f := newDefaultFixture(b)
+	var writes [][]byte
+	for index := range *blockWriteCount {
+		owner := fmt.Sprint("u", index)
+		writes = append(writes, f.signWrite(owner, f.newLike(owner, "p")).Bytes)
+	}
+	b.ReportAllocs()
+	startCPUTime := getProcessCPUTime(b)
+	for b.Loop() {
+		if state.VerifyWrites(writes, []byte(testClusterID))[0] == nil {
+			b.Fatal("a valid write was rejected")
+		}
+	}
+	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N*len(writes)), "cpu-µs/write")
+}
