@@ -197,3 +197,31 @@ func BenchmarkSign(b *testing.B) {
 		voters.Keys[0].SignShare(&header, 0)
 	}
 }
+
+// The values are those of docs/spec/certificate.md. @noble/curves accepts signatures of this form.
+func TestSpecificationExample(t *testing.T) {
+	voters := new(certificatetest.Voters)
+	var signers []certificate.Signer
+	for replica := range uint32(4) {
+		key := new(certificate.SecretKey)
+		if err := key.UnmarshalText(fmt.Appendf(nil, "%064x", replica+1)); err != nil {
+			t.Fatal(err)
+		}
+		voters.Keys, signers = append(voters.Keys, key), append(signers, certificate.NewSigner(replica, key))
+	}
+	set, err := certificate.NewSignerSet(0, 3, signers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	header := newHeader(0, set)
+	for expected, actual := range map[string]any{
+		"9586b1f346f7f0f281d1588d0209cc9815b95722166dcbfa34da8bdb1f78772d72df1f1abed50d27e0246fd0e70b5b21": signers[0].Proof,
+		"2cd8bfc1f745b8d3f1ed6baa235c00fdaf1b01f5556146f874c70ed5020215f3":                                 set.Hash(),
+		"02198ed8d7ea68bfcb2df7bfcf916a05c204fddb5de78cf704dbe27a9a4a6411":                                 header.Hash(),
+		"924c2054719f638e3fe01ec97d0e4b0dd1185e1104d2af93c9f3d1be6d716f9c15c0d0040069fcc1eedaf10ae3fc33b3": voters.Certify(header, 0, 1, 2).Signature,
+	} {
+		if fmt.Sprintf("%x", actual) != expected {
+			t.Errorf("value is %x, expected %s", actual, expected)
+		}
+	}
+}

@@ -53,6 +53,8 @@ type topology struct {
 	rowDistances []byte
 	routes       map[uint32]*link
 	probes       map[int]*rowProbe
+	// firstProbeAt lets the links of a new grid come up before any extra link is opened.
+	firstProbeAt time.Time
 	// nextStatus is when all links get a status. No link expires before nextExpiry.
 	nextStatus, nextExpiry time.Time
 	anyStatusDue           bool
@@ -69,7 +71,7 @@ func (t *topology) setMembers(now time.Time, members []uint32) {
 	for _, l := range t.links {
 		l.inGrid = t.grid.areNeighbors(t.self, l.peer)
 	}
-	t.probes = make(map[int]*rowProbe)
+	t.probes, t.firstProbeAt = make(map[int]*rowProbe), now.Add(statusInterval)
 	t.stale, t.nextStatus = true, now
 }
 

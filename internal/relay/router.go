@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// bundleDelay is the time for which a relay holds a message to a single receiver, so that the
-// acknowledgements of a whole column reach the leader in one packet.
-const bundleDelay = 5 * time.Millisecond
+// bundleDelayPerColumn times the grid width is how long a relay holds a message to a single receiver,
+// so that the acknowledgements of a column share packets. A wider grid spreads them over more time.
+const bundleDelayPerColumn = 500 * time.Microsecond
 
 // Router decides which packets carry which messages. It is deterministic, does no I/O and reads no
 // clock. It is not safe for concurrent use. Call Flush after any other method, and at Output.Deadline.
@@ -183,7 +183,7 @@ func (r *Router) routeArrival(now time.Time, a *arrival) {
 	relayed.computeChecksum()
 	deadline := now
 	if len(a.to) == 1 && len(a.bodies) == 0 {
-		deadline = now.Add(bundleDelay)
+		deadline = now.Add(bundleDelayPerColumn * time.Duration(r.topology.grid.width))
 	}
 	for _, from := range a.from {
 		for _, to := range a.to {

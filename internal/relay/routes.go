@@ -33,9 +33,9 @@ func (t *topology) refreshRoutes(now time.Time) {
 	for _, l := range t.links {
 		if l.up {
 			upPeers = append(upPeers, l.peer)
-			for row := range distances {
-				distances[row] = min(distances[row], t.getDistance(l, row))
-			}
+		}
+		for row, distance := range t.getRowDistances(l) {
+			distances[row] = min(distances[row], min(distance, unreachable)+1)
 		}
 	}
 	if !slices.Equal(upPeers, t.upPeers) || !bytes.Equal(distances, t.rowDistances) {
@@ -45,12 +45,13 @@ func (t *topology) refreshRoutes(now time.Time) {
 	clear(t.routes)
 }
 
-// getDistance returns the number of hops to a row through l, over links of the grid.
-func (t *topology) getDistance(l *link, row int) byte {
-	if !l.up || !l.inGrid || l.status.width != t.grid.width || row >= len(l.status.rowDistances) {
-		return unreachable
+// getRowDistances returns the distances from the peer of l, or nil unless l is a working link of
+// the grid and both sides have the same grid.
+func (t *topology) getRowDistances(l *link) []byte {
+	if !l.up || !l.inGrid || l.status.width != t.grid.width {
+		return nil
 	}
-	return min(l.status.rowDistances[row], unreachable-1) + 1
+	return l.status.rowDistances[:min(len(l.status.rowDistances), len(t.grid.rows))]
 }
 
 // findRoute returns the first link toward destination, or nil. A link that is down is returned
@@ -65,14 +66,23 @@ func (t *topology) findRoute(now time.Time, destination uint32) *link {
 		route = t.computeRoute(destination)
 		t.routes[destination] = route
 	}
+	// At the longest distance, the extra link is a standby: the path may rest on outdated statuses.
+	if row := t.grid.getRow(destination); t.rowDistances[row] >= unreachable-1 {
+		if entry := t.findRowEntry(row); entry != nil {
+			entry.neededUntil = now.Add(extraLinkLifetime)
+		} else {
+			t.probeRow(now, row)
+		}
+	}
 	if route == nil {
-		t.probeRow(now, t.grid.getRow(destination))
 		return t.findLink(destination)
 	}
-	if !route.inGrid {
-		route.neededUntil = now.Add(extraLinkLifetime)
-	}
 	return route
+}
+
+// findRowEntry returns a working link to a member of row, or nil.
+func (t *topology) findRowEntry(row int) *link {
+	return t.selectLink(row, func(l *link) bool { return l.up && t.grid.getRow(l.peer) == row })
 }
 
 func (t *topology) computeRoute(destination uint32) *link {
@@ -91,7 +101,10 @@ func (t *topology) computeRoute(destination uint32) *link {
 	}
 	if distance < unreachable {
 		// All members of a row share one route, so that a body enters the row once.
-		shortest := t.selectLink(row, func(l *link) bool { return t.getDistance(l, row) == distance })
+		shortest := t.selectLink(row, func(l *link) bool {
+			distances := t.getRowDistances(l)
+			return row < len(distances) && distances[row] == distance-1
+		})
 		if distance == 1 && !reaches(shortest) {
 			if detour := t.selectLink(row, reaches); detour != nil {
 				return detour
@@ -99,7 +112,7 @@ func (t *topology) computeRoute(destination uint32) *link {
 		}
 		return shortest
 	}
-	if entry := t.selectLink(row, func(l *link) bool { return l.up && t.grid.getRow(l.peer) == row }); entry != nil {
+	if entry := t.findRowEntry(row); entry != nil {
 		return entry
 	}
 	return t.selectLink(row, reaches)
@@ -128,7 +141,7 @@ func (t *topology) findBulkRoute(now time.Time, destination uint32) *link {
 	if route == nil || len(t.grid.rows) == 1 || t.grid.getRow(destination) != row {
 		return route
 	}
-	rowRelay := t.selectLink(row, func(l *link) bool { return l.up && t.grid.getRow(l.peer) == row })
+	rowRelay := t.findRowEntry(row)
 	if rowRelay != nil && containsReplica(rowRelay.status.upPeers, destination) {
 		return rowRelay
 	}
@@ -139,8 +152,7 @@ func (t *topology) findBulkRoute(now time.Time, destination uint32) *link {
 func (t *topology) probeRow(now time.Time, row int) {
 	probe := t.probes[row]
 	if probe == nil {
-		// The delay lets the statuses of a starting replica's neighbors arrive first.
-		probe = &rowProbe{nextMember: int(t.self), nextAt: now.Add(2 * statusChangeDelay)}
+		probe = &rowProbe{nextMember: int(t.self), nextAt: t.firstProbeAt}
 		t.probes[row] = probe
 	}
 	if now.Before(probe.nextAt) {
