@@ -77,7 +77,7 @@ func (c *Core) receiveAggregate(now time.Time, from source, header *certificate.
 	}
 	r := c.ensureRound(header, set)
 	r.updatedAt = now
-	added := &contribution{source: from, aggregate: aggregate, signerCount: aggregate.Signers.Count(), verified: from.replica == c.config.Self}
+	added := &contribution{source: from, aggregate: aggregate, signerCount: aggregate.Signers.Count()}
 	if previous := r.contributions[from]; previous != nil && previous.signerCount >= added.signerCount {
 		return
 	}
@@ -168,7 +168,10 @@ func (c *Core) sumContributions(r *round, minimum int) (certificate.Aggregate, b
 		if selected == nil {
 			return certificate.Aggregate{}, false
 		}
-		if c.verifyContributions(r, selected) {
+		// A leaf leaves the check of its share to its parent. A relay checks its own share with the
+		// others at no extra cost, so that a fault in its signing does not spoil its subtree's sum.
+		isLeaf := len(selected) == 1 && selected[0].source.replica == c.config.Self
+		if isLeaf || c.verifyContributions(r, selected) {
 			return combineContributions(selected), true
 		}
 	}

@@ -118,8 +118,18 @@ func TestCertificatesFormUnderPacketLoss(t *testing.T) {
 	}
 }
 
-// wrongShares signs another header than the one that it names.
-type wrongShares struct{ certifier.Scheme }
+// wrongShares signs another header than the one that it names, and may also skip its checks.
+type wrongShares struct {
+	certifier.Scheme
+	skipsChecks bool
+}
+
+func (w wrongShares) VerifyAggregate(set *certificate.SignerSet, header *certificate.Header, aggregate certificate.Aggregate) error {
+	if w.skipsChecks {
+		return nil
+	}
+	return w.Scheme.VerifyAggregate(set, header, aggregate)
+}
 
 func (w wrongShares) SignShare(header *certificate.Header, position int) certificate.Aggregate {
 	other := *header
@@ -127,23 +137,25 @@ func (w wrongShares) SignShare(header *certificate.Header, position int) certifi
 	return w.Scheme.SignShare(&other, position)
 }
 
-// Replicas 1 to 3 relay for the leader, so that their own wrong shares spoil their columns' sums.
+// Replicas 1 to 3 relay for the leader. With seven faulty voters, a quorum needs all the others.
 func TestInvalidSharesAreExcluded(t *testing.T) {
 	for _, test := range []struct {
-		name   string
-		faulty []uint32
+		name        string
+		faulty      []uint32
+		skipsChecks bool
 		// settling is the number of blocks that may lack a certificate at first.
 		settling int
 	}{
-		{"seven leaves", []uint32{4, 5, 6, 9, 10, 13, 15}, 0},
-		{"one relay", []uint32{1}, 0},
-		{"all relays and four leaves", []uint32{1, 2, 3, 4, 5, 10, 15}, 6},
+		{"seven leaves", []uint32{4, 5, 6, 9, 10, 13, 15}, false, 0},
+		{"all relays and four leaves", []uint32{1, 2, 3, 4, 5, 10, 15}, false, 0},
+		{"one relay that spoils its sum", []uint32{1}, true, 0},
+		{"all relays spoil their sums", []uint32{1, 2, 3, 4, 5, 10, 15}, true, 6},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t, 16, 16, 5)
 			for _, id := range test.faulty {
-				s.replicas[id].Scheme = wrongShares{s.replicas[id].Scheme}
+				s.replicas[id].Scheme = wrongShares{s.replicas[id].Scheme, test.skipsChecks}
 			}
 			s.commitBlocks(test.settling)
 			for range 8 {

@@ -14,6 +14,9 @@ const (
 	// stallTimeout is the time without a certificate after which a voter also sends its signatures
 	// to the leader unaggregated. Single shares cannot overlap, and need no relay to add them.
 	stallTimeout = time.Second
+	// directPeriod is the time after a stall for which new signatures are still sent that way, so that
+	// relays that keep spoiling their sums delay only an occasional certificate.
+	directPeriod = 5 * time.Second
 	// resendInterval is the period at which a stalled voter repeats its newest signature.
 	resendInterval = 500 * time.Millisecond
 )
@@ -31,7 +34,8 @@ type voter struct {
 	// newest is the newest own signature, as a message of kindShare.
 	newest *message
 	// waitingSince is when the voter began to wait for a certificate, or zero.
-	waitingSince, nextResend time.Time
+	waitingSince            time.Time
+	nextResend, directUntil time.Time
 }
 
 // EnableSigning lets a voter sign, starting with the newest headers that have no certificate.
@@ -91,7 +95,7 @@ func (c *Core) signHeader(now time.Time, header *certificate.Header) {
 	v := &c.voter
 	v.newest = &message{kind: kindShare, header: *header, aggregate: c.config.Scheme.SignShare(header, position)}
 	c.receiveAggregate(now, source{c.config.Self, kindSubtree}, header, v.newest.aggregate)
-	if !v.waitingSince.IsZero() && now.Sub(v.waitingSince) >= stallTimeout {
+	if now.Before(v.directUntil) {
 		c.sendNewestShare(now)
 	}
 }
@@ -108,6 +112,7 @@ func (c *Core) resendIfStalled(now time.Time) {
 		c.scheduleFlush(stalledAt)
 		return
 	}
+	v.directUntil = now.Add(directPeriod)
 	if !now.Before(v.nextResend) {
 		c.sendNewestShare(now)
 	}

@@ -86,6 +86,7 @@ func (r *replication) partition(isInside func(uint32) bool) {
 }
 
 func runAtSizes(t *testing.T, counts []int, test func(t *testing.T, count int)) {
+	t.Parallel()
 	for _, count := range counts {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			t.Parallel()
@@ -144,6 +145,7 @@ func TestFailedRelaysAreBypassed(t *testing.T) {
 
 // The larger side of these partitions needs every one of its members for a quorum.
 func TestBareMajorityOfThousandStaysConnected(t *testing.T) {
+	t.Parallel()
 	t.Run("contiguous", func(t *testing.T) {
 		t.Parallel()
 		r := newReplication(t, 1000, 3)
@@ -288,7 +290,7 @@ func TestRandomMessagesArriveOnceAndInOrder(t *testing.T) {
 		sent, received := make(map[stream][]string), make(map[stream][]string)
 		record := func(log map[stream][]string, message relay.Message) {
 			key := stream{message.From, message.To, message.Bulk}
-			log[key] = append(log[key], fmt.Sprint(message.Channel, message.Payload, message.Bodies))
+			log[key] = append(log[key], fmt.Sprintf("%d %d %d", message.Channel, message.Payload, message.Bodies))
 		}
 		network.Deliver = func(message relay.Message) { record(received, message) }
 		random := network.Random

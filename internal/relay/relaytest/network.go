@@ -65,8 +65,12 @@ type path struct {
 	arrivals [2][2]time.Time
 }
 
-// New starts count routers and runs them until their links are up.
+// New starts count routers and runs them until their links are up. In short mode it skips a test
+// of more than 100 replicas.
 func New(t testing.TB, count int, seed uint64) *Network {
+	if count > 100 && testing.Short() {
+		t.Skipf("%d replicas take too long for short mode", count)
+	}
 	n := &Network{
 		Now: time.Unix(1_800_000_000, 0), Deliver: func(relay.Message) {}, Random: rand.New(rand.NewPCG(seed, 0)),
 		t: t, paths: make(map[[2]uint32]*path),
