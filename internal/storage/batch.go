@@ -10,14 +10,13 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/RaduBerinde/btreemap"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// Batch is a set of changes to the latest snapshot. It buffers them in key order, and Commit merges
-// them into the pages.
+// Batch is a set of changes to the latest snapshot. It only buffers them, so that Commit copies and
+// hashes each page once.
 type Batch struct {
 	base  *Snapshot
 	mutex sync.Mutex // Guards trees.
@@ -29,16 +28,14 @@ func (s *Store) NewBatch() *Batch {
 	return &Batch{base: s.Latest(), trees: map[string]*BatchTree{}}
 }
 
-// BatchTree reads and changes one tree. Reads see the batch's changes, and their results stay valid.
+// BatchTree collects the changes to one tree. The last change to a key wins.
 type BatchTree struct {
 	base    Tree
-	changes *btreemap.BTreeMap[[]byte, change]
+	changes []change
 	arena   arena
 	// err is the first invalid call, which Commit reports.
 	err error
 }
-
-const changeTreeDegree = 8
 
 // Tree returns the changes to one tree. Different trees may be used from different goroutines.
 func (b *Batch) Tree(name string, kind trie.Kind) *BatchTree {
@@ -46,7 +43,7 @@ func (b *Batch) Tree(name string, kind trie.Kind) *BatchTree {
 	defer b.mutex.Unlock()
 	tree := b.trees[name]
 	if tree == nil {
-		tree = &BatchTree{base: b.base.Tree(name), changes: btreemap.New[[]byte, change](changeTreeDegree, bytes.Compare), err: checkTree(name, kind)}
+		tree = &BatchTree{base: b.base.Tree(name), err: checkTree(name, kind)}
 		if tree.base.top == nil {
 			tree.base.kind = kind
 		}
@@ -100,97 +97,17 @@ func (t *BatchTree) Delete(key []byte) {
 }
 
 func (t *BatchTree) addChange(key, value []byte, deleted bool) {
-	next := change{t.arena.newEntryItem(key, value).data, uint16(len(key)), deleted}
-	t.changes.ReplaceOrInsert(next.getKey(), next)
+	data := append(append(t.arena.allocate(len(key)+len(value)), key...), value...)
+	t.changes = append(t.changes, change{data, uint16(len(key)), deleted})
 }
 
-// DeleteRange removes the entries of r.
+// DeleteRange removes the entries of r, those of earlier calls to Put included.
 func (t *BatchTree) DeleteRange(r trie.Range) error {
-	var keys [][]byte
-	err := t.Scan(r, false, func(key []byte, _ trie.Value) bool {
-		keys = append(keys, key)
+	t.changes = slices.DeleteFunc(t.changes, func(pending change) bool { return r.Contains(pending.getKey()) })
+	return t.base.Scan(r, false, func(key []byte, _ trie.Value) bool {
+		t.changes = append(t.changes, change{key, uint16(len(key)), true})
 		return true
 	})
-	if err != nil {
-		return err
-	}
-	for _, key := range keys {
-		t.changes.ReplaceOrInsert(key, change{key, uint16(len(key)), true})
-	}
-	return nil
-}
-
-// Get returns the value of key.
-func (t *BatchTree) Get(key []byte) (value trie.Value, found bool, err error) {
-	if _, pending, ok := t.changes.Get(key); ok {
-		return pending.data[pending.keyLength:], !pending.deleted, nil
-	}
-	return t.base.Get(key)
-}
-
-// Prefetch loads the pages that hold keys, with concurrent disk reads.
-func (t *BatchTree) Prefetch(keys [][]byte) error { return t.base.Prefetch(keys) }
-
-// Scan calls visit for the entries of r in order, until it returns false. visit must not change this tree.
-func (t *BatchTree) Scan(r trie.Range, descending bool, visit func(key []byte, value trie.Value) bool) error {
-	if r.IsEmpty() {
-		return nil
-	}
-	// r shrinks to the keys that follow each pending change in turn.
-	more := true
-	var err error
-	scanBase := func(part trie.Range) {
-		err = t.base.Scan(part, descending, func(key []byte, value trie.Value) bool {
-			more = visit(key, value)
-			return more
-		})
-	}
-	t.visitChanges(r, descending, func(key []byte, pending change) bool {
-		before, after := trie.Range{Start: r.Start, End: key}, trie.Range{Start: trie.AppendSuccessor(nil, key), End: r.End}
-		if descending {
-			before, after = after, before
-		}
-		r = after
-		if scanBase(before); err == nil && more && !pending.deleted {
-			more = visit(key, pending.data[pending.keyLength:])
-		}
-		return err == nil && more
-	})
-	if err == nil && more {
-		scanBase(r)
-	}
-	return err
-}
-
-func (t *BatchTree) visitChanges(r trie.Range, descending bool, visit func(key []byte, pending change) bool) {
-	upper := btreemap.Max[[]byte]()
-	if r.End != nil {
-		upper = btreemap.LT(r.End)
-	}
-	if descending {
-		t.changes.DescendFunc(upper, btreemap.GE(r.Start), visit)
-	} else {
-		t.changes.AscendFunc(btreemap.GE(r.Start), upper, visit)
-	}
-}
-
-// Aggregate returns the aggregate of r. Count is valid for every kind of tree.
-func (t *BatchTree) Aggregate(r trie.Range) (trie.Aggregate, error) {
-	total, err := t.base.Aggregate(r)
-	if err != nil || r.IsEmpty() {
-		return total, err
-	}
-	t.visitChanges(r, false, func(key []byte, pending change) bool {
-		var existed bool
-		_, existed, err = t.base.Get(key)
-		if leaf := trie.GetLeafAggregate(t.base.kind, key); existed && pending.deleted {
-			total = trie.Aggregate{Count: total.Count - 1, Sum: total.Sum - leaf.Sum}
-		} else if !existed && !pending.deleted {
-			total = total.Add(leaf)
-		}
-		return err == nil
-	})
-	return total, err
 }
 
 // Commit hashes the changes, with the trees in parallel, and makes the result the latest snapshot.
@@ -229,14 +146,20 @@ func (b *Batch) Commit() (*Snapshot, error) {
 }
 
 func (t *BatchTree) applyChanges(update *treeUpdate) (*page, error) {
-	if t.err != nil || t.changes.Len() == 0 {
+	if t.err != nil || len(t.changes) == 0 {
 		return t.base.top, t.err
 	}
-	changes, keys := make([]change, 0, t.changes.Len()), make([][]byte, 0, t.changes.Len())
-	t.visitChanges(trie.Range{}, false, func(key []byte, pending change) bool {
-		changes, keys = append(changes, pending), append(keys, key)
-		return true
-	})
+	var sorter keySorter
+	order := sorter.sort(len(t.changes), func(index int) []byte { return t.changes[index].getKey() })
+	changes, keys := make([]change, 0, len(order)), make([][]byte, 0, len(order))
+	for _, entry := range order {
+		pending := t.changes[entry]
+		if last := len(keys) - 1; last >= 0 && bytes.Equal(keys[last], pending.getKey()) {
+			changes[last] = pending
+		} else {
+			changes, keys = append(changes, pending), append(keys, pending.getKey())
+		}
+	}
 	if err := t.base.Prefetch(keys); err != nil {
 		return nil, err
 	}

@@ -187,12 +187,12 @@ func (t *Tree) findLeafKey(r trie.Range, last bool) (_ []byte, err error) {
 }
 
 // scanRecords calls visit for the records from start to end, exclusive.
-func (d *disk) scanRecords(view *pebble.Snapshot, start, end []byte, visit func(record []byte) error) error {
+func (d *disk) scanRecords(view *diskView, start, end []byte, visit func(record []byte) error) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	return d.useSource(view, func() error {
-		iterator, err := view.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	return d.useVersion(view, func(reader pebble.Reader) error {
+		iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 		if err != nil {
 			return err
 		}

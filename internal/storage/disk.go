@@ -6,12 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // disk is the Pebble database of a store. Every write is an ingestion of sorted tables, which is
@@ -28,12 +33,25 @@ type disk struct {
 	mutex    sync.RWMutex
 	database *pebble.DB
 	closed   bool
-	views    map[*pebble.Snapshot]struct{}
+
+	viewsMutex sync.Mutex
+	views      map[*diskView]struct{}
 }
+
+// diskView is a retained version of the database. A nil *diskView stands for the latest version.
+type diskView struct {
+	// mutex is held for reading during each use of snapshot, which is nil once it is closed.
+	mutex    sync.RWMutex
+	snapshot *pebble.Snapshot
+	closed   chan struct{}
+}
+
+const diskFullDelay = 200 * time.Millisecond
 
 func newPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
-		FS:                         options.FS,
+		// Pebble repeats a failed compaction at once, which on a full disk would occupy a core.
+		FS:                         vfs.OnDiskFull(options.FS, func() { time.Sleep(diskFullDelay) }),
 		Logger:                     pebbleLogger{options.Logger},
 		CacheSize:                  options.CacheBytes / blockCacheDivisor,
 		DisableWAL:                 true,
@@ -63,10 +81,14 @@ func newPebbleOptions(options Options) *pebble.Options {
 }
 
 func openDisk(directory string, options Options) (*disk, error) {
-	d := &disk{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(directory, "staging"), views: map[*pebble.Snapshot]struct{}{}}
+	d := &disk{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(directory, "staging"), views: map[*diskView]struct{}{}}
 	d.decoders.New = func() any { return new(itemDecoder) }
 	var err error
 	if d.database, err = pebble.Open(directory, d.options); err != nil {
+		// Pebble does not mark a missing or truncated table as corruption.
+		if message := err.Error(); strings.Contains(message, "unknown to the objstorage provider") || strings.Contains(message, "object size mismatch") {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))
 	}
 	if err = options.FS.RemoveAll(d.stagingDirectory); err == nil {
@@ -86,10 +108,9 @@ func (d *disk) close() error {
 	}
 	d.closed = true
 	var err error
-	for view := range d.views {
-		err = errors.Join(err, view.Close())
+	for _, view := range d.listViews() {
+		err = errors.Join(err, d.closeView(view))
 	}
-	clear(d.views)
 	return errors.Join(err, d.database.Close(), d.options.FS.RemoveAll(d.stagingDirectory))
 }
 
@@ -103,16 +124,51 @@ func (d *disk) use(operation func() error) error {
 	return classifyError(operation())
 }
 
-// useSource is use for an operation on source, which is the database or one of its views.
-func (d *disk) useSource(source pebble.Reader, operation func() error) error {
+// useVersion is use for an operation that reads view.
+func (d *disk) useVersion(view *diskView, operation func(reader pebble.Reader) error) error {
 	return d.use(func() error {
-		if view, isView := source.(*pebble.Snapshot); isView {
-			if _, isOpen := d.views[view]; !isOpen {
-				return ErrClosed
-			}
+		if view == nil {
+			return operation(d.database)
 		}
-		return operation()
+		view.mutex.RLock()
+		defer view.mutex.RUnlock()
+		if view.snapshot == nil {
+			return ErrClosed
+		}
+		return operation(view.snapshot)
 	})
+}
+
+func (d *disk) openView() (view *diskView, err error) {
+	err = d.use(func() error {
+		d.viewsMutex.Lock()
+		defer d.viewsMutex.Unlock()
+		view = &diskView{snapshot: d.database.NewSnapshot(), closed: make(chan struct{})}
+		d.views[view] = struct{}{}
+		return nil
+	})
+	return view, err
+}
+
+func (d *disk) listViews() []*diskView {
+	d.viewsMutex.Lock()
+	defer d.viewsMutex.Unlock()
+	return slices.Collect(maps.Keys(d.views))
+}
+
+func (d *disk) closeView(view *diskView) error {
+	view.mutex.Lock()
+	defer view.mutex.Unlock()
+	if view.snapshot == nil {
+		return nil
+	}
+	err := view.snapshot.Close()
+	view.snapshot = nil
+	close(view.closed)
+	d.viewsMutex.Lock()
+	defer d.viewsMutex.Unlock()
+	delete(d.views, view)
+	return err
 }
 
 func classifyError(err error) error {
@@ -128,10 +184,10 @@ func classifyError(err error) error {
 	}
 }
 
-// readRecord calls decode with the record of key, from the database or from one of its views.
-func (d *disk) readRecord(source pebble.Reader, key []byte, decode func(record []byte) error) error {
-	return d.useSource(source, func() error {
-		record, closer, err := source.Get(key)
+// readRecord calls decode with the record of key.
+func (d *disk) readRecord(view *diskView, key []byte, decode func(record []byte) error) error {
+	return d.useVersion(view, func(reader pebble.Reader) error {
+		record, closer, err := reader.Get(key)
 		if err != nil {
 			return err
 		}
@@ -139,9 +195,9 @@ func (d *disk) readRecord(source pebble.Reader, key []byte, decode func(record [
 	})
 }
 
-// readState returns the last checkpoint of source, which is empty if there is none.
-func (d *disk) readState(source pebble.Reader) (trees map[string]treeState, metadata []byte, err error) {
-	err = d.readRecord(source, []byte(stateKey), func(record []byte) (err error) {
+// readState returns the last checkpoint of view, which is empty if there is none.
+func (d *disk) readState(view *diskView) (trees map[string]treeState, metadata []byte, err error) {
+	err = d.readRecord(view, []byte(stateKey), func(record []byte) (err error) {
 		trees, metadata, err = decodeState(record)
 		return err
 	})
@@ -152,14 +208,14 @@ func (d *disk) readState(source pebble.Reader) (trees map[string]treeState, meta
 }
 
 // readPage reads a child of parent and checks it against what parent holds.
-func (d *disk) readPage(source pebble.Reader, tree treeState, parent *page, index int) (*page, error) {
+func (d *disk) readPage(view *diskView, tree treeState, parent *page, index int) (*page, error) {
 	d.pageLoadCount.Add(1)
 	decoder := d.decoders.Get().(*itemDecoder)
 	defer d.decoders.Put(decoder)
 	id, height := parent.getKey(index), parent.getSlot(index).childHeight
 	decoder.value = appendPageKey(decoder.value[:0], tree.name, height, id)
 	var items []item
-	err := d.readRecord(source, decoder.value, func(record []byte) (err error) {
+	err := d.readRecord(view, decoder.value, func(record []byte) (err error) {
 		if items, err = decoder.decodeItems(tree.kind, height, record, maxItemCount); err != nil {
 			return fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
@@ -191,12 +247,17 @@ func checkChild(parent *page, index int, child item) error {
 func (d *disk) ingest(paths []string, trees map[string]treeState, metadata []byte) error {
 	writer := tableWriter{disk: d}
 	writer.add(pebble.InternalKeyKindSet, []byte(stateKey), encodeState(trees, metadata))
-	statePaths, err := writer.finish()
+	return d.ingestTables(&writer, paths)
+}
+
+// ingestTables adds the tables of writer and the staged tables at paths atomically.
+func (d *disk) ingestTables(writer *tableWriter, paths []string) error {
+	writerPaths, err := writer.finish()
 	if err != nil {
 		return err
 	}
-	if err = d.use(func() error { return d.database.Ingest(context.Background(), append(statePaths, paths...)) }); err != nil {
-		d.removeTables(statePaths)
+	if err = d.use(func() error { return d.database.Ingest(context.Background(), append(writerPaths, paths...)) }); err != nil {
+		d.removeTables(writerPaths)
 	}
 	return err
 }

@@ -6,11 +6,11 @@ import "errors"
 var (
 	// ErrCorrupt means that the data on disk fails a checksum or a hash. The store must be replaced.
 	ErrCorrupt = errors.New("store is corrupt")
+	// ErrUnknownVersion means that another version of the program wrote the store.
+	ErrUnknownVersion = errors.New("store has an unknown format")
 	// ErrDiskFull means that a write found no free space. The previous checkpoint is intact, and
 	// the operation can be repeated.
 	ErrDiskFull = errors.New("disk is full")
-	// ErrUnknownVersion means that the store was written in a format that this code does not read.
-	ErrUnknownVersion = errors.New("unknown store format version")
 	// ErrClosed means that an operation needed the disk after Close.
 	ErrClosed = errors.New("store is closed")
 	// ErrInvalidChunk means that a manifest or a chunk does not match the expected root.

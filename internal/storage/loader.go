@@ -23,7 +23,7 @@ func NewLoader(directory string, options Options) (*Loader, error) {
 	if err != nil {
 		return nil, err
 	}
-	trees, metadata, err := disk.readState(disk.database)
+	trees, metadata, err := disk.readState(nil)
 	if err == nil && (len(trees) > 0 || metadata != nil) {
 		err = fmt.Errorf("directory %q holds a checkpoint, expected no store", directory)
 	}

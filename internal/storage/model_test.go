@@ -111,7 +111,7 @@ func (g generator) drawValue() trie.Value {
 	return trie.NewValue(parts...)
 }
 
-// commitBatch makes random changes to store and expected, and checks the batch's own reads.
+// commitBatch makes random changes to store and expected.
 func (g generator) commitBatch(t testing.TB, store *Store, expected model) *Snapshot {
 	t.Helper()
 	batch := store.NewBatch()
@@ -124,8 +124,6 @@ func (g generator) commitBatch(t testing.TB, store *Store, expected model) *Snap
 			r := g.drawRange()
 			requireNoError(t, tree.DeleteRange(r))
 			maps.DeleteFunc(expected[index], func(key string, _ trie.Value) bool { return r.Contains([]byte(key)) })
-		case draw < 12:
-			g.checkReads(t, tree, expected, index)
 		case draw < 20:
 			key = g.drawBound()
 			fallthrough
@@ -142,13 +140,7 @@ func (g generator) commitBatch(t testing.TB, store *Store, expected model) *Snap
 	return snapshot
 }
 
-type treeReader interface {
-	Get(key []byte) (trie.Value, bool, error)
-	Scan(r trie.Range, descending bool, visit func(key []byte, value trie.Value) bool) error
-	Aggregate(r trie.Range) (trie.Aggregate, error)
-}
-
-func (g generator) checkReads(t testing.TB, tree treeReader, expected model, treeIndex int) {
+func (g generator) checkReads(t testing.TB, tree Tree, expected model, treeIndex int) {
 	t.Helper()
 	key := g.drawBound()
 	value, found, err := tree.Get(key)

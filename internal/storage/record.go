@@ -36,9 +36,12 @@ const (
 	maxPayloadBytes = trie.MaxPartCount * (trie.MaxPartBytes + binary.MaxVarintLen32)
 )
 
+func appendTreePrefix(destination []byte, tree string) []byte {
+	return append(append(append(destination, pageKeyTag), tree...), 0)
+}
+
 func appendPageKey(destination []byte, tree string, height uint16, id []byte) []byte {
-	destination = append(append(append(destination, pageKeyTag), tree...), 0)
-	return append(binary.BigEndian.AppendUint16(destination, height), id...)
+	return append(binary.BigEndian.AppendUint16(appendTreePrefix(destination, tree), height), id...)
 }
 
 // recordWriter encodes sorted items.
@@ -207,7 +210,7 @@ func encodeState(trees map[string]treeState, metadata []byte) []byte {
 func decodeState(record []byte) (trees map[string]treeState, metadata []byte, err error) {
 	reader := codec.NewReader(record)
 	if version := reader.ReadUint8(); version != formatVersion {
-		return nil, nil, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, version, formatVersion)
+		return nil, nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, version, formatVersion)
 	}
 	metadata = bytes.Clone(reader.ReadPrefixed("metadata", math.MaxInt))
 	records, err := readTreeRecords(&reader)

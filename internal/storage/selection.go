@@ -16,6 +16,8 @@ type selectionSet struct {
 	ranges []trie.Selection
 	// intervals[i] describes the keys below bounds[i] and at least bounds[i-1]. It is set by sort.
 	intervals []interval
+	sorter    keySorter
+	unsorted  []bound
 }
 
 // bound is a bound of a range. A single key needs only one, its successor.
@@ -49,7 +51,10 @@ func (s *selectionSet) addRange(selection trie.Selection) {
 }
 
 func (s *selectionSet) sort() {
-	slices.SortFunc(s.bounds, func(a, b bound) int { return bytes.Compare(a.key, b.key) })
+	s.unsorted, s.bounds = s.bounds, s.unsorted[:0]
+	for _, entry := range s.sorter.sort(len(s.unsorted), func(index int) []byte { return s.unsorted[index].key }) {
+		s.bounds = append(s.bounds, s.unsorted[entry])
+	}
 	s.intervals = slices.Grow(s.intervals[:0], len(s.bounds)+1)[:len(s.bounds)+1]
 	clear(s.intervals)
 	for _, selection := range s.ranges {

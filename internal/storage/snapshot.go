@@ -4,8 +4,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
@@ -34,17 +32,13 @@ type Snapshot struct {
 	version uint32
 	// dirtyTotal is the sum, over those commits, of the growth of the pages that no checkpoint held.
 	dirtyTotal int64
-	// supersededTotal is the sum, over those commits, of the pages that they replaced.
-	supersededTotal int64
+	// supersededBytes is the size of the pages that those commits replaced.
+	supersededBytes int64
 	// undo lists what later commits replaced.
 	undo *undoLog
 	// view is set for the snapshot of a View, which reads that and not the latest checkpoint.
-	view *pebble.Snapshot
+	view *diskView
 }
-
-// GetSupersededBytes returns the memory of all pages that the commits up to s replaced. The
-// difference between two snapshots is what retaining the older one costs.
-func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededTotal }
 
 // undoLog makes versioned disk reads unnecessary. A checkpoint overwrites pages that an older
 // snapshot may not have in memory. So a commit, which loads every page that it replaces, appends
@@ -88,6 +82,10 @@ func newDirectory(trees map[string]treeState) *trie.Directory {
 
 // Root returns the state root.
 func (s *Snapshot) Root() trie.Hash { return s.directory.Root() }
+
+// GetSupersededBytes returns the size of the pages that the commits up to this snapshot replaced.
+// The difference between two snapshots bounds the memory that the older one retains.
+func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
 
 // Tree returns the tree with this name, which is empty if it does not exist.
 func (s *Snapshot) Tree(name string) Tree {
@@ -153,7 +151,7 @@ func (t *Tree) loadChild(parent *page, index int) (*page, error) {
 			return child, err
 		}
 	}
-	child, err := store.disk.readPage(store.disk.database, t.treeState, parent, index)
+	child, err := store.disk.readPage(nil, t.treeState, parent, index)
 	if errors.Is(err, ErrCorrupt) {
 		if replaced := t.snapshot.undo.findPage(parent.getItemHash(index)); replaced != nil {
 			pointer.CompareAndSwap(nil, replaced)

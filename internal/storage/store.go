@@ -83,7 +83,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	trees, metadata, err := disk.readState(disk.database)
+	trees, metadata, err := disk.readState(nil)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), disk.close())
 	}
@@ -124,7 +124,7 @@ func (s *Store) publish(base, next *Snapshot, updates []treeUpdate) error {
 	if latest := s.Latest(); latest != base {
 		return fmt.Errorf("batch started at version %d, expected the latest version %d", base.version, latest.version)
 	}
-	next.version, next.dirtyTotal, next.supersededTotal = base.version+1, base.dirtyTotal, base.supersededTotal
+	next.version, next.dirtyTotal, next.supersededBytes = base.version+1, base.dirtyTotal, base.supersededBytes
 	var growth int64
 	for index := range updates {
 		update := &updates[index]
@@ -132,7 +132,7 @@ func (s *Store) publish(base, next *Snapshot, updates []treeUpdate) error {
 		next.dirtyTotal += update.allocatedBytes
 		for _, replaced := range update.replaced {
 			growth -= int64(replaced.page.allocatedBytes)
-			next.supersededTotal += int64(replaced.page.allocatedBytes)
+			next.supersededBytes += int64(replaced.page.allocatedBytes)
 			if replaced.version <= s.savedVersion {
 				next.undo.pages = append(next.undo.pages, undoPage{replaced.page, *replaced.hash})
 			} else {

@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +13,10 @@ import (
 )
 
 func runSeeds(t *testing.T, count uint64, test func(t *testing.T, g generator)) {
+	// Under the race detector, Pebble records a stack trace for each read.
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("TestConcurrentUse covers concurrency, and this test takes minutes under the race detector")
+	}
 	for seed := range count {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

@@ -20,16 +20,11 @@ type View struct {
 
 // OpenView retains the last checkpoint.
 func (s *Store) OpenView() (*View, error) {
-	d := s.disk
-	d.mutex.Lock()
-	if d.closed {
-		d.mutex.Unlock()
-		return nil, ErrClosed
+	source, err := s.disk.openView()
+	if err != nil {
+		return nil, err
 	}
-	source := d.database.NewSnapshot()
-	d.views[source] = struct{}{}
-	d.mutex.Unlock()
-	trees, metadata, err := d.readState(source)
+	trees, metadata, err := s.disk.readState(source)
 	view := &View{snapshot: newSnapshot(s, trees), metadata: metadata}
 	if view.snapshot.view = source; err != nil {
 		return nil, errors.Join(err, view.Close())
@@ -38,16 +33,7 @@ func (s *Store) OpenView() (*View, error) {
 }
 
 // Close releases the checkpoint. Later reads that need the disk return ErrClosed.
-func (v *View) Close() error {
-	d := v.snapshot.store.disk
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if _, ok := d.views[v.snapshot.view]; !ok {
-		return nil
-	}
-	delete(d.views, v.snapshot.view)
-	return v.snapshot.view.Close()
-}
+func (v *View) Close() error { return v.snapshot.store.disk.closeView(v.snapshot.view) }
 
 // Root returns the state root.
 func (v *View) Root() trie.Hash { return v.snapshot.Root() }
