@@ -7,7 +7,8 @@ func PutProfile(owner, name, bio string) proofjoin.Operation {
 	return proofjoin.Put("profiles", proofjoin.Fields{"id": owner, "owner": owner, "name": name, "bio": bio})
 }
 
-// Draft is the content of a post. Quote, the id of a quoted post, may be empty.
+// Draft is the content of a post. ID usually comes from proofjoin.NewID. Quote, the id of a quoted
+// post, may be empty.
 type Draft struct {
 	ID, Owner, Topic, Text, Quote string
 }

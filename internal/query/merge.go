@@ -23,8 +23,8 @@ func (s scan) mergeStreams(limit int) error {
 		}
 	}
 	s.keys = s.keys[:0]
-	for index := 0; index < len(s.heads); index++ {
-		current := s.heads[index]
+	for len(s.keys) < len(s.heads) {
+		current := s.heads[len(s.keys)]
 		rest := s.state.streams[current.streamIndex]
 		rest.keys = s.skipTo(&rest, current.position, s.direction)
 		if err := s.addHead(rest, current.streamIndex, limit); err != nil {

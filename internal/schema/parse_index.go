@@ -217,11 +217,6 @@ func (c compiler) compilePins(collection *Collection, definition *CollectionDefi
 	if collection.PinIndex == nil {
 		return c.Errorf(path+".indexes", "expected at least one index that is neither sparse nor on an array")
 	}
-	if !slices.ContainsFunc(collection.Indexes, func(index *Index) bool {
-		return index.CarriesPins && !slices.ContainsFunc(index.Columns, Column.OmitsDocuments)
-	}) {
-		return c.Errorf(path+".indexes", "expected at least one index with an entry for every document, so not sparse and not on an array")
-	}
 	return nil
 }
 

@@ -101,7 +101,7 @@ func TestInvalidSchemasAreExplained(t *testing.T) {
 		{`, "sparse": true`, ``, "must be sparse"},
 		{`["handle"]`, `["note_count"]`, "cannot be part of a unique index"},
 		{`["reviewer"]`, `["extra"]`, "cannot be indexed"},
-		{`["reviewer"]`, `["reviewr"]`, `line 19: field "collections[1].indexes[1]": unknown field "reviewr"`},
+		{`["reviewer"]`, `["editor"]`, `line 19: field "collections[1].indexes[1]": unknown field "editor"`},
 		{`"name": "by_tag"`, `"name": "primary"`, "already in use"},
 		{`"by": "owner"`, `"by": "number"`, `to reference "users"`},
 		{`"count": "notes", "by": "owner"`, `"record": "notes"`, "to be one field"},
@@ -109,7 +109,7 @@ func TestInvalidSchemasAreExplained(t *testing.T) {
 		{`"pin_limit": 2`, `"pin_limit": 0`, "pin_limit is 0"},
 		{`"path": "reviewer"`, `"path": "score"`, "not a reference"},
 		{`"path": "owner"`, `"path": "reviewer.id"`, `unknown earlier path "reviewer"`},
-		{`"indexes": ["by_time"]`, `"indexes": ["by_tag"]`, "an entry for every document"},
+		{`"indexes": ["by_time"]`, `"indexes": ["by_tag"]`, "neither sparse nor on an array"},
 	} {
 		if _, err := schema.Parse(editSample(t, test[0], test[1])); !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), test[2]) {
 			t.Errorf("%s: error is %v, expected %q", test[1], err, test[2])

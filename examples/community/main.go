@@ -1,0 +1,49 @@
+// Command community loads six screens of a social app from a running cluster, each with one
+// verified request. README.md in this directory shows how to run it.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+
+	pj "github.com/proofjoin/proofjoin"
+)
+
+func main() {
+	clusterPath := flag.String("cluster", "cluster.json", "path of the cluster's cluster.json")
+	keyPath := flag.String("key", "", "path of admin.key; if set, the sample data is written first")
+	viewer := flag.String("viewer", "u1", "id of the user who views the screens")
+	flag.Parse()
+	client, err := pj.Open(*clusterPath, pj.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	ctx, session := context.Background(), client.NewSession()
+	if *keyPath != "" {
+		err = writeSampleData(ctx, session, *keyPath)
+	}
+	if err == nil {
+		err = printScreens(ctx, os.Stdout, session, *viewer)
+	}
+	client.Close()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func printScreens(ctx context.Context, output io.Writer, querier pj.Querier, viewer string) error {
+	for _, screen := range listScreens(viewer) {
+		result, err := querier.Query(ctx, screen.query)
+		if err != nil {
+			return fmt.Errorf("load screen %q: %w", screen.name, err)
+		}
+		fmt.Fprintf(output, "== %s (height %d, %d proof bytes)\n", screen.name, result.Height, result.ProofBytes)
+		renderScreen(output, screen.name, result)
+		result.Release()
+	}
+	return nil
+}

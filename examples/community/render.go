@@ -1,0 +1,67 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	pj "github.com/proofjoin/proofjoin"
+)
+
+// renderScreen prints a verified result. Users' text is quoted, so it cannot control the terminal.
+func renderScreen(output io.Writer, name string, result *pj.Result) {
+	switch name {
+	case "home":
+		fmt.Fprintf(output, "following %d users\n", result.Sibling("follows").Len())
+	case "topic":
+		fmt.Fprintf(output, "%d posts\nmost liked:\n", result.Sibling("post_count").Count())
+		renderPosts(output, "  ", result.Sibling("most_liked"))
+		fmt.Fprintln(output, "with the hashtag:")
+		renderPosts(output, "  ", result.Sibling("tagged"))
+	case "profile":
+		user := result.Sibling("user").At(0)
+		fmt.Fprintf(output, "%q %q: %d followers, %d following, %d cents in tips, followed by you: %t\n",
+			user.GetString("handle"), user.GetString("bio"), user.GetJoin("follower_count").Count(),
+			user.GetJoin("following_count").Count(), user.GetJoin("tips").Sum(), user.GetJoin("viewer_follow").Len() > 0)
+	case "thread":
+		renderPosts(output, "", result.Sibling("post"))
+		for reply := range result.Page().All() {
+			renderPost(output, "  ", reply)
+			renderPosts(output, "    ", reply.GetJoin("replies"))
+		}
+		return
+	case "likes":
+		for like := range result.Page().All() {
+			renderPost(output, "", like.GetJoin("liked").At(0))
+		}
+		return
+	}
+	renderPosts(output, "", result.Page())
+}
+
+func renderPosts(output io.Writer, indent string, posts pj.Rows) {
+	for post := range posts.All() {
+		renderPost(output, indent, post)
+	}
+}
+
+func renderPost(output io.Writer, indent string, post pj.Row) {
+	fmt.Fprintln(output, indent+describePost(post))
+	if post.GetString("quote") != "" {
+		fmt.Fprintln(output, indent+"  > "+describePost(post.GetJoin("quoted").At(0)))
+	}
+}
+
+func describePost(post pj.Row) string {
+	if !post.Exists() {
+		return "(proven absent)"
+	}
+	if record := post.GetJoin("moderation").At(0); record.Exists() {
+		return fmt.Sprintf("(moderated: %q)", record.GetString("reason"))
+	}
+	description := fmt.Sprintf("%q: %q [likes %d, replies %d, quotes %d]", post.GetJoin("author").At(0).GetString("handle"), post.GetString("text"),
+		post.GetJoin("like_count").Count(), post.GetJoin("reply_count").Count(), post.GetJoin("quote_count").Count())
+	if post.GetJoin("viewer_like").Len() > 0 {
+		description += " liked"
+	}
+	return description
+}
