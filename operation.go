@@ -132,6 +132,14 @@ func encodeOperations(current *schema.Schema, operations []Operation) ([]write.O
 
 func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 	encoded := o.encoded
+	if encoded.Kind == write.SetSchema {
+		// A receipt says only that a change is invalid; the same check here says why.
+		proposed, err := schema.Parse(encoded.Body)
+		if err == nil {
+			_, err = current.PrepareChange(proposed)
+		}
+		return encoded, err
+	}
 	if o.fields == nil {
 		return encoded, nil
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -41,21 +40,9 @@ func newSchemaSetCommand() *cobra.Command {
 		Short: "Add collections, optional fields or indexes to a running cluster",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			data, err := readInput(command, arguments[0])
-			if err != nil {
-				return err
-			}
-			proposed, err := schema.Parse(data)
-			if err != nil {
-				return fmt.Errorf("%s: %w", arguments[0], err)
-			}
-			return write.runWrite(command, func(session *proofjoin.Session) (proofjoin.Operation, error) {
-				// A receipt says only that a change is invalid; the same check here says why.
-				current, err := fetchSchema(command, session)
-				if err == nil {
-					_, err = current.PrepareChange(proposed)
-				}
-				return proofjoin.SetSchema(proposed.JSON), err
+			return write.runWrite(command, func(*proofjoin.Session) (proofjoin.Operation, error) {
+				schemaJSON, err := readInput(command, arguments[0])
+				return proofjoin.SetSchema(schemaJSON), err
 			})
 		},
 	}

@@ -35,7 +35,7 @@ type Request struct {
 	// Prepare returns the body of one attempt and the verifier of its response.
 	Prepare func() ([]byte, Verifier)
 	// Preferred, unless empty, is the only endpoint that is likely to have the answer. Every other
-	// attempt goes there, and no refusal is final until it has refused.
+	// attempt goes there, hedges start late, and no refusal is final until it has refused.
 	Preferred string
 	// OnBehind, unless nil, is called after each failure of kind Behind, with their count so far.
 	OnBehind func(count int)
@@ -65,7 +65,7 @@ func (p *Pool) Call(ctx context.Context, request Request) (*Response, error) {
 	p.earnBudget()
 	c := &call{pool: p, request: request, finished: make(chan *attempt), hedgeDelay: p.getHedgeDelay(), backoff: minBackoff}
 	if request.Preferred != "" {
-		c.preferred = p.findByName(request.Preferred)
+		c.preferred, c.hedgeDelay = p.findByName(request.Preferred), maxHedgeDelay
 	}
 	timer := time.NewTimer(c.startAttempt(ctx))
 	defer timer.Stop()
