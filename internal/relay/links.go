@@ -134,14 +134,16 @@ func (t *topology) updateLink(now time.Time, l *link) {
 	}
 }
 
-// expireLinks applies the timeouts, and returns the peers whose connections should be replaced.
-func (t *topology) expireLinks(now time.Time) (reconnect []uint32) {
+// expireLinks applies the timeouts, and returns the peers whose connections should be closed.
+func (t *topology) expireLinks(now time.Time) (disconnect []uint32) {
 	if now.Before(t.nextExpiry) {
 		return nil
 	}
 	t.links = slices.DeleteFunc(t.links, func(l *link) bool {
 		unused := !l.inGrid && now.After(l.neededUntil) && now.After(l.requestedUntil)
-		t.stale = t.stale || unused
+		if unused {
+			t.stale, disconnect = true, append(disconnect, l.peer)
+		}
 		return unused
 	})
 	t.nextExpiry = now.Add(linkTimeout)
@@ -152,11 +154,11 @@ func (t *topology) expireLinks(now time.Time) (reconnect []uint32) {
 			t.failLink(now, l)
 		}
 		if !l.up && !now.Before(l.reconnectAt) {
-			reconnect = append(reconnect, l.peer)
+			disconnect = append(disconnect, l.peer)
 			l.reconnectAt = now.Add(reconnectTimeout)
 		}
 	}
-	return reconnect
+	return disconnect
 }
 
 // emitStatuses calls emit for each status that is due.

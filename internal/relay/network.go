@@ -190,8 +190,8 @@ func (n *Network) runRouter() {
 		n.mutex.Lock()
 		output := n.router.Flush(time.Now())
 		n.mutex.Unlock()
-		for _, peer := range output.Reconnect {
-			t.reconnect(peer)
+		for _, peer := range output.Disconnect {
+			t.disconnect(peer)
 		}
 		for _, packet := range output.Packets {
 			t.sendPacket(packet)

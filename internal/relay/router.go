@@ -37,9 +37,9 @@ type Output struct {
 	Packets []Packet
 	// Messages are addressed to this replica.
 	Messages []Message
-	// Reconnect lists the peers that have been unreachable for so long that their connections should
-	// be closed and dialed again.
-	Reconnect []uint32
+	// Disconnect lists the peers whose connections should be closed, because they have been silent
+	// for too long or are no longer needed. The next packet dials again.
+	Disconnect []uint32
 	// Deadline is the latest time for the next call of Flush.
 	Deadline time.Time
 }
@@ -150,7 +150,7 @@ func (r *Router) GetStats() RouterStats {
 
 // Flush applies the timeouts and returns everything that is due.
 func (r *Router) Flush(now time.Time) Output {
-	output := Output{Reconnect: r.topology.expireLinks(now)}
+	output := Output{Disconnect: r.topology.expireLinks(now)}
 	r.releaseArrivals(now)
 	r.topology.emitStatuses(now, func(peer uint32, status *linkStatus) {
 		output.Packets = append(output.Packets, Packet{To: peer, Segments: (&wirePacket{status: status}).encode()})

@@ -206,6 +206,31 @@ func TestExtraLinksCloseAfterPartitionHeals(t *testing.T) {
 	}
 }
 
+func TestIsolatedReplicaOpensFewExtraLinks(t *testing.T) {
+	members := make([]uint32, 1000)
+	for index := range members {
+		members[index] = uint32(index)
+	}
+	now := time.Unix(1_800_000_000, 0)
+	router, err := relay.NewRouter(now, 0, members)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mostLinks := 0
+	for range 300 {
+		now = now.Add(100 * time.Millisecond)
+		if err := router.Send(now, relay.Message{To: relay.Everyone}); err != nil {
+			t.Fatal(err)
+		}
+		router.Flush(now)
+		mostLinks = max(mostLinks, router.GetStats().Links)
+	}
+	if mostLinks <= 62 || mostLinks > 160 {
+		t.Errorf("%d links, expected the 62 of the grid and at most 98 more", mostLinks)
+	}
+	t.Logf("at most %d links", mostLinks)
+}
+
 func TestOneWayLinkFailureIsBypassed(t *testing.T) {
 	runAtSizes(t, []int{4, 12}, func(t *testing.T, count int) {
 		for a := range uint32(count) {

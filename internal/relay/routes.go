@@ -13,6 +13,9 @@ const (
 	maxHops = unreachable + 2
 	// probesPerInterval is the number of extra links opened to an unreachable row per statusInterval.
 	probesPerInterval = 4
+	// maxProbedLinks is about the most extra links that a replica opens at one time. Without it, each
+	// replica on the small side of a partition would dial the whole other side.
+	maxProbedLinks = 64
 )
 
 // rowProbe is the progress of the search for a member of an unreachable row.
@@ -158,9 +161,13 @@ func (t *topology) probeRow(now time.Time, row int) {
 	if now.Before(probe.nextAt) {
 		return
 	}
-	probe.nextAt = now.Add(statusInterval)
-	members := t.grid.rows[row]
-	for range min(probesPerInterval, len(members)) {
+	distantRows := bytes.Count(t.rowDistances, []byte{unreachable - 1}) + bytes.Count(t.rowDistances, []byte{unreachable})
+	members, count, interval := t.grid.rows[row], probesPerInterval, statusInterval
+	if distantRows*int(t.grid.width) > maxProbedLinks {
+		count, interval = 1, extraLinkLifetime*time.Duration(distantRows)/maxProbedLinks
+	}
+	probe.nextAt = now.Add(interval)
+	for range min(count, len(members)) {
 		t.ensureLink(now, members[probe.nextMember%len(members)]).neededUntil = now.Add(extraLinkLifetime)
 		probe.nextMember++
 	}

@@ -120,8 +120,8 @@ func (t *transport) sendPacket(packet Packet) {
 	}
 }
 
-// reconnect closes the outgoing connections to a peer, except those that have just been opened.
-func (t *transport) reconnect(id uint32) {
+// disconnect closes the outgoing connections to a peer, except those that have just been opened.
+func (t *transport) disconnect(id uint32) {
 	peer, err := t.findPeer(id)
 	if err != nil {
 		return
