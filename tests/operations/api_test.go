@@ -1,0 +1,201 @@
+package operations
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+func requireRefusal(t *testing.T, url string, body []byte, expected api.Code) {
+	t.Helper()
+	requireRefusalIn(t, sendRequest(t, http.MethodPost, url, bytes.NewReader(body)), expected)
+}
+
+func requireRefusalIn(t *testing.T, response httpResult, expected api.Code) {
+	t.Helper()
+	var refusal api.Refusal
+	if err := refusal.Decode(response.body); err != nil || refusal.Code != expected || response.statusCode != expected.HTTPStatus() {
+		t.Fatalf("response has status %d and refusal %v (%v), expected %s", response.statusCode, &refusal, err, expected)
+	}
+}
+
+func TestBadRequestsGetTypedRefusals(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{SnapshotRetention: config.Duration(time.Millisecond)}})
+	f.waitForStatus(0, "has dropped height 1", func(status api.Status) bool { return status.OldestHeight > 1 })
+	endpoint := f.getEndpoint(0)
+	foreign, err := write.Sign(&write.Write{
+		Account: f.key.Account, Expiry: time.Now().Add(time.Second).UnixMicro(),
+		Operations: []write.Operation{{Kind: write.Delete, Collection: "profiles", Key: []byte("a\x00")}},
+	}, make([]byte, 32), f.key.PrivateKey)
+	requireNoError(t, err)
+	encodeSelector := func(selector api.RootSelector) []byte { return (&api.QueryRequest{Root: selector}).Append(nil) }
+	encodeWrite := func(data []byte) []byte { return (&api.WriteRequest{Writes: [][]byte{data}}).Append(nil) }
+	for name, test := range map[string]struct {
+		path     string
+		body     []byte
+		expected api.Code
+	}{
+		"invalid template":          {api.QueryPath, (&api.QueryRequest{Template: []byte("{")}).Append(nil), api.BadRequest},
+		"unknown collection":        {api.QueryPath, (&api.QueryRequest{Template: []byte(`{"collection":"none"}`)}).Append(nil), api.BadRequest},
+		"future height":             {api.QueryPath, encodeSelector(api.RootSelector{MinHeight: 1 << 63}), api.Lagging},
+		"future time":               {api.QueryPath, encodeSelector(api.RootSelector{MinTimestamp: 1<<63 - 1}), api.Lagging},
+		"dropped height":            {api.QueryPath, encodeSelector(api.RootSelector{Height: 1}), api.NotRetained},
+		"malformed write":           {api.WritePath, encodeWrite([]byte{write.Version, 0xff}), api.BadRequest},
+		"empty write":               {api.WritePath, encodeWrite(nil), api.BadRequest},
+		"unknown write version":     {api.WritePath, encodeWrite([]byte{write.Version + 1}), api.UpgradeRequired},
+		"write for another cluster": {api.WritePath, encodeWrite(foreign.Bytes), api.BadRequest},
+		"short result key":          {api.ResultsPath, (&api.ResultsRequest{Keys: [][]byte{{1}}}).Append(nil), api.BadRequest},
+	} {
+		t.Run(name, func(t *testing.T) { requireRefusal(t, endpoint+test.path, test.body, test.expected) })
+	}
+	for _, path := range []string{api.QueryPath, api.WritePath, api.ResultsPath, api.NoncePath, api.EpochsPath} {
+		requireRefusal(t, endpoint+path, nil, api.BadRequest)
+		requireRefusal(t, endpoint+path, []byte{api.Version + 1}, api.UpgradeRequired)
+		requireRefusal(t, endpoint+path, append([]byte{api.Version}, bytes.Repeat([]byte{0xff}, 100_000)...), api.BadRequest)
+	}
+	f.requireAcknowledged(0)
+}
+
+func TestRequestBodyLimits(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{Memory: 128 << 20}})
+	url := f.getEndpoint(0) + api.QueryPath
+	// A reader of unknown length is sent in chunks.
+	if response := sendRequest(t, http.MethodPost, url, io.MultiReader(bytes.NewReader(new(api.QueryRequest).Append(nil)))); response.statusCode != http.StatusOK {
+		t.Errorf("chunked request has status %d, expected 200", response.statusCode)
+	}
+	requireRefusalIn(t, sendRequest(t, http.MethodPost, url, io.MultiReader(bytes.NewReader(make([]byte, api.MaxRequestBytes+1)))), api.TooLarge)
+
+	// startUpload declares a body and sends only its start.
+	startUpload := func(length int) net.Conn {
+		connection, err := net.Dial("tcp", loadConfig(t, f.Replicas[0]).ClientListen)
+		requireNoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		_, err = fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", api.QueryPath, length, make([]byte, 16<<10))
+		requireNoError(t, errors.Join(err, connection.SetReadDeadline(time.Now().Add(clustertest.ReadyTimeout))))
+		return connection
+	}
+	statusLine, err := bufio.NewReader(startUpload(1 << 40)).ReadString('\n')
+	requireNoError(t, err)
+	requireContains(t, statusLine, "413")
+
+	// Two stalled uploads fill the budget, which does not affect small requests and ends with their timeout.
+	stalled := []net.Conn{startUpload(api.MaxRequestBytes), startUpload(api.MaxRequestBytes)}
+	waitUntil(t, "a large body is refused", func() error {
+		if response := sendRequest(t, http.MethodPost, url, bytes.NewReader(make([]byte, 10<<10))); response.statusCode != http.StatusTooManyRequests {
+			return fmt.Errorf("status is %d", response.statusCode)
+		}
+		return nil
+	})
+	f.mustWriteProfiles(1)
+	for _, connection := range stalled {
+		_, err := io.ReadAll(connection)
+		requireNoError(t, err)
+	}
+	f.mustWriteProfiles(1000)
+}
+
+func TestLeaseOutlivesTheWindow(t *testing.T) {
+	t.Parallel()
+	options := withFrequentCheckpoints()
+	options.Replicas, options.Settings.SnapshotRetention = 1, config.Duration(time.Second)
+	f := startFixture(t, options)
+	f.mustWriteProfiles(1000)
+	unleased, expected := f.client.AtHeight(f.session.Height()), slices.Clone(f.acknowledged)
+	f.mustWriteProfiles(1)
+	expected = append(expected, f.acknowledged[len(expected):]...)
+	leased, err := f.session.LeaseSnapshot(t.Context())
+	requireNoError(t, err)
+	f.mustWriteProfiles(1000)
+	f.waitForStatus(0, "has dropped the leased height", func(status api.Status) bool {
+		return status.OldestHeight > leased.Height() && status.CheckpointHeight >= f.session.Height()
+	})
+	if owners, err := listOwners(t.Context(), leased); err != nil || !slices.Equal(owners, expected) {
+		t.Errorf("the leased height has %d profiles (%v), expected %d", len(owners), err, len(expected))
+	}
+	if _, err := listOwners(t.Context(), unleased); !errors.Is(err, proofjoin.ErrNotRetained) {
+		t.Errorf("read at a dropped height returned %v, expected ErrNotRetained", err)
+	}
+}
+
+// offsetClock is a client's clock that is wrong by offset.
+type offsetClock struct {
+	start  time.Time
+	offset time.Duration
+}
+
+func (c offsetClock) Now() time.Time         { return time.Now().Add(c.offset) }
+func (c offsetClock) Elapsed() time.Duration { return time.Since(c.start) }
+
+func TestClientsWithWrongClocksUseTheNonceExchange(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	var group sync.WaitGroup
+	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
+		client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Clock: offsetClock{time.Now(), offset}})
+		group.Go(func() {
+			session := client.NewSession()
+			_, err := listOwners(t.Context(), session)
+			if err = errors.Join(err, f.writeProfiles(session, 1)); err != nil {
+				t.Errorf("client whose clock is wrong by %s: %v", offset, err)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestAdminEndpointsAreNotPublic(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(1)
+	adminURL, err := f.Replicas[0].AdminURL()
+	requireNoError(t, err)
+	for _, path := range []string{"/metrics", "/debug/pprof/heap", api.BackupPath} {
+		public, private := sendRequest(t, http.MethodGet, f.getEndpoint(0)+path, nil), sendRequest(t, http.MethodGet, adminURL+path, nil)
+		if public.statusCode != http.StatusNotFound || private.statusCode != http.StatusOK {
+			t.Errorf("%s has status %d at the client address and %d at the admin address, expected 404 and 200", path, public.statusCode, private.statusCode)
+		}
+	}
+	requireContains(t, string(sendRequest(t, http.MethodGet, adminURL+"/metrics", nil).body),
+		"\nproofjoin_ready 1\n", "\nproofjoin_leader 1\n", "\nproofjoin_writes_executed_total 1\n", `proofjoin_request_seconds_count{path="/v1/write"} 1`)
+}
+
+func TestCrossOriginHeaders(t *testing.T) {
+	t.Parallel()
+	const allowed, other = "https://app.example", "https://other.example"
+	for _, test := range []struct {
+		allowedOrigins []string
+		expected       map[string]string
+	}{
+		{nil, map[string]string{allowed: "*", other: "*"}},
+		{[]string{allowed}, map[string]string{allowed: allowed, other: ""}},
+	} {
+		f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{AllowedOrigins: test.allowedOrigins}})
+		for origin, expected := range test.expected {
+			// The POST is refused, and a page must be able to read the refusal.
+			for _, method := range []string{http.MethodOptions, http.MethodPost} {
+				response := sendRequest(t, method, f.getEndpoint(0)+api.QueryPath, strings.NewReader(""), "Origin", origin)
+				if actual := response.header.Get("Access-Control-Allow-Origin"); actual != expected {
+					t.Errorf("%s from %s with allowed_origins %v allows %q, expected %q", method, origin, test.allowedOrigins, actual, expected)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package operations
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+)
+
+func (f *fixture) removeData(indexes ...int) {
+	for _, index := range indexes {
+		requireNoError(f.t, os.RemoveAll(f.Replicas[index].DataDirectory()))
+	}
+}
+
+func TestRestoreKeepsInstalledClientsWorking(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.mustWriteProfiles(1000)
+	f.requireAcknowledged(0)
+	backupPath, backedUp := filepath.Join(t.TempDir(), "backup"), slices.Clone(f.acknowledged)
+	mustRunCommand(t, "backup", "--dir", f.Directory, backupPath)
+	requireCommandError(t, "already exists", "backup", "--dir", f.Directory, backupPath)
+
+	// Each round leaves the session at a height above the backup's, and loses its writes.
+	for range 2 {
+		f.mustWriteProfiles(10)
+		f.Kill()
+		requireCommandError(t, "is not empty", "restore", "--dir", f.Directory, backupPath)
+		f.removeData(0, 1, 2, 3)
+		mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+		clustertest.StartAll(t, f.Cluster)
+		f.acknowledged = slices.Clone(backedUp)
+		f.requireAcknowledged(0, 3)
+	}
+}
+
+func TestRestoreOnEachHostAfterAMembershipChange(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 4, NonVoting: 1})
+	oldPath, backupPath := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "backup")
+	mustRunCommand(t, "backup", "--dir", f.Directory, oldPath)
+	mustRunCommand(t, f.getMemberArguments("promote", "4")...)
+	f.requireAcknowledged(0, 2)
+	mustRunCommand(t, "backup", "--dir", f.Replicas[2].Directory, backupPath)
+	f.Kill()
+	f.removeData(0, 1, 2, 3)
+
+	requireCommandError(t, "use a backup taken after the last change", "restore", "--dir", f.Replicas[0].Directory, oldPath)
+	height := regexp.MustCompile(`--height (\d+)`).FindStringSubmatch(mustRunCommand(t, "restore", "--dir", f.Replicas[0].Directory, backupPath))[1]
+	for _, process := range f.Replicas[1:4] {
+		mustRunCommand(t, "restore", "--dir", process.Directory, "--height", height, backupPath)
+	}
+	// Replica 4 has missed the restore. It must neither join nor disturb the others.
+	for _, process := range f.Replicas {
+		requireNoError(t, process.Start())
+	}
+	f.waitUntilVoting(0)
+	f.requireAcknowledged(0, 3)
+	f.waitForStatus(4, "is still starting", func(status api.Status) bool { return status.State == api.Starting })
+}
+
+func TestRestoreRefusesADamagedOrForeignBackup(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(200)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	mustRunCommand(t, "backup", "--dir", f.Directory, backupPath)
+	content, err := os.ReadFile(backupPath)
+	requireNoError(t, errors.Join(err, f.Stop()))
+	f.removeData(0)
+
+	invertByte := func(offset int) []byte {
+		damaged := slices.Clone(content)
+		damaged[offset] ^= 0xff
+		return damaged
+	}
+	for expectedText, damaged := range map[string][]byte{
+		"not a proofjoin backup":       {},
+		"backup format version is 254": invertByte(len("proofjoin backup\n")),
+		"backup header":                invertByte(150),
+		"invalid state chunk":          invertByte(len(content) - 100),
+		"unexpected EOF":               content[:len(content)-1],
+		"does not end":                 append(slices.Clone(content), 0),
+	} {
+		damagedPath := filepath.Join(t.TempDir(), "damaged")
+		requireNoError(t, os.WriteFile(damagedPath, damaged, 0o600))
+		requireCommandError(t, expectedText, "restore", "--dir", f.Directory, damagedPath)
+	}
+	other := clustertest.Init(t, cluster.InitOptions{Replicas: 1})
+	requireNoError(t, os.RemoveAll(other.Replicas[0].DataDirectory()))
+	requireCommandError(t, "invalid certificate", "restore", "--dir", other.Directory, backupPath)
+
+	// The failed attempts have left nothing behind.
+	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0)
+}
+
+func TestCheckFindsCorruption(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(1000)
+	directory := f.Replicas[0].Directory
+	requireCommandError(t, "replica is stopped", "check", "--dir", directory)
+	requireNoError(t, f.Stop())
+	requireContains(t, mustRunCommand(t, "check", "--dir", directory), "1 voters of epoch 0 signed", "1001 documents")
+	corruptFiles(t, checkpoint.GetPaths(directory).State+"/*.sst", 2000)
+	requireCommandError(t, "corrupt", "check", "--dir", directory)
+}

@@ -1,0 +1,176 @@
+package operations
+
+import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/membership"
+	"github.com/proofjoin/proofjoin/internal/storage"
+)
+
+func TestClusterUpServesAnImportAndStopsOnSIGTERM(t *testing.T) {
+	t.Parallel()
+	directory, importPath := filepath.Join(t.TempDir(), "cluster"), filepath.Join(t.TempDir(), "import.jsonl")
+	const post = `{"collection":"posts","id":"p1","owner":"ann","topic":"go","created_at":"2024-01-02T03:04:05Z","text":"imported text"}` + "\n"
+	requireNoError(t, os.WriteFile(importPath, []byte(post+`{"collection":"posts"}`), 0o600))
+	initArguments := []string{"cluster", "init", "--dir", directory, "--replicas", "4", "--memory", "256MiB", "--import", importPath}
+	requireCommandError(t, "line 2", initArguments...)
+	requireNoError(t, os.WriteFile(importPath, []byte(post), 0o600))
+	requireContains(t, mustRunCommand(t, initArguments...), "A quorum is 3 voters")
+	requireCommandError(t, "is not empty", initArguments...)
+	for _, path := range []string{cluster.AdminKeyPath(directory), filepath.Join(cluster.ReplicaDirectory(directory, 3), membership.KeyFileName)} {
+		if information, err := os.Stat(path); err != nil || information.Mode().Perm() != 0o600 {
+			t.Errorf("%s: %v %v, expected mode 0600", path, information, err)
+		}
+	}
+
+	up := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "cluster", "up", "--dir", directory)
+	output, err := up.StdoutPipe()
+	requireNoError(t, errors.Join(err, up.Start()))
+	if line, err := bufio.NewReader(output).ReadString('\n'); line != "ready\n" {
+		t.Fatalf("cluster up printed %q (%v), expected the line \"ready\"", line, err)
+	}
+	manifestPath := cluster.ManifestPath(directory)
+	requireContains(t, mustRunCommand(t, "feed", "--cluster", manifestPath, "--topic", "go"), "imported text")
+	var report struct{ Replicas []api.Status }
+	requireNoError(t, json.Unmarshal([]byte(mustRunCommand(t, "status", "--cluster", manifestPath, "--json")), &report))
+	if len(report.Replicas) != 4 || report.Replicas[3].State != api.Serving || report.Replicas[3].Documents["posts"] != 1 {
+		t.Errorf("status is %+v, expected four serving replicas with one post", report)
+	}
+	requireCommandError(t, "address already in use", "cluster", "up", "--dir", directory)
+
+	requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
+	requireCommandError(t, "no replica answered", "status", "--cluster", manifestPath)
+}
+
+func TestClusterInitRefusesBadArguments(t *testing.T) {
+	t.Parallel()
+	for expectedText, arguments := range map[string][]string{
+		"quorum":                  {"--replicas", "5"},
+		"number of replicas is 0": {"--replicas", "0"},
+		"without a port":          {"--hosts", "a.example:7400"},
+		"3 hosts are given for 2": {"--replicas", "2", "--hosts", "a.example,b.example,c.example"},
+		"expected 1 to 65535":     {"--base-port", "65530"},
+		"expected at least 64":    {"--memory", "1MiB"},
+		"no such file":            {"--schema", "absent.json"},
+	} {
+		requireCommandError(t, expectedText, append([]string{"cluster", "init", "--dir", t.TempDir()}, arguments...)...)
+	}
+	requireCommandError(t, "not a replica directory", "serve", "--dir", t.TempDir())
+	requireCommandError(t, "not a cluster directory", "cluster", "up", "--dir", t.TempDir())
+}
+
+func TestClientTLS(t *testing.T) {
+	t.Parallel()
+	// The certificate of httptest is valid for the loopback address.
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	keyDER, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
+	requireNoError(t, err)
+	created := clustertest.Init(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{TLSCertificateFile: "tls.crt", TLSKeyFile: "tls.key"}})
+	directory := created.Replicas[0].Directory
+	requireCommandError(t, "tls_certificate_file", "serve", "--dir", directory)
+	requireNoError(t, errors.Join(
+		os.WriteFile(filepath.Join(directory, "tls.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}), 0o600),
+		os.WriteFile(filepath.Join(directory, "tls.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600),
+	))
+	clustertest.StartAll(t, created)
+	roots := x509.NewCertPool()
+	roots.AddCert(donor.Certificate())
+	f := newFixture(t, created, proofjoin.Options{TLSConfig: &tls.Config{RootCAs: roots}})
+	requireContains(t, f.loadManifest().Endpoints[0], "https://")
+	f.mustWriteProfiles(1000)
+}
+
+func TestDrainingReplicaAnswersWhileItIsNotReady(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{DrainDelay: config.Duration(4 * time.Second)}})
+	stopped := make(chan error, 1)
+	go func() { stopped <- f.Stop() }()
+	f.waitForStatus(0, "is draining", func(status api.Status) bool { return status.State == api.Draining })
+	if ready := sendRequest(t, http.MethodGet, f.getEndpoint(0)+api.ReadyPath, nil); ready.statusCode != http.StatusServiceUnavailable {
+		t.Errorf("readiness has status %d, expected 503", ready.statusCode)
+	}
+	f.mustWriteProfiles(1)
+	requireNoError(t, <-stopped)
+}
+
+func TestRollingRestartAndCrashBehindHAProxy(t *testing.T) {
+	t.Parallel()
+	executable, err := exec.LookPath("haproxy")
+	if err != nil {
+		t.Skip("haproxy is not installed")
+	}
+	running := clustertest.Start(t, cluster.InitOptions{Settings: config.Settings{DrainDelay: config.Duration(750 * time.Millisecond)}})
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	defer listener.Close()
+	socket, err := listener.File()
+	requireNoError(t, err)
+	defer socket.Close()
+	balancer := exec.Command(executable, "-db", "-f", "../../deploy/haproxy.cfg")
+	balancer.ExtraFiles, balancer.Env = []*os.File{socket}, []string{"LISTEN_ADDRESS=fd@3"}
+	for index, process := range running.Replicas {
+		balancer.Env = append(balancer.Env, fmt.Sprintf("REPLICA_%d=%s", index, loadConfig(t, process).ClientListen))
+	}
+	requireNoError(t, balancer.Start())
+	t.Cleanup(func() {
+		_ = balancer.Process.Kill()
+		_ = balancer.Wait() // It reports the signal.
+	})
+
+	f := newFixture(t, running, proofjoin.Options{Endpoints: []string{"http://" + listener.Addr().String()}})
+	stopLoad := f.startLoad()
+	for _, process := range f.Replicas {
+		requireNoError(t, process.Stop())
+		clustertest.StartAll(t, f.Cluster)
+		f.mustWriteProfiles(10)
+	}
+	leader := f.waitForStatus(0, "knows the leader", func(status api.Status) bool { return status.Leader != nil }).Leader
+	f.Replicas[*leader].Kill()
+	f.mustWriteProfiles(10)
+	stopLoad()
+	f.requireAcknowledged(int(*leader+1) % len(f.Replicas))
+}
+
+func TestUnknownFormatVersionsAreRefused(t *testing.T) {
+	t.Parallel()
+	directory := clustertest.Init(t, cluster.InitOptions{Replicas: 1}).Replicas[0].Directory
+	for _, name := range []string{config.FileName, membership.RosterFileName, membership.KeyFileName} {
+		path := filepath.Join(directory, name)
+		content, err := os.ReadFile(path)
+		requireNoError(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(content), `"version": 1`, `"version": 2`, 1)), 0o600)))
+		requireCommandError(t, name+": format version is 2", "serve", "--dir", directory)
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+	}
+
+	statePath := checkpoint.GetPaths(directory).State
+	store, err := storage.Open(statePath, storage.Options{})
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(store.Checkpoint(store.Latest(), []byte{checkpoint.Version + 1}), store.Close()))
+	requireCommandError(t, "unknown checkpoint format version 2", "serve", "--dir", directory)
+	if _, err := os.Stat(statePath); err != nil {
+		t.Errorf("the refused state was not left in place: %v", err)
+	}
+}

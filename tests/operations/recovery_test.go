@@ -1,0 +1,155 @@
+package operations
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/social"
+)
+
+func withFrequentCheckpoints() cluster.InitOptions {
+	return cluster.InitOptions{Settings: config.Settings{CheckpointInterval: config.Duration(500 * time.Millisecond)}}
+}
+
+func TestKillingAllReplicasLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	for range 2 {
+		f.mustWriteProfiles(500)
+		f.Kill()
+		clustertest.StartAll(t, f.Cluster)
+	}
+	f.requireAcknowledged(0, 1, 2, 3)
+}
+
+func TestReplicaRecoversFromDiskFaultUnderLoad(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(t *testing.T, paths checkpoint.Paths, oldCopy string){
+		"empty disk": func(t *testing.T, paths checkpoint.Paths, _ string) { requireNoError(t, os.RemoveAll(paths.Data)) },
+		"old disk": func(t *testing.T, paths checkpoint.Paths, oldCopy string) {
+			requireNoError(t, errors.Join(os.RemoveAll(paths.Data), os.Rename(oldCopy, paths.Data)))
+		},
+		"lost state":     func(t *testing.T, paths checkpoint.Paths, _ string) { requireNoError(t, os.RemoveAll(paths.State)) },
+		"corrupt tables": func(t *testing.T, paths checkpoint.Paths, _ string) { corruptFiles(t, paths.State+"/*.sst", 10) },
+		"corrupt store manifest": func(t *testing.T, paths checkpoint.Paths, _ string) {
+			corruptFiles(t, paths.State+"/MANIFEST*", 10)
+		},
+		"corrupt log": func(t *testing.T, paths checkpoint.Paths, _ string) { corruptFiles(t, paths.Log+"/*", 100) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, withFrequentCheckpoints())
+			damaged, paths := f.Replicas[1], checkpoint.GetPaths(f.Replicas[1].Directory)
+			f.mustWriteProfiles(1000)
+			requireNoError(t, damaged.Stop())
+			oldCopy := filepath.Join(damaged.Directory, "old")
+			requireNoError(t, os.CopyFS(oldCopy, os.DirFS(paths.Data)))
+			clustertest.StartAll(t, f.Cluster)
+			stopLoad := f.startLoad()
+			f.mustWriteProfiles(1000)
+			f.waitForStatus(1, "has a checkpoint of the write", func(status api.Status) bool { return status.CheckpointHeight >= f.session.Height() })
+
+			damaged.Kill()
+			damage(t, paths, oldCopy)
+			clustertest.StartAll(t, f.Cluster)
+			f.waitUntilVoting(1)
+			// With another voter gone, each write needs the recovered one's vote and signature.
+			requireNoError(t, f.Replicas[2].Stop())
+			f.mustWriteProfiles(10)
+			stopLoad()
+			f.requireAcknowledged(1)
+			requireNoError(t, damaged.Stop())
+			mustRunCommand(t, "check", "--dir", damaged.Directory)
+		})
+	}
+}
+
+func TestReplicaDoesNotAnswerBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, withFrequentCheckpoints())
+	f.mustWriteProfiles(10)
+	requireNoError(t, f.Stop())
+	requireNoError(t, f.Replicas[0].Start())
+	f.waitForStatus(0, "has opened its checkpoint", func(status api.Status) bool { return status.CheckpointHeight > 0 })
+	for range 10 {
+		requireRefusal(t, f.getEndpoint(0)+api.QueryPath, new(api.QueryRequest).Append(nil), api.Unavailable)
+		if ready := sendRequest(t, http.MethodGet, f.getEndpoint(0)+api.ReadyPath, nil); ready.statusCode != http.StatusServiceUnavailable {
+			t.Fatalf("readiness has status %d, expected 503", ready.statusCode)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0)
+}
+
+func TestMinorityRefusesWritesAndStaleReads(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.mustWriteProfiles(1)
+	f.Replicas[2].Kill()
+	f.Replicas[3].Kill()
+	client, key := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 2 * time.Second, MaxAge: time.Second})
+	if _, err := client.NewSession().Write(t.Context(), key, social.PutProfile("minority", "", "")); !errors.Is(err, proofjoin.ErrUnknownOutcome) {
+		t.Fatalf("write in a minority returned %v, expected an unknown outcome", err)
+	}
+	if _, err := listOwners(t.Context(), client.NewSession()); !errors.Is(err, proofjoin.ErrStaleRoot) {
+		t.Fatalf("read with a bound of 1 s returned %v, expected a stale root", err)
+	}
+	f.session.SetMaxAge(time.Hour)
+	if owners, err := listOwners(t.Context(), f.session); err != nil || len(owners) != 1 {
+		t.Fatalf("read with a bound of 1 h returned %v and %v, expected the one profile", owners, err)
+	}
+}
+
+func TestRollingRestartFailsNoCall(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	stopLoad := f.startLoad()
+	for _, process := range f.Replicas {
+		f.mustWriteProfiles(10)
+		requireNoError(t, process.Stop())
+		clustertest.StartAll(t, f.Cluster)
+	}
+	stopLoad()
+	f.requireAcknowledged(0, 1, 2, 3)
+}
+
+func TestLaggingReplicaFailsNoCall(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	leader := f.waitForStatus(0, "knows the leader", func(status api.Status) bool { return status.Leader != nil }).Leader
+	lagging := int(*leader+1) % len(f.Replicas)
+	requireNoError(t, f.Replicas[lagging].SetFaults(config.Faults{ExecutionDelay: 3 * time.Second}))
+	stopLoad := f.startLoad()
+	f.mustWriteProfiles(1)
+	f.waitForStatus(lagging, "advances 3 s behind", func(status api.Status) bool {
+		return status.CertifiedHeight > f.session.Height() && status.RootAgeSeconds >= 3
+	})
+	stopLoad()
+}
+
+func TestDivergedReplicaStopsAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	created, other := clustertest.Init(t, cluster.InitOptions{}), clustertest.Init(t, cluster.InitOptions{})
+	// The other cluster has another admin key, and so another genesis state.
+	state := checkpoint.GetPaths(created.Replicas[3].Directory).State
+	requireNoError(t, errors.Join(os.RemoveAll(state), os.Rename(checkpoint.GetPaths(other.Replicas[3].Directory).State, state)))
+	for _, process := range created.Replicas {
+		requireNoError(t, process.Start())
+	}
+	f := newFixture(t, created, proofjoin.Options{})
+	f.waitForStatus(3, "has stopped", func(status api.Status) bool { return status.State == api.Stopped })
+	requireContains(t, mustRunCommand(t, "status", "--cluster", f.ManifestPath()), "stopped", "replica 3: ", "diverged")
+	requireRefusal(t, f.getEndpoint(3)+api.QueryPath, new(api.QueryRequest).Append(nil), api.Unavailable)
+	f.requireAcknowledged(0, 1, 2)
+}
