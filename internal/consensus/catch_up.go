@@ -16,7 +16,9 @@ const (
 	// fetchBytes is the size at which a response to a fetch ends.
 	fetchBytes = 2 << 20
 	// fetchTimeout is how long a replica waits before it asks another peer.
-	fetchTimeout = 600 * time.Millisecond
+	// Responses that arrive later extend it by up to maxFetchBackoff.
+	fetchTimeout    = 600 * time.Millisecond
+	maxFetchBackoff = 10 * time.Second
 	// lagTimeout is how long a follower waits for the leader to send a
 	// committed entry before it fetches that entry.
 	lagTimeout = 400 * time.Millisecond
@@ -43,6 +45,8 @@ type catchUp struct {
 	// isWaiting means that a request to sources[0] was sent at lastRequest.
 	isWaiting   bool
 	lastRequest time.Duration
+	// backoff keeps repeated requests from filling a slow link with duplicates.
+	backoff time.Duration
 	// isBehind means that sources[0] has more entries than it sent.
 	isBehind       bool
 	compactedCount int
@@ -85,13 +89,16 @@ func (c *Core) tickCatchUp() {
 	if c.position.Index >= u.sampledTarget {
 		u.sampledTarget, u.sampleTime = u.target, now
 	}
-	if u.isWaiting && now >= u.lastRequest+fetchTimeout {
+	if u.isWaiting && now >= u.lastRequest+fetchTimeout+u.backoff {
 		u.isWaiting, u.sources = false, u.sources[1:]
 	}
 	isLagging := c.position.Index < u.target &&
 		(c.recovery.isJoining || now >= u.sampleTime+lagTimeout || u.target > c.position.Index+windowEntries/2)
 	isPolling := now >= max(c.election.lastHeard, c.recovery.started, u.lastRequest)+pollInterval
-	if (isLagging && !c.NeedsStateSync()) || isPolling || now >= u.lastRequest+pollInterval && c.NeedsStateSync() {
+	if c.NeedsStateSync() {
+		isLagging = isLagging && now >= u.lastRequest+pollInterval
+	}
+	if isLagging || isPolling {
 		c.requestEntries()
 	}
 }
@@ -134,10 +141,16 @@ func (c *Core) chooseSources() []uint32 {
 func (c *Core) handleEntries(m *message) {
 	u := &c.catchUp
 	status := c.raft.node.BasicStatus()
+	isAwaited := u.isWaiting && m.peer == u.sources[0]
+	if !isAwaited && len(m.entries) > 0 {
+		u.backoff = min(u.backoff+fetchTimeout, maxFetchBackoff)
+	} else if isAwaited && c.now.Monotonic < u.lastRequest+u.backoff/2 {
+		u.backoff /= 2
+	}
 	for len(m.entries) > 0 && m.entry.index < status.GetCommit() {
 		m.entry, m.entries = getEntryID(m.entries[0]), m.entries[1:]
 	}
-	if u.isWaiting && m.peer == u.sources[0] {
+	if isAwaited {
 		u.isWaiting = false
 		u.isBehind = len(m.entries) > 0 && m.senderCommit > m.entry.index+uint64(len(m.entries))
 		if m.reject && m.entry.index == c.position.Index {

@@ -29,8 +29,9 @@ type CoreConfig struct {
 	// has none.
 	Checkpoint Position
 	// BuildPayload returns the next block's payload, or nil if nothing is
-	// waiting. Only a leader calls it. It must not block.
-	BuildPayload func() []byte
+	// waiting. The payload should exceed targetBytes only to hold one large
+	// item. Only a leader calls it. It must not block.
+	BuildPayload func(targetBytes int) []byte
 	// BlockInterval is the time between blocks with payloads, from TickInterval
 	// to MaxBlockInterval. Zero selects it by the number of voters. It must be
 	// equal on all replicas.
@@ -150,6 +151,7 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 	case !c.isAddressee(&m):
 	case m.kind == kindPreVote || m.kind == kindVote:
 		c.handleVoteRequest(&m)
+	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.now.acceptsClock(m.clock)):
 	case m.kind == kindPreVoteResponse && !m.reject && c.election.hasYielded:
 	case m.kind == kindVoteResponse && !m.reject && m.entry != c.disk.last:
 		// The vote was granted to another log: this replica's before a rollback.

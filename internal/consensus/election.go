@@ -37,6 +37,8 @@ type election struct {
 	seed uint64
 	// failedTerms counts the terms since the last committed entry.
 	failedTerms int
+	// isRetiring means that the process is about to stop.
+	isRetiring bool
 }
 
 // resetElection lets a new library instance campaign soon. If there is a
@@ -111,7 +113,7 @@ func (c *Core) getStagger() time.Duration {
 func (c *Core) tickElection() {
 	e := &c.election
 	start := max(c.getLeaderDeadline(), e.postponedUntil)
-	if c.now.Monotonic < start || !c.mayCampaign() || c.now.Monotonic < start+c.getStagger() {
+	if c.now.Monotonic < start || !c.mayCampaign() || !c.disk.isIdle() || c.now.Monotonic < start+c.getStagger() {
 		return
 	}
 	e.ignoreUntil, e.seed = c.now.Monotonic+campaignWindow, uint64(c.now.Wall)
@@ -125,7 +127,7 @@ func (c *Core) tickElection() {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.recovery.isComplete() && c.disk.isIdle() && !c.disk.last.precedes(c.recovery.floor) &&
+	return c.recovery.isComplete() && !c.election.isRetiring && !c.disk.last.precedes(c.recovery.floor) &&
 		c.position.Membership.GetMember(c.config.Self).Role == RoleVoter
 }
 

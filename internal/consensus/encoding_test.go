@@ -71,9 +71,7 @@ func FuzzDecodeMessage(f *testing.F) {
 func TestRetentionKeepsHeldEntriesForABoundedTime(t *testing.T) {
 	retention, base := NewRetention(time.Minute), raftlog.Base{}
 	addCheckpoint := func(minute uint64) uint64 {
-		if next, found := retention.AddCheckpoint(Position{Index: minute, Timestamp: int64(minute) * time.Minute.Microseconds()}, base); found {
-			base = next
-		}
+		base = retention.AddCheckpoint(Position{Index: minute, Timestamp: int64(minute) * time.Minute.Microseconds()}, base)
 		return base.Index
 	}
 	release := retention.AddHold(Position{Index: 2})

@@ -33,7 +33,7 @@ func electLeader(t testing.TB, voterCount int) *scriptedFollowers {
 	requireNoError(t, BootstrapLog(log, genesis))
 	s := &scriptedFollowers{t: t}
 	s.core, err = NewCore(CoreConfig{
-		BuildPayload: func() []byte { return make([]byte, 1000) }, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+		BuildPayload: func(int) []byte { return make([]byte, 1000) }, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	}, log, s.now)
 	requireNoError(t, err)
 	s.commitBlocks(2)

@@ -25,6 +25,7 @@ const (
 	kindPreVoteResponse
 	kindVote
 	kindVoteResponse
+	kindTimeoutNow
 	// kindQuery starts the start-up check. kindAnswer repeats its token, and
 	// gives the sender's term and the highest entry it knows to be committed.
 	kindQuery
@@ -42,7 +43,7 @@ const (
 func getRaftTypes() [kindQuery]raftpb.MessageType {
 	return [...]raftpb.MessageType{
 		raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
-		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
 	}
 }
 
@@ -121,9 +122,14 @@ func decodeMessage(input relay.Message) (message, error) {
 
 // toRaft converts an incoming Raft message.
 func (m *message) toRaft(receiverID uint64) *raftpb.Message {
+	var context []byte
+	if m.kind == kindVote {
+		// Leases apply to pre-votes only, so no vote request waits for the library's.
+		context = []byte("CampaignTransfer")
+	}
 	return &raftpb.Message{
 		Type: getRaftTypes()[m.kind].Enum(), From: new(makeRaftID(m.peer, m.fromIncarnation)), To: new(receiverID),
 		Term: new(m.term), LogTerm: new(m.entry.term), Index: new(m.entry.index), Commit: new(m.commit),
-		Reject: new(m.reject), RejectHint: new(m.rejectHint), Entries: m.entries,
+		Reject: new(m.reject), RejectHint: new(m.rejectHint), Entries: m.entries, Context: context,
 	}
 }

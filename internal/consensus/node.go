@@ -42,9 +42,9 @@ type Config struct {
 	// Send transmits messages on a best-effort basis, from any goroutine.
 	Send func(...relay.Message)
 	// BuildPayload returns the next block's payload of at most MaxPayloadBytes,
-	// or nil if nothing is waiting. Only a leader calls it. A payload is lost
-	// if the leader changes before it is committed.
-	BuildPayload func() []byte
+	// as described for CoreConfig. A payload is lost if the leader changes
+	// before it is committed.
+	BuildPayload func(targetBytes int) []byte
 	// OnStatus, if not nil, is called when the phase, role or leader changes.
 	OnStatus func(Status)
 	// BlockInterval is CoreConfig.BlockInterval.
@@ -60,7 +60,7 @@ type Config struct {
 }
 
 // Node runs a Core. Its methods are safe for concurrent use and do not block,
-// except Run and NextBlock.
+// except Run, NextBlock and Retire.
 type Node struct {
 	config Config
 	log    *raftlog.Log
@@ -202,17 +202,36 @@ func (n *Node) ProposeChange(change Change) {
 	n.queueCall(func(core *Core) { core.ProposeChange(change) })
 }
 
+// Retire hands over any leadership before the process stops. It returns when
+// another replica leads, when none can, or when ctx ends.
+func (n *Node) Retire(ctx context.Context) {
+	n.mutex.Lock()
+	n.queueCall((*Core).Retire)
+	mustWait := n.status.HasLeader && n.status.Leader == n.config.Self && len(n.committed.Membership.ListReplicas(RoleVoter)) > 1
+	n.mutex.Unlock()
+	// This replica may be needed to vote, and to relay, until then.
+	for mustWait {
+		select {
+		case <-time.After(TickInterval):
+		case <-n.stopped:
+			return
+		case <-ctx.Done():
+			return
+		}
+		status := n.GetStatus()
+		mustWait = !status.HasLeader || status.Leader == n.config.Self
+	}
+}
+
 // ReportCheckpoint says that the application's state at position is durable.
 // The log is compacted up to a checkpoint that is Config.Retention older.
 func (n *Node) ReportCheckpoint(position Position) {
 	current := n.log.GetBase()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if base, found := n.retention.AddCheckpoint(position, current); found {
-		select {
-		case n.compactions <- base:
-		default: // The disk is busy, and a later checkpoint compacts further.
-		}
+	select {
+	case n.compactions <- n.retention.AddCheckpoint(position, current):
+	default: // The disk is busy, and a later checkpoint compacts further.
 	}
 }
 

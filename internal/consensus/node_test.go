@@ -71,7 +71,7 @@ func (c *testCluster) startNode(index uint32, checkpoint Position) *Node {
 			}
 			return nil
 		})),
-		BuildPayload: func() []byte { return fmt.Appendf(nil, "payload %d;", c.payloadCount.Add(1)) },
+		BuildPayload: func(int) []byte { return fmt.Appendf(nil, "payload %d;", c.payloadCount.Add(1)) },
 		Send: func(messages ...relay.Message) {
 			for _, message := range messages {
 				if receiver := c.replicas[message.To].node.Load(); receiver != nil {
@@ -278,6 +278,42 @@ func TestChangeIsDeliveredOnce(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		if phase := c.getNode(3).GetStatus().Phase; phase != PhaseRemoved {
 			t.Errorf("removed replica has phase %s", phase)
+		}
+	})
+}
+
+func TestRetiringLeaderHandsOverWithoutATimeout(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		c.executeBlocks(10)
+		leader, start := c.getNode(0).GetStatus().Leader, time.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), electionTimeout)
+		defer cancel()
+		c.getNode(leader).Retire(ctx)
+		if status := c.getNode(leader).GetStatus(); !status.HasLeader || status.Leader == leader || time.Since(start) > 5*TickInterval {
+			t.Errorf("status after %v is %+v, expected a leader other than %d", time.Since(start), status, leader)
+		}
+	})
+}
+
+func TestCompactionErasesPayloadsFromDisk(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		erased, files := c.executeBlocks(5)[4], c.replicas[1].files
+		for range 4 {
+			c.compactLogs(c.executeBlocks(5)[4:])
+		}
+		kept := c.executeBlocks(1)[0]
+		requireNoError(t, c.replicas[1].stop())
+		names, err := files.List(testDirectory)
+		requireNoError(t, err)
+		var content bytes.Buffer
+		for _, name := range names {
+			file, err := files.Open(testDirectory + "/" + name)
+			requireNoError(t, err)
+			_, err = content.ReadFrom(file)
+			requireNoError(t, errors.Join(err, file.Close()))
+		}
+		if bytes.Contains(content.Bytes(), erased.Payload) || !bytes.Contains(content.Bytes(), kept.Payload) {
+			t.Errorf("log files hold %q, expected %q but not %q", content.Bytes(), kept.Payload, erased.Payload)
 		}
 	})
 }

@@ -7,17 +7,32 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
-// maxUncommittedEntries bounds the leader's entries beyond its position.
-const maxUncommittedEntries = 16
+const (
+	// maxUncommittedEntries bounds the leader's entries beyond its position.
+	maxUncommittedEntries = 16
+	// The target size of a payload starts at initialTargetBytes in each term.
+	// It grows by targetStepBytes with each full block while certificates are
+	// prompt, and halves when they lag.
+	// Without it, the backlog after an election makes blocks so large that the
+	// next leader seems stalled too.
+	initialTargetBytes = 512 << 10
+	minTargetBytes     = 64 << 10
+	targetStepBytes    = 32 << 10
+)
 
 // proposer is the leader's state. Times are monotonic.
 type proposer struct {
-	nextHeartbeat, nextBlock, lastBlock time.Duration
+	nextHeartbeat, nextBlock, lastBlock, nextTransfer time.Duration
 	// certifiedTimestamp is the last argument of ReportCertified.
 	certifiedTimestamp int64
+	targetBytes        int
+	// lastPayloadTimestamp stamps the last large payload since targetBytes was halved.
+	lastPayloadTimestamp int64
 	// barrier is the index that must be applied before the next configuration
 	// change: that of the previous change, or of the term's first entry.
 	barrier uint64
@@ -38,6 +53,30 @@ func (c *Core) ProposeChange(change Change) {
 	c.proposer.change = change
 }
 
+// Retire makes this replica hand over any leadership and never campaign again,
+// so that stopping it costs no election timeout.
+func (c *Core) Retire() {
+	c.election.isRetiring = true
+}
+
+// transferLeadership offers the leadership to a random voter that has the whole
+// log, and to another one if that has had no effect within a campaign window.
+func (c *Core) transferLeadership() {
+	if c.now.Monotonic < c.proposer.nextTransfer {
+		return
+	}
+	var candidates []uint64
+	c.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != c.raft.id && !progress.IsLearner && progress.Match == c.disk.last.index {
+			candidates = append(candidates, id)
+		}
+	})
+	if len(candidates) > 0 {
+		c.proposer.nextTransfer = c.now.Monotonic + campaignWindow
+		c.raft.node.TransferLeader(candidates[c.config.Random.IntN(len(candidates))])
+	}
+}
+
 func (c *Core) setLeading(isLeader bool) {
 	if isLeader == c.raft.isLeader {
 		return
@@ -50,6 +89,7 @@ func (c *Core) setLeading(isLeader bool) {
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins = c.disk.last.index+1, map[uint32]join{}
+	p.targetBytes, p.lastPayloadTimestamp = initialTargetBytes, 0
 }
 
 // advanceDeadline returns the deadline one interval after deadline, skipping
@@ -65,6 +105,10 @@ func (c *Core) tickLeader() {
 		c.raft.node.Tick()
 	}
 	c.processReady()
+	if c.election.isRetiring && c.raft.isLeader && len(c.voters) > 1 {
+		c.transferLeadership()
+		return
+	}
 	if now < p.nextBlock || !c.raft.isLeader || c.disk.last.index >= c.position.Index+maxUncommittedEntries {
 		return
 	}
@@ -79,10 +123,7 @@ func (c *Core) tickLeader() {
 
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
-	block := command{kind: commandBlock, timestamp: c.now.Wall}
-	if -c.now.getClockOffset(p.certifiedTimestamp) <= certificateLagLimit+2*interval {
-		block.payload = c.config.BuildPayload()
-	}
+	block := command{kind: commandBlock, timestamp: c.now.Wall, payload: c.buildPayload(interval)}
 	if len(block.payload) > MaxPayloadBytes {
 		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.payload), MaxPayloadBytes))
 		return
@@ -91,6 +132,27 @@ func (c *Core) proposeBlock(interval time.Duration) {
 		p.lastBlock = c.now.Monotonic
 		c.fail(c.raft.node.Propose(block.encode()))
 	}
+}
+
+// buildPayload applies the backpressure of the network, the disks and execution,
+// all of which delay certificates.
+func (c *Core) buildPayload(interval time.Duration) []byte {
+	p := &c.proposer
+	lag, limit := -c.now.getClockOffset(p.certifiedTimestamp), certificateLagLimit+2*interval
+	if lag > limit {
+		if p.lastPayloadTimestamp > p.certifiedTimestamp {
+			p.targetBytes, p.lastPayloadTimestamp = max(p.targetBytes/2, minTargetBytes), 0
+		}
+		return nil
+	}
+	payload := c.config.BuildPayload(p.targetBytes)
+	if len(payload) > p.targetBytes/2 {
+		p.lastPayloadTimestamp = c.now.Wall
+		if lag < limit*2/3 {
+			p.targetBytes = min(p.targetBytes+targetStepBytes, MaxPayloadBytes)
+		}
+	}
+	return payload
 }
 
 // handleJoin queues a request for a new incarnation.

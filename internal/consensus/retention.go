@@ -53,8 +53,8 @@ func (r *Retention) AddFetch(fetch Fetch, committed Position) {
 }
 
 // AddCheckpoint records a durable checkpoint. It returns the argument for
-// raftlog.Log.Compact, or false if the log must stay as it is.
-func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlog.Base, bool) {
+// raftlog.Log.Compact, which is current if every entry must stay.
+func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) raftlog.Base {
 	r.checkpoints = append(r.checkpoints, newest)
 	held := newest.Index
 	for active := range r.holds {
@@ -71,8 +71,8 @@ func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlo
 		age := newest.Timestamp - checkpoint.Timestamp
 		if age >= MaxRetention.Microseconds() || (age >= r.duration.Microseconds() && checkpoint.Index <= held) {
 			r.checkpoints = r.checkpoints[index+1:]
-			return checkpoint.toBase(), true
+			return checkpoint.toBase()
 		}
 	}
-	return raftlog.Base{}, false
+	return current
 }

@@ -79,8 +79,8 @@ func (p *pool) addDeferred(writes [][]byte) {
 	}
 }
 
-// takeBlock removes and returns the content of the next block.
-func (p *pool) takeBlock(now time.Time) *state.Block {
+// takeBlock removes and returns the content of the next block. Only a single write exceeds targetBytes.
+func (p *pool) takeBlock(now time.Time, targetBytes int) *state.Block {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for ; len(p.proposals) > 0 && now.Sub(p.proposals[0].time) > duplicateWindow; p.proposals = p.proposals[1:] {
@@ -91,7 +91,7 @@ func (p *pool) takeBlock(now time.Time) *state.Block {
 	var hashes []uint64
 	blockBytes := 0
 	for _, data := range p.writes[:min(len(p.writes), maxBlockWriteCount)] {
-		if blockBytes+len(data) > maxBlockWriteBytes {
+		if blockBytes > 0 && blockBytes+len(data) > min(targetBytes, maxBlockWriteBytes) {
 			break
 		}
 		hashes, blockBytes = append(hashes, maphash.Bytes(p.seed, data)), blockBytes+len(data)
@@ -117,8 +117,8 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 }
 
 // buildPayload returns the payload of the next block, or nil if it is empty.
-func (r *Replica) buildPayload() []byte {
-	block := r.pool.takeBlock(time.Now())
+func (r *Replica) buildPayload(targetBytes int) []byte {
+	block := r.pool.takeBlock(time.Now(), targetBytes)
 	r.faults.alterBlock(block)
 	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 {
 		return nil

@@ -177,10 +177,10 @@ func (l *Log) Write(batch Batch) error {
 
 // Compact removes the entries up to base.Index, which must be committed, and
 // deletes the segments that hold no later entry. It also starts a segment, so
-// that a later call can delete the current one. It does nothing unless the log
-// has the entry that base describes.
+// that a later call can delete the current one. It does nothing unless base is
+// the current base or describes an entry of the log.
 func (l *Log) Compact(base Base) error {
-	if !l.HasEntry(base.Index, base.Term) {
+	if base.Index != l.base.Index && !l.HasEntry(base.Index, base.Term) {
 		return nil
 	}
 	return l.startSegment(l.state, base, slices.Clone(l.locations[base.Index-l.base.Index:]))

@@ -31,8 +31,10 @@ type options struct {
 	voterCount, nonVoterCount, spareCount int
 	// latency is the least one-way delay. Each packet adds up to a quarter.
 	latency time.Duration
-	keys    *keyring
-	bug     seededBug
+	// bandwidth, if not 0, limits each machine's bulk packets, in bytes per second.
+	bandwidth int
+	keys      *keyring
+	bug       seededBug
 	// trace, if not nil, receives the faults and the replicas' logs.
 	trace io.Writer
 }
@@ -87,8 +89,8 @@ type cluster struct {
 	history    history
 	// pendingChange is the membership change that the state has authorized.
 	pendingChange consensus.Change
-	// isIdle stops the generation of payloads.
-	isIdle       bool
+	// isOverloaded makes every payload as large as the leader allows.
+	isOverloaded bool
 	payloadCount uint64
 	// violation is the first failed check.
 	violation error
@@ -103,8 +105,8 @@ type machine struct {
 	clockOffset time.Duration
 	// process is nil while the replica is down.
 	process *process
-	// sentBytes counts the packets of all its processes.
-	sentBytes int
+	// busyUntil is when its queued bulk packets will have been sent.
+	busyUntil time.Duration
 }
 
 func newCluster(config options) *cluster {
@@ -205,12 +207,16 @@ func (c *cluster) isBlocked(from, to uint32) bool {
 // process sends no reset, so every failure is found by a timeout.
 func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	data := bytes.Join(packet.Segments, nil)
-	sender.sentBytes += len(data)
+	departure := c.now
+	if packet.Bulk && c.bandwidth > 0 {
+		departure = max(departure, sender.busyUntil) + time.Duration(len(data))*time.Second/time.Duration(c.bandwidth)
+		sender.busyUntil = departure
+	}
 	if c.isBlocked(sender.index, packet.To) || c.random.Float64() < c.network.loss {
 		return
 	}
 	link := connection{from: sender.index, to: packet.To, bulk: packet.Bulk}
-	arrival := max(c.network.lastArrival[link], c.now+c.drawDuration(c.latency, c.latency*5/4))
+	arrival := max(c.network.lastArrival[link], departure+c.drawDuration(c.latency, c.latency*5/4))
 	c.network.lastArrival[link] = arrival
 	deliver := func() {
 		if p := c.machines[link.to].process; p != nil {

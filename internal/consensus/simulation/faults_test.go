@@ -66,7 +66,7 @@ func (f *faultInjector) drawOutage() time.Duration {
 
 func (f *faultInjector) injectFault() {
 	faults := []func(){
-		f.crashOne, f.crashOne, f.crashAll, f.pauseOne, f.partitionNetwork, f.partitionNetwork, f.degradeNetwork, f.skewClock,
+		f.crashOne, f.crashOne, f.crashAll, f.retireOne, f.pauseOne, f.partitionNetwork, f.partitionNetwork, f.degradeNetwork, f.skewClock,
 		f.slowDisk, f.fillDisk, f.backUpDisk, f.backUpDisk, f.rollBackDisk, f.rollBackDisk, f.eraseDisk, f.corruptLog, f.changeMembership,
 	}
 	faults[f.random.IntN(len(faults))]()
@@ -81,6 +81,19 @@ func (f *faultInjector) crashOne() {
 	m := f.drawMachine()
 	f.tracef("crash replica %d", m.index)
 	f.restartLater(m)
+}
+
+func (f *faultInjector) retireOne() {
+	if p := f.drawMachine().process; p != nil {
+		f.tracef("retire replica %d", p.machine.index)
+		p.handle(p.core.Retire)
+		f.schedule(f.drawDuration(0, 500*time.Millisecond), func() {
+			if p.isRunning() {
+				f.crashProcess(p.machine)
+				f.startProcess(p.machine)
+			}
+		})
+	}
 }
 
 func (f *faultInjector) crashAll() {

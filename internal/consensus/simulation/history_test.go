@@ -34,9 +34,10 @@ type history struct {
 	// blockTerms[h] is the term of the block at height h.
 	blockTerms []uint64
 	// terms holds the term of each index that was seen committed.
-	terms    map[uint64]uint64
-	leaders  map[uint64]uint32
-	payloads map[string]bool
+	terms        map[uint64]uint64
+	leaders      map[uint64]uint32
+	payloads     map[certificate.Hash]bool
+	payloadBytes int
 	// writers lists the replicas that have stored each entry.
 	writers map[entryID][]uint32
 	// leastVoterCount is the smallest voter count so far.
@@ -51,7 +52,7 @@ type history struct {
 func newHistory(initial applicationState) history {
 	return history{
 		newest: initial, headers: []certificate.Header{initial.header}, blockTerms: []uint64{1}, leastVoterCount: initial.signers.Len(),
-		terms: map[uint64]uint64{}, leaders: map[uint64]uint32{}, payloads: map[string]bool{},
+		terms: map[uint64]uint64{}, leaders: map[uint64]uint32{}, payloads: map[certificate.Hash]bool{},
 		writers: map[entryID][]uint32{}, incarnations: map[uint32]uint32{}, transitions: map[uint64]bool{},
 	}
 }
@@ -108,11 +109,12 @@ func (c *cluster) checkBlock(p *process, block consensus.Block) {
 	if lead := time.Duration(block.Timestamp-c.getTrueWall()) * time.Microsecond; lead > consensus.ClockTolerance || block.Timestamp <= h.newest.header.Timestamp {
 		c.check(fmt.Errorf("%w: height %d has %d, %v ahead of the true time, after %d", errTimestamp, block.Height, block.Timestamp, lead, h.newest.header.Timestamp))
 	}
-	if h.payloads[string(block.Payload)] || (block.Change != nil && block.Change.Sequence != h.newest.position.Membership.ChangeCount+1) {
+	if h.payloads[header.StateRoot] || (block.Change != nil && block.Change.Sequence != h.newest.position.Membership.ChangeCount+1) {
 		c.check(fmt.Errorf("%w: height %d", errDuplicate, block.Height))
 	}
 	if block.Payload != nil {
-		h.payloads[string(block.Payload)] = true
+		h.payloads[header.StateRoot] = true
+		h.payloadBytes += len(block.Payload)
 	}
 	h.newest, h.headers, h.blockTerms = p.state, append(h.headers, header), append(h.blockTerms, block.Term)
 	h.leastVoterCount = min(h.leastVoterCount, p.state.signers.Len())
@@ -145,7 +147,7 @@ func (c *cluster) areMembersCurrent(since int64) bool {
 func (c *cluster) requireProgress(timeout time.Duration) {
 	since, payloadCount := c.getTrueWall()+consensus.ClockTolerance.Microseconds(), len(c.history.payloads)
 	if c.runUntil(timeout, func() bool {
-		return (c.isIdle || len(c.history.payloads) > payloadCount) && c.history.newest.header.Timestamp > since &&
+		return len(c.history.payloads) > payloadCount && c.history.newest.header.Timestamp > since &&
 			c.pendingChange.Sequence <= c.history.newest.position.Membership.ChangeCount && c.areMembersCurrent(since)
 	}) {
 		return

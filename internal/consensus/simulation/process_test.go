@@ -92,12 +92,15 @@ func (c *cluster) startProcess(m *machine) {
 	p.repeat(200*time.Millisecond, p.fetchTransition)
 }
 
-func (c *cluster) buildPayload() []byte {
-	if c.isIdle || c.random.IntN(4) == 0 {
+func (c *cluster) buildPayload(targetBytes int) []byte {
+	size := c.random.IntN(200)
+	if c.isOverloaded {
+		size = targetBytes - 8
+	} else if size < 50 {
 		return nil
 	}
 	c.payloadCount++
-	return binary.BigEndian.AppendUint64(make([]byte, c.random.IntN(200)), c.payloadCount)
+	return binary.BigEndian.AppendUint64(make([]byte, size, size+8), c.payloadCount)
 }
 
 func (p *process) readClocks() consensus.Time {
@@ -266,9 +269,7 @@ func (p *process) writeCheckpoint() {
 		return
 	}
 	p.machine.disk.checkpoint = p.state
-	if base, found := p.retention.AddCheckpoint(p.state.position, p.log.GetBase()); found {
-		p.cluster.check(p.log.Compact(base))
-	}
+	p.cluster.check(p.log.Compact(p.retention.AddCheckpoint(p.state.position, p.log.GetBase())))
 }
 
 func (p *process) canCall(peer *process) bool {

@@ -138,6 +138,26 @@ func TestFaultyFollowerCausesNoElection(t *testing.T) {
 	}
 }
 
+// The offered load is unlimited, and the leader's link is the bottleneck.
+func TestOverloadKeepsRootsFresh(t *testing.T) {
+	const bandwidth, duration = 12_500_000, 20 * time.Second
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, bandwidth: bandwidth, keys: newKeyring(t, 4)})
+	c.isOverloaded = true
+	var oldest time.Duration
+	c.runUntil(duration, func() bool {
+		for _, m := range c.machines {
+			oldest = max(oldest, time.Duration(c.getTrueWall()-m.process.certified.Timestamp)*time.Microsecond)
+		}
+		return false
+	})
+	requireNoViolation(t, c)
+	utilization := 3 * float64(c.history.payloadBytes) / duration.Seconds() / bandwidth
+	t.Logf("%d leaders, greatest root age %v, %.0f%% of the leader's link committed", len(c.history.leaders), oldest, 100*utilization)
+	if len(c.history.leaders) > 1 || oldest > 3*time.Second || utilization < 0.7 {
+		t.Error("expected 1 leader, a root age of at most 3s and at least 70% of the link")
+	}
+}
+
 // Three in ten voters stop at once and return, a third of them with empty disks.
 func TestMassRestart(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: *fleetVoters, latency: 2 * time.Millisecond, keys: newKeyring(t, *fleetVoters)})
