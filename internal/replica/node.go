@@ -21,6 +21,9 @@ import (
 // syncRetryDelay is the pause after a state sync that no peer could serve.
 const syncRetryDelay = 250 * time.Millisecond
 
+// retireTimeout bounds the wait for a successor, after which an election is no slower.
+const retireTimeout = time.Second
+
 // openedStore is a store with the metadata of the checkpoint at which it was opened.
 type openedStore struct {
 	*storage.Store
@@ -78,6 +81,15 @@ func (r *Replica) runNode(ctx context.Context) error {
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return r.followLog(ctx, node, store) })
 	return group.Wait()
+}
+
+// Retire hands the leadership, if the replica has it, to another voter before a shutdown.
+func (r *Replica) Retire() {
+	if node := r.node.Load(); node != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), retireTimeout)
+		defer cancel()
+		node.Retire(ctx)
+	}
 }
 
 // followLog executes the log on store, and replaces the store whenever the log no longer reaches

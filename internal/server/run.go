@@ -120,6 +120,7 @@ func (s *server) run(ctx context.Context, clientListener, adminListener net.List
 func (s *server) drain(clientServer *fasthttp.Server) {
 	s.logger.Info("draining")
 	s.isDraining.Store(true)
+	s.replica.Retire()
 	time.Sleep(time.Duration(s.settings.DrainDelay))
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
