@@ -29,6 +29,9 @@ var (
 	blockWriteCount = flag.Int("block-writes", 4000, "number of writes in a block")
 )
 
+// warmUpBlockCount lets the heap reach its steady size, because page faults of new memory would dominate.
+const warmUpBlockCount = 40
+
 func getProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
@@ -152,12 +155,15 @@ func BenchmarkExecute(b *testing.B) {
 				b.Fatal(err)
 			}
 			f := openDataset(b, dataset)
-			blocks := f.generateBlocks(dataset, b.N)
+			blocks := f.generateBlocks(dataset, warmUpBlockCount+b.N)
 			runtime.GC()
+			for _, block := range blocks[:warmUpBlockCount] {
+				f.executeUnverified(block)
+			}
 			b.ReportAllocs()
 			b.ResetTimer()
 			startCPUTime := getProcessCPUTime(b)
-			for _, block := range blocks {
+			for _, block := range blocks[warmUpBlockCount:] {
 				f.executeUnverified(block)
 			}
 			writeCount := float64(b.N * *blockWriteCount)
