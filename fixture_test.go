@@ -389,9 +389,9 @@ func (c *fakeCluster) apply(operations ...proofjoin.Operation) proofjoin.Receipt
 	return receipt
 }
 
-// readName returns the name in the profile of owner, which is "" if there is none.
-func readName(ctx context.Context, querier proofjoin.Querier, owner string) (string, proofjoin.Info, error) {
-	result, err := querier.Query(ctx, proofjoin.From("profiles").Where("owner", proofjoin.Equal, proofjoin.Parameter("owner")).Build().Bind("owner", owner))
+// readName returns the name in the profile of "ada", which is "" if there is none.
+func readName(ctx context.Context, querier proofjoin.Querier) (string, proofjoin.Info, error) {
+	result, err := querier.Query(ctx, proofjoin.From("profiles").Where("owner", proofjoin.Equal, proofjoin.Parameter("owner")).Build().Bind("owner", "ada"))
 	if err != nil {
 		return "", proofjoin.Info{}, err
 	}
@@ -399,10 +399,9 @@ func readName(ctx context.Context, querier proofjoin.Querier, owner string) (str
 	return result.Page().At(0).GetString("name"), result.Info, nil
 }
 
-// requireName reads the profile of "ada".
 func requireName(t *testing.T, querier proofjoin.Querier, expected string) proofjoin.Info {
 	t.Helper()
-	name, info, err := readName(t.Context(), querier, "ada")
+	name, info, err := readName(t.Context(), querier)
 	if err != nil || name != expected {
 		t.Fatalf("name is %q and error is %v, expected %q", name, err, expected)
 	}
@@ -411,7 +410,7 @@ func requireName(t *testing.T, querier proofjoin.Querier, expected string) proof
 
 func requireReadError(t *testing.T, querier proofjoin.Querier, class error) {
 	t.Helper()
-	_, _, err := readName(t.Context(), querier, "ada")
+	_, _, err := readName(t.Context(), querier)
 	requireClass(t, err, class)
 }
 

@@ -141,7 +141,7 @@ func TestEveryChangedOrTruncatedResponseFails(t *testing.T) {
 				changed = changed[:index-len(honest)]
 			}
 			cluster.interceptPath(api.QueryPath, func(exchange) ([]byte, error) { return changed, nil })
-			if _, _, err := readName(t.Context(), session, "ada"); err == nil || session.Height() != info.Height {
+			if _, _, err := readName(t.Context(), session); err == nil || session.Height() != info.Height {
 				t.Fatalf("variant %d of %d bytes gave error %v and height %d, expected an error and %d", index, len(honest), err, session.Height(), info.Height)
 			}
 		}
@@ -189,7 +189,7 @@ func TestForgedMetadataAndDowngradesFail(t *testing.T) {
 		} {
 			cluster.editResponses(forgery.edit)
 			session := cluster.openSession(singleAttempt())
-			if _, _, err := readName(t.Context(), session, "ada"); !errors.Is(err, forgery.class) || session.Height() != 0 {
+			if _, _, err := readName(t.Context(), session); !errors.Is(err, forgery.class) || session.Height() != 0 {
 				t.Errorf("%s: error is %v and height %d, expected %q and 0", name, err, session.Height(), forgery.class)
 			}
 		}
@@ -258,7 +258,7 @@ func TestAnswerThatAConcurrentCallOvertakesIsNotDelivered(t *testing.T) {
 		})
 		var slowCall sync.WaitGroup
 		var slowErr error
-		slowCall.Go(func() { _, _, slowErr = readName(t.Context(), session, "ada") })
+		slowCall.Go(func() { _, _, slowErr = readName(t.Context(), session) })
 		time.Sleep(time.Second)
 		cluster.intercept(nil)
 		requireName(t, session, "")
@@ -328,14 +328,14 @@ func TestFailuresHaveTheirClass(t *testing.T) {
 			api.UpgradeRequired: proofjoin.ErrUpgradeRequired, api.TooLarge: proofjoin.ErrInvalidRequest, 200: proofjoin.ErrUnavailable,
 		} {
 			cluster.intercept(func(exchange) ([]byte, error) { return nil, api.Refusef(code, "\x1b[2J") })
-			_, _, err := readName(t.Context(), cluster.openSession(proofjoin.Options{}), "ada")
+			_, _, err := readName(t.Context(), cluster.openSession(proofjoin.Options{}))
 			if !errors.Is(err, class) || strings.Contains(err.Error(), "\x1b") {
 				t.Errorf("refusal %s gave %q, expected class %q and no control character", code, err, class)
 			}
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		_, _, err := readName(ctx, cluster.openSession(proofjoin.Options{}), "ada")
+		_, _, err := readName(ctx, cluster.openSession(proofjoin.Options{}))
 		requireClass(t, err, context.Canceled)
 	})
 }

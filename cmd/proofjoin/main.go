@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newClusterCommand(),
 		newDeleteCommand(),
+		newDemoCommand(),
 		newExportCommand(),
 		newFeedCommand(),
 		newImportCommand(),
