@@ -36,9 +36,10 @@ type Process struct {
 	Directory string
 	options   StartOptions
 
-	mutex   sync.Mutex
-	command *exec.Cmd     // nil before the first Start
-	exited  chan struct{} // closed when command has been reaped
+	mutex     sync.Mutex
+	command   *exec.Cmd // nil before the first Start
+	startTime time.Time
+	exited    chan struct{} // closed when command has been reaped
 }
 
 // NewProcess returns a Process that has not been started.
@@ -79,6 +80,7 @@ func (p *Process) Start() error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), p.options.Environment...)
+	p.startTime = time.Now()
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start replica in %s: %w", p.Directory, err)
 	}
@@ -198,9 +200,9 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 	}
 	var lastErr error
 	for delay := minReadyPollInterval; ; delay = min(delay*5/4, maxReadyPollInterval) {
-		body, err := openURL(ctx, http.DefaultClient, url+api.ReadyPath)
+		err := p.checkReady(ctx, url)
 		if err == nil {
-			return body.Close()
+			return nil
 		}
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
@@ -213,6 +215,22 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 			return fmt.Errorf("replica in %s is not ready: %w", p.Directory, lastErr)
 		}
 	}
+}
+
+// checkReady fails if an older process answers, which happens if the replica was already running.
+func (p *Process) checkReady(ctx context.Context, adminURL string) error {
+	body, err := openURL(ctx, http.DefaultClient, adminURL+api.ReadyPath)
+	if err != nil {
+		return err
+	}
+	body.Close()
+	status, err := FetchStatus(ctx, http.DefaultClient, adminURL)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil && status.StartTime.Before(p.startTime) {
+		return fmt.Errorf("%s belongs to a process that has run since %s", adminURL, status.StartTime.Format(time.RFC3339))
+	}
+	return err
 }
 
 // ReadLogTail returns the end of the replica's log, for use in error messages.
