@@ -14,11 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/manifest"
-	"github.com/proofjoin/proofjoin/internal/workload"
 )
 
 // generator is one process of a run.
@@ -220,35 +217,6 @@ func (g *generator) finishCall(scheduled time.Time, err error) timedCall {
 
 // errNotSent is the result of a call that waited for its whole timeout behind the limit on calls in flight.
 var errNotSent = errors.New("not sent: the generator is more than the timeout behind its schedule")
-
-// schedule is a Poisson process of calls.
-type schedule struct {
-	arrivals    *workload.Arrivals
-	clusterRate float64
-	from, until time.Time
-	// maxInFlight bounds memory and connections. At the limit, later arrivals wait, and the wait is part of their latency.
-	maxInFlight int
-}
-
-// run calls prepare at each arrival, in order, and runs its result in a new goroutine. It stops at the end of the
-// schedule or once stop is done, and returns when all calls have finished.
-func (s schedule) run(stop context.Context, prepare func(scheduled time.Time) (call func())) {
-	var group errgroup.Group
-	group.SetLimit(s.maxInFlight)
-	for scheduled := s.from; ; {
-		scheduled = scheduled.Add(s.arrivals.DrawInterval(s.clusterRate))
-		if !scheduled.Before(s.until) || !sleepUntil(stop, scheduled) {
-			break
-		}
-		call := prepare(scheduled)
-		group.Go(func() error {
-			call()
-			return nil
-		})
-	}
-	sleepUntil(stop, s.until)
-	_ = group.Wait() // no function returns an error
-}
 
 // sleepUntil reports false if ctx is done first.
 func sleepUntil(ctx context.Context, instant time.Time) bool {

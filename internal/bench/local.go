@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/proofjoin/proofjoin/internal/cluster"
 	"github.com/proofjoin/proofjoin/internal/config"
@@ -76,6 +77,7 @@ func (l *LocalCluster) start(ctx context.Context, directory string, options *Opt
 	if err := cluster.Init(ctx, initOptions); err != nil {
 		return nil, err
 	}
+	debug.FreeOSMemory() // The load's buffers would otherwise compete with the replicas for memory.
 	options.logProgress("starting %d replicas in %s", l.ReplicaCount, initOptions.Directory)
 	return cluster.Start(ctx, initOptions.Directory, l.Start)
 }

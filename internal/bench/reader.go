@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/feedcheck"
 	"github.com/proofjoin/proofjoin/internal/reference"
@@ -14,6 +16,7 @@ import (
 )
 
 // maxReadsInFlight allows 30,000 feeds/s over a round trip of 130 ms. Each read in flight holds a connection.
+// At the limit, later arrivals wait, and the wait is part of their latency.
 const maxReadsInFlight = 4096
 
 // reader sends the feed requests of one process.
@@ -62,10 +65,18 @@ func (r *reader) checkDataset(ctx context.Context) error {
 
 // send reads at a rate from one time until another, or until stop is done, and returns once all reads have finished.
 func (r *reader) send(ctx, stop context.Context, clusterRate float64, from, until time.Time) {
-	schedule{r.arrivals, clusterRate, from, until, maxReadsInFlight}.run(stop, func(scheduled time.Time) func() {
-		session := r.takeSession(scheduled)
-		return func() { r.sendRead(ctx, scheduled, session) }
-	})
+	var senders errgroup.Group
+	senders.SetLimit(maxReadsInFlight)
+	drawArrival := func(previous time.Time) time.Time { return previous.Add(r.arrivals.DrawInterval(clusterRate)) }
+	for next := drawArrival(from); next.Before(until) && sleepUntil(stop, next); next = drawArrival(next) {
+		scheduled, session := next, r.takeSession(next)
+		senders.Go(func() error {
+			r.sendRead(ctx, scheduled, session)
+			return nil
+		})
+	}
+	sleepUntil(stop, until)
+	_ = senders.Wait() // no function returns an error
 }
 
 // takeSession returns the session that has been ready the longest, or a new one.

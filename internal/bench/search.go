@@ -11,9 +11,10 @@ const (
 	latencyTarget   = 50 * time.Millisecond
 	maxFailureShare = 0.001
 
-	initialReadRate = 1_000
-	minReadRate     = 50
-	probeDuration   = 3 * time.Second
+	initialReadRate     = 1_000
+	initialAttemptCount = 6
+	minReadRate         = 50
+	probeDuration       = 3 * time.Second
 	// searchResolution is the ratio of a failing rate to a passing one at which the bisection ends.
 	searchResolution = 1.06
 	// After a full-length run fails, the next one offers retryFactor times its rate.
@@ -45,8 +46,13 @@ type trial func(readRate float64, duration time.Duration, mayStopEarly bool) boo
 // full duration. Its last trial always runs to the end: it is the result, whether or not it meets the target.
 func searchReadRate(ctx context.Context, duration time.Duration, runTrial trial) {
 	// One pause of a busy machine fails a short trial, so a rate counts as failing only if it fails twice.
+	// The first rate gets more attempts, since a replica that has just started reads its state from disk.
 	passesProbe := func(rate float64) bool {
-		for range 2 {
+		attemptCount := 2
+		if rate == initialReadRate {
+			attemptCount = initialAttemptCount
+		}
+		for range attemptCount {
 			if ctx.Err() == nil && runTrial(rate, min(duration, probeDuration), true) {
 				return true
 			}
