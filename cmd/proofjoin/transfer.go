@@ -4,20 +4,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/terminal"
 	"github.com/proofjoin/proofjoin/internal/transfer"
 )
-
-// newTransferBar returns a progress bar on standard error. total is -1 if it is unknown.
-func newTransferBar(command *cobra.Command, total int64, options ...progressbar.Option) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(total, append(options, progressbar.OptionSetWriter(command.ErrOrStderr()),
-		progressbar.OptionThrottle(500*time.Millisecond), progressbar.OptionSetSpinnerChangeInterval(0))...)
-}
 
 func newImportCommand() *cobra.Command {
 	var client clientFlags
@@ -70,7 +64,7 @@ func runImport(command *cobra.Command, job *transfer.FileImport, path string) (e
 			}
 		}
 	}
-	bar := newTransferBar(command, size)
+	bar := terminal.NewProgressBar(command.ErrOrStderr(), size)
 	job.Input = file
 	job.Notify = func(message string) {
 		_ = bar.Clear()
@@ -104,7 +98,7 @@ func newExportCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				bar, total := newTransferBar(command, -1, progressbar.OptionShowCount(), progressbar.OptionSetDescription("documents")), 0
+				bar, total := terminal.NewProgressBar(command.ErrOrStderr(), -1, progressbar.OptionShowCount(), progressbar.OptionSetDescription("documents")), 0
 				err = transfer.Export(command.Context(), snapshot, command.OutOrStdout(), func(documentCount int) {
 					total += documentCount
 					_ = bar.Add(documentCount)

@@ -24,6 +24,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/statesync"
 	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/terminal"
 )
 
 // listReplicaDirectories returns directory if it is a replica's, and else the replica directories in it.
@@ -93,7 +94,7 @@ func downloadBackup(ctx context.Context, replicaDirectory, path string, progress
 		return header, err
 	}
 	defer body.Close()
-	bar := newProgressBar(progress, -1, progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionSetDescription("backing up"))
+	bar := terminal.NewProgressBar(progress, -1, progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionSetDescription("backing up"))
 	defer bar.Close()
 	reader, err := statesync.NewBackupReader(io.TeeReader(body, io.MultiWriter(file, bar)), genesis)
 	if err != nil {
@@ -156,7 +157,7 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 	if err != nil {
 		return header, 0, err
 	}
-	bar := newProgressBar(cmp.Or(options.Progress, io.Discard), max(information.Size(), 1), progressbar.OptionShowBytes(true), progressbar.OptionSetDescription("restoring"))
+	bar := terminal.NewProgressBar(cmp.Or(options.Progress, io.Discard), max(information.Size(), 1), progressbar.OptionShowBytes(true), progressbar.OptionSetDescription("restoring"))
 	defer bar.Close()
 	reader, err := statesync.NewBackupReader(io.TeeReader(file, bar), genesis)
 	if err != nil {

@@ -3,24 +3,13 @@ package cluster
 import (
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
 
 	"github.com/proofjoin/proofjoin/internal/bulkload"
+	"github.com/proofjoin/proofjoin/internal/terminal"
 )
-
-// newProgressBar returns a bar that is redrawn rarely unless output is a terminal. A total of -1 is unknown.
-func newProgressBar(output io.Writer, total int64, options ...progressbar.Option) *progressbar.ProgressBar {
-	interval := 5 * time.Second
-	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
-		interval = 200 * time.Millisecond
-	}
-	return progressbar.NewOptions64(total, append(options, progressbar.OptionSetWriter(output), progressbar.OptionThrottle(interval),
-		progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish(), progressbar.OptionSetSpinnerChangeInterval(0))...)
-}
 
 // newLoadProgress returns the functions that draw and erase the bar of a bulk load or a check. The
 // bar appears only if the work takes more than a moment.
@@ -34,7 +23,7 @@ func newLoadProgress(output io.Writer, verb string) (update func(bulkload.Progre
 			return
 		}
 		if bar == nil {
-			bar = newProgressBar(output, stepCount, progressbar.OptionSetPredictTime(false))
+			bar = terminal.NewProgressBar(output, stepCount, progressbar.OptionSetPredictTime(false))
 		}
 		bar.Describe(fmt.Sprintf("%s: %d documents read", verb, progress.DocumentsRead))
 		_ = bar.Set64(min(progress.EntriesDone*stepCount/max(progress.EntriesEstimated, 1), stepCount-1))

@@ -1,4 +1,4 @@
-// Package terminal formats verified answers for a person at a terminal.
+// Package terminal formats verified answers and progress for a person at a terminal.
 package terminal
 
 import (
