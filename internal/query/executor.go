@@ -63,6 +63,15 @@ type nodeState struct {
 	streams    []stream
 }
 
+// appendRow appends a row with its own origin, and returns it. Setting the fields in place is faster
+// than copying a composite literal, whose narrow stores stall the wide loads of the copy.
+func appendRow(rows *[]row, key []byte, parts [][]byte, provenBy source) *row {
+	*rows = append(*rows, row{})
+	added := &(*rows)[len(*rows)-1]
+	added.key, added.parts, added.source = key, parts, provenBy
+	return added
+}
+
 // Executor runs plans. The zero Executor is ready for use. Once its buffers have grown, a query
 // allocates nothing. It is not safe for concurrent use.
 type Executor struct {

@@ -44,22 +44,21 @@ func (e *Executor) runLookup(n *node, state *nodeState, parents []row) (err erro
 }
 
 func (e *Executor) addLookupRow(n *node, state *nodeState, parent *row, element []byte) {
-	key, hasValue := e.buildPrefix(n, parent, element)
+	key, hasValue := e.buildKey(n, nil, n.equalities, parent, element)
 	if !hasValue {
 		return
 	}
 	if pin := n.getPin(int(parent.origin)); pin != nil {
 		if body := parent.getPart(pin.Part); len(body) > 0 {
-			pinned := row{key, parent.parts, uint8(pin.Part), parent.origin + 1, fromPin}
-			if string(body) == schema.AbsentPin {
+			pinned := appendRow(&state.rows, key, parent.parts, fromPin)
+			if pinned.bodyPart, pinned.origin = uint8(pin.Part), parent.origin+1; string(body) == schema.AbsentPin {
 				pinned.parts = nil
 			}
-			state.rows = append(state.rows, pinned)
 			return
 		}
 	}
 	e.indexes = append(e.indexes, int32(len(state.rows)))
-	state.rows = append(state.rows, row{key: key})
+	appendRow(&state.rows, key, nil, unresolved)
 }
 
 // copyFromDonors resolves the rows in e.indexes whose document a pin or a secondary index has already

@@ -8,18 +8,16 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// appendField appends the key component of a scalar field of r, a row of collection, to the arena.
-// It reports whether the field is present.
-func (e *Executor) appendField(collection *schema.Collection, field *schema.Field, r *row) bool {
+// appendField appends the key component of a scalar field of r, a row of collection. It reports
+// whether the field is present.
+func appendField(destination []byte, collection *schema.Collection, field *schema.Field, r *row) ([]byte, bool) {
 	if field.BodyIndex < 0 {
-		e.arena = append(e.arena, collection.ReadKeyComponent(field, r.key)...)
-		return true
+		return append(destination, collection.ReadKeyComponent(field, r.key)...), true
 	}
-	value := field.ReadBodyValue(r.getBody())
-	if value != nil {
-		e.arena = field.Type.AppendComponent(e.arena, value)
+	if value := field.ReadBodyValue(r.getBody()); value != nil {
+		return field.Type.AppendComponent(destination, value), true
 	}
-	return value != nil
+	return destination, false
 }
 
 func (e *Executor) getConstants(c *condition) [][]byte {
@@ -39,7 +37,11 @@ func (e *Executor) getElements(n *node, parent *row) [][]byte {
 	case c.sibling != nil:
 		rows := e.states[c.sibling.number].rows
 		for index := range rows {
-			if start := len(e.arena); rows[index].parts != nil && e.appendField(c.sibling.collection, c.field, &rows[index]) {
+			start, hasValue := len(e.arena), false
+			if rows[index].parts != nil {
+				e.arena, hasValue = appendField(e.arena, c.sibling.collection, c.field, &rows[index])
+			}
+			if hasValue {
 				e.elements = append(e.elements, e.getStored(start))
 			}
 		}
@@ -55,39 +57,33 @@ func (e *Executor) getElements(n *node, parent *row) [][]byte {
 	return e.elements
 }
 
-// appendOperand appends the operand of c to the arena as a component of its column, with element as
-// the operand of In. It reports whether the operand has a value.
-func (e *Executor) appendOperand(n *node, c *condition, parent *row, element []byte) bool {
-	if c.nullable {
-		if c.op == Absent {
-			e.arena = append(e.arena, 0)
-			return true
+// buildKey returns prefix followed by the operand of each condition as a component of its column,
+// with element as the operand of In. It returns false if an operand has no value.
+func (e *Executor) buildKey(n *node, prefix []byte, conditions []*condition, parent *row, element []byte) ([]byte, bool) {
+	arena, hasValue := append(e.arena, prefix...), true
+	for _, c := range conditions {
+		if c.nullable && c.op == Absent {
+			arena = append(arena, 0)
+			continue
+		} else if c.nullable {
+			arena = append(arena, 1)
 		}
-		e.arena = append(e.arena, 1)
-	}
-	switch constants := e.getConstants(c); {
-	case c == n.list:
-		e.arena = append(e.arena, element...)
-	case c.field != nil:
-		return e.appendField(n.parent.collection, c.field, parent)
-	case len(constants) == 0:
-		return c.op == Present
-	default:
-		e.arena = append(e.arena, constants[0]...)
-	}
-	return true
-}
-
-// buildPrefix returns the components of the equalities of n, or false if an operand has no value.
-func (e *Executor) buildPrefix(n *node, parent *row, element []byte) ([]byte, bool) {
-	start := len(e.arena)
-	for _, c := range n.equalities {
-		if !e.appendOperand(n, c, parent, element) {
-			e.arena = e.arena[:start]
+		if c == n.list {
+			arena = append(arena, element...)
+		} else if c.field != nil {
+			arena, hasValue = appendField(arena, n.parent.collection, c.field, parent)
+		} else if constants := e.getConstants(c); len(constants) > 0 {
+			arena = append(arena, constants[0]...)
+		} else {
+			hasValue = c.op == Present
+		}
+		if !hasValue {
 			return nil, false
 		}
 	}
-	return e.getStored(start), true
+	start := len(e.arena)
+	e.arena = arena
+	return arena[start:len(arena):len(arena)], true
 }
 
 // stream is the part of a scan that has one value in each equality.
@@ -107,7 +103,7 @@ func (e *Executor) openStreams(n *node, state *nodeState, parent *row) []stream 
 	elements := e.getElements(n, parent)
 	slices.SortFunc(elements, bytes.Compare)
 	for _, element := range slices.CompactFunc(elements, bytes.Equal) {
-		prefix, hasValue := e.buildPrefix(n, parent, element)
+		prefix, hasValue := e.buildKey(n, nil, n.equalities, parent, element)
 		keys := e.narrowRange(trie.Range{}, Prefix, prefix)
 		for index := 0; hasValue && index < len(n.bounds); index++ {
 			keys, hasValue = e.applyBound(n, n.bounds[index], parent, prefix, keys)
@@ -120,12 +116,10 @@ func (e *Executor) openStreams(n *node, state *nodeState, parent *row) []stream 
 }
 
 func (e *Executor) applyBound(n *node, c *condition, parent *row, prefix []byte, keys trie.Range) (trie.Range, bool) {
-	start := len(e.arena)
-	e.arena = append(e.arena, prefix...)
-	if !e.appendOperand(n, c, parent, nil) {
+	bound, hasValue := e.buildKey(n, prefix, []*condition{c}, parent, nil)
+	if !hasValue {
 		return keys, false
 	}
-	bound := e.getStored(start)
 	if c.nullable {
 		// An absent value satisfies no bound.
 		keys = e.narrowRange(keys, GreaterOrEqual, bound[:len(prefix)+1])

@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
@@ -91,14 +92,23 @@ func (s scan) readRows(limit int) (examined extent, err error) {
 }
 
 func (s scan) appendRows(rows []row, entries []trie.Entry) []row {
+	provenBy := fromSecondary
+	if s.index.Number == 0 {
+		provenBy = fromPrimary
+	}
+	// Usually the primary key is the end of the index key, and needs no copy.
+	leadingCount := len(s.index.Columns) - len(s.collection.PrimaryKey)
+	endsWithKey := s.index.Sum == nil && slices.EqualFunc(s.index.Columns[leadingCount:], s.collection.PrimaryKey,
+		func(column schema.Column, field *schema.Field) bool { return column.Field == field })
 	for _, entry := range entries {
-		if s.index.Number == 0 {
-			rows = append(rows, row{key: entry.Key, parts: entry.Parts, source: fromPrimary})
-			continue
+		var key []byte
+		if start := len(s.arena); endsWithKey {
+			key = s.index.SkipColumns(entry.Key, leadingCount)
+		} else {
+			s.arena = s.index.AppendPrimaryKey(s.arena, entry.Key)
+			key = s.getStored(start)
 		}
-		start := len(s.arena)
-		s.arena = s.index.AppendPrimaryKey(s.arena, entry.Key)
-		rows = append(rows, row{key: s.getStored(start), parts: entry.Parts, source: fromSecondary})
+		appendRow(&rows, key, entry.Parts, provenBy)
 	}
 	return rows
 }
