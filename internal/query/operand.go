@@ -60,7 +60,8 @@ func (e *Executor) getElements(n *node, parent *row) [][]byte {
 // buildKey returns prefix followed by the operand of each condition as a component of its column,
 // with element as the operand of In. It returns false if an operand has no value.
 func (e *Executor) buildKey(n *node, prefix []byte, conditions []*condition, parent *row, element []byte) ([]byte, bool) {
-	arena, hasValue := append(e.arena, prefix...), true
+	arena, hasValue := e.arena, true
+	arena = append(arena, prefix...)
 	for _, c := range conditions {
 		if c.nullable && c.op == Absent {
 			arena = append(arena, 0)
