@@ -160,8 +160,6 @@ func (t *BatchTree) applyChanges(update *treeUpdate) (*page, error) {
 			changes, keys = append(changes, pending), append(keys, pending.getKey())
 		}
 	}
-	if err := t.base.Prefetch(keys); err != nil {
-		return nil, err
-	}
+	update.lookahead.keys = keys
 	return update.apply(changes)
 }

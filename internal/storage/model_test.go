@@ -149,6 +149,9 @@ func (g generator) checkReads(t testing.TB, tree Tree, expected model, treeIndex
 		t.Fatalf("Get(%x) = %x, %t, expected %x, %t", key, value, found, expectedValue, exists)
 	}
 	r, descending, limit := g.drawRange(), g.IntN(2) == 0, 1+g.IntN(100)
+	if g.IntN(2) == 0 {
+		requireNoError(t, tree.PrefetchScans([]trie.Range{r, g.drawRange()}, descending, limit))
+	}
 	expectedLeaves := expected.listLeaves(treeIndex, r)
 	var expectedTotal trie.Aggregate
 	for _, leaf := range expectedLeaves {

@@ -184,18 +184,57 @@ func (p *page) getValue(index int) []byte {
 	return p.getBytes(int(slot.offset)+int(slot.keyLength), int(p.getSlot(index+1).offset))
 }
 
+// searchBytes is the usual length of what findItem and getSlot read.
+const searchBytes = 320
+
+// prefetch starts to load the page's bytes from start to end, exclusive, into the CPU cache.
+func (p *page) prefetch(start, end int) {
+	prefetchLines(uintptr(unsafe.Pointer(p))+uintptr(start), end-start)
+}
+
+// prefetchPath starts to load what a proof of key reads: the nodes' keys and the siblings' hashes.
+func (p *page) prefetchPath(key []byte) {
+	for position := p.root; !position.isItem(); {
+		node := p.getNode(int(position))
+		branch := getBranch(key, node.bit)
+		offset := int(p.getSlot(int(position)).offset)
+		p.prefetch(offset, offset+1)
+		if sibling := node.children[1-branch]; !sibling.isItem() {
+			prefetchLines(uintptr(unsafe.Pointer(p.getNodeHash(int(sibling)))), trie.HashBytes)
+		} else if p.hasItemHashes {
+			prefetchLines(uintptr(unsafe.Pointer(p.getItemHash(sibling.index()))), trie.HashBytes)
+		}
+		position = node.children[branch]
+	}
+}
+
+// getBranch returns a bit of key, or 0 past its end.
+func getBranch(key []byte, bit uint16) byte {
+	if offset := int(bit >> 3); offset < len(key) {
+		return key[offset] >> (7 - bit&7) & 1
+	}
+	return 0
+}
+
 // findItem returns the only item that can hold key. It tests crit bits and compares no prefix.
 func (p *page) findItem(key []byte) int {
 	position := p.root
 	for !position.isItem() {
 		node := p.getNode(int(position))
-		var branch byte
-		if offset := int(node.bit >> 3); offset < len(key) {
-			branch = key[offset] >> (7 - node.bit&7)
-		}
-		position = node.children[branch&1]
+		position = node.children[getBranch(key, node.bit)]
 	}
 	return position.index()
+}
+
+// getLabelBits returns the number of key bits that the nodes of p determine for the item at index.
+func (p *page) getLabelBits(index int) (labelBits int) {
+	if index > 0 {
+		labelBits = int(p.getNode(index-1).bit) + 1
+	}
+	if index+1 < int(p.count) {
+		labelBits = max(labelBits, int(p.getNode(index).bit)+1)
+	}
+	return labelBits
 }
 
 // appendID appends the id of the page: the bits that all its keys share, a 1 bit, and zero padding.

@@ -1,12 +1,17 @@
 package storage
 
-import "github.com/proofjoin/proofjoin/internal/trie"
+import (
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
 
 // proofEncoder writes the nodes of one tree that a selectionSet opens.
 type proofEncoder struct {
 	writer     trie.Writer
 	tree       Tree
 	selections *selectionSet
+	maxBytes   int
 }
 
 // subtree is a node or an item of a page, which spans the items from start to end, exclusive.
@@ -59,6 +64,9 @@ func (e *proofEncoder) appendSubtree(s *subtree, knownBits int) error {
 	case trie.LeafNode:
 		key := p.getKey(int(s.start))
 		e.writer.AppendLeaf(knownBits, key, p.getValue(int(s.start)), e.selections.getRevealedParts(key, s.bounds))
+		if e.writer.Len() > e.maxBytes {
+			return fmt.Errorf("%w: expected at most %d bytes", ErrProofTooLarge, e.maxBytes)
+		}
 		return nil
 	}
 	index := int(s.position)

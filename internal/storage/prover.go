@@ -2,7 +2,9 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
@@ -11,6 +13,9 @@ import (
 // Prover is a trie.Reader over a snapshot that proves what was read. The zero value is ready for
 // Reset. Once its buffers have grown, it allocates only to read from disk.
 type Prover struct {
+	// MaxProofBytes, unless 0, makes AppendProof fail with ErrProofTooLarge once its output is longer.
+	MaxProofBytes int
+
 	snapshot *Snapshot
 	// names lists the trees that have a selection, and selections is parallel to it.
 	names      []string
@@ -72,7 +77,8 @@ func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, desce
 		return destination, nil
 	}
 	start := len(destination)
-	err := p.snapshot.Tree(tree).Scan(r, descending, func(key []byte, value trie.Value) bool {
+	scan := scanner{tree: p.snapshot.Tree(tree), descending: descending, expectedCount: limit}
+	err := scan.run(r, func(key []byte, value trie.Value) bool {
 		destination = append(destination, p.newEntry(key, value))
 		return len(destination)-start < limit
 	})
@@ -91,7 +97,7 @@ func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, desce
 func (p *Prover) findLeafPages(name string, keys [][]byte) error {
 	p.leaves = slices.Grow(p.leaves[:0], len(keys))[:len(keys)]
 	tree := p.snapshot.Tree(name)
-	return tree.findLeafPages(keys, p.leaves)
+	return tree.findLeafPages(keys, p.leaves, prefetchProof)
 }
 
 // Lookup implements trie.Reader.
@@ -177,6 +183,7 @@ func (p *Prover) Select(name string, r trie.Range, descending bool, offset uint6
 
 // AppendProof appends the proof of the reads since Reset.
 func (p *Prover) AppendProof(destination []byte) ([]byte, error) {
+	p.encoder.maxBytes = cmp.Or(p.MaxProofBytes, math.MaxInt)
 	return p.snapshot.directory.AppendProof(destination, &p.encoder.writer, p.names, func(nameIndex int) error {
 		return p.encoder.appendTree(p.snapshot.Tree(p.names[nameIndex]), &p.selections[nameIndex])
 	})

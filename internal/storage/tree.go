@@ -90,39 +90,6 @@ func (s *span) getChildRange(index int) (r trie.Range) {
 	return r
 }
 
-// Scan calls visit for the entries of r in order, until it returns false.
-func (t Tree) Scan(r trie.Range, descending bool, visit func(key []byte, value trie.Value) bool) error {
-	if t.top == nil || r.IsEmpty() {
-		return nil
-	}
-	_, err := t.scanPage(t.top, r, descending, visit)
-	return err
-}
-
-func (t *Tree) scanPage(p *page, r trie.Range, descending bool, visit func(key []byte, value trie.Value) bool) (more bool, err error) {
-	items := p.findSpan(r)
-	for step := items.start; step < items.end; step++ {
-		index := step
-		if descending {
-			index = items.start + items.end - 1 - step
-		}
-		if p.height == 0 {
-			if !visit(p.getKey(index), p.getValue(index)) {
-				return false, nil
-			}
-			continue
-		}
-		child, err := t.getChild(p, index)
-		if err != nil {
-			return false, err
-		}
-		if more, err = t.scanPage(child, items.getChildRange(index), descending, visit); !more {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
 // Aggregate returns the aggregate of r. Count is valid for every kind of tree.
 func (t Tree) Aggregate(r trie.Range) (trie.Aggregate, error) {
 	if t.top == nil || r.IsEmpty() {

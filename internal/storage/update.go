@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
@@ -34,8 +35,9 @@ type treeUpdate struct {
 	epoch   uint32
 	// items is a stack. Each level of the recursion builds the items of its page at the top, and
 	// replaces them with the items that take that page's position in its parent.
-	items   []item
-	scratch arena
+	items     []item
+	scratch   arena
+	lookahead lookahead
 
 	replaced []replacedPage
 	// obsoleteKeys are disk keys whose records must be deleted or rewritten whole.
@@ -45,6 +47,7 @@ type treeUpdate struct {
 
 // apply returns the tree's new top page, or nil if the tree becomes empty.
 func (u *treeUpdate) apply(changes []change) (*page, error) {
+	changes = slices.Clip(changes) // So the capacity of a part of it counts the remaining changes.
 	var err error
 	if u.base.top == nil {
 		err = u.insertEntries(changes)
@@ -66,6 +69,9 @@ func (u *treeUpdate) apply(changes []change) (*page, error) {
 
 // updateChild pushes the items that replace a child of parent, and reports whether it changed.
 func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (bool, error) {
+	if err := u.lookahead.advance(&u.base, cap(changes)); err != nil {
+		return false, err
+	}
 	old, err := u.base.getChild(parent, index)
 	if err != nil {
 		return false, err
@@ -199,13 +205,7 @@ func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, e
 func (u *treeUpdate) routeChanges(old *page, changes []change) (target edit, count int, err error) {
 	key := changes[0].getKey()
 	index := old.findItem(key)
-	labelBits := 0
-	if index > 0 {
-		labelBits = int(old.getNode(index-1).bit) + 1
-	}
-	if index+1 < int(old.count) {
-		labelBits = max(labelBits, int(old.getNode(index).bit)+1)
-	}
+	labelBits := old.getLabelBits(index)
 	target = edit{index: index, replaces: true}
 	if sharedBits := countSharedBits(key, old.getKey(index)); sharedBits < labelBits {
 		if sharedBits == 8*len(key) {

@@ -1,0 +1,6 @@
+//go:build !amd64
+
+package storage
+
+// prefetchLines is a hint to the CPU that only amd64 implements.
+func prefetchLines(uintptr, int) {}

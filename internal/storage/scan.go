@@ -1,0 +1,133 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// Scan calls visit for the entries of r in order, until it returns false.
+func (t Tree) Scan(r trie.Range, descending bool, visit func(key []byte, value trie.Value) bool) error {
+	scan := scanner{tree: t, descending: descending}
+	return scan.run(r, visit)
+}
+
+// scanner is one scan.
+type scanner struct {
+	tree       Tree
+	descending bool
+	// expectedCount is the number of entries that the caller will still take, if it is known.
+	expectedCount int
+}
+
+// maxReadAheadBytes bounds the entries that a scan prefetches at once.
+const maxReadAheadBytes = 256 << 10
+
+func (s *scanner) run(r trie.Range, visit func(key []byte, value trie.Value) bool) error {
+	if s.tree.top == nil || r.IsEmpty() {
+		return nil
+	}
+	_, err := s.scanPage(s.tree.top, r, visit)
+	return err
+}
+
+// getIndex returns the item of items that the scan visits at step.
+func (s *scanner) getIndex(items *span, step int) int {
+	if s.descending {
+		return items.end - 1 - step
+	}
+	return items.start + step
+}
+
+func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value trie.Value) bool) (more bool, err error) {
+	items := p.findSpan(r)
+	for step, readAheadEnd := 0, 0; step < items.end-items.start; step++ {
+		index := s.getIndex(&items, step)
+		if p.height == 0 {
+			if s.expectedCount--; !visit(p.getKey(index), p.getValue(index)) {
+				return false, nil
+			}
+			continue
+		}
+		if step >= readAheadEnd && s.expectedCount > 0 && p.getSlot(index).childHeight == 0 {
+			if readAheadEnd, err = s.readAhead(p, &items, step); err != nil {
+				return false, err
+			}
+		}
+		child, err := s.tree.getChild(p, index)
+		if err != nil {
+			return false, err
+		}
+		if more, err = s.scanPage(child, items.getChildRange(index), visit); !more {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// readAhead prefetches the adjacent leaf pages that the scan will visit from step on, and returns
+// the step after them.
+func (s *scanner) readAhead(parent *page, items *span, step int) (int, error) {
+	var buffer [maxItemCount]uint8
+	missing := buffer[:0]
+	for total := (summary{}); step < items.end-items.start && total.Count < uint64(s.expectedCount) && total.byteCount < maxReadAheadBytes; step++ {
+		index := s.getIndex(items, step)
+		if parent.getSlot(index).childHeight > 0 {
+			break
+		}
+		size := decodeSummary(parent.getValue(index))
+		if child := parent.getChildren()[index].Load(); child != nil {
+			child.prefetch(0, getDataOffset(int(size.Count), true)+int(min(size.byteCount, maxReadAheadBytes)))
+		} else {
+			missing = append(missing, uint8(index))
+		}
+		total = total.add(size)
+	}
+	if len(missing) < 2 || s.tree.snapshot.view != nil {
+		return step, nil
+	}
+	return step, s.tree.loadChildren(parent, buffer, len(missing))
+}
+
+// loadChildren reads the children of parent at the first count indexes.
+func (t Tree) loadChildren(parent *page, indexes [maxItemCount]uint8, count int) error {
+	return t.snapshot.store.readers.run(count, func(position int) error {
+		_, err := t.getChild(parent, int(indexes[position]))
+		return err
+	})
+}
+
+// PrefetchScans loads the pages that hold the first limit entries of each range, with concurrent disk reads.
+func (t Tree) PrefetchScans(ranges []trie.Range, descending bool, limit int) error {
+	if t.top == nil || limit <= 0 {
+		return nil
+	}
+	// The first leaf page of a scan is about the one that its first bound leads to. If that is in
+	// memory, the others probably are.
+	bounds, pages := make([][]byte, len(ranges)), make([]*page, len(ranges))
+	for index, r := range ranges {
+		if bounds[index] = r.Start; descending {
+			bounds[index] = getPredecessorBound(r.End)
+		}
+	}
+	t.descendInMemory(bounds, pages, prefetchItem)
+	var cold []trie.Range
+	for index, p := range pages {
+		if p.height > 0 {
+			cold = append(cold, ranges[index])
+		}
+	}
+	return t.snapshot.store.readers.run(len(cold), func(index int) error {
+		scan := scanner{tree: t, descending: descending, expectedCount: limit}
+		return scan.run(cold[index], func([]byte, trie.Value) bool { return scan.expectedCount > 0 })
+	})
+}
+
+// getPredecessorBound returns a byte string that is just below end, or near the maximum for a nil end.
+func getPredecessorBound(end []byte) []byte {
+	bound := bytes.Clone(bytes.TrimRight(end, "\x00"))
+	if len(bound) > 0 {
+		bound[len(bound)-1]--
+	}
+	return append(bound, "\xff\xff\xff\xff\xff\xff\xff\xff"...)
+}
