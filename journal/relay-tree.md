@@ -1,0 +1,59 @@
+# The shape of the relay tree
+
+## Problem
+
+At 20,000 writes/s blocks are about 4 MB/s, and a one-core machine sends about 100 MB/s. A leader cannot send 59 or 999
+copies. Two more conditions shaped the answer. On the largest clusters, the first packet to a peer that has been idle
+for 30 s can take seconds, so a failover must not need a new network path. And after a 499/501 partition the quorum
+needs every replica on the larger side, so "most relays have a standby" is not enough.
+
+## Options
+
+**A tree that the leader assigns, with standby relays for each group.** Rejected on paper. With four standbys and half
+of the replicas gone, one group in 16 loses all of them, and 1,000 replicas have 32 groups. Each new leader needs paths
+that were idle, and an election has no tree at all.
+
+**A fixed grid** (chosen). Each replica links to its row and column, every replica is the root of a tree over those
+links, and the router needs no knowledge of Raft or of the leader. It costs a status on 2√n links four times a second.
+
+The figures are from the simulated network (`go test ./internal/relay -run SquareRoot -v`): one block of 200 KB, 1.5 to
+3 ms one way, 100 MB/s. Each row changes one thing.
+
+| Variant | Replicas | Leader sends | Packets received | Last acknowledgement |
+|---|---|---|---|---|
+| Chosen | 60 | 1.6 MB | 44 | 42 ms |
+| No tree (`maxSingleRow` = 300; packets over 450 ms, not 200) | 60 | 11.8 MB | 177 | 123 ms |
+| The leader serves its own row | 60 | 2.8 MB | 44 | 53 ms |
+| No bundling delay | 60 | 1.6 MB | 69 | 39 ms |
+| Chosen | 200 | 2.8 MB | 87 | 67 ms |
+| No tree (as above) | 200 | 39.8 MB | 597 | 404 ms |
+| Chosen: bundling delay of 16 ms | 1,000 | 6.4 MB | 224 | 144 ms |
+| Bundling delay of 5 ms | 1,000 | 6.4 MB | 412 | 137 ms |
+| No bundling delay | 1,000 | 6.4 MB | 1,014 | 135 ms |
+
+A three-dimensional grid would cut the copies at 1,000 replicas from 32 to about 10 for one more hop. It was not built:
+the target there is 2,000 writes/s, about an eighth of the bandwidth.
+
+## Wrong guesses
+
+- **A fixed bundling delay of 5 ms.** Blocks go down by rows and acknowledgements come up by columns, so the
+  acknowledgements of one column are spread over the whole time that the leader spends sending. The delay now grows with
+  the grid's width.
+- **"A path of three hops is as good as any."** In seeded partitions of 24 and 60 replicas, a block reached everyone and
+  the next one did not. A replica's distance to the leader's row was 3 only because its neighbor's status was outdated.
+  When the distance rose to 4, the search for an extra link had not begun. It now begins at distance 3.
+- **"Extra links are rare, so they need no bound."** In a cluster of 60 processes one replica had 102 connections, where
+  the grid explains 56. Every replica queries all others when it starts, and rows that have not started look
+  unreachable. A test of one isolated replica among 1,000 then showed 999 links. With a shared budget it shows 155, and
+  the connections of an expired link now close with it.
+
+## Real processes
+
+With 60 processes on one overloaded machine (load average 70 to 140 on 32 vCPUs), 200 feeds/s and 1,000 writes/s, one
+run, before the bound on extra links: pausing 18 followers caused no election and root age stayed at or below 2.1 s.
+Pausing the leader and 28 others, which leaves exactly a quorum, gave a new certificate within 1.7 s. Then the leader and
+17 others were killed and restarted. No SDK call failed, and none of 5,000 compared answers was wrong. The latencies of
+that run measure the machine, not the design. Replicas that resumed after 7 s needed more than 5 s to catch up.
+
+In an idle follower of a 200-process cluster, a third of the CPU time was signing and certificate verification, and a
+quarter system calls.
