@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -57,13 +58,14 @@ func (e *exchange) respond(request *fasthttp.RequestCtx, root *replica.Root, kno
 	if root.Header.Height != knownHeight {
 		prefix.Certificate = root.EncodedCertificate
 	}
+	e.prover.MaxProofBytes = api.MaxResponseBytes
 	response, err := e.prover.AppendProof(prefix.Append(e.response))
 	e.prover.Reset(nil) // A slow client must not keep the snapshot alive.
+	if errors.Is(err, storage.ErrProofTooLarge) || len(response) > api.MaxResponseBytes {
+		return api.Refusef(api.TooLarge, "the response has at least %d bytes, expected at most %d", len(response), api.MaxResponseBytes)
+	}
 	if err != nil {
 		return err
-	}
-	if len(response) > api.MaxResponseBytes {
-		return api.Refusef(api.TooLarge, "the response has %d bytes, expected at most %d", len(response), api.MaxResponseBytes)
 	}
 	e.response = response
 	e.pool.sendingBytes.Add(int64(len(response)))

@@ -369,3 +369,16 @@ func TestEvictionKeepsRecentlyUsedPages(t *testing.T) {
 		t.Fatalf("statistics are %+v, expected about %d resident bytes that include the last used page", actual, targetBytes)
 	}
 }
+
+func TestProofSizeLimit(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem()})
+	saveNumberKeys(t, store)
+	prover := Prover{MaxProofBytes: 1000}
+	prover.Reset(store.Latest())
+	_, err := prover.Scan(nil, "plain", trie.Range{}, false, 20000, trie.AllParts)
+	requireNoError(t, err)
+	proof, err := prover.AppendProof(nil)
+	if requireErrorIs(t, err, ErrProofTooLarge); len(proof) > 1100 {
+		t.Fatalf("prover wrote %d bytes, expected it to stop just after 1000", len(proof))
+	}
+}

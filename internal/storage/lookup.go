@@ -2,6 +2,8 @@ package storage
 
 import (
 	"unsafe"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
 // lookupGroupSize is the number of descents whose cache misses overlap.
@@ -173,4 +175,18 @@ func (l *lookahead) advance(tree *Tree, remainingCount int) error {
 	}
 	l.isLoaded = true
 	return tree.Prefetch(keys)
+}
+
+// GetAll appends the value of each of keys, or nil if it is absent. Unlike calls to Get, its cache
+// misses and disk reads overlap.
+func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, error) {
+	leaves := make([]*page, len(keys))
+	if err := t.findLeafPages(keys, leaves, prefetchItem); err != nil {
+		return destination, err
+	}
+	for keyIndex, leaf := range leaves {
+		_, value := leaf.findEntry(keys[keyIndex])
+		destination = append(destination, value)
+	}
+	return destination, nil
 }

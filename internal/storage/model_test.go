@@ -148,6 +148,9 @@ func (g generator) checkReads(t testing.TB, tree Tree, expected model, treeIndex
 	if expectedValue, exists := expected[treeIndex][string(key)]; found != exists || !bytes.Equal(value, expectedValue) {
 		t.Fatalf("Get(%x) = %x, %t, expected %x, %t", key, value, found, expectedValue, exists)
 	}
+	if values, err := tree.GetAll(nil, [][]byte{g.drawKey(), key}); err != nil || (values[1] != nil) != found || !bytes.Equal(values[1], value) {
+		t.Fatalf("GetAll with second key %x = %x, %v, expected %x", key, values, err, value)
+	}
 	r, descending, limit := g.drawRange(), g.IntN(2) == 0, 1+g.IntN(100)
 	if g.IntN(2) == 0 {
 		requireNoError(t, tree.PrefetchScans([]trie.Range{r, g.drawRange()}, descending, limit))

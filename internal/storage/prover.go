@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -107,10 +106,8 @@ func (p *Prover) Lookup(destination []trie.Entry, tree string, keys [][]byte, pa
 	}
 	for keyIndex, leaf := range p.leaves {
 		var entry trie.Entry
-		if leaf != nil {
-			if index := leaf.findItem(keys[keyIndex]); bytes.Equal(leaf.getKey(index), keys[keyIndex]) {
-				entry = p.newEntry(leaf.getKey(index), leaf.getValue(index))
-			}
+		if key, value := leaf.findEntry(keys[keyIndex]); key != nil {
+			entry = p.newEntry(key, value)
 		}
 		destination = append(destination, entry)
 	}

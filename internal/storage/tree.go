@@ -18,13 +18,18 @@ type Tree struct {
 // Get returns the value of key.
 func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
 	leaf, err := t.findLeafPage(t.top, key)
-	if leaf == nil {
-		return nil, false, err
+	_, value = leaf.findEntry(key)
+	return value, value != nil, err
+}
+
+// findEntry returns the entry of the leaf page p with this key, or nil twice. p may be nil.
+func (p *page) findEntry(key []byte) (storedKey []byte, value trie.Value) {
+	if p != nil {
+		if index := p.findItem(key); bytes.Equal(p.getKey(index), key) {
+			return p.getKey(index), p.getValue(index)
+		}
 	}
-	if index := leaf.findItem(key); bytes.Equal(leaf.getKey(index), key) {
-		return leaf.getValue(index), true, nil
-	}
-	return nil, false, nil
+	return nil, nil
 }
 
 // findLeafPage returns the leaf page below p that can hold key, or nil if an id shows that none can.
