@@ -9,7 +9,6 @@
 package config
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +17,8 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/proofjoin/proofjoin/internal/strictjson"
 )
 
 // Names of the entries of a replica's directory.
@@ -28,6 +29,9 @@ const (
 
 // Version is the format version of replica.json.
 const Version = 1
+
+// maxFileBytes leaves room for the addresses of the largest cluster.
+const maxFileBytes = 16 << 20
 
 // Replica is the content of replica.json.
 type Replica struct {
@@ -55,10 +59,8 @@ func Load(directory string) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a replica directory: %w", directory, err)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\uFEFF"))))
-	decoder.DisallowUnknownFields()
 	replica := &Replica{}
-	if err := decoder.Decode(replica); err != nil {
+	if _, err := strictjson.Decode(content, maxFileBytes, replica); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if err := replica.validate(); err != nil {
@@ -82,6 +84,11 @@ func (r *Replica) Save(directory string) error {
 func (r *Replica) validate() error {
 	if r.Version != Version {
 		return fmt.Errorf("format version is %d, but this binary reads version %d", r.Version, Version)
+	}
+	for index, address := range r.Peers {
+		if err := validateAddress(fmt.Sprintf("peers[%d]", index), address); err != nil && address != "" {
+			return err
+		}
 	}
 	return errors.Join(
 		validateAddress("client_listen", r.ClientListen),

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/write"
 )
@@ -19,6 +23,9 @@ const (
 	intakeInterval = 10 * time.Millisecond
 	// maxHeldWriteCount bounds the writes of the requests that a replica holds at one time.
 	maxHeldWriteCount = 1 << 16
+	// A replica forwards this many KiB a second, and in a burst, of writes whose key no account has.
+	unauthorizedRate  = 200
+	unauthorizedBurst = 5000
 )
 
 // signaturePrefix is the first half of a signature, which differs between honestly signed writes.
@@ -31,6 +38,8 @@ type intake struct {
 	clusterID certificate.ClusterID
 	requests  chan *intakeRequest
 	stopped   chan struct{}
+	// unauthorized limits the writes that will probably be rejected for their key.
+	unauthorized *rate.Limiter
 
 	mutex     sync.Mutex
 	heldCount int
@@ -46,7 +55,7 @@ type intakeRequest struct {
 func newIntake(clusterID certificate.ClusterID) *intake {
 	return &intake{
 		clusterID: clusterID, requests: make(chan *intakeRequest, 1024), stopped: make(chan struct{}),
-		verified: make(map[signaturePrefix]*write.Signed),
+		verified: make(map[signaturePrefix]*write.Signed), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
 
@@ -142,6 +151,24 @@ func (i *intake) verifyRequest(encoded [][]byte) ([]*write.Signed, error) {
 		return nil, api.Refusef(api.BadRequest, "write %d: the signature is not valid for cluster %s", index, i.clusterID)
 	}
 	return writes, nil
+}
+
+// admit reports whether to forward signed. Anyone can make a key and a valid signature, so writes
+// whose key their account lacks under root must not be able to fill the log. A few are forwarded
+// all the same: their clients get a proven rejection, or success if the key is newer than root.
+func (i *intake) admit(root *Root, signed *write.Signed) (bool, error) {
+	key := write.AppendAccountKey(nil, signed.Account)
+	value, isFound, err := root.Snapshot.Tree(schema.AccountsName).Get(key)
+	if err != nil {
+		return false, err
+	}
+	if isFound {
+		account, err := write.DecodeAccount(root.Schema, key, value.GetPart(0).Data)
+		if err == nil && (!account.Suspended && slices.Contains(account.Keys, signed.PublicKey) || account.RecoveryKey != nil && *account.RecoveryKey == signed.PublicKey) {
+			return true, nil
+		}
+	}
+	return i.unauthorized.AllowN(time.Now(), 1+len(signed.Bytes)>>10), nil
 }
 
 // verifyBlock is state.VerifyWrites, except that it reuses the result for a write that is held.

@@ -59,9 +59,10 @@ func (r *Replica) forwardUntilIncluded(content *state.Block, isIncluded func(*wi
 }
 
 // SubmitWrites has the encoded writes, which it retains, put in a block. It returns their result keys
-// and the newest root, once that decides every write or api.WriteWaitSeconds have passed.
+// and the newest root, once that decides every admitted write or api.WriteWaitSeconds have passed.
 func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, error) {
-	if r.GetNewestRoot() == nil {
+	newest := r.GetNewestRoot()
+	if newest == nil {
 		return nil, nil, r.refuseAsUnavailable()
 	}
 	writes, err := r.intake.hold(encoded)
@@ -69,11 +70,18 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 		return nil, nil, err
 	}
 	defer r.intake.release(writes)
-	keys := make([]write.ResultKey, len(writes))
+	keys, pendingKeys := make([]write.ResultKey, len(writes)), make([]write.ResultKey, 0, len(writes))
+	content := &state.Block{Writes: make([][]byte, 0, len(writes))}
 	for index, signed := range writes {
 		keys[index] = signed.GetResultKey()
+		isAdmitted, err := r.intake.admit(newest, signed)
+		if err != nil {
+			return nil, nil, err
+		}
+		if isAdmitted {
+			pendingKeys, content.Writes = append(pendingKeys, keys[index]), append(content.Writes, signed.Bytes)
+		}
 	}
-	content, pendingKeys := &state.Block{Writes: encoded}, keys
 	root, err := r.forwardUntilIncluded(content, func(current *windowState) (bool, error) {
 		// The writes execute in order, so most calls need one lookup.
 		for ; len(pendingKeys) > 0; pendingKeys, content.Writes = pendingKeys[1:], content.Writes[1:] {
