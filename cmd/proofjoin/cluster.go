@@ -22,7 +22,7 @@ import (
 
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Create a cluster and run it on this machine", Args: cobra.NoArgs, RunE: showHelp}
-	command.AddCommand(newClusterInitCommand(), newClusterUpCommand(), newClusterKeygenCommand())
+	command.AddCommand(newClusterInitCommand(), newClusterLoadCommand(), newClusterUpCommand(), newClusterKeygenCommand())
 	return command
 }
 
@@ -67,16 +67,48 @@ func newClusterInitCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "`hosts` that the replicas are assigned to in turn (default: loopback)")
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first port on each host; a replica takes three (default: %d with --hosts, else free ports)", cluster.DefaultBasePort))
 	flags.BoolVar(&options.LinkState, "link-state", false, "hard-link the replicas' initial tables instead of copying them; for benchmarks")
-	flags.StringVar(&genesis.schemaPath, "schema", "", "schema `file` (default: the bundled social schema)")
-	flags.StringVar(&genesis.importPath, "import", "", "JSON Lines `file` of initial documents, plain or gzip")
-	flags.StringVar(&genesis.workloadPath, "workload", "", "workload `file` from which to generate initial documents")
-	flags.Float64Var(&genesis.scale, "scale", 0, "fraction of the workload's size")
+	flags.BoolVar(&options.SkipState, "skip-state", false, "create no state; run \"cluster load\" on each host instead")
 	flags.StringSliceVar(&genesis.identityPaths, "identities", nil, "identity.json `files` from \"cluster keygen\", one for each replica (default: generate the keys here)")
 	addSettingsFlags(command, &options.Settings)
 	requireFlags(command, "dir")
+	genesis.define(command)
+	command.MarkFlagsMutuallyExclusive("skip-state", "import", "workload")
+	command.MarkFlagsMutuallyExclusive("skip-state", "schema")
+	return command
+}
+
+func newClusterLoadCommand() *cobra.Command {
+	var directory, keyPath string
+	var genesis genesisFlags
+	command := &cobra.Command{
+		Use: "load", Short: "Build the initial state of one replica of a cluster that was created with --skip-state", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options := cluster.InitOptions{Progress: command.ErrOrStderr(), Summary: command.OutOrStdout()}
+			if err := genesis.apply(command, &options); err != nil {
+				return err
+			}
+			adminKey, err := manifest.LoadKey(keyPath)
+			if err != nil {
+				return err
+			}
+			return cluster.LoadState(command.Context(), directory, adminKey, options)
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "the replica's `directory`")
+	command.Flags().StringVar(&keyPath, "key", "", "the cluster's admin.key `file`")
+	requireFlags(command, "dir", "key")
+	genesis.define(command)
+	return command
+}
+
+func (g *genesisFlags) define(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&g.schemaPath, "schema", "", "schema `file` (default: the bundled social schema)")
+	flags.StringVar(&g.importPath, "import", "", "JSON Lines `file` of initial documents, plain or gzip")
+	flags.StringVar(&g.workloadPath, "workload", "", "workload `file` from which to generate initial documents")
+	flags.Float64Var(&g.scale, "scale", 0, "fraction of the workload's size")
 	command.MarkFlagsMutuallyExclusive("import", "workload")
 	command.MarkFlagsRequiredTogether("workload", "scale")
-	return command
 }
 
 func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOptions) (err error) {

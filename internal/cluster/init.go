@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,7 +23,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/membership"
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/write"
-	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 // InitOptions describes a new cluster.
@@ -46,6 +44,8 @@ type InitOptions struct {
 	Identities []membership.Identity
 	// Settings apply to every replica. With a TLS certificate, the endpoints use HTTPS.
 	Settings config.Settings
+	// SkipState leaves each replica without a state, for LoadState on its own host.
+	SkipState bool
 	// SchemaJSON defaults to the bundled social schema.
 	SchemaJSON []byte
 	// Genesis, unless nil, returns the initial documents. Init adds the admin's account before them.
@@ -59,11 +59,7 @@ type InitOptions struct {
 
 // Init creates a cluster directory. After an error it leaves the directory empty.
 func Init(ctx context.Context, options InitOptions) (err error) {
-	options.Progress = cmp.Or(options.Progress, io.Discard)
-	if options.SchemaJSON == nil {
-		options.SchemaJSON = []byte(socialschema.JSON)
-	}
-	dataSchema, err := schema.Parse(options.SchemaJSON)
+	dataSchema, err := options.parseSchema()
 	if err != nil {
 		return err
 	}
@@ -86,21 +82,29 @@ func Init(ctx context.Context, options InitOptions) (err error) {
 	if err := adminKey.Save(AdminKeyPath(options.Directory)); err != nil {
 		return err
 	}
-	documentCount, err := createGenesisState(ctx, options, roster, dataSchema, adminKey)
-	if err != nil {
-		return err
+	content := `no state; run "cluster load" for each replica`
+	if !options.SkipState {
+		directories := make([]string, len(roster.Genesis.Members))
+		for index := range directories {
+			directories[index] = ReplicaDirectory(options.Directory, index)
+		}
+		result, err := createGenesisState(ctx, directories, options, roster, dataSchema, adminKey)
+		if err != nil {
+			return err
+		}
+		content = fmt.Sprintf("%d documents", result.DocumentCount)
 	}
 	// The manifest comes last, so a directory that has one is complete.
 	if err := saveManifest(options.Directory, roster); err != nil {
 		return err
 	}
 	tolerance := certificate.ComputeTolerance(options.Replicas, options.Quorum)
-	fmt.Fprintf(cmp.Or(options.Summary, io.Discard), `Created %s with %d voters, %d non-voting replicas and %d documents.
+	fmt.Fprintf(cmp.Or(options.Summary, io.Discard), `Created %s with %d voters, %d non-voting replicas and %s.
 A quorum is %d voters. The number of faulty voters that it tolerates:
   unavailable, with the cluster still certifying roots:   %d
   dishonest, with no invalid state certified:             %d
   dishonest, with no two states certified at one height:  %d
-`, options.Directory, options.Replicas, options.NonVoting, documentCount, options.Quorum, tolerance.Unavailable, tolerance.Dishonest, tolerance.Equivocating)
+`, options.Directory, options.Replicas, options.NonVoting, content, options.Quorum, tolerance.Unavailable, tolerance.Dishonest, tolerance.Equivocating)
 	return nil
 }
 
@@ -185,41 +189,6 @@ func createReplicaDirectories(options InitOptions) (*membership.Roster, error) {
 	return roster, runForEach(len(members)-1, func(index int) error {
 		return os.Link(filepath.Join(first, membership.RosterFileName), filepath.Join(ReplicaDirectory(options.Directory, index+1), membership.RosterFileName))
 	})
-}
-
-func createGenesisState(ctx context.Context, options InitOptions, roster *membership.Roster, dataSchema *schema.Schema, adminKey *manifest.Key) (documentCount int64, err error) {
-	shards := []bulkload.Shard{func(yield func(schema.Document, error) bool) {
-		yield(write.NewAdminAccount(adminKey.PublicKey()).Encode(dataSchema), nil)
-	}}
-	if options.Genesis != nil {
-		documents, err := options.Genesis(dataSchema, adminKey.PrivateKey)
-		if err != nil {
-			return 0, err
-		}
-		shards = append(shards, documents...)
-	}
-	// The timestamp is 0, so that this machine's clock has no influence on the cluster's.
-	position, err := newGenesisPosition(roster.Genesis, consensus.Genesis{})
-	if err != nil {
-		return 0, err
-	}
-	directories := make([]string, len(roster.Genesis.Members))
-	for index := range directories {
-		directories[index] = ReplicaDirectory(options.Directory, index)
-	}
-	start := time.Now()
-	onProgress, finishProgress := newLoadProgress(options.Progress, "loading")
-	result, err := bulkload.Load(ctx, checkpoint.GetPaths(directories[0]).Incoming, dataSchema, shards, bulkload.Options{
-		Metadata: (&checkpoint.Metadata{Position: position}).Encode(), OnProgress: onProgress,
-	})
-	finishProgress()
-	if err != nil {
-		return 0, err
-	}
-	if options.Genesis != nil {
-		fmt.Fprintf(options.Progress, "Loaded %d documents in %s.\n", result.DocumentCount, time.Since(start).Round(100*time.Millisecond))
-	}
-	return result.DocumentCount, installGenesis(directories, position, options.LinkState)
 }
 
 func saveManifest(directory string, roster *membership.Roster) error {

@@ -1,0 +1,32 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+)
+
+func TestClusterLoadBuildsOneStateOnEachHost(t *testing.T) {
+	t.Parallel()
+	directory, importPath := filepath.Join(t.TempDir(), "cluster"), filepath.Join(t.TempDir(), "import.jsonl")
+	const post = `{"collection":"posts","id":"p1","owner":"ann","topic":"go","created_at":"2024-01-02T03:04:05Z","text":"loaded text"}` + "\n"
+	getLoadArguments := func(index int) []string {
+		return []string{"cluster", "load", "--dir", cluster.ReplicaDirectory(directory, index), "--key", cluster.AdminKeyPath(directory), "--import", importPath}
+	}
+	mustRunCommand(t, "cluster", "init", "--dir", directory, "--replicas", "2", "--memory", "256MiB", "--skip-state")
+	requireNoError(t, os.WriteFile(importPath, []byte(post+"{"), 0o600))
+	requireCommandError(t, "line 2", getLoadArguments(0)...)
+	requireNoError(t, os.WriteFile(importPath, []byte(post), 0o600))
+	for index := range 2 {
+		requireContains(t, mustRunCommand(t, getLoadArguments(index)...), "has 2 documents")
+	}
+	requireCommandError(t, "is not empty", getLoadArguments(0)...)
+
+	running, err := cluster.Start(t.Context(), directory, cluster.StartOptions{Executable: clustertest.GetExecutable(t)})
+	requireNoError(t, err)
+	defer running.Stop()
+	requireContains(t, mustRunCommand(t, "feed", "--cluster", cluster.ManifestPath(directory), "--topic", "go"), "loaded text")
+}
