@@ -55,5 +55,9 @@ Pausing the leader and 28 others, which leaves exactly a quorum, gave a new cert
 17 others were killed and restarted. No SDK call failed, and none of 5,000 compared answers was wrong. The latencies of
 that run measure the machine, not the design. Replicas that resumed after 7 s needed more than 5 s to catch up.
 
+The same faults with 24 processes, 200 writes/s and a load average of about 45, after the bound: the highest root age
+sampled was 0.9 s when 7 followers paused, and 1.4 s when the leader and 10 others did. Resumed and restarted replicas
+served again within 1 s, so the slow catch-up above was probably lack of CPU. Again no call failed and no answer was wrong.
+
 In an idle follower of a 200-process cluster, a third of the CPU time was signing and certificate verification, and a
 quarter system calls.
