@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -21,16 +20,17 @@ import (
 )
 
 var (
-	workloadFile    = flag.String("workload", "", "workload file; the default is the bundled one")
-	benchmarkScale  = flag.Float64("scale", 0.01, "scale of the workload")
-	benchmarkSchema = flag.String("schema", "", "file with a variant of the social schema")
-	benchmarkData   = flag.String("data", "", "directory in which to keep the loaded dataset between runs")
-	benchmarkCache  = flag.Int64("cache", 16<<30, "bytes of page cache; pages are preloaded until it is full")
-	blockWriteCount = flag.Int("block-writes", 4000, "number of writes in a block")
+	workloadFile       = flag.String("workload", "", "workload file; the default is the bundled one")
+	benchmarkScale     = flag.Float64("scale", 0.01, "scale of the workload")
+	benchmarkSchema    = flag.String("schema", "", "file with a variant of the social schema")
+	benchmarkData      = flag.String("data", "", "directory in which to keep the loaded dataset between runs")
+	benchmarkCache     = flag.Int64("cache", 16<<30, "bytes of page cache; pages are preloaded until it is full")
+	measuredBlockCount = flag.Int("blocks", 50, "number of measured blocks")
+	blockWriteCount    = flag.Int("block-writes", 4000, "number of writes in a block")
 )
 
 // warmUpBlockCount lets the heap reach its steady size, because page faults of new memory would dominate.
-const warmUpBlockCount = 40
+const warmUpBlockCount = 25
 
 func getProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
@@ -137,7 +137,7 @@ func (f *fixture) generateBlocks(dataset *workload.Dataset, blockCount int) []st
 }
 
 // BenchmarkExecute parses and executes blocks of a workload, without signature verification
-// and checkpoints. One iteration is one block; set their number with -benchtime, such as 200x.
+// and checkpoints. One iteration is a run of -blocks blocks.
 func BenchmarkExecute(b *testing.B) {
 	for _, name := range []string{"mix", "likes"} {
 		b.Run(name, func(b *testing.B) {
@@ -154,23 +154,30 @@ func BenchmarkExecute(b *testing.B) {
 			if err != nil {
 				b.Fatal(err)
 			}
-			f := openDataset(b, dataset)
-			blocks := f.generateBlocks(dataset, warmUpBlockCount+b.N)
-			runtime.GC()
-			for _, block := range blocks[:warmUpBlockCount] {
-				f.executeUnverified(block)
-			}
-			b.ReportAllocs()
-			b.ResetTimer()
-			startCPUTime := getProcessCPUTime(b)
-			for _, block := range blocks[warmUpBlockCount:] {
-				f.executeUnverified(block)
-			}
-			writeCount := float64(b.N * *blockWriteCount)
-			b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/writeCount, "cpu-µs/write")
-			b.ReportMetric(writeCount/b.Elapsed().Seconds(), "writes/s")
+			measureBlocks(b, openDataset(b, dataset), dataset)
 		})
 	}
+}
+
+func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
+	var cpuTime time.Duration
+	b.ReportAllocs()
+	for b.Loop() {
+		b.StopTimer()
+		blocks := f.generateBlocks(dataset, warmUpBlockCount+*measuredBlockCount)
+		for _, block := range blocks[:warmUpBlockCount] {
+			f.executeUnverified(block)
+		}
+		b.StartTimer()
+		startCPUTime := getProcessCPUTime(b)
+		for _, block := range blocks[warmUpBlockCount:] {
+			f.executeUnverified(block)
+		}
+		cpuTime += getProcessCPUTime(b) - startCPUTime
+	}
+	writeCount := float64(b.N * *measuredBlockCount * *blockWriteCount)
+	b.ReportMetric(float64(cpuTime.Microseconds())/writeCount, "cpu-µs/write")
+	b.ReportMetric(writeCount/b.Elapsed().Seconds(), "writes/s")
 }
 
 func (f *fixture) executeUnverified(block state.Block) {
