@@ -1,38 +1,73 @@
 package state
 
 import (
+	"unsafe"
+
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
 // slabChunkLength is the number of elements that a slab allocates at once.
-const slabChunkLength = 1024
+const slabChunkLength = 4096
 
-// slab allocates small slices from large chunks, which saves most of a block's heap allocations.
-type slab[T any] struct{ free []T }
+// slab allocates small slices from chunks that each block reuses.
+type slab[T any] struct {
+	// The current block uses chunks[:usedCount], and free is the rest of the last of those.
+	chunks    [][]T
+	usedCount int
+	free      []T
+}
 
 // allocate returns length zero elements.
 func (s *slab[T]) allocate(length int) []T {
+	if length > slabChunkLength {
+		return make([]T, length)
+	}
 	if length > len(s.free) {
-		s.free = make([]T, max(length, slabChunkLength))
+		if s.usedCount == len(s.chunks) {
+			s.chunks = append(s.chunks, make([]T, slabChunkLength))
+		}
+		s.free = s.chunks[s.usedCount]
+		s.usedCount++
 	}
 	allocated := s.free[:length:length]
 	s.free = s.free[length:]
 	return allocated
 }
 
+// reset invalidates all allocations, and keeps only the chunks that they used.
+func (s *slab[T]) reset() {
+	for _, chunk := range s.chunks[:s.usedCount] {
+		clear(chunk)
+	}
+	clear(s.chunks[s.usedCount:])
+	*s = slab[T]{chunks: s.chunks[:s.usedCount]}
+}
+
 // clone returns a copy of elements.
 func (s *slab[T]) clone(elements []T) []T { return append(s.allocate(len(elements))[:0], elements...) }
 
-// arena holds the memory of one block's execution.
+// arena holds the memory of one block's execution. Nothing that outlives the block refers to it.
 type arena struct {
-	documentSlab slab[document]
-	partSlab     slab[trie.Part]
-	valueSlab    slab[schema.Value]
-	byteSlab     slab[byte]
+	documentSlab  slab[document]
+	partSlab      slab[trie.Part]
+	valueSlab     slab[schema.Value]
+	byteSlab      slab[byte]
+	referrersSlab slab[referrers]
 	// scratch is valid until the next call of a method of execution.
 	scratch []byte
 }
+
+func (a *arena) reset() {
+	a.documentSlab.reset()
+	a.partSlab.reset()
+	a.valueSlab.reset()
+	a.byteSlab.reset()
+	a.referrersSlab.reset()
+}
+
+// toMapKey returns key as a string without copying it. key must not change while a map holds it.
+func toMapKey(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
 // keepScratch returns a copy of data, which was appended to scratch[:0], and retains its capacity.
 func (a *arena) keepScratch(data []byte) []byte {

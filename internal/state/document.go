@@ -5,25 +5,30 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/storage"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
 // collection holds the documents of one collection that a block has read or changed.
 type collection struct {
 	*schema.Collection
-	// trees holds the indexes before the block, by schema.Index.Number.
-	trees     []storage.Tree
 	documents map[string]*document
 	// dirty lists the documents whose entries may change, in a deterministic order.
-	dirty []*document
+	// The first partsLoadedCount have their parts loaded.
+	dirty            []*document
+	partsLoadedCount int
+	// requested lists the documents that loadRequested has yet to read.
+	requested []*document
 
 	// corePartCount is the number of parts before the pins: the body and the embedded values.
 	// partCount includes the pins.
 	corePartCount, partCount int
-	// pins is parallel to Collection.Pins.
-	pins []*pin
+	// pins and pinnedBy are parallel to Collection.Pins and Collection.PinnedBy.
+	pins, pinnedBy []*pin
+	// countsTrees is parallel to Collection.Embedded; see GetCountsTree.
+	countsTrees []string
 	// maxEntryCount is the largest number of index entries of one document.
 	maxEntryCount int
 
@@ -33,13 +38,12 @@ type collection struct {
 	mayHaveTombstones *bool
 }
 
-func newCollection(definition *schema.Collection, snapshot *storage.Snapshot) *collection {
+func newCollection(definition *schema.Collection) *collection {
 	c := &collection{
 		Collection: definition, documents: map[string]*document{}, uniqueClaims: map[uniqueClaim]*document{},
 		corePartCount: 1 + len(definition.Embedded),
 	}
 	for _, index := range definition.Indexes {
-		c.trees = append(c.trees, snapshot.Tree(index.Tree))
 		c.partCount = max(c.partCount, index.PartCount)
 		entryCount := 1
 		for _, column := range index.Columns {
@@ -50,9 +54,22 @@ func newCollection(definition *schema.Collection, snapshot *storage.Snapshot) *c
 		c.maxEntryCount += entryCount
 	}
 	for _, pinDefinition := range definition.Pins {
-		c.pins = append(c.pins, newPin(pinDefinition, snapshot))
+		c.pins = append(c.pins, newPin(pinDefinition))
+	}
+	for _, embedded := range definition.Embedded {
+		c.countsTrees = append(c.countsTrees, GetCountsTree(embedded))
 	}
 	return c
+}
+
+func (c *collection) reset() {
+	clear(c.documents)
+	clear(c.uniqueClaims)
+	c.dirty, c.partsLoadedCount, c.mayHaveTombstones = c.dirty[:0], 0, nil
+	for _, p := range c.pins {
+		clear(p.referrers)
+		p.changed = p.changed[:0]
+	}
 }
 
 // version is the content of a document at one point in time.
@@ -61,7 +78,7 @@ type version struct {
 	body []byte
 	// values is body and the key split into fields, or nil until getValues needs it.
 	values []schema.Value
-	// parts has collection.partCount elements, or is nil until loadParts. The embedded parts of an
+	// parts has collection.partCount elements, or is nil until loadDirtyParts. The embedded parts of an
 	// absent document are those that it would have.
 	parts []trie.Part
 }
@@ -74,7 +91,9 @@ type document struct {
 	primaryValue trie.Value
 	// stored is the document before the block, and current is the document so far.
 	stored, current version
-	isDirty         bool
+	// tombstone is nil until requestTombstone.
+	tombstone         *document
+	isLoaded, isDirty bool
 	// isCharged means that the block's work includes the rewrites for a change of an embedded count.
 	isCharged bool
 	// isBackfilled means that this block adds the document to the indexes that are Backfilling.
@@ -85,18 +104,46 @@ func (e *execution) getCollection(definition *schema.Collection) *collection {
 	return e.collections[definition.Number]
 }
 
-// loadDocument returns the one document of this block for a primary key. It does not retain key.
-func (e *execution) loadDocument(c *collection, key []byte) *document {
-	if d := c.documents[string(key)]; d != nil {
-		return d
+// requestDocument returns the one document of this block for a primary key, which is usable after
+// loadRequested. It does not retain key.
+func (e *execution) requestDocument(c *collection, key []byte) *document {
+	d := c.documents[string(key)]
+	if d == nil {
+		d = &e.documentSlab.allocate(1)[0]
+		d.collection, d.key = c, e.byteSlab.clone(key)
+		c.documents[toMapKey(d.key)], c.requested = d, append(c.requested, d)
 	}
-	d := &e.documentSlab.allocate(1)[0]
-	d.collection, d.key = c, e.byteSlab.clone(key)
-	d.primaryValue = e.readValue(c.trees[0], key)
-	d.stored.body = d.primaryValue.GetPart(schema.BodyPart).Data
-	d.current.body = d.stored.body
-	c.documents[string(key)] = d
 	return d
+}
+
+// loadDocument is requestDocument for a caller that needs the document at once.
+func (e *execution) loadDocument(c *collection, key []byte) *document {
+	d := e.requestDocument(c, key)
+	if !d.isLoaded {
+		d.setPrimaryValue(e.readValue(c.Primary().Tree, key))
+	}
+	return d
+}
+
+// loadRequested reads all requested documents in one batch.
+func (e *execution) loadRequested() {
+	var group errgroup.Group
+	for _, c := range e.collections {
+		requested := slices.DeleteFunc(c.requested, func(d *document) bool { return d.isLoaded })
+		keys := make([][]byte, len(requested))
+		for index, d := range requested {
+			keys[index] = d.key
+		}
+		e.startLookups(&group, c.Primary().Tree, keys, func(index int, value trie.Value) { requested[index].setPrimaryValue(value) })
+		c.requested = requested[:0]
+	}
+	e.recordError(group.Wait())
+}
+
+func (d *document) setPrimaryValue(value trie.Value) {
+	d.primaryValue, d.isLoaded = value, true
+	d.stored.body = value.GetPart(schema.BodyPart).Data
+	d.current.body = d.stored.body
 }
 
 // getValues returns the fields of v, which is a version of d, or nil if the document is absent.
@@ -144,34 +191,35 @@ func (d *document) havePartsChanged(start, end int) bool {
 	})
 }
 
-// loadParts marks d dirty and fills the parts of both its versions. The current ones start as the
-// stored ones with the current body, so all writes of the block must have executed.
-func (e *execution) loadParts(d *document) {
-	if d.stored.parts != nil {
-		return
-	}
-	c := d.collection
-	d.markDirty()
-	d.stored.parts = e.partSlab.allocate(c.partCount)
-	d.primaryValue.AppendParts(d.stored.parts[:0])
-	if d.stored.body == nil {
-		e.loadEmbeddedOfAbsent(d)
-	} else if c.PinIndex != nil && c.PinIndex.Number != 0 {
-		key := e.getIndexKeys(c.PinIndex, d, &d.stored)[0]
-		e.readValue(c.trees[c.PinIndex.Number], key).AppendParts(d.stored.parts[:0])
-	}
-	d.current.parts = e.partSlab.clone(d.stored.parts)
-	if d.hasBodyChanged() {
-		d.current.parts[schema.BodyPart] = trie.NewPart(d.current.body)
-	}
-}
-
-// getIndexKeys returns the keys in index of v, which is a version of d. If index has an embedded
-// count, the parts of v must be loaded.
-func (e *execution) getIndexKeys(index *schema.Index, d *document, v *version) [][]byte {
-	e.getValues(d, v)
+// loadDirtyParts fills the parts of both versions of each dirty document of c that lacks them. The
+// current ones start as the stored ones with the current body, so all writes must have executed.
+func (e *execution) loadDirtyParts(c *collection) {
+	documents := c.dirty[c.partsLoadedCount:]
+	c.partsLoadedCount = len(c.dirty)
 	var builder keyBuilder
-	return builder.buildKeys(index, v)
+	var pinKeys [][]byte
+	var pinDocuments []*document
+	for _, d := range documents {
+		d.stored.parts, d.current.parts = e.partSlab.allocate(c.partCount), e.partSlab.allocate(c.partCount)
+		d.primaryValue.AppendParts(d.stored.parts[:0])
+		if d.stored.body == nil {
+			e.loadEmbeddedOfAbsent(d)
+		} else if c.PinIndex != nil && c.PinIndex.Number != 0 && e.getValues(d, &d.stored) != nil && e.err == nil {
+			pinKeys, pinDocuments = append(pinKeys, e.byteSlab.clone(builder.buildKeys(c.PinIndex, &d.stored)[0])), append(pinDocuments, d)
+		}
+	}
+	if len(pinKeys) > 0 {
+		var group errgroup.Group
+		e.startLookups(&group, c.PinIndex.Tree, pinKeys, func(index int, value trie.Value) {
+			value.AppendParts(pinDocuments[index].stored.parts[:0])
+		})
+		e.recordError(group.Wait())
+	}
+	for _, d := range documents {
+		if copy(d.current.parts, d.stored.parts); d.hasBodyChanged() {
+			d.current.parts[schema.BodyPart] = trie.NewPart(d.current.body)
+		}
+	}
 }
 
 // keyBuilder builds index keys in reusable memory.

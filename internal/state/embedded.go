@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
 // GetCountsTree returns the name of the Plain tree that holds an embedded count for the documents
@@ -13,60 +12,68 @@ func GetCountsTree(embedded *schema.Embedded) string {
 	return "$counts/" + embedded.Collection.Name + "/" + embedded.Name
 }
 
+// embeddedChange changes one embedded value of target: a count by delta, or a record to the body of source.
+type embeddedChange struct {
+	embedded       *schema.Embedded
+	source, target *document
+	delta          int64
+}
+
 // updateEmbedded applies the net change of each document to the documents that embed it or count it.
 func (e *execution) updateEmbedded() {
+	changes := e.listEmbeddedChanges()
+	e.loadRequested()
 	for _, c := range e.collections {
-		// The loop skips the documents that it appends to c.dirty, whose bodies did not change.
-		for _, d := range c.dirty {
-			e.loadParts(d)
-			if d.hasBodyChanged() {
-				for _, embedded := range c.EmbeddedIn {
-					e.updateEmbeddedValue(embedded, d)
+		e.loadDirtyParts(c)
+	}
+	for _, change := range changes {
+		if part := &change.target.current.parts[change.embedded.Part]; change.embedded.IsCount {
+			part.Data = e.keepScratch(schema.AppendCount(e.scratch[:0], schema.DecodeCount(part.Data)+uint64(change.delta)))
+		} else {
+			*part = change.source.current.parts[schema.BodyPart]
+		}
+	}
+	for _, c := range e.collections {
+		for number, embedded := range c.Embedded {
+			if embedded.IsCount {
+				e.writeCountsOfAbsent(c, embedded.Part, c.countsTrees[number])
+			}
+		}
+	}
+}
+
+// listEmbeddedChanges requests the target of each change, and marks it dirty.
+func (e *execution) listEmbeddedChanges() (changes []embeddedChange) {
+	addChange := func(embedded *schema.Embedded, source *document, targetKey []byte, delta int64) {
+		if targetKey != nil {
+			target := e.requestDocument(e.getCollection(embedded.Collection), targetKey)
+			target.markDirty()
+			changes = append(changes, embeddedChange{embedded, source, target, delta})
+		}
+	}
+	for _, c := range e.collections {
+		for _, embedded := range c.EmbeddedIn {
+			for _, d := range c.dirty {
+				if !d.hasBodyChanged() {
+					continue
+				}
+				if !embedded.IsCount {
+					addChange(embedded, d, d.key, 0)
+				} else if storedKey, currentKey := e.getReference(d, &d.stored, embedded.By), e.getReference(d, &d.current, embedded.By); !bytes.Equal(storedKey, currentKey) {
+					addChange(embedded, d, storedKey, -1)
+					addChange(embedded, d, currentKey, 1)
 				}
 			}
 		}
 	}
-	for _, c := range e.collections {
-		for _, embedded := range c.Embedded {
-			if embedded.IsCount {
-				e.writeCountsOfAbsent(c, embedded)
-			}
-		}
-	}
-}
-
-func (e *execution) updateEmbeddedValue(embedded *schema.Embedded, source *document) {
-	if !embedded.IsCount {
-		*e.loadEmbeddedPart(embedded, source.key) = source.current.parts[schema.BodyPart]
-		return
-	}
-	storedKey, currentKey := e.getReference(source, &source.stored, embedded.By), e.getReference(source, &source.current, embedded.By)
-	if !bytes.Equal(storedKey, currentKey) {
-		e.addToCount(embedded, storedKey, -1)
-		e.addToCount(embedded, currentKey, 1)
-	}
-}
-
-// loadEmbeddedPart returns the current part of embedded in the document with targetKey.
-func (e *execution) loadEmbeddedPart(embedded *schema.Embedded, targetKey []byte) *trie.Part {
-	target := e.loadDocument(e.getCollection(embedded.Collection), targetKey)
-	e.loadParts(target)
-	return &target.current.parts[embedded.Part]
-}
-
-// addToCount changes the count in the document with targetKey, if not nil.
-func (e *execution) addToCount(embedded *schema.Embedded, targetKey []byte, delta int64) {
-	if targetKey != nil {
-		part := e.loadEmbeddedPart(embedded, targetKey)
-		part.Data = e.keepScratch(schema.AppendCount(e.scratch[:0], schema.DecodeCount(part.Data)+uint64(delta)))
-	}
+	return changes
 }
 
 // loadEmbeddedOfAbsent sets the stored embedded parts of d, which was absent before the block.
 func (e *execution) loadEmbeddedOfAbsent(d *document) {
-	for _, embedded := range d.collection.Embedded {
+	for number, embedded := range d.collection.Embedded {
 		if embedded.IsCount {
-			d.stored.parts[embedded.Part].Data = e.readLeaf(GetCountsTree(embedded), d.key)
+			d.stored.parts[embedded.Part].Data = e.readLeaf(d.collection.countsTrees[number], d.key)
 		} else {
 			source := e.loadDocument(e.getCollection(embedded.Source), d.key)
 			d.stored.parts[embedded.Part] = source.primaryValue.GetPart(schema.BodyPart)
@@ -74,18 +81,18 @@ func (e *execution) loadEmbeddedOfAbsent(d *document) {
 	}
 }
 
-// writeCountsOfAbsent maintains the tree GetCountsTree(embedded).
-func (e *execution) writeCountsOfAbsent(c *collection, embedded *schema.Embedded) {
+// writeCountsOfAbsent maintains the tree of the count in part; see GetCountsTree.
+func (e *execution) writeCountsOfAbsent(c *collection, part int, treeName string) {
 	for _, d := range c.dirty {
 		var stored, current []byte
 		if d.stored.body == nil {
-			stored = d.stored.parts[embedded.Part].Data
+			stored = d.stored.parts[part].Data
 		}
 		if d.current.body == nil {
-			current = d.current.parts[embedded.Part].Data
+			current = d.current.parts[part].Data
 		}
 		if !bytes.Equal(stored, current) {
-			e.writeLeaf(GetCountsTree(embedded), d.key, current)
+			e.writeLeaf(treeName, d.key, current)
 		}
 	}
 }

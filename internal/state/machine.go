@@ -32,7 +32,8 @@ type Machine struct {
 	store   *storage.Store
 	options Options
 	// schema is the schema of the store's latest snapshot.
-	schema *schema.Schema
+	schema    *schema.Schema
+	workspace *workspace
 }
 
 // Effects is what a replica must know about an executed block, beyond its snapshot.
@@ -76,7 +77,7 @@ func NewMachine(store *storage.Store, options Options) (*Machine, error) {
 	if options.MaxBlockWork == 0 {
 		options.MaxBlockWork = DefaultMaxBlockWork
 	}
-	return &Machine{store: store, options: options, schema: current}, nil
+	return &Machine{store: store, options: options, schema: current, workspace: newWorkspace(current)}, nil
 }
 
 // LoadSchema parses the schema that snapshot holds.
@@ -105,6 +106,8 @@ func (m *Machine) GetSchema() *schema.Schema { return m.schema }
 // failed, and the replica must stop.
 func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed) (*storage.Snapshot, *Effects, error) {
 	e := newExecution(m, height, timestamp, len(writes))
+	defer e.workspace.reset()
+	e.prefetchWrites(writes)
 	for position, signed := range writes {
 		e.effects.Outcomes[position] = e.executeWrite(position, signed)
 	}
@@ -115,9 +118,44 @@ func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed
 	if err != nil {
 		return nil, nil, fmt.Errorf("execute block %d: %w", height, err)
 	}
-	e.effects.SchemaChanged = e.nextSchema != m.schema
-	m.schema = e.nextSchema
+	if e.nextSchema != m.schema {
+		m.schema, m.workspace, e.effects.SchemaChanged = e.nextSchema, newWorkspace(e.nextSchema), true
+	}
 	return snapshot, e.effects, nil
+}
+
+// workspace is the memory that blocks under one schema reuse. It is empty between blocks, so that it
+// retains no page of an old snapshot.
+type workspace struct {
+	// collections is indexed by schema.Collection.Number, and collectionsByName holds the same.
+	collections       []*collection
+	collectionsByName map[string]*collection
+	// results holds the results that the block stores.
+	results map[write.ResultKey]write.Result
+	arena
+}
+
+func newWorkspace(s *schema.Schema) *workspace {
+	w := &workspace{collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}}
+	for _, definition := range s.Collections {
+		c := newCollection(definition)
+		w.collections, w.collectionsByName[c.Name] = append(w.collections, c), c
+	}
+	for _, c := range w.collections {
+		for _, p := range c.pins {
+			p.source, p.target = c, w.collections[p.Target.Number]
+			p.target.pinnedBy = append(p.target.pinnedBy, p)
+		}
+	}
+	return w
+}
+
+func (w *workspace) reset() {
+	for _, c := range w.collections {
+		c.reset()
+	}
+	clear(w.results)
+	w.arena.reset()
 }
 
 // execution is the state of one block while it executes.
@@ -130,12 +168,8 @@ type execution struct {
 	batch    *storage.Batch
 	// schema governs the whole block. nextSchema is the schema of the resulting state.
 	schema, nextSchema *schema.Schema
-	// collections is indexed by schema.Collection.Number, and collectionsByName holds the same.
-	collections       []*collection
-	collectionsByName map[string]*collection
+	*workspace
 
-	// results holds the results that this block stores.
-	results map[write.ResultKey]write.Result
 	// usage caches the operation counts of limited accounts in the current window.
 	usage   map[string]int
 	effects *Effects
@@ -146,22 +180,14 @@ type execution struct {
 
 	// err is the first storage error. After it, reads find nothing and the block is not committed.
 	err error
-
-	arena
 }
 
 func newExecution(m *Machine, height uint64, timestamp int64, writeCount int) *execution {
-	e := &execution{
+	return &execution{
 		options: &m.options, height: height, timestamp: timestamp, snapshot: m.store.Latest(), batch: m.store.NewBatch(),
-		schema: m.schema, nextSchema: m.schema, collectionsByName: map[string]*collection{},
-		results: make(map[write.ResultKey]write.Result, writeCount), usage: map[string]int{},
+		schema: m.schema, nextSchema: m.schema, workspace: m.workspace, usage: map[string]int{},
 		effects: &Effects{Outcomes: make([]Outcome, writeCount)},
 	}
-	for _, definition := range m.schema.Collections {
-		c := newCollection(definition, e.snapshot)
-		e.collections, e.collectionsByName[c.Name] = append(e.collections, c), c
-	}
-	return e
 }
 
 // recordError keeps err if it is the first storage error.
@@ -171,16 +197,16 @@ func (e *execution) recordError(err error) {
 	}
 }
 
-// readValue returns the value of key in tree, or nil.
-func (e *execution) readValue(tree storage.Tree, key []byte) trie.Value {
-	value, _, err := tree.Get(key)
+// readValue returns the value of key in the tree with this name, or nil.
+func (e *execution) readValue(treeName string, key []byte) trie.Value {
+	value, _, err := e.snapshot.Tree(treeName).Get(key)
 	e.recordError(err)
 	return value
 }
 
 // readLeaf returns the first part of the leaf of key in the tree with this name, or nil.
 func (e *execution) readLeaf(treeName string, key []byte) []byte {
-	return e.readValue(e.snapshot.Tree(treeName), key).GetPart(0).Data
+	return e.readValue(treeName, key).GetPart(0).Data
 }
 
 // writeLeaf sets the only part of a leaf in a Plain tree, and deletes the leaf if data is empty.

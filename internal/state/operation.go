@@ -117,7 +117,7 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 	if c.Collection == e.schema.Accounts {
 		return e.importAccount(author, d, body)
 	}
-	if d.current.body == nil && e.hasTombstone(d) {
+	if d.current.body == nil && e.mayHaveTombstones(c) && e.loadTombstone(d).current.body != nil {
 		return rejectf(write.KeyDeleted, "the key was permanently deleted from %q", c.Name)
 	}
 	if c.Collection == e.schema.Tombstones {
@@ -131,27 +131,35 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 
 // loadTombstone returns the tombstone of the primary key of d, which may be absent.
 func (e *execution) loadTombstone(d *document) *document {
+	if e.requestTombstone(d); !d.tombstone.isLoaded {
+		e.loadDocument(d.tombstone.collection, d.tombstone.key)
+	}
+	return d.tombstone
+}
+
+func (e *execution) requestTombstone(d *document) {
+	if d.tombstone != nil {
+		return
+	}
 	hash := sha256.Sum256(d.key)
 	var text [2 * sha256.Size]byte
 	hex.Encode(text[:], hash[:])
 	e.scratch = schema.String.AppendComponent(e.scratch[:0], schema.Value(d.collection.Name))
 	e.scratch = schema.String.AppendComponent(e.scratch, text[:])
-	return e.loadDocument(e.getCollection(e.schema.Tombstones), e.scratch)
+	d.tombstone = e.requestDocument(e.getCollection(e.schema.Tombstones), e.scratch)
 }
 
-// hasTombstone reports whether the primary key of d can never be used again. Most collections have
-// no tombstone, which one scan for each block establishes.
-func (e *execution) hasTombstone(d *document) bool {
-	c := d.collection
+// mayHaveTombstones returns false if c has no tombstone, which spares each new document a lookup.
+func (e *execution) mayHaveTombstones(c *collection) bool {
 	if c.mayHaveTombstones == nil {
 		c.mayHaveTombstones = new(false)
 		keys := trie.NewPrefixRange(schema.String.AppendComponent(nil, schema.Value(c.Name)))
-		e.recordError(e.getCollection(e.schema.Tombstones).trees[0].Scan(keys, false, func([]byte, trie.Value) bool {
+		e.recordError(e.snapshot.Tree(schema.TombstonesName).Scan(keys, false, func([]byte, trie.Value) bool {
 			*c.mayHaveTombstones = true
 			return false
 		}))
 	}
-	return *c.mayHaveTombstones && e.loadTombstone(d).current.body != nil
+	return *c.mayHaveTombstones
 }
 
 func (e *execution) addTombstone(d *document, isTakedown bool) {
@@ -176,7 +184,7 @@ func (e *execution) claimUniqueValues(d *document) *rejection {
 		if !index.Unique {
 			continue
 		}
-		for _, key := range e.getIndexKeys(index, d, &d.current) {
+		for _, key := range e.getUniqueKeys(index, d) {
 			prefix := index.GetDeclaredPrefix(key)
 			claim := uniqueClaim{index, string(prefix)}
 			claimant := c.uniqueClaims[claim]
@@ -196,13 +204,20 @@ func (e *execution) claimUniqueValues(d *document) *rejection {
 
 // findStoredHolder returns the document that had a key with prefix in index before the block, or nil.
 func (e *execution) findStoredHolder(c *collection, index *schema.Index, prefix []byte) (holder *document) {
-	e.recordError(c.trees[index.Number].Scan(trie.NewPrefixRange(prefix), false, func(key []byte, _ trie.Value) bool {
+	e.recordError(e.snapshot.Tree(index.Tree).Scan(trie.NewPrefixRange(prefix), false, func(key []byte, _ trie.Value) bool {
 		holder = e.loadDocument(c, index.AppendPrimaryKey(nil, key))
 		return false
 	}))
 	return holder
 }
 
+// getUniqueKeys returns the current keys of d in a unique index, which has no embedded count.
+func (e *execution) getUniqueKeys(index *schema.Index, d *document) [][]byte {
+	e.getValues(d, &d.current)
+	var builder keyBuilder
+	return builder.buildKeys(index, &d.current)
+}
+
 func (e *execution) hasKeyWithPrefix(d *document, index *schema.Index, prefix []byte) bool {
-	return slices.ContainsFunc(e.getIndexKeys(index, d, &d.current), func(key []byte) bool { return bytes.HasPrefix(key, prefix) })
+	return slices.ContainsFunc(e.getUniqueKeys(index, d), func(key []byte) bool { return bytes.HasPrefix(key, prefix) })
 }

@@ -49,7 +49,7 @@ func (e *execution) backfillIndex(c *collection, index *schema.Index) {
 	cursorKey := append([]byte(index.Tree), 0)
 	remainingWork := max(e.options.MaxBlockWork/backfillWorkDivisor, 1)
 	var nextKey []byte
-	e.recordError(c.trees[0].Scan(trie.Range{Start: e.readLeaf(backfillTree, cursorKey)}, false, func(key []byte, value trie.Value) bool {
+	e.recordError(e.snapshot.Tree(c.Primary().Tree).Scan(trie.Range{Start: e.readLeaf(backfillTree, cursorKey)}, false, func(key []byte, value trie.Value) bool {
 		if remainingWork <= 0 {
 			nextKey = key
 			return false

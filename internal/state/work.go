@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
 )
@@ -34,10 +33,10 @@ func (e *execution) chargeBodyChange(d *document, previous *version) {
 		// Joining or leaving the referrers of a target moves one other referrer across the limit.
 		previousKey, currentKey := e.getReference(d, previous, p.Field), e.getReference(d, &d.current, p.Field)
 		if previousKey != nil || currentKey != nil {
-			e.work += c.maxEntryCount * p.getPathCount()
+			e.work += c.maxEntryCount * p.pathCount
 		}
 		if currentKey != nil {
-			byteCount += len(e.loadDocument(e.getCollection(p.Target), currentKey).current.body)
+			byteCount += len(e.loadDocument(p.target, currentKey).current.body)
 		}
 	}
 	e.work += c.getRewriteWork(byteCount)
@@ -78,13 +77,19 @@ func (e *execution) chargeEmbeddedChange(embedded *schema.Embedded, targetKey []
 // chargeReferrers adds the work of copying byteCount bytes of target into the documents that pinned
 // it before the block. A new body can also change their pins along longer paths.
 func (e *execution) chargeReferrers(target *document, byteCount int, hasNewBody bool) {
-	for _, definition := range target.collection.PinnedBy {
-		c := e.getCollection(definition.Collection)
-		p := c.pins[slices.Index(c.Pins, definition)]
-		for _, reverseKey := range e.loadPinningKeys(p, e.getReferrers(p, target.key)) {
-			e.work += c.getRewriteWork(byteCount + len(e.loadReferrer(p, reverseKey).primaryValue))
+	for _, p := range target.collection.pinnedBy {
+		r := e.getReferrers(p, target.key)
+		if !r.isScanned {
+			e.scanReferrers(p, []*referrers{r})
+		}
+		for rank := range min(len(r.stored), p.Limit) {
+			referrer := e.requestReferrer(p, r, rank)
+			if !referrer.isLoaded {
+				e.loadDocument(p.source, referrer.key)
+			}
+			e.work += p.source.getRewriteWork(byteCount + len(referrer.primaryValue))
 			if hasNewBody {
-				e.work += c.maxEntryCount * (p.getPathCount() - 1)
+				e.work += p.source.maxEntryCount * (p.pathCount - 1)
 			}
 		}
 	}

@@ -1,0 +1,118 @@
+package state
+
+import (
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// pin holds the changes of one pin path in a block.
+type pin struct {
+	*schema.Pin
+	source, target *collection
+	// pathCount is the number of pin paths that start with this one, itself included.
+	pathCount int
+	// referrers is keyed by the primary key of the target.
+	referrers map[string]*referrers
+	// changed lists the elements of referrers whose pins may change, in a deterministic order.
+	changed []*referrers
+}
+
+// referrers describes the documents that refer to one target along one path. The Limit referrers with
+// the greatest reverse keys pin the target.
+type referrers struct {
+	targetKey []byte
+	// stored holds the greatest referrers before the block, in descending order, once isScanned.
+	// isComplete means that there are no others.
+	stored                []referrer
+	isScanned, isComplete bool
+	// added and removed hold the block's changes.
+	added   []referrer
+	removed [][]byte
+	// hasTargetChanged means that the parts that a pin copies have changed.
+	hasTargetChanged bool
+	isListed         bool
+}
+
+type referrer struct {
+	reverseKey []byte
+	// document is nil for a stored referrer until requestReferrer.
+	document *document
+}
+
+func newPin(definition *schema.Pin) *pin {
+	p := &pin{Pin: definition, referrers: map[string]*referrers{}}
+	for _, other := range definition.Collection.Pins {
+		for ; other != nil; other = other.Parent {
+			if other == definition {
+				p.pathCount++
+			}
+		}
+	}
+	return p
+}
+
+// getReferrers returns the one referrers of this block for targetKey, which it retains.
+func (e *execution) getReferrers(p *pin, targetKey []byte) *referrers {
+	r := p.referrers[string(targetKey)]
+	if r == nil {
+		r = &e.referrersSlab.allocate(1)[0]
+		r.targetKey, p.referrers[toMapKey(targetKey)] = targetKey, r
+	}
+	return r
+}
+
+// getChangedReferrers is getReferrers for a caller that changes the result.
+func (e *execution) getChangedReferrers(p *pin, targetKey []byte) *referrers {
+	r := e.getReferrers(p, targetKey)
+	if !r.isListed {
+		r.isListed, p.changed = true, append(p.changed, r)
+	}
+	return r
+}
+
+// scanReferrers reads, for each of groups, the stored referrers that pin the target and as many more
+// as the block has removed. Those are all that can pin it after the block, however many there are.
+func (e *execution) scanReferrers(p *pin, groups []*referrers) {
+	var scanned []*referrers
+	var ranges []trie.Range
+	for _, r := range groups {
+		if !r.isScanned || !r.isComplete && len(r.stored) < p.Limit+len(r.removed) {
+			// These values describe a target without referrers, and keep a repeated group from a second scan.
+			r.stored, r.isScanned, r.isComplete = nil, true, true
+			keys := trie.Range{Start: r.targetKey}
+			if end := trie.AppendPrefixEnd(e.scratch[:0], r.targetKey); end != nil {
+				keys.End = e.keepScratch(end)
+			}
+			scanned, ranges = append(scanned, r), append(ranges, keys)
+		}
+	}
+	tree := e.snapshot.Tree(p.ReverseTree)
+	var group errgroup.Group
+	startChunks(&group, len(ranges), func(start, end int) error {
+		err := tree.PrefetchScans(ranges[start:end], true, p.Limit)
+		var buffer []referrer
+		for index := start; index < end && err == nil; index++ {
+			r, first := scanned[index], len(buffer)
+			err = tree.Scan(ranges[index], true, func(key []byte, _ trie.Value) bool {
+				buffer = append(buffer, referrer{reverseKey: key})
+				r.isComplete = len(buffer)-first < p.Limit+len(r.removed)
+				return r.isComplete
+			})
+			r.stored = buffer[first:]
+		}
+		return err
+	})
+	e.recordError(group.Wait())
+}
+
+// requestReferrer requests the document of the stored referrer with this rank.
+func (e *execution) requestReferrer(p *pin, r *referrers, rank int) *document {
+	stored := &r.stored[rank]
+	if stored.document == nil {
+		e.scratch = p.AppendReferrerKey(e.scratch[:0], stored.reverseKey)
+		stored.document = e.requestDocument(p.source, e.scratch)
+	}
+	return stored.document
+}
