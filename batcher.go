@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/api"
@@ -30,6 +31,8 @@ var errPending = errors.New("no block includes the write yet")
 type submission struct {
 	write *PendingWrite
 	done  chan struct{}
+	// failure explains the delay to a caller that stops waiting.
+	failure atomic.Pointer[failover.Failure]
 	// receipt and err are valid once done is closed. Only the batch's goroutine uses isFinished.
 	receipt    Receipt
 	err        error
@@ -79,7 +82,12 @@ func (b *writeBatcher) flush() {
 func (c *Client) sendBatch(batch []*submission) {
 	ctx, cancel := context.WithTimeout(c.background, c.options.Timeout)
 	defer cancel()
-	response, err := c.call(ctx, c.writePool, failover.Request{Path: api.WritePath, Prepare: func() ([]byte, failover.Verifier) {
+	call := failover.Request{Path: api.WritePath, OnFailure: func(_, worst *failover.Failure) {
+		for _, delayed := range batch {
+			delayed.failure.Store(worst)
+		}
+	}}
+	call.Prepare = func() ([]byte, failover.Verifier) {
 		sent := slices.DeleteFunc(slices.Clone(batch), func(s *submission) bool { return s.isFinished })
 		known := c.trust.newest.Load()
 		request := api.WriteRequest{KnownHeight: getHeight(known), Writes: make([][]byte, len(sent))}
@@ -100,7 +108,8 @@ func (c *Client) sendBatch(batch []*submission) {
 			c.time.Observe(header.Timestamp, c.readClock())
 			return finishSubmissions(sent, results, header.Height)
 		}
-	}})
+	}
+	response, err := c.call(ctx, c.writePool, call)
 	if err == nil {
 		response.Release()
 	}

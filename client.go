@@ -50,11 +50,14 @@ type Options struct {
 	// WriteLifetime is how long after its signing a write can execute, and so how long its outcome
 	// can stay unknown. It is at most 40 seconds.
 	WriteLifetime time.Duration
-	// DistrustWallClock makes the first call wait for a nonce exchange, which takes one block.
-	// Without it, a client whose clock is slow by d can be given a first root that is d too old.
+	// DistrustWallClock makes the first call wait for a nonce exchange. Without it, a client whose
+	// clock is slow by d can be given roots that are d too old, until it sees a current one. It is off
+	// because it delays the first answer by a block and needs a quorum. Turn it on where the clock may
+	// be wrong and the first answer matters. See journal/client-clock.md.
 	DistrustWallClock bool
 	// PreferVerifiedRoot asks for the newest root that the client has verified for as long as it
-	// is within the freshness bound. It saves a pairing, about 1 ms, per block, and costs freshness.
+	// is within the freshness bound, which saves the pairing of each new block, about 1 ms. It is off
+	// because answers get seconds older. Turn it on for a slow device. See journal/client-clock.md.
 	PreferVerifiedRoot bool
 	// Clock replaces the system's clocks in decisions about freshness and expiry, but not in timeouts.
 	Clock Clock

@@ -60,11 +60,17 @@ func (c *Client) checkFreshness(ctx context.Context, header *certificate.Header,
 	return nil
 }
 
-// suspectClock starts a nonce exchange once several replicas seem to lag, as all of them do for a
-// client whose clock is fast. The call keeps retrying meanwhile.
-func (c *Client) suspectClock(behindCount int) {
-	if behindCount >= suspectClockCount {
-		c.startNonceExchange()
+// newClockWatcher returns the OnFailure of one call. It starts a nonce exchange once several
+// replicas seem to lag, as all do for a client whose clock is fast. The call keeps retrying meanwhile.
+func (c *Client) newClockWatcher() func(failure, worst *failover.Failure) {
+	behindCount := 0
+	return func(failure, _ *failover.Failure) {
+		if failure.Kind != failover.Behind {
+			return
+		}
+		if behindCount++; behindCount >= suspectClockCount {
+			c.startNonceExchange()
+		}
 	}
 }
 

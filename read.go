@@ -98,7 +98,7 @@ func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failov
 	case scope.maxAge <= 0:
 		return fmt.Errorf("%w: the freshness bound is %v, expected more than 0", ErrInvalidRequest, scope.maxAge)
 	}
-	call.OnBehind = c.suspectClock
+	call.OnFailure = c.newClockWatcher()
 	if c.options.DistrustWallClock && !c.time.IsSynchronized() {
 		return c.synchronizeClock(ctx)
 	}

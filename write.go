@@ -185,7 +185,11 @@ func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
 	p.mutex.Unlock()
 	select {
 	case <-ctx.Done():
-		return Receipt{}, &UnknownOutcomeError{p.id, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())}
+		cause := ErrUnavailable
+		if failure := current.failure.Load(); failure != nil {
+			cause = classifyFailure(failure)
+		}
+		return Receipt{}, &UnknownOutcomeError{p.id, fmt.Errorf("%w (%w)", cause, ctx.Err())}
 	case <-current.done:
 	}
 	if errors.Is(current.err, ErrUnknownOutcome) {
@@ -272,6 +276,6 @@ func (c *Client) fetchResult(ctx context.Context, id WriteID) (result write.Resu
 			return c.checkFreshness(ctx, header, DefaultMaxAge)
 		}
 	}
-	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnBehind: c.suspectClock})
+	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnFailure: c.newClockWatcher()})
 	return result, height, err
 }

@@ -128,7 +128,11 @@ func TestForgedReceiptIsNotAccepted(t *testing.T) {
 			response := api.ProofResponse{Certificate: block.certify()}
 			return forged.AppendProof(response.Append(nil), map[string][]trie.Selection{write.ResultsTree: {{Parts: trie.AllParts}}})
 		})
-		pending, err := cluster.openSession(proofjoin.Options{}).Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+		session := cluster.openSession(proofjoin.Options{})
+		_, err := session.Write(t.Context(), cluster.admin, putProfile("bob", "Bob"))
+		requireUnknownOutcome(t, err)
+		requireClass(t, err, proofjoin.ErrInvalidProof)
+		pending, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
 		requireSuccess(t, err)
 		_, err = pending.Wait(t.Context())
 		requireUnknownOutcome(t, err)

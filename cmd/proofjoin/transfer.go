@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/internal/terminal"
 	"github.com/proofjoin/proofjoin/internal/transfer"
 )
@@ -32,7 +34,16 @@ command resumes where it stopped.`,
 				return err
 			}
 			defer job.Client.Close()
-			return runImport(command, &job, arguments[0])
+			report, err := runImport(command, &job, arguments[0])
+			if err != nil {
+				return err
+			}
+			// The next command has a new session, and would accept a replica that is a block behind.
+			if target, err := manifest.Load(client.clusterPath); err == nil && len(client.options.Endpoints) == 0 {
+				cluster.WaitForHeight(command.Context(), target, report.Height)
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), report)
+			return err
 		},
 	}
 	client.register(command)
@@ -43,17 +54,17 @@ command resumes where it stopped.`,
 	return command
 }
 
-func runImport(command *cobra.Command, job *transfer.FileImport, path string) (err error) {
+func runImport(command *cobra.Command, job *transfer.FileImport, path string) (report transfer.Report, err error) {
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
-			return err
+			return report, err
 		}
 		defer file.Close()
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return report, err
 	}
 	size := int64(-1)
 	if info.Mode().IsRegular() && path != "-" {
@@ -76,13 +87,15 @@ func runImport(command *cobra.Command, job *transfer.FileImport, path string) (e
 		bar.Describe(fmt.Sprintf("%d documents written", documentCount))
 		_ = bar.Set64(offset)
 	}
-	report, err := job.Run(command.Context())
+	report, err = job.Run(command.Context())
 	_ = bar.Clear()
-	if err != nil {
-		return fmt.Errorf("%s: %w\nthis run %s", path, err, report)
+	if err == nil {
+		return report, nil
 	}
-	_, err = fmt.Fprintln(command.OutOrStdout(), report)
-	return err
+	if job.CheckpointPath != "" && report.DocumentCount > 0 {
+		return report, fmt.Errorf("%s: %w\nthis run %s; the same command resumes", path, err, report)
+	}
+	return report, fmt.Errorf("%s: %w\nthis run %s", path, err, report)
 }
 
 func newExportCommand() *cobra.Command {

@@ -37,8 +37,9 @@ type Request struct {
 	// Preferred, unless empty, is the only endpoint that is likely to have the answer. Every other
 	// attempt goes there, hedges start late, and no refusal is final until it has refused.
 	Preferred string
-	// OnBehind, unless nil, is called after each failure of kind Behind, with their count so far.
-	OnBehind func(count int)
+	// OnFailure, unless nil, is called on the caller's goroutine after each attempt that an endpoint
+	// failed, with the error that the call would return if it ended now.
+	OnFailure func(failure, worst *Failure)
 }
 
 // call is the state of one Pool.Call, which only its goroutine uses.
@@ -49,9 +50,9 @@ type call struct {
 	finished  chan *attempt
 	attempts  []*attempt
 	// tried holds the target of each attempt, and refusers that of each failure of kind Refused.
-	tried, refusers           []*endpoint
-	pendingCount, behindCount int
-	hedgeDelay, backoff       time.Duration
+	tried, refusers     []*endpoint
+	pendingCount        int
+	hedgeDelay, backoff time.Duration
 	// isHedge says whether the timer's next attempt is a hedge, as opposed to a retry.
 	isHedge bool
 	worst   *Failure
@@ -195,9 +196,8 @@ func (c *call) recordFailure(failed *attempt, failure *Failure) {
 	if failure.Kind >= Incompatible || failure.Kind != Overloaded && (isRepeated || len(c.pool.endpoints) == 1) {
 		failed.closeConnection()
 	}
-	if failure.Kind == Behind && c.request.OnBehind != nil {
-		c.behindCount++
-		c.request.OnBehind(c.behindCount)
+	if c.request.OnFailure != nil {
+		c.request.OnFailure(failure, c.worst)
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 const (
 	// maxBatchBytes leaves room within write.MaxBytes for one more document and for the framing.
 	maxBatchBytes = 512 << 10
-	// windowSize is the number of batches in flight. It gives a block about as many operations as
-	// the target write rate does, so an import does not delay other writers.
+	// windowSize is the number of batches in flight. It bounds the import's memory, and what it adds
+	// to one block at 16,000 operations.
 	windowSize = 16
 	// batchTimeout is how long an import waits for a cluster that does not acknowledge a batch.
 	batchTimeout = 2 * time.Minute
@@ -132,7 +132,7 @@ func (i *Importer) submitBatch(ctx context.Context, next *batch) {
 		i.finishOldestBatch(ctx)
 	}
 	if i.err == nil {
-		i.err = ctx.Err()
+		i.err = context.Cause(ctx)
 	}
 	if i.err != nil {
 		return

@@ -118,3 +118,20 @@ func TestClientsWithWrongClocksAndLyingReplicas(t *testing.T) {
 		}
 	}
 }
+
+func TestPreferVerifiedRootKeepsItsHeightUntilAWrite(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.InitOptions{Replicas: 1})
+	client, key := clustertest.OpenClient(t, running, proofjoin.Options{PreferVerifiedRoot: true, MaxAge: time.Minute})
+	session := client.NewSession()
+	postAndRead(t, session, key, "first")
+	height := session.Height()
+	other, _ := clustertest.OpenClient(t, running, proofjoin.Options{})
+	postAndRead(t, other.NewSession(), key, "second")
+	feed, err := social.ReadFeed(t.Context(), session, social.FeedQuery{Topic: "go"})
+	requireSuccess(t, err)
+	if feed.Height != height {
+		t.Errorf("the feed is at height %d, expected the verified height %d", feed.Height, height)
+	}
+	postAndRead(t, session, key, "third")
+}

@@ -1,0 +1,28 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/manifest"
+)
+
+const (
+	heightWaitTimeout  = 2 * time.Second
+	heightPollInterval = 25 * time.Millisecond
+)
+
+// WaitForHeight waits briefly until each replica that serves reads reports that it has certified
+// height. It is a convenience for scripts; only a session guarantees a minimum height.
+func WaitForHeight(ctx context.Context, cluster *manifest.Manifest, height uint64) {
+	ctx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
+	defer cancel()
+	isBehind := func(replica EndpointStatus) bool {
+		return replica.Status != nil && replica.State == api.Serving && replica.CertifiedHeight < height
+	}
+	for ctx.Err() == nil && slices.ContainsFunc(FetchStatuses(ctx, cluster), isBehind) {
+		time.Sleep(heightPollInterval)
+	}
+}
