@@ -40,7 +40,7 @@ func (r *recordedReader) Include(string, [][]byte, trie.PartMask) error { return
 
 // BenchmarkFeed measures first pages of the bundled workload, with the join index. "executor" is the
 // server's executor alone, "server" adds the reads and the proof, and "client" is the executor on a
-// verified proof. The client's cases repeat each feed 8 times, because its data is in the CPU cache.
+// verified proof. All but "server" repeat each feed 8 times, as a feed's bytes are in the CPU cache then.
 func BenchmarkFeed(b *testing.B) {
 	const feedCount = 512
 	s, dataset := loadSocialSchema(16, "by_topic", "by_owner"), must(workload.NewDataset(workload.Default(), *workloadScale))
@@ -52,10 +52,11 @@ func BenchmarkFeed(b *testing.B) {
 		recorded  recordedReader
 	}
 	var (
-		executor query.Executor
-		prover   storage.Prover
-		cache    query.Cache
-		response []byte
+		executor   query.Executor
+		prover     storage.Prover
+		cache      query.Cache
+		response   []byte
+		proofBytes int
 	)
 	prove := func(f *feed, reader trie.Reader) {
 		if err := executor.Prove(f.plan, f.arguments, nil, reader); err != nil {
@@ -69,16 +70,19 @@ func BenchmarkFeed(b *testing.B) {
 		f.arguments = must(request{parameters: fields{"subject": drawn.Subject, "viewer": drawn.Viewer}}.encodeArguments())
 		prover.Reset(snapshot)
 		prove(f, &prover)
-		if err := f.proof.Verify(must(prover.AppendProof(nil)), snapshot.Root()); err != nil {
+		data := must(prover.AppendProof(nil))
+		if err := f.proof.Verify(data, snapshot.Root()); err != nil {
 			b.Fatal(err)
 		}
 		f.recorded.Reader = &f.proof
+		proofBytes += len(data) - must(executor.Execute(f.plan, f.arguments, nil, &f.proof)).CountDocumentBytes()
 	}
 	measure := func(name string, repeatCount int, run func(f *feed)) {
 		b.Run(name, func(b *testing.B) {
 			for iteration := 0; b.Loop(); iteration++ {
 				run(&feeds[iteration/repeatCount%feedCount])
 			}
+			b.ReportMetric(float64(proofBytes)/feedCount, "proof-bytes")
 		})
 	}
 	measure("executor", 8, func(f *feed) {
