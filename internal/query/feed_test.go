@@ -63,7 +63,7 @@ func TestJoinIndexKeepsFeedAndNeverEnlargesProof(t *testing.T) {
 	var joinedBytes, bypassedBytes int
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 3))
-		s := loadSocialSchema(1<<(seed%4), [][]string{{"by_topic"}, {"by_topic", "by_owner"}, {"primary", "by_owner"}}[seed%3]...)
+		s := loadSocialSchema(1<<(seed%4), [][]string{{"by_topic"}, {"by_topic", "by_owner"}, {"primary", "by_topic", "by_owner"}}[seed%3]...)
 		f := newFixture(t, s, generateSocialRecords(random, 1+random.IntN(90)))
 		for timeline, subject := range []string{"t1", getUserID(int(seed % 12)), getUserID(1)} {
 			r := newFeedRequest(socialschema.Timeline(timeline), subject, 1+random.IntN(20))
