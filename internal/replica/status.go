@@ -28,6 +28,15 @@ func (r *Replica) CheckReady() error {
 	return nil
 }
 
+// GetExecutionLag returns the block time by which execution is behind the committed log.
+func (r *Replica) GetExecutionLag() time.Duration {
+	p := r.pipeline.Load()
+	if p == nil || p.latest.Load() == nil {
+		return 0
+	}
+	return time.Duration(p.node.GetStatus().Timestamp-p.latest.Load().Header.Timestamp) * time.Microsecond
+}
+
 // GetStatus returns the status, without the fields that describe the process and the HTTP server.
 func (r *Replica) GetStatus() api.Status {
 	current := r.condition.Load()

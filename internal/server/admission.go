@@ -26,6 +26,11 @@ const (
 	dispatchPerProcessor = 32
 	// activePerProcessor limits the reads that execute at once, most of them waiting for the disk.
 	activePerProcessor = 128
+	// maxExecutionLag is the lag above which only minActiveLimit reads, or one for each four
+	// processors, execute at once. The probe does not see a contention for the disk, or for cores that
+	// other processes use. The leader keeps a quorum below this lag, so heavy writes alone do not reach it.
+	maxExecutionLag = 1500 * time.Millisecond
+	minActiveLimit  = 4
 )
 
 // admission gives reads a lower priority than all other work of the process.
@@ -35,8 +40,9 @@ const (
 // short, enter costs two atomic operations. When it is long, reads wait in an explicit queue, and a
 // batch is released only after each probe, that is, after everything else has had its turn.
 type admission struct {
-	dispatchCount int
-	activeLimit   int64
+	dispatchCount                   int
+	activeLimit, laggingActiveLimit int64
+	getExecutionLag                 func() time.Duration
 
 	isQueueing atomic.Bool
 	active     atomic.Int64
@@ -52,12 +58,14 @@ type queuedRead struct {
 	admitted chan bool
 }
 
-func newAdmission() *admission {
+func newAdmission(getExecutionLag func() time.Duration) *admission {
 	processorCount := runtime.GOMAXPROCS(0)
 	return &admission{
-		dispatchCount: dispatchPerProcessor * processorCount,
-		activeLimit:   int64(activePerProcessor * processorCount),
-		wake:          make(chan struct{}, 1),
+		dispatchCount:      dispatchPerProcessor * processorCount,
+		activeLimit:        int64(activePerProcessor * processorCount),
+		laggingActiveLimit: int64(max(processorCount/4, minActiveLimit)),
+		getExecutionLag:    getExecutionLag,
+		wake:               make(chan struct{}, 1),
 	}
 }
 
@@ -113,12 +121,16 @@ func (a *admission) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		releasedCount, queuedCount := a.dispatch(time.Now())
-		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay)
+		activeLimit, isLagging := a.activeLimit, a.getExecutionLag() > maxExecutionLag
+		if isLagging {
+			activeLimit = a.laggingActiveLimit
+		}
+		releasedCount, queuedCount := a.dispatch(time.Now(), activeLimit)
+		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay || isLagging)
 		switch {
 		case releasedCount > 0:
 		case queuedCount > 0:
-			time.Sleep(time.Millisecond) // Every slot belongs to a read that waits for the disk.
+			time.Sleep(time.Millisecond) // Every slot is taken.
 		default:
 			select {
 			case <-a.wake:
@@ -130,14 +142,14 @@ func (a *admission) run(ctx context.Context) error {
 }
 
 // dispatch refuses the reads that have timed out and admits one batch of the others.
-func (a *admission) dispatch(now time.Time) (releasedCount, queuedCount int) {
+func (a *admission) dispatch(now time.Time, activeLimit int64) (releasedCount, queuedCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for len(a.queue) > 0 && now.Sub(a.queue[0].arrival) >= queueTimeout {
 		a.queue[0].admitted <- false
 		a.queue = a.queue[1:]
 	}
-	releasedCount = min(len(a.queue), a.dispatchCount, int(a.activeLimit-a.active.Load()))
+	releasedCount = min(len(a.queue), a.dispatchCount, int(activeLimit-a.active.Load()))
 	if releasedCount <= 0 {
 		return 0, len(a.queue)
 	}

@@ -16,7 +16,7 @@ func describeDispatch(a *admission, ages ...time.Duration) string {
 		reads = append(reads, queuedRead{now.Add(-age), make(chan bool, 1)})
 	}
 	a.queue = append(a.queue, reads...)
-	a.dispatch(now)
+	a.dispatch(now, a.activeLimit)
 	var outcomes []byte
 	for _, read := range reads {
 		outcome := byte('-')
@@ -49,8 +49,9 @@ func TestDispatchOrder(t *testing.T) {
 }
 
 func TestQueuedReadsAreAdmittedOrRefusedAndNeverLost(t *testing.T) {
-	a := newAdmission()
-	a.activeLimit = 1
+	// A lagging replica has the lower limit.
+	a := newAdmission(func() time.Duration { return time.Hour })
+	a.laggingActiveLimit = 1
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -58,10 +59,10 @@ func TestQueuedReadsAreAdmittedOrRefusedAndNeverLost(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	if !a.tryEnter() && !a.waitToEnter() {
+	if !a.waitToEnter() {
 		t.Fatal("the first read was refused")
 	}
-	if a.tryEnter() || a.waitToEnter() {
+	if a.waitToEnter() || a.tryEnter() {
 		t.Fatal("a second read was admitted beyond the limit of 1")
 	}
 	a.leave()

@@ -67,7 +67,7 @@ func (s *server) handleQuery(request *fasthttp.RequestCtx, body []byte) error {
 
 func (s *server) handleWrite(request *fasthttp.RequestCtx, body []byte) error {
 	if len(body) <= smallBodyBytes {
-		body = bytes.Clone(body) // The replica retains the writes, and fasthttp reuses a small body.
+		body = bytes.Clone(body) // The replica retains the writes, and the buffer of a small body is reused.
 	}
 	var decoded api.WriteRequest
 	if err := decoded.Decode(body); err != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type server struct {
 	exchanges exchangePool
 	// schemaKeys holds the one key of the schema's tree.
 	schemaKeys [][]byte
+	// smallBodies holds buffers of type *[smallBodyBytes]byte.
+	smallBodies sync.Pool
 	// requestBudget counts the bytes of the large request bodies in memory.
 	requestBudget *semaphore.Weighted
 	startTime     time.Time
@@ -63,10 +66,11 @@ type route struct {
 func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics) *server {
 	budgetBytes := int64(settings.Memory) / budgetMemoryDivisor
 	s := &server{
-		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, admission: newAdmission(),
+		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, admission: newAdmission(served.GetExecutionLag),
 		exchanges: exchangePool{maxSendingBytes: budgetBytes}, requestBudget: semaphore.NewWeighted(max(budgetBytes, 2*api.MaxRequestBytes)),
 		schemaKeys: [][]byte{[]byte(schema.TreeKey)}, startTime: time.Now().UTC(),
 	}
+	s.smallBodies.New = func() any { return new([smallBodyBytes]byte) }
 	for path, handle := range map[string]func(*fasthttp.RequestCtx, []byte) error{
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.ResultsPath: s.handleResults,
 		api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
@@ -144,7 +148,9 @@ func (s *server) allowOrigin(request *fasthttp.RequestCtx, origin []byte) {
 // handleRoute answers a request, and returns the code of its refusal or 0.
 func (s *server) handleRoute(request *fasthttp.RequestCtx, target *route) api.Code {
 	request.SetContentType(api.ContentType)
-	body, reservedBytes, err := s.readBody(request)
+	buffer := s.smallBodies.Get().(*[smallBodyBytes]byte)
+	defer s.smallBodies.Put(buffer)
+	body, reservedBytes, err := s.readBody(request, buffer[:])
 	if err == nil {
 		err = target.handle(request, body)
 	}
@@ -160,14 +166,18 @@ func (s *server) handleRoute(request *fasthttp.RequestCtx, target *route) api.Co
 	return refusal.Code
 }
 
-// readBody returns the body, which is valid until the handler returns, and the bytes that it has
-// reserved in the request budget, also after an error.
-func (s *server) readBody(request *fasthttp.RequestCtx) (body []byte, reservedBytes int64, err error) {
+// readBody returns the body, in buffer if it fits, and the bytes that it has reserved in the request
+// budget, also after an error.
+func (s *server) readBody(request *fasthttp.RequestCtx, buffer []byte) (body []byte, reservedBytes int64, err error) {
 	length := request.Request.Header.ContentLength()
 	const chunkedLength = -1
 	switch {
-	case length != chunkedLength && length <= smallBodyBytes:
-		return request.PostBody(), 0, nil
+	case length != chunkedLength && length <= 0:
+		return nil, 0, nil
+	case length != chunkedLength && length <= len(buffer):
+		// fasthttp has already received this much. Its Body method would allocate and log.
+		_, err = io.ReadFull(request.RequestBodyStream(), buffer[:length])
+		return buffer[:length], 0, err
 	case length > api.MaxRequestBytes:
 		return nil, 0, api.Refusef(api.TooLarge, "the body has %d bytes, expected at most %d", length, api.MaxRequestBytes)
 	case length == chunkedLength:
