@@ -30,6 +30,8 @@ type Paths struct {
 	Incoming string
 	// Corrupt holds a store that failed verification, until a state sync has replaced it.
 	Corrupt string
+	// Purged holds the height up to which taken-down documents have been erased from State.
+	Purged string
 }
 
 // GetPaths returns the paths under a replica's directory.
@@ -37,7 +39,7 @@ func GetPaths(replicaDirectory string) Paths {
 	data := filepath.Join(replicaDirectory, config.DataDirectoryName)
 	return Paths{
 		Data: data, State: filepath.Join(data, "state"), Log: filepath.Join(data, "log"), Signed: filepath.Join(data, "signed"),
-		Incoming: filepath.Join(data, "state.incoming"), Corrupt: filepath.Join(data, "state.corrupt"),
+		Incoming: filepath.Join(data, "state.incoming"), Corrupt: filepath.Join(data, "state.corrupt"), Purged: filepath.Join(data, "purged.json"),
 	}
 }
 

@@ -28,6 +28,12 @@ type Settings struct {
 	// SnapshotRetention is how long a certified height stays available to
 	// requests that name it, unless old heights exceed an eighth of Memory. Default: 60 s.
 	SnapshotRetention Duration `json:"snapshot_retention,omitzero"`
+	// LogRetention is how much of the log before the last checkpoint stays available to lagging
+	// replicas, which otherwise need a state sync. Default: 60 s.
+	LogRetention Duration `json:"log_retention,omitzero"`
+	// PurgeInterval is the shortest time between two rewrites of the trees that held taken-down
+	// documents. Default: 6 h.
+	PurgeInterval Duration `json:"purge_interval,omitzero"`
 	// DrainDelay is how long the replica keeps answering after SIGTERM while
 	// its readiness endpoint fails, so that a load balancer can remove it.
 	DrainDelay Duration `json:"drain_delay,omitzero"`
@@ -47,6 +53,7 @@ func (s Settings) WithDefaults() Settings {
 	s.Memory = cmp.Or(s.Memory, GetDefaultMemory(1))
 	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(5*time.Second))
 	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(time.Minute))
+	s.PurgeInterval = cmp.Or(s.PurgeInterval, Duration(6*time.Hour))
 	s.MaxConnections = cmp.Or(s.MaxConnections, 16384)
 	return s
 }

@@ -61,7 +61,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 	nodeConfig := consensus.Config{
 		Directory: r.paths.Log, Self: r.config.Index, Send: r.network.Send,
 		BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
-		OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
+		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position

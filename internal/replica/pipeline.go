@@ -68,6 +68,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	group.Go(func() error { return p.checkBlocks(groupContext, blocks) })
 	group.Go(func() error { return p.executeBlocks(groupContext, blocks) })
 	group.Go(func() error { return p.checkpointer.run(groupContext) })
+	group.Go(func() error { return p.purgeTakedowns(groupContext) })
 	group.Go(func() error { return p.store.Preload(groupContext) })
 	group.Go(func() error { return p.followLeadership(groupContext) })
 	group.Go(func() error {

@@ -36,6 +36,7 @@ type collection struct {
 	uniqueClaims map[uniqueClaim]*document
 	// mayHaveTombstones is nil until the block needs it.
 	mayHaveTombstones *bool
+	hasTakedown       bool
 }
 
 func newCollection(definition *schema.Collection) *collection {
@@ -65,7 +66,7 @@ func newCollection(definition *schema.Collection) *collection {
 func (c *collection) reset() {
 	clear(c.documents)
 	clear(c.uniqueClaims)
-	c.dirty, c.partsLoadedCount, c.mayHaveTombstones = c.dirty[:0], 0, nil
+	c.dirty, c.partsLoadedCount, c.mayHaveTombstones, c.hasTakedown = c.dirty[:0], 0, nil, false
 	for _, p := range c.pins {
 		clear(p.referrers)
 		p.changed = p.changed[:0]

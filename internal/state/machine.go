@@ -45,10 +45,6 @@ type Effects struct {
 	Deferred [][]byte
 	// Membership is the new membership document, or nil if it did not change.
 	Membership []byte
-	// TakedownCount is the number of applied Takedown operations.
-	TakedownCount int
-	// SchemaChanged means that the snapshot has another schema than the one before it.
-	SchemaChanged bool
 }
 
 // Outcome is what became of one write of a block.
@@ -95,7 +91,7 @@ func LoadSchema(snapshot *storage.Snapshot) (*schema.Schema, error) {
 // ListUnderivedTrees returns the names of the Plain trees that are neither the schema nor a function
 // of the documents. They are empty at genesis.
 func ListUnderivedTrees() []string {
-	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree}
+	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree}
 }
 
 // GetSchema returns the schema of the latest snapshot.
@@ -119,7 +115,7 @@ func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed
 		return nil, nil, fmt.Errorf("execute block %d: %w", height, err)
 	}
 	if e.nextSchema != m.schema {
-		m.schema, m.workspace, e.effects.SchemaChanged = e.nextSchema, newWorkspace(e.nextSchema), true
+		m.schema, m.workspace = e.nextSchema, newWorkspace(e.nextSchema)
 	}
 	return snapshot, e.effects, nil
 }
@@ -230,6 +226,7 @@ func (e *execution) commit() (*storage.Snapshot, error) {
 	}
 	e.writeResults()
 	e.writeUsage()
+	e.writeTakedowns()
 	e.writeIndexEntries()
 	if e.err != nil {
 		return nil, e.err

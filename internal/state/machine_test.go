@@ -241,24 +241,44 @@ func TestTakedownIsPermanentAndRemovesEveryCopy(t *testing.T) {
 	post, quote := newPost("p", "ann"), newPost("q", "bob")
 	post["text"], quote["quote"] = text, "p"
 	f.executeBlock(f.signWrite("ann", f.newPut("posts", post), f.newPut("profiles", fields{"owner": "ann"})), f.signWrite("bob", f.newPut("posts", quote), f.newLike("bob", "p")))
-	countCopies := func() (count int) {
-		for _, root := range f.store.Latest().ListTrees() {
-			if err := f.store.Latest().Tree(root.Name).Scan(trie.Range{}, false, func(_ []byte, value trie.Value) bool {
-				count += bytes.Count(value, []byte(text))
+	listTreesWithText := func() (trees []string) {
+		for _, tree := range f.store.Latest().ListTrees() {
+			if err := f.store.Latest().Tree(tree.Name).Scan(trie.Range{}, false, func(_ []byte, value trie.Value) bool {
+				if bytes.Contains(value, []byte(text)) {
+					trees = append(trees, tree.Name)
+				}
 				return true
 			}); err != nil {
 				t.Fatal(err)
 			}
 		}
-		return count
+		return trees
 	}
-	if count := countCopies(); count != 6 {
-		t.Fatalf("found %d copies, expected 4 entries and 2 pins", count)
+	listTreesToPurge := func(afterHeight uint64) []string {
+		trees, err := state.ListTreesToPurge(f.store.Latest(), f.machine.GetSchema(), afterHeight)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return trees
 	}
-	f.expectStatus(write.Applied, "moderator", newKeyOperation(write.Takedown, "posts", "p"), newKeyOperation(write.Takedown, "profiles", "ann"))
-	if count := countCopies(); count != 0 {
-		t.Errorf("found %d copies after the takedown, expected 0", count)
+	copies := listTreesWithText()
+	if len(copies) != 6 {
+		t.Fatalf("found copies in %v, expected 4 entries and 2 pins", copies)
 	}
+	takedown := newKeyOperation(write.Takedown, "posts", "p")
+	f.expectStatus(write.PermissionDenied, "moderator", takedown, f.newLike("ann", "p"))
+	if trees := listTreesToPurge(0); len(trees) > 0 {
+		t.Errorf("trees to purge after a rejected takedown are %v, expected none", trees)
+	}
+	f.expectStatus(write.Applied, "moderator", takedown)
+	if trees := listTreesWithText(); len(trees) > 0 {
+		t.Errorf("found copies in %v after the takedown, expected none", trees)
+	}
+	purged := listTreesToPurge(f.height - 1)
+	if slices.ContainsFunc(copies, func(tree string) bool { return !slices.Contains(purged, tree) }) || slices.Contains(purged, "likes/by_post") || len(listTreesToPurge(f.height)) > 0 {
+		t.Errorf("trees to purge are %v, expected those in %v and not likes/by_post, up to height %d only", purged, copies, f.height)
+	}
+	f.expectStatus(write.Applied, "moderator", newKeyOperation(write.Takedown, "profiles", "ann"))
 	f.expectStatus(write.KeyDeleted, "ann", f.newPut("posts", post))
 	f.expectStatus(write.KeyDeleted, "admin", f.newPut("profiles", fields{"owner": "ann"}))
 	f.checkRoot()
@@ -334,7 +354,7 @@ func TestSchemaChange(t *testing.T) {
 	change := f.newSetSchema(definition)
 	change.Condition = write.NewBodyCondition(f.machine.GetSchema().JSON)
 	effects := f.executeBlock(f.signWrite("admin", change), f.signWrite("admin", change))
-	if !effects.SchemaChanged || effects.Outcomes[0].Result.Status != write.Applied || effects.Outcomes[1].Result.Status != write.ConditionFailed {
+	if effects.Outcomes[0].Result.Status != write.Applied || effects.Outcomes[1].Result.Status != write.ConditionFailed {
 		t.Fatalf("effects of two conditional schema changes are %+v, expected applied and condition_failed", effects)
 	}
 

@@ -54,10 +54,7 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 		}
 		e.setBody(d, nil, nil)
 	case write.Takedown:
-		e.addTombstone(d, true)
-		e.setBody(d, nil, nil)
-		e.effects.TakedownCount++
-		e.undoLog = append(e.undoLog, undoRecord{revert: func() { e.effects.TakedownCount-- }})
+		e.takeDownDocument(d)
 	}
 	return nil
 }

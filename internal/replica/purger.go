@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/storage"
+)
+
+const (
+	purgeRecordVersion = 1
+	// purgeRetryDelay is the pause after a failed purge, such as on a full disk.
+	purgeRetryDelay = time.Minute
+)
+
+// purgeRecord is the content of checkpoint.Paths.Purged. Losing it only repeats a purge.
+type purgeRecord struct {
+	Version int `json:"version"`
+	// The store's files hold no byte of a document that was taken down up to Height.
+	Height uint64 `json:"height"`
+	// Time is when that purge started.
+	Time time.Time `json:"time"`
+}
+
+// purgeTakedowns erases taken-down documents from the store's files until ctx ends. A purge rewrites
+// whole trees, so it starts at most once in each config.Settings.PurgeInterval.
+func (p *pipeline) purgeTakedowns(ctx context.Context) error {
+	r := p.replica
+	last, err := loadPurgeRecord(r.paths.Purged)
+	if err != nil {
+		r.logger.Warn("ignored the record of the last purge", "error", err)
+	}
+	for sleep(ctx, time.Duration(r.settings.CheckpointInterval)) {
+		// A record from the future means that the clock was wrong.
+		if age := time.Since(last.Time); age >= 0 && age < time.Duration(r.settings.PurgeInterval) {
+			continue
+		}
+		switch last, err = p.purgeTrees(ctx, last); {
+		case errors.Is(err, storage.ErrCorrupt):
+			return fmt.Errorf("purge: %w", err)
+		case err != nil && ctx.Err() == nil:
+			r.logger.Error("purge failed", "error", err)
+			sleep(ctx, purgeRetryDelay)
+		}
+	}
+	return nil
+}
+
+// purgeTrees erases the documents that were taken down since last, and returns the current record.
+func (p *pipeline) purgeTrees(ctx context.Context, last purgeRecord) (purgeRecord, error) {
+	root := p.latest.Load()
+	if root == nil {
+		return last, nil
+	}
+	next := purgeRecord{purgeRecordVersion, root.Header.Height, time.Now()}
+	trees, err := state.ListTreesToPurge(root.Snapshot, root.Schema, last.Height)
+	if err != nil || len(trees) == 0 {
+		return last, err
+	}
+	for p.checkpointer.height.Load() < next.Height {
+		if !sleep(ctx, roomPollInterval) {
+			return last, ctx.Err()
+		}
+	}
+	if err := p.store.Purge(ctx, trees...); err != nil {
+		return last, err
+	}
+	p.replica.logger.Info("purged taken-down documents", "height", next.Height, "trees", trees, "duration", time.Since(next.Time))
+	data, err := json.Marshal(next)
+	if err != nil {
+		return next, err
+	}
+	return next, renameio.WriteFile(p.replica.paths.Purged, data, 0o600)
+}
+
+// loadPurgeRecord returns the zero record if the file is missing or unusable.
+func loadPurgeRecord(path string) (purgeRecord, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return purgeRecord{}, nil
+	}
+	var record purgeRecord
+	if err == nil {
+		err = json.Unmarshal(data, &record)
+	}
+	if err == nil && record.Version != purgeRecordVersion {
+		err = fmt.Errorf("version is %d, expected %d", record.Version, purgeRecordVersion)
+	}
+	if err != nil {
+		return purgeRecord{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return record, nil
+}

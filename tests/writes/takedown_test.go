@@ -1,0 +1,87 @@
+package writes
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/social"
+)
+
+// listFilesWithText fails if a file disappears during the search, because its content may have moved.
+func listFilesWithText(directory, text string) (paths []string, err error) {
+	err = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if bytes.Contains(content, []byte(text)) {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	return paths, err
+}
+
+// waitForFiles waits until some file in directory holds text, or until none does.
+func (f *fixture) waitForFiles(directory, text string, isExpected bool) {
+	f.t.Helper()
+	waitUntil(f.t, fmt.Sprintf("the presence of %q in %s is %t", text, directory, isExpected), func() error {
+		paths, err := listFilesWithText(directory, text)
+		if len(paths) > 0 != isExpected {
+			err = errors.Join(err, fmt.Errorf("it is in %v", paths))
+		}
+		return err
+	})
+}
+
+func TestTakedownErasesBytesFromEveryReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Settings: config.Settings{
+		CheckpointInterval: config.Duration(300 * time.Millisecond), LogRetention: config.Duration(3 * time.Second), PurgeInterval: config.Duration(time.Second),
+	}})
+	author, moderator := f.createAccount(f.admin, "ann"), f.createAccount(f.admin, "mod", "moderator")
+	// Random texts do not compress, so a search of the files finds them.
+	firstText, editedText, keptText, bio := rand.Text(), rand.Text(), rand.Text(), rand.Text()
+	draft := social.Draft{ID: "p", Owner: "ann", Topic: "first", Text: firstText}
+	f.mustWrite(author, social.PutProfile("ann", "", bio), social.PutPost(draft),
+		social.PutPost(social.Draft{ID: "q", Owner: "ann", Topic: "quotes", Text: keptText, Quote: "p"}))
+	for _, replica := range f.Replicas {
+		f.waitForFiles(checkpoint.GetPaths(replica.Directory).Log, firstText, true)
+	}
+	for _, replica := range f.Replicas {
+		f.waitForFiles(checkpoint.GetPaths(replica.Directory).State, firstText, true)
+	}
+	draft.Topic, draft.Text = "second", editedText
+	f.mustWrite(author, social.PutPost(draft))
+	for _, replica := range f.Replicas {
+		f.waitForFiles(checkpoint.GetPaths(replica.Directory).State, editedText, true)
+	}
+
+	// One replica misses the takedown, and another crashes right after it.
+	f.Replicas[3].Kill()
+	f.requireRejection("permission_denied", author, proofjoin.Takedown("posts", proofjoin.Fields{"id": "p"}))
+	f.mustWrite(moderator, proofjoin.Takedown("posts", proofjoin.Fields{"id": "p"}), proofjoin.Takedown("profiles", proofjoin.Fields{"owner": "ann"}))
+	f.Replicas[2].Kill()
+	clustertest.StartAll(t, f.Cluster)
+	for _, replica := range f.Replicas {
+		for _, text := range []string{firstText, editedText, bio} {
+			f.waitForFiles(replica.Directory, text, false)
+		}
+		f.waitForFiles(replica.Directory, keptText, true)
+	}
+	f.requireRejection("key_deleted", author, social.PutPost(draft))
+	f.requireRejection("key_deleted", author, social.PutProfile("ann", "", ""))
+	f.checkReplica(2)
+}
