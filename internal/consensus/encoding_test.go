@@ -71,7 +71,7 @@ func FuzzDecodeMessage(f *testing.F) {
 func TestRetentionKeepsHeldEntriesForABoundedTime(t *testing.T) {
 	retention, base := NewRetention(time.Minute), raftlog.Base{}
 	addCheckpoint := func(minute uint64) uint64 {
-		base = retention.AddCheckpoint(Position{Index: minute, Timestamp: int64(minute) * time.Minute.Microseconds()}, base)
+		base, _ = retention.AddCheckpoint(Position{Index: minute, Timestamp: int64(minute) * time.Minute.Microseconds()}, base)
 		return base.Index
 	}
 	release := retention.AddHold(Position{Index: 2})

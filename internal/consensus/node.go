@@ -187,7 +187,7 @@ func (n *Node) Restore(position Position, sources ...uint32) {
 }
 
 // ReportCertified is Core.ReportCertified. A leader that never gets this call
-// proposes only empty blocks.
+// soon proposes only empty blocks.
 func (n *Node) ReportCertified(timestamp int64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -229,9 +229,11 @@ func (n *Node) ReportCheckpoint(position Position) {
 	current := n.log.GetBase()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	select {
-	case n.compactions <- n.retention.AddCheckpoint(position, current):
-	default: // The disk is busy, and a later checkpoint compacts further.
+	if base, isDue := n.retention.AddCheckpoint(position, current); isDue {
+		select {
+		case n.compactions <- base:
+		default: // The disk is busy, and a later checkpoint compacts further.
+		}
 	}
 }
 

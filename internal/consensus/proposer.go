@@ -31,8 +31,13 @@ type proposer struct {
 	// certifiedTimestamp is the last argument of ReportCertified.
 	certifiedTimestamp int64
 	targetBytes        int
-	// lastPayloadTimestamp stamps the last large payload since targetBytes was halved.
+	// lastPayloadTimestamp stamps the last block with a payload.
 	lastPayloadTimestamp int64
+	// hasFilledTarget means that its payload exceeded half of targetBytes.
+	hasFilledTarget bool
+	// baseLag is the least age of the newest certified block since every
+	// payload was last certified.
+	baseLag time.Duration
 	// barrier is the index that must be applied before the next configuration
 	// change: that of the previous change, or of the term's first entry.
 	barrier uint64
@@ -41,8 +46,8 @@ type proposer struct {
 }
 
 // ReportCertified gives the timestamp of the newest block that this replica has
-// executed and holds a certificate for. While it is old, a leader proposes only
-// empty blocks, which bounds the backlog of execution.
+// executed and holds a certificate for. While it falls behind, a leader proposes
+// only empty blocks, which bounds the backlog of execution.
 func (c *Core) ReportCertified(timestamp int64) {
 	c.proposer.certifiedTimestamp = max(c.proposer.certifiedTimestamp, timestamp)
 }
@@ -135,20 +140,25 @@ func (c *Core) proposeBlock(interval time.Duration) {
 }
 
 // buildPayload applies the backpressure of the network, the disks and execution,
-// all of which delay certificates.
+// all of which delay certificates. It reacts only to the part of the delay that
+// payloads may have caused, so that slow disks alone do not stop all writes.
 func (c *Core) buildPayload(interval time.Duration) []byte {
 	p := &c.proposer
-	lag, limit := -c.now.getClockOffset(p.certifiedTimestamp), certificateLagLimit+2*interval
-	if lag > limit {
-		if p.lastPayloadTimestamp > p.certifiedTimestamp {
-			p.targetBytes, p.lastPayloadTimestamp = max(p.targetBytes/2, minTargetBytes), 0
+	lag := -c.now.getClockOffset(p.certifiedTimestamp)
+	if lag < p.baseLag || p.lastPayloadTimestamp <= p.certifiedTimestamp {
+		p.baseLag = lag
+	}
+	queueDelay, limit := lag-p.baseLag, queueDelayLimit+interval
+	if queueDelay > limit {
+		if p.hasFilledTarget {
+			p.targetBytes, p.hasFilledTarget = max(p.targetBytes/2, minTargetBytes), false
 		}
 		return nil
 	}
 	payload := c.config.BuildPayload(p.targetBytes)
-	if len(payload) > p.targetBytes/2 {
-		p.lastPayloadTimestamp = c.now.Wall
-		if lag < limit*2/3 {
+	if len(payload) > 0 {
+		p.lastPayloadTimestamp, p.hasFilledTarget = c.now.Wall, len(payload) > p.targetBytes/2
+		if p.hasFilledTarget && queueDelay < limit/2 {
 			p.targetBytes = min(p.targetBytes+targetStepBytes, MaxPayloadBytes)
 		}
 	}

@@ -21,6 +21,8 @@ const (
 // Retention chooses where to compact the log. It is not safe for concurrent use.
 type Retention struct {
 	duration time.Duration
+	// nextCompaction is a block timestamp.
+	nextCompaction int64
 	// checkpoints are the candidates for the next base, oldest first.
 	checkpoints []Position
 	holds       map[*hold]struct{}
@@ -53,9 +55,15 @@ func (r *Retention) AddFetch(fetch Fetch, committed Position) {
 }
 
 // AddCheckpoint records a durable checkpoint. It returns the argument for
-// raftlog.Log.Compact, which is current if every entry must stay.
-func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) raftlog.Base {
+// raftlog.Log.Compact, which is current if every entry must stay. It returns
+// false within a quarter of the retention after the last true, because each
+// compaction delays the log's writes by two syncs.
+func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlog.Base, bool) {
 	r.checkpoints = append(r.checkpoints, newest)
+	if newest.Timestamp < r.nextCompaction {
+		return current, false
+	}
+	r.nextCompaction = newest.Timestamp + r.duration.Microseconds()/4
 	held := newest.Index
 	for active := range r.holds {
 		held = min(held, active.index)
@@ -71,8 +79,8 @@ func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) raftlog
 		age := newest.Timestamp - checkpoint.Timestamp
 		if age >= MaxRetention.Microseconds() || (age >= r.duration.Microseconds() && checkpoint.Index <= held) {
 			r.checkpoints = r.checkpoints[index+1:]
-			return checkpoint.toBase()
+			return checkpoint.toBase(), true
 		}
 	}
-	return current
+	return current, true
 }

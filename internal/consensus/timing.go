@@ -44,9 +44,9 @@ const (
 	MaxBlockInterval = 500 * time.Millisecond
 	// idleInterval is the least time between empty blocks.
 	idleInterval = 250 * time.Millisecond
-	// certificateLagLimit plus two block intervals is the age of the newest
-	// certified block beyond which the leader proposes only empty blocks.
-	certificateLagLimit = time.Second
+	// queueDelayLimit plus one block interval is how much payloads may delay
+	// certificates before the leader proposes only empty blocks.
+	queueDelayLimit = 900 * time.Millisecond
 )
 
 // getBlockInterval grows with the cluster because the library's cost per block

@@ -102,6 +102,7 @@ type machine struct {
 	disk        disk
 	diskLatency time.Duration
 	isDiskFull  bool
+	hasLostData bool
 	clockOffset time.Duration
 	// process is nil while the replica is down.
 	process *process

@@ -201,6 +201,7 @@ func (f *faultInjector) startDamage(m *machine) bool {
 	if _, isDamaged := f.damaged[m.index]; !isDamaged && len(f.damaged) >= limit {
 		return false
 	}
+	m.hasLostData = true
 	f.damaged[m.index] = f.getTrueWall() + consensus.ClockTolerance.Microseconds()
 	f.restartLater(m)
 	return true
@@ -221,7 +222,7 @@ func (f *faultInjector) rollBackDisk() {
 		for _, m := range f.machines {
 			if backup, found := f.backups[m.index]; found {
 				f.restartLater(m)
-				m.disk = f.copyDisk(backup)
+				m.disk, m.hasLostData = f.copyDisk(backup), true
 			}
 		}
 		return

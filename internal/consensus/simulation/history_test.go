@@ -21,6 +21,7 @@ var (
 	errTimestamp    = errors.New("block has a wrong timestamp")
 	errDuplicate    = errors.New("payload or change committed twice")
 	errReusedID     = errors.New("raft id assigned twice")
+	errAbandonedID  = errors.New("raft id abandoned without a data loss")
 	errNoProgress   = errors.New("no progress")
 )
 
@@ -81,6 +82,9 @@ func (c *cluster) checkStatus(p *process, previous consensus.Status) {
 			c.check(fmt.Errorf("%w: replica %d adopted incarnation %d after %d", errReusedID, replica, status.Incarnation, h.incarnations[replica]))
 		}
 		h.incarnations[replica] = status.Incarnation
+	}
+	if status.Incarnation == 0 && previous.Incarnation != 0 && !p.machine.hasLostData {
+		c.check(fmt.Errorf("%w: replica %d", errAbandonedID, replica))
 	}
 	if status.CommitIndex != previous.CommitIndex {
 		position := p.core.GetPosition()

@@ -269,7 +269,9 @@ func (p *process) writeCheckpoint() {
 		return
 	}
 	p.machine.disk.checkpoint = p.state
-	p.cluster.check(p.log.Compact(p.retention.AddCheckpoint(p.state.position, p.log.GetBase())))
+	if base, isDue := p.retention.AddCheckpoint(p.state.position, p.log.GetBase()); isDue {
+		p.cluster.check(p.log.Compact(base))
+	}
 }
 
 func (p *process) canCall(peer *process) bool {

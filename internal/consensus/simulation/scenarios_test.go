@@ -158,6 +158,28 @@ func TestOverloadKeepsRootsFresh(t *testing.T) {
 	}
 }
 
+// Every sync takes up to 500 ms, so certificates lag without any backlog.
+func TestSlowDisksStillCommitPayloads(t *testing.T) {
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 40 * time.Millisecond, keys: newKeyring(t, 4)})
+	for _, m := range c.machines {
+		m.diskLatency = 500 * time.Millisecond
+	}
+	c.runFor(5 * time.Second)
+	payloadCount := len(c.history.payloads)
+	c.runFor(20 * time.Second)
+	requireNoViolation(t, c)
+	// Three of four block intervals have a payload, which makes 150.
+	payloadCount = len(c.history.payloads) - payloadCount
+	t.Logf("%d leaders, %d payloads", len(c.history.leaders), payloadCount)
+	if len(c.history.leaders) > 1 || payloadCount < 120 {
+		t.Error("expected 1 leader and at least 120 payloads")
+	}
+	leader := c.findLeader()
+	c.crashProcess(leader)
+	t.Logf("failover took %v", c.measureFailover(leader))
+	requireNoViolation(t, c)
+}
+
 // Three in ten voters stop at once and return, a third of them with empty disks.
 func TestMassRestart(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: *fleetVoters, latency: 2 * time.Millisecond, keys: newKeyring(t, *fleetVoters)})
