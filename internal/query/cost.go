@@ -64,7 +64,12 @@ func (e *Executor) estimateCost(nodes []*node) int64 {
 				rounds++
 			}
 		}
-		cost += rounds*ranges + examined*(1+e.estimateCost(n.excludes)) + rows*e.estimateCost(n.joins)
+		entriesPerRow := int64(1)
+		if n.list != nil && n.list.target.Type == schema.StringArray {
+			// A merge meets a document once for each of its elements that is in the list.
+			entriesPerRow = min(ranges, int64(n.list.target.MaxItems))
+		}
+		cost += rounds*ranges + examined*(entriesPerRow+e.estimateCost(n.excludes)) + rows*e.estimateCost(n.joins)
 	}
 	return min(cost, MaxCost*MaxCost)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 // newChainFixture returns items that embed a label, which embeds the count of its votes.
@@ -45,4 +46,14 @@ func TestListOfKeysIsTheSourceOfAList(t *testing.T) {
 		"siblings":[{"name":"items","collection":"items","where":[{"field":"id","op":"in","value":[5,1,1]}]}],
 		"collection":"votes","where":[{"field":"label","op":"in","sibling":"items","select":"id"}],"count":true}`})
 	checkEqual(t, "answer", result.Decode(), fields{"page": 2, "siblings": fields{"items": []any{nil, fields{"id": 1}, fields{"id": 1}}}})
+}
+
+func TestReusedRowDoesNotInheritThePinsOfItsHolder(t *testing.T) {
+	records := []schema.Record{newPost(1, "quoted", "other", 1, nil), newPost(2, "older", "t", 2, getPostID(1)), newPost(3, "newer", "t", 3, getPostID(1))}
+	for _, owner := range []string{"quoted", "older", "newer"} {
+		records = append(records, schema.Record{Collection: "profiles", Fields: fields{"id": owner, "owner": owner, "name": owner, "bio": ""}})
+	}
+	// Only post 3 pins post 1, so post 2 takes it from the entry of post 3.
+	result := newFixture(t, loadSocialSchema(1, "primary", "by_topic"), records).read(newFeedRequest(socialschema.TopicTimeline, "t", 0))
+	checkEqual(t, "author of the quoted post", result.Page().At(1).GetJoin("quoted").At(0).GetJoin("author").At(0).GetString("name"), "quoted")
 }

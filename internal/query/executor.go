@@ -9,6 +9,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
+// maxRetainedArenaBytes keeps one large query from inflating a pooled Executor for good.
+const maxRetainedArenaBytes = 4 << 20
+
 // source tells how a row is proven.
 type source uint8
 
@@ -144,6 +147,9 @@ func (e *Executor) runQuery(plan *Plan, arguments, cursor []byte, reader trie.Re
 }
 
 func (e *Executor) reset(plan *Plan) {
+	if cap(e.arena) > maxRetainedArenaBytes {
+		e.arena = nil
+	}
 	e.plan, e.arena, e.extent = plan, e.arena[:0], extent{}
 	e.states = slices.Grow(e.states[:0], len(plan.nodes))[:len(plan.nodes)]
 	e.parameters = slices.Grow(e.parameters[:0], len(plan.parameters))[:len(plan.parameters)]

@@ -57,6 +57,7 @@ func TestInvalidTemplatesAreExplained(t *testing.T) {
 		where(`{"field":"topic","op":"absent"}`):                                                                         "no index serves",
 		where(`{"field":"owner","op":"absent"}`):                                                                         "takes an optional field",
 		where(`{"field":"owner","op":"like","value":"u"}`):                                                               `field "where[0]": op is "like"`,
+		where(strings.Repeat(`{"field":"id","op":"gt","value":""},`, 2) + `{"field":"id","op":"lt","value":"b"}`):        "more than 2 range",
 		where(`{"field":"owner"}`):                                                                                       "exactly one of",
 		where(`{"field":"owner","value":5}`):                                                                             "expected string",
 		where(`{"field":"owner","op":"in","value":[null]}`):                                                              "element 0 is null",
@@ -115,6 +116,17 @@ func TestExtremeLimitsAndOffsets(t *testing.T) {
 		0:                         {template: `{"collection":"follows"}`, offset: math.MaxUint64},
 	} {
 		checkEqual(t, "row count", f.read(r).Page().Len(), min(expected, query.MaxLimit))
+	}
+}
+
+func TestCostIsTheWorstCaseOfSeeksAndEntries(t *testing.T) {
+	f := newFixture(t, loadCommunitySchema(), nil)
+	for template, expected := range map[string]int{
+		`{"collection":"users","join":[{"name":"j","collection":"users"}]}`:                                1 + 100*(1+1+100),
+		`{"collection":"posts","limit":10,"where":[{"field":"hashtags","op":"in","value":["a","b","c"]}]}`: 3 + 10*3,
+		`{"collection":"users","limit":1,"exclude":[{"collection":"blocks"}]}`:                             4 + 30*(1+1+1),
+	} {
+		checkEqual(t, template, f.read(request{template: template}).Cost(), expected)
 	}
 }
 

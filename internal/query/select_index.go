@@ -10,6 +10,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
+// maxBoundCount allows a lower and an upper bound. The cost of a query does not count conditions.
+const maxBoundCount = 2
+
 // demand is what a node needs from an index.
 type demand struct {
 	equalities, bounds []*condition
@@ -77,6 +80,8 @@ func newDemand(n *node, definition *Node, conditions []*condition) (*demand, err
 			d.equalities = append(d.equalities, c)
 		case len(d.bounds) > 0 && d.bounds[0].target != c.target:
 			return nil, fmt.Errorf("found range conditions on %q and %q, expected them on one field", d.bounds[0].target.Name, c.target.Name)
+		case len(d.bounds) == maxBoundCount:
+			return nil, fmt.Errorf("field %q has more than %d range conditions", c.target.Name, maxBoundCount)
 		default:
 			d.bounds = append(d.bounds, c)
 		}
