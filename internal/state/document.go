@@ -92,6 +92,8 @@ type document struct {
 	primaryValue trie.Value
 	// stored is the document before the block, and current is the document so far.
 	stored, current version
+	// changedParts is the set of parts that differ between the two versions.
+	changedParts trie.PartMask
 	// tombstone is nil until requestTombstone.
 	tombstone         *document
 	isLoaded, isDirty bool
@@ -187,9 +189,15 @@ func (d *document) hasBodyChanged() bool { return !bytes.Equal(d.stored.body, d.
 // havePartsChanged reports whether a part from start to end, exclusive, differs between the stored
 // and the current version of d, whose parts are loaded.
 func (d *document) havePartsChanged(start, end int) bool {
-	return !slices.EqualFunc(d.stored.parts[start:end], d.current.parts[start:end], func(a, b trie.Part) bool {
-		return bytes.Equal(a.Data, b.Data)
-	})
+	return uint64(d.changedParts)&(1<<end-1<<start) != 0
+}
+
+// setPart sets a part of the current version of d, whose parts are loaded.
+func (d *document) setPart(index int, part trie.Part) {
+	d.current.parts[index] = part
+	if d.changedParts &^= 1 << index; !bytes.Equal(d.stored.parts[index].Data, part.Data) {
+		d.changedParts |= 1 << index
+	}
 }
 
 // loadDirtyParts fills the parts of both versions of each dirty document of c that lacks them. The
@@ -218,7 +226,7 @@ func (e *execution) loadDirtyParts(c *collection) {
 	}
 	for _, d := range documents {
 		if copy(d.current.parts, d.stored.parts); d.hasBodyChanged() {
-			d.current.parts[schema.BodyPart] = trie.NewPart(d.current.body)
+			d.setPart(schema.BodyPart, trie.NewPart(d.current.body))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
 // GetCountsTree returns the name of the Plain tree that holds an embedded count for the documents
@@ -27,10 +28,12 @@ func (e *execution) updateEmbedded() {
 		e.loadDirtyParts(c)
 	}
 	for _, change := range changes {
-		if part := &change.target.current.parts[change.embedded.Part]; change.embedded.IsCount {
-			part.Data = e.keepScratch(schema.AppendCount(e.scratch[:0], schema.DecodeCount(part.Data)+uint64(change.delta)))
+		target, partIndex := change.target, change.embedded.Part
+		if change.embedded.IsCount {
+			count := schema.DecodeCount(target.current.parts[partIndex].Data) + uint64(change.delta)
+			target.setPart(partIndex, trie.Part{Data: e.keepScratch(schema.AppendCount(e.scratch[:0], count))})
 		} else {
-			*part = change.source.current.parts[schema.BodyPart]
+			target.setPart(partIndex, change.source.current.parts[schema.BodyPart])
 		}
 	}
 	for _, c := range e.collections {
@@ -84,6 +87,9 @@ func (e *execution) loadEmbeddedOfAbsent(d *document) {
 // writeCountsOfAbsent maintains the tree of the count in part; see GetCountsTree.
 func (e *execution) writeCountsOfAbsent(c *collection, part int, treeName string) {
 	for _, d := range c.dirty {
+		if d.stored.body != nil && d.current.body != nil {
+			continue
+		}
 		var stored, current []byte
 		if d.stored.body == nil {
 			stored = d.stored.parts[part].Data

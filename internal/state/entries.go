@@ -30,7 +30,7 @@ func (e *execution) writeIndexEntries() {
 			continue
 		}
 		for _, index := range c.Indexes {
-			writer := &entryWriter{index: index, tree: e.batch.Tree(index.Tree, index.Kind)}
+			writer := newEntryWriter(index, e.batch)
 			writers.Go(func() {
 				for _, d := range c.dirty {
 					writer.writeEntries(d)
@@ -43,10 +43,22 @@ func (e *execution) writeIndexEntries() {
 
 // entryWriter writes the changes of one index. It only reads the documents.
 type entryWriter struct {
-	index                   *schema.Index
-	tree                    *storage.BatchTree
+	index *schema.Index
+	tree  *storage.BatchTree
+	// keyParts is the set of parts on which the keys depend.
+	keyParts                trie.PartMask
 	storedKeys, currentKeys keyBuilder
 	value                   trie.Value
+}
+
+func newEntryWriter(index *schema.Index, batch *storage.Batch) *entryWriter {
+	w := &entryWriter{index: index, tree: batch.Tree(index.Tree, index.Kind), keyParts: 1 << schema.BodyPart}
+	for _, column := range index.Columns {
+		if column.Count != nil {
+			w.keyParts |= 1 << column.Count.Part
+		}
+	}
+	return w
 }
 
 func (w *entryWriter) writeEntries(d *document) {
@@ -65,9 +77,11 @@ func (w *entryWriter) writeEntries(d *document) {
 		return
 	}
 	currentKeys := w.currentKeys.buildKeys(index, &d.current)
-	for _, key := range w.storedKeys.buildKeys(index, &d.stored) {
-		if _, isKept := slices.BinarySearchFunc(currentKeys, key, bytes.Compare); !isKept {
-			w.tree.Delete(key)
+	if d.changedParts&w.keyParts != 0 {
+		for _, key := range w.storedKeys.buildKeys(index, &d.stored) {
+			if _, isKept := slices.BinarySearchFunc(currentKeys, key, bytes.Compare); !isKept {
+				w.tree.Delete(key)
+			}
 		}
 	}
 	for _, key := range currentKeys {

@@ -26,12 +26,12 @@ func (e *execution) updatePins() {
 
 func (e *execution) updatePin(p *pin) {
 	for _, d := range p.source.dirty {
-		if d.hasBodyChanged() || p.Parent != nil && d.havePartsChanged(p.source.corePartCount, p.Parent.Part+1) {
+		if d.havePartsChanged(0, 1) || p.Parent != nil && d.havePartsChanged(p.source.corePartCount, p.Parent.Part+1) {
 			e.moveReferrer(p, d)
 		}
 	}
 	for _, d := range p.target.dirty {
-		if d.hasBodyChanged() || d.current.body != nil && d.havePartsChanged(1, p.target.corePartCount) {
+		if d.havePartsChanged(0, 1) || d.current.body != nil && d.havePartsChanged(1, p.target.corePartCount) {
 			e.getChangedReferrers(p, d.key).hasTargetChanged = true
 		}
 	}
@@ -49,27 +49,25 @@ func (e *execution) updatePin(p *pin) {
 	}
 	e.loadDirtyParts(p.source)
 	for _, change := range changes {
-		copyTarget(p.getParts(change.referrer), change.target)
+		p.setTarget(change.referrer, change.target)
 	}
 }
 
-// getParts returns the current parts of this path in d: the target's body and its embedded values.
-func (p *pin) getParts(d *document) []trie.Part {
-	return d.current.parts[p.Part : p.Part+p.target.corePartCount]
-}
-
-// copyTarget sets the parts of a pin to those of target, or clears them if target is nil.
-func copyTarget(parts []trie.Part, target *document) {
-	switch clear(parts); {
+// setTarget makes d pin target along p, or stop pinning if target is nil.
+func (p *pin) setTarget(d, target *document) {
+	var buffer [trie.MaxPartCount]trie.Part
+	parts := buffer[:]
+	switch {
 	case target == nil:
 	case target.current.body == nil:
 		parts[0].Data = []byte(schema.AbsentPin)
 	case target.isDirty:
-		copy(parts, target.current.parts)
+		parts = target.current.parts
 	default:
-		for index, value := 0, target.primaryValue; index < len(parts) && len(value) > 0; index++ {
-			parts[index], value = value.Cut()
-		}
+		target.primaryValue.AppendParts(parts[:0])
+	}
+	for index, part := range parts[:p.target.corePartCount] {
+		d.setPart(p.Part+index, part)
 	}
 }
 
@@ -80,7 +78,7 @@ func (e *execution) moveReferrer(p *pin, d *document) {
 	if bytes.Equal(storedKey, currentKey) {
 		return
 	}
-	clear(p.getParts(d))
+	p.setTarget(d, nil)
 	if storedKey != nil {
 		r := e.getChangedReferrers(p, storedTarget)
 		r.removed = append(r.removed, storedKey)
