@@ -14,14 +14,13 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-// loadSocialSchema returns the bundled schema with a join index whose pins the named indexes carry.
+// loadSocialSchema returns the bundled schema with other settings for the pins of posts.
 func loadSocialSchema(pinLimit int, pinIndexes ...string) *schema.Schema {
 	definition := must(schema.Parse([]byte(socialschema.JSON))).CopyDefinition()
-	posts := &definition.Collections[1]
-	posts.Embedded = []schema.EmbeddedDefinition{{Name: "like_count", Count: "likes", By: "post"}, {Name: "moderation", Record: "moderation"}}
-	posts.Pins = &schema.PinsDefinition{OrderBy: "created_at", Indexes: pinIndexes}
-	for _, path := range []string{"owner", "quote", "quote.owner"} {
-		posts.Pins.Paths = append(posts.Pins.Paths, schema.PinDefinition{Path: path, PinLimit: pinLimit})
+	pins := definition.Collections[1].Pins
+	pins.Indexes = pinIndexes
+	for index := range pins.Paths {
+		pins.Paths[index].PinLimit = pinLimit
 	}
 	return must(schema.Compile(definition))
 }
