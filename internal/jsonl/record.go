@@ -50,8 +50,8 @@ func ParseObject(data []byte) (map[string]json.RawMessage, error) {
 	if token, _ := decoder.Token(); token != json.Delim('}') {
 		return nil, errors.New("invalid JSON: the object does not end with }")
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("data follows the object")
+	if rest := data[decoder.InputOffset():]; len(bytes.TrimSpace(rest)) > 0 {
+		return nil, fmt.Errorf("data follows the object: %.16q; expected one object, or one on each line that ends with LF or CRLF", rest)
 	}
 	return values, nil
 }
