@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/consensus"
 	"github.com/proofjoin/proofjoin/internal/storage"
 )
 
@@ -21,6 +24,8 @@ type checkpointer struct {
 	requests chan struct{}
 	// height is that of the last checkpoint.
 	height atomic.Uint64
+	// stored describes the last checkpoint, without a snapshot or a schema. It is nil if that has no certificate.
+	stored atomic.Pointer[Root]
 	leases leaseTable
 
 	// mutex serializes checkpoints, whose heights must ascend, and guards isClosed.
@@ -85,13 +90,13 @@ func (c *checkpointer) setReason(reason string) {
 	}
 }
 
-// saveNewest prefers a certified root, which keeps the later ones available to leases. A replica
-// that replays its log has none, and saves the newest executed root.
+// saveNewest saves the newest certified root. An uncertified one cannot be the source of a state sync
+// or a backup, which may be what restores the quorum, so it is saved only to free memory.
 func (c *checkpointer) saveNewest() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	root := c.pipeline.publisher.getCertified()
-	if root == nil || root.Header.Height <= c.height.Load() {
+	if (root == nil || root.Header.Height <= c.height.Load()) && c.pipeline.store.NeedsCheckpoint() {
 		root = c.pipeline.latest.Load()
 	}
 	if root == nil {
@@ -115,9 +120,18 @@ func (c *checkpointer) saveLocked(root *Root) error {
 		return err
 	}
 	c.height.Store(root.Header.Height)
+	c.setStored(root.certificate, root.position, root.chain)
 	c.pipeline.node.ReportCheckpoint(root.position)
 	c.pipeline.replica.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())
 	return nil
+}
+
+func (c *checkpointer) setStored(proof *certificate.Certificate, position consensus.Position, chain *checkpoint.Chain) {
+	if proof == nil {
+		c.stored.Store(nil)
+		return
+	}
+	c.stored.Store((&Root{Header: proof.Header, position: position, chain: chain}).withCertificate(proof))
 }
 
 // close ends the leases, after an optional last checkpoint.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/statesync"
 	"github.com/proofjoin/proofjoin/internal/storage"
 )
@@ -136,11 +137,44 @@ func (c *checkpointer) acquireLease(selector *api.RootSelector, maxCount int) (*
 	if err := c.saveLocked(root); err != nil {
 		return nil, err
 	}
+	return c.leaseLocked(*root)
+}
+
+// acquireCopyLease leases the root at height, or the newest if height is 0, for a state sync or a
+// backup. A replica that does not serve offers its last checkpoint: after a restart it serves only
+// once a quorum is back, and that may take this copy.
+func (c *checkpointer) acquireCopyLease(height uint64) (*lease, error) {
+	r := c.pipeline.replica
+	if r.GetNewestRoot() != nil {
+		return c.acquireLease(&api.RootSelector{Height: height}, maxLeaseCount)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stored := c.stored.Load()
+	if stored != nil && height == 0 {
+		height = stored.Header.Height
+	}
+	if held := c.leases.findAtHeight(height); held != nil {
+		return held, nil
+	}
+	if c.isClosed || stored == nil || stored.Header.Height != height || c.leases.getCount() >= maxLeaseCount {
+		return nil, r.refuseAsUnavailable()
+	}
+	return c.leaseLocked(*stored)
+}
+
+// leaseLocked leases the last checkpoint, which is that of leased.
+func (c *checkpointer) leaseLocked(leased Root) (*lease, error) {
 	view, err := c.pipeline.store.OpenView()
 	if err != nil {
 		return nil, err
 	}
-	leased := *root
+	if leased.Schema == nil {
+		if leased.Schema, err = state.LoadSchema(view.Snapshot()); err != nil {
+			view.Close()
+			return nil, err
+		}
+	}
 	leased.Snapshot = view.Snapshot()
 	return c.leases.add(&leased, view), nil
 }
@@ -148,6 +182,9 @@ func (c *checkpointer) acquireLease(selector *api.RootSelector, maxCount int) (*
 // GetCertifiedHeight implements statesync.Source.
 func (r *Replica) GetCertifiedHeight() (uint64, error) {
 	root := r.GetNewestRoot()
+	if p := r.pipeline.Load(); root == nil && p != nil {
+		root = p.checkpointer.stored.Load()
+	}
 	if root == nil {
 		return 0, r.refuseAsUnavailable()
 	}
@@ -160,7 +197,7 @@ func (r *Replica) RetainCheckpoint(_ context.Context, height uint64) (statesync.
 	if p == nil {
 		return statesync.Checkpoint{}, r.refuseAsUnavailable()
 	}
-	held, err := p.checkpointer.acquireLease(&api.RootSelector{Height: height}, maxLeaseCount)
+	held, err := p.checkpointer.acquireCopyLease(height)
 	if err != nil {
 		return statesync.Checkpoint{}, err
 	}
@@ -174,7 +211,7 @@ func (r *Replica) PrepareBackup() (func(io.Writer) error, error) {
 	if p == nil {
 		return nil, r.refuseAsUnavailable()
 	}
-	held, err := p.checkpointer.acquireLease(&api.RootSelector{}, maxLeaseCount)
+	held, err := p.checkpointer.acquireCopyLease(0)
 	if err != nil {
 		return nil, err
 	}

@@ -98,6 +98,7 @@ func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeli
 		return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
 	}
 	p.initialChain = p.chain
+	p.checkpointer.setStored(store.metadata.Certificate, p.position, p.chain)
 	if p.machine, err = state.NewMachine(p.store, state.Options{ChangeMembership: roster.Genesis.AppendChange}); err != nil {
 		return nil, err
 	}
