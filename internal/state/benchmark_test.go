@@ -40,8 +40,9 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// openDataset returns a fixture on the loaded dataset. It writes no checkpoint, so the directory can be reused.
-func openDataset(b *testing.B, dataset *workload.Dataset) *fixture {
+// openDataset returns a fixture on the documents that listShards returns, which name identifies. It
+// writes no checkpoint, so the directory can be reused.
+func openDataset(b *testing.B, name string, listShards func(*schema.Schema) ([]bulkload.Shard, error)) *fixture {
 	schemaText, err := []byte(socialschema.JSON), error(nil)
 	if *benchmarkSchema != "" {
 		if schemaText, err = os.ReadFile(*benchmarkSchema); err != nil {
@@ -49,9 +50,9 @@ func openDataset(b *testing.B, dataset *workload.Dataset) *fixture {
 		}
 	}
 	s := parseSchema(b, string(schemaText))
-	directory := filepath.Join(cmp.Or(*benchmarkData, b.TempDir()), fmt.Sprintf("%x-%s-%v", s.Hash[:4], dataset.Spec.Name, dataset.Scale))
+	directory := filepath.Join(cmp.Or(*benchmarkData, b.TempDir()), fmt.Sprintf("%x-%s", s.Hash[:4], name))
 	if _, err := os.Stat(directory); err != nil {
-		shards, err := dataset.Genesis(s, deriveKey(write.AdminAccount))
+		shards, err := listShards(s)
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -154,7 +155,10 @@ func BenchmarkExecute(b *testing.B) {
 			if err != nil {
 				b.Fatal(err)
 			}
-			measureBlocks(b, openDataset(b, dataset), dataset)
+			f := openDataset(b, fmt.Sprint(spec.Name, "-", dataset.Scale), func(s *schema.Schema) ([]bulkload.Shard, error) {
+				return dataset.Genesis(s, deriveKey(write.AdminAccount))
+			})
+			measureBlocks(b, f, dataset)
 		})
 	}
 }
@@ -189,6 +193,39 @@ func (f *fixture) executeUnverified(block state.Block) {
 		if outcome.Result.Status != write.Applied {
 			f.Fatalf("status is %v (%v), expected applied", outcome.Result.Status, outcome.Reason)
 		}
+	}
+}
+
+// BenchmarkHotTarget executes blocks of one write on a profile and a post that every post refers to.
+func BenchmarkHotTarget(b *testing.B) {
+	for _, postCount := range []int{1000, 1_000_000} {
+		b.Run(fmt.Sprint("referrers=", postCount), func(b *testing.B) {
+			f := openDataset(b, fmt.Sprint("hot-", postCount), func(s *schema.Schema) ([]bulkload.Shard, error) {
+				return []bulkload.Shard{func(yield func(schema.Document, error) bool) {
+					for number := range postCount {
+						post := fields{"id": fmt.Sprint(number), "owner": "ann", "topic": "t", "text": "", "quote": "0", "created_at": time.Unix(int64(number), 0)}
+						if !yield(s.Encode(schema.Record{Collection: "posts", Fields: post})) {
+							return
+						}
+					}
+				}}, nil
+			})
+			measureWrite := func(name string, newOperation func(text string) write.Operation) {
+				b.Run(name, func(b *testing.B) {
+					for b.Loop() {
+						f.expectStatus(write.Applied, write.AdminAccount, newOperation(fmt.Sprint(f.height)))
+					}
+				})
+			}
+			measureWrite("edit-profile", func(text string) write.Operation {
+				return f.newPut("profiles", fields{"id": "ann", "owner": "ann", "name": text, "bio": ""})
+			})
+			measureWrite("like", func(text string) write.Operation { return f.newLike(text, "0") })
+			// A post can be deleted only once.
+			start := time.Now()
+			f.expectStatus(write.Applied, write.AdminAccount, newKeyOperation(write.Delete, "posts", "0"))
+			b.Logf("deleting the quoted post took %v", time.Since(start))
+		})
 	}
 }
 

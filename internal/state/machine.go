@@ -102,7 +102,7 @@ func (m *Machine) GetSchema() *schema.Schema { return m.schema }
 // failed, and the replica must stop.
 func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed) (*storage.Snapshot, *Effects, error) {
 	e := newExecution(m, height, timestamp, len(writes))
-	defer e.workspace.reset()
+	defer m.workspace.reset()
 	e.prefetchWrites(writes)
 	for position, signed := range writes {
 		e.effects.Outcomes[position] = e.executeWrite(position, signed)
