@@ -15,6 +15,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/freshness"
 	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/write"
 )
 
@@ -59,6 +60,9 @@ type Options struct {
 	// is within the freshness bound, which saves the pairing of each new block, about 1 ms. It is off
 	// because answers get seconds older. Turn it on for a slow device. See journal/client-clock.md.
 	PreferVerifiedRoot bool
+	// ExpectedSchema is the schema that the app was built for, as JSON. If it is the cluster's, the
+	// first response proves its hash instead of carrying it. It is never used unproven.
+	ExpectedSchema []byte
 	// Clock replaces the system's clocks in decisions about freshness and expiry, but not in timeouts.
 	Clock Clock
 	// Transport replaces the client's own HTTP transport. TLSConfig configures the latter.
@@ -78,6 +82,7 @@ type Client struct {
 	trust               *trustStore
 	time                freshness.Estimator
 	schema              atomic.Pointer[schemaCache]
+	expectedSchema      *schema.Schema
 	plans               query.Cache
 	batcher             writeBatcher
 	clockTask           backgroundTask
@@ -116,6 +121,11 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	}
 	client := &Client{options: options, trust: newTrustStore(cluster.ClusterID, signers)}
 	client.batcher.client = client
+	if options.ExpectedSchema != nil {
+		if client.expectedSchema, err = schema.Parse(options.ExpectedSchema); err != nil {
+			return nil, fmt.Errorf("ExpectedSchema: %w", err)
+		}
+	}
 	config := failover.Config{
 		Endpoints: options.Endpoints, ActiveCount: options.ActiveEndpoints, Transport: options.Transport,
 		MinHedgeDelay: minReadHedgeDelay, MaxAttempts: options.MaxAttempts,

@@ -128,6 +128,8 @@ func (a *readAttempt) encodeRequest() []byte {
 	root.KnownHeight = getHeight(a.known)
 	if a.cached != nil {
 		a.request.SchemaHash = a.cached.schema.Hash
+	} else if expected := a.client.expectedSchema; expected != nil {
+		a.request.SchemaHash = expected.Hash
 	}
 	const fixedBytes = 96
 	return a.request.Append(make([]byte, 0, fixedBytes+len(a.request.Template)+len(a.request.Arguments)+len(a.request.Cursor)))

@@ -119,6 +119,20 @@ func TestClientFollowsASchemaChange(t *testing.T) {
 	})
 }
 
+func TestExpectedSchemaSavesItsTransferOnlyIfItIsTheClusters(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Ada"))
+		// Under the other schema, the name would read as the empty bio.
+		other := strings.NewReplacer(`"name": "name"`, `"name": "bio"`, `"name": "bio"`, `"name": "name"`).Replace(socialschema.JSON)
+		for expected, isSent := range map[string]bool{socialschema.JSON: false, other: true} {
+			info := requireName(t, cluster.openSession(proofjoin.Options{ExpectedSchema: []byte(expected)}), "Ada")
+			if (info.ResponseBytes > len(cluster.getBlock(0).schema.JSON)) != isSent {
+				t.Errorf("the response has %d bytes, expected it to hold the schema: %t", info.ResponseBytes, isSent)
+			}
+		}
+	})
+}
+
 // Every byte of a response is signed, hashed or checked, the first one and the certificate included.
 func TestEveryChangedOrTruncatedResponseFails(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {

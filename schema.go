@@ -29,13 +29,15 @@ func (c *Client) resolveSchema(proof *trie.Proof, cached *schemaCache, height ui
 			return candidate, nil
 		}
 	}
-	entries, err := proof.Lookup(nil, schema.Tree, [][]byte{key}, 1)
-	if err != nil {
-		return nil, rejectResponse(err)
-	}
-	parsed, err := schema.Parse(bytes.Clone(entries[0].GetPart(0)))
-	if err != nil {
-		return nil, fmt.Errorf("%w: the cluster's certified schema: %w", ErrUpgradeRequired, err)
+	parsed := c.expectedSchema
+	if parsed == nil || parsed.Hash != hash {
+		entries, err := proof.Lookup(nil, schema.Tree, [][]byte{key}, 1)
+		if err != nil {
+			return nil, rejectResponse(err)
+		}
+		if parsed, err = schema.Parse(bytes.Clone(entries[0].GetPart(0))); err != nil {
+			return nil, fmt.Errorf("%w: the cluster's certified schema: %w", ErrUpgradeRequired, err)
+		}
 	}
 	resolved := &schemaCache{schema: parsed, height: height}
 	storeIfNewer(&c.schema, resolved, func(cache *schemaCache) uint64 { return cache.height })

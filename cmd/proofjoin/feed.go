@@ -9,6 +9,7 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/terminal"
 	"github.com/proofjoin/proofjoin/social"
+	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 func newFeedCommand() *cobra.Command {
@@ -38,6 +39,7 @@ func newFeedCommand() *cobra.Command {
 		},
 	}
 	read.register(command)
+	read.options.ExpectedSchema = []byte(socialschema.JSON)
 	flags := command.Flags()
 	flags.StringVar(&feedQuery.Topic, "topic", "", "show the posts of this topic")
 	flags.StringVar(&feedQuery.Author, "author", "", "show the posts of this user")

@@ -78,5 +78,5 @@ const (
 	MembersPath = "/v1/members"
 )
 
-// BackupPath, which only the admin address serves, answers a GET with a backup of the newest root.
+// BackupPath answers a GET with a backup of the newest root. Only the admin address serves it.
 const BackupPath = "/backup"

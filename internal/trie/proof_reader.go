@@ -216,11 +216,11 @@ func (p *Proof) Select(tree string, r Range, descending bool, offset uint64) ([]
 
 // TreeStatistics describes the part of a proof that covers one tree.
 type TreeStatistics struct {
-	Name string
+	Name string `json:"name"`
 	// Bytes includes the parts that the tree is the first to send.
-	Bytes       int
-	LeafCount   int
-	PrunedCount int
+	Bytes       int `json:"bytes"`
+	LeafCount   int `json:"leaf_count"`
+	PrunedCount int `json:"pruned_count"`
 }
 
 // GetStatistics describes each tree of a verified proof, in name order.
