@@ -3,9 +3,12 @@ package query_test
 import (
 	"crypto/ed25519"
 	"flag"
+	"slices"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/reference"
+	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/storage"
 	"github.com/proofjoin/proofjoin/internal/trie"
 	"github.com/proofjoin/proofjoin/internal/workload"
@@ -38,62 +41,156 @@ func (r *recordedReader) Lookup(destination []trie.Entry, tree string, keys [][]
 
 func (r *recordedReader) Include(string, [][]byte, trie.PartMask) error { return nil }
 
-// BenchmarkFeed measures first pages of the bundled workload, with the join index. "executor" is the
-// server's executor alone, "server" adds the reads and the proof, and "client" is the executor on a
-// verified proof. All but "server" repeat each feed 8 times, as a feed's bytes are in the CPU cache then.
+// joinIndexOption changes the bundled schema's collections of posts and likes.
+type joinIndexOption struct {
+	name string
+	edit func(posts, likes *schema.CollectionDefinition)
+}
+
+func listJoinIndexOptions() []joinIndexOption {
+	type collection = schema.CollectionDefinition
+	setPins := func(ownerLimit, quoteLimit int, indexes ...string) func(posts, likes *collection) {
+		return func(posts, _ *collection) {
+			posts.Pins.Indexes = indexes
+			posts.Pins.Paths = []schema.PinDefinition{{Path: "owner", PinLimit: ownerLimit}, {Path: "quote", PinLimit: quoteLimit}, {Path: "quote.owner", PinLimit: quoteLimit}}
+		}
+	}
+	return []joinIndexOption{
+		{"bundled", func(_, _ *collection) {}},
+		{"none", func(posts, _ *collection) { posts.Embedded, posts.Pins = nil, nil }},
+		{"embedded", func(posts, _ *collection) { posts.Pins = nil }},
+		{"pins_4", setPins(4, 4, "by_topic", "by_owner")},
+		{"pins_16", setPins(16, 16, "by_topic", "by_owner")},
+		{"pins_64", setPins(64, 64, "by_topic", "by_owner")},
+		{"owner_64_quote_4", setPins(64, 4, "by_topic", "by_owner")},
+		{"topic_only", setPins(16, 16, "by_topic")},
+		{"with_primary", setPins(16, 16, "primary", "by_topic", "by_owner")},
+		{"likes_pin_posts", func(posts, likes *collection) {
+			setPins(16, 16, "by_topic", "by_owner")(posts, likes)
+			likes.Pins = &schema.PinsDefinition{OrderBy: "created_at", Indexes: []string{"by_owner"}, Paths: []schema.PinDefinition{
+				{Path: "post", PinLimit: 16}, {Path: "post.owner", PinLimit: 16},
+			}}
+		}},
+	}
+}
+
+// BenchmarkFeed measures the sessions of the bundled workload, without live writes, for each option.
 func BenchmarkFeed(b *testing.B) {
-	const feedCount = 512
-	s, dataset := loadSocialSchema(16, "by_topic", "by_owner"), must(workload.NewDataset(workload.Default(), *workloadScale))
-	snapshot := loadSnapshot(b, s, must(dataset.Genesis(s, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))))
-	type feed struct {
-		plan      *query.Plan
-		arguments []byte
-		proof     trie.Proof
-		recorded  recordedReader
-	}
-	var (
-		executor   query.Executor
-		prover     storage.Prover
-		cache      query.Cache
-		response   []byte
-		proofBytes int
-	)
-	prove := func(f *feed, reader trie.Reader) {
-		if err := executor.Prove(f.plan, f.arguments, nil, reader); err != nil {
-			b.Fatal(err)
-		}
-	}
-	feeds, reads := make([]feed, feedCount), dataset.NewReads(workload.Process{Count: 1})
-	for index := range feeds {
-		drawn, f := reads.DrawSession(0).Query(), &feeds[index]
-		f.plan = must(cache.GetPlan(s, socialschema.GetFeedTemplate(socialschema.Timeline(drawn.Kind), false)))
-		f.arguments = must(request{parameters: fields{"subject": drawn.Subject, "viewer": drawn.Viewer}}.encodeArguments())
-		prover.Reset(snapshot)
-		prove(f, &prover)
-		data := must(prover.AppendProof(nil))
-		if err := f.proof.Verify(data, snapshot.Root()); err != nil {
-			b.Fatal(err)
-		}
-		f.recorded.Reader = &f.proof
-		proofBytes += len(data) - must(executor.Execute(f.plan, f.arguments, nil, &f.proof)).CountDocumentBytes()
-	}
-	measure := func(name string, repeatCount int, run func(f *feed)) {
-		b.Run(name, func(b *testing.B) {
-			for iteration := 0; b.Loop(); iteration++ {
-				run(&feeds[iteration/repeatCount%feedCount])
-			}
-			b.ReportMetric(float64(proofBytes)/feedCount, "proof-bytes")
+	dataset := must(workload.NewDataset(workload.Default(), *workloadScale))
+	for _, option := range listJoinIndexOptions() {
+		b.Run(option.name, func(b *testing.B) {
+			definition := must(schema.Parse([]byte(socialschema.JSON))).CopyDefinition()
+			option.edit(&definition.Collections[1], &definition.Collections[2])
+			s := must(schema.Compile(definition))
+			bench := &feedBenchmark{snapshot: loadSnapshot(b, s, must(dataset.Genesis(s, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))))}
+			bench.drawFeeds(s, dataset.NewReads(workload.Process{Count: 1}))
+			b.Run("prove", bench.measureProver)
+			b.Run("verify", bench.measureVerifier)
+			b.Run("executor", bench.measureExecutor)
 		})
 	}
-	measure("executor", 8, func(f *feed) {
-		f.recorded.next = 0
-		prove(f, &f.recorded)
-	})
-	measure("server", 1, func(f *feed) {
-		prover.Reset(snapshot)
-		prove(f, &prover)
-		response = must(prover.AppendProof(response[:0]))
-	})
-	measure("client", 8, func(f *feed) { must(executor.Execute(f.plan, f.arguments, nil, &f.proof)) })
-	measure("client_with_document_bytes", 8, func(f *feed) { must(executor.Execute(f.plan, f.arguments, nil, &f.proof)).CountDocumentBytes() })
+}
+
+type feedBenchmark struct {
+	snapshot *storage.Snapshot
+	feeds    []drawnFeed
+	executor query.Executor
+	prover   storage.Prover
+	proof    trie.Proof
+}
+
+type drawnFeed struct {
+	kind                        reference.PageKind
+	plan                        *query.Plan
+	arguments, cursor, response []byte
+	proofBytes                  int
+}
+
+func (m *feedBenchmark) prove(destination []byte, f *drawnFeed) []byte {
+	m.prover.Reset(m.snapshot)
+	err := m.executor.Prove(f.plan, f.arguments, f.cursor, &m.prover)
+	return must(m.prover.AppendProof(must(destination, err)))
+}
+
+func (m *feedBenchmark) verify(f *drawnFeed) query.Result {
+	proof := must(&m.proof, m.proof.Verify(f.response, m.snapshot.Root()))
+	result := must(m.executor.Execute(f.plan, f.arguments, f.cursor, proof))
+	f.proofBytes = len(f.response) - result.CountDocumentBytes()
+	return result
+}
+
+func (m *feedBenchmark) drawFeeds(s *schema.Schema, reads *workload.Reads) {
+	const feedCount = 4000
+	var cache query.Cache
+	for len(m.feeds) < feedCount {
+		for next, continues := reads.DrawSession(0), true; continues; {
+			drawn := next.Query()
+			f := drawnFeed{kind: drawn.Kind, plan: must(cache.GetPlan(s, socialschema.GetFeedTemplate(socialschema.Timeline(drawn.Kind), false)))}
+			f.arguments = must(request{parameters: fields{"subject": drawn.Subject, "viewer": drawn.Viewer}}.encodeArguments())
+			if before := drawn.Before; before != nil {
+				f.cursor = query.NewCursor(schema.String.AppendComponent(schema.AppendInt(nil, before.Time), schema.NewString(before.PostID)))
+			}
+			f.response = m.prove(nil, &f)
+			page, idField := m.verify(&f).Page(), "id"
+			if drawn.Kind == reference.LikedPosts {
+				idField = "post"
+			}
+			var position workload.Position
+			if last := page.At(page.Len() - 1); last.Exists() {
+				position = workload.Position{Time: last.GetInt("created_at"), Post: workload.ParsePostID(last.GetString(idField))}
+			}
+			m.feeds = append(m.feeds, f)
+			next, continues = reads.DrawNextRequest(next, page.Len(), position)
+		}
+	}
+}
+
+func (m *feedBenchmark) measureProver(b *testing.B) {
+	var response []byte
+	for iteration := 0; b.Loop(); iteration++ {
+		response = m.prove(response[:0], &m.feeds[iteration%len(m.feeds)])
+	}
+}
+
+func (m *feedBenchmark) measureVerifier(b *testing.B) {
+	for iteration := 0; b.Loop(); iteration++ {
+		m.verify(&m.feeds[iteration%len(m.feeds)])
+	}
+	var proofSizes []int
+	samples := map[string][]int{}
+	for _, f := range m.feeds {
+		proofSizes = append(proofSizes, f.proofBytes)
+		for name, size := range map[string]int{"response": len(f.response), "proof": f.proofBytes, f.kind.String(): f.proofBytes} {
+			samples[name] = append(samples[name], size)
+		}
+	}
+	for name, sizes := range samples {
+		total := 0
+		for _, size := range sizes {
+			total += size
+		}
+		b.ReportMetric(float64(total/len(sizes)), name+"-mean-B")
+	}
+	slices.Sort(proofSizes)
+	b.ReportMetric(float64(proofSizes[len(proofSizes)/2]), "proof-median-B")
+	b.ReportMetric(float64(proofSizes[len(proofSizes)*99/100]), "proof-p99-B")
+}
+
+// measureExecutor times the server's executor without its reads. It repeats each feed 8 times,
+// because a feed's entries are in the CPU cache once they have been read.
+func (m *feedBenchmark) measureExecutor(b *testing.B) {
+	readers := make([]recordedReader, 128)
+	run := func(index int) {
+		f, reader := &m.feeds[index], &readers[index]
+		reader.next = 0
+		must(f, m.executor.Prove(f.plan, f.arguments, f.cursor, reader))
+	}
+	m.prover.Reset(m.snapshot)
+	for index := range readers {
+		readers[index].Reader = &m.prover
+		run(index)
+	}
+	for iteration := 0; b.Loop(); iteration++ {
+		run(iteration / 8 % len(readers))
+	}
 }

@@ -17,7 +17,7 @@ var documentCount = flag.Int("documents", 10_000, "approximate number of documen
 func loadSnapshot(b *testing.B, s *schema.Schema, shards []bulkload.Shard) *storage.Snapshot {
 	directory := b.TempDir()
 	b.Logf("loaded %d documents", must(bulkload.Load(b.Context(), directory, s, shards, bulkload.Options{})).DocumentCount)
-	store := must(storage.Open(directory, storage.Options{}))
+	store := must(storage.Open(directory, storage.Options{CacheBytes: 4 << 30}))
 	b.Cleanup(func() { store.Close() })
 	return store.Latest()
 }
