@@ -26,7 +26,7 @@ type Settings struct {
 	// the log replay after a crash. Default: 5 s.
 	CheckpointInterval Duration `json:"checkpoint_interval,omitzero"`
 	// SnapshotRetention is how long a certified height stays available to
-	// requests that name it, unless old heights exceed an eighth of Memory. Default: 60 s.
+	// requests that name it, unless old heights exceed a sixteenth of Memory. Default: 60 s.
 	SnapshotRetention Duration `json:"snapshot_retention,omitzero"`
 	// LogRetention is how much of the log before the last checkpoint stays available to lagging
 	// replicas, which otherwise need a state sync. Default: 60 s.

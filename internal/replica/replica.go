@@ -120,7 +120,7 @@ func New(options Options) (*Replica, error) {
 // The shares of config.Settings.Memory. The rest is headroom for the garbage collector.
 const (
 	cacheMemoryDivisor  = 2
-	windowMemoryDivisor = 8
+	windowMemoryDivisor = 16
 )
 
 func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (*relay.Network, error) {

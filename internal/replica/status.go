@@ -28,13 +28,19 @@ func (r *Replica) CheckReady() error {
 	return nil
 }
 
-// GetExecutionLag returns the block time by which execution is behind the committed log.
+// GetExecutionLag returns the block time by which execution is behind the committed log. It does
+// not count the one block that is normally in progress, so it does not depend on the block interval.
 func (r *Replica) GetExecutionLag() time.Duration {
 	p := r.pipeline.Load()
 	if p == nil || p.latest.Load() == nil {
 		return 0
 	}
-	return time.Duration(p.node.GetStatus().Timestamp-p.latest.Load().Header.Timestamp) * time.Microsecond
+	executed, committed := &p.latest.Load().Header, p.node.GetStatus()
+	if committed.Height <= executed.Height {
+		return 0
+	}
+	lag := time.UnixMicro(committed.Timestamp).Sub(executed.Time())
+	return lag - lag/time.Duration(committed.Height-executed.Height)
 }
 
 // GetStatus returns the status, without the fields that describe the process and the HTTP server.

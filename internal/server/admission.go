@@ -26,11 +26,11 @@ const (
 	dispatchPerProcessor = 32
 	// activePerProcessor limits the reads that execute at once, most of them waiting for the disk.
 	activePerProcessor = 128
-	// maxExecutionLag is the lag above which only minActiveLimit reads, or one for each four
-	// processors, execute at once. The probe does not see a contention for the disk, or for cores that
-	// other processes use. The leader keeps a quorum below this lag, so heavy writes alone do not reach it.
-	maxExecutionLag = 1500 * time.Millisecond
-	minActiveLimit  = 4
+	// Above mildLag of execution, one read for each processor executes at once, so that execution never
+	// queues behind reads. Above severeLag, a quarter of that does, and at least minActiveLimit.
+	mildLag        = 300 * time.Millisecond
+	severeLag      = time.Second
+	minActiveLimit = 2
 )
 
 // admission gives reads a lower priority than all other work of the process.
@@ -39,10 +39,13 @@ const (
 // in front of the peers' messages too. So a probe measures the delay of that path. While it is
 // short, enter costs two atomic operations. When it is long, reads wait in an explicit queue, and a
 // batch is released only after each probe, that is, after everything else has had its turn.
+//
+// The probe does not see a contention for the disk or for cores that other processes use, nor the
+// many short waits of a block whose pages are on disk. So the lag of execution also starts the
+// queue, and reduces the number of reads that execute at once.
 type admission struct {
-	dispatchCount                   int
-	activeLimit, laggingActiveLimit int64
-	getExecutionLag                 func() time.Duration
+	processorCount  int
+	getExecutionLag func() time.Duration
 
 	isQueueing atomic.Bool
 	active     atomic.Int64
@@ -59,13 +62,18 @@ type queuedRead struct {
 }
 
 func newAdmission(getExecutionLag func() time.Duration) *admission {
-	processorCount := runtime.GOMAXPROCS(0)
-	return &admission{
-		dispatchCount:      dispatchPerProcessor * processorCount,
-		activeLimit:        int64(activePerProcessor * processorCount),
-		laggingActiveLimit: int64(max(processorCount/4, minActiveLimit)),
-		getExecutionLag:    getExecutionLag,
-		wake:               make(chan struct{}, 1),
+	return &admission{processorCount: runtime.GOMAXPROCS(0), getExecutionLag: getExecutionLag, wake: make(chan struct{}, 1)}
+}
+
+// getActiveLimit returns the number of reads that may execute at once while execution lags by lag.
+func (a *admission) getActiveLimit(lag time.Duration) int {
+	switch {
+	case lag > severeLag:
+		return max(a.processorCount/4, minActiveLimit)
+	case lag > mildLag:
+		return max(a.processorCount, minActiveLimit)
+	default:
+		return a.processorCount * activePerProcessor
 	}
 }
 
@@ -74,8 +82,8 @@ func (a *admission) tryEnter() bool {
 	if a.isQueueing.Load() {
 		return false
 	}
-	if a.active.Add(1) > a.activeLimit {
-		a.leave()
+	if a.active.Add(1) > int64(a.getActiveLimit(0)) {
+		a.active.Add(-1)
 		return false
 	}
 	return true
@@ -91,14 +99,23 @@ func (a *admission) waitToEnter() bool {
 	}
 	a.queue = append(a.queue, queuedRead{time.Now(), admitted})
 	a.mutex.Unlock()
+	a.wakeDispatcher()
+	return <-admitted
+}
+
+func (a *admission) leave() {
+	a.active.Add(-1)
+	if a.isQueueing.Load() {
+		a.wakeDispatcher()
+	}
+}
+
+func (a *admission) wakeDispatcher() {
 	select {
 	case a.wake <- struct{}{}:
 	default:
 	}
-	return <-admitted
 }
-
-func (a *admission) leave() { a.active.Add(-1) }
 
 func (a *admission) getQueueLength() int {
 	a.mutex.Lock()
@@ -121,17 +138,11 @@ func (a *admission) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		activeLimit, isLagging := a.activeLimit, a.getExecutionLag() > maxExecutionLag
-		if isLagging {
-			activeLimit = a.laggingActiveLimit
-		}
-		releasedCount, queuedCount := a.dispatch(time.Now(), activeLimit)
-		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay || isLagging)
-		switch {
-		case releasedCount > 0:
-		case queuedCount > 0:
-			time.Sleep(time.Millisecond) // Every slot is taken.
-		default:
+		lag := a.getExecutionLag()
+		activeLimit := a.getActiveLimit(lag)
+		releasedCount, queuedCount := a.dispatch(time.Now(), min(a.processorCount*dispatchPerProcessor, activeLimit-int(a.active.Load())))
+		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay || lag > mildLag)
+		if releasedCount == 0 {
 			select {
 			case <-a.wake:
 			case <-ticker.C:
@@ -141,15 +152,15 @@ func (a *admission) run(ctx context.Context) error {
 	return nil
 }
 
-// dispatch refuses the reads that have timed out and admits one batch of the others.
-func (a *admission) dispatch(now time.Time, activeLimit int64) (releasedCount, queuedCount int) {
+// dispatch refuses the reads that have timed out and admits at most maxCount of the others.
+func (a *admission) dispatch(now time.Time, maxCount int) (releasedCount, queuedCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for len(a.queue) > 0 && now.Sub(a.queue[0].arrival) >= queueTimeout {
 		a.queue[0].admitted <- false
 		a.queue = a.queue[1:]
 	}
-	releasedCount = min(len(a.queue), a.dispatchCount, int(activeLimit-a.active.Load()))
+	releasedCount = min(len(a.queue), maxCount)
 	if releasedCount <= 0 {
 		return 0, len(a.queue)
 	}

@@ -9,14 +9,14 @@ import (
 
 // describeDispatch queues reads of the given ages and dispatches once. It returns for each read
 // 'a' if it was admitted, 'r' if it was refused and '-' if it still waits.
-func describeDispatch(a *admission, ages ...time.Duration) string {
+func describeDispatch(a *admission, maxCount int, ages ...time.Duration) string {
 	now := time.Now()
 	var reads []queuedRead
 	for _, age := range ages {
 		reads = append(reads, queuedRead{now.Add(-age), make(chan bool, 1)})
 	}
 	a.queue = append(a.queue, reads...)
-	a.dispatch(now, a.activeLimit)
+	a.dispatch(now, maxCount)
 	var outcomes []byte
 	for _, read := range reads {
 		outcome := byte('-')
@@ -30,20 +30,18 @@ func describeDispatch(a *admission, ages ...time.Duration) string {
 
 func TestDispatchOrder(t *testing.T) {
 	for _, test := range []struct {
-		ages        []time.Duration
-		activeCount int64
-		expected    string
+		ages     []time.Duration
+		maxCount int
+		expected string
 	}{
-		{[]time.Duration{3, 2, 1}, 0, "aa-"},
-		{[]time.Duration{newestFirstDelay + 1, 2, 1}, 0, "-aa"},
-		{[]time.Duration{queueTimeout, 3, 2, 1}, 0, "raa-"},
-		{[]time.Duration{3, 2, 1}, 9, "a--"},
-		{[]time.Duration{queueTimeout, 1}, 11, "r-"},
+		{[]time.Duration{3, 2, 1}, 2, "aa-"},
+		{[]time.Duration{newestFirstDelay + 1, 2, 1}, 2, "-aa"},
+		{[]time.Duration{queueTimeout, 3, 2, 1}, 2, "raa-"},
+		{[]time.Duration{3, 2, 1}, 1, "a--"},
+		{[]time.Duration{queueTimeout, 1}, -1, "r-"},
 	} {
-		a := &admission{dispatchCount: 2, activeLimit: 10}
-		a.active.Store(test.activeCount)
-		if actual := describeDispatch(a, test.ages...); actual != test.expected {
-			t.Errorf("reads of ages %v with %d active: outcomes are %q, expected %q", test.ages, test.activeCount, actual, test.expected)
+		if actual := describeDispatch(&admission{}, test.maxCount, test.ages...); actual != test.expected {
+			t.Errorf("reads of ages %v with room for %d: outcomes are %q, expected %q", test.ages, test.maxCount, actual, test.expected)
 		}
 	}
 }
@@ -51,7 +49,7 @@ func TestDispatchOrder(t *testing.T) {
 func TestQueuedReadsAreAdmittedOrRefusedAndNeverLost(t *testing.T) {
 	// A lagging replica has the lower limit.
 	a := newAdmission(func() time.Duration { return time.Hour })
-	a.laggingActiveLimit = 1
+	a.processorCount = 1
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -59,19 +57,21 @@ func TestQueuedReadsAreAdmittedOrRefusedAndNeverLost(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	if !a.waitToEnter() {
-		t.Fatal("the first read was refused")
+	for range minActiveLimit {
+		if !a.waitToEnter() {
+			t.Fatal("a read within the limit was refused")
+		}
 	}
 	if a.waitToEnter() || a.tryEnter() {
-		t.Fatal("a second read was admitted beyond the limit of 1")
+		t.Fatal("a read was admitted beyond the limit")
 	}
 	a.leave()
 	if !a.waitToEnter() {
-		t.Fatal("a read was refused although none was active")
+		t.Fatal("a read was refused although one had left")
 	}
 	cancel()
 	running.Wait()
-	if a.waitToEnter() || a.active.Load() != 1 {
-		t.Errorf("after the end a read was admitted, or %d are active, expected 1", a.active.Load())
+	if a.waitToEnter() || a.active.Load() != minActiveLimit {
+		t.Errorf("after the end a read was admitted, or %d are active, expected %d", a.active.Load(), minActiveLimit)
 	}
 }

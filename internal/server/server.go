@@ -49,7 +49,7 @@ type server struct {
 	exchanges exchangePool
 	// schemaKeys holds the one key of the schema's tree.
 	schemaKeys [][]byte
-	// smallBodies holds buffers of type *[smallBodyBytes]byte.
+	// smallBodies holds buffers of type *[]byte.
 	smallBodies sync.Pool
 	// requestBudget counts the bytes of the large request bodies in memory.
 	requestBudget *semaphore.Weighted
@@ -70,7 +70,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 		exchanges: exchangePool{maxSendingBytes: budgetBytes}, requestBudget: semaphore.NewWeighted(max(budgetBytes, 2*api.MaxRequestBytes)),
 		schemaKeys: [][]byte{[]byte(schema.TreeKey)}, startTime: time.Now().UTC(),
 	}
-	s.smallBodies.New = func() any { return new([smallBodyBytes]byte) }
+	s.smallBodies.New = func() any { return new([]byte) }
 	for path, handle := range map[string]func(*fasthttp.RequestCtx, []byte) error{
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.ResultsPath: s.handleResults,
 		api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
@@ -148,9 +148,9 @@ func (s *server) allowOrigin(request *fasthttp.RequestCtx, origin []byte) {
 // handleRoute answers a request, and returns the code of its refusal or 0.
 func (s *server) handleRoute(request *fasthttp.RequestCtx, target *route) api.Code {
 	request.SetContentType(api.ContentType)
-	buffer := s.smallBodies.Get().(*[smallBodyBytes]byte)
+	buffer := s.smallBodies.Get().(*[]byte)
 	defer s.smallBodies.Put(buffer)
-	body, reservedBytes, err := s.readBody(request, buffer[:])
+	body, reservedBytes, err := s.readBody(request, buffer)
 	if err == nil {
 		err = target.handle(request, body)
 	}
@@ -166,18 +166,19 @@ func (s *server) handleRoute(request *fasthttp.RequestCtx, target *route) api.Co
 	return refusal.Code
 }
 
-// readBody returns the body, in buffer if it fits, and the bytes that it has reserved in the request
+// readBody returns the body, in buffer if it is small, and the bytes that it has reserved in the request
 // budget, also after an error.
-func (s *server) readBody(request *fasthttp.RequestCtx, buffer []byte) (body []byte, reservedBytes int64, err error) {
+func (s *server) readBody(request *fasthttp.RequestCtx, buffer *[]byte) (body []byte, reservedBytes int64, err error) {
 	length := request.Request.Header.ContentLength()
 	const chunkedLength = -1
 	switch {
 	case length != chunkedLength && length <= 0:
 		return nil, 0, nil
-	case length != chunkedLength && length <= len(buffer):
+	case length != chunkedLength && length <= smallBodyBytes:
 		// fasthttp has already received this much. Its Body method would allocate and log.
-		_, err = io.ReadFull(request.RequestBodyStream(), buffer[:length])
-		return buffer[:length], 0, err
+		*buffer = slices.Grow((*buffer)[:0], length)[:length]
+		_, err = io.ReadFull(request.RequestBodyStream(), *buffer)
+		return *buffer, 0, err
 	case length > api.MaxRequestBytes:
 		return nil, 0, api.Refusef(api.TooLarge, "the body has %d bytes, expected at most %d", length, api.MaxRequestBytes)
 	case length == chunkedLength:
