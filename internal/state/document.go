@@ -11,68 +11,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// collection holds the documents of one collection that a block has read or changed.
-type collection struct {
-	*schema.Collection
-	documents map[string]*document
-	// dirty lists the documents whose entries may change, in a deterministic order.
-	// The first partsLoadedCount have their parts loaded.
-	dirty            []*document
-	partsLoadedCount int
-	// requested lists the documents that loadRequested has yet to read.
-	requested []*document
-
-	// corePartCount is the number of parts before the pins: the body and the embedded values.
-	// partCount includes the pins.
-	corePartCount, partCount int
-	// pins and pinnedBy are parallel to Collection.Pins and Collection.PinnedBy.
-	pins, pinnedBy []*pin
-	// countsTrees is parallel to Collection.Embedded; see GetCountsTree.
-	countsTrees []string
-	// maxEntryCount is the largest number of index entries of one document.
-	maxEntryCount int
-
-	// uniqueClaims maps a unique index and a declared prefix to the last document that took it in this block.
-	uniqueClaims map[uniqueClaim]*document
-	// mayHaveTombstones is nil until the block needs it.
-	mayHaveTombstones *bool
-	hasTakedown       bool
-}
-
-func newCollection(definition *schema.Collection) *collection {
-	c := &collection{
-		Collection: definition, documents: map[string]*document{}, uniqueClaims: map[uniqueClaim]*document{},
-		corePartCount: 1 + len(definition.Embedded),
-	}
-	for _, index := range definition.Indexes {
-		c.partCount = max(c.partCount, index.PartCount)
-		entryCount := 1
-		for _, column := range index.Columns {
-			if column.Field.Type == schema.StringArray {
-				entryCount = column.Field.MaxItems
-			}
-		}
-		c.maxEntryCount += entryCount
-	}
-	for _, pinDefinition := range definition.Pins {
-		c.pins = append(c.pins, newPin(pinDefinition))
-	}
-	for _, embedded := range definition.Embedded {
-		c.countsTrees = append(c.countsTrees, GetCountsTree(embedded))
-	}
-	return c
-}
-
-func (c *collection) reset() {
-	clear(c.documents)
-	clear(c.uniqueClaims)
-	c.dirty, c.partsLoadedCount, c.mayHaveTombstones, c.hasTakedown = c.dirty[:0], 0, nil, false
-	for _, p := range c.pins {
-		clear(p.referrers)
-		p.changed = p.changed[:0]
-	}
-}
-
 // version is the content of a document at one point in time.
 type version struct {
 	// body is nil if the document is absent.
@@ -133,14 +71,18 @@ func (e *execution) loadRequested() {
 	var group errgroup.Group
 	for _, c := range e.collections {
 		requested := slices.DeleteFunc(c.requested, func(d *document) bool { return d.isLoaded })
-		keys := make([][]byte, len(requested))
-		for index, d := range requested {
-			keys[index] = d.key
-		}
-		e.startLookups(&group, c.Primary().Tree, keys, func(index int, value trie.Value) { requested[index].setPrimaryValue(value) })
+		e.startLookups(&group, c.Primary().Tree, listKeys(requested), func(index int, value trie.Value) { requested[index].setPrimaryValue(value) })
 		c.requested = requested[:0]
 	}
 	e.recordError(group.Wait())
+}
+
+func listKeys(documents []*document) [][]byte {
+	keys := make([][]byte, len(documents))
+	for index, d := range documents {
+		keys[index] = d.key
+	}
+	return keys
 }
 
 func (d *document) setPrimaryValue(value trie.Value) {
@@ -205,49 +147,26 @@ func (d *document) setPart(index int, part trie.Part) {
 func (e *execution) loadDirtyParts(c *collection) {
 	documents := c.dirty[c.partsLoadedCount:]
 	c.partsLoadedCount = len(c.dirty)
-	var builder keyBuilder
-	var pinKeys [][]byte
-	var pinDocuments []*document
+	var absent, present []*document
 	for _, d := range documents {
 		d.stored.parts, d.current.parts = e.partSlab.allocate(c.partCount), e.partSlab.allocate(c.partCount)
-		d.primaryValue.AppendParts(d.stored.parts[:0])
-		if d.stored.body == nil {
-			e.loadEmbeddedOfAbsent(d)
-		} else if c.PinIndex != nil && c.PinIndex.Number != 0 && e.getValues(d, &d.stored) != nil && e.err == nil {
-			pinKeys, pinDocuments = append(pinKeys, e.byteSlab.clone(builder.buildKeys(c.PinIndex, &d.stored)[0])), append(pinDocuments, d)
+		if d.primaryValue.AppendParts(d.stored.parts[:0]); d.stored.body == nil {
+			absent = append(absent, d)
+		} else {
+			present = append(present, d)
 		}
 	}
-	if len(pinKeys) > 0 {
-		var group errgroup.Group
-		e.startLookups(&group, c.PinIndex.Tree, pinKeys, func(index int, value trie.Value) {
-			value.AppendParts(pinDocuments[index].stored.parts[:0])
-		})
-		e.recordError(group.Wait())
+	if len(c.Embedded) > 0 {
+		e.loadEmbeddedOfAbsent(c, absent)
+	}
+	if c.PinIndex != nil && c.PinIndex.Number != 0 {
+		e.loadStoredPins(c, present)
 	}
 	for _, d := range documents {
 		if copy(d.current.parts, d.stored.parts); d.hasBodyChanged() {
 			d.setPart(schema.BodyPart, trie.NewPart(d.current.body))
 		}
 	}
-}
-
-// keyBuilder builds index keys in reusable memory.
-type keyBuilder struct {
-	keys, parts [][]byte
-	buffer      []byte
-}
-
-// buildKeys returns the sorted keys in index of v, whose values are loaded. They are valid until the next call.
-func (b *keyBuilder) buildKeys(index *schema.Index, v *version) [][]byte {
-	if v.body == nil {
-		return nil
-	}
-	b.parts = b.parts[:0]
-	for _, part := range v.parts[:min(len(v.parts), 1+len(index.Collection.Embedded))] {
-		b.parts = append(b.parts, part.Data)
-	}
-	b.keys, b.buffer = index.AppendKeys(b.keys[:0], b.buffer[:0], v.values, b.parts)
-	return b.keys
 }
 
 // undoRecord reverts one step of a write. Either document or revert is set.

@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
@@ -72,16 +74,20 @@ func (e *execution) listEmbeddedChanges() (changes []embeddedChange) {
 	return changes
 }
 
-// loadEmbeddedOfAbsent sets the stored embedded parts of d, which was absent before the block.
-func (e *execution) loadEmbeddedOfAbsent(d *document) {
-	for number, embedded := range d.collection.Embedded {
-		if embedded.IsCount {
-			d.stored.parts[embedded.Part].Data = e.readLeaf(d.collection.countsTrees[number], d.key)
-		} else {
-			source := e.loadDocument(e.getCollection(embedded.Source), d.key)
-			d.stored.parts[embedded.Part] = source.primaryValue.GetPart(schema.BodyPart)
+// loadEmbeddedOfAbsent sets the stored embedded parts of documents, which were absent from c before the block.
+func (e *execution) loadEmbeddedOfAbsent(c *collection, documents []*document) {
+	keys := listKeys(documents)
+	var group errgroup.Group
+	for number, embedded := range c.Embedded {
+		treeName := c.countsTrees[number]
+		if !embedded.IsCount {
+			treeName = embedded.Source.Primary().Tree
 		}
+		e.startLookups(&group, treeName, keys, func(index int, value trie.Value) {
+			documents[index].stored.parts[embedded.Part] = value.GetPart(0)
+		})
 	}
+	e.recordError(group.Wait())
 }
 
 // writeCountsOfAbsent maintains the tree of the count in part; see GetCountsTree.

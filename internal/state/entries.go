@@ -88,3 +88,22 @@ func (w *entryWriter) writeEntries(d *document) {
 		w.tree.Put(key, w.value)
 	}
 }
+
+// keyBuilder builds index keys in reusable memory.
+type keyBuilder struct {
+	keys, parts [][]byte
+	buffer      []byte
+}
+
+// buildKeys returns the sorted keys in index of v, whose values are loaded. They are valid until the next call.
+func (b *keyBuilder) buildKeys(index *schema.Index, v *version) [][]byte {
+	if v.body == nil {
+		return nil
+	}
+	b.parts = b.parts[:0]
+	for _, part := range v.parts[:min(len(v.parts), 1+len(index.Collection.Embedded))] {
+		b.parts = append(b.parts, part.Data)
+	}
+	b.keys, b.buffer = index.AppendKeys(b.keys[:0], b.buffer[:0], v.values, b.parts)
+	return b.keys
+}

@@ -120,40 +120,6 @@ func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed
 	return snapshot, e.effects, nil
 }
 
-// workspace is the memory that blocks under one schema reuse. It is empty between blocks, so that it
-// retains no page of an old snapshot.
-type workspace struct {
-	// collections is indexed by schema.Collection.Number, and collectionsByName holds the same.
-	collections       []*collection
-	collectionsByName map[string]*collection
-	// results holds the results that the block stores.
-	results map[write.ResultKey]write.Result
-	arena
-}
-
-func newWorkspace(s *schema.Schema) *workspace {
-	w := &workspace{collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}}
-	for _, definition := range s.Collections {
-		c := newCollection(definition)
-		w.collections, w.collectionsByName[c.Name] = append(w.collections, c), c
-	}
-	for _, c := range w.collections {
-		for _, p := range c.pins {
-			p.source, p.target = c, w.collections[p.Target.Number]
-			p.target.pinnedBy = append(p.target.pinnedBy, p)
-		}
-	}
-	return w
-}
-
-func (w *workspace) reset() {
-	for _, c := range w.collections {
-		c.reset()
-	}
-	clear(w.results)
-	w.arena.reset()
-}
-
 // execution is the state of one block while it executes.
 type execution struct {
 	options   *Options

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
@@ -51,6 +53,23 @@ func (e *execution) updatePin(p *pin) {
 	for _, change := range changes {
 		p.setTarget(change.referrer, change.target)
 	}
+}
+
+// loadStoredPins reads the pins of documents, which were present before the block, from c.PinIndex.
+func (e *execution) loadStoredPins(c *collection, documents []*document) {
+	var builder keyBuilder
+	keys := make([][]byte, len(documents))
+	for index, d := range documents {
+		if e.getValues(d, &d.stored); e.err != nil {
+			return
+		}
+		keys[index] = e.byteSlab.clone(builder.buildKeys(c.PinIndex, &d.stored)[0])
+	}
+	var group errgroup.Group
+	e.startLookups(&group, c.PinIndex.Tree, keys, func(index int, value trie.Value) {
+		value.AppendParts(documents[index].stored.parts[:0])
+	})
+	e.recordError(group.Wait())
 }
 
 // setTarget makes d pin target along p, or stop pinning if target is nil.

@@ -9,7 +9,7 @@ import (
 )
 
 // readChunkLength is the number of lookups or scans on one goroutine.
-const readChunkLength = 512
+const readChunkLength = 256
 
 // startChunks starts read in group for each chunk of count elements, from start to end, exclusive.
 func startChunks(group *errgroup.Group, count int, read func(start, end int) error) {

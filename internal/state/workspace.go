@@ -1,0 +1,102 @@
+package state
+
+import (
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/write"
+)
+
+// workspace is the memory that blocks under one schema reuse. It is empty between blocks, so that it
+// retains no page of an old snapshot.
+type workspace struct {
+	// collections is indexed by schema.Collection.Number, and collectionsByName holds the same.
+	collections       []*collection
+	collectionsByName map[string]*collection
+	// results holds the results that the block stores.
+	results map[write.ResultKey]write.Result
+	arena
+}
+
+func newWorkspace(s *schema.Schema) *workspace {
+	w := &workspace{collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}}
+	for _, definition := range s.Collections {
+		c := newCollection(definition)
+		w.collections, w.collectionsByName[c.Name] = append(w.collections, c), c
+	}
+	for _, c := range w.collections {
+		for _, p := range c.pins {
+			p.source, p.target = c, w.collections[p.Target.Number]
+			p.target.pinnedBy = append(p.target.pinnedBy, p)
+		}
+	}
+	return w
+}
+
+func (w *workspace) reset() {
+	for _, c := range w.collections {
+		c.reset()
+	}
+	clear(w.results)
+	w.arena.reset()
+}
+
+// collection holds the documents of one collection that a block has read or changed.
+type collection struct {
+	*schema.Collection
+	documents map[string]*document
+	// dirty lists the documents whose entries may change, in a deterministic order.
+	// The first partsLoadedCount have their parts loaded.
+	dirty            []*document
+	partsLoadedCount int
+	// requested lists the documents that loadRequested has yet to read.
+	requested []*document
+
+	// corePartCount is the number of parts before the pins: the body and the embedded values.
+	// partCount includes the pins.
+	corePartCount, partCount int
+	// pins and pinnedBy are parallel to Collection.Pins and Collection.PinnedBy.
+	pins, pinnedBy []*pin
+	// countsTrees is parallel to Collection.Embedded; see GetCountsTree.
+	countsTrees []string
+	// maxEntryCount is the largest number of index entries of one document.
+	maxEntryCount int
+
+	// uniqueClaims maps a unique index and a declared prefix to the last document that took it in this block.
+	uniqueClaims map[uniqueClaim]*document
+	// mayHaveTombstones is nil until the block needs it.
+	mayHaveTombstones *bool
+	hasTakedown       bool
+}
+
+func newCollection(definition *schema.Collection) *collection {
+	c := &collection{
+		Collection: definition, documents: map[string]*document{}, uniqueClaims: map[uniqueClaim]*document{},
+		corePartCount: 1 + len(definition.Embedded),
+	}
+	for _, index := range definition.Indexes {
+		c.partCount = max(c.partCount, index.PartCount)
+		entryCount := 1
+		for _, column := range index.Columns {
+			if column.Field.Type == schema.StringArray {
+				entryCount = column.Field.MaxItems
+			}
+		}
+		c.maxEntryCount += entryCount
+	}
+	for _, pinDefinition := range definition.Pins {
+		c.pins = append(c.pins, newPin(pinDefinition))
+	}
+	for _, embedded := range definition.Embedded {
+		c.countsTrees = append(c.countsTrees, GetCountsTree(embedded))
+	}
+	return c
+}
+
+func (c *collection) reset() {
+	clear(c.documents)
+	clear(c.uniqueClaims)
+	c.dirty, c.partsLoadedCount, c.mayHaveTombstones, c.hasTakedown = c.dirty[:0], 0, nil, false
+	for _, p := range c.pins {
+		clear(p.referrers)
+		p.changed = p.changed[:0]
+	}
+}
