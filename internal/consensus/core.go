@@ -151,7 +151,7 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 	case !c.isAddressee(&m):
 	case m.kind == kindPreVote || m.kind == kindVote:
 		c.handleVoteRequest(&m)
-	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.now.acceptsClock(m.clock)):
+	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.checkClock(&m)):
 	case m.kind == kindPreVoteResponse && !m.reject && c.election.hasYielded:
 	case m.kind == kindVoteResponse && !m.reject && m.entry != c.disk.last:
 		// The vote was granted to another log: this replica's before a rollback.

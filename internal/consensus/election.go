@@ -38,7 +38,8 @@ type election struct {
 	// failedTerms counts the terms since the last committed entry.
 	failedTerms int
 	// isRetiring means that the process is about to stop.
-	isRetiring bool
+	isRetiring       bool
+	nextClockWarning time.Duration
 }
 
 // resetElection lets a new library instance campaign soon. If there is a
@@ -70,13 +71,27 @@ func (c *Core) observeLeader(m *message) {
 	}
 	e.leader, e.leaderTerm, e.lastHeard = makeRaftID(m.peer, m.fromIncarnation), m.term, c.now.Monotonic
 	e.leaderClockOffset = c.now.getClockOffset(m.clock)
-	if c.now.acceptsClock(m.clock) {
+	if c.checkClock(m) {
 		e.lastContact = c.now.Monotonic
 	}
 	if c.now.Monotonic < c.getLeaderDeadline() {
 		e.seed = m.term
 	}
 	c.catchUp.target = max(c.catchUp.target, m.senderCommit)
+}
+
+// checkClock reports whether the clock of m's sender qualifies it to lead.
+func (c *Core) checkClock(m *message) bool {
+	offset := c.now.getClockOffset(m.clock)
+	if offset <= ClockTolerance && offset >= -maxClockLag {
+		return true
+	}
+	if c.now.Monotonic >= c.election.nextClockWarning {
+		c.election.nextClockWarning = c.now.Monotonic + clockWarningInterval
+		c.config.Logger.Warn("a leader's or candidate's clock differs from the local one, or its message was delayed",
+			"peer", m.peer, "offset", offset, "minimum", -maxClockLag, "maximum", ClockTolerance)
+	}
+	return false
 }
 
 // hasLeader reports whether another replica leads and was heard recently.
@@ -143,7 +158,7 @@ func (c *Core) handleVoteRequest(m *message) {
 		return
 	}
 	hasLease := c.hasLeader() && c.now.Monotonic < c.getLeaderDeadline()-leaseMargin
-	if m.kind == kindPreVote && (hasLease || !c.now.acceptsClock(m.clock)) {
+	if m.kind == kindPreVote && (hasLease || !c.checkClock(m)) {
 		return
 	}
 	if m.kind == kindPreVote && m.term > c.disk.state.Term && !m.entry.precedes(c.disk.last) {

@@ -20,7 +20,8 @@ const (
 	ClockTolerance = 500 * time.Millisecond
 	// maxClockLag is how far a leader's clock may be behind a follower's,
 	// including the delay of the message that carries the reading.
-	maxClockLag = 2 * time.Second
+	maxClockLag          = 2 * time.Second
+	clockWarningInterval = 10 * time.Second
 
 	// electionTimeout is the silence of the leader after which the first
 	// voter campaigns.
@@ -67,10 +68,4 @@ func (c *Core) getHeartbeatInterval() time.Duration {
 func (t Time) getClockOffset(reading int64) time.Duration {
 	const limit = 1 << 52 // Saturates instead of overflowing a Duration.
 	return time.Duration(min(max(float64(reading)-float64(t.Wall), -limit), limit)) * time.Microsecond
-}
-
-// acceptsClock reports whether a peer with the given reading may lead.
-func (t Time) acceptsClock(reading int64) bool {
-	offset := t.getClockOffset(reading)
-	return offset <= ClockTolerance && offset >= -maxClockLag
 }

@@ -44,6 +44,10 @@ type process struct {
 	status consensus.Status
 	// certified is the newest header that this process could serve.
 	certified certificate.Header
+	// uncertified holds the executed states above certifiedState, which is the
+	// next checkpoint.
+	uncertified    []applicationState
+	certifiedState applicationState
 	// activeWrite is the batch that the disk is writing.
 	activeWrite *raftlog.Batch
 	isSyncing   bool
@@ -216,6 +220,7 @@ func (p *process) executeBlocks() {
 			PreviousHash: p.state.header.Hash(), NextSignerSetHash: p.state.signers.Hash(),
 		}
 		c.checkBlock(p, block)
+		p.uncertified = append(p.uncertified, p.state)
 		p.certifier.Executed(p.state.header, p.state.signers)
 	}
 }
@@ -255,6 +260,8 @@ func (p *process) flushCertifier() (hasInput bool) {
 	for _, verified := range output.Certificates {
 		c.checkCertificate(verified)
 		p.certified = verified.Header
+		index := slices.IndexFunc(p.uncertified, func(state applicationState) bool { return state.header == p.certified })
+		p.certifiedState, p.uncertified = p.uncertified[index], p.uncertified[index+1:]
 		if p.awaitsTransition && p.certified == p.state.header {
 			p.finishEpoch()
 		}
@@ -265,11 +272,11 @@ func (p *process) flushCertifier() (hasInput bool) {
 }
 
 func (p *process) writeCheckpoint() {
-	if p.isSyncing || p.awaitsTransition || p.machine.isDiskFull || p.state.position.Index <= p.machine.disk.checkpoint.position.Index {
+	if p.isSyncing || p.machine.isDiskFull || p.certifiedState.position.Index <= p.machine.disk.checkpoint.position.Index {
 		return
 	}
-	p.machine.disk.checkpoint = p.state
-	if base, isDue := p.retention.AddCheckpoint(p.state.position, p.log.GetBase()); isDue {
+	p.machine.disk.checkpoint = p.certifiedState
+	if base, isDue := p.retention.AddCheckpoint(p.certifiedState.position, p.log.GetBase()); isDue {
 		p.cluster.check(p.log.Compact(base))
 	}
 }
@@ -303,7 +310,7 @@ func (p *process) startStateSync() {
 	p.isSyncing = true
 	source := c.machines[c.random.IntN(len(c.machines))]
 	peer, checkpoint := source.process, source.disk.checkpoint
-	if !p.canCall(peer) || checkpoint.position.Index <= p.state.position.Index {
+	if !p.canCall(peer) || checkpoint.header.Height == 0 || checkpoint.position.Index <= p.state.position.Index {
 		p.schedule(50*time.Millisecond, func() { p.isSyncing = false })
 		return
 	}
