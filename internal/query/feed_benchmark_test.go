@@ -15,7 +15,10 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-var workloadScale = flag.Float64("scale", 0.001, "scale of the bundled workload in BenchmarkFeed")
+var (
+	workloadPath  = flag.String("workload", "../../workloads/social.json", "workload file of BenchmarkFeed")
+	workloadScale = flag.Float64("scale", 0.1, "scale of the workload")
+)
 
 // recordedReader repeats the answers of an earlier run, so that only the executor is timed.
 type recordedReader struct {
@@ -74,9 +77,9 @@ func listJoinIndexOptions() []joinIndexOption {
 	}
 }
 
-// BenchmarkFeed measures the sessions of the bundled workload, without live writes, for each option.
+// BenchmarkFeed measures the sessions of a workload, without live writes, for each option.
 func BenchmarkFeed(b *testing.B) {
-	dataset := must(workload.NewDataset(workload.Default(), *workloadScale))
+	dataset := must(workload.NewDataset(must(workload.Load(*workloadPath)), *workloadScale))
 	for _, option := range listJoinIndexOptions() {
 		b.Run(option.name, func(b *testing.B) {
 			definition := must(schema.Parse([]byte(socialschema.JSON))).CopyDefinition()
