@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -25,12 +27,16 @@ const (
 	DefaultTimeout         = 10 * time.Second
 	DefaultWriteLifetime   = 30 * time.Second
 	DefaultActiveEndpoints = 4
+	DefaultMaxInFlight     = 64
 )
 
 const (
 	// A read is hedged early enough to hide a replica that has lost power. A write takes a block.
 	minReadHedgeDelay  = 30 * time.Millisecond
 	minWriteHedgeDelay = 750 * time.Millisecond
+	// writeInFlightFactor scales Options.MaxInFlight for write requests, which each last a block or two.
+	writeInFlightFactor = 4
+	dialTimeout         = 5 * time.Second
 	// maxWriteLifetime leaves room for the error of the client's estimate of cluster time.
 	maxWriteLifetime = write.MaxLifetime - 2*confirmationAge
 )
@@ -42,6 +48,9 @@ type Options struct {
 	// ActiveEndpoints is the number of endpoints, chosen at random, that share the requests while
 	// they work. A server-side client with much traffic sets it to the number of endpoints.
 	ActiveEndpoints int
+	// MaxInFlight limits the concurrent read requests, and so the connections, to one endpoint.
+	// Further calls wait in a queue, newest first. Raise it if rate times round trip comes near it.
+	MaxInFlight int
 	// MaxAge is the freshness bound of new sessions.
 	MaxAge time.Duration
 	// Timeout limits each call, retries included. A context can only shorten it.
@@ -87,7 +96,7 @@ type Client struct {
 	batcher             writeBatcher
 	clockTask           backgroundTask
 	epochTask           backgroundTask
-	// background is the context of the requests that no single call owns. Close cancels it.
+	// background is the context of all HTTP requests. Close cancels it.
 	background       context.Context
 	cancelBackground context.CancelFunc
 	ownTransport     *http.Transport
@@ -128,30 +137,31 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	}
 	config := failover.Config{
 		Endpoints: options.Endpoints, ActiveCount: options.ActiveEndpoints, Transport: options.Transport,
-		MinHedgeDelay: minReadHedgeDelay, MaxAttempts: options.MaxAttempts,
+		MaxInFlight: options.MaxInFlight, MinHedgeDelay: minReadHedgeDelay, MaxAttempts: options.MaxAttempts,
 	}
 	if config.Transport == nil {
-		client.ownTransport = newTransport(options.TLSConfig)
+		client.ownTransport = newTransport(options.TLSConfig, (1+writeInFlightFactor)*options.MaxInFlight)
 		config.Transport = client.ownTransport
 	}
 	if options.OnFailure != nil {
 		config.OnFailure = func(failure *failover.Failure) { options.OnFailure(failure.Endpoint, classifyFailure(failure)) }
 	}
-	if client.readPool, err = failover.NewPool(config); err != nil {
-		return nil, err
-	}
-	config.MinHedgeDelay = minWriteHedgeDelay
-	if client.writePool, err = failover.NewPool(config); err != nil {
-		return nil, err
-	}
 	client.background, client.cancelBackground = context.WithCancel(context.Background())
+	if client.readPool, err = failover.NewPool(client.background, config); err == nil {
+		config.MaxInFlight, config.MinHedgeDelay = writeInFlightFactor*options.MaxInFlight, minWriteHedgeDelay
+		client.writePool, err = failover.NewPool(client.background, config)
+	}
+	if err != nil {
+		client.Close()
+		return nil, err
+	}
 	return client, nil
 }
 
 func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
-	if o.MaxAge < 0 || o.Timeout < 0 || o.MaxAttempts < 0 || o.ActiveEndpoints < 0 {
-		return fmt.Errorf("MaxAge is %v, Timeout %v, MaxAttempts %d and ActiveEndpoints %d, expected no negative value",
-			o.MaxAge, o.Timeout, o.MaxAttempts, o.ActiveEndpoints)
+	if o.MaxAge < 0 || o.Timeout < 0 || o.MaxAttempts < 0 || o.ActiveEndpoints < 0 || o.MaxInFlight < 0 {
+		return fmt.Errorf("MaxAge is %v, Timeout %v, MaxAttempts %d, ActiveEndpoints %d and MaxInFlight %d, expected no negative value",
+			o.MaxAge, o.Timeout, o.MaxAttempts, o.ActiveEndpoints, o.MaxInFlight)
 	}
 	if o.WriteLifetime < 0 || o.WriteLifetime > maxWriteLifetime {
 		return fmt.Errorf("WriteLifetime is %v, expected 0 to %v", o.WriteLifetime, maxWriteLifetime)
@@ -163,31 +173,37 @@ func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
 		o.Clock = systemClock{time.Now()}
 	}
 	o.ActiveEndpoints = cmp.Or(o.ActiveEndpoints, DefaultActiveEndpoints)
+	o.MaxInFlight = cmp.Or(o.MaxInFlight, DefaultMaxInFlight)
 	o.MaxAge = cmp.Or(o.MaxAge, DefaultMaxAge)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
 	o.WriteLifetime = cmp.Or(o.WriteLifetime, DefaultWriteLifetime)
 	return nil
 }
 
-func newTransport(tlsConfig *tls.Config) *http.Transport {
-	return &http.Transport{
+func newTransport(tlsConfig *tls.Config, connectionCount int) *http.Transport {
+	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: DefaultTimeout,
 		// Concurrent calls each need a connection; keeping them all avoids reconnecting under load.
-		MaxIdleConnsPerHost: 1024,
+		MaxIdleConnsPerHost: connectionCount,
 		IdleConnTimeout:     50 * time.Second,
 		// Replicas do not compress.
 		DisableCompression:     true,
 		MaxResponseHeaderBytes: 64 << 10,
 	}
+	// A dial outlives its request, so it needs its own timeout. In a browser, a dialer would disable fetch.
+	if runtime.GOOS != "js" {
+		transport.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
+	return transport
 }
 
 // ClusterID returns the id of the client's cluster, in hexadecimal.
 func (c *Client) ClusterID() string { return c.trust.clusterID.String() }
 
-// Close stops the client's background requests and closes its idle connections. Writes that are
-// in flight end with an unknown outcome.
+// Close ends the client's requests and closes its connections. Later calls fail, and writes that
+// are in flight end with an unknown outcome.
 func (c *Client) Close() {
 	c.cancelBackground()
 	if c.ownTransport != nil {

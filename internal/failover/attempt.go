@@ -45,6 +45,8 @@ func (r *Response) Release() {
 type attempt struct {
 	target     *endpoint
 	verify     Verifier
+	start      time.Time
+	cancel     context.CancelFunc
 	connection atomic.Pointer[net.Conn]
 	response   *Response
 	failure    *Failure
@@ -53,7 +55,6 @@ type attempt struct {
 }
 
 func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path string, route uint32, body []byte) {
-	start := time.Now()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { a.connection.Store(&info.Conn) },
 	})
@@ -67,7 +68,7 @@ func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path str
 		Header: http.Header{"User-Agent": nil, "Idempotency-Key": nil},
 	}
 	a.response, a.failure = exchange(transport, request.WithContext(ctx))
-	a.latency = time.Since(start)
+	a.latency = time.Since(a.start)
 }
 
 func exchange(transport http.RoundTripper, request *http.Request) (*Response, *Failure) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,6 +16,9 @@ const (
 	// An attempt that has run for freeHedgeDelay is presumed lost, so its hedge needs no budget.
 	freeHedgeDelay = time.Second
 	maxHedgeDelay  = 2 * time.Second
+	// lingerTimeout is how long an attempt may outlive its call. Canceling an HTTP/1.1 request
+	// closes its connection, and reconnecting for each lost hedge turns an overload into a collapse.
+	lingerTimeout = 2 * time.Second
 	// The backoff applies once a call has run out of healthy endpoints that it has not tried.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = time.Second
@@ -42,55 +46,76 @@ type Request struct {
 	OnFailure func(failure, worst *Failure)
 }
 
+type attemptKind uint8
+
+const (
+	hedge attemptKind = iota
+	retry
+	// approvedRetry has been paid for, or needs no budget.
+	approvedRetry
+)
+
 // call is the state of one Pool.Call, which only its goroutine uses.
 type call struct {
 	pool      *Pool
 	request   Request
 	preferred *endpoint
-	finished  chan *attempt
-	attempts  []*attempt
+	// An attempt is sent on finished, unless done is closed because the call has returned.
+	finished chan *attempt
+	done     chan struct{}
+	// queued is not nil while the next attempt waits for an endpoint.
+	queued   *waiter
+	attempts []*attempt
 	// tried holds the target of each attempt, and refusers that of each failure of kind Refused.
 	tried, refusers     []*endpoint
 	pendingCount        int
 	hedgeDelay, backoff time.Duration
-	// isHedge says whether the timer's next attempt is a hedge, as opposed to a retry.
-	isHedge bool
-	worst   *Failure
+	// successCount is that of the pool when the last attempt started.
+	successCount uint64
+	// next is the kind of attempt that the timer starts.
+	next  attemptKind
+	worst *Failure
 }
 
 // Call returns the first response that a verifier accepts. If ctx ends first, or no retry is
 // allowed, it returns the most informative *Failure; for a call without one, that wraps ctx.Err().
 func (p *Pool) Call(ctx context.Context, request Request) (*Response, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	p.earnBudget()
-	c := &call{pool: p, request: request, finished: make(chan *attempt), hedgeDelay: p.getHedgeDelay(), backoff: minBackoff}
+	c := &call{pool: p, request: request, finished: make(chan *attempt), done: make(chan struct{}), hedgeDelay: p.getHedgeDelay(), backoff: minBackoff}
+	defer c.close()
 	if request.Preferred != "" {
 		c.preferred, c.hedgeDelay = p.findByName(request.Preferred), maxHedgeDelay
 	}
-	timer := time.NewTimer(c.startAttempt(ctx))
+	if err := cmp.Or(ctx.Err(), p.ctx.Err()); err != nil {
+		return nil, &Failure{Kind: Unreachable, Endpoint: localEndpoint, Err: err}
+	}
+	timer := time.NewTimer(c.requestAttempt())
 	defer timer.Stop()
 	for {
+		var granted <-chan *endpoint
+		expired := timer.C
+		if c.queued != nil {
+			granted, expired = c.queued.granted, nil
+		}
 		select {
 		case <-ctx.Done():
 			return nil, c.abandon(ctx.Err())
-		case <-timer.C:
-			timer.Reset(c.handleTimer(ctx))
+		case <-expired:
+			timer.Reset(c.handleTimer())
+		case target := <-granted:
+			if c.queued = nil; target != nil {
+				c.startAttempt(target)
+			} else if c.pendingCount == 0 {
+				return nil, c.newQueueFailure()
+			}
+			timer.Reset(c.hedgeDelay)
 		case finished := <-c.finished:
 			err := c.verify(finished)
 			if err == nil {
 				c.recordSuccess(finished)
 				return finished.response, nil
 			}
-			var failure *Failure
-			if !errors.As(err, &failure) {
-				return nil, err
-			}
-			if ctx.Err() != nil && failure.Kind == Unreachable {
-				return nil, c.abandon(ctx.Err())
-			}
-			c.recordFailure(finished, failure)
-			delay, err := c.scheduleRetry(failure)
+			delay, err := c.handleFailure(finished, err)
 			if err != nil {
 				return nil, err
 			}
@@ -99,30 +124,54 @@ func (p *Pool) Call(ctx context.Context, request Request) (*Response, error) {
 	}
 }
 
-// startAttempt returns the delay until the next hedge.
-func (c *call) startAttempt(ctx context.Context) time.Duration {
-	target := c.preferred
-	if target == nil || len(c.attempts)%2 == 1 {
-		target, _ = c.pool.choose(c.tried)
+// close leaves the queue, and lets the pending attempts linger.
+func (c *call) close() {
+	close(c.done)
+	if c.queued != nil {
+		c.pool.cancelWait(c.queued)
 	}
+	for _, lingering := range c.attempts {
+		if lingering.isPending {
+			time.AfterFunc(lingerTimeout, lingering.cancel)
+		}
+	}
+}
+
+// requestAttempt starts an attempt or queues for one, and returns the delay until the next hedge.
+func (c *call) requestAttempt() time.Duration {
+	var target *endpoint
+	if len(c.attempts)%2 == 0 {
+		target = c.preferred
+	}
+	if target, c.queued = c.pool.acquire(target, c.tried); target != nil {
+		c.startAttempt(target)
+	}
+	return c.hedgeDelay
+}
+
+// startAttempt takes over an acquired endpoint. Whoever ends up with the finished attempt releases it.
+func (c *call) startAttempt(target *endpoint) {
 	route := target.route.Load()
 	if c.pendingCount > 0 {
 		route = rand.Uint32()
 	}
 	body, verify := c.request.Prepare()
-	started := &attempt{target: target, verify: verify, isPending: true}
-	c.attempts, c.tried, c.isHedge = append(c.attempts, started), append(c.tried, target), true
-	c.pendingCount++
-	target.inFlight.Add(1)
+	ctx, cancel := context.WithCancel(c.pool.ctx)
+	started := &attempt{target: target, verify: verify, start: time.Now(), cancel: cancel, isPending: true}
+	c.attempts, c.tried, c.next = append(c.attempts, started), append(c.tried, target), hedge
+	c.pendingCount, c.successCount = c.pendingCount+1, c.pool.successCount.Load()
 	go func() {
+		defer cancel()
 		started.run(ctx, c.pool.config.Transport, c.request.Path, route, body)
-		target.inFlight.Add(-1)
 		select {
 		case c.finished <- started:
-		case <-ctx.Done():
+		case <-c.done:
+			if started.response != nil {
+				started.response.Release()
+			}
+			c.pool.release(target)
 		}
 	}()
-	return c.hedgeDelay
 }
 
 func (c *call) hasAttemptsLeft() bool {
@@ -130,19 +179,35 @@ func (c *call) hasAttemptsLeft() bool {
 }
 
 // handleTimer starts a retry or a hedge if it may, and returns the delay until the next one.
-func (c *call) handleTimer(ctx context.Context) time.Duration {
-	isAllowed := c.hasAttemptsLeft()
-	if c.isHedge {
-		isAllowed = isAllowed && (c.hedgeDelay >= freeHedgeDelay || c.pool.spendBudget())
+func (c *call) handleTimer() time.Duration {
+	switch c.next {
+	case hedge:
+		untilFree := freeHedgeDelay - time.Since(c.attempts[len(c.attempts)-1].start)
 		c.hedgeDelay = min(2*c.hedgeDelay, maxHedgeDelay)
+		if !c.hasAttemptsLeft() {
+			return c.hedgeDelay
+		}
+		// While calls queue, an attempt is slow because of the load, and a hedge would displace a call.
+		if untilFree > 0 && (c.pool.isSaturated() || !c.pool.spendBudget()) {
+			return min(c.hedgeDelay, untilFree)
+		}
+	case retry:
+		// While no attempt of any call succeeds, only probes and the budget ask again.
+		if c.pool.successCount.Load() == c.successCount && !c.pool.hasHealthy(nil) && !c.pool.spendBudget() {
+			return c.takeBackoff()
+		}
 	}
-	if !isAllowed {
-		return c.hedgeDelay
-	}
-	return c.startAttempt(ctx)
+	return c.requestAttempt()
+}
+
+func (c *call) takeBackoff() time.Duration {
+	delay := c.backoff/2 + rand.N(c.backoff/2)
+	c.backoff = min(2*c.backoff, maxBackoff)
+	return delay
 }
 
 func (c *call) verify(finished *attempt) error {
+	defer c.pool.release(finished.target)
 	finished.isPending = false
 	c.pendingCount--
 	if finished.failure != nil {
@@ -154,6 +219,19 @@ func (c *call) verify(finished *attempt) error {
 		finished.response.Release()
 	}
 	return err
+}
+
+// handleFailure returns the delay before the next attempt, or the error that ends the call.
+func (c *call) handleFailure(failed *attempt, err error) (time.Duration, error) {
+	var failure *Failure
+	if !errors.As(err, &failure) {
+		return 0, err
+	}
+	if c.pool.ctx.Err() != nil {
+		return 0, c.abandon(c.pool.ctx.Err())
+	}
+	c.recordFailure(failed, failure)
+	return c.scheduleRetry(failure)
 }
 
 // recordSuccess also penalizes the endpoints that the accepted attempt has overtaken or refuted.
@@ -193,7 +271,7 @@ func (c *call) recordFailure(failed *attempt, failure *Failure) {
 	}
 	// The same endpoint may lead to another replica. New connections would add to an overload.
 	isRepeated := slices.Index(c.tried, failed.target) < slices.Index(c.attempts, failed)
-	if failure.Kind >= Incompatible || failure.Kind != Overloaded && (isRepeated || len(c.pool.endpoints) == 1) {
+	if failure.Kind >= Incompatible || failure.Kind != Overloaded && isRepeated {
 		failed.closeConnection()
 	}
 	if c.request.OnFailure != nil {
@@ -206,13 +284,12 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 	if failure.Kind == Refused && (c.isRefusalFinal() || !c.hasAttemptsLeft() && c.pendingCount == 0) {
 		return 0, failure
 	}
-	_, hasHealthy := c.pool.choose(c.tried)
-	isAllowed := c.hasAttemptsLeft()
-	if failure.Kind == Overloaded && (!hasHealthy || len(c.attempts) > 2) {
-		isAllowed = isAllowed && c.pool.spendBudget()
+	hasHealthy, isAllowed := c.pool.hasHealthy(c.tried), c.hasAttemptsLeft()
+	if c.next = retry; failure.Kind == Overloaded && (!hasHealthy || len(c.attempts) > 2) {
+		c.next, isAllowed = approvedRetry, isAllowed && c.pool.spendBudget()
 	}
-	if c.isHedge = !isAllowed; !isAllowed {
-		if c.pendingCount == 0 {
+	if !isAllowed {
+		if c.next = hedge; c.pendingCount == 0 {
 			return 0, c.worst
 		}
 		return c.hedgeDelay, nil
@@ -220,9 +297,7 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 	if hasHealthy && len(c.attempts) < maxRefuserCount || len(c.attempts) == 1 && failure.Kind != Overloaded {
 		return 0, nil
 	}
-	delay := c.backoff/2 + rand.N(c.backoff/2)
-	c.backoff = min(2*c.backoff, maxBackoff)
-	return delay, nil
+	return c.takeBackoff(), nil
 }
 
 func (c *call) isRefusalFinal() bool {
@@ -238,15 +313,24 @@ func (c *call) isRefusalFinal() bool {
 
 // abandon returns the error of a call whose context has ended.
 func (c *call) abandon(cause error) error {
-	if errors.Is(cause, context.DeadlineExceeded) {
-		for _, unfinished := range c.attempts {
-			if unfinished.isPending {
-				c.pool.penalize(unfinished.target, Unreachable)
-			}
+	for _, unfinished := range c.attempts {
+		if unfinished.isPending && time.Since(unfinished.start) >= freeHedgeDelay && errors.Is(cause, context.DeadlineExceeded) {
+			c.pool.penalize(unfinished.target, Unreachable)
 		}
 	}
-	if c.worst == nil {
+	switch {
+	case c.worst != nil:
+		return c.worst
+	case len(c.tried) == 0:
+		return c.newQueueFailure()
+	default:
 		return &Failure{Kind: Unreachable, Endpoint: c.tried[0].name, Err: cause}
 	}
-	return c.worst
+}
+
+// localEndpoint stands for the endpoint in the failure of a call that sent nothing.
+const localEndpoint = "client"
+
+func (c *call) newQueueFailure() *Failure {
+	return &Failure{Kind: Overloaded, Endpoint: localEndpoint, Err: fmt.Errorf("each endpoint has its limit of %d requests in flight", c.pool.config.MaxInFlight)}
 }

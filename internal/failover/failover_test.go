@@ -20,6 +20,7 @@ import (
 
 const (
 	honestLatency = 2 * time.Millisecond
+	maxInFlight   = 64
 	callTimeout   = 10 * time.Second
 )
 
@@ -84,11 +85,11 @@ func (f *fleet) setFault(count int, fault behavior) {
 func newFleet(t *testing.T, replicaCount, activeCount int) (*fleet, *failover.Pool) {
 	replicas := new(fleet)
 	replicas.setFault(0, nil)
-	config := failover.Config{ActiveCount: activeCount, Transport: replicas, MinHedgeDelay: 30 * time.Millisecond}
+	config := failover.Config{ActiveCount: activeCount, MaxInFlight: maxInFlight, Transport: replicas, MinHedgeDelay: 30 * time.Millisecond}
 	for index := range replicaCount {
 		config.Endpoints = append(config.Endpoints, fmt.Sprint("http://r", index))
 	}
-	pool, err := failover.NewPool(config)
+	pool, err := failover.NewPool(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -194,6 +195,7 @@ func TestOverloadIsNotAmplified(t *testing.T) {
 		"all shed":             {4, refuse(api.Overloaded)},
 		"sixty shed":           {60, refuse(api.Overloaded)},
 		"load balancer sheds":  {1, refuse(api.Overloaded)},
+		"all lag":              {4, refuse(api.Lagging)},
 		"all queue for 500 ms": {4, answerAfter(500*time.Millisecond, "valid", nil)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -264,7 +266,7 @@ func TestLiarBehindALoadBalancerIsLeft(t *testing.T) {
 		}
 		balancer.Start()
 		defer balancer.Close()
-		pool, err := failover.NewPool(failover.Config{Endpoints: []string{balancer.URL}, Transport: balancer.Client().Transport, MinHedgeDelay: callTimeout})
+		pool, err := failover.NewPool(t.Context(), failover.Config{MaxInFlight: maxInFlight, Endpoints: []string{balancer.URL}, Transport: balancer.Client().Transport, MinHedgeDelay: callTimeout})
 		for index := 0; index < 20 && err == nil; index++ {
 			err = call(t.Context(), pool, "")
 		}
@@ -285,7 +287,7 @@ func (endlessTransport) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestEndlessResponseIsCutOff(t *testing.T) {
-	pool, err := failover.NewPool(failover.Config{Endpoints: []string{"http://r0"}, Transport: endlessTransport{}, MaxAttempts: 1})
+	pool, err := failover.NewPool(t.Context(), failover.Config{MaxInFlight: maxInFlight, Endpoints: []string{"http://r0"}, Transport: endlessTransport{}, MaxAttempts: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,10 +1,13 @@
 // Package failover sends a request to the replicas of a cluster until one response is accepted.
 //
 // It spreads requests over a few endpoints, avoids those that failed recently, hedges a slow
-// attempt, and limits hedges and retries after overload by a budget. It knows nothing about proofs.
+// attempt, and bounds what an overload can cost: attempts in flight by a limit and a queue, and
+// hedges and retries by a budget. It knows nothing about proofs.
 package failover
 
 import (
+	"container/list"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -29,6 +32,9 @@ type Config struct {
 	// ActiveCount is the number of endpoints, chosen at random, that share the requests while they
 	// work. The others are standbys.
 	ActiveCount int
+	// MaxInFlight limits the attempts at one endpoint, and so its connections. An attempt counts
+	// until its response is verified, so the limit also holds if the client is the bottleneck.
+	MaxInFlight int
 	Transport   http.RoundTripper
 	// MinHedgeDelay is the shortest time for which an attempt runs alone.
 	MinHedgeDelay time.Duration
@@ -40,12 +46,19 @@ type Config struct {
 
 // Pool tracks the health of a set of endpoints. It is safe for concurrent use.
 type Pool struct {
-	config    Config
+	config Config
+	// ctx ends all attempts. They do not end with their call; see lingerTimeout.
+	ctx       context.Context
 	endpoints []*endpoint
 	origin    time.Time
 	// latency is the moving average of accepted attempts, in nanoseconds, or 0.
 	latency atomic.Int64
 	budget  atomic.Int64
+	// successCount counts accepted attempts.
+	successCount atomic.Uint64
+	// mutex guards queue, which holds each *waiter, oldest first, and the changes of endpoint.inFlight.
+	mutex sync.Mutex
+	queue list.List
 }
 
 type endpoint struct {
@@ -61,12 +74,12 @@ type endpoint struct {
 	avoidUntil   atomic.Int64
 }
 
-// NewPool returns a pool, or an error that names an invalid endpoint.
-func NewPool(config Config) (*Pool, error) {
+// NewPool returns a pool that works until ctx ends, or an error that names an invalid endpoint.
+func NewPool(ctx context.Context, config Config) (*Pool, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, fmt.Errorf("the list of endpoints is empty")
 	}
-	pool := &Pool{config: config, origin: time.Now()}
+	pool := &Pool{config: config, ctx: ctx, origin: time.Now()}
 	pool.config.ActiveCount = min(max(config.ActiveCount, 1), len(config.Endpoints))
 	pool.budget.Store(maxBudget)
 	for _, index := range rand.Perm(len(config.Endpoints)) {
@@ -83,18 +96,28 @@ func NewPool(config Config) (*Pool, error) {
 }
 
 // choose returns an endpoint for the next attempt of a call that has used tried. It prefers the
-// less busy of two healthy, untried endpoints. If there is none, isHealthy is false.
-func (p *Pool) choose(tried []*endpoint) (target *endpoint, isHealthy bool) {
+// less busy of two healthy, untried endpoints. It returns nil if all those are at their limit.
+func (p *Pool) choose(tried []*endpoint) *endpoint {
 	now := int64(time.Since(p.origin))
-	first := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now)
-	if first == nil {
-		return p.findFallback(tried, now), false
+	target := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now)
+	if target == nil {
+		return p.findFallback(tried, now)
 	}
-	second := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now)
-	if second != nil && second.inFlight.Load() < first.inFlight.Load() {
-		return second, true
+	if second := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now); second != nil && second.inFlight.Load() < target.inFlight.Load() {
+		target = second
 	}
-	return first, true
+	for index := 0; target == nil || !p.hasCapacity(target); index++ {
+		if index == p.config.ActiveCount {
+			return nil
+		}
+		target = p.findHealthy(index, tried, now)
+	}
+	return target
+}
+
+// hasHealthy reports whether a healthy endpoint exists outside tried.
+func (p *Pool) hasHealthy(tried []*endpoint) bool {
+	return p.findHealthy(0, tried, int64(time.Since(p.origin))) != nil
 }
 
 // findHealthy tries the active endpoint at index, then its standbys, then all endpoints.
@@ -113,7 +136,8 @@ func (p *Pool) findHealthy(index int, tried []*endpoint, now int64) *endpoint {
 	return nil
 }
 
-// findFallback returns the endpoint that the call has tried least and whose penalty ends first.
+// findFallback returns the endpoint that the call has tried least and whose penalty ends first, among
+// those with capacity.
 func (p *Pool) findFallback(tried []*endpoint, now int64) *endpoint {
 	var best *endpoint
 	var bestUses int
@@ -121,6 +145,9 @@ func (p *Pool) findFallback(tried []*endpoint, now int64) *endpoint {
 	start := rand.IntN(len(p.endpoints))
 	for offset := range p.endpoints {
 		target, uses := p.endpoints[(start+offset)%len(p.endpoints)], 0
+		if !p.hasCapacity(target) {
+			continue
+		}
 		for _, other := range tried {
 			if other == target {
 				uses++
@@ -162,6 +189,7 @@ func (p *Pool) penalize(target *endpoint, kind Kind) {
 
 // recordSuccess does not shorten a penalty, so a replica that lies now and then stays avoided.
 func (p *Pool) recordSuccess(target *endpoint, latency time.Duration) {
+	p.successCount.Add(1)
 	if target.failureCount.Load() != 0 {
 		target.mutex.Lock()
 		if target.avoidUntil.Load() <= int64(time.Since(p.origin)) {

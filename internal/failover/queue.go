@@ -1,0 +1,86 @@
+package failover
+
+import "container/list"
+
+// maxQueueLength bounds the calls that wait for an endpoint. Beyond it, the oldest one fails.
+const maxQueueLength = 16_384
+
+// waiter is a call that waits because every endpoint that it could use is at Config.MaxInFlight.
+type waiter struct {
+	tried []*endpoint
+	// granted receives one value: an acquired endpoint, or nil if the queue overflowed.
+	granted chan *endpoint
+	// element is nil once the waiter has left the queue. Pool.mutex guards it.
+	element *list.Element
+}
+
+// acquire reserves an attempt at preferred, if that is not nil, or at the best endpoint for a call
+// that has used tried. If there is no capacity, it returns a queued waiter instead.
+func (p *Pool) acquire(preferred *endpoint, tried []*endpoint) (*endpoint, *waiter) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target := preferred
+	if target == nil || !p.hasCapacity(target) {
+		target = p.choose(tried)
+	}
+	if target != nil {
+		target.inFlight.Add(1)
+		return target, nil
+	}
+	if p.queue.Len() == maxQueueLength {
+		p.dequeue(p.queue.Front()).granted <- nil
+	}
+	queued := &waiter{tried: tried, granted: make(chan *endpoint, 1)}
+	queued.element = p.queue.PushBack(queued)
+	return nil, queued
+}
+
+// release ends an attempt, and gives the capacity to the newest waiters. Those still have time to
+// use it, so the calls that succeed in an overload are fast, and so are all new calls after it.
+func (p *Pool) release(target *endpoint) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target.inFlight.Add(-1)
+	for p.queue.Len() > 0 {
+		next := p.choose(p.queue.Back().Value.(*waiter).tried)
+		if next == nil {
+			// Repeating an endpoint is better than blocking the queue.
+			if next = p.choose(nil); next == nil {
+				return
+			}
+		}
+		next.inFlight.Add(1)
+		p.dequeue(p.queue.Back()).granted <- next
+	}
+}
+
+// cancelWait removes queued, or releases the endpoint that it was granted and has not received.
+func (p *Pool) cancelWait(queued *waiter) {
+	p.mutex.Lock()
+	isQueued := queued.element != nil
+	if isQueued {
+		p.dequeue(queued.element)
+	}
+	p.mutex.Unlock()
+	if !isQueued {
+		if target := <-queued.granted; target != nil {
+			p.release(target)
+		}
+	}
+}
+
+func (p *Pool) dequeue(element *list.Element) *waiter {
+	queued := p.queue.Remove(element).(*waiter)
+	queued.element = nil
+	return queued
+}
+
+func (p *Pool) isSaturated() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queue.Len() > 0
+}
+
+func (p *Pool) hasCapacity(target *endpoint) bool {
+	return int(target.inFlight.Load()) < p.config.MaxInFlight
+}
