@@ -235,6 +235,25 @@ func TestConditionalWrites(t *testing.T) {
 	}
 }
 
+func TestRolledBackTransferKeepsUniqueValueTaken(t *testing.T) {
+	f := newDefaultFixture(t)
+	setHandle := func(owner string, handle any) write.Operation {
+		return f.newPut("profiles", fields{"owner": owner, "handle": handle})
+	}
+	transfer := []write.Operation{setHandle("ann", nil), setHandle("bob", "h")}
+	outcomes := f.executeBlock(
+		f.signWrite("ann", setHandle("ann", "h")),
+		f.signWrite("admin", append(transfer, newKeyOperation(write.Delete, "replies", "p"))...),
+		f.signWrite("cat", setHandle("cat", "h")),
+		f.signWrite("admin", transfer...),
+	).Outcomes
+	for position, expected := range []write.Status{write.Applied, write.UnknownCollection, write.UniqueViolation, write.Applied} {
+		if status := outcomes[position].Result.Status; status != expected {
+			t.Errorf("write %d: status is %v, expected %v", position, status, expected)
+		}
+	}
+}
+
 func TestTakedownIsPermanentAndRemovesEveryCopy(t *testing.T) {
 	f := newDefaultFixture(t)
 	const text = "this text is taken down by a moderator"
