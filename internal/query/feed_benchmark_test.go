@@ -179,7 +179,7 @@ func (m *feedBenchmark) measureVerifier(b *testing.B) {
 	b.ReportMetric(float64(proofSizes[len(proofSizes)*99/100]), "proof-p99-B")
 }
 
-// measureExecutor times the server's executor without its reads. It repeats each feed 8 times,
+// measureExecutor times the executor without its scans and lookups. It repeats each feed 8 times,
 // because a feed's entries are in the CPU cache once they have been read.
 func (m *feedBenchmark) measureExecutor(b *testing.B) {
 	readers := make([]recordedReader, 128)
