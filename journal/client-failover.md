@@ -9,12 +9,13 @@ storm that keeps a whole cluster down. Refusals are unsigned, so no single one c
 ## Method
 
 `internal/failover`'s tests run the policy in simulated time: 1,000 calls a second, replicas that answer in 2 ms, and a
-fault that starts after a warm-up. Each row below removes one mechanism from the final policy. The endpoint choice is
+fault that starts after a warm-up. Each row below removes one mechanism from the policy as it was before the limit on requests
+in flight, which has its own section. The endpoint choice is
 random, so counts vary by a few between runs; these are single runs of `go test -v ./internal/failover`.
 
 | Policy | One of 4 paused: requests to it, of 5,000 calls | Longest call | One of 4 dead: requests to it | 29 of 60 paused: requests | Longest call |
 |---|---|---|---|---|---|
-| Final | 7 | 32 ms | 5 | 5,154 | 212 ms |
+| Whole policy | 7 | 32 ms | 5 | 5,154 | 212 ms |
 | No hedge before 2 s | 139 | 2,002 ms | not run | 5,511 | 4,002 ms |
 | No penalty after a failure | 416 | 32 ms | 1,696 | 6,463 | 10 s, the timeout |
 | Random endpoint, not the less busy of two | 12 | 32 ms | 5 | 5,191 | 212 ms |
@@ -22,7 +23,7 @@ random, so counts vary by a few between runs; these are single runs of `go test 
 
 | Requests for 10,000 calls | All replicas shed | All replicas take 500 ms |
 |---|---|---|
-| Final, with the budget | 11,205 | 10,293 |
+| With the budget | 11,205 | 10,293 |
 | No budget, backoff only | 185,502 | 12,008 |
 
 ## Findings
@@ -38,6 +39,34 @@ random, so counts vary by a few between runs; these are single runs of `go test 
   the lease's replica, and one 3-second page was requested 7 times. Such a call now hedges only after 2 seconds.
 - Reads and writes have separate health records. A replica that is cut off serves reads for seconds and no writes, and a
   write's latency would stretch the hedge delay of reads.
+
+## The collapse that the simulation missed
+
+The first policy passed all of the above and collapsed on real machines. With four replicas and four generators of four cores
+at 10,000 feeds/s, a brief overload became a lasting 8 feeds/s; `connect` was 32% of a generator's CPU, and ports ran out.
+The budget bounded requests per call, but nothing bounded calls, and each lost hedge or timeout canceled its request, which
+closes an HTTP/1.1 connection. The simulated replicas had no capacity and their connections no cost. Four changes followed:
+
+- At most 64 attempts are in flight to an endpoint, counted until verification ends, because the client may be the bottleneck.
+- Further calls queue, newest first. No early hedge is sent while the queue is not empty.
+- An attempt outlives its call by up to 2 seconds, instead of being canceled.
+- Retries draw on the budget while no request succeeds. When all replicas lag, 10,000 calls now take about 11,200 requests.
+
+They were measured together, not one by one. In simulation, three times the capacity for 15 seconds gives a goodput of 99%
+over 256 connections. The real test had one client process with `GOMAXPROCS=2`, which also generated the load, and four local
+replicas, on a 32-vCPU AMD EPYC KVM guest at a load average near 20. It offered three times its closed-loop rate for 15
+seconds, then half of it. Each row is one run.
+
+| Queue | Closed-loop feeds/s | Goodput in each second of overload | Open files | New calls in seconds 2 to 4 after it: median | p99 |
+|---|---|---|---|---|---|
+| The backlog may fill every slot | 5,828 | 3,275-5,089 | 312 | 34-47 ms | 135-151 ms |
+| Calls older than 1 s use a quarter of the slots (chosen) | 5,409 | 2,940-4,926 | 317 | 8-14 ms | 28-132 ms |
+
+Goodput is about 72% of the closed-loop rate, with the same two cores also creating and failing 12,000 calls a second. No
+call that started after the overload failed, and the median was back at 1 ms once the backlog had drained, after 4 to 5
+seconds. Dropping the backlog would end that sooner, but would also fail a burst that the cluster can serve within the timeout.
+
+Stack growth was 3% of the collapsed generator's profile, so each attempt still has a goroutine of its own.
 
 ## HTTP stack and buffers
 

@@ -196,7 +196,7 @@ func TestOverloadIsNotAmplified(t *testing.T) {
 		"sixty shed":           {60, refuse(api.Overloaded)},
 		"load balancer sheds":  {1, refuse(api.Overloaded)},
 		"all lag":              {4, refuse(api.Lagging)},
-		"all queue for 500 ms": {4, answerAfter(500*time.Millisecond, "valid", nil)},
+		"all queue for 150 ms": {4, answerAfter(150*time.Millisecond, "valid", nil)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

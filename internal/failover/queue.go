@@ -1,13 +1,23 @@
 package failover
 
-import "container/list"
+import (
+	"container/list"
+	"time"
+)
 
-// maxQueueLength bounds the calls that wait for an endpoint. Beyond it, the oldest one fails.
-const maxQueueLength = 16_384
+const (
+	// maxQueueLength bounds the calls that wait for an endpoint. Beyond it, the oldest one fails.
+	maxQueueLength = 16_384
+	// A call that has waited for backlogAge uses only the first 1/backlogDivisor of an endpoint's
+	// limit, so that the backlog of an overload does not delay the calls that come after it.
+	backlogAge     = time.Second
+	backlogDivisor = 4
+)
 
 // waiter is a call that waits because every endpoint that it could use is at Config.MaxInFlight.
 type waiter struct {
 	tried []*endpoint
+	start time.Time
 	// granted receives one value: an acquired endpoint, or nil if the queue overflowed.
 	granted chan *endpoint
 	// element is nil once the waiter has left the queue. Pool.mutex guards it.
@@ -30,7 +40,7 @@ func (p *Pool) acquire(preferred *endpoint, tried []*endpoint) (*endpoint, *wait
 	if p.queue.Len() == maxQueueLength {
 		p.dequeue(p.queue.Front()).granted <- nil
 	}
-	queued := &waiter{tried: tried, granted: make(chan *endpoint, 1)}
+	queued := &waiter{tried: tried, start: time.Now(), granted: make(chan *endpoint, 1)}
 	queued.element = p.queue.PushBack(queued)
 	return nil, queued
 }
@@ -42,12 +52,16 @@ func (p *Pool) release(target *endpoint) {
 	defer p.mutex.Unlock()
 	target.inFlight.Add(-1)
 	for p.queue.Len() > 0 {
-		next := p.choose(p.queue.Back().Value.(*waiter).tried)
+		newest := p.queue.Back().Value.(*waiter)
+		next := p.choose(newest.tried)
 		if next == nil {
 			// Repeating an endpoint is better than blocking the queue.
 			if next = p.choose(nil); next == nil {
 				return
 			}
+		}
+		if int(next.inFlight.Load()) > p.config.MaxInFlight/backlogDivisor && time.Since(newest.start) >= backlogAge {
+			return
 		}
 		next.inFlight.Add(1)
 		p.dequeue(p.queue.Back()).granted <- next
