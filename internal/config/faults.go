@@ -14,6 +14,9 @@ type Faults struct {
 	// ExtraWrites are encoded writes that the replica, while it leads, adds to
 	// each of its blocks without checking their signatures.
 	ExtraWrites [][]byte `json:"extra_writes"`
+	// DeceivedPeers are the followers to which the replica, while it leads, sends other blocks than
+	// to the rest: the same heights and timestamps, without their writes.
+	DeceivedPeers []uint32 `json:"deceived_peers"`
 	// ExecutionDelay postpones the execution of each block, so that the replica
 	// lags by this much.
 	ExecutionDelay time.Duration `json:"execution_delay"`

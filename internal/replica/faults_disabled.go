@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 )
 
@@ -21,3 +22,5 @@ func (*faultInjector) readClock() time.Time { return time.Now() }
 func (*faultInjector) delayBlock(context.Context, int64) {}
 
 func (*faultInjector) alterBlock(*state.Block) {}
+
+func (*faultInjector) wrapSend(send func(...relay.Message)) func(...relay.Message) { return send }

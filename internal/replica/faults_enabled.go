@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 )
 
@@ -55,4 +57,24 @@ func (f *faultInjector) delayBlock(ctx context.Context, timestamp int64) {
 
 func (f *faultInjector) alterBlock(block *state.Block) {
 	block.Writes = append(block.Writes, f.faults.Load().ExtraWrites...)
+}
+
+// wrapSend cuts each block that goes to a deceived peer down to its command header: the version, the
+// kind and the timestamp.
+func (f *faultInjector) wrapSend(send func(...relay.Message)) func(...relay.Message) {
+	const blockPrefix, commandHeaderBytes = "\x01\x01", 10
+	return func(messages ...relay.Message) {
+		for index, message := range messages {
+			if !slices.Contains(f.faults.Load().DeceivedPeers, message.To) {
+				continue
+			}
+			messages[index].Bodies = slices.Clone(message.Bodies)
+			for position, body := range message.Bodies {
+				if len(body) > commandHeaderBytes && string(body[:len(blockPrefix)]) == blockPrefix {
+					messages[index].Bodies[position] = body[:commandHeaderBytes]
+				}
+			}
+		}
+		send(messages...)
+	}
 }

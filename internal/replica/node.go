@@ -59,7 +59,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		return err
 	}
 	nodeConfig := consensus.Config{
-		Directory: r.paths.Log, Self: r.config.Index, Send: r.network.Send,
+		Directory: r.paths.Log, Self: r.config.Index, Send: r.faults.wrapSend(r.network.Send),
 		BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
 	}

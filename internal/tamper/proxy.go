@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -30,6 +31,8 @@ func NewProxy(endpoint string) (*Proxy, error) {
 	}
 	proxy := &Proxy{replicaURL: replicaURL, forward: httputil.NewSingleHostReverseProxy(replicaURL)}
 	proxy.forward.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, err error) { writeRefusal(writer, err) }
+	// A response that breaks off is the client's to report.
+	proxy.forward.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.SetAttack(nil)
 	return proxy, nil
 }

@@ -1,0 +1,225 @@
+package history
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/reference"
+	"github.com/proofjoin/proofjoin/internal/workload"
+)
+
+const (
+	blockCount    = 600
+	blockInterval = 100 * time.Millisecond
+	testScale     = 0.002
+	origin        = Time(workload.HistoryEnd + 1)
+)
+
+func getBlockTime(height int) Time { return origin.Add(time.Duration(height) * blockInterval) }
+
+// newValidHistory returns the history of a correct cluster. Block h holds Writes[h-1], which is in turn
+// a new post, a like of it and an unlike. Reads[h-1] is the newest page of their topic at height h.
+// Each call has its own session.
+func newValidHistory(t testing.TB) *History {
+	t.Helper()
+	dataset, err := workload.NewDataset(workload.Default(), testScale)
+	if err != nil {
+		t.Fatal(err)
+	}
+	base := dataset.NewIndex()
+	model := reference.NewModel(base)
+	valid := &History{Header: Header{Version, dataset.Spec, testScale}, Audit: &Audit{Time: getBlockTime(blockCount + 1), Changes: Documents{}}}
+	for height := 1; height <= blockCount; height++ {
+		blockTime := getBlockTime(height)
+		call := Call{Replica: AnyReplica, Session: 2 * height, Start: blockTime - 10_000, End: blockTime + 10_000, Height: uint64(height), BlockTime: blockTime}
+		write := workload.Write{
+			Kind: []workload.WriteKind{workload.CreatePost, workload.Like, workload.Unlike}[(height-1)%3],
+			Post: dataset.PostNumber(dataset.PostCount-1) + workload.PostNumber(1<<30+(height-1)/3),
+		}
+		valid.Writes = append(valid.Writes, Write{Call: call, Write: write, Signed: call.Start + 1, Outcome: Applied})
+		dataset.ApplyWrite(model, call.Height, int64(blockTime), write)
+		effect := computeEffect(dataset, base, write)
+		if valid.Audit.Changes[effect.key] = effect.written; effect.written == effect.initial {
+			delete(valid.Audit.Changes, effect.key)
+		}
+		call.Session, call.Start, call.End = call.Session+1, blockTime+20_000, blockTime+30_000
+		request := workload.Request{PageSize: 5}
+		valid.Reads = append(valid.Reads, Read{
+			Call: call, Request: request, MaxAge: 5 * time.Second, StateRoot: call.Height, HasMore: true,
+			Digest: reference.ComputeDigest(model.ReadFeed(call.Height, request.Query()).Entries),
+		})
+	}
+	return valid
+}
+
+// repeatRead adds a read that returns the answer of height right after the block at laterHeight.
+func repeatRead(h *History, height, laterHeight int) *Read {
+	repeated := h.Reads[height-1]
+	repeated.Start, repeated.End = getBlockTime(laterHeight)+40_000, getBlockTime(laterHeight)+50_000
+	h.Reads = append(h.Reads, repeated)
+	return &h.Reads[len(h.Reads)-1]
+}
+
+// delayCalls makes every call after height end later by delay, as if their blocks came that much later.
+func delayCalls(h *History, height int, delay time.Duration) {
+	for index := height; index < blockCount; index++ {
+		for _, call := range []*Call{&h.Reads[index].Call, &h.Writes[index].Call} {
+			call.Start, call.End = call.Start.Add(delay), call.End.Add(delay)
+		}
+		h.Writes[index].Signed = h.Writes[index].Signed.Add(delay)
+	}
+}
+
+func failReads(h *History, count int) {
+	for range count {
+		repeatRead(h, 100, 100).Error = "unavailable"
+	}
+}
+
+func newFault(firstHeight, lastHeight int, isQuorumLost bool, isolated ...int) Fault {
+	start, end := getBlockTime(firstHeight), getBlockTime(lastHeight)
+	return Fault{Kind: "partition", Start: start, Injected: start, Healing: end, End: end, IsQuorumLost: isQuorumLost, Isolated: isolated}
+}
+
+// Each case alters a valid history, and names exactly the rules that it then violates. A case without
+// rules is the nearest history that is still valid.
+func TestCheckFindsEachSeededViolation(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		expected []Rule
+		alter    func(h *History)
+	}{
+		{"unaltered", nil, func(*History) {}},
+		{"acknowledged post is lost", []Rule{RuleDurability}, func(h *History) { delete(h.Audit.Changes, "posts/"+h.Writes[0].Write.Post.ID()) }},
+		{"acknowledged unlike is lost", []Rule{RuleDurability}, func(h *History) { h.Audit.Changes["likes/u0/"+h.Writes[0].Write.Post.ID()] = "1" }},
+		{"unsigned write applied", []Rule{RuleDurability}, func(h *History) { h.Audit.Changes["posts/forged"] = "1" }},
+		{"rejected write applied", []Rule{RuleDurability, RuleAnswer}, func(h *History) { h.Writes[0].Outcome = "superseded" }},
+		{"write visible after 2.9 s", nil, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 129) }},
+		{"write visible after 3 s", []Rule{RuleVisibility}, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 130) }},
+		{"write never visible", []Rule{RuleVisibility}, func(h *History) { h.Reads = h.Reads[:blockCount-1] }},
+		{"answer omits a post", []Rule{RuleAnswer}, func(h *History) { h.Reads[99].Digest = h.Reads[98].Digest }},
+		{"answer hides a like", []Rule{RuleAnswer}, func(h *History) { h.Reads[100].Digest = h.Reads[99].Digest }},
+		{"answer is another viewer's", []Rule{RuleAnswer}, func(h *History) { h.Reads[100].Request.Viewer = 1 }},
+		{"answer ends the timeline early", []Rule{RuleAnswer}, func(h *History) { h.Reads[100].HasMore = false }},
+		{"two roots at one height", []Rule{RuleOneHistory}, func(h *History) { repeatRead(h, 100, 100).StateRoot++ }},
+		{"two timestamps at one height", []Rule{RuleOneHistory}, func(h *History) { h.Reads[99].BlockTime++ }},
+		{"timestamp does not increase", []Rule{RuleOneHistory}, func(h *History) {
+			h.Reads[101].BlockTime, h.Writes[101].BlockTime = getBlockTime(101), getBlockTime(101)
+		}},
+		{"two writes at one position", []Rule{RuleOneHistory}, func(h *History) { h.Writes = append(h.Writes, h.Writes[101]) }},
+		{"receipt predates its write", []Rule{RuleReceipt}, func(h *History) { h.Writes[99].Start = getBlockTime(101) }},
+		{"outcome stays unknown", []Rule{RuleReceipt}, func(h *History) { h.Writes = append(h.Writes, Write{Outcome: Unknown}) }},
+		{"root is 4.95 s old", nil, func(h *History) { repeatRead(h, 100, 149) }},
+		{"root is 5.15 s old", []Rule{RuleFreshness}, func(h *History) { repeatRead(h, 100, 151) }},
+		{"root is older than a strict bound", []Rule{RuleFreshness}, func(h *History) { repeatRead(h, 100, 111).MaxAge = time.Second }},
+		{"root is from the future", []Rule{RuleFreshness}, func(h *History) {
+			h.Reads[blockCount-1].BlockTime, h.Writes[blockCount-1].BlockTime = getBlockTime(blockCount+10), getBlockTime(blockCount+10)
+		}},
+		{"stale root has a fresh timestamp", []Rule{RuleFreshness}, func(h *History) {
+			delayCalls(h, 0, -400*time.Millisecond)
+			repeatRead(h, 100, 149)
+		}},
+		{"height falls below an answer", []Rule{RuleSessionRead}, func(h *History) { repeatRead(h, 100, 101).Session = h.Reads[100].Session }},
+		{"height falls below a receipt", []Rule{RuleSessionRead}, func(h *History) { repeatRead(h, 100, 101).Session = h.Writes[100].Session }},
+		{"delayed like overrides an unlike", []Rule{RuleSessionWrite}, func(h *History) {
+			h.Writes[2].Session, h.Writes[2].Start, h.Writes[2].Signed = h.Writes[1].Session, origin, origin+1
+		}},
+		{"receipt without a quorum", []Rule{RuleMinority}, func(h *History) { h.Faults = []Fault{newFault(100, 110, true)} }},
+		{"receipt from the majority", nil, func(h *History) { h.Faults, h.Writes[104].Replica = []Fault{newFault(100, 110, false, 2)}, 1 }},
+		{"receipt from an isolated replica", []Rule{RuleMinority}, func(h *History) {
+			h.Faults, h.Writes[104].Replica = []Fault{newFault(100, 110, false, 2)}, 2
+		}},
+		{"1 of 1,201 calls fails", nil, func(h *History) { failReads(h, 1) }},
+		{"2 of 1,202 calls fail", []Rule{RuleAvailability}, func(h *History) { failReads(h, 2) }},
+		{"calls fail without a quorum", nil, func(h *History) {
+			failReads(h, 2)
+			h.Faults = []Fault{newFault(100, 101, true)}
+		}},
+		{"calls take 11 s", []Rule{RuleAvailability}, func(h *History) { h.Reads[200].Start, h.Writes[200].Start = getBlockTime(90), getBlockTime(90) }},
+		{"failover takes 2.9 s", nil, func(h *History) { delayCalls(h, 100, 2800*time.Millisecond) }},
+		{"failover takes 3.1 s", []Rule{RuleFailover}, func(h *History) { delayCalls(h, 100, 3*time.Second) }},
+		{"certificates end", []Rule{RuleFailover}, func(h *History) { repeatRead(h, blockCount, blockCount+40) }},
+		{"goodput is 80%", nil, func(h *History) { h.Faults = []Fault{{Overload: &Overload{Capacity: 100, Goodput: 80}}} }},
+		{"goodput is 79%", []Rule{RuleOverload}, func(h *History) { h.Faults = []Fault{{Overload: &Overload{Capacity: 100, Goodput: 79}}} }},
+		{"overload causes an election", []Rule{RuleOverload}, func(h *History) { h.Faults = []Fault{{Overload: &Overload{ElectionCount: 1}}} }},
+		{"replica does not recover", []Rule{RuleRun}, func(h *History) { h.Failures = []Failure{{Message: "no recovery"}} }},
+		{"audit is missing", []Rule{RuleRun}, func(h *History) { h.Audit = nil }},
+		{"history is empty", []Rule{RuleRun}, func(h *History) { *h = History{Header: h.Header, Audit: &Audit{}} }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			altered := newValidHistory(t)
+			test.alter(altered)
+			report, err := Check(altered)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if violated := slices.Sorted(maps.Keys(report.ViolationCounts)); !slices.Equal(violated, test.expected) {
+				t.Errorf("violated rules are %q, expected %q:\n%s", violated, test.expected, report)
+			}
+		})
+	}
+}
+
+func TestViolationNamesItsFaultAndStalls(t *testing.T) {
+	altered := newValidHistory(t)
+	delayCalls(altered, 100, 3*time.Second)
+	altered.Faults = []Fault{newFault(100, 110, false)}
+	altered.Stalls = []Stall{{"disk", getBlockTime(105), getBlockTime(125)}}
+	report, err := Check(altered)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"fault partition", "disk:2s", "FAIL"} {
+		if !strings.Contains(report.String(), expected) {
+			t.Errorf("the report lacks %q:\n%s", expected, report)
+		}
+	}
+}
+
+func TestLoadReturnsWhatWasRecorded(t *testing.T) {
+	valid, path := newValidHistory(t), filepath.Join(t.TempDir(), "history.jsonl")
+	valid.Reads, valid.Writes = valid.Reads[:1], valid.Writes[:1]
+	valid.Faults, valid.Stalls, valid.Failures = []Fault{newFault(1, 2, true, 3)}, []Stall{{"disk", 1, 2}}, []Failure{{3, "exited"}}
+	recorder, err := Create(path, valid.Header)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, event := range []Event{
+		{Read: &valid.Reads[0]}, {Write: &valid.Writes[0]}, {Fault: &valid.Faults[0]}, {Stall: &valid.Stalls[0]}, {Failure: &valid.Failures[0]}, {Audit: valid.Audit},
+	} {
+		recorder.Record(event)
+	}
+	if err := recorder.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if loaded, err := Load(path); err != nil || !reflect.DeepEqual(loaded, valid) {
+		t.Errorf("loaded %+v with error %v, expected %+v", loaded, err, valid)
+	}
+}
+
+func TestLoadFaultsAppliesTheMargin(t *testing.T) {
+	loadText := func(content string) ([]Fault, error) {
+		path := filepath.Join(t.TempDir(), "faults.json")
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return LoadFaults(path, time.Second)
+	}
+	faults, err := loadText(`[{"kind": "cut", "start": 10, "end": 20.5, "quorum_connected": false, "isolated": [1]}]`)
+	expected := []Fault{{Kind: "cut", Start: 9e6, Injected: 11e6, Healing: 19.5e6, End: 21.5e6, IsQuorumLost: true, Isolated: []int{1}}}
+	if err != nil || !reflect.DeepEqual(faults, expected) {
+		t.Errorf("loaded %+v with error %v, expected %+v", faults, err, expected)
+	}
+	for _, invalid := range []string{`[{"start": 1, "end": 2}]`, `[{"start": 2, "end": 1, "quorum_connected": true}]`, `[{"begin": 1}]`, `{`} {
+		if _, err := loadText(invalid); err == nil {
+			t.Errorf("%s was accepted, expected an error", invalid)
+		}
+	}
+}

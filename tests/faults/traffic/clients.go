@@ -1,0 +1,148 @@
+package traffic
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/tests/faults/history"
+)
+
+const (
+	// sessionCount is small, so that the calls of one session often overlap.
+	sessionCount = 8
+	// A client of one replica gives up early, and one of its sessions has a strict freshness bound, so
+	// that a short fault takes its replica beyond the bound.
+	singleReplicaTimeout  = 2 * time.Second
+	singleReplicaLifetime = 8 * time.Second
+	strictMaxAge          = time.Second
+)
+
+// clock is a proofjoin.Clock whose wall time is wrong by offset.
+type clock struct {
+	origin time.Time
+	offset atomic.Int64
+}
+
+func newClock(offset time.Duration) *clock {
+	created := &clock{origin: time.Now()}
+	created.offset.Store(int64(offset))
+	return created
+}
+
+func (c *clock) Now() time.Time         { return time.Now().Round(0).Add(time.Duration(c.offset.Load())) }
+func (c *clock) Elapsed() time.Duration { return time.Since(c.origin) }
+
+type client struct {
+	*proofjoin.Client
+	name    string
+	replica int
+	timeout time.Duration
+	// sessions is indexed by a user's index modulo its length.
+	sessions []*session
+}
+
+type session struct {
+	*proofjoin.Session
+	client *client
+	id     int
+	maxAge time.Duration
+}
+
+func (c *client) addSession(t *Traffic, maxAge time.Duration) *session {
+	added := &session{Session: c.NewSession(), client: c, id: int(t.lastSessionID.Add(1)), maxAge: maxAge}
+	added.SetMaxAge(maxAge)
+	return added
+}
+
+func (c *client) getSession(user int) *session { return c.sessions[user%len(c.sessions)] }
+
+func (t *Traffic) newClient(name string, replica int, options proofjoin.Options) (*client, error) {
+	timeout := proofjoin.DefaultTimeout
+	if replica != history.AnyReplica {
+		timeout = singleReplicaTimeout
+		options.Endpoints, options.Timeout, options.WriteLifetime = t.getProxyEndpoints()[replica:replica+1], timeout, singleReplicaLifetime
+	}
+	opened, err := proofjoin.NewClient(t.Manifest.Marshal(), options)
+	if err != nil {
+		return nil, err
+	}
+	created := &client{Client: opened, name: name, replica: replica, timeout: timeout}
+	for index := range sessionCount {
+		maxAge := proofjoin.DefaultMaxAge
+		if replica != history.AnyReplica && index%4 == 0 {
+			maxAge = strictMaxAge
+		}
+		created.sessions = append(created.sessions, created.addSession(t, maxAge))
+	}
+	return created, nil
+}
+
+func (t *Traffic) getProxyEndpoints() []string {
+	if t.ProxyEndpoints == nil {
+		return t.Manifest.Endpoints
+	}
+	return t.ProxyEndpoints
+}
+
+func (t *Traffic) createClients() error {
+	t.steppedClock = newClock(0)
+	for _, described := range []struct {
+		name    string
+		options proofjoin.Options
+	}{
+		{"default", proofjoin.Options{}},
+		{"proxied", proofjoin.Options{Endpoints: t.ProxyEndpoints, ActiveEndpoints: len(t.Manifest.Endpoints)}},
+		{"stepped-clock", proofjoin.Options{Endpoints: t.ProxyEndpoints, Clock: t.steppedClock}},
+		{"prefer-verified-root", proofjoin.Options{PreferVerifiedRoot: true}},
+		{"clock+10s", proofjoin.Options{Clock: newClock(10 * time.Second)}},
+		{"clock-10s", proofjoin.Options{Clock: newClock(-10 * time.Second)}},
+		{"clock+1h", proofjoin.Options{Clock: newClock(time.Hour)}},
+		{"clock-1h", proofjoin.Options{Clock: newClock(-time.Hour)}},
+	} {
+		created, err := t.newClient(described.name, history.AnyReplica, described.options)
+		if err != nil {
+			return err
+		}
+		t.general = append(t.general, created)
+	}
+	for replica := range t.Manifest.Endpoints {
+		created, err := t.newClient(fmt.Sprintf("replica-%d", replica), replica, proofjoin.Options{Clock: t.steppedClock})
+		if err != nil {
+			return err
+		}
+		t.singleReplica = append(t.singleReplica, created)
+	}
+	return nil
+}
+
+func (t *Traffic) closeClients() {
+	for _, opened := range slices.Concat(t.general, t.singleReplica) {
+		opened.Close()
+	}
+}
+
+// SetClockOffset steps the wall clock of one general client and of every client of one replica.
+func (t *Traffic) SetClockOffset(offset time.Duration) { t.steppedClock.offset.Store(int64(offset)) }
+
+// CallFromNewClient records some reads and a write of a new client that knows only replica, so that
+// no earlier failure makes it avoid that replica. With a clockOffset, it distrusts its wall clock.
+func (t *Traffic) CallFromNewClient(replica int, clockOffset time.Duration) error {
+	created, err := t.newClient(fmt.Sprintf("new-client%+v", clockOffset), replica, proofjoin.Options{
+		MaxAttempts: 1, Clock: newClock(clockOffset), DistrustWallClock: clockOffset != 0,
+	})
+	if err != nil {
+		return err
+	}
+	const readCount = 8
+	for range readCount {
+		t.readPages(created)
+	}
+	t.writers.Go(func() {
+		defer created.Close()
+		t.sendWrites(created)
+	})
+	return nil
+}
