@@ -127,6 +127,7 @@ func offerLoad(ctx context.Context, pool *failover.Pool, callCount int) (failure
 		time.Sleep(time.Millisecond)
 	}
 	calls.Wait()
+	synctest.Wait() // Attempts that outlive their call have been counted.
 	return failureCount, maxLatency
 }
 
@@ -235,7 +236,8 @@ func TestPreferredEndpointOutweighsTheRefusalsOfOthers(t *testing.T) {
 		offerLoad(t.Context(), pool, 100)
 		replicas.setFault(3, refuse(api.NotRetained))
 		replicas.faults["r3"] = answerAfter(3*time.Second, "valid", nil)
-		if err := call(t.Context(), pool, "http://r3"); err != nil || replicas.requestCounts["r3"] > 2 {
+		err := call(t.Context(), pool, "http://r3")
+		if synctest.Wait(); err != nil || replicas.requestCounts["r3"] > 2 {
 			t.Errorf("error is %v after %d requests to the preferred endpoint, expected none after at most 2", err, replicas.requestCounts["r3"])
 		}
 	})

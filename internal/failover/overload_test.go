@@ -60,8 +60,8 @@ func TestGoodputHoldsAtThreeTimesCapacityAndLatencyRecovers(t *testing.T) {
 				replicas.setFault(4, limited.answer)
 				var calls sync.WaitGroup
 				// offer returns, while its calls continue, their running counts of successes and of those within 400 ms.
-				offer := func(rate, seconds int) (successCount, promptCount *atomic.Int64) {
-					successCount, promptCount = new(atomic.Int64), new(atomic.Int64)
+				offer := func(rate, seconds int) (*atomic.Int64, *atomic.Int64) {
+					successCount, promptCount := new(atomic.Int64), new(atomic.Int64)
 					for range rate * seconds {
 						calls.Go(func() {
 							if start := time.Now(); call(t.Context(), pool, "") == nil {
