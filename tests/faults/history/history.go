@@ -119,6 +119,9 @@ type Overload struct {
 	Capacity float64 `json:"capacity"`
 	Offered  float64 `json:"offered"`
 	Goodput  float64 `json:"goodput"`
+	// CapacityCores and OverloadCores are the CPU time per second that the replica got in each phase.
+	CapacityCores float64 `json:"capacity_cores"`
+	OverloadCores float64 `json:"overload_cores"`
 	// ElectionCount is the number of terms that began during the overload.
 	ElectionCount int `json:"election_count"`
 }

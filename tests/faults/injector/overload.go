@@ -53,16 +53,25 @@ func injectOverload(r *round) (func() error, error) {
 		return nil, err
 	}
 	overload := &history.Overload{Capacity: sender.measureCapacity()}
+	between, err := r.fetchStatus(r.ctx, replica)
+	if err != nil {
+		return nil, err
+	}
 	overload.Offered, overload.Goodput = sender.sendAtRate(overloadFactor * overload.Capacity)
 	after, err := r.fetchStatus(r.ctx, replica)
 	if err != nil {
 		return nil, err
 	}
 	overload.ElectionCount, r.fault.Overload = int(after.Term-before.Term), overload
+	overload.CapacityCores, overload.OverloadCores = computeCores(before, between), computeCores(between, after)
 	if overload.Capacity == 0 || overload.Offered < 0.95*overloadFactor*overload.Capacity {
 		return nil, fmt.Errorf("offered %.0f feeds/s, expected %d times the capacity of %.0f; give the replicas fewer processors", overload.Offered, overloadFactor, overload.Capacity)
 	}
 	return nil, nil
+}
+
+func computeCores(first, last api.Status) float64 {
+	return (last.CPUSeconds - first.CPUSeconds) / last.Time.Sub(first.Time).Seconds()
 }
 
 func (r *round) newFeedSender(endpoint string) (*feedSender, error) {
