@@ -70,6 +70,7 @@ type Core struct {
 	disk     writeQueue
 	election election
 	proposer proposer
+	handover handover
 	recovery recovery
 	catchUp  catchUp
 }
@@ -80,7 +81,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 		return nil, fmt.Errorf("block interval is %v, expected %v to %v", interval, TickInterval, MaxBlockInterval)
 	}
 	c := &Core{config: config, now: now}
-	c.disk.state = log.GetState()
+	c.disk.state, c.handover.executedTimestamp = log.GetState(), config.Checkpoint.Timestamp
 	if base := log.GetBase(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {
 		c.position = config.Checkpoint
 	} else if base.Index > 0 {
@@ -114,6 +115,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 // Tick advances the timers.
 func (c *Core) Tick(now Time) {
 	c.setTime(now)
+	c.updateFitness()
 	if c.raft.node == nil {
 		return
 	}
@@ -151,7 +153,7 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 	case !c.isAddressee(&m):
 	case m.kind == kindPreVote || m.kind == kindVote:
 		c.handleVoteRequest(&m)
-	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.checkClock(&m)):
+	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.isFit() || !c.checkClock(&m)):
 	case m.kind == kindPreVoteResponse && !m.reject && c.election.hasYielded:
 	case m.kind == kindVoteResponse && !m.reject && m.entry != c.disk.last:
 		// The vote was granted to another log: this replica's before a rollback.

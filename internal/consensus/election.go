@@ -36,9 +36,7 @@ type election struct {
 	// seed orders the voters. They derive it from values that all of them see.
 	seed uint64
 	// failedTerms counts the terms since the last committed entry.
-	failedTerms int
-	// isRetiring means that the process is about to stop.
-	isRetiring       bool
+	failedTerms      int
 	nextClockWarning time.Duration
 }
 
@@ -128,6 +126,9 @@ func (c *Core) getStagger() time.Duration {
 func (c *Core) tickElection() {
 	e := &c.election
 	start := max(c.getLeaderDeadline(), e.postponedUntil)
+	if !c.isFit() {
+		start += unfitCampaignDelay
+	}
 	if c.now.Monotonic < start || !c.mayCampaign() || !c.disk.isIdle() || c.now.Monotonic < start+c.getStagger() {
 		return
 	}
@@ -142,7 +143,7 @@ func (c *Core) tickElection() {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.recovery.isComplete() && !c.election.isRetiring && !c.disk.last.precedes(c.recovery.floor) &&
+	return c.recovery.isComplete() && !c.handover.isRetiring && !c.disk.last.precedes(c.recovery.floor) &&
 		c.position.Membership.GetMember(c.config.Self).Role == RoleVoter
 }
 

@@ -48,6 +48,7 @@ func (s *scriptedFollowers) commitBlocks(count uint64) {
 		}
 		s.now = Time{Monotonic: s.now.Monotonic + TickInterval, Wall: s.now.Wall + TickInterval.Microseconds()}
 		s.core.ReportCertified(s.now.Wall)
+		s.core.ReportExecuted(s.now.Wall)
 		s.core.Tick(s.now)
 		for s.exchangeMessages() {
 			continue

@@ -310,6 +310,7 @@ func (n *Node) runCore(ctx context.Context) error {
 func (n *Node) drainInputs() {
 	n.mutex.Lock()
 	inbox, calls := n.inbox, n.calls
+	n.core.ReportExecuted(n.cursor.Timestamp)
 	n.inbox, n.calls, n.queuedBytes = nil, nil, 0
 	n.mutex.Unlock()
 	for _, call := range calls {

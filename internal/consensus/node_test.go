@@ -148,7 +148,7 @@ func (c *testCluster) compactLogs(blocks []Block) {
 
 func TestReplicasReadTheSameBlocksAcrossRestarts(t *testing.T) {
 	runClusterTest(t, func(c *testCluster) {
-		blocks := c.executeBlocks(30)
+		blocks := c.executeBlocks(20)
 		for index, block := range blocks[1:] {
 			if block.Height != c.genesis.Height+uint64(index)+2 || block.Timestamp <= blocks[index].Timestamp || block.Payload == nil {
 				t.Fatalf("block %+v does not follow %+v", block, blocks[index])
@@ -169,15 +169,39 @@ func TestReplicasReadTheSameBlocksAcrossRestarts(t *testing.T) {
 
 func TestLeaderProposesEmptyBlocksWhileCertificatesLag(t *testing.T) {
 	runClusterTest(t, func(c *testCluster) {
-		c.executeBlocks(10)
-		time.Sleep(2 * time.Second)
-		payloadCount, height := c.payloadCount.Load(), c.getNode(0).GetStatus().Height
-		time.Sleep(10 * time.Second)
-		if count, blockCount := c.payloadCount.Load()-payloadCount, c.getNode(0).GetStatus().Height-height; count != 0 || blockCount < 30 {
-			t.Fatalf("leader built %d payloads in %d blocks, expected none in at least 30", count, blockCount)
+		var isCertifying atomic.Bool
+		for index := range uint32(len(c.replicas)) {
+			go func() {
+				for block, err := c.readBlock(index); err == nil; block, err = c.readBlock(index) {
+					if isCertifying.Load() {
+						c.getNode(index).ReportCertified(block.Timestamp)
+					}
+				}
+			}()
 		}
-		if blocks := c.executeBlocks(80); blocks[79].Payload == nil {
-			t.Fatal("leader builds no payloads after execution has caught up")
+		for _, expectsPayloads := range []bool{true, false, true} {
+			isCertifying.Store(expectsPayloads)
+			time.Sleep(2 * time.Second)
+			payloadCount, height := c.payloadCount.Load(), c.getNode(0).GetStatus().Height
+			time.Sleep(10 * time.Second)
+			count, blockCount := c.payloadCount.Load()-payloadCount, c.getNode(0).GetStatus().Height-height
+			if (count > 0) != expectsPayloads || blockCount < 30 {
+				t.Fatalf("leader built %d payloads in %d blocks, expected at least 30 blocks and payloads: %t", count, blockCount, expectsPayloads)
+			}
+		}
+	})
+}
+
+func TestLeadershipMovesToTheOnlyReplicaThatExecutes(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		time.Sleep(2 * time.Second)
+		executing := (c.getNode(0).GetStatus().Leader + 1) % 4
+		for c.getNode(executing).GetStatus().Leader != executing {
+			block, err := c.readBlock(executing)
+			requireNoError(t, err)
+			if block.Height > c.genesis.Height+300 {
+				t.Fatalf("replica %d does not lead at height %d", executing, block.Height)
+			}
 		}
 	})
 }

@@ -7,9 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -27,7 +25,7 @@ const (
 
 // proposer is the leader's state. Times are monotonic.
 type proposer struct {
-	nextHeartbeat, nextBlock, lastBlock, nextTransfer time.Duration
+	nextHeartbeat, nextBlock, lastBlock time.Duration
 	// certifiedTimestamp is the last argument of ReportCertified.
 	certifiedTimestamp int64
 	targetBytes        int
@@ -58,30 +56,6 @@ func (c *Core) ProposeChange(change Change) {
 	c.proposer.change = change
 }
 
-// Retire makes this replica hand over any leadership and never campaign again,
-// so that stopping it costs no election timeout.
-func (c *Core) Retire() {
-	c.election.isRetiring = true
-}
-
-// transferLeadership offers the leadership to a random voter that has the whole
-// log, and to another one if that has had no effect within a campaign window.
-func (c *Core) transferLeadership() {
-	if c.now.Monotonic < c.proposer.nextTransfer {
-		return
-	}
-	var candidates []uint64
-	c.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != c.raft.id && !progress.IsLearner && progress.Match == c.disk.last.index {
-			candidates = append(candidates, id)
-		}
-	})
-	if len(candidates) > 0 {
-		c.proposer.nextTransfer = c.now.Monotonic + campaignWindow
-		c.raft.node.TransferLeader(candidates[c.config.Random.IntN(len(candidates))])
-	}
-}
-
 func (c *Core) setLeading(isLeader bool) {
 	if isLeader == c.raft.isLeader {
 		return
@@ -110,11 +84,7 @@ func (c *Core) tickLeader() {
 		c.raft.node.Tick()
 	}
 	c.processReady()
-	if c.election.isRetiring && c.raft.isLeader && len(c.voters) > 1 {
-		c.transferLeadership()
-		return
-	}
-	if now < p.nextBlock || !c.raft.isLeader || c.disk.last.index >= c.position.Index+maxUncommittedEntries {
+	if !c.raft.isLeader || c.tickHandover() || now < p.nextBlock || c.disk.last.index >= c.position.Index+maxUncommittedEntries {
 		return
 	}
 	interval := c.getBlockInterval()
@@ -149,7 +119,7 @@ func (c *Core) buildPayload(interval time.Duration) []byte {
 		p.baseLag = lag
 	}
 	queueDelay, limit := lag-p.baseLag, queueDelayLimit+interval
-	if queueDelay > limit {
+	if queueDelay > limit || !c.isFit() {
 		if p.hasFilledTarget {
 			p.targetBytes, p.hasFilledTarget = max(p.targetBytes/2, minTargetBytes), false
 		}

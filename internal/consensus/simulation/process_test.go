@@ -90,6 +90,7 @@ func (c *cluster) startProcess(m *machine) {
 	p.startCertifier()
 	p.repeat(consensus.TickInterval, func() {
 		p.core.ProposeChange(c.pendingChange)
+		p.core.ReportExecuted(p.state.position.Timestamp)
 		p.core.Tick(p.readClocks())
 	})
 	p.repeat(checkpointInterval, p.writeCheckpoint)

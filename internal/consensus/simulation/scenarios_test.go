@@ -68,6 +68,11 @@ func listLeaderFaults() []leaderFault {
 	faults := []leaderFault{
 		{"crash", (*cluster).crashProcess},
 		{"pause", func(_ *cluster, leader *machine) { leader.process.isPaused = true }},
+		{"lose_state", func(_ *cluster, leader *machine) {
+			// Its state sync outlasts the scenario.
+			p := leader.process
+			p.state, p.certifier, p.isSyncing = applicationState{}, nil, true
+		}},
 		{"cannot_send", func(c *cluster, leader *machine) {
 			c.network.isBlocked = func(from, _ uint32) bool { return from == leader.index }
 		}},
@@ -127,6 +132,9 @@ func TestFaultyFollowerCausesNoElection(t *testing.T) {
 				t.Errorf("%s: the newest certified block is %d µs old", fault.name, age)
 			}
 			c.network.isBlocked, follower.clockOffset = nil, 0
+			if fault.name == "lose_state" {
+				c.crashProcess(follower)
+			}
 			c.startProcess(follower)
 			follower.process.resume()
 			c.requireProgress(10 * time.Second)

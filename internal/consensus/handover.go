@@ -1,0 +1,83 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// A replica is unfit to lead once its execution has been more than
+	// maxExecutionLag behind its log, in block time, for unfitTimeout.
+	maxExecutionLag = 3 * time.Second
+	unfitTimeout    = 200 * time.Millisecond
+	// unfitCampaignDelay lets the other voters campaign first. An unfit voter
+	// must still campaign, because it may have the only complete log.
+	unfitCampaignDelay = time.Second
+	// transferInterval is how long an unfit leader proposes blocks between
+	// two transfers, in case no voter is fit.
+	transferInterval = 500 * time.Millisecond
+)
+
+// handover moves the leadership away from a replica that is about to stop, or
+// that does not execute its log. The leader collects the signatures and paces
+// the payloads, so one that is copying a state would stop both for that long.
+// Times are monotonic.
+type handover struct {
+	isRetiring        bool
+	executedTimestamp int64
+	lastFit           time.Duration
+	// transferEnd is when the running transfer is given up, and nextTransfer
+	// the earliest time of the next one.
+	transferEnd, nextTransfer time.Duration
+}
+
+// Retire makes this replica hand over any leadership and never campaign again,
+// so that stopping it costs no election timeout.
+func (c *Core) Retire() {
+	c.handover.isRetiring = true
+}
+
+// ReportExecuted gives the timestamp of the application's last block, or 0 if
+// it has no state.
+func (c *Core) ReportExecuted(timestamp int64) {
+	c.handover.executedTimestamp = timestamp
+}
+
+func (c *Core) updateFitness() {
+	if c.position.Timestamp-c.handover.executedTimestamp <= maxExecutionLag.Microseconds() {
+		c.handover.lastFit = c.now.Monotonic
+	}
+}
+
+func (c *Core) isFit() bool {
+	return c.now.Monotonic < c.handover.lastFit+unfitTimeout
+}
+
+// tickHandover starts or ends a transfer of the leadership to a random voter
+// that is up to date. It reports whether one is running, which bars proposals.
+func (c *Core) tickHandover() bool {
+	h, now := &c.handover, c.now.Monotonic
+	if c.raft.node.BasicStatus().LeadTransferee != raft.None {
+		if now < h.transferEnd {
+			return true
+		}
+		c.raft.node.TransferLeader(c.raft.id) // This cancels the transfer.
+	}
+	if !h.isRetiring && (c.isFit() || now < h.nextTransfer) {
+		return false
+	}
+	var candidates []uint64
+	c.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != c.raft.id && !progress.IsLearner && progress.Match >= c.position.Index {
+			candidates = append(candidates, id)
+		}
+	})
+	if len(candidates) == 0 {
+		return false
+	}
+	h.transferEnd, h.nextTransfer = now+campaignWindow, now+campaignWindow+transferInterval
+	c.raft.node.TransferLeader(candidates[c.config.Random.IntN(len(candidates))])
+	return true
+}
