@@ -64,7 +64,7 @@ func searchReadRate(ctx context.Context, duration time.Duration, runTrial trial)
 		passing, failing = failing, 2*failing
 	}
 	for failing > minReadRate && failing > passing*searchResolution && ctx.Err() == nil {
-		if rate := math.Round((passing + failing) / 2); passesProbe(rate) {
+		if rate := max(math.Round((passing+failing)/2), minReadRate); passesProbe(rate) {
 			passing = rate
 		} else {
 			failing = rate

@@ -1,0 +1,61 @@
+# The baseline
+
+The tag `baseline` is commit `e65f0944d244b4adde317a1bd2591fe827a301b6`: the first complete version, with the general
+merged proof and no join index in the bundled schema. Later commits are compared with it.
+
+Hardware: a 32-vCPU AMD EPYC KVM guest with 125 GiB that ran nothing else, on a host with other tenants. The four replicas
+and the generator shared it. Each run loaded a new cluster: `kuroshio.json` at scale 0.01 is 20,216,094 documents, accounts
+included, and loaded in 27 to 29 s. The replicas had the default memory setting of a local cluster.
+
+    proofjoin bench --replicas 4 --workload kuroshio.json --scale 0.01 --write-rate 20000 \
+        --read-replicas 1 --warm-up 15s --read-rate RATE --json
+
+The six runs alternated between `max` and `2500`. Each compared 5,000 answers with the reference model. **None had a wrong
+answer, a verification failure, two roots at one height, a height decrease or a write of unknown outcome.** Only one met the
+latency target.
+
+| `--read-rate` | max | max | max | 2500 | 2500 | 2500 |
+|---|---|---|---|---|---|---|
+| Order | 1 | 3 | 5 | 2 | 4 | 6 |
+| Highest rate that passed a 3 s trial | 4,250 | 3,875 | 3,750 | | | |
+| Offered feeds/s in the reported 30 s | 2,242 | 2,324 | 1,979 | 2,500 | 2,500 | 2,500 |
+| Met p99 <= 50 ms with <= 0.1% failures | no | **yes** | no | no | no | no |
+| Verified feeds/s | 2,183 | 2,312 | 1,977 | 2,599 | 26 | 1,214 |
+| Feeds per server CPU second | 312 | 325 | 303 | 283 | 3 | 116 |
+| Writes/s | 19,980 | 20,196 | 20,192 | 22,574 | 9,919 | 22,149 |
+| Read p50, ms | 4.4 | 4.5 | 4.4 | 2,089 | 9,765 | 6,423 |
+| Read p99, ms | 1,384 | 47 | 582 | 9,634 | 10,000 | 9,961 |
+| Write p99, ms | 1,753 | 532 | 815 | 6,095 | 9,896 | 6,226 |
+| Root age p99, ms | 453 | 631 | 680 | 4,948 | 4,981 | 5,014 |
+| Refused calls | 0 | 0 | 0 | 15,395 | 140,274 | 33,677 |
+| Timed-out calls | 0 | 0 | 0 | 401 | 152,957 | 32,026 |
+| Failed attempts in the whole run | 93,450 | 13,625 | 27,397 | 160,412 | 338,294 | 268,212 |
+| Cores of the replica that served reads | 7.0 | 7.1 | 6.5 | 9.2 | 7.6 | 10.5 |
+| Cores of each other replica | 3.3-3.4 | 3.1-3.3 | 3.0-3.3 | 3.2-3.4 | 3.8-4.0 | 3.0-3.3 |
+| Cores of the generator | 4.5 | 4.8 | 4.2 | 7.6 | 7.0 | 8.1 |
+| Response bytes, mean | 136,286 | 135,677 | 136,116 | 132,169 | 126,110 | 131,445 |
+| Proof bytes, median | 93,183 | 92,159 | 93,183 | 86,527 | 77,311 | 85,503 |
+| Proof bytes, mean | 97,769 | 97,263 | 97,737 | 93,556 | 88,389 | 93,275 |
+| Proof bytes, p99 | 182,271 | 181,247 | 183,295 | 178,175 | 180,223 | 180,223 |
+| Verification median, µs | 1,286 | 1,294 | 1,286 | 1,303 | 1,319 | 1,278 |
+| Wait of the vCPUs for the host, s | 15 | 55 | 6 | 18 | 183 | 21 |
+
+A rate above the offered one is a backlog from the warm-up that finished during the measurement.
+
+One more run, the first on that machine, had reads on all four replicas and the default warm-up of 5 s
+(`--read-rate max --write-rate 20000` only). It also had no wrong answer in 5,000, but no rate met the target, so the search
+ended at its floor of 50 feeds/s. There read p99 was 185 ms, write p50 4.3 s, and 139,496 of 600,884 calls failed.
+
+## What the figures say
+
+- The figure to compare with is **about 310 feeds per server CPU second** (303 to 325) at about 2,200 feeds/s, with a
+  median proof of 93 KB and 1.3 ms of verification.
+- 20,000 writes/s alone cost a replica about 3.2 cores. The replica that served reads used 3.4 to 3.9 cores more, which is
+  1.7 ms for each feed.
+- Stalls limit the result, not capacity. Trials of 3 s passed at about 4,000 feeds/s, while 30 s at half that rate had a p50
+  of 4.4 ms and a p99 of up to 1.4 s.
+- A cluster that gets 2,500 feeds/s and 20,000 writes/s from its first second was still overloaded after the 15 s
+  warm-up, with a read p50 of 2 to 10 s in all three runs. The searches, which begin at 1,000 feeds/s, later sustained nearly that rate.
+
+Neither cause was profiled. Every replica ended every run with 16.4 to 16.9 GiB resident, a little above its memory
+setting, so garbage collection at the memory limit is one suspect. Loading pages from disk into an empty cache is the other.
