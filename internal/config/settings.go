@@ -22,8 +22,8 @@ type Settings struct {
 	// BlockInterval is the time between the blocks that this replica proposes
 	// as leader. The default depends on the number of voters.
 	BlockInterval Duration `json:"block_interval,omitzero"`
-	// CheckpointInterval is the longest time between checkpoints, which bounds
-	// the log replay after a crash. Default: 5 s.
+	// CheckpointInterval is the longest time between checkpoints. Heavy writes
+	// cause more, so that a restart replays only seconds of work. Default: 30 s.
 	CheckpointInterval Duration `json:"checkpoint_interval,omitzero"`
 	// SnapshotRetention is how long a certified height stays available to
 	// requests that name it, unless old heights exceed a sixteenth of Memory. Default: 60 s.
@@ -51,7 +51,7 @@ type Settings struct {
 // WithDefaults returns the settings with zero fields replaced by their defaults.
 func (s Settings) WithDefaults() Settings {
 	s.Memory = cmp.Or(s.Memory, GetDefaultMemory(1))
-	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(5*time.Second))
+	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(30*time.Second))
 	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(time.Minute))
 	s.PurgeInterval = cmp.Or(s.PurgeInterval, Duration(6*time.Hour))
 	s.MaxConnections = cmp.Or(s.MaxConnections, 16384)

@@ -18,12 +18,19 @@ import (
 // roomPollInterval is how often a paused execution checks whether a checkpoint has freed memory.
 const roomPollInterval = 10 * time.Millisecond
 
+// maxReplayTime is the time spent on blocks after which they are checkpointed, so it is about how
+// long a restart replays them. Each checkpoint costs a compaction however little it holds, so light
+// traffic gets few. See journal/checkpoint-schedule.md.
+const maxReplayTime = 4 * time.Second
+
 // checkpointer writes the state to disk beside execution, and lets consensus truncate the log.
 type checkpointer struct {
 	pipeline *pipeline
 	requests chan struct{}
 	// height is that of the last checkpoint.
 	height atomic.Uint64
+	// replayTime is the time.Duration spent on blocks since the last checkpoint started.
+	replayTime atomic.Int64
 	// stored describes the last checkpoint, without a snapshot or a schema. It is nil if that has no certificate.
 	stored atomic.Pointer[Root]
 	leases leaseTable
@@ -43,6 +50,14 @@ func (c *checkpointer) requestCheckpoint() {
 	select {
 	case c.requests <- struct{}{}:
 	default:
+	}
+}
+
+// addReplayTime records the time that a block took.
+func (c *checkpointer) addReplayTime(duration time.Duration) {
+	if time.Duration(c.replayTime.Add(int64(duration))) > maxReplayTime {
+		c.replayTime.Store(0)
+		c.requestCheckpoint()
 	}
 }
 
@@ -74,6 +89,7 @@ func (c *checkpointer) run(ctx context.Context) error {
 			r.logger.Error("checkpoint failed", "error", err)
 			c.setReason(err.Error())
 			sleep(ctx, recoveryDelay)
+			c.requestCheckpoint()
 			continue
 		}
 		if err != nil {
@@ -116,6 +132,7 @@ func (c *checkpointer) saveLocked(root *Root) error {
 		return nil
 	}
 	start := time.Now()
+	c.replayTime.Store(0)
 	if err := c.pipeline.store.Checkpoint(root.Snapshot, root.getMetadata().Encode()); err != nil {
 		return err
 	}

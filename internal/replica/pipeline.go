@@ -48,8 +48,9 @@ type pipeline struct {
 // checkedBlock is a committed block whose signatures have been checked.
 type checkedBlock struct {
 	consensus.Block
-	content *state.Block
-	writes  []*write.Signed
+	content   *state.Block
+	writes    []*write.Signed
+	checkTime time.Duration
 }
 
 // runPipeline runs until ctx ends or an error occurs. renewLog, unless nil, keeps the log at the
@@ -169,9 +170,10 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 			}
 		}
 		writes := p.replica.intake.verifyBlock(content.Writes)
-		p.replica.metrics.verificationSeconds.Observe(time.Since(start).Seconds())
+		checkTime := time.Since(start)
+		p.replica.metrics.verificationSeconds.Observe(checkTime.Seconds())
 		select {
-		case output <- checkedBlock{block, content, writes}:
+		case output <- checkedBlock{block, content, writes, checkTime}:
 		case <-ctx.Done():
 			return nil
 		}
@@ -213,6 +215,7 @@ func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
 		return err
 	}
 	r.metrics.executionSeconds.Observe(time.Since(start).Seconds())
+	p.checkpointer.addReplayTime(block.checkTime + time.Since(start))
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.pool.addDeferred(effects.Deferred)

@@ -18,14 +18,19 @@ const (
 	// newestFirstDelay is the age of the oldest queued read above which the newest go first, so
 	// that the reads served during a lasting overload still have a low latency.
 	newestFirstDelay = 100 * time.Millisecond
-	// queueTimeout is how long a read is queued before it is refused. A refusal costs a fifth of a
-	// feed, so refusing at once would use the capacity up; a held request occupies its connection,
-	// which limits the rate of refusals to connections / queueTimeout.
-	queueTimeout = 500 * time.Millisecond
-	// dispatchPerProcessor is the number of reads released after each probe.
-	dispatchPerProcessor = 32
+	// A refusal costs a fifth of a feed, so refusing the excess at once would use up the capacity. A
+	// queued read occupies its connection instead, for as long as keeps each processor to one refusal
+	// in refusalInterval, within these bounds. See journal/overload-control.md.
+	refusalInterval = 500 * time.Microsecond
+	minQueueTimeout = 500 * time.Millisecond
+	maxQueueTimeout = 3 * time.Second
+	// roundTime is the time that one batch of reads and one turn of all other work should take
+	// together. It is the delay that an overload adds to a peer's message.
+	roundTime = 40 * time.Millisecond
+	// minBatchPerProcessor is the size of the first and of the smallest batch.
+	minBatchPerProcessor = 8
 	// activePerProcessor limits the reads that execute at once, most of them waiting for the disk.
-	activePerProcessor = 128
+	activePerProcessor = 256
 	// Above mildLag of execution, one read for each processor executes at once, so that execution never
 	// queues behind reads. Above severeLag, a quarter of that does, and at least minActiveLimit.
 	mildLag        = 300 * time.Millisecond
@@ -89,7 +94,7 @@ func (a *admission) tryEnter() bool {
 	return true
 }
 
-// waitToEnter queues a read, and reports whether it was admitted within queueTimeout.
+// waitToEnter queues a read, and reports whether it was admitted before its timeout.
 func (a *admission) waitToEnter() bool {
 	admitted := make(chan bool, 1)
 	a.mutex.Lock()
@@ -133,14 +138,20 @@ func (a *admission) run(ctx context.Context) error {
 	defer probe.close()
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
+	minBatchSize := a.processorCount * minBatchPerProcessor
+	batchSize, releasedCount, queuedCount := minBatchSize, 0, 0
 	for ctx.Err() == nil {
 		delay, err := probe.measure()
 		if err != nil {
 			return err
 		}
+		if delay > roundTime {
+			batchSize = max(batchSize*3/4, minBatchSize)
+		} else if releasedCount == batchSize {
+			batchSize = batchSize * 5 / 4
+		}
 		lag := a.getExecutionLag()
-		activeLimit := a.getActiveLimit(lag)
-		releasedCount, queuedCount := a.dispatch(time.Now(), min(a.processorCount*dispatchPerProcessor, activeLimit-int(a.active.Load())))
+		releasedCount, queuedCount = a.dispatch(time.Now(), min(batchSize, a.getActiveLimit(lag)-int(a.active.Load())))
 		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay || lag > mildLag)
 		if releasedCount == 0 {
 			select {
@@ -156,7 +167,8 @@ func (a *admission) run(ctx context.Context) error {
 func (a *admission) dispatch(now time.Time, maxCount int) (releasedCount, queuedCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for len(a.queue) > 0 && now.Sub(a.queue[0].arrival) >= queueTimeout {
+	timeout := min(max(time.Duration(len(a.queue)/a.processorCount)*refusalInterval, minQueueTimeout), maxQueueTimeout)
+	for len(a.queue) > 0 && now.Sub(a.queue[0].arrival) >= timeout {
 		a.queue[0].admitted <- false
 		a.queue = a.queue[1:]
 	}

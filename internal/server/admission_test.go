@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -36,13 +38,21 @@ func TestDispatchOrder(t *testing.T) {
 	}{
 		{[]time.Duration{3, 2, 1}, 2, "aa-"},
 		{[]time.Duration{newestFirstDelay + 1, 2, 1}, 2, "-aa"},
-		{[]time.Duration{queueTimeout, 3, 2, 1}, 2, "raa-"},
+		{[]time.Duration{minQueueTimeout, 3, 2, 1}, 2, "raa-"},
 		{[]time.Duration{3, 2, 1}, 1, "a--"},
-		{[]time.Duration{queueTimeout, 1}, -1, "r-"},
+		{[]time.Duration{minQueueTimeout, 1}, -1, "r-"},
 	} {
-		if actual := describeDispatch(&admission{}, test.maxCount, test.ages...); actual != test.expected {
+		if actual := describeDispatch(&admission{processorCount: 1}, test.maxCount, test.ages...); actual != test.expected {
 			t.Errorf("reads of ages %v with room for %d: outcomes are %q, expected %q", test.ages, test.maxCount, actual, test.expected)
 		}
+	}
+}
+
+func TestALongQueueHoldsReadsLonger(t *testing.T) {
+	ages := slices.Repeat([]time.Duration{2 * minQueueTimeout}, 2*int(maxQueueTimeout/refusalInterval))
+	ages[0] = maxQueueTimeout
+	if outcomes := describeDispatch(&admission{processorCount: 1}, 0, ages...); outcomes != "r"+strings.Repeat("-", len(ages)-1) {
+		t.Errorf("%d reads were refused, expected only the one of age %s", strings.Count(outcomes, "r"), maxQueueTimeout)
 	}
 }
 

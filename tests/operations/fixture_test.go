@@ -27,7 +27,7 @@ import (
 // fixture is a running cluster with a client, and the record of the writes that it acknowledged.
 type fixture struct {
 	*cluster.Cluster
-	t       *testing.T
+	t       testing.TB
 	client  *proofjoin.Client
 	key     *proofjoin.Key
 	session *proofjoin.Session
@@ -37,12 +37,12 @@ type fixture struct {
 	acknowledged []string
 }
 
-func startFixture(t *testing.T, options cluster.InitOptions) *fixture {
+func startFixture(t testing.TB, options cluster.InitOptions) *fixture {
 	t.Helper()
 	return newFixture(t, clustertest.Start(t, options), proofjoin.Options{})
 }
 
-func newFixture(t *testing.T, running *cluster.Cluster, options proofjoin.Options) *fixture {
+func newFixture(t testing.TB, running *cluster.Cluster, options proofjoin.Options) *fixture {
 	t.Helper()
 	client, key := clustertest.OpenClient(t, running, options)
 	return &fixture{Cluster: running, t: t, client: client, key: key, session: client.NewSession()}
@@ -172,7 +172,7 @@ func (f *fixture) waitUntilVoting(index int) {
 	})
 }
 
-func waitUntil(t *testing.T, description string, check func() error) {
+func waitUntil(t testing.TB, description string, check func() error) {
 	t.Helper()
 	for deadline := time.Now().Add(clustertest.ReadyTimeout); ; time.Sleep(25 * time.Millisecond) {
 		err := check()
@@ -185,7 +185,7 @@ func waitUntil(t *testing.T, description string, check func() error) {
 	}
 }
 
-func loadConfig(t *testing.T, process *cluster.Process) *config.Replica {
+func loadConfig(t testing.TB, process *cluster.Process) *config.Replica {
 	t.Helper()
 	loaded, err := config.Load(process.Directory)
 	requireNoError(t, err)
@@ -193,7 +193,7 @@ func loadConfig(t *testing.T, process *cluster.Process) *config.Replica {
 }
 
 // runCommand runs proofjoin and returns its combined output.
-func runCommand(t *testing.T, arguments ...string) (string, error) {
+func runCommand(t testing.TB, arguments ...string) (string, error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.ReadyTimeout)
 	defer cancel()
@@ -201,7 +201,7 @@ func runCommand(t *testing.T, arguments ...string) (string, error) {
 	return string(output), err
 }
 
-func mustRunCommand(t *testing.T, arguments ...string) string {
+func mustRunCommand(t testing.TB, arguments ...string) string {
 	t.Helper()
 	output, err := runCommand(t, arguments...)
 	if err != nil {
@@ -211,7 +211,7 @@ func mustRunCommand(t *testing.T, arguments ...string) string {
 }
 
 // requireCommandError checks that a command exits with status 1 and prints expectedText.
-func requireCommandError(t *testing.T, expectedText string, arguments ...string) {
+func requireCommandError(t testing.TB, expectedText string, arguments ...string) {
 	t.Helper()
 	output, err := runCommand(t, arguments...)
 	if err == nil || err.Error() != "exit status 1" || !strings.Contains(output, expectedText) {
@@ -227,7 +227,7 @@ type httpResult struct {
 }
 
 // sendRequest sends a request with the headers given as names and values.
-func sendRequest(t *testing.T, method, url string, body io.Reader, headers ...string) httpResult {
+func sendRequest(t testing.TB, method, url string, body io.Reader, headers ...string) httpResult {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, body)
 	requireNoError(t, err)
@@ -244,7 +244,7 @@ func sendRequest(t *testing.T, method, url string, body io.Reader, headers ...st
 }
 
 // corruptFiles inverts a byte in every 512 of each file that matches pattern, from minOffset on.
-func corruptFiles(t *testing.T, pattern string, minOffset int) {
+func corruptFiles(t testing.TB, pattern string, minOffset int) {
 	t.Helper()
 	paths, err := filepath.Glob(pattern)
 	if err != nil || len(paths) == 0 {
@@ -260,7 +260,7 @@ func corruptFiles(t *testing.T, pattern string, minOffset int) {
 	}
 }
 
-func requireContains(t *testing.T, text string, expected ...string) {
+func requireContains(t testing.TB, text string, expected ...string) {
 	t.Helper()
 	for _, part := range expected {
 		if !strings.Contains(text, part) {
@@ -269,7 +269,7 @@ func requireContains(t *testing.T, text string, expected ...string) {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

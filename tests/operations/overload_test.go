@@ -1,0 +1,167 @@
+package operations
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/social"
+	"github.com/proofjoin/proofjoin/social/socialschema"
+)
+
+// flood sends feed requests from many connections, as independent clients do. The SDK is not used,
+// because one client limits its own requests in flight.
+type flood struct {
+	answeredCount, refusedCount, answerNanoseconds atomic.Int64
+}
+
+// startOneCoreFixture returns a cluster with generated data in which replica 0 has one processor.
+func startOneCoreFixture(t testing.TB) *fixture {
+	dataset, err := workload.NewDataset(workload.Default(), 0.05)
+	requireNoError(t, err)
+	created := clustertest.Init(t, cluster.InitOptions{Genesis: dataset.Genesis, Settings: config.Settings{Memory: 1 << 30}})
+	created.Replicas[0] = cluster.NewProcess(created.Replicas[0].Directory, cluster.StartOptions{Executable: clustertest.GetExecutable(t), Environment: []string{"GOMAXPROCS=1"}})
+	clustertest.StartAll(t, created)
+	return newFixture(t, created, proofjoin.Options{Endpoints: []string{"http://" + loadConfig(t, created.Replicas[0]).ClientListen}})
+}
+
+// startFlood opens the connections to replica 0. Each sends a request every interval, or as soon
+// after that as its last one has been answered. Any outcome but an answer or Overloaded fails the test.
+func (f *fixture) startFlood(connectionCount int, interval time.Duration) (_ *flood, stop func()) {
+	dataSchema, err := schema.Parse([]byte(socialschema.JSON))
+	requireNoError(f.t, err)
+	address, started := loadConfig(f.t, f.Replicas[0]).ClientListen, &flood{}
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	f.t.Cleanup(stop)
+	for number := range connectionCount {
+		request := api.QueryRequest{SchemaHash: dataSchema.Hash, Template: socialschema.GetFeedTemplate(socialschema.TopicTimeline, false)}
+		request.Arguments, err = query.Arguments{Parameters: []query.Parameter{
+			{Name: "subject", Value: workload.TopicID(number % 8)}, {Name: "viewer", Value: workload.UserID(number % 32)},
+		}}.Append(nil)
+		requireNoError(f.t, err)
+		body := request.Append(nil)
+		connection, err := net.Dial("tcp", address)
+		requireNoError(f.t, err)
+		context.AfterFunc(ctx, func() { connection.Close() })
+		group.Go(func() {
+			encoded := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", api.QueryPath, len(body), body)
+			if err := started.sendRequests(connection, encoded, interval); ctx.Err() == nil {
+				f.t.Errorf("connection %d: %v", number, err)
+			}
+		})
+	}
+	return started, stop
+}
+
+func (f *flood) sendRequests(connection net.Conn, request []byte, interval time.Duration) error {
+	reader := bufio.NewReaderSize(connection, 512)
+	var header fasthttp.ResponseHeader
+	for time.Sleep(rand.N(interval + 1)); ; {
+		start := time.Now()
+		if _, err := connection.Write(request); err != nil {
+			return err
+		}
+		if err := header.Read(reader); err != nil {
+			return err
+		}
+		if _, err := io.CopyN(io.Discard, reader, int64(header.ContentLength())); err != nil {
+			return err
+		}
+		switch header.StatusCode() {
+		case fasthttp.StatusOK:
+			f.answeredCount.Add(1)
+			f.answerNanoseconds.Add(int64(time.Since(start)))
+		case api.Overloaded.HTTPStatus():
+			f.refusedCount.Add(1)
+		default:
+			return fmt.Errorf("status is %d, expected an answer or Overloaded", header.StatusCode())
+		}
+		time.Sleep(interval - time.Since(start))
+	}
+}
+
+func TestFloodedReplicaKeepsCertifying(t *testing.T) {
+	f := startOneCoreFixture(t)
+	// With replica 1 gone, every block needs the flooded replica's vote and signature.
+	requireNoError(t, f.Replicas[1].Stop())
+	flooded, _ := f.startFlood(1000, 0)
+	for range 5 {
+		_, err := f.session.Write(t.Context(), f.key, social.PutProfile("flood", "", ""))
+		requireNoError(t, err)
+	}
+	if flooded.answeredCount.Load() == 0 {
+		t.Error("the replica answered no read")
+	}
+}
+
+// floodMeasurement describes one period of a flood.
+type floodMeasurement struct {
+	answersPerSecond, refusalsPerSecond, answersPerCPUSecond, maxRootAgeSeconds float64
+	meanLatency                                                                 time.Duration
+}
+
+func (f *fixture) measureFlood(connectionCount int, interval time.Duration) (measured floodMeasurement) {
+	const warmUp, duration = 2 * time.Second, 4 * time.Second
+	flooded, stop := f.startFlood(connectionCount, interval)
+	defer stop()
+	time.Sleep(warmUp)
+	first, err := f.Replicas[0].FetchStatus(f.t.Context())
+	requireNoError(f.t, err)
+	flooded.answeredCount.Store(0)
+	flooded.refusedCount.Store(0)
+	flooded.answerNanoseconds.Store(0)
+	last, start := first, time.Now()
+	for time.Since(start) < duration {
+		time.Sleep(50 * time.Millisecond)
+		last, err = f.Replicas[0].FetchStatus(f.t.Context())
+		requireNoError(f.t, err)
+		measured.maxRootAgeSeconds = max(measured.maxRootAgeSeconds, last.RootAgeSeconds)
+	}
+	seconds, answeredCount := time.Since(start).Seconds(), flooded.answeredCount.Load()
+	measured.answersPerSecond, measured.refusalsPerSecond = float64(answeredCount)/seconds, float64(flooded.refusedCount.Load())/seconds
+	measured.answersPerCPUSecond = float64(last.QueriesServed-first.QueriesServed) / (last.CPUSeconds - first.CPUSeconds)
+	measured.meanLatency = time.Duration(flooded.answerNanoseconds.Load() / max(answeredCount, 1))
+	return measured
+}
+
+// BenchmarkOverload measures a one-core replica's capacity with 16 connections, and then its goodput
+// while many connections together try to send three times that.
+func BenchmarkOverload(b *testing.B) {
+	f := startOneCoreFixture(b)
+	for _, connectionCount := range []int{1000, 4000} {
+		b.Run(fmt.Sprint("connections=", connectionCount), func(b *testing.B) {
+			for b.Loop() {
+				capacity := f.measureFlood(16, 0)
+				overload := f.measureFlood(connectionCount, time.Duration(float64(connectionCount)/(3*capacity.answersPerSecond)*float64(time.Second)))
+				b.ReportMetric(capacity.answersPerSecond, "capacity/s")
+				b.ReportMetric(100*overload.answersPerSecond/capacity.answersPerSecond, "%goodput")
+				b.ReportMetric(100*overload.answersPerCPUSecond/capacity.answersPerCPUSecond, "%goodput-by-cpu")
+				b.ReportMetric(overload.refusalsPerSecond, "refusals/s")
+				b.ReportMetric(float64(overload.meanLatency.Milliseconds()), "mean-ms")
+				b.ReportMetric(overload.maxRootAgeSeconds, "max-root-age-s")
+			}
+		})
+	}
+}
