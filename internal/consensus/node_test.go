@@ -326,6 +326,7 @@ func TestCompactionErasesPayloadsFromDisk(t *testing.T) {
 			c.compactLogs(c.executeBlocks(5)[4:])
 		}
 		kept := c.executeBlocks(1)[0]
+		synctest.Wait() // Replica 1 need not be in the majority that committed it.
 		requireNoError(t, c.replicas[1].stop())
 		names, err := files.List(testDirectory)
 		requireNoError(t, err)
