@@ -114,8 +114,8 @@ func (r *round) removeUnreadDamage() error {
 	for replica := range r.mayHaveUnreadDamage {
 		process := r.cluster.Replicas[replica]
 		err := process.Stop()
-		if cluster.Check(r.ctx, process.Directory, io.Discard, nil) != nil {
-			r.addDetail("replica %d had not read the damage", replica)
+		if damage := cluster.Check(r.ctx, process.Directory, io.Discard, io.Discard); damage != nil {
+			r.addDetail("replica %d had not read the damage: %v", replica, damage)
 			err = errors.Join(err, os.RemoveAll(process.DataDirectory()))
 		}
 		if err = errors.Join(err, process.Start()); err != nil {

@@ -130,7 +130,7 @@ func (b *testbed) checkStoredState(ctx context.Context) error {
 	var group errgroup.Group
 	for replica, process := range b.cluster.Replicas {
 		group.Go(func() error {
-			if err := cluster.Check(ctx, process.Directory, io.Discard, nil); err != nil {
+			if err := cluster.Check(ctx, process.Directory, io.Discard, io.Discard); err != nil {
 				return fmt.Errorf("check the stored state of replica %d: %w", replica, err)
 			}
 			return nil
