@@ -28,6 +28,10 @@ const shutdownTimeout = (api.WriteWaitSeconds + 1) * time.Second
 // whenever it runs, and the memory limit caps what the higher value costs.
 const garbagePercent = 300
 
+// unmanagedMemoryDivisor reserves a part of the memory setting for what the Go runtime does not
+// count: the executable, and Pebble's block cache and buffers, which come from malloc.
+const unmanagedMemoryDivisor = 10
+
 // Run serves the replica in directory until ctx ends, and then drains and stops it. It changes the
 // settings of the garbage collector, so a process calls it once.
 func Run(ctx context.Context, directory string, logger *slog.Logger) error {
@@ -62,7 +66,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 // configureGarbageCollector leaves alone what the environment sets.
 func configureGarbageCollector(memory config.ByteSize) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(memory))
+		debug.SetMemoryLimit(int64(memory - memory/unmanagedMemoryDivisor))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbagePercent)

@@ -112,6 +112,7 @@ func BenchmarkProveFeed(b *testing.B) {
 		}
 		b.ReportMetric(float64(responseBytes)/float64(b.N), "response-B/op")
 		b.ReportMetric(float64(store.GetStatistics().PageLoadCount-before.PageLoadCount)/float64(b.N), "page-loads/op")
+		b.ReportMetric(float64(store.GetStatistics().BlockReadCount-before.BlockReadCount)/float64(b.N), "block-reads/op")
 		b.ReportMetric(float64(before.ResidentBytes)/1e6, "resident-MB")
 	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // treeBuilder writes the pages of a tree bottom-up from sorted items, in bounded memory. Each
-// height has its own tables, in which the pages are in key order.
+// section has its own tables, in which the pages are in key order.
 type treeBuilder struct {
 	disk   *disk
 	name   string
@@ -21,7 +21,7 @@ type treeBuilder struct {
 	levels    []*builderLevel
 	arena     arena
 	records   recordWriter
-	key       []byte
+	key, id   []byte
 }
 
 // builderLevel holds the items that wait for a page of one height.
@@ -34,7 +34,7 @@ type builderLevel struct {
 }
 
 // builderBatchCount is the number of pending items at which a level writes pages.
-const builderBatchCount = 8 * maxItemCount
+const builderBatchCount = 2 * maxItemCount
 
 func (b *treeBuilder) getLevel(height uint16) *builderLevel {
 	for len(b.levels) <= int(height) {
@@ -74,9 +74,13 @@ func (b *treeBuilder) writePages(height uint16, keepCount int) error {
 		packed := items[0]
 		if height == 0 || count > 1 {
 			p, hash := buildPage(b.kind, height, items[:count])
-			packed = b.arena.newPageItem(b.kind, p, &hash)
-			b.key = appendPageKey(b.key[:0], b.name, height, packed.getKey())
-			level.tables.add(pebble.InternalKeyKindSet, b.key, b.records.encodePage(p, 0))
+			if packed = b.arena.newPageItem(b.kind, p, &hash); height == 0 {
+				packed.child = p // It is written with its parent.
+			} else {
+				b.writePage(&level.tables, p, items[:count])
+			}
+		} else {
+			b.writeLeafPage(&packed)
 		}
 		level.leftBit, level.isStarted, items = items[count-1].bit, true, items[count:]
 		if err := errors.Join(classifyError(level.tables.err), b.addItem(height+1, packed)); err != nil {
@@ -87,6 +91,28 @@ func (b *treeBuilder) writePages(height uint16, keepCount int) error {
 	return nil
 }
 
+// writePage writes the inner page p, and those of its children that wait for it, in key order.
+func (b *treeBuilder) writePage(tables *tableWriter, p *page, children []item) {
+	for index := range children {
+		if b.writeLeafPage(&children[index]); p.root == reference(index) {
+			b.writeRecord(tables, p)
+		}
+	}
+}
+
+func (b *treeBuilder) writeLeafPage(leaf *item) {
+	if leaf.child != nil {
+		b.writeRecord(&b.levels[1].tables, leaf.child)
+		leaf.child = nil
+	}
+}
+
+func (b *treeBuilder) writeRecord(tables *tableWriter, p *page) {
+	b.id = p.appendID(b.id[:0])
+	b.key = appendPageKey(b.key[:0], b.name, p.height, b.id)
+	tables.add(pebble.InternalKeyKindSet, b.key, b.records.encodePage(p, 0))
+}
+
 // finishSubtree packs the pending items from minHeight up, and returns the root's item, or the
 // items that reached maxHeight. They are valid until the builder receives another subtree.
 func (b *treeBuilder) finishSubtree(minHeight uint16) ([]item, error) {
@@ -95,7 +121,9 @@ func (b *treeBuilder) finishSubtree(minHeight uint16) ([]item, error) {
 		isTop := !level.isStarted && (len(level.pending) == 0 || height > 0 && (len(level.pending) == 1 || height == b.maxHeight))
 		if isTop {
 			items := level.pending
-			level.pending = level.pending[:0]
+			if level.pending = level.pending[:0]; len(items) == 1 {
+				b.writeLeafPage(&items[0])
+			}
 			return items, nil
 		}
 		if err := b.writePages(height, 0); err != nil {

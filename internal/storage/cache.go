@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// blockCacheDivisor gives Pebble's block cache an eighth of the cache, for indexes and filters.
-	blockCacheDivisor = 8
+	// blockCacheDivisor gives Pebble's block cache a sixteenth of the cache, for indexes and filters.
+	// The kernel's page cache holds data blocks with less overhead.
+	blockCacheDivisor = 16
 	// epochsPerLimit is the number of epochs in which the cache turns over once.
 	epochsPerLimit = 32
 	// maxAge is the age in epochs from which pages count as equally old.
@@ -111,13 +112,21 @@ func (s *Store) evictPages(targetBytes int64) {
 	s.cache.thresholdBytes.Store(max(s.cache.limitBytes, pass.totalBytes+s.cache.limitBytes/evictionDivisor))
 }
 
-// getAge returns the age of p, which is at least that of its parent.
+// getAge returns the age of p, which is at least that of its parent. It halves with each height,
+// because a higher page is likelier to be used again than its last use suggests.
 func (e *eviction) getAge(p *page, parentAge uint32) uint32 {
-	return max(parentAge, min(maxAge, e.epoch-min(e.epoch, p.lastUse.Load())))
+	return max(parentAge, min(maxAge, (e.epoch-min(e.epoch, p.lastUse.Load()))>>p.height))
 }
 
 // visitResident calls visit for each child of parent that is in memory. A dirty child has age 0.
 func (e *eviction) visitResident(parent *page, parentAge uint32, visit func(index int, child *page, age uint32, saved bool)) {
+	for index := range int(parent.count) {
+		if child := parent.getChildren()[index].Load(); child != nil && parent.getSlot(index).childHeight > 0 {
+			child.prefetch(-childPointerBytes, searchBytes)
+		} else if child != nil {
+			child.prefetch(0, headerBytes)
+		}
+	}
 	for index := range int(parent.count) {
 		if child := parent.getChildren()[index].Load(); child == nil {
 			continue
@@ -158,10 +167,10 @@ func (e *eviction) evict(parent *page, parentAge uint32) (hasResidentChild bool)
 // preloadTaskBytes is the data size of the subtrees that Preload reads from one snapshot.
 const preloadTaskBytes = 4 << 20
 
-// Preload reads pages in parallel until all are in memory or the cache is nearly full, inner pages
+// Preload reads pages in parallel until all are in memory or the cache is nearly full, the highest
 // first. It only saves later reads their latency, so run it in the background.
 func (s *Store) Preload(ctx context.Context) error {
-	for _, minHeight := range []uint16{1, 0} {
+	for _, minHeight := range []uint16{3, 2, 1, 0} {
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
 		hasRoom := func() bool {

@@ -82,24 +82,24 @@ func (s *Store) writeChanges(trees map[string]treeState, obsolete []obsoleteKeys
 	return writer.tables.finish()
 }
 
-// collectDirtyPages appends the pages below parent that are newer than savedVersion to the list of
-// their height. A page is higher than its children, so each list is in key order.
-func collectDirtyPages(pagesByHeight [][]*page, parent *page, savedVersion uint32) [][]*page {
+// collectDirtyPages appends the pages below parent that are newer than savedVersion, and parent
+// unless it is a top page, to the list of their section. Each list is in key order.
+func collectDirtyPages(sections [][]*page, parent *page, savedVersion uint32) [][]*page {
+	for len(sections) <= int(getSection(parent.height)) {
+		sections = append(sections, nil)
+	}
 	for index := range int(parent.count) {
-		slot := parent.getSlot(index)
-		if slot.version <= savedVersion {
-			continue
+		if slot, child := parent.getSlot(index), parent.getChildren()[index].Load(); slot.version > savedVersion && slot.childHeight > 0 {
+			sections = collectDirtyPages(sections, child, savedVersion)
+		} else if slot.version > savedVersion {
+			sections[0] = append(sections[0], child)
 		}
-		for len(pagesByHeight) <= int(slot.childHeight) {
-			pagesByHeight = append(pagesByHeight, nil)
-		}
-		child := parent.getChildren()[index].Load()
-		pagesByHeight[slot.childHeight] = append(pagesByHeight[slot.childHeight], child)
-		if slot.childHeight > 0 {
-			pagesByHeight = collectDirtyPages(pagesByHeight, child, savedVersion)
+		// A page's id follows those on the left of its root node.
+		if section := getSection(parent.height); parent.root == reference(index) {
+			sections[section] = append(sections[section], parent)
 		}
 	}
-	return pagesByHeight
+	return sections
 }
 
 func (w *changeWriter) writePage(tree string, p *page) {

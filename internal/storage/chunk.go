@@ -141,8 +141,8 @@ func (v *View) AppendChunk(destination, request []byte) ([]byte, error) {
 	}
 	writer := recordWriter{record: append(slices.Grow(destination, int(v.snapshot.store.chunkBytes)), formatVersion)}
 	var items recordReader
-	err = tree.snapshot.store.disk.scanRecords(v.snapshot.view, firstKey, trie.AppendSuccessor(nil, lastKey), func(record []byte) error {
-		for items.reset(record); items.readItem(); {
+	err = tree.snapshot.store.disk.scanRecords(v.snapshot.view, firstKey, trie.AppendSuccessor(nil, lastKey), func(key, record []byte) error {
+		for items.reset(record); isLeafPageKey(key) && items.readItem(); {
 			if r.Contains(items.key) {
 				writer.appendItem(items.key, items.payload)
 			}
@@ -187,7 +187,7 @@ func (t *Tree) findLeafKey(r trie.Range, last bool) (_ []byte, err error) {
 }
 
 // scanRecords calls visit for the records from start to end, exclusive.
-func (d *disk) scanRecords(view *diskView, start, end []byte, visit func(record []byte) error) error {
+func (d *disk) scanRecords(view *diskView, start, end []byte, visit func(key, record []byte) error) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
@@ -199,7 +199,7 @@ func (d *disk) scanRecords(view *diskView, start, end []byte, visit func(record 
 		for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 			var record []byte
 			if record, err = iterator.ValueAndErr(); err == nil {
-				err = visit(record)
+				err = visit(iterator.Key(), record)
 			}
 		}
 		if closeError := iterator.Close(); closeError != nil {

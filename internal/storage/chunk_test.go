@@ -116,7 +116,7 @@ func FuzzRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, record []byte) {
 		_, _, _ = decodeState(record)
 		for height := range uint16(2) {
-			items, err := new(itemDecoder).decodeItems(trie.Summed, height, record, maxItemCount)
+			items, err := new(itemDecoder).decodeItems(trie.Summed, height, record, getMaxItemCount(height))
 			if err != nil {
 				continue
 			}

@@ -58,7 +58,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		Merger:                     newRecordMerger(),
 		MemTableSize:               256 << 10,
-		LBaseMaxBytes:              512 << 20,
+		LBaseMaxBytes:              64 << 20,
 		MaxOpenFiles:               16384,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
 		EventListener: &pebble.EventListener{
@@ -70,8 +70,8 @@ func newPebbleOptions(options Options) *pebble.Options {
 		},
 	}
 	for level := range result.Levels {
-		result.Levels[level].BlockSize = 8 << 10
-		result.Levels[level].IndexBlockSize = 32 << 10
+		result.Levels[level].BlockSize = 16 << 10
+		result.Levels[level].Inde16 << 10Size = 32 << 10
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		result.TargetFileSizes[level] = min(int64(16<<20)<<level, maxTableBytes)
 	}
@@ -216,7 +216,7 @@ func (d *disk) readPage(view *diskView, tree treeState, parent *page, index int)
 	decoder.value = appendPageKey(decoder.value[:0], tree.name, height, id)
 	var items []item
 	err := d.readRecord(view, decoder.value, func(record []byte) (err error) {
-		if items, err = decoder.decodeItems(tree.kind, height, record, maxItemCount); err != nil {
+		if items, err = decoder.decodeItems(tree.kind, height, record, getMaxItemCount(height)); err != nil {
 			return fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		return nil

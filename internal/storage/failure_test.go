@@ -271,7 +271,7 @@ func TestInvalidBatchChangesNothing(t *testing.T) {
 
 // TestLongestKeys fills inner pages with ids of every size class, in a tree that is one long path.
 func TestLongestKeys(t *testing.T) {
-	store, expected := openStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{1, 1, maxItemCount}}), newModel()
+	store, expected := openStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{1, 1, maxChildCount}}), newModel()
 	batch := store.NewBatch()
 	for length := 1; length <= trie.MaxKeyBytes; length++ {
 		key := append(bytes.Repeat([]byte{9}, length-1), 0x55)
@@ -378,7 +378,7 @@ func TestProofSizeLimit(t *testing.T) {
 	_, err := prover.Scan(nil, "plain", trie.Range{}, false, 20000, trie.AllParts)
 	requireNoError(t, err)
 	proof, err := prover.AppendProof(nil)
-	if requireErrorIs(t, err, ErrProofTooLarge); len(proof) > 1100 {
-		t.Fatalf("prover wrote %d bytes, expected it to stop just after 1000", len(proof))
+	if requireErrorIs(t, err, ErrProofTooLarge); len(proof) > 5000 {
+		t.Fatalf("prover wrote %d bytes, expected only pruned nodes after the first 1000", len(proof))
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // importHeight is the lowest height of the pages that Finish builds. Each chunk writes the pages
-// below it, and leaves about one item in memory for each 400 entries.
+// below it, and leaves about one item in memory for each 150 entries.
 const importHeight = 2
 
 // Importer builds a new store from chunks. The store stays empty until Finish.

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"unsafe"
-
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
@@ -52,7 +50,7 @@ func (t *Tree) descendInMemory(keys [][]byte, pages []*page, mode prefetchMode) 
 // descendGroup advances all descents by one page in each round, so that their cache misses overlap.
 func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (isComplete bool) {
 	var buffer [lookupGroupSize]uint8
-	active, first := buffer[:len(keys)], t.descendSharedPath(keys)
+	active, first := buffer[:len(keys)], t.descendSharedPath(keys, mode)
 	for index := range keys {
 		active[index], pages[index] = uint8(index), first
 	}
@@ -86,7 +84,7 @@ func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (is
 			if pages[keyIndex], remaining = child, append(remaining, keyIndex); isRepeated {
 				continue
 			} else if p.getSlot(index).childHeight > 0 {
-				child.prefetch(-int(unsafe.Sizeof(childPointers{})), searchBytes)
+				child.prefetch(-childPointerBytes, searchBytes)
 			} else {
 				child.prefetch(0, searchBytes)
 			}
@@ -99,7 +97,7 @@ func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (is
 const maxPrefetchedItemBytes = 1 << 10
 
 // descendSharedPath returns a page on the paths of all keys, such as the one above a user's likes.
-func (t *Tree) descendSharedPath(keys [][]byte) *page {
+func (t *Tree) descendSharedPath(keys [][]byte, mode prefetchMode) *page {
 	first, sharedBits := keys[0], 8*len(keys[0])
 	for _, key := range keys[1:] {
 		sharedBits = min(sharedBits, countSharedBits(first, key))
@@ -111,7 +109,9 @@ func (t *Tree) descendSharedPath(keys [][]byte) *page {
 		if child == nil || p.getLabelBits(index) > sharedBits {
 			break
 		}
-		t.markUsed(p)
+		if t.markUsed(p); mode == prefetchProof {
+			p.prefetchPath(first)
+		}
 		p = child
 	}
 	return p
@@ -141,7 +141,7 @@ func (t Tree) descendOnDisk(keys [][]byte, pages []*page) error {
 	if len(tasks) == 0 {
 		return nil
 	}
-	return t.snapshot.store.readers.run(len(tasks), func(index int) (err error) {
+	return t.readers.run(len(tasks), func(index int) (err error) {
 		for _, keyIndex := range tasks[index] {
 			if pages[keyIndex], err = t.findLeafPage(pages[keyIndex], keys[keyIndex]); err != nil {
 				return err

@@ -267,7 +267,7 @@ func checkDisk(t testing.TB, store *Store) {
 	for name, state := range view.snapshot.trees {
 		pageCount += countPages(view.Tree(name), state.top)
 	}
-	requireNoError(t, store.disk.scanRecords(view.snapshot.view, []byte{pageKeyTag}, []byte{pageKeyTag + 1}, func([]byte) error {
+	requireNoError(t, store.disk.scanRecords(view.snapshot.view, []byte{pageKeyTag}, []byte{pageKeyTag + 1}, func(_, _ []byte) error {
 		recordCount++
 		return nil
 	}))

@@ -9,8 +9,18 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// maxItemCount is the largest number of items that the layout of a page supports.
-const maxItemCount = 32
+// The largest numbers of items that the layout of a page supports: of any page, and of an inner page.
+const (
+	maxItemCount  = 32
+	maxChildCount = 16
+)
+
+func getMaxItemCount(height uint16) int {
+	if height > 0 {
+		return maxChildCount
+	}
+	return maxItemCount
+}
 
 // page is a connected piece of a crit-bit tree: sorted items and the inner nodes between them.
 // Node i lies between items i and i+1. The items of a leaf page are entries. The items of an inner
@@ -67,14 +77,15 @@ type slot struct {
 }
 
 // childPointers holds the children of an inner page. A nil child is on disk only.
-type childPointers [maxItemCount]atomic.Pointer[page]
+type childPointers [maxChildCount]atomic.Pointer[page]
 
 const (
-	headerBytes = int(unsafe.Sizeof(page{}))
-	nodeBytes   = int(unsafe.Sizeof(node{}))
-	slotBytes   = int(unsafe.Sizeof(slot{}))
+	headerBytes       = int(unsafe.Sizeof(page{}))
+	nodeBytes         = int(unsafe.Sizeof(node{}))
+	slotBytes         = int(unsafe.Sizeof(slot{}))
+	childPointerBytes = int(unsafe.Sizeof(childPointers{}))
 	// innerOverheadBytes includes the word that the allocator adds to an object with pointers.
-	innerOverheadBytes = int(unsafe.Sizeof(childPointers{})) + headerBytes + 8
+	innerOverheadBytes = childPointerBytes + headerBytes + 8
 )
 
 func getHashOffset(count int) int { return headerBytes + count*nodeBytes + (count+1)*slotBytes }
@@ -95,24 +106,28 @@ func allocatePage(height uint16, byteCount int) *page {
 	}
 	// The totals are size classes of the Go allocator.
 	switch total := byteCount - headerBytes + innerOverheadBytes; {
-	case total <= 768:
-		return allocateInnerPage[[768 - innerOverheadBytes]byte](height)
-	case total <= 1280:
-		return allocateInnerPage[[1280 - innerOverheadBytes]byte](height)
+	case total <= 640:
+		return allocateInnerPage[[640 - innerOverheadBytes]byte](height)
+	case total <= 896:
+		return allocateInnerPage[[896 - innerOverheadBytes]byte](height)
+	case total <= 1152:
+		return allocateInnerPage[[1152 - innerOverheadBytes]byte](height)
+	case total <= 1408:
+		return allocateInnerPage[[1408 - innerOverheadBytes]byte](height)
+	case total <= 1536:
+		return allocateInnerPage[[1536 - innerOverheadBytes]byte](height)
 	case total <= 1792:
 		return allocateInnerPage[[1792 - innerOverheadBytes]byte](height)
+	case total <= 2048:
+		return allocateInnerPage[[2048 - innerOverheadBytes]byte](height)
 	case total <= 2304:
 		return allocateInnerPage[[2304 - innerOverheadBytes]byte](height)
 	case total <= 3072:
 		return allocateInnerPage[[3072 - innerOverheadBytes]byte](height)
-	case total <= 4096:
-		return allocateInnerPage[[4096 - innerOverheadBytes]byte](height)
-	case total <= 5376:
-		return allocateInnerPage[[5376 - innerOverheadBytes]byte](height)
-	case total <= 10240:
-		return allocateInnerPage[[10240 - innerOverheadBytes]byte](height)
+	case total <= 6144:
+		return allocateInnerPage[[6144 - innerOverheadBytes]byte](height)
 	default:
-		return allocateInnerPage[[maxItemCount * (trie.MaxKeyBytes + 128)]byte](height)
+		return allocateInnerPage[[maxChildCount * (trie.MaxKeyBytes + 128)]byte](height)
 	}
 }
 
@@ -133,7 +148,7 @@ func (p *page) cloneInner() *page {
 	clone.baseVersion, clone.count, clone.root, clone.hasItemHashes = p.baseVersion, p.count, p.root, true
 	copy(clone.getBytes(headerBytes, end), p.getBytes(headerBytes, end))
 	// Plain stores suffice before publication, and atomic ones would cost more than the copy.
-	source, destination := p.getChildren(), (*[maxItemCount]*page)(unsafe.Pointer(clone.getChildren()))
+	source, destination := p.getChildren(), (*[maxChildCount]*page)(unsafe.Pointer(clone.getChildren()))
 	for index := range int(p.count) {
 		destination[index] = source[index].Load()
 	}
@@ -146,7 +161,7 @@ func (p *page) initializeChild(index int, child *page) {
 }
 
 func (p *page) getChildren() *childPointers {
-	return (*childPointers)(unsafe.Add(unsafe.Pointer(p), -int(unsafe.Sizeof(childPointers{}))))
+	return (*childPointers)(unsafe.Add(unsafe.Pointer(p), -childPointerBytes))
 }
 
 func (p *page) getBytes(start, end int) []byte {
@@ -185,7 +200,7 @@ func (p *page) getValue(index int) []byte {
 }
 
 // searchBytes is the usual length of what findItem and getSlot read.
-const searchBytes = 320
+const searchBytes = 256
 
 // prefetch starts to load the page's bytes from start to end, exclusive, into the CPU cache.
 func (p *page) prefetch(start, end int) {
@@ -235,6 +250,18 @@ func (p *page) getLabelBits(index int) (labelBits int) {
 		labelBits = max(labelBits, int(p.getNode(index).bit)+1)
 	}
 	return labelBits
+}
+
+// getItemRange returns the items below position, from start to end, exclusive.
+func (p *page) getItemRange(position reference) (start, end int) {
+	first, last := position, position
+	for !first.isItem() {
+		first = p.getNode(int(first)).children[0]
+	}
+	for !last.isItem() {
+		last = p.getNode(int(last)).children[1]
+	}
+	return first.index(), last.index() + 1
 }
 
 // appendID appends the id of the page: the bits that all its keys share, a 1 bit, and zero padding.

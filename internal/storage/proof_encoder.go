@@ -6,89 +6,95 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// proofEncoder writes the nodes of one tree that a selectionSet opens.
+// proofEncoder writes the nodes of one tree that a selectionSet opens. Its methods pass a node as
+// a page and a position in it, with the bounds inside its label, all of which fit in registers.
 type proofEncoder struct {
 	writer     trie.Writer
 	tree       Tree
 	selections *selectionSet
 	maxBytes   int
-}
-
-// subtree is a node or an item of a page, which spans the items from start to end, exclusive.
-type subtree struct {
-	page       *page
-	position   reference
-	nodeType   trie.NodeType
-	start, end uint8
-	bounds     boundRange
+	// err is the first error. After it, the encoder opens no page, and its output is invalid.
+	err error
 }
 
 func (e *proofEncoder) appendTree(tree Tree, selections *selectionSet) error {
-	e.tree, e.selections = tree, selections
+	e.tree, e.selections, e.err = tree, selections, nil
 	selections.sort()
-	root := subtree{page: tree.top, position: tree.top.root, end: 1, bounds: boundRange{0, len(selections.bounds)}}
-	if err := e.classify(&root); err != nil {
-		return err
-	}
-	e.writer.AppendRootType(root.nodeType)
-	return e.appendSubtree(&root, 0)
+	bounds := boundRange{0, len(selections.bounds)}
+	p, position, nodeType := e.classify(tree.top, tree.top.root, bounds)
+	e.writer.AppendRootType(nodeType)
+	e.appendSubtree(p, position, nodeType, 0, bounds)
+	return e.err
 }
 
-// classify sets the type of s. If the proof opens a child page, s becomes the root of that page.
-func (e *proofEncoder) classify(s *subtree) error {
-	if s.position&smallLeafFlag == 0 && !e.selections.opens(s.bounds) {
-		s.nodeType = trie.PrunedNode
-		return nil
+// classify returns the form in which the proof holds a node. If it opens a child page, the node
+// becomes the root of that page.
+func (e *proofEncoder) classify(p *page, position reference, bounds boundRange) (*page, reference, trie.NodeType) {
+	switch {
+	case position&smallLeafFlag == 0 && !e.selections.opens(bounds):
+		return p, position, trie.PrunedNode
+	case !position.isItem():
+		return p, position, trie.InnerNode
+	case p.height == 0:
+		return p, position, trie.LeafNode
 	}
-	if s.position.isItem() && s.page.height > 0 {
-		child, err := e.tree.getChild(s.page, int(s.start))
-		if err != nil {
-			return err
-		}
-		s.page, s.position, s.start, s.end = child, child.root, 0, child.count
+	var child *page
+	if e.err == nil {
+		child, e.err = e.tree.getChild(p, position.index())
 	}
-	if s.nodeType = trie.InnerNode; s.position.isItem() {
-		s.nodeType = trie.LeafNode
+	switch {
+	case child == nil:
+		return p, position, trie.PrunedNode
+	case child.root.isItem():
+		return child, child.root, trie.LeafNode
+	default:
+		return child, child.root, trie.InnerNode
 	}
-	return nil
 }
 
-func (e *proofEncoder) appendSubtree(s *subtree, knownBits int) error {
-	p := s.page
-	switch s.nodeType {
-	case trie.PrunedNode:
-		var digest trie.Digest
-		p.readDigest(&digest, e.tree.kind, s.position, int(s.start), int(s.end))
-		e.writer.AppendPruned(e.tree.kind, &digest)
-		return nil
-	case trie.LeafNode:
-		key := p.getKey(int(s.start))
-		e.writer.AppendLeaf(knownBits, key, p.getValue(int(s.start)), e.selections.getRevealedParts(key, s.bounds))
-		if e.writer.Len() > e.maxBytes {
-			return fmt.Errorf("%w: expected at most %d bytes", ErrProofTooLarge, e.maxBytes)
-		}
-		return nil
-	}
-	index := int(s.position)
-	node, key := p.getNode(index), p.getKey(index)
-	bit := int(node.bit)
-	left := subtree{page: p, position: node.children[0], start: s.start, end: uint8(index + 1), bounds: s.bounds}
-	right := subtree{page: p, position: node.children[1], start: uint8(index + 1), end: s.end, bounds: s.bounds}
-	if bounds := s.bounds; bounds.low < bounds.high {
+func (e *proofEncoder) appendSubtree(p *page, position reference, nodeType trie.NodeType, knownBits int, bounds boundRange) {
+	// The loop continues with the right child.
+	for nodeType == trie.InnerNode {
+		node := *p.getNode(int(position))
+		bit, left, right := int(node.bit), bounds, bounds
+		var key []byte
 		if bit > knownBits {
-			bounds = e.selections.narrow(bounds, trie.Label{Key: key, Bits: bit})
+			if key = p.getKey(int(position)); bounds.low < bounds.high {
+				left = e.selections.narrow(bounds, trie.Label{Key: key, Bits: bit})
+				right = left
+			}
 		}
-		left.bounds, right.bounds = e.selections.split(bounds, bit)
+		if left.low < left.high {
+			left, right = e.selections.split(left, bit)
+		}
+		leftPage, leftPosition, leftType := e.classify(p, node.children[0], left)
+		p, position, nodeType = e.classify(p, node.children[1], right)
+		e.writer.AppendInner(knownBits, bit, key, leftType, nodeType)
+		e.appendSubtree(leftPage, leftPosition, leftType, bit+1, left)
+		knownBits, bounds = bit+1, right
 	}
-	if err := e.classify(&left); err != nil {
-		return err
+	if nodeType == trie.LeafNode {
+		e.appendLeaf(p, position.index(), knownBits, bounds)
+		return
 	}
-	if err := e.classify(&right); err != nil {
-		return err
+	start, end := position.index(), position.index()+1
+	if e.tree.kind != trie.Plain {
+		start, end = p.getItemRange(position)
 	}
-	e.writer.AppendInner(knownBits, bit, key, left.nodeType, right.nodeType)
-	if err := e.appendSubtree(&left, bit+1); err != nil {
-		return err
+	var digest trie.Digest
+	p.readDigest(&digest, e.tree.kind, position, start, end)
+	e.writer.AppendPruned(e.tree.kind, &digest)
+}
+
+func (e *proofEncoder) appendLeaf(p *page, index, knownBits int, bounds boundRange) {
+	key, parts := p.getKey(index), e.selections.intervals[bounds.low].parts
+	if bounds.low < bounds.high {
+		parts = e.selections.getRevealedParts(key, bounds)
 	}
-	return e.appendSubtree(&right, bit+1)
+	if e.err != nil {
+		return
+	}
+	if e.writer.AppendLeaf(knownBits, key, p.getValue(index), parts); e.writer.Len() > e.maxBytes {
+		e.err = fmt.Errorf("%w: expected at most %d bytes", ErrProofTooLarge, e.maxBytes)
+	}
 }

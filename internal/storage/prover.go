@@ -34,6 +34,12 @@ func (p *Prover) Reset(snapshot *Snapshot) {
 	p.arena.reset()
 }
 
+func (p *Prover) getTree(name string) Tree {
+	tree := p.snapshot.Tree(name)
+	tree.readers = p.snapshot.store.proverReaders
+	return tree
+}
+
 func (p *Prover) getSelections(tree string) *selectionSet {
 	index := slices.Index(p.names, tree)
 	if index < 0 {
@@ -76,7 +82,7 @@ func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, desce
 		return destination, nil
 	}
 	start := len(destination)
-	scan := scanner{tree: p.snapshot.Tree(tree), descending: descending, expectedCount: limit}
+	scan := scanner{tree: p.getTree(tree), descending: descending, expectedCount: limit, isProven: true}
 	err := scan.run(r, func(key []byte, value trie.Value) bool {
 		destination = append(destination, p.newEntry(key, value))
 		return len(destination)-start < limit
@@ -95,7 +101,7 @@ func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, desce
 // findLeafPages fills p.leaves, which the caller clears after use.
 func (p *Prover) findLeafPages(name string, keys [][]byte) error {
 	p.leaves = slices.Grow(p.leaves[:0], len(keys))[:len(keys)]
-	tree := p.snapshot.Tree(name)
+	tree := p.getTree(name)
 	return tree.findLeafPages(keys, p.leaves, prefetchProof)
 }
 
@@ -135,7 +141,7 @@ func (p *Prover) recordKeys(tree string, keys [][]byte, parts trie.PartMask) {
 }
 
 func (p *Prover) getCountedTree(name string) (Tree, error) {
-	tree := p.snapshot.Tree(name)
+	tree := p.getTree(name)
 	if tree.top != nil && tree.kind == trie.Plain {
 		return tree, fmt.Errorf("tree %q is %v, expected it to have counts", name, tree.kind)
 	}
@@ -182,6 +188,6 @@ func (p *Prover) Select(name string, r trie.Range, descending bool, offset uint6
 func (p *Prover) AppendProof(destination []byte) ([]byte, error) {
 	p.encoder.maxBytes = cmp.Or(p.MaxProofBytes, math.MaxInt)
 	return p.snapshot.directory.AppendProof(destination, &p.encoder.writer, p.names, func(nameIndex int) error {
-		return p.encoder.appendTree(p.snapshot.Tree(p.names[nameIndex]), &p.selections[nameIndex])
+		return p.encoder.appendTree(p.getTree(p.names[nameIndex]), &p.selections[nameIndex])
 	})
 }

@@ -45,12 +45,13 @@ func (s *Store) Purge(ctx context.Context, trees ...string) error {
 
 // rewriteRange compacts r into new tables of the lowest level.
 func (d *disk) rewriteRange(ctx context.Context, r trie.Range) error {
-	// A page key never ends with 0x00, so these keys can be deleted.
-	bounds := [][]byte{trie.AppendSuccessor(nil, r.Start)}
+	// A page key never ends with two 0x00 bytes, so these keys can be deleted.
+	getUnusedKey := func(key []byte) []byte { return append(slices.Clip(key), 0, 0) }
+	bounds := [][]byte{getUnusedKey(r.Start)}
 	err := d.use(func() error {
 		levels, err := d.database.SSTables(pebble.WithKeyRangeFilter(r.Start, r.End))
 		for _, table := range slices.Concat(levels...) {
-			if bound := trie.AppendSuccessor(nil, table.Smallest.UserKey); r.Contains(bound) {
+			if bound := getUnusedKey(table.Smallest.UserKey); r.Contains(bound) {
 				bounds = append(bounds, bound)
 			}
 		}

@@ -18,8 +18,11 @@ import (
 
 // The database holds one record for each page, and one state record:
 //
-//	pageKeyTag, tree name, 0x00, height (2 bytes), id  ->  items
-//	stateKey                                           ->  format version, metadata, each tree's root item
+//	pageKeyTag, tree name, 0x00, section (2 bytes), id, 0x00 if inner  ->  items
+//	stateKey  ->  format version, metadata, each tree's root item
+//
+// Pages of height 0 and 1 share a section. There a parent lies among its leaf pages, so one disk
+// block usually holds both. Every other height has a section of its own.
 //
 // An item is the length of the prefix that its key shares with the previous key, the rest of the key,
 // and a payload. An entry's payload is its value without hashes. A child's payload is its hash,
@@ -40,9 +43,17 @@ func appendTreePrefix(destination []byte, tree string) []byte {
 	return append(append(append(destination, pageKeyTag), tree...), 0)
 }
 
+func getSection(height uint16) uint16 { return max(height, 1) - 1 }
+
 func appendPageKey(destination []byte, tree string, height uint16, id []byte) []byte {
-	return append(binary.BigEndian.AppendUint16(appendTreePrefix(destination, tree), height), id...)
+	destination = append(binary.BigEndian.AppendUint16(appendTreePrefix(destination, tree), getSection(height)), id...)
+	if height > 0 {
+		return append(destination, 0)
+	}
+	return destination
 }
+
+func isLeafPageKey(key []byte) bool { return key[len(key)-1] != 0 }
 
 // recordWriter encodes sorted items.
 type recordWriter struct {

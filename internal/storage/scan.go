@@ -18,6 +18,8 @@ type scanner struct {
 	descending bool
 	// expectedCount is the number of entries that the caller will still take, if it is known.
 	expectedCount int
+	// isProven means that a proof of the scan follows.
+	isProven bool
 }
 
 // maxReadAheadBytes bounds the entries that a scan prefetches at once.
@@ -40,6 +42,10 @@ func (s *scanner) getIndex(items *span, step int) int {
 }
 
 func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value trie.Value) bool) (more bool, err error) {
+	if s.isProven && p.height > 0 && (r.Start != nil || r.End != nil) {
+		// A binary search would miss the cache at each step, and the proof needs some of the hashes.
+		p.prefetch(0, int(p.allocatedBytes)-innerOverheadBytes+headerBytes)
+	}
 	items := p.findSpan(r)
 	for step, readAheadEnd := 0, 0; step < items.end-items.start; step++ {
 		index := s.getIndex(&items, step)
@@ -68,7 +74,7 @@ func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value t
 // readAhead prefetches the adjacent leaf pages that the scan will visit from step on, and returns
 // the step after them.
 func (s *scanner) readAhead(parent *page, items *span, step int) (int, error) {
-	var buffer [maxItemCount]uint8
+	var buffer [maxChildCount]uint8
 	missing := buffer[:0]
 	for total := (summary{}); step < items.end-items.start && total.Count < uint64(s.expectedCount) && total.byteCount < maxReadAheadBytes; step++ {
 		index := s.getIndex(items, step)
@@ -90,8 +96,8 @@ func (s *scanner) readAhead(parent *page, items *span, step int) (int, error) {
 }
 
 // loadChildren reads the children of parent at the first count indexes.
-func (t Tree) loadChildren(parent *page, indexes [maxItemCount]uint8, count int) error {
-	return t.snapshot.store.readers.run(count, func(position int) error {
+func (t Tree) loadChildren(parent *page, indexes [maxChildCount]uint8, count int) error {
+	return t.readers.run(count, func(position int) error {
 		_, err := t.getChild(parent, int(indexes[position]))
 		return err
 	})
@@ -117,7 +123,7 @@ func (t Tree) PrefetchScans(ranges []trie.Range, descending bool, limit int) err
 			cold = append(cold, ranges[index])
 		}
 	}
-	return t.snapshot.store.readers.run(len(cold), func(index int) error {
+	return t.readers.run(len(cold), func(index int) error {
 		scan := scanner{tree: t, descending: descending, expectedCount: limit}
 		return scan.run(cold[index], func([]byte, trie.Value) bool { return scan.expectedCount > 0 })
 	})

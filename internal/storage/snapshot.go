@@ -91,7 +91,7 @@ func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
 func (s *Snapshot) Tree(name string) Tree {
 	state := s.trees[name]
 	state.name = name
-	return Tree{state, s, s.store.cache.epoch.Load()}
+	return Tree{state, s, s.store.commitReaders, s.store.cache.epoch.Load()}
 }
 
 // TreeSize describes a non-empty tree.
@@ -130,7 +130,7 @@ func (t *Tree) markUsed(p *page) {
 
 // minViewCachedHeight is the height from which the snapshot of a View keeps the pages that it
 // loads. They are about a thousandth of the state.
-const minViewCachedHeight = 2
+const minViewCachedHeight = 3
 
 func (t *Tree) loadChild(parent *page, index int) (*page, error) {
 	store, pointer := t.snapshot.store, &parent.getChildren()[index]

@@ -42,18 +42,19 @@ func (o Options) withDefaults() Options {
 	}
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.limits = cmp.Or(o.limits, pageLimits{leafItemCount: 32, leafBytes: 6 << 10, innerItemCount: 32})
+	o.limits = cmp.Or(o.limits, pageLimits{leafItemCount: 24, leafBytes: 3 << 10, innerItemCount: maxChildCount})
 	o.chunkBytes = cmp.Or(o.chunkBytes, 8<<20)
 	return o
 }
 
 // Store is a durable sequence of snapshots. Its methods are safe for concurrent use.
 type Store struct {
-	disk       *disk
-	readers    *readerPool
-	cache      cache
-	limits     pageLimits
-	chunkBytes uint64
+	disk *disk
+	// Provers have their own readers, so that a burst of queries does not delay the next commit.
+	commitReaders, proverReaders *readerPool
+	cache                        cache
+	limits                       pageLimits
+	chunkBytes                   uint64
 	// checkpointMutex is held for the whole of a checkpoint, and guards isClosed.
 	checkpointMutex sync.Mutex
 	isClosed        bool
@@ -87,7 +88,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), disk.close())
 	}
-	store := &Store{disk: disk, readers: newReaderPool(), limits: options.limits, chunkBytes: options.chunkBytes, metadata: metadata}
+	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, metadata: metadata}
 	store.latest.Store(newSnapshot(store, trees))
 	store.startEviction(options.CacheBytes - options.CacheBytes/blockCacheDivisor)
 	return store, nil
@@ -103,7 +104,8 @@ func (s *Store) Close() error {
 	}
 	s.isClosed = true
 	s.stopEviction()
-	s.readers.close()
+	s.commitReaders.close()
+	s.proverReaders.close()
 	return s.disk.close()
 }
 
@@ -155,8 +157,10 @@ type Statistics struct {
 	ResidentBytes, DirtyBytes int64
 	// DiskBytes is the size of the files.
 	DiskBytes, CompactionDebtBytes int64
-	// PageLoadCount, CheckpointedBytes and CompactedBytes count pages read and bytes written since Open.
-	PageLoadCount, CheckpointedBytes, CompactedBytes int64
+	// PageLoadCount and BlockReadCount count the pages decoded and the block cache's misses since Open.
+	PageLoadCount, BlockReadCount int64
+	// CheckpointedBytes and CompactedBytes count the bytes written since Open.
+	CheckpointedBytes, CompactedBytes int64
 }
 
 // GetStatistics returns the current statistics. Those of the disk are 0 after Close.
@@ -165,6 +169,7 @@ func (s *Store) GetStatistics() Statistics {
 	_ = s.disk.use(func() error {
 		metrics := s.disk.database.Metrics()
 		result.DiskBytes, result.CompactionDebtBytes = int64(metrics.DiskSpaceUsage()), int64(metrics.Compact.EstimatedDebt)
+		result.BlockReadCount = metrics.BlockCache.Misses
 		for _, level := range metrics.Levels {
 			result.CheckpointedBytes += int64(level.TableBytesIngested)
 			result.CompactedBytes += int64(level.TableBytesCompacted)

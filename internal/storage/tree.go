@@ -11,6 +11,7 @@ import (
 type Tree struct {
 	treeState
 	snapshot *Snapshot
+	readers  *readerPool
 	// epoch is the cache epoch that visits record.
 	epoch uint32
 }

@@ -165,7 +165,7 @@ type edit struct {
 }
 
 func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, error) {
-	var buffer [maxItemCount]edit
+	var buffer [maxChildCount]edit
 	edits, start, outcome := buffer[:0], len(u.items), unchanged
 	for len(changes) > 0 {
 		next, count, err := u.routeChanges(old, changes)
