@@ -46,8 +46,6 @@ type diskView struct {
 	closed   chan struct{}
 }
 
-const diskFullDelay = 200 * time.Millisecond
-
 func newPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
 		// Pebble repeats a failed compaction at once, which on a full disk would occupy a core.
@@ -71,7 +69,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 	}
 	for level := range result.Levels {
 		result.Levels[level].BlockSize = 16 << 10
-		result.Levels[level].Inde16 << 10Size = 32 << 10
+		result.Levels[level].IndexBlockSize = 32 << 10
 		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		result.TargetFileSizes[level] = min(int64(16<<20)<<level, maxTableBytes)
 	}
@@ -171,13 +169,17 @@ func (d *disk) closeView(view *diskView) error {
 	return err
 }
 
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 func classifyError(err error) error {
 	switch {
 	case err == nil:
 		return nil
 	case pebble.IsCorruptionError(err):
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case isDiskFull(err):
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	default:
 		return err
@@ -281,5 +283,5 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 // Fatalf implements pebble.Logger. Pebble calls it when its durable state is unknown, such as after
-// a failed write to its manifest, and requires that it does not return.
+// an I/O error on its manifest, and requires that it does not return.
 func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

@@ -104,6 +104,24 @@ func TestDiskFull(t *testing.T) {
 	}
 }
 
+// TestManifestWaitsForSpace fails the first attempts to create and to write the manifest.
+func TestManifestWaitsForSpace(t *testing.T) {
+	g, options := newGenerator(2), newSmallOptions()
+	expected := g.drawModel(50)
+	requireNoError(t, loadStore(t, options, expected).Close())
+	var createCount, writeCount atomic.Int64
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, "MANIFEST") && (op.Kind == errorfs.OpCreate && createCount.Add(1) <= 3 || op.Kind == errorfs.OpFileWrite && writeCount.Add(1) <= 3) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	g.checkWritable(t, openStore(t, options), expected)
+	if createCount.Load() <= 3 || writeCount.Load() <= 3 {
+		t.Fatalf("manifest had %d creations and %d writes, expected more than 3 of each", createCount.Load(), writeCount.Load())
+	}
+}
+
 // TestCrashDuringCheckpoint copies the disk before each write of a checkpoint.
 func TestCrashDuringCheckpoint(t *testing.T) {
 	g, options := newGenerator(3), newSmallOptions()
