@@ -182,11 +182,14 @@ func (f *fixture) checkDocuments(m *model) {
 	}
 }
 
-// drawSchema returns the test schema with random pin limits and pin indexes.
+// drawSchema returns the test schema with random pin limits and pin indexes, or without pins.
 func drawSchema(t *testing.T, random *rand.Rand) *schema.Schema {
 	definition := parseSchema(t, testSchemaJSON).CopyDefinition()
-	for _, collection := range definition.Collections {
-		if collection.Pins == nil {
+	dropsPins := random.IntN(4) == 0
+	for number := range definition.Collections {
+		collection := &definition.Collections[number]
+		if dropsPins || collection.Pins == nil {
+			collection.Pins = nil
 			continue
 		}
 		for index := range collection.Pins.Paths {

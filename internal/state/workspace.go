@@ -94,7 +94,8 @@ func newCollection(definition *schema.Collection) *collection {
 func (c *collection) reset() {
 	clear(c.documents)
 	clear(c.uniqueClaims)
-	c.dirty, c.partsLoadedCount, c.mayHaveTombstones, c.hasTakedown = c.dirty[:0], 0, nil, false
+	c.dirty, c.requested = c.dirty[:0], c.requested[:0]
+	c.partsLoadedCount, c.mayHaveTombstones, c.hasTakedown = 0, nil, false
 	for _, p := range c.pins {
 		clear(p.referrers)
 		p.changed = p.changed[:0]
