@@ -21,9 +21,9 @@ const (
 	// A refusal costs a fifth of a feed, so refusing the excess at once would use up the capacity. A
 	// queued read occupies its connection instead, for as long as keeps each processor to one refusal
 	// in refusalInterval, within these bounds. See journal/overload-control.md.
-	refusalInterval = 500 * time.Microsecond
+	refusalInterval = time.Millisecond
 	minQueueTimeout = 500 * time.Millisecond
-	maxQueueTimeout = 3 * time.Second
+	maxQueueTimeout = 8 * time.Second
 	// roundTime is the time that one batch of reads and one turn of all other work should take
 	// together. It is the delay that an overload adds to a peer's message.
 	roundTime = 40 * time.Millisecond

@@ -1,0 +1,71 @@
+# Overload control
+
+## The problem
+
+A replica at three times its capacity must keep 80% of it, and reads must not starve consensus or execution. Go has no
+goroutine priorities, and a feed is pure CPU work, so the usual semaphore around the handler does nothing: on one core a
+handler runs to completion and never finds the semaphore taken. The backlog forms in the network poller's ready list,
+where the peers' connections wait too.
+
+Refusing is not free either. With a feed's cost f and a refusal's cost r, refusing the whole excess of 3C leaves a
+goodput of C(f - 3r)/(f - r). That is 80% only if r <= f/11. A refusal is a read and a write system call on a cold
+connection, and measured about f/5.
+
+All figures are from a 32-vCPU AMD EPYC KVM guest that other jobs kept at a load of 20 to 70, so single runs differ by
+ten points. Unless a row says otherwise it is one run of `go test ./tests/operations -run NONE -bench Overload`: one of four
+replicas has `GOMAXPROCS=1`, and 1,000 or 4,000 connections try to send three times its capacity of about 5,000 feeds/s.
+Goodput is answers per CPU second, relative to 16 connections in the same run, which is the steadiest measure here.
+
+## Options
+
+| Variant | Goodput, 1,000 / 4,000 connections | Mean latency of answers | Highest root age |
+|---|---|---|---|
+| No admission control | 100% / 85% | 162 / 758 ms | 0.47 / 0.68 s |
+| Queue, refuse after 30 ms | 70% / **9%** | 78 / 88 ms | 0.37 / 0.38 s |
+| Queue, refuse after 500 ms, fixed batches of 32 | 89% / 56% | 32 / 78 ms | 0.32 / 0.35 s |
+| The same with batches sized to a 40 ms round | 90% / 76% | 81 / 91 ms | 0.34 / 0.37 s |
+| The same, timeout growing to allow 2,000 refusals/s (2 runs) | 88-93% / 79-86% | 89 / 159-181 ms | 0.39 / 0.38 s |
+| The same, 1,000 refusals/s, at most 8 s (2 runs; **chosen**) | 84-96% / 81-86% | 95-99 / 170-187 ms | 0.41 / 0.42 s |
+
+An idle cluster's root age peaks at about 0.3 s, its interval between empty blocks.
+
+- **No control** has the best goodput, because it refuses nothing. But its latency and its root age grow with the number of
+  connections, which the replica does not choose, and each hop of consensus waits behind all of them.
+- **Failing fast**, the textbook answer, is the worst: 15,000 refusals a second used the whole core. The formula predicts it.
+- **The queue** is entered only when a probe, one byte through a pipe and the network poller, takes over 20 ms. A batch is
+  released after each probe, so reads run when everything else has had its turn. Newest first keeps the latency of the
+  answered reads low. A queued read holds its connection, which is the only backpressure that HTTP/1.1 offers.
+- **Fixed batches** were a wrong guess. One round lasts 10 to 20 ms whenever compaction or the intake of new requests is
+  runnable, so 32 reads a round capped the goodput. A profile showed reads at 45% of a saturated core.
+- **A fixed timeout** limits refusals to connections/timeout, which does not bind at 15,000 connections: an independent
+  open-loop check measured 62-67% there. So the timeout now follows the length of the queue.
+
+## The probe is not enough
+
+On machines with three usable cores and most pages on disk, the root age reached 3 s although the probe stayed short.
+Execution is a chain of short waits for the disk, each followed by a wait for a core, and other processes compete for those
+cores where the Go scheduler cannot see it. So the backlog of committed blocks is a second signal.
+
+One replica under `taskset` on three cores, 1.5 GiB, scale 0.001, 4,000 writes/s, 6,000 feeds/s offered, one run each:
+
+| | Root age p99 | `lagging` refusals | Feeds/s |
+|---|---|---|---|
+| Probe only | 4.9 s | 136,213 | 1,268 |
+| Probe and execution lag | 1.5 s | 0 | 1,507 |
+
+The first version used one threshold of 1.5 s on the committed minus the executed timestamp. A lower one was impossible,
+because that difference is a whole block interval, up to 500 ms, even on an idle replica. Leaving out the one block in
+progress allowed 300 ms.
+
+## The HTTP server
+
+- fasthttp allocates a body's declared length before a handler can refuse it, so 16,384 connections could claim 64 GiB.
+  Streaming mode lets the handler reserve from a budget first. It costs one allocation of 24 bytes a request inside the
+  library, the only one left on the read path.
+- In that mode `PostBody` formats a warning for the logger on every call. A CPU profile showed it; the handler now reads
+  the stream itself.
+- I planned a connection wrapper that joins header and body in one `writev`. The library's source showed that it already
+  does so for a plain TCP connection, and that wrapping the connection would have turned that off.
+- Response buffers are pooled and returned through a user value's `Close`, which fasthttp calls after the write. Its own
+  buffers belong to connections, so thousands of them would be cold and would each keep the size of their largest response.
+  This was chosen by reasoning, not measured.
