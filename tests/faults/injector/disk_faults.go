@@ -33,6 +33,19 @@ func getDiskFaults() map[string]injectFunc {
 			}
 			return heal, err
 		},
+		"kill-all-old-disk": func(r *round) (func() error, error) {
+			rollBack, err := applyToMinority(rollBackDisk)(r)
+			traffic.Sleep(r.ctx, r.duration/2)
+			r.fault.IsQuorumLost, r.duration = true, 0
+			r.cluster.Kill()
+			return func() error {
+				err := rollBack()
+				for _, replica := range r.order[len(r.minority):] {
+					err = errors.Join(err, r.cluster.Replicas[replica].Start())
+				}
+				return err
+			}, err
+		},
 	}
 }
 
@@ -41,6 +54,12 @@ func emptyDisk(r *round, replica int) (func() error, error) {
 	process.Kill()
 	r.duration /= 2
 	return process.Start, os.RemoveAll(process.DataDirectory())
+}
+
+// startStateSync restarts a replica with an empty disk at once, so that it recovers during other faults.
+func startStateSync(r *round, replica int) (func() error, error) {
+	start, err := emptyDisk(r, replica)
+	return nil, errors.Join(err, start())
 }
 
 // interruptSync kills a replica several times while it recovers from an empty disk.

@@ -19,6 +19,10 @@ func getProcessFaults() map[string]injectFunc {
 		"lag":       applyToMinority(delayExecution),
 		"mixed":     applyToMinority(injectAnyFault),
 		"kill-all":  killAll,
+		"pause-all": func(r *round) (func() error, error) {
+			r.fault.IsQuorumLost, r.minority = true, r.order
+			return applyToMinority(pauseReplica)(r)
+		},
 	}
 }
 
@@ -69,8 +73,8 @@ func delayExecution(r *round, replica int) (func() error, error) {
 
 // injectAnyFault gives the replicas of a minority different faults.
 func injectAnyFault(r *round, replica int) (func() error, error) {
-	names := []string{"kill", "pause", "slow", "lag", "clock+1h", "clock-1h", "empty-disk"}
-	faults := []replicaFault{killReplica, pauseReplica, throttleReplica, delayExecution, offsetClock(time.Hour), offsetClock(-time.Hour), emptyDisk}
+	names := []string{"kill", "pause", "slow", "lag", "clock+1h", "clock-1h", "state sync"}
+	faults := []replicaFault{killReplica, pauseReplica, throttleReplica, delayExecution, offsetClock(time.Hour), offsetClock(-time.Hour), startStateSync}
 	index := r.random.IntN(len(faults))
 	r.addDetail("%s on %d", names[index], replica)
 	return faults[index](r, replica)
