@@ -33,6 +33,8 @@ type Status struct {
 	State State  `json:"state"`
 	// Reason explains a State other than Serving, or what impairs a serving replica.
 	Reason string `json:"reason,omitempty"`
+	// IsPreloading means that the replica still fills its cache, and is slower until then.
+	IsPreloading bool `json:"preloading,omitempty"`
 	// Leader is null while the replica knows no leader.
 	Leader *uint32 `json:"leader"`
 	Term   uint64  `json:"term"`

@@ -122,6 +122,10 @@ func (g *generator) prepare(ctx context.Context) error {
 			return err
 		}
 	}
+	if g.Start.IsZero() {
+		g.logProgress("waiting until the replicas have preloaded their caches")
+		g.monitor.waitForPreload(ctx)
+	}
 	if g.Process.Index == 0 {
 		g.report.DocumentsBefore = g.monitor.countDocuments(ctx)
 	}

@@ -82,6 +82,19 @@ func (m *monitor) measureReplica(ctx context.Context, usage *ReplicaUsage, end t
 	return nil
 }
 
+// waitForPreload returns once no replica that answers reports that it preloads its cache, or ctx is done.
+func (m *monitor) waitForPreload(ctx context.Context) {
+	const pollInterval = 250 * time.Millisecond
+	for _, endpoint := range m.endpoints {
+		for {
+			status, err := cluster.FetchStatus(ctx, m.client, endpoint)
+			if err != nil || !status.IsPreloading || !sleepUntil(ctx, time.Now().Add(pollInterval)) {
+				break
+			}
+		}
+	}
+}
+
 // countDocuments returns the size of each social collection, from the most advanced of the first few replicas.
 // It returns nil if none of them serves.
 func (m *monitor) countDocuments(ctx context.Context) map[string]int64 {

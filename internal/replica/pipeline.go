@@ -14,6 +14,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/certifier"
 	"github.com/proofjoin/proofjoin/internal/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/heap"
 	"github.com/proofjoin/proofjoin/internal/membership"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/statesync"
@@ -36,6 +37,8 @@ type pipeline struct {
 	initialChain *checkpoint.Chain
 	// latest is the newest executed root, or nil.
 	latest atomic.Pointer[Root]
+	// isPreloaded is set when preload returns.
+	isPreloaded atomic.Bool
 
 	// Only the executing goroutine uses these. They describe the state after the last block.
 	machine    *state.Machine
@@ -70,7 +73,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	group.Go(func() error { return p.executeBlocks(groupContext, blocks) })
 	group.Go(func() error { return p.checkpointer.run(groupContext) })
 	group.Go(func() error { return p.purgeTakedowns(groupContext) })
-	group.Go(func() error { return p.store.Preload(groupContext) })
+	group.Go(func() error { return p.preload(groupContext) })
 	group.Go(func() error { return p.followLeadership(groupContext) })
 	group.Go(func() error {
 		for renewLog != nil && sleep(groupContext, statesync.RenewalInterval) && r.GetNewestRoot() == nil {
@@ -115,6 +118,21 @@ func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeli
 		Send: r.network.Send, FindNextHop: r.network.FindNextHop, OnCertificate: p.publisher.addCertificate, OnFailure: p.fail, Logger: r.logger,
 	})
 	return p, err
+}
+
+// preload pays the costs of a cold process in the background: page loads and page faults.
+func (p *pipeline) preload(ctx context.Context) error {
+	defer p.isPreloaded.Store(true)
+	start := time.Now()
+	if err := p.store.Preload(ctx); err != nil {
+		return err
+	}
+	loadTime, cachedBytes := time.Since(start), p.store.GetStatistics().ResidentBytes
+	if cachedBytes >= heap.LargeBytes {
+		heap.Prefault(ctx)
+	}
+	p.replica.logger.Info("cache preloaded", "bytes", cachedBytes, "load_time", loadTime, "total_time", time.Since(start))
+	return nil
 }
 
 // fail stops the pipeline with err.

@@ -56,7 +56,7 @@ func (r *Replica) GetStatus() api.Status {
 	}
 	if p := r.pipeline.Load(); p != nil {
 		status.CheckpointHeight = p.checkpointer.height.Load()
-		status.ExecutedHeight = status.CheckpointHeight
+		status.ExecutedHeight, status.IsPreloading = status.CheckpointHeight, !p.isPreloaded.Load()
 		status.DiskBytes = uint64(p.store.GetStatistics().DiskBytes)
 		if latest := p.latest.Load(); latest != nil {
 			status.ExecutedHeight = latest.Header.Height

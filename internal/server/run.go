@@ -18,6 +18,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/heap"
 	"github.com/proofjoin/proofjoin/internal/replica"
 )
 
@@ -40,8 +41,14 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 		return err
 	}
 	replicaConfig.Settings = replicaConfig.WithDefaults()
-	configureGarbageCollector(replicaConfig.Memory)
 	logger = logger.With("replica", replicaConfig.Index)
+	// An allocation beyond the machine's memory would end the process.
+	if heapBytes := int64(min(replicaConfig.Memory, config.GetDefaultMemory(1)*3/2)); heapBytes >= 2*heap.LargeBytes {
+		if err := heap.UseHugePages(heapBytes); err != nil {
+			logger.Info("the heap uses small pages", "reason", err)
+		}
+	}
+	configureGarbageCollector(replicaConfig.Memory)
 
 	clientListener, clientErr := listenForClients(directory, replicaConfig)
 	peerListener, peerErr := net.Listen("tcp", replicaConfig.PeerListen)

@@ -1,12 +1,6 @@
 package storage
 
-import (
-	"context"
-	"runtime"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
-)
+import "sync/atomic"
 
 const (
 	// blockCacheDivisor gives Pebble's block cache a sixteenth of the cache, for indexes and filters.
@@ -162,39 +156,4 @@ func (e *eviction) evict(parent *page, parentAge uint32) (hasResidentChild bool)
 		}
 	})
 	return hasResidentChild
-}
-
-// preloadTaskBytes is the data size of the subtrees that Preload reads from one snapshot.
-const preloadTaskBytes = 4 << 20
-
-// Preload reads pages in parallel until all are in memory or the cache is nearly full, the highest
-// first. It only saves later reads their latency, so run it in the background.
-func (s *Store) Preload(ctx context.Context) error {
-	for _, minHeight := range []uint16{3, 2, 1, 0} {
-		group, groupContext := errgroup.WithContext(ctx)
-		group.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
-		hasRoom := func() bool {
-			return groupContext.Err() == nil && s.cache.residentBytes.Load() < s.cache.limitBytes-2*(s.cache.limitBytes/evictionDivisor)
-		}
-		for _, size := range s.Latest().ListTrees() {
-			tree := s.Latest().Tree(size.Name)
-			subtrees, err := tree.listSubtrees(preloadTaskBytes)
-			if err != nil {
-				group.Go(func() error { return err })
-			}
-			for _, subtree := range subtrees {
-				group.Go(func() error {
-					// An old snapshot would retain every replaced page, and load pages that no reader uses.
-					if tree := s.Latest().Tree(size.Name); tree.top != nil && hasRoom() {
-						return tree.loadRange(tree.top, getIDRange(subtree.getKey()), minHeight)
-					}
-					return nil
-				})
-			}
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type diskView struct {
 	// mutex is held for reading during each use of snapshot, which is nil once it is closed.
 	mutex    sync.RWMutex
 	snapshot *pebble.Snapshot
+	// iterator is set in a sequential view.
+	iterator *pebble.Iterator
 	closed   chan struct{}
 }
 
@@ -148,6 +151,19 @@ func (d *disk) openView() (view *diskView, err error) {
 	return view, err
 }
 
+// openSequentialView returns a view for one goroutine that reads mostly ascending keys. Its iterator
+// keeps its position in each level, so the next record costs a fraction of a point lookup.
+func (d *disk) openSequentialView() (*diskView, error) {
+	view, err := d.openView()
+	if err != nil {
+		return nil, err
+	}
+	return view, d.useVersion(view, func(reader pebble.Reader) (err error) {
+		view.iterator, err = reader.NewIter(nil)
+		return err
+	})
+}
+
 func (d *disk) listViews() []*diskView {
 	d.viewsMutex.Lock()
 	defer d.viewsMutex.Unlock()
@@ -159,6 +175,9 @@ func (d *disk) closeView(view *diskView) error {
 	defer view.mutex.Unlock()
 	if view.snapshot == nil {
 		return nil
+	}
+	if view.iterator != nil {
+		_ = view.iterator.Close() // It repeats the error of the last read.
 	}
 	err := view.snapshot.Close()
 	view.snapshot = nil
@@ -189,6 +208,16 @@ func classifyError(err error) error {
 // readRecord calls decode with the record of key.
 func (d *disk) readRecord(view *diskView, key []byte, decode func(record []byte) error) error {
 	return d.useVersion(view, func(reader pebble.Reader) error {
+		if view != nil && view.iterator != nil {
+			if !view.iterator.SeekGE(key) || !bytes.Equal(view.iterator.Key(), key) {
+				return cmp.Or(view.iterator.Error(), pebble.ErrNotFound)
+			}
+			record, err := view.iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			return decode(record)
+		}
 		record, closer, err := reader.Get(key)
 		if err != nil {
 			return err

@@ -91,7 +91,7 @@ func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
 func (s *Snapshot) Tree(name string) Tree {
 	state := s.trees[name]
 	state.name = name
-	return Tree{state, s, s.store.commitReaders, s.store.cache.epoch.Load()}
+	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders, epoch: s.store.cache.epoch.Load()}
 }
 
 // TreeSize describes a non-empty tree.
@@ -145,13 +145,18 @@ func (t *Tree) loadChild(parent *page, index int) (*page, error) {
 	// parent pointed to would be read again for each new snapshot.
 	if latest := store.Latest(); latest != t.snapshot {
 		latestTree := latest.Tree(t.name)
+		latestTree.sequentialView = t.sequentialView
 		if latestParent, latestIndex := latestTree.findChild(parent.getKey(index), parent.getItemHash(index)); latestParent != nil {
 			child, err := latestTree.getChild(latestParent, latestIndex)
 			pointer.CompareAndSwap(nil, child)
 			return child, err
 		}
 	}
-	child, err := store.disk.readPage(nil, t.treeState, parent, index)
+	child, err := store.disk.readPage(t.sequentialView, t.treeState, parent, index)
+	if err != nil && t.sequentialView != nil {
+		// The view may precede the checkpoint that holds the page.
+		child, err = store.disk.readPage(nil, t.treeState, parent, index)
+	}
 	if errors.Is(err, ErrCorrupt) {
 		if replaced := t.snapshot.undo.findPage(parent.getItemHash(index)); replaced != nil {
 			pointer.CompareAndSwap(nil, replaced)

@@ -14,6 +14,8 @@ type Tree struct {
 	readers  *readerPool
 	// epoch is the cache epoch that visits record.
 	epoch uint32
+	// sequentialView, unless nil, is tried first for each page that is not in memory.
+	sequentialView *diskView
 }
 
 // Get returns the value of key.

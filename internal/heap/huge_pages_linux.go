@@ -1,0 +1,5 @@
+package heap
+
+import "golang.org/x/sys/unix"
+
+func adviseHugePages(region []byte) error { return unix.Madvise(region, unix.MADV_HUGEPAGE) }

@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// preloadTaskBytes is the data size of the subtrees that Preload reads from one snapshot.
+const preloadTaskBytes = 4 << 20
+
+// Preload reads pages on half of the processors until all are in memory or the cache is nearly full.
+// It only saves later reads their latency, so run it in the background.
+//
+// It reads the upper pages of all trees first. The rest follows tree by tree, in ascending order of
+// entry count, because each entry of a smaller tree is likelier to be used.
+func (s *Store) Preload(ctx context.Context) error {
+	trees := s.Latest().ListTrees()
+	slices.SortStableFunc(trees, func(a, b TreeSize) int { return cmp.Compare(a.EntryCount, b.EntryCount) })
+	for _, minHeight := range []uint16{2, 1, 0} {
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+		for _, size := range trees {
+			tree := s.Latest().Tree(size.Name)
+			subtrees, err := tree.listSubtrees(preloadTaskBytes)
+			if err != nil {
+				group.Go(func() error { return err })
+			}
+			for _, subtree := range subtrees {
+				group.Go(func() error {
+					if groupContext.Err() != nil || s.cache.residentBytes.Load() >= s.cache.limitBytes-s.cache.limitBytes/evictionDivisor {
+						return nil
+					}
+					return s.preloadRange(size.Name, getIDRange(subtree.getKey()), minHeight)
+				})
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// preloadRange reads from the latest snapshot. An older one would retain every replaced page, and
+// load pages that no reader uses.
+func (s *Store) preloadRange(name string, r trie.Range, minHeight uint16) (err error) {
+	tree := s.Latest().Tree(name)
+	if tree.top == nil {
+		return nil
+	}
+	if tree.sequentialView, err = s.disk.openSequentialView(); err != nil {
+		return err
+	}
+	return errors.Join(tree.loadRange(tree.top, r, minHeight), s.disk.use(func() error { return s.disk.closeView(tree.sequentialView) }))
+}
