@@ -28,6 +28,7 @@ type testCluster struct {
 	genesis      Position
 	replicas     [4]testReplica
 	payloadCount atomic.Int64
+	paddingBytes atomic.Int64
 }
 
 type testReplica struct {
@@ -71,7 +72,9 @@ func (c *testCluster) startNode(index uint32, checkpoint Position) *Node {
 			}
 			return nil
 		})),
-		BuildPayload: func(int) []byte { return fmt.Appendf(nil, "payload %d;", c.payloadCount.Add(1)) },
+		BuildPayload: func(int) []byte {
+			return fmt.Appendf(make([]byte, c.paddingBytes.Load()), "payload %d;", c.payloadCount.Add(1))
+		},
 		Send: func(messages ...relay.Message) {
 			for _, message := range messages {
 				if receiver := c.replicas[message.To].node.Load(); receiver != nil {
@@ -170,6 +173,7 @@ func TestReplicasReadTheSameBlocksAcrossRestarts(t *testing.T) {
 func TestLeaderProposesEmptyBlocksWhileCertificatesLag(t *testing.T) {
 	runClusterTest(t, func(c *testCluster) {
 		var isCertifying atomic.Bool
+		c.paddingBytes.Store(minWindowBytes)
 		for index := range uint32(len(c.replicas)) {
 			go func() {
 				for block, err := c.readBlock(index); err == nil; block, err = c.readBlock(index) {
@@ -181,7 +185,7 @@ func TestLeaderProposesEmptyBlocksWhileCertificatesLag(t *testing.T) {
 		}
 		for _, expectsPayloads := range []bool{true, false, true} {
 			isCertifying.Store(expectsPayloads)
-			time.Sleep(2 * time.Second)
+			time.Sleep(3 * time.Second)
 			payloadCount, height := c.payloadCount.Load(), c.getNode(0).GetStatus().Height
 			time.Sleep(10 * time.Second)
 			count, blockCount := c.payloadCount.Load()-payloadCount, c.getNode(0).GetStatus().Height-height

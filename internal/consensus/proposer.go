@@ -10,32 +10,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const (
-	// maxUncommittedEntries bounds the leader's entries beyond its position.
-	maxUncommittedEntries = 16
-	// The target size of a payload starts at initialTargetBytes in each term.
-	// It grows by targetStepBytes with each full block while certificates are
-	// prompt, and halves when they lag.
-	// Without it, the backlog after an election makes blocks so large that the
-	// next leader seems stalled too.
-	initialTargetBytes = 512 << 10
-	minTargetBytes     = 64 << 10
-	targetStepBytes    = 32 << 10
-)
+// maxUncommittedEntries bounds the leader's entries beyond its position.
+const maxUncommittedEntries = 16
 
 // proposer is the leader's state. Times are monotonic.
 type proposer struct {
 	nextHeartbeat, nextBlock, lastBlock time.Duration
-	// certifiedTimestamp is the last argument of ReportCertified.
-	certifiedTimestamp int64
-	targetBytes        int
-	// lastPayloadTimestamp stamps the last block with a payload.
-	lastPayloadTimestamp int64
-	// hasFilledTarget means that its payload exceeded half of targetBytes.
-	hasFilledTarget bool
-	// baseLag is the least age of the newest certified block since every
-	// payload was last certified.
-	baseLag time.Duration
+	pacer                               pacer
 	// barrier is the index that must be applied before the next configuration
 	// change: that of the previous change, or of the term's first entry.
 	barrier uint64
@@ -44,10 +25,10 @@ type proposer struct {
 }
 
 // ReportCertified gives the timestamp of the newest block that this replica has
-// executed and holds a certificate for. While it falls behind, a leader proposes
-// only empty blocks, which bounds the backlog of execution.
+// executed and holds a certificate for. A leader paces its payloads by these
+// reports, which bounds the backlog of execution.
 func (c *Core) ReportCertified(timestamp int64) {
-	c.proposer.certifiedTimestamp = max(c.proposer.certifiedTimestamp, timestamp)
+	c.proposer.pacer.addCertificate(c.now.Monotonic, timestamp)
 }
 
 // ProposeChange makes this replica propose change whenever it leads, until the
@@ -68,7 +49,7 @@ func (c *Core) setLeading(isLeader bool) {
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins = c.disk.last.index+1, map[uint32]join{}
-	p.targetBytes, p.lastPayloadTimestamp = initialTargetBytes, 0
+	p.pacer = pacer{windowBytes: initialWindowBytes}
 }
 
 // advanceDeadline returns the deadline one interval after deadline, skipping
@@ -98,41 +79,19 @@ func (c *Core) tickLeader() {
 
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
-	block := command{kind: commandBlock, timestamp: c.now.Wall, payload: c.buildPayload(interval)}
+	block := command{kind: commandBlock, timestamp: c.now.Wall}
+	if targetBytes := p.pacer.getTargetBytes(interval); targetBytes > 0 && c.isFit() {
+		block.payload = c.config.BuildPayload(targetBytes)
+	}
 	if len(block.payload) > MaxPayloadBytes {
 		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.payload), MaxPayloadBytes))
 		return
 	}
 	if len(block.payload) > 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
 		p.lastBlock = c.now.Monotonic
+		p.pacer.addProposal(c.now, len(block.payload))
 		c.fail(c.raft.node.Propose(block.encode()))
 	}
-}
-
-// buildPayload applies the backpressure of the network, the disks and execution,
-// all of which delay certificates. It reacts only to the part of the delay that
-// payloads may have caused, so that slow disks alone do not stop all writes.
-func (c *Core) buildPayload(interval time.Duration) []byte {
-	p := &c.proposer
-	lag := -c.now.getClockOffset(p.certifiedTimestamp)
-	if lag < p.baseLag || p.lastPayloadTimestamp <= p.certifiedTimestamp {
-		p.baseLag = lag
-	}
-	queueDelay, limit := lag-p.baseLag, queueDelayLimit+interval
-	if queueDelay > limit || !c.isFit() {
-		if p.hasFilledTarget {
-			p.targetBytes, p.hasFilledTarget = max(p.targetBytes/2, minTargetBytes), false
-		}
-		return nil
-	}
-	payload := c.config.BuildPayload(p.targetBytes)
-	if len(payload) > 0 {
-		p.lastPayloadTimestamp, p.hasFilledTarget = c.now.Wall, len(payload) > p.targetBytes/2
-		if p.hasFilledTarget && queueDelay < limit/2 {
-			p.targetBytes = min(p.targetBytes+targetStepBytes, MaxPayloadBytes)
-		}
-	}
-	return payload
 }
 
 // handleJoin queues a request for a new incarnation.

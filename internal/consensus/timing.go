@@ -45,9 +45,6 @@ const (
 	MaxBlockInterval = 500 * time.Millisecond
 	// idleInterval is the least time between empty blocks.
 	idleInterval = 250 * time.Millisecond
-	// queueDelayLimit plus one block interval is how much payloads may delay
-	// certificates before the leader proposes only empty blocks.
-	queueDelayLimit = 900 * time.Millisecond
 )
 
 // getBlockInterval grows with the cluster because the library's cost per block

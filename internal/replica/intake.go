@@ -43,6 +43,7 @@ type intake struct {
 
 	mutex     sync.Mutex
 	heldCount int
+	limit     writeLimit
 	verified  map[signaturePrefix]*write.Signed
 }
 
@@ -55,6 +56,7 @@ type intakeRequest struct {
 func newIntake(clusterID certificate.ClusterID) *intake {
 	return &intake{
 		clusterID: clusterID, requests: make(chan *intakeRequest, 1024), stopped: make(chan struct{}),
+		limit:    writeLimit{limit: initialWriteLimit},
 		verified: make(map[signaturePrefix]*write.Signed), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
@@ -91,7 +93,7 @@ func (i *intake) run(ctx context.Context) {
 // to release when its request ends.
 func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
 	if !i.reserve(len(encoded)) {
-		return nil, api.Refusef(api.Overloaded, "the replica holds %d writes, which is its limit", maxHeldWriteCount)
+		return nil, api.Refusef(api.Overloaded, "the replica holds as many writes as the cluster can acknowledge in time")
 	}
 	writes, err := i.verifyRequest(encoded)
 	i.mutex.Lock()
@@ -109,11 +111,18 @@ func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
 func (i *intake) reserve(count int) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.heldCount+count > maxHeldWriteCount {
+	if i.heldCount+count > maxHeldWriteCount || !i.limit.admit(time.Now(), i.heldCount) {
 		return false
 	}
 	i.heldCount += count
 	return true
+}
+
+// addLatencySample is writeLimit.addSample.
+func (i *intake) addLatencySample(count int, latency, rootAge time.Duration) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.limit.addSample(time.Now(), count, latency, rootAge)
 }
 
 func (i *intake) release(writes []*write.Signed) {

@@ -65,6 +65,7 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 	if newest == nil {
 		return nil, nil, r.refuseAsUnavailable()
 	}
+	start := time.Now()
 	writes, err := r.intake.hold(encoded)
 	if err != nil {
 		return nil, nil, err
@@ -91,6 +92,10 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 		}
 		return true, nil
 	})
+	// A request that needed no new block, such as a retry, says nothing about the rate.
+	if err == nil && root != newest {
+		r.intake.addLatencySample(len(writes)-len(pendingKeys), time.Since(start), r.faults.readClock().Sub(root.Header.Time()))
+	}
 	return keys, root, err
 }
 

@@ -100,7 +100,7 @@ func (c *cluster) startProcess(m *machine) {
 func (c *cluster) buildPayload(targetBytes int) []byte {
 	size := c.random.IntN(200)
 	if c.isOverloaded {
-		size = targetBytes - 8
+		size = max(targetBytes-8, 0)
 	} else if size < 50 {
 		return nil
 	}

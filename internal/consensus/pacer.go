@@ -1,0 +1,73 @@
+package consensus
+
+import "time"
+
+const (
+	// targetQueueDelay is how much payloads may add to the time from a proposal
+	// to its certificate.
+	targetQueueDelay = 400 * time.Millisecond
+	// The window of each leader starts at initialWindowBytes.
+	initialWindowBytes = 512 << 10
+	minWindowBytes     = 64 << 10
+	maxWindowBytes     = 4 * MaxPayloadBytes
+)
+
+// pacer limits the payload bytes that are proposed but not certified to a window:
+// the measured rate of certification times the target latency. That rate is the
+// slowest of the network, the disks and a quorum's execution, whatever the
+// offered load. Times are monotonic.
+type pacer struct {
+	windowBytes, uncertifiedBytes int
+	// baseLatency is the time to certify a block when almost nothing is queued.
+	// Without it, slow disks would shrink the window to its minimum for good.
+	baseLatency time.Duration
+	// proposals are uncertified, oldest first.
+	proposals []proposal
+}
+
+type proposal struct {
+	timestamp int64
+	time      time.Duration
+	// queuedBytes is the payload's size plus that of the uncertified ones before it.
+	payloadBytes, queuedBytes int
+}
+
+// getTargetBytes returns the size of the next payload, which is not positive if
+// there must be none. It spreads the window over several blocks, so that their
+// transfer, signature checks and execution overlap.
+func (p *pacer) getTargetBytes(interval time.Duration) int {
+	share := 1.5 * float64(interval) / float64(p.baseLatency+targetQueueDelay)
+	return min(int(share*float64(p.windowBytes)), p.windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
+}
+
+func (p *pacer) addProposal(now Time, payloadBytes int) {
+	if payloadBytes > 0 || len(p.proposals) == 0 {
+		p.uncertifiedBytes += payloadBytes
+		p.proposals = append(p.proposals, proposal{now.Wall, now.Monotonic, payloadBytes, p.uncertifiedBytes})
+	}
+}
+
+// addCertificate releases the proposals up to timestamp and adapts the window.
+func (p *pacer) addCertificate(now time.Duration, timestamp int64) {
+	if len(p.proposals) == 0 || p.proposals[0].timestamp > timestamp {
+		return
+	}
+	var newest proposal
+	for len(p.proposals) > 0 && p.proposals[0].timestamp <= timestamp {
+		newest, p.proposals = p.proposals[0], p.proposals[1:]
+		p.uncertifiedBytes -= newest.payloadBytes
+	}
+	latency := max(now-newest.time, TickInterval)
+	isLight := newest.queuedBytes <= 2*minWindowBytes
+	if latency < p.baseLatency {
+		p.baseLatency = latency
+	} else if isLight {
+		p.baseLatency += (latency - p.baseLatency) / 4
+	}
+	// A prompt certificate gives only a lower bound of the rate.
+	target := p.baseLatency + targetQueueDelay
+	estimate := int(float64(newest.queuedBytes) * float64(target) / float64(latency))
+	if estimate > p.windowBytes || (latency > target && !isLight) {
+		p.windowBytes = min(max((p.windowBytes+estimate)/2, minWindowBytes), maxWindowBytes)
+	}
+}

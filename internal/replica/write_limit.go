@@ -1,0 +1,80 @@
+package replica
+
+import "time"
+
+const (
+	// targetPoolDelay is how long admitted writes should wait for a block during an overload.
+	targetPoolDelay = 600 * time.Millisecond
+	// maxPipelineDelay bounds the root age that is added to it, in case the local clock is wrong.
+	maxPipelineDelay = 3 * time.Second
+	// The limit starts at initialWriteLimit. A request is admitted whole while any of the limit is left.
+	initialWriteLimit = 2048
+	minWriteLimit     = 64
+	// burstFactor raises the limit outside an overload, so that a failover delays writes and refuses none.
+	burstFactor = 4
+	// samplePeriod spans at least one block. Single requests are no guide: a hedge of a write that
+	// is already in the pool finishes early.
+	samplePeriod = 500 * time.Millisecond
+	// An overload starts after latePeriodCount late periods that do not catch up, and ends when no
+	// request has been refused for overloadTimeout.
+	latePeriodCount = 3
+	overloadTimeout = 5 * time.Second
+)
+
+// writeLimit bounds the writes that a replica holds to those that the cluster can acknowledge in time:
+// its share of the measured rate, times the target latency. The limits of all replicas together bound
+// the leader's pool. It is not safe for concurrent use. See journal/write-backpressure.md.
+type writeLimit struct {
+	limit int
+	// The writes that finished since periodStart, and the sums of their latencies and their targets.
+	periodStart           time.Time
+	finishedCount         int
+	latencySum, targetSum time.Duration
+	// lateCount periods in a row were late, the first with a mean latency of lateLatency.
+	lateCount   int
+	lateLatency time.Duration
+	overloadEnd time.Time
+}
+
+// admit reports whether to accept a request while heldCount writes are waiting.
+func (l *writeLimit) admit(now time.Time, heldCount int) bool {
+	if !now.Before(l.overloadEnd) {
+		return heldCount < burstFactor*l.limit
+	}
+	if heldCount >= l.limit {
+		l.overloadEnd = now.Add(overloadTimeout)
+	}
+	return heldCount < l.limit
+}
+
+// addSample records that count writes took latency to finish, under a root of rootAge.
+func (l *writeLimit) addSample(now time.Time, count int, latency, rootAge time.Duration) {
+	if elapsed := now.Sub(l.periodStart); elapsed >= samplePeriod {
+		if l.finishedCount > 0 {
+			l.finishPeriod(now, elapsed)
+		}
+		l.periodStart, l.finishedCount, l.latencySum, l.targetSum = now, 0, 0, 0
+	}
+	l.finishedCount += count
+	l.latencySum += time.Duration(count) * latency
+	l.targetSum += time.Duration(count) * (targetPoolDelay + min(max(rootAge, 0), maxPipelineDelay))
+}
+
+func (l *writeLimit) finishPeriod(now time.Time, elapsed time.Duration) {
+	latency, isLate := l.latencySum/time.Duration(l.finishedCount), l.latencySum > l.targetSum
+	switch {
+	case !isLate:
+		l.lateCount = 0
+	case l.lateCount == 0 || latency < l.lateLatency*9/10:
+		l.lateCount, l.lateLatency = 1, latency
+	default:
+		if l.lateCount++; l.lateCount >= latePeriodCount {
+			l.overloadEnd = now.Add(overloadTimeout)
+		}
+	}
+	// This is the rate times the mean target. Prompt writes give only a lower bound of the rate.
+	estimate := int(l.targetSum / elapsed)
+	if estimate > l.limit || isLate && now.Before(l.overloadEnd) {
+		l.limit = min(max((l.limit+estimate)/2, minWriteLimit), maxHeldWriteCount)
+	}
+}
