@@ -1,0 +1,69 @@
+# Choosing the bundled schema's join index
+
+## Problem
+
+A merged proof of a feed was two and a half times the size of its documents: a mean of 99.6 KB beside 38.4 KB. The join
+index removes most of it, but every option adds index entries that each replica rewrites, and a replica applies eight writes
+for each feed that it serves. The targets are a median proof of 8 KB, a mean of 16 KB and a p99 of 100 KB.
+
+## Measurements
+
+    go test ./internal/query -run none -bench Feed -benchtime 8000x -count 3 -workload FILE -scale 0.01
+
+The workload is Kuroshio at scale 0.01, about 20 million documents: the same 4,000 requests of its sessions for each option,
+with cursor pages, on the freshly loaded data and without live writes. Bytes are exact and do not include the certificate.
+Times are the range of three runs on one core, with the pages in memory, on a 32-vCPU AMD EPYC KVM guest with 125 GiB that
+had heavy other load. The options ran one after another, so a difference in time of less than about 20% means nothing.
+
+Entries for each write come from the state machine's benchmark of the same write mix, at scale 0.002.
+[join-index-maintenance.md](join-index-maintenance.md) has the write CPU.
+
+| Option | Proof: median | mean | p99 | Response: mean | Prove, µs | Verify, µs | Entries for each write |
+|---|---|---|---|---|---|---|---|
+| No join index | 96,812 | 99,576 | 172,111 | 138,000 | 1,279-1,408 | 1,073-1,103 | 3.92 |
+| Embedded values | 58,875 | 49,926 | 99,683 | 88,350 | 309-340 | 531-593 | 6.20 |
+| + pins, limit 4 | 12,283 | 20,192 | 99,683 | 58,616 | 170-193 | 317-356 | 6.78 |
+| **+ pins, limit 16** | **6,459** | **14,724** | **99,683** | **53,148** | 154-175 | 251-301 | 7.03 |
+| + pins, limit 64 | 4,517 | 10,920 | 99,683 | 49,344 | 133-166 | 224-257 | 7.56 |
+| Limit 64 for authors, 4 for quotes | 5,286 | 11,850 | 99,683 | 50,274 | 136-168 | 245-275 | not measured |
+| Limit 16, topic index only | 14,795 | 17,630 | 99,683 | 56,054 | 205-210 | 306-334 | 6.63 |
+| Limit 16, also in the primary index | 6,444 | 13,771 | 68,751 | 52,194 | 159-172 | 269-289 | 7.42 |
+| Limit 16, and likes pin `post` and `post.owner` | 6,444 | 14,085 | 80,549 | 52,509 | 159-172 | 271-288 | not measured |
+| Limit 16, no index of likes by post | reads do not use that index | | | | | | 6.21 |
+
+Mean proof bytes by kind of page:
+
+| Option | Topic | Author | Liked posts |
+|---|---|---|---|
+| No join index | 107,326 | 74,355 | 126,377 |
+| Embedded values | 60,727 | 17,063 | 72,866 |
+| + pins, limit 4 | 22,004 | 6,940 | 72,866 |
+| + pins, limit 16 | 14,606 | 5,832 | 72,866 |
+| + pins, limit 64 | 9,343 | 5,371 | 72,866 |
+| Limit 16, also in the primary index | 14,603 | 5,821 | 49,712 |
+| Limit 16, and likes pin `post` and `post.owner` | 14,606 | 5,832 | 57,284 |
+
+## What the numbers say
+
+- Embedded values halve the mean proof and cut the prover's time to a quarter. They also cost the most entries, because
+  every like rewrites its post's three entries.
+- The p99 is the same 99,683 bytes for every pin limit. It is a page of liked posts, which reads each post from the primary
+  index, where there are no pins.
+- I expected pins on the likes themselves to fix that tail, since they remove the path to the post. They do less than pins
+  in the primary index. The likely reason is that most likes are of popular posts, and only a post's newest 16 likes pin
+  it. They would also put pin maintenance on the most frequent write.
+- Pins in the topic index alone double the median for 6% fewer entries.
+- Dropping the index of likes by post saves 12% of the entries. But then no tree proves a count independently, so the
+  option to bypass the join index no longer covers counts, and nobody can list who likes a post.
+
+My first run of this table used the small bundled workload by mistake, about 50,000 documents. Every option with pins met every
+target there, with a median of 3.3 to 5.8 KB, so it could not have told them apart.
+
+## Choice
+
+Embedded values and pins with limit 16 in the two timeline indexes. It has the fewest entries among the options that meet all
+three targets, and server CPU, which writes dominate, ranks above bytes.
+
+The p99 has no margin. An app whose users often open their liked posts should add `"primary"` to `pins.indexes`: 6% more
+entries for a p99 that is 31% smaller. One that is short of bandwidth should use limit 64: 8% more entries for a mean proof that
+is 26% smaller.
