@@ -117,8 +117,9 @@ type Fault struct {
 // Overload holds the rates of one replica, in feeds per second.
 type Overload struct {
 	Capacity float64 `json:"capacity"`
-	Offered  float64 `json:"offered"`
-	Goodput  float64 `json:"goodput"`
+	// Sent is below the arrival rate of three times Capacity while the replica holds every connection.
+	Sent    float64 `json:"sent"`
+	Goodput float64 `json:"goodput"`
 	// CapacityCores and OverloadCores are the CPU time per second that the replica got in each phase.
 	CapacityCores float64 `json:"capacity_cores"`
 	OverloadCores float64 `json:"overload_cores"`

@@ -37,6 +37,7 @@ type feedSender struct {
 	url                    string
 	bodies                 [][]byte
 	sentCount, servedCount atomic.Int64
+	hasUsedAllConnections  bool
 }
 
 // injectOverload offers one replica three times the rate that it served just before.
@@ -57,15 +58,15 @@ func injectOverload(r *round) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	overload.Offered, overload.Goodput = sender.sendAtRate(overloadFactor * overload.Capacity)
+	overload.Sent, overload.Goodput = sender.sendAtRate(overloadFactor * overload.Capacity)
 	after, err := r.fetchStatus(r.ctx, replica)
 	if err != nil {
 		return nil, err
 	}
 	overload.ElectionCount, r.fault.Overload = int(after.Term-before.Term), overload
 	overload.CapacityCores, overload.OverloadCores = computeCores(before, between), computeCores(between, after)
-	if overload.Capacity == 0 || overload.Offered < 0.95*overloadFactor*overload.Capacity {
-		return nil, fmt.Errorf("offered %.0f feeds/s, expected %d times the capacity of %.0f; give the replicas fewer processors", overload.Offered, overloadFactor, overload.Capacity)
+	if overload.Capacity == 0 || overload.Sent < 0.95*overloadFactor*overload.Capacity && !sender.hasUsedAllConnections {
+		return nil, fmt.Errorf("sent %.0f feeds/s, expected %d times the capacity of %.0f; give the replicas fewer processors", overload.Sent, overloadFactor, overload.Capacity)
 	}
 	return nil, nil
 }
@@ -119,8 +120,8 @@ func (s *feedSender) measureCapacity() float64 {
 	return float64(s.servedCount.Load()) / time.Since(start).Seconds()
 }
 
-// sendAtRate runs an open loop. A request for which no connection is free does not count as offered.
-func (s *feedSender) sendAtRate(rate float64) (offered, goodput float64) {
+// sendAtRate runs an open loop. As in a load balancer, a request fails if the replica holds every connection.
+func (s *feedSender) sendAtRate(rate float64) (sent, goodput float64) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	connections := make(chan struct{}, maxOverloadConnections)
@@ -133,6 +134,7 @@ func (s *feedSender) sendAtRate(rate float64) (offered, goodput float64) {
 			case connections <- struct{}{}:
 				group.Go(func() { s.sendFeed(); <-connections })
 			default:
+				s.hasUsedAllConnections = true
 			}
 		}
 	}
