@@ -118,12 +118,14 @@ func (b *Batch) Commit() (*Snapshot, error) {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
 	trees := slices.Collect(maps.Values(b.trees))
-	updates, tops := make([]treeUpdate, len(trees)), make([]*page, len(trees))
+	updates, tops := make([]*treeUpdate, len(trees)), make([]*page, len(trees))
 	var group errgroup.Group
 	for index, tree := range trees {
-		updates[index] = treeUpdate{base: tree.base, limits: store.limits, version: b.base.version + 1, epoch: store.cache.epoch.Load()}
+		updates[index] = &treeUpdate{
+			base: tree.base, limits: store.limits, version: b.base.version + 1, epoch: store.cache.epoch.Load(), forkChangeCount: store.forkChangeCount,
+		}
 		group.Go(func() (err error) {
-			if tops[index], err = tree.applyChanges(&updates[index]); err != nil {
+			if tops[index], err = tree.applyChanges(updates[index]); err != nil {
 				return fmt.Errorf("tree %q: %w", tree.base.name, err)
 			}
 			return nil
@@ -134,6 +136,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	}
 	states := maps.Clone(b.base.trees)
 	for index, tree := range trees {
+		updates = append(updates, updates[index].forks...)
 		if states[tree.base.name] = (treeState{tree.base.name, tree.base.kind, tops[index]}); tops[index] == nil {
 			delete(states, tree.base.name)
 		}
@@ -160,6 +163,6 @@ func (t *BatchTree) applyChanges(update *treeUpdate) (*page, error) {
 			changes, keys = append(changes, pending), append(keys, pending.getKey())
 		}
 	}
-	update.lookahead.keys = keys
+	update.keys, update.lookahead.keys = keys, keys
 	return update.apply(changes)
 }

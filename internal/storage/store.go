@@ -31,9 +31,10 @@ type Options struct {
 	// Logger receives background errors; nil discards them.
 	Logger *slog.Logger
 
-	// limits and chunkBytes let tests build deep trees and many chunks from few entries.
-	limits     pageLimits
-	chunkBytes uint64
+	// These let tests get deep trees, many chunks and parallel updates from few entries.
+	forkChangeCount int
+	limits          pageLimits
+	chunkBytes      uint64
 }
 
 func (o Options) withDefaults() Options {
@@ -43,6 +44,7 @@ func (o Options) withDefaults() Options {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.limits = cmp.Or(o.limits, pageLimits{leafItemCount: 24, leafBytes: 3 << 10, innerItemCount: maxChildCount})
+	o.forkChangeCount = cmp.Or(o.forkChangeCount, defaultForkChangeCount)
 	o.chunkBytes = cmp.Or(o.chunkBytes, 8<<20)
 	return o
 }
@@ -55,6 +57,7 @@ type Store struct {
 	cache                        cache
 	limits                       pageLimits
 	chunkBytes                   uint64
+	forkChangeCount              int
 	// checkpointMutex is held for the whole of a checkpoint, and guards isClosed.
 	checkpointMutex sync.Mutex
 	isClosed        bool
@@ -89,7 +92,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), disk.close())
 	}
-	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, metadata: metadata}
+	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, forkChangeCount: options.forkChangeCount, metadata: metadata}
 	store.latest.Store(newSnapshot(store, trees))
 	store.startEviction(options.CacheBytes - options.CacheBytes/blockCacheDivisor)
 	return store, nil
@@ -121,7 +124,7 @@ func (s *Store) Metadata() []byte {
 }
 
 // publish makes next, which updates derived from base, the latest snapshot.
-func (s *Store) publish(base, next *Snapshot, updates []treeUpdate) error {
+func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if latest := s.Latest(); latest != base {
@@ -129,17 +132,16 @@ func (s *Store) publish(base, next *Snapshot, updates []treeUpdate) error {
 	}
 	next.version, next.dirtyTotal, next.supersededBytes = base.version+1, base.dirtyTotal, base.supersededBytes
 	var growth int64
-	for index := range updates {
-		update := &updates[index]
+	for _, update := range updates {
 		growth += update.allocatedBytes
 		next.dirtyTotal += update.allocatedBytes
 		for _, replaced := range update.replaced {
-			growth -= int64(replaced.page.allocatedBytes)
-			next.supersededBytes += int64(replaced.page.allocatedBytes)
+			growth -= int64(replaced.allocatedBytes)
+			next.supersededBytes += int64(replaced.allocatedBytes)
 			if replaced.version <= s.savedVersion {
 				next.undo.pages = append(next.undo.pages, undoPage{replaced.page, *replaced.hash})
 			} else {
-				next.dirtyTotal -= int64(replaced.page.allocatedBytes)
+				next.dirtyTotal -= int64(replaced.allocatedBytes)
 			}
 		}
 		if len(update.obsoleteKeys) > 0 {

@@ -25,6 +25,8 @@ type replacedPage struct {
 	page    *page
 	hash    *trie.Hash
 	version uint32
+	// allocatedBytes saves publish a cache miss.
+	allocatedBytes uint32
 }
 
 // treeUpdate merges sorted changes into one tree. It copies and hashes each affected page once.
@@ -33,6 +35,10 @@ type treeUpdate struct {
 	limits  pageLimits
 	version uint32
 	epoch   uint32
+	// forkChangeCount is the number of changes from which the children of a page are updated in parallel.
+	forkChangeCount int
+	// keys holds the keys of all changes of this update.
+	keys [][]byte
 	// items is a stack. Each level of the recursion builds the items of its page at the top, and
 	// replaces them with the items that take that page's position in its parent.
 	items     []item
@@ -43,6 +49,8 @@ type treeUpdate struct {
 	// obsoleteKeys are disk keys whose records must be deleted or rewritten whole.
 	obsoleteKeys   [][]byte
 	allocatedBytes int64
+	// forks lists the updates of subtrees, at any depth. The three fields above do not include theirs.
+	forks []*treeUpdate
 }
 
 // apply returns the tree's new top page, or nil if the tree becomes empty.
@@ -87,7 +95,7 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 		u.items = parent.appendItems(u.items[:start], index, index+1)
 		return false, nil
 	}
-	u.replaced = append(u.replaced, replacedPage{old, parent.getItemHash(index), parent.getSlot(index).version})
+	u.replaced = append(u.replaced, replacedPage{old, parent.getItemHash(index), parent.getSlot(index).version, old.allocatedBytes})
 	if outcome == patched {
 		return true, nil
 	}
@@ -167,19 +175,19 @@ type edit struct {
 func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, error) {
 	var buffer [maxChildCount]edit
 	edits, start, outcome := buffer[:0], len(u.items), unchanged
+	forks, err := u.runForks(old, changes)
+	if err != nil {
+		return unchanged, err
+	}
 	for len(changes) > 0 {
 		next, count, err := u.routeChanges(old, changes)
 		if err != nil {
 			return unchanged, err
 		}
 		changed := false
-		if next.start = len(u.items); next.replaces {
-			changed, err = u.updateChild(old, next.index, changes[:count])
-		} else {
-			err = u.insertEntries(changes[:count])
-			changed = len(u.items) > next.start
-		}
-		if err != nil {
+		if next.start = len(u.items); len(forks) > 0 {
+			changed, forks = u.joinFork(forks[0]), forks[1:]
+		} else if changed, err = u.applyEdit(old, next, changes[:count]); err != nil {
 			return unchanged, err
 		}
 		if changes = changes[count:]; !changed {
@@ -198,6 +206,16 @@ func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, e
 	}
 	u.spliceEdits(old, edits, start)
 	return outcome, nil
+}
+
+// applyEdit pushes the items of a target that routeChanges found, and reports whether old changes.
+func (u *treeUpdate) applyEdit(old *page, target edit, changes []change) (bool, error) {
+	if target.replaces {
+		return u.updateChild(old, target.index, changes)
+	}
+	start := len(u.items)
+	err := u.insertEntries(changes)
+	return len(u.items) > start, err
 }
 
 // routeChanges finds the count of leading changes that go to one child of old, or that form one new
