@@ -17,8 +17,8 @@ const LargeBytes = 1 << 30
 const (
 	// prefaultChunkBytes is the size of each allocation of Prefault.
 	prefaultChunkBytes = 8 << 20
-	// maxPrefaultFactor bounds the total of those allocations, as a multiple of the live data.
-	maxPrefaultFactor = 3
+	// maxGoalFactor bounds the goal, as a multiple of the live data.
+	maxGoalFactor = 4
 )
 
 // UseHugePages asks the kernel to back the next byteCount bytes of the heap with transparent huge
@@ -35,23 +35,32 @@ func UseHugePages(byteCount int64) error {
 	return nil
 }
 
-// Prefault grows the heap to the size at which the next garbage collection starts, as traffic would.
-// The first write to a page costs a page fault, which takes up to 70 µs in a virtual machine whose
-// host maps memory on demand, and each block allocates thousands of pages.
-func Prefault(ctx context.Context) {
-	runtime.GC() // It sets the heap goal from the current live data.
-	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
+// heapSizes holds the bytes that the last collection marked, those of all objects now, and those at
+// which the next collection should end.
+type heapSizes struct{ live, allocated, goal int64 }
+
+func readSizes() heapSizes {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(samples)
-	freeBytes := int64(samples[0].Value.Uint64()) - int64(samples[1].Value.Uint64())
-	workerCount := max(1, runtime.GOMAXPROCS(0)/2)
+	live := samples[0].Value.Uint64()
+	// With the collector off, the goal has no bound.
+	return heapSizes{int64(live), int64(samples[1].Value.Uint64()), int64(min(samples[2].Value.Uint64(), maxGoalFactor*live))}
+}
+
+// getEarlyTrigger returns the size at which CollectEarly starts a collection.
+func (s heapSizes) getEarlyTrigger() int64 { return s.goal - (s.goal-s.live)/reserveDivisor }
+
+// Prefault grows the heap to the size that traffic would give it. The first write to a page costs a
+// page fault, which takes up to 70 µs in a virtual machine whose host maps memory on demand, and each
+// block allocates thousands of pages.
+func Prefault(ctx context.Context) {
+	runtime.GC() // It sets the goal from the current live data.
+	sizes, workerCount := readSizes(), max(1, runtime.GOMAXPROCS(0)/2)
+	chunkCount := (sizes.getEarlyTrigger() - sizes.live) / prefaultChunkBytes / int64(workerCount)
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {
-			// With the collector off, the goal has no bound.
-			for range min(freeBytes, maxPrefaultFactor*int64(samples[1].Value.Uint64())) / prefaultChunkBytes / int64(workerCount) {
-				if ctx.Err() != nil {
-					return
-				}
+			for remaining := chunkCount; remaining > 0 && ctx.Err() == nil; remaining-- {
 				chunk := make([]byte, prefaultChunkBytes)
 				for offset := 0; offset < len(chunk); offset += os.Getpagesize() {
 					chunk[offset] = 1
@@ -60,6 +69,10 @@ func Prefault(ctx context.Context) {
 			}
 		})
 	}
-	// The runtime keeps as much memory as was in use at its last collection, so none is forced here.
 	workers.Wait()
+	// The runtime retains what was in use at its last collection, and releases the rest. So exactly one
+	// collection must follow: unless CollectEarly has just run it, this one.
+	if readSizes().allocated > (sizes.live+sizes.goal)/2 {
+		runtime.GC()
+	}
 }

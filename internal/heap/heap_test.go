@@ -16,7 +16,7 @@ func TestPrefaultGrowsHeapToGoal(t *testing.T) {
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	runtime.KeepAlive(live)
-	if statistics.HeapSys < liveBytes*7/4 || statistics.HeapAlloc > liveBytes*5/4 {
-		t.Errorf("heap has %d bytes of which %d are allocated, expected about %d and %d", statistics.HeapSys, statistics.HeapAlloc, 2*liveBytes, liveBytes)
+	if statistics.HeapSys < liveBytes*13/8 || statistics.HeapAlloc > liveBytes*5/4 {
+		t.Errorf("heap has %d bytes of which %d are allocated, expected about %d and %d", statistics.HeapSys, statistics.HeapAlloc, liveBytes*9/5, liveBytes)
 	}
 }

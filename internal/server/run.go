@@ -49,6 +49,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 		}
 	}
 	configureGarbageCollector(replicaConfig.Memory)
+	go heap.CollectEarly(ctx)
 
 	clientListener, clientErr := listenForClients(directory, replicaConfig)
 	peerListener, peerErr := net.Listen("tcp", replicaConfig.PeerListen)
