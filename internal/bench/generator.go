@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,10 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/manifest"
 )
+
+// ballastBytes is the size of an unused allocation that raises the garbage collector's goal. A generator
+// has only tens of MB of live data, and would collect several times a second.
+const ballastBytes = 256 << 20
 
 // generator is one process of a run.
 type generator struct {
@@ -50,7 +55,9 @@ func Generate(ctx context.Context, options Options) (*Report, error) {
 			return nil, err
 		}
 	}
+	ballast := make([]byte, ballastBytes)
 	g.sendTraffic(ctx)
+	runtime.KeepAlive(ballast)
 	if g.Process.Index == 0 {
 		g.report.DocumentsAfter = g.monitor.countDocuments(ctx)
 	}

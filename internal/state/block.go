@@ -35,6 +35,11 @@ type Block struct {
 
 // Append appends the encoding of b, which is within the limits of a block.
 func (b *Block) Append(destination []byte) []byte {
+	maxBytes := 1 + (2+len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
+	for _, data := range b.Writes {
+		maxBytes += len(data)
+	}
+	destination = slices.Grow(destination, maxBytes)
 	destination = binary.AppendUvarint(append(destination, BlockVersion), uint64(len(b.NonceRoots)))
 	for index := range b.NonceRoots {
 		destination = append(destination, b.NonceRoots[index][:]...)
