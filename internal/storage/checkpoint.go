@@ -57,13 +57,16 @@ type changeWriter struct {
 	tables       tableWriter
 	records      recordWriter
 	savedVersion uint32
+	// writesInnerPagesWhole saves reads at the cost of writes. An inner page changes with each entry
+	// below it, so its changed items would be spread over every level (journal/disk-layout.md).
+	writesInnerPagesWhole bool
 	// obsolete holds the sorted keys that are still to be deleted or overwritten.
 	obsolete [][]byte
 	key, id  []byte
 }
 
 func (s *Store) writeChanges(trees map[string]treeState, obsolete []obsoleteKeys, savedVersion uint32) ([]string, error) {
-	writer := changeWriter{tables: tableWriter{disk: s.disk}, savedVersion: savedVersion}
+	writer := changeWriter{tables: tableWriter{disk: s.disk}, savedVersion: savedVersion, writesInnerPagesWhole: s.cache.hasEvicted.Load()}
 	for _, commit := range obsolete {
 		writer.obsolete = append(writer.obsolete, commit.keys...)
 	}
@@ -117,7 +120,7 @@ func (w *changeWriter) writePage(tree string, p *page) {
 		}
 	}
 	// A whole record ends a later read at its level, which is worth up to twice the bytes.
-	if p.baseVersion > w.savedVersion || 2*changedCount >= int(p.count) {
+	if p.baseVersion > w.savedVersion || 2*changedCount >= int(p.count) || p.height > 0 && w.writesInnerPagesWhole {
 		w.tables.add(pebble.InternalKeyKindSet, w.key, w.records.encodePage(p, 0))
 	} else {
 		w.tables.add(pebble.InternalKeyKindMerge, w.key, w.records.encodePage(p, w.savedVersion+1))

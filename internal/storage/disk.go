@@ -59,7 +59,8 @@ func newPebbleOptions(options Options) *pebble.Options {
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		Merger:                     newRecordMerger(),
 		MemTableSize:               256 << 10,
-		LBaseMaxBytes:              64 << 20,
+		LBaseMaxBytes:              32 << 20,
+		L0CompactionThreshold:      8, // Each checkpoint overlaps the whole base level, so compact four at once.
 		MaxOpenFiles:               16384,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
 		EventListener: &pebble.EventListener{
