@@ -1,0 +1,80 @@
+#!/bin/bash
+# Runs scenarios in turn on one local cluster of four replicas, and prints one line of figures for each.
+#
+#   benchmarks/scenarios.sh WORKLOAD SCALE MEMORY SCENARIO...
+#
+# A scenario is NAME:READ_RATE:WRITE_RATE, such as plain:2500:20000 or plain:max:20000. The names:
+#
+#   plain, bypass   the workload as it is, with and without the join index
+#   uniform         topic timelines only, all topics equally often
+#   small           pages of 20
+#   viral-N         one post that gains N likes a minute and starts a third of the sessions; viral-0 has none
+#   spread          reads go to all replicas; in the scenarios above they go to the first
+#   lag             like spread, and the last replica executes each block 3 s late
+#   kill            like spread, and a follower is killed halfway; it must come last
+#
+# DURATION and WARM_UP set the seconds of each scenario. It needs Go, curl and jq.
+set -euo pipefail
+workload=$(realpath "$1") scale=$2 memory=$3
+shift 3
+duration=${DURATION:-20} warm_up=${WARM_UP:-5}
+directory=$(mktemp -d)
+cluster=$directory/cluster proofjoin=$directory/proofjoin
+process_ids=()
+trap 'kill -9 "${process_ids[@]}" 2>/dev/null || true; rm -rf "$directory"' EXIT
+
+# The tag adds the delay that the lag scenario needs.
+go build -C "$(dirname "$0")/.." -tags faultinjection -o "$proofjoin" ./cmd/proofjoin
+"$proofjoin" cluster init --dir "$cluster" --replicas 4 --workload "$workload" --scale "$scale" \
+	--memory "$memory" --link-state >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
+for index in 0 1 2 3; do
+	"$proofjoin" serve --dir "$cluster/replica-$index" >"$directory/replica-$index.log" 2>&1 &
+	process_ids+=($!)
+	disown
+done
+mapfile -t endpoints < <(jq -r '.endpoints[]' "$cluster/cluster.json")
+for endpoint in "${endpoints[@]}"; do
+	curl --silent --fail --retry 60 --retry-delay 1 --retry-all-errors --output /dev/null "$endpoint/ready"
+done
+
+kill_follower() {
+	local leader
+	sleep $((warm_up + duration / 2))
+	leader=$(curl --silent "${endpoints[0]}/v1/status" | jq .leader)
+	kill -9 "${process_ids[leader == 3 ? 2 : 3]}"
+}
+
+run=0
+for scenario in "$@"; do
+	IFS=: read -r name read_rate write_rate <<<"$scenario"
+	filter=. flags=(--read-replicas 1)
+	case $name in
+	plain) ;;
+	bypass) flags+=(--bypass-join-index) ;;
+	uniform) filter='.reads.mix = {topic_timeline: 100, author_timeline: 0, liked_posts: 0} | .reads.topic_skew = {exponent: 0, offset_ratio: 0}' ;;
+	small) filter='.reads.page_sizes = [20]' ;;
+	viral-0) filter='.viral.post_count = 0' ;;
+	viral-*) filter=".viral += {post_count: 1, likes_per_minute: ${name#viral-}, read_probability: 0.33}" ;;
+	spread) flags=() ;;
+	lag) flags=() && echo '{"execution_delay": 3000000000}' >"$cluster/replica-3/faults.json" ;;
+	kill) flags=() && { kill_follower & } ;;
+	*) echo "scenario name is $name, expected one of those listed in $0" >&2 && exit 2 ;;
+	esac
+	jq "$filter" "$workload" >"$directory/workload.json"
+	# This run's own check lacks the earlier runs' writes, so the merge below repeats it with them.
+	"$proofjoin" bench --cluster "$cluster/cluster.json" --key "$cluster/admin.key" --workload "$directory/workload.json" \
+		--scale "$scale" --read-rate "$read_rate" --write-rate "$write_rate" --warm-up "${warm_up}s" --duration "${duration}s" \
+		--run $((run += 1)) --report "$directory/latest" "${flags[@]}" >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
+	echo '{}' >"$cluster/replica-3/faults.json"
+	earlier=()
+	((run == 1)) || earlier=(--earlier "$directory/*.report")
+	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/latest" | jq -r --arg scenario "$scenario" '
+		def join_rounded(digits): map(. * digits | round / digits) | join("/");
+		"\($scenario) feeds,writes \([.feeds_per_second, .writes_per_second] | join_rounded(1))" +
+		" per-cpu \(.feeds_per_server_cpu_second | round) cores \([.replicas[].cores, .generator_cores] | join_rounded(100))" +
+		" read \([.read_p50_ms, .read_p99_ms, .read_p999_ms, ([.timeline[].read_p99_ms] | max)] | join_rounded(10))" +
+		" write \([.write_p50_ms, .write_p99_ms] | join_rounded(1)) age \(.root_age_p99_ms | round)" +
+		" proof \([.proof_bytes_median, .proof_bytes_mean, .proof_bytes_p99] | join_rounded(1)) verify \(.verify_us_median | round)" +
+		" failed \(.read_failures)/\(.write_failures) wrong \(.wrong_answers)/\(.answers_compared)"'
+	mv "$directory/latest" "$directory/$run.report"
+done
