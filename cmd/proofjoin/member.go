@@ -53,7 +53,7 @@ func newMemberAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Added replica %d at %s as a non-voter. Start it with: proofjoin serve --dir %s\n", member.Index, member.Endpoint, options.Directory)
+		fmt.Fprintf(command.OutOrStdout(), "Added replica %d at %s as a non-voter. Start it with `proofjoin serve --dir %s`, and take a new backup.\n", member.Index, member.Endpoint, options.Directory)
 		return nil
 	}
 	flags := command.Flags()

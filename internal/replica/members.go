@@ -40,16 +40,20 @@ func loadOwnKeys(directory string, roster *membership.Roster, index uint32) (*me
 	return keys, nil
 }
 
-// listPeers returns the members that may connect. The member that the last change removes is among
-// them, because it may have to sign the last header of its epoch.
+// listPeers returns the members that may connect. A removed member is among them until its removal
+// has settled, because it may have to sign the last header of its epoch.
 func (r *Replica) listPeers(roster *membership.Roster) ([]relay.Peer, error) {
 	members, err := roster.ListMembers()
 	if err != nil {
 		return nil, err
 	}
+	isUnsettled := map[uint32]bool{}
+	for _, change := range roster.Changes[min(r.settledChangeCount, len(roster.Changes)):] {
+		isUnsettled[change.Member.Index] = true
+	}
 	var peers []relay.Peer
 	for _, member := range members {
-		if member.Role == membership.Removed && roster.Changes[len(roster.Changes)-1].Member.Index != member.Index {
+		if member.Role == membership.Removed && !isUnsettled[member.Index] {
 			continue
 		}
 		peer := relay.Peer{ID: member.Index, Address: member.PeerAddress, PublicKey: member.Identity.PeerKey[:]}
@@ -87,15 +91,43 @@ func (p *pipeline) setChanges(document []byte) (err error) {
 		return nil
 	}
 	roster.Changes = p.changes
-	peers, err := r.listPeers(&roster)
-	if err != nil {
+	if _, err := roster.ListMembers(); err != nil {
 		return err
 	}
 	if err := roster.Save(r.directory); err != nil {
 		return err
 	}
 	r.roster.Store(&roster)
+	return r.updatePeers(0)
+}
+
+// updatePeers connects to the members of the roster, of whose changes at least settledCount have settled.
+func (r *Replica) updatePeers(settledCount int) error {
+	r.peersMutex.Lock()
+	defer r.peersMutex.Unlock()
+	r.settledChangeCount = max(r.settledChangeCount, settledCount)
+	peers, err := r.listPeers(r.roster.Load())
+	if err != nil {
+		return err
+	}
 	return r.network.SetPeers(peers)
+}
+
+// settleChanges disconnects each removed member, at least removalDelay after its removal took effect.
+func (p *pipeline) settleChanges(ctx context.Context) error {
+	var activeCount, settledCount uint64
+	for sleep(ctx, removalDelay) {
+		if settledCount < activeCount {
+			settledCount = activeCount
+			if err := p.replica.updatePeers(int(settledCount)); err != nil {
+				return err
+			}
+		}
+		if latest := p.latest.Load(); latest != nil {
+			activeCount = latest.position.Membership.ChangeCount
+		}
+	}
+	return nil
 }
 
 // getConsensusChange returns the change with a sequence number, counted from 1, as consensus sees it.

@@ -51,7 +51,8 @@ func (r *Replica) openStore() (*openedStore, error) {
 
 // runNode runs consensus and execution from what is on disk, until ctx ends or an error occurs.
 func (r *Replica) runNode(ctx context.Context) error {
-	if err := os.MkdirAll(r.paths.Data, 0o700); err != nil {
+	// An interrupted state sync is not resumed, and its files may be what fills the disk.
+	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), os.RemoveAll(r.paths.Incoming)); err != nil {
 		return err
 	}
 	store, err := r.openStore()

@@ -74,6 +74,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	group.Go(func() error { return p.checkpointer.run(groupContext) })
 	group.Go(func() error { return p.purgeTakedowns(groupContext) })
 	group.Go(func() error { return p.preload(groupContext) })
+	group.Go(func() error { return p.settleChanges(groupContext) })
 	group.Go(func() error { return p.followLeadership(groupContext) })
 	group.Go(func() error {
 		for renewLog != nil && sleep(groupContext, statesync.RenewalInterval) && r.GetNewestRoot() == nil {

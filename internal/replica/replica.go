@@ -68,6 +68,11 @@ type Replica struct {
 	pool    *pool
 	nonces  nonceBatcher
 
+	// peersMutex orders the updates of the network's peers, and guards settledChangeCount. That is the
+	// number of membership changes whose removed members may no longer connect.
+	peersMutex         sync.Mutex
+	settledChangeCount int
+
 	// node and pipeline are nil while they do not run.
 	node       atomic.Pointer[consensus.Node]
 	pipeline   atomic.Pointer[pipeline]
@@ -102,6 +107,7 @@ func New(options Options) (*Replica, error) {
 		intake: newIntake(roster.ClusterID),
 	}
 	r.roster.Store(roster)
+	r.settledChangeCount = max(len(roster.Changes)-1, 0)
 	r.leadership.Store(&leadership{replaced: make(chan struct{})})
 	r.setCondition(api.Starting, "")
 	if r.keys, err = loadOwnKeys(options.Directory, roster, options.Config.Index); err != nil {

@@ -3,6 +3,7 @@ package operations
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,6 +24,15 @@ import (
 	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/social"
 )
+
+// TestMain runs more tests at once than there are cores, because they mostly wait for blocks.
+func TestMain(m *testing.M) {
+	const parallelTestCount = "8"
+	if err := flag.Set("test.parallel", parallelTestCount); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // fixture is a running cluster with a client, and the record of the writes that it acknowledged.
 type fixture struct {
@@ -124,6 +134,7 @@ func listOwners(ctx context.Context, querier proofjoin.Querier) ([]string, error
 }
 
 // requireAcknowledged checks that each of the replicas, alone, proves exactly the acknowledged writes.
+// No load may be running.
 func (f *fixture) requireAcknowledged(indexes ...int) {
 	f.t.Helper()
 	f.mustWriteProfiles(1) // It raises the session above every earlier write.

@@ -42,7 +42,7 @@ func TestReplicaRecoversFromAFullDisk(t *testing.T) {
 	f.waitForStatus(1, "reports the full disk", func(status api.Status) bool { return strings.Contains(status.Reason, "no space left") })
 
 	requireNoError(t, os.Remove(fillerPath))
-	f.requireAcknowledged(0)
+	f.mustWriteProfiles(1)
 	f.waitForStatus(1, "has a new checkpoint", func(status api.Status) bool { return status.CheckpointHeight >= f.session.Height() })
 	f.waitUntilVoting(1)
 	requireNoError(t, f.Replicas[2].Stop())

@@ -3,6 +3,7 @@ package operations
 import (
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,6 +76,15 @@ func TestRemovedReplicaErasesItsKeys(t *testing.T) {
 	waitUntil(t, "the key file is erased", func() error {
 		if _, err := os.Stat(filepath.Join(f.Replicas[1].Directory, membership.KeyFileName)); !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(errors.New("the file exists"), err)
+		}
+		return nil
+	})
+	f.waitForStatus(1, "has stopped", func(status api.Status) bool { return status.State == api.Stopped })
+	adminURL, err := f.Replicas[0].AdminURL()
+	requireNoError(t, err)
+	waitUntil(t, "the removed replica is disconnected", func() error {
+		if metrics := sendRequest(t, http.MethodGet, adminURL+"/metrics", nil); !strings.Contains(string(metrics.body), "\nproofjoin_peer_connections 0\n") {
+			return errors.New("a connection is open")
 		}
 		return nil
 	})

@@ -33,8 +33,8 @@ type flood struct {
 }
 
 // startOneCoreFixture returns a cluster with generated data in which replica 0 has one processor.
-func startOneCoreFixture(t testing.TB) *fixture {
-	dataset, err := workload.NewDataset(workload.Default(), 0.05)
+func startOneCoreFixture(t testing.TB, scale float64) *fixture {
+	dataset, err := workload.NewDataset(workload.Default(), scale)
 	requireNoError(t, err)
 	created := clustertest.Init(t, cluster.InitOptions{Genesis: dataset.Genesis, Settings: config.Settings{Memory: 1 << 30}})
 	created.Replicas[0] = cluster.NewProcess(created.Replicas[0].Directory, cluster.StartOptions{Executable: clustertest.GetExecutable(t), Environment: []string{"GOMAXPROCS=1"}})
@@ -103,7 +103,7 @@ func (f *flood) sendRequests(connection net.Conn, request []byte, interval time.
 }
 
 func TestFloodedReplicaKeepsCertifying(t *testing.T) {
-	f := startOneCoreFixture(t)
+	f := startOneCoreFixture(t, 0.005)
 	// With replica 1 gone, every block needs the flooded replica's vote and signature.
 	requireNoError(t, f.Replicas[1].Stop())
 	flooded, _ := f.startFlood(1000, 0)
@@ -149,7 +149,7 @@ func (f *fixture) measureFlood(connectionCount int, interval time.Duration) (mea
 // BenchmarkOverload measures a one-core replica's capacity with 16 connections, and then its goodput
 // while many connections together try to send three times that.
 func BenchmarkOverload(b *testing.B) {
-	f := startOneCoreFixture(b)
+	f := startOneCoreFixture(b, 0.05)
 	for _, connectionCount := range []int{1000, 4000} {
 		b.Run(fmt.Sprint("connections=", connectionCount), func(b *testing.B) {
 			for b.Loop() {

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -72,6 +73,31 @@ func TestReplicaRecoversFromDiskFaultUnderLoad(t *testing.T) {
 			mustRunCommand(t, "check", "--dir", damaged.Directory)
 		})
 	}
+}
+
+func TestLaggingReplicaSyncsOnceTheLogIsTruncated(t *testing.T) {
+	t.Parallel()
+	options := withFrequentCheckpoints()
+	options.Settings.LogRetention = config.Duration(time.Second)
+	f := startFixture(t, options)
+	stopLoad := f.startLoad()
+	f.mustWriteProfiles(1000)
+	f.Replicas[1].Kill()
+	oldSegments, err := filepath.Glob(filepath.Join(f.Directory, "replica-[023]", "data", "log", "*"))
+	requireNoError(t, err)
+	f.mustWriteProfiles(1000)
+	waitUntil(t, "the peers have truncated their logs", func() error {
+		for _, path := range oldSegments {
+			if _, err := os.Stat(path); err == nil {
+				return fmt.Errorf("%s exists", path)
+			}
+		}
+		return nil
+	})
+	clustertest.StartAll(t, f.Cluster)
+	stopLoad()
+	f.requireAcknowledged(1)
+	requireContains(t, f.Replicas[1].ReadLogTail(), "state sync finished")
 }
 
 func TestReplicaDoesNotAnswerBeforeItHasCaughtUp(t *testing.T) {

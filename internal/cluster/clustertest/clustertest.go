@@ -78,6 +78,11 @@ func Init(t testing.TB, options cluster.InitOptions) *cluster.Cluster {
 	t.Cleanup(func() {
 		created.Kill()
 		for index, process := range created.Replicas {
+			// With GOFLAGS=-race, the replicas are built with the race detector too.
+			log, _ := os.ReadFile(filepath.Join(process.Directory, cluster.LogFileName)) // One that never ran has none.
+			if _, report, hasRace := strings.Cut(string(log), "WARNING: DATA RACE"); hasRace {
+				t.Errorf("replica %d has a data race: %.4000s", index, report)
+			}
 			if t.Failed() {
 				t.Logf("log of replica %d:\n%s", index, strings.TrimSpace(process.ReadLogTail()))
 			}
