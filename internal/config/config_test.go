@@ -27,7 +27,7 @@ func TestLoadOfEditedFiles(t *testing.T) {
 	for line, expectedText := range map[string]string{
 		`"memory": "1.5 GiB"`:      "",
 		`"memory": "much"`:         `size is "much"`,
-		`"memory": "1MB"`:          "expected at least 64 MiB",
+		`"memory": "1MB"`:          "expected at least 128 MiB",
 		`"memroy": "1GiB"`:         "memroy",
 		`"drain_delay": "-1s"`:     `duration is "-1s"`,
 		`"block_interval": "2s"`:   "expected 20ms to 500ms",

@@ -11,7 +11,10 @@ import (
 )
 
 // MinMemory is the smallest accepted value of Settings.Memory.
-const MinMemory = 64 << 20
+const MinMemory = 128 << 20
+
+// connectionBytes is the memory of a client connection whose request is queued.
+const connectionBytes = 32 << 10
 
 // Settings are the tunable values of a replica. A zero field selects the
 // default, and replicas of one cluster may differ in any of them.
@@ -37,7 +40,8 @@ type Settings struct {
 	// DrainDelay is how long the replica keeps answering after SIGTERM while
 	// its readiness endpoint fails, so that a load balancer can remove it.
 	DrainDelay Duration `json:"drain_delay,omitzero"`
-	// MaxConnections limits the open client connections. Default: 16,384.
+	// MaxConnections limits the open client connections. Default: as many as
+	// fit in an eighth of Memory.
 	MaxConnections int `json:"max_connections,omitzero"`
 	// TLSCertificateFile and TLSKeyFile name the PEM files that enable HTTPS on
 	// the client address. Relative paths start at the replica's directory.
@@ -54,7 +58,7 @@ func (s Settings) WithDefaults() Settings {
 	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(30*time.Second))
 	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(time.Minute))
 	s.PurgeInterval = cmp.Or(s.PurgeInterval, Duration(6*time.Hour))
-	s.MaxConnections = cmp.Or(s.MaxConnections, 16384)
+	s.MaxConnections = cmp.Or(s.MaxConnections, int(s.Memory/8/connectionBytes))
 	return s
 }
 

@@ -2,14 +2,11 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"time"
 
@@ -81,27 +78,10 @@ func configureGarbageCollector(memory config.ByteSize) {
 	}
 }
 
-func listenForClients(directory string, replicaConfig *config.Replica) (net.Listener, error) {
-	if replicaConfig.TLSCertificateFile == "" {
-		return net.Listen("tcp", replicaConfig.ClientListen)
-	}
-	resolve := func(path string) string {
-		if filepath.IsAbs(path) {
-			return path
-		}
-		return filepath.Join(directory, path)
-	}
-	keyPair, err := tls.LoadX509KeyPair(resolve(replicaConfig.TLSCertificateFile), resolve(replicaConfig.TLSKeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
-	}
-	// A client needs the whole response to verify it, so small records would only add system calls.
-	return tls.Listen("tcp", replicaConfig.ClientListen, &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true})
-}
-
 // run keeps the replica running until the open requests, which may wait for a block, have ended.
 func (s *server) run(ctx context.Context, clientListener, adminListener net.Listener) error {
 	clientServer, adminServer := s.newHTTPServer(), s.newAdminServer()
+	clientListener = newLimitedListener(clientListener, s.settings.MaxConnections, clientServer.GetOpenConnectionsCount)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, running := errgroup.WithContext(running)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,7 +85,8 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 func (s *server) newHTTPServer() *fasthttp.Server {
 	return &fasthttp.Server{
 		Handler: s.handleRequest, Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-		Concurrency: s.settings.MaxConnections, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		// The listener limits the connections.
+		Concurrency: math.MaxInt32, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		// Without streaming, fasthttp allocates the declared length of a body before readBody can refuse it.
 		StreamRequestBody: true, MaxRequestBodySize: smallBodyBytes, ReadBufferSize: smallBodyBytes, DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader: true, NoDefaultDate: true, CloseOnShutdown: true,

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -110,6 +111,30 @@ func TestRequestBodyLimits(t *testing.T) {
 		requireNoError(t, err)
 	}
 	f.mustWriteProfiles(1000)
+}
+
+func TestConnectionsBeyondTheLimitWait(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{MaxConnections: 2}})
+	var connections [3]net.Conn
+	for index := range connections {
+		connection, err := net.Dial("tcp", loadConfig(t, f.Replicas[0]).ClientListen)
+		requireNoError(t, err)
+		defer connection.Close()
+		_, err = fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: test\r\n\r\n", api.ReadyPath)
+		requireNoError(t, err)
+		connections[index] = connection
+	}
+	readByte := func(index int, timeout time.Duration) error {
+		requireNoError(t, connections[index].SetReadDeadline(time.Now().Add(timeout)))
+		_, err := connections[index].Read(make([]byte, 1))
+		return err
+	}
+	requireNoError(t, errors.Join(readByte(0, clustertest.ReadyTimeout), readByte(1, clustertest.ReadyTimeout)))
+	if err := readByte(2, 300*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("read from the third connection returned %v, expected a timeout", err)
+	}
+	requireNoError(t, errors.Join(connections[0].Close(), readByte(2, clustertest.ReadyTimeout), f.Stop()))
 }
 
 func TestLeaseOutlivesTheWindow(t *testing.T) {

@@ -72,7 +72,7 @@ func TestClusterInitRefusesBadArguments(t *testing.T) {
 		"without a port":          {"--hosts", "a.example:7400"},
 		"3 hosts are given for 2": {"--replicas", "2", "--hosts", "a.example,b.example,c.example"},
 		"expected 1 to 65535":     {"--base-port", "65530"},
-		"expected at least 64":    {"--memory", "1MiB"},
+		"expected at least 128":    {"--memory", "1MiB"},
 		"no such file":            {"--schema", "absent.json"},
 	} {
 		requireCommandError(t, expectedText, append([]string{"cluster", "init", "--dir", t.TempDir()}, arguments...)...)
