@@ -141,6 +141,15 @@ func refuseSubmittedWrites(*round) (lie, error) {
 	}}, nil
 }
 
+// refuseQueries refuses every query with code, which must not end a call that another replica can answer.
+func refuseQueries(code api.Code) func(*round) (lie, error) {
+	return func(*round) (lie, error) {
+		return lie{path: api.QueryPath, status: code.HTTPStatus(), respond: func([]byte, forwardFunc) ([]byte, error) {
+			return api.Refusef(code, "false refusal").Append(nil), nil
+		}}, nil
+	}
+}
+
 // replayNonceResponse answers every nonce request with the response to the first.
 func replayNonceResponse(*round) (lie, error) {
 	var first atomic.Pointer[[]byte]

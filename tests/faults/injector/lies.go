@@ -39,6 +39,8 @@ func getLies() map[string]injectFunc {
 		"lie-false-signers":   tellLie(0, forgeAnswers(true)),
 		"lie-receipt":         tellLie(0, forgeReceipts),
 		"lie-refused-write":   tellLie(0, refuseSubmittedWrites),
+		"lie-overloaded":      tellLie(time.Second, refuseQueries(api.Overloaded)),
+		"lie-bad-request":     tellLie(time.Second, refuseQueries(api.BadRequest)),
 		"lie-old-nonce":       tellLie(0, replayNonceResponse),
 		"lie-unsigned-write":  proposeUnsignedWrite,
 		"lie-two-blocks":      proposeTwoBlocks,

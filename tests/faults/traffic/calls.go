@@ -24,6 +24,8 @@ const (
 	// resolveTimeout is a write's lifetime plus the retention of its result.
 	resolveTimeout    = proofjoin.DefaultWriteLifetime + 2*time.Minute
 	resolveRetryDelay = 250 * time.Millisecond
+	// maxResolveCount keeps the lookups of many failed writes from overloading the cluster.
+	maxResolveCount = 256
 )
 
 func (t *Traffic) beginCall(s *session) history.Call {
@@ -127,6 +129,8 @@ func (t *Traffic) submitWrite(s *session, write workload.Write) (wait func()) {
 func (t *Traffic) resolveWrite(id proofjoin.WriteID) (proofjoin.Receipt, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
+	t.resolveSlots <- struct{}{}
+	defer func() { <-t.resolveSlots }()
 	for {
 		receipt, err := t.general[0].NewSession().Resolve(ctx, id)
 		if !errors.Is(err, proofjoin.ErrUnknownOutcome) || !Sleep(ctx, resolveRetryDelay) {

@@ -50,6 +50,7 @@ type Traffic struct {
 	writes        *workload.Writes
 	initial       history.Documents
 	lastSessionID atomic.Int64
+	resolveSlots  chan struct{}
 
 	// general holds the clients that know every replica, and singleReplica one client for each replica.
 	general, singleReplica []*client
@@ -64,6 +65,7 @@ type Traffic struct {
 func Start(ctx context.Context, options Options) (*Traffic, error) {
 	process := workload.Process{Count: 1, Run: options.Seed}
 	t := &Traffic{Options: options, reads: options.Dataset.NewReads(process), writes: options.Dataset.NewWrites(process, options.WriteRate)}
+	t.resolveSlots = make(chan struct{}, maxResolveCount)
 	err := t.createClients()
 	if err == nil {
 		t.initial, err = scanDocuments(ctx, t.general[0].NewSession())
