@@ -10,8 +10,14 @@ const (
 	// The limit starts at initialWriteLimit. A request is admitted whole while any of the limit is left.
 	initialWriteLimit = 2048
 	minWriteLimit     = 64
-	// burstFactor raises the limit outside an overload, so that a failover delays writes and refuses none.
-	burstFactor = 4
+	// Outside an overload, burstFactor raises the limit. Its writes must still finish within submitTimeout,
+	// or the cluster would spend its capacity on writes whose requests have ended.
+	burstFactor = 2
+	// stallFactor applies instead for stallGrace after no write has finished for stallTimeout, so that a
+	// failover delays writes and refuses none.
+	stallFactor  = 4
+	stallTimeout = 700 * time.Millisecond
+	stallGrace   = 5 * time.Second
 	// samplePeriod spans at least one block. Single requests are no guide: a hedge of a write that
 	// is already in the pool finishes early.
 	samplePeriod = 500 * time.Millisecond
@@ -33,18 +39,28 @@ type writeLimit struct {
 	// lateCount periods in a row were late, the first with a mean latency of lateLatency.
 	lateCount   int
 	lateLatency time.Duration
-	overloadEnd time.Time
+	// lastProgress is when a write last finished, or none was held.
+	lastProgress, stallEnd, overloadEnd time.Time
 }
 
 // admit reports whether to accept a request while heldCount writes are waiting.
 func (l *writeLimit) admit(now time.Time, heldCount int) bool {
-	if !now.Before(l.overloadEnd) {
+	if heldCount == 0 {
+		l.lastProgress = now
+	} else if now.Sub(l.lastProgress) >= stallTimeout {
+		l.stallEnd = now.Add(stallGrace)
+	}
+	switch {
+	case heldCount < l.limit:
+		return true
+	case now.Before(l.overloadEnd):
+		l.overloadEnd = now.Add(overloadTimeout)
+		return false
+	case now.Before(l.stallEnd):
+		return heldCount < stallFactor*l.limit
+	default:
 		return heldCount < burstFactor*l.limit
 	}
-	if heldCount >= l.limit {
-		l.overloadEnd = now.Add(overloadTimeout)
-	}
-	return heldCount < l.limit
 }
 
 // addSample records that count writes took latency to finish, under a root of rootAge.
@@ -55,6 +71,7 @@ func (l *writeLimit) addSample(now time.Time, count int, latency, rootAge time.D
 		}
 		l.periodStart, l.finishedCount, l.latencySum, l.targetSum = now, 0, 0, 0
 	}
+	l.lastProgress = now
 	l.finishedCount += count
 	l.latencySum += time.Duration(count) * latency
 	l.targetSum += time.Duration(count) * (targetPoolDelay + min(max(rootAge, 0), maxPipelineDelay))
