@@ -10,6 +10,10 @@ const (
 	initialWindowBytes = 512 << 10
 	minWindowBytes     = 64 << 10
 	maxWindowBytes     = 4 * MaxPayloadBytes
+	// ratePeriod outlasts the pauses of a checkpoint or a garbage collection. A
+	// smaller window does not shorten those, and would leave the replicas idle
+	// between them.
+	ratePeriod = 1500 * time.Millisecond
 )
 
 // pacer limits the payload bytes that are proposed but not certified to a window:
@@ -21,6 +25,10 @@ type pacer struct {
 	// baseLatency is the time to certify a block when almost nothing is queued.
 	// Without it, slow disks would shrink the window to its minimum for good.
 	baseLatency time.Duration
+	// rate and previousRate are the highest rates, in bytes per second, of the
+	// current and the previous ratePeriod.
+	rate, previousRate float64
+	periodEnd          time.Duration
 	// proposals are uncertified, oldest first.
 	proposals []proposal
 }
@@ -64,10 +72,13 @@ func (p *pacer) addCertificate(now time.Duration, timestamp int64) {
 	} else if isLight {
 		p.baseLatency += (latency - p.baseLatency) / 4
 	}
+	if now >= p.periodEnd {
+		p.periodEnd, p.previousRate, p.rate = now+ratePeriod, p.rate, 0
+	}
+	p.rate = max(p.rate, float64(newest.queuedBytes)/latency.Seconds())
 	// A prompt certificate gives only a lower bound of the rate.
 	target := p.baseLatency + targetQueueDelay
-	estimate := int(float64(newest.queuedBytes) * float64(target) / float64(latency))
-	if estimate > p.windowBytes || (latency > target && !isLight) {
+	if estimate := int(max(p.rate, p.previousRate) * target.Seconds()); estimate > p.windowBytes || (latency > target && !isLight) {
 		p.windowBytes = min(max((p.windowBytes+estimate)/2, minWindowBytes), maxWindowBytes)
 	}
 }

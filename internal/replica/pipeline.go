@@ -237,7 +237,7 @@ func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
 	p.checkpointer.addReplayTime(block.checkTime + time.Since(start))
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
-		r.pool.addDeferred(effects.Deferred)
+		r.pool.addDeferred(time.Now(), effects.Deferred)
 	}
 	if effects.Membership != nil {
 		if err := p.setChanges(effects.Membership); err != nil {

@@ -21,6 +21,9 @@ const (
 	// The pool holds at most four blocks, and drops what is forwarded beyond that.
 	maxPoolWriteCount = 4 * maxBlockWriteCount
 	maxPoolBytes      = 4 * maxBlockWriteBytes
+	// maxPoolDelay is how long a write may wait for a block. Its request is about to end by then, and
+	// forwards it again if it has not.
+	maxPoolDelay = 1500 * time.Millisecond
 	// duplicateWindow is how long after its proposal a write is ignored if it is forwarded again.
 	duplicateWindow = 2500 * time.Millisecond
 )
@@ -31,12 +34,18 @@ type pool struct {
 	seed maphash.Seed
 
 	mutex      sync.Mutex
-	writes     [][]byte
+	writes     []pooledWrite
 	byteCount  int
 	nonceRoots []trie.Hash
 	// known holds the hashes of writes, and of those in proposals.
 	known     map[uint64]struct{}
 	proposals []proposal // oldest first
+}
+
+type pooledWrite struct {
+	data    []byte
+	hash    uint64
+	arrival time.Time
 }
 
 type proposal struct {
@@ -53,7 +62,7 @@ func (p *pool) clear() {
 }
 
 // add appends content, without duplicates and as far as it fits.
-func (p *pool) add(content *state.Block) {
+func (p *pool) add(now time.Time, content *state.Block) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.nonceRoots = append(p.nonceRoots, content.NonceRoots[:min(len(content.NonceRoots), state.MaxBlockNonceRootCount-len(p.nonceRoots))]...)
@@ -64,19 +73,20 @@ func (p *pool) add(content *state.Block) {
 		hash := maphash.Bytes(p.seed, data)
 		if _, isKnown := p.known[hash]; !isKnown {
 			p.known[hash] = struct{}{}
-			p.writes, p.byteCount = append(p.writes, data), p.byteCount+len(data)
+			p.writes, p.byteCount = append(p.writes, pooledWrite{data, hash, now}), p.byteCount+len(data)
 		}
 	}
 }
 
 // addDeferred puts first the writes that did not fit the work limit of their block.
-func (p *pool) addDeferred(writes [][]byte) {
+func (p *pool) addDeferred(now time.Time, writes [][]byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.writes = slices.Concat(writes, p.writes)
-	for _, data := range writes {
-		p.byteCount += len(data)
+	deferred := make([]pooledWrite, len(writes))
+	for index, data := range writes {
+		deferred[index], p.byteCount = pooledWrite{data, maphash.Bytes(p.seed, data), now}, p.byteCount+len(data)
 	}
+	p.writes = slices.Concat(deferred, p.writes)
 }
 
 // takeBlock removes and returns the content of the next block. Only a single write exceeds targetBytes.
@@ -89,16 +99,18 @@ func (p *pool) takeBlock(now time.Time, targetBytes int) *state.Block {
 		}
 	}
 	var hashes []uint64
-	blockBytes := 0
-	for _, data := range p.writes[:min(len(p.writes), maxBlockWriteCount)] {
-		if blockBytes > 0 && blockBytes+len(data) > min(targetBytes, maxBlockWriteBytes) {
+	block, blockBytes, removedCount := &state.Block{NonceRoots: p.nonceRoots}, 0, 0
+	for _, next := range p.writes {
+		if now.Sub(next.arrival) > maxPoolDelay {
+			delete(p.known, next.hash)
+		} else if len(hashes) == maxBlockWriteCount || blockBytes > 0 && blockBytes+len(next.data) > min(targetBytes, maxBlockWriteBytes) {
 			break
+		} else {
+			block.Writes, hashes, blockBytes = append(block.Writes, next.data), append(hashes, next.hash), blockBytes+len(next.data)
 		}
-		hashes, blockBytes = append(hashes, maphash.Bytes(p.seed, data)), blockBytes+len(data)
+		p.byteCount, removedCount = p.byteCount-len(next.data), removedCount+1
 	}
-	count := len(hashes)
-	block := &state.Block{NonceRoots: p.nonceRoots, Writes: p.writes[:count:count]}
-	p.writes, p.byteCount, p.nonceRoots = slices.Clone(p.writes[count:]), p.byteCount-blockBytes, nil
+	p.writes, p.nonceRoots = slices.Delete(p.writes, 0, removedCount), nil
 	p.proposals = append(p.proposals, proposal{now, hashes})
 	return block
 }
@@ -113,7 +125,7 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 		r.logger.Warn("ignored malformed forwarded writes", "peer", message.From, "error", err)
 		return
 	}
-	r.pool.add(content)
+	r.pool.add(time.Now(), content)
 }
 
 // buildPayload returns the payload of the next block, or nil if it is empty.

@@ -12,8 +12,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/write"
 )
 
-func addWrites(p *pool, text string) {
-	p.add(&state.Block{Writes: bytes.Split([]byte(text), nil)})
+func addWrites(p *pool, now time.Time, text string) {
+	p.add(now, &state.Block{Writes: bytes.Split([]byte(text), nil)})
 }
 
 func requireBlock(t *testing.T, p *pool, now time.Time, expected string) {
@@ -25,17 +25,27 @@ func requireBlock(t *testing.T, p *pool, now time.Time, expected string) {
 
 func TestPoolKeepsOrderAndIgnoresRecentDuplicates(t *testing.T) {
 	p, now := newPool(), time.Now()
-	addWrites(p, "abac")
+	addWrites(p, now, "abac")
 	requireBlock(t, p, now, "abc")
-	addWrites(p, "bd")
-	p.addDeferred([][]byte{[]byte("c")})
+	addWrites(p, now, "bd")
+	p.addDeferred(time.Now(), [][]byte{[]byte("c")})
 	requireBlock(t, p, now, "cd")
 	requireBlock(t, p, now.Add(2*duplicateWindow), "")
-	addWrites(p, "b")
+	addWrites(p, now.Add(2*duplicateWindow), "b")
 	requireBlock(t, p, now.Add(2*duplicateWindow), "b")
 	p.clear()
-	addWrites(p, "b")
+	addWrites(p, now.Add(2*duplicateWindow), "b")
 	requireBlock(t, p, now.Add(2*duplicateWindow), "b")
+}
+
+func TestPoolDropsAWriteThatHasWaitedTooLong(t *testing.T) {
+	p, now := newPool(), time.Now()
+	addWrites(p, now, "ab")
+	addWrites(p, now.Add(maxPoolDelay), "c")
+	now = now.Add(maxPoolDelay + time.Millisecond)
+	requireBlock(t, p, now, "c")
+	addWrites(p, now, "a")
+	requireBlock(t, p, now, "a")
 }
 
 func TestPoolAndItsBlocksAreBounded(t *testing.T) {
@@ -45,7 +55,7 @@ func TestPoolAndItsBlocksAreBounded(t *testing.T) {
 		for number := range offeredCount {
 			data := make([]byte, writeBytes)
 			binary.BigEndian.PutUint64(data, uint64(number))
-			p.add(&state.Block{Writes: [][]byte{data}, NonceRoots: make([]trie.Hash, 1)})
+			p.add(time.Now(), &state.Block{Writes: [][]byte{data}, NonceRoots: make([]trie.Hash, 1)})
 		}
 		takenCount := 0
 		for {

@@ -4,9 +4,10 @@ import "time"
 
 const (
 	// targetPoolDelay is how long admitted writes should wait for a block during an overload.
-	targetPoolDelay = 600 * time.Millisecond
-	// maxPipelineDelay bounds the root age that is added to it, in case the local clock is wrong.
-	maxPipelineDelay = 3 * time.Second
+	targetPoolDelay = 700 * time.Millisecond
+	// The age of the roots that finish writes is added to it, up to maxPipelineDelay in case the local clock is wrong.
+	maxPipelineDelay  = 3 * time.Second
+	pipelineDelayStep = 200 * time.Millisecond
 	// The limit starts at initialWriteLimit. A request is admitted whole while any of the limit is left.
 	initialWriteLimit = 2048
 	minWriteLimit     = 64
@@ -32,10 +33,12 @@ const (
 // the leader's pool. It is not safe for concurrent use. See journal/write-backpressure.md.
 type writeLimit struct {
 	limit int
-	// The writes that finished since periodStart, and the sums of their latencies and their targets.
-	periodStart           time.Time
-	finishedCount         int
-	latencySum, targetSum time.Duration
+	// The writes that finished since periodStart, and the sum of their latencies.
+	periodStart   time.Time
+	finishedCount int
+	latencySum    time.Duration
+	// pipelineDelay follows the root age down at once and up slowly, so that a stall does not raise the limit.
+	pipelineDelay time.Duration
 	// lateCount periods in a row were late, the first with a mean latency of lateLatency.
 	lateCount   int
 	lateLatency time.Duration
@@ -69,16 +72,18 @@ func (l *writeLimit) addSample(now time.Time, count int, latency, rootAge time.D
 		if l.finishedCount > 0 {
 			l.finishPeriod(now, elapsed)
 		}
-		l.periodStart, l.finishedCount, l.latencySum, l.targetSum = now, 0, 0, 0
+		l.periodStart, l.finishedCount, l.latencySum = now, 0, 0
+		l.pipelineDelay = min(l.pipelineDelay+pipelineDelayStep, maxPipelineDelay)
 	}
 	l.lastProgress = now
 	l.finishedCount += count
 	l.latencySum += time.Duration(count) * latency
-	l.targetSum += time.Duration(count) * (targetPoolDelay + min(max(rootAge, 0), maxPipelineDelay))
+	l.pipelineDelay = min(l.pipelineDelay, max(rootAge, 0))
 }
 
 func (l *writeLimit) finishPeriod(now time.Time, elapsed time.Duration) {
-	latency, isLate := l.latencySum/time.Duration(l.finishedCount), l.latencySum > l.targetSum
+	latency, target := l.latencySum/time.Duration(l.finishedCount), targetPoolDelay+l.pipelineDelay
+	isLate := latency > target
 	switch {
 	case !isLate:
 		l.lateCount = 0
@@ -89,8 +94,8 @@ func (l *writeLimit) finishPeriod(now time.Time, elapsed time.Duration) {
 			l.overloadEnd = now.Add(overloadTimeout)
 		}
 	}
-	// This is the rate times the mean target. Prompt writes give only a lower bound of the rate.
-	estimate := int(l.targetSum / elapsed)
+	// Prompt writes give only a lower bound of the rate.
+	estimate := int(time.Duration(l.finishedCount) * target / elapsed)
 	if estimate > l.limit || isLate && now.Before(l.overloadEnd) {
 		l.limit = min(max((l.limit+estimate)/2, minWriteLimit), maxHeldWriteCount)
 	}
