@@ -48,7 +48,7 @@ func (k PublicKey) Validate() error {
 }
 
 // VerifySignatures reports for each write whether its own public key signed it for clusterID, by the
-// rules of ZIP-215. The answer for a write does not depend on the others. Batches of a few hundred
+// rules of ZIP-215. The answer for a write does not depend on the others. Batches of a thousand
 // writes take about 40% of the time of single verifications.
 func VerifySignatures(writes []*Signed, clusterID []byte) []bool {
 	options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
