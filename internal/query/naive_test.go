@@ -8,16 +8,8 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/query/querytest"
 )
-
-// naiveNode is a generated node with what the specification says about the shape of its result.
-type naiveNode struct {
-	query.Node
-	// order lists every field that orders the rows, tie breakers included.
-	order               []string
-	isSingle, isKeyList bool
-	joins, excludes     []*naiveNode
-}
 
 // naiveEvaluator answers a query by filtering and sorting all decoded documents. It uses no index,
 // no key encoding and no join index.
@@ -109,7 +101,7 @@ func satisfiesCondition(op query.Op, value any, operands []any) bool {
 }
 
 // findMatches returns all documents that satisfy where, in the order of n.
-func (e naiveEvaluator) findMatches(n *naiveNode, where []query.Condition, parent fields) (matches []fields) {
+func (e naiveEvaluator) findMatches(n *querytest.Node, where []query.Condition, parent fields) (matches []fields) {
 	for _, d := range e.documents[n.Collection] {
 		if !slices.ContainsFunc(where, func(c query.Condition) bool {
 			return !satisfiesCondition(c.Op, e.getValue(n.Collection, d.fields, c.Field), e.getOperands(c, parent))
@@ -118,8 +110,8 @@ func (e naiveEvaluator) findMatches(n *naiveNode, where []query.Condition, paren
 		}
 	}
 	slices.SortFunc(matches, func(a, b fields) (order int) {
-		for index := 0; order == 0 && index < len(n.order); index++ {
-			order = compareValues(e.getValue(n.Collection, a, n.order[index]), e.getValue(n.Collection, b, n.order[index]))
+		for index := 0; order == 0 && index < len(n.Order); index++ {
+			order = compareValues(e.getValue(n.Collection, a, n.Order[index]), e.getValue(n.Collection, b, n.Order[index]))
 		}
 		return order
 	})
@@ -129,13 +121,13 @@ func (e naiveEvaluator) findMatches(n *naiveNode, where []query.Condition, paren
 	return matches
 }
 
-func (e naiveEvaluator) isExcluded(n *naiveNode, row fields) bool {
-	return slices.ContainsFunc(n.excludes, func(exclusion *naiveNode) bool { return len(e.findMatches(exclusion, exclusion.Where, row)) > 0 })
+func (e naiveEvaluator) isExcluded(n *querytest.Node, row fields) bool {
+	return slices.ContainsFunc(n.Excludes, func(exclusion *querytest.Node) bool { return len(e.findMatches(exclusion, exclusion.Where, row)) > 0 })
 }
 
 // listRows returns the rows of n, with nil for an absent document of a key list.
-func (e naiveEvaluator) listRows(n *naiveNode, parent fields) (rows []fields, isTruncated bool) {
-	if n.isKeyList {
+func (e naiveEvaluator) listRows(n *querytest.Node, parent fields) (rows []fields, isTruncated bool) {
+	if n.IsKeyList {
 		where := slices.Clone(n.Where)
 		listIndex := slices.IndexFunc(where, func(c query.Condition) bool { return c.Op == query.In })
 		if slices.ContainsFunc(where, func(c query.Condition) bool { return len(e.getOperands(c, parent)) == 0 }) {
@@ -150,15 +142,15 @@ func (e naiveEvaluator) listRows(n *naiveNode, parent fields) (rows []fields, is
 	matches := e.findMatches(n, n.Where, parent)
 	matches = matches[min(int(n.Offset), len(matches)):]
 	limit := cmp.Or(n.Limit, query.DefaultLimit)
-	if scanLimit := cmp.Or(n.ScanLimit, 10*limit+20); len(n.excludes) > 0 && len(matches) >= scanLimit {
-		matches, isTruncated = matches[:scanLimit], !n.isSingle
+	if scanLimit := cmp.Or(n.ScanLimit, 10*limit+20); len(n.Excludes) > 0 && len(matches) >= scanLimit {
+		matches, isTruncated = matches[:scanLimit], !n.IsSingle
 	}
 	matches = slices.DeleteFunc(matches, func(row fields) bool { return e.isExcluded(n, row) })
 	return matches[:min(limit, len(matches))], isTruncated && len(matches) < limit
 }
 
 // evaluateInto sets object[name] to what Rows.Decode should return.
-func (e naiveEvaluator) evaluateInto(object fields, name string, n *naiveNode, parent fields) {
+func (e naiveEvaluator) evaluateInto(object fields, name string, n *querytest.Node, parent fields) {
 	if n.Count || n.Sum != "" {
 		matches, sum := e.findMatches(n, n.Where, parent), int64(0)
 		if object[name] = uint64(len(matches)); n.Sum != "" {
@@ -174,7 +166,7 @@ func (e naiveEvaluator) evaluateInto(object fields, name string, n *naiveNode, p
 	for _, row := range rows {
 		list = append(list, e.joinRow(n, row))
 	}
-	if object[name] = list; n.isSingle {
+	if object[name] = list; n.IsSingle {
 		object[name] = append(list, nil)[0]
 	}
 	if isTruncated {
@@ -182,19 +174,19 @@ func (e naiveEvaluator) evaluateInto(object fields, name string, n *naiveNode, p
 	}
 }
 
-func (e naiveEvaluator) joinRow(n *naiveNode, row fields) any {
+func (e naiveEvaluator) joinRow(n *querytest.Node, row fields) any {
 	if row == nil {
 		return nil
 	}
 	joined := maps.Clone(row)
-	for _, join := range n.joins {
+	for _, join := range n.Joins {
 		e.evaluateInto(joined, join.Name, join, row)
 	}
 	return joined
 }
 
 // evaluate returns what Result.Decode should return.
-func (e naiveEvaluator) evaluate(siblings []*naiveNode, page *naiveNode) fields {
+func (e naiveEvaluator) evaluate(siblings []*querytest.Node, page *querytest.Node) fields {
 	answer, siblingAnswers := fields{}, fields{}
 	for _, sibling := range siblings {
 		e.siblings[sibling.Name], _ = e.listRows(sibling, nil)

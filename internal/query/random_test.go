@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/query/querytest"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
@@ -18,11 +19,11 @@ var schemaCount = flag.Int("schemas", 50, "number of random schemas, each with 2
 func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 	coverage := map[string]int{}
 	for seed := range uint64(*schemaCount) {
-		g := &generator{Rand: rand.New(rand.NewPCG(seed, 1))}
-		g.generateSchema()
-		f := newFixture(t, g.schema, g.generateRecords())
+		g := querytest.NewGenerator(seed)
+		f := newFixture(t, g.Schema, g.GenerateRecords())
 		for number := range 25 {
-			r, siblings, page := g.generateQuery()
+			generated := g.GenerateQuery()
+			r, siblings, page := request{template: generated.Template, parameters: generated.Parameters}, generated.Siblings, generated.Page
 			t.Run(fmt.Sprintf("seed %d query %d", seed, number), func(t *testing.T) {
 				f.TB = t
 				if _, err := f.execute(r, f.prover); errors.Is(err, query.ErrCostLimit) {
@@ -37,7 +38,7 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 				checkEqual(t, "answer", result.Decode(), expected)
 				checkProveEqualsExecute(f, r)
 				checkWeakenedProofs(f, r, expected, g.Rand)
-				if !page.isSingle && !page.isKeyList && !page.Count && page.Sum == "" {
+				if !page.IsSingle && !page.IsKeyList && !page.Count && page.Sum == "" {
 					checkPaging(evaluator, r, page)
 				}
 				recordCoverage(coverage, result, page)
@@ -52,13 +53,13 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 	}
 }
 
-func recordCoverage(coverage map[string]int, result query.Result, page *naiveNode) {
+func recordCoverage(coverage map[string]int, result query.Result, page *querytest.Node) {
 	for _, step := range result.Explain() {
 		coverage[step.Operator] += step.RowCount
 		coverage["pinned"] += step.PinnedCount
 		coverage["reused"] += step.ReusedCount
 	}
-	for name, isUsed := range map[string]bool{"exclusion": page.excludes != nil, "truncation": result.Page().IsTruncated(), "offset": page.Offset > 0} {
+	for name, isUsed := range map[string]bool{"exclusion": page.Excludes != nil, "truncation": result.Page().IsTruncated(), "offset": page.Offset > 0} {
 		if isUsed {
 			coverage[name] += result.Page().Len()
 		}
@@ -102,7 +103,7 @@ func checkWeakenedProofs(f *fixture, r request, expected fields, random *rand.Ra
 }
 
 // checkPaging pages to the end, and from the last page back to the start.
-func checkPaging(e naiveEvaluator, r request, page *naiveNode) {
+func checkPaging(e naiveEvaluator, r request, page *querytest.Node) {
 	all, expected := []any{}, []any{}
 	for index, row := range e.findMatches(page, page.Where, nil) {
 		if e.isExcluded(page, row) {

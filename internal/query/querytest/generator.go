@@ -1,4 +1,5 @@
-package query_test
+// Package querytest generates random schemas, records and queries for tests.
+package querytest
 
 import (
 	"encoding/json"
@@ -14,21 +15,52 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// generator makes random schemas, records and queries over small domains, so that values collide.
-type generator struct {
-	*rand.Rand
-	schema     *schema.Schema
-	parameters fields
-	// listSource, if not nil, is a sibling whose rows a condition may use.
-	listSource *naiveNode
+// Node is a generated node with what the specification says about the shape of its result.
+type Node struct {
+	query.Node
+	// Order lists every field that orders the rows, tie breakers included.
+	Order               []string
+	IsSingle, IsKeyList bool
+	Joins, Excludes     []*Node
 }
 
-func pick[T any](g *generator, choices ...T) T { return choices[g.IntN(len(choices))] }
+// Query is a generated template with the values of its parameters, and its nodes.
+type Query struct {
+	Template   string
+	Parameters map[string]any
+	Siblings   []*Node
+	Page       *Node
+}
 
-func (g *generator) draw(probability float64) bool { return g.Float64() < probability }
+// Generator makes random schemas, records and queries over small domains, so that values collide.
+type Generator struct {
+	*rand.Rand
+	Schema     *schema.Schema
+	parameters map[string]any
+	// listSource, if not nil, is a sibling whose rows a condition may use.
+	listSource *Node
+}
+
+// NewGenerator returns a generator with a random schema. Its output depends only on seed.
+func NewGenerator(seed uint64) *Generator {
+	g := &Generator{Rand: rand.New(rand.NewPCG(seed, 1))}
+	g.generateSchema()
+	return g
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func pick[T any](g *Generator, choices ...T) T { return choices[g.IntN(len(choices))] }
+
+func (g *Generator) draw(probability float64) bool { return g.Float64() < probability }
 
 // generateSchema declares a and b with string ids, the pairs c, and the notes d about a.
-func (g *generator) generateSchema() {
+func (g *Generator) generateSchema() {
 	definition := schema.Definition{Version: schema.Version}
 	for _, name := range []string{"a", "b", "c", "d"} {
 		collection := schema.CollectionDefinition{Name: name, PrimaryKey: []string{"id"}, Countable: g.draw(0.5), Fields: []schema.FieldDefinition{
@@ -58,10 +90,10 @@ func (g *generator) generateSchema() {
 		g.generateIndexes(&collection, columns)
 		definition.Collections = append(definition.Collections, collection)
 	}
-	g.schema = must(schema.Compile(definition))
+	g.Schema = must(schema.Compile(definition))
 }
 
-func (g *generator) generateIndexes(collection *schema.CollectionDefinition, columns []string) {
+func (g *Generator) generateIndexes(collection *schema.CollectionDefinition, columns []string) {
 	pins := &schema.PinsDefinition{OrderBy: pick(g, "time", "id"), Indexes: []string{pick(g, "primary", "by_time")}}
 	collection.Indexes = []schema.IndexDefinition{
 		{Name: "by_a", Fields: []string{"to_a"}, Countable: true, Sparse: g.draw(0.5)},
@@ -84,7 +116,7 @@ func (g *generator) generateIndexes(collection *schema.CollectionDefinition, col
 	}
 }
 
-func (g *generator) generateValue(field *schema.Field) any {
+func (g *Generator) generateValue(field *schema.Field) any {
 	switch field.Type {
 	case schema.Int:
 		if field.Min == math.MinInt64 {
@@ -102,10 +134,11 @@ func (g *generator) generateValue(field *schema.Field) any {
 	}
 }
 
-func (g *generator) generateRecords() (records []schema.Record) {
-	for _, collection := range g.schema.Collections[2:] {
+// GenerateRecords returns documents of each collection. A later one may replace an earlier one.
+func (g *Generator) GenerateRecords() (records []schema.Record) {
+	for _, collection := range g.Schema.Collections[2:] {
 		for range pick(g, 0, 3, 12, 25, 25, 25) {
-			record := schema.Record{Collection: collection.Name, Fields: fields{}}
+			record := schema.Record{Collection: collection.Name, Fields: map[string]any{}}
 			for _, field := range collection.Fields {
 				if field.Optional && g.draw(0.25) {
 					continue
@@ -120,7 +153,7 @@ func (g *generator) generateRecords() (records []schema.Record) {
 	return records
 }
 
-func (g *generator) generateList(field *schema.Field, maxLength int) []any {
+func (g *Generator) generateList(field *schema.Field, maxLength int) []any {
 	list := []any{}
 	for range g.IntN(maxLength + 1) {
 		list = append(list, g.generateValue(field))
@@ -128,7 +161,7 @@ func (g *generator) generateList(field *schema.Field, maxLength int) []any {
 	return list
 }
 
-func (g *generator) generateCondition(field *schema.Field, op query.Op, parent *schema.Collection) query.Condition {
+func (g *Generator) generateCondition(field *schema.Field, op query.Op, parent *schema.Collection) query.Condition {
 	condition, value := query.Condition{Field: field.Name, Op: op}, g.generateValue(field)
 	_, isString := value.(string)
 	if op == query.In {
@@ -156,8 +189,8 @@ func (g *generator) generateCondition(field *schema.Field, op query.Op, parent *
 }
 
 // generateFilter returns a node that index serves, without limits or children, and the field of its list.
-func (g *generator) generateFilter(index *schema.Index, parent *schema.Collection) (n *naiveNode, list *schema.Field) {
-	n = &naiveNode{Node: query.Node{Collection: index.Collection.Name}}
+func (g *Generator) generateFilter(index *schema.Index, parent *schema.Collection) (n *Node, list *schema.Field) {
+	n = &Node{Node: query.Node{Collection: index.Collection.Name}}
 	columns := index.Columns
 	if index.Sum != nil {
 		columns = columns[:len(columns)-1]
@@ -192,21 +225,21 @@ func (g *generator) generateFilter(index *schema.Index, parent *schema.Collectio
 			n.Where = append(n.Where, g.generateCondition(column.Field, op, parent))
 		}
 		if position >= equalityCount {
-			n.order = append(n.order, column.Field.Name)
+			n.Order = append(n.Order, column.Field.Name)
 		} else if isKey {
 			boundKeyCount++
 		}
 	}
 	g.Shuffle(len(n.Where), func(i, j int) { n.Where[i], n.Where[j] = n.Where[j], n.Where[i] })
 	isKeyBound := boundKeyCount == len(index.Collection.PrimaryKey)
-	n.isSingle, n.isKeyList = isKeyBound && list == nil, isKeyBound && list != nil && index.Number == 0
+	n.IsSingle, n.IsKeyList = isKeyBound && list == nil, isKeyBound && list != nil && index.Number == 0
 	return n, list
 }
 
 // generateShortcut returns a join of the kind that a pin or an embedded value can answer.
-func (g *generator) generateShortcut(parent *schema.Collection) *naiveNode {
+func (g *Generator) generateShortcut(parent *schema.Collection) *Node {
 	target := pick(g, "a", "b")
-	n := &naiveNode{isSingle: true, Node: query.Node{Collection: target, Where: []query.Condition{{Field: "id", Op: query.Equal, Parent: "to_" + target}}}}
+	n := &Node{IsSingle: true, Node: query.Node{Collection: target, Where: []query.Condition{{Field: "id", Op: query.Equal, Parent: "to_" + target}}}}
 	if len(parent.Embedded) > 0 && g.draw(0.4) {
 		embedded := pick(g, parent.Embedded...)
 		n.Node = query.Node{Collection: embedded.Source.Name, Count: embedded.IsCount, Where: []query.Condition{{Field: embedded.By.Name, Op: query.Equal, Parent: "id"}}}
@@ -214,42 +247,42 @@ func (g *generator) generateShortcut(parent *schema.Collection) *naiveNode {
 	return n
 }
 
-func (g *generator) pickIndex() *schema.Index {
-	return pick(g, pick(g, g.schema.Collections[2:]...).Indexes...)
+func (g *Generator) pickIndex() *schema.Index {
+	return pick(g, pick(g, g.Schema.Collections[2:]...).Indexes...)
 }
 
-func (g *generator) generateNode(parent *schema.Collection, depth int) (n *naiveNode) {
+func (g *Generator) generateNode(parent *schema.Collection, depth int) (n *Node) {
 	if parent != nil && g.draw(0.6) {
 		n = g.generateShortcut(parent)
 	} else {
 		n = g.generateAccess(parent)
 	}
 	for number := 0; depth > 0 && !n.Count && n.Sum == "" && number < 3 && g.draw(0.7); number++ {
-		join := g.generateNode(must(g.schema.FindCollection(n.Collection)), depth-1)
+		join := g.generateNode(must(g.Schema.FindCollection(n.Collection)), depth-1)
 		join.Name = fmt.Sprint("join", number)
-		n.joins, n.Join = append(n.joins, join), append(n.Join, join.Node)
+		n.Joins, n.Join = append(n.Joins, join), append(n.Join, join.Node)
 	}
 	return n
 }
 
-func (g *generator) generateAccess(parent *schema.Collection) *naiveNode {
+func (g *Generator) generateAccess(parent *schema.Collection) *Node {
 	index := g.pickIndex()
 	n, list := g.generateFilter(index, parent)
 	if index.Kind != trie.Plain && (list == nil || list.Type != schema.StringArray) && g.draw(0.25) {
-		if n.Count, n.isKeyList = true, false; index.Sum != nil && g.draw(0.7) {
+		if n.Count, n.IsKeyList = true, false; index.Sum != nil && g.draw(0.7) {
 			n.Count, n.Sum = false, index.Sum.Name
 		}
 		return n
 	}
 	// Without a named index, the order is defined only if order_by lists every column.
-	if n.OrderBy = n.order; list != nil || g.draw(0.5) {
-		n.Index, n.OrderBy = index.Name, n.order[:g.IntN(len(n.order)+1)]
+	if n.OrderBy = n.Order; list != nil || g.draw(0.5) {
+		n.Index, n.OrderBy = index.Name, n.Order[:g.IntN(len(n.Order)+1)]
 	}
-	if n.isKeyList || n.isSingle && g.draw(0.7) {
+	if n.IsKeyList || n.IsSingle && g.draw(0.7) {
 		return n
 	}
 	if list != nil && list.Type != schema.StringArray {
-		n.order = append(slices.Clone(n.order), list.Name)
+		n.Order = append(slices.Clone(n.Order), list.Name)
 	}
 	n.Limit, n.Descending = 1+g.IntN(5), g.draw(0.5)
 	for g.draw(0.25) {
@@ -257,32 +290,33 @@ func (g *generator) generateAccess(parent *schema.Collection) *naiveNode {
 		if exclusion.Count || g.draw(0.5) {
 			exclusion, _ = g.generateFilter(g.pickIndex(), index.Collection)
 		}
-		n.excludes, n.Exclude, n.ScanLimit = append(n.excludes, exclusion), append(n.Exclude, exclusion.Node), pick(g, 0, 0, 1, 4, 7)
+		n.Excludes, n.Exclude, n.ScanLimit = append(n.Excludes, exclusion), append(n.Exclude, exclusion.Node), pick(g, 0, 0, 1, 4, 7)
 	}
-	if index.Kind != trie.Plain && list == nil && n.excludes == nil && !n.isSingle && g.draw(0.4) {
+	if index.Kind != trie.Plain && list == nil && n.Excludes == nil && !n.IsSingle && g.draw(0.4) {
 		n.Offset = g.Uint64N(8)
 	}
 	return n
 }
 
-// generateQuery returns a request, and the naive form of its siblings and of its page.
-func (g *generator) generateQuery() (r request, siblings []*naiveNode, page *naiveNode) {
-	g.parameters, g.listSource = fields{}, nil
+// GenerateQuery returns a query that is valid unless it exceeds the cost limit.
+func (g *Generator) GenerateQuery() Query {
+	var siblings []*Node
+	g.parameters, g.listSource = map[string]any{}, nil
 	if g.draw(0.3) {
 		siblings = append(siblings, g.generateNode(nil, 1))
 		siblings[0].Name = "other"
 	}
 	if g.draw(0.3) {
-		source, list := g.generateFilter(must(g.schema.FindCollection("c")).Indexes[1], nil)
+		source, list := g.generateFilter(must(g.Schema.FindCollection("c")).Indexes[1], nil)
 		if source.Name, source.Index, source.Limit = "source", "by_a", 30; list != nil {
-			source.order = append(source.order, list.Name)
+			source.Order = append(source.Order, list.Name)
 		}
 		siblings, g.listSource = append(siblings, source), source
 	}
-	page = g.generateNode(nil, g.IntN(4))
+	page := g.generateNode(nil, g.IntN(4))
 	template := query.Template{Node: page.Node}
 	for _, sibling := range siblings {
 		template.Siblings = append(template.Siblings, sibling.Node)
 	}
-	return request{template: encodeJSON(template), parameters: g.parameters}, siblings, page
+	return Query{string(must(json.Marshal(template))), g.parameters, siblings, page}
 }
