@@ -32,8 +32,9 @@ const (
 
 const (
 	// A read is hedged early enough to hide a replica that has lost power. A write takes a block.
-	minReadHedgeDelay  = 30 * time.Millisecond
-	minWriteHedgeDelay = 750 * time.Millisecond
+	minReadHedgeDelay    = 30 * time.Millisecond
+	minWriteHedgeDelay   = 750 * time.Millisecond
+	writeOverloadBackoff = 500 * time.Millisecond
 	// writeInFlightFactor scales Options.MaxInFlight for write requests, which each last a block or two.
 	writeInFlightFactor = 4
 	dialTimeout         = 5 * time.Second
@@ -149,6 +150,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	client.background, client.cancelBackground = context.WithCancel(context.Background())
 	if client.readPool, err = failover.NewPool(client.background, config); err == nil {
 		config.MaxInFlight, config.MinHedgeDelay = writeInFlightFactor*options.MaxInFlight, minWriteHedgeDelay
+		config.OverloadBackoff = writeOverloadBackoff
 		client.writePool, err = failover.NewPool(client.background, config)
 	}
 	if err != nil {

@@ -6,6 +6,10 @@ const (
 	// targetQueueDelay is how much payloads may add to the time from a proposal
 	// to its certificate.
 	targetQueueDelay = 400 * time.Millisecond
+	// Beyond the window, payloads may use executionShare of the leader's execution
+	// time, until a proposal has waited maxUncertifiedAge plus one block interval.
+	executionShare    = 0.7
+	maxUncertifiedAge = 1500 * time.Millisecond
 	// The window of each leader starts at initialWindowBytes.
 	initialWindowBytes = 512 << 10
 	minWindowBytes     = 64 << 10
@@ -29,6 +33,8 @@ type pacer struct {
 	// current and the previous ratePeriod.
 	rate, previousRate float64
 	periodEnd          time.Duration
+	// executedBytes and executionSeconds are decaying sums over recent payloads.
+	executedBytes, executionSeconds float64
 	// proposals are uncertified, oldest first.
 	proposals []proposal
 }
@@ -43,9 +49,24 @@ type proposal struct {
 // getTargetBytes returns the size of the next payload, which is not positive if
 // there must be none. It spreads the window over several blocks, so that their
 // transfer, signature checks and execution overlap.
-func (p *pacer) getTargetBytes(interval time.Duration) int {
+//
+// A late certificate does not prove a queue: many voters, slow hops or busy
+// cores delay small blocks too. So while execution has spare time, the rate may
+// exceed the certified rate by half, whatever the window.
+func (p *pacer) getTargetBytes(now, interval time.Duration) int {
 	share := 1.5 * float64(interval) / float64(p.baseLatency+targetQueueDelay)
-	return min(int(share*float64(p.windowBytes)), p.windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
+	targetBytes := min(int(share*float64(p.windowBytes)), p.windowBytes-p.uncertifiedBytes)
+	if p.executionSeconds > 0 && (len(p.proposals) == 0 || now < p.proposals[0].time+maxUncertifiedAge+interval) {
+		rate := min(executionShare*p.executedBytes/p.executionSeconds, 1.5*max(p.rate, p.previousRate))
+		targetBytes = max(targetBytes, int(rate*interval.Seconds()))
+	}
+	return min(targetBytes, MaxPayloadBytes)
+}
+
+func (p *pacer) addExecution(payloadBytes int, duration time.Duration) {
+	const decay = 0.9
+	p.executedBytes = decay*p.executedBytes + float64(payloadBytes)
+	p.executionSeconds = decay*p.executionSeconds + duration.Seconds()
 }
 
 func (p *pacer) addProposal(now Time, payloadBytes int) {

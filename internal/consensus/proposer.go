@@ -31,6 +31,11 @@ func (c *Core) ReportCertified(timestamp int64) {
 	c.proposer.pacer.addCertificate(c.now.Monotonic, timestamp)
 }
 
+// ReportExecutionTime gives the time that the application spent on a payload.
+func (c *Core) ReportExecutionTime(payloadBytes int, duration time.Duration) {
+	c.proposer.pacer.addExecution(payloadBytes, duration)
+}
+
 // ProposeChange makes this replica propose change whenever it leads, until the
 // change has been committed or the next call replaces it.
 func (c *Core) ProposeChange(change Change) {
@@ -80,7 +85,7 @@ func (c *Core) tickLeader() {
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
-	if targetBytes := p.pacer.getTargetBytes(interval); targetBytes > 0 && c.isFit() {
+	if targetBytes := p.pacer.getTargetBytes(c.now.Monotonic, interval); targetBytes > 0 && c.isFit() {
 		block.payload = c.config.BuildPayload(targetBytes)
 	}
 	if len(block.payload) > MaxPayloadBytes {

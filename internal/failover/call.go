@@ -22,6 +22,10 @@ const (
 	// The backoff applies once a call has run out of healthy endpoints that it has not tried.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = time.Second
+	// When this many attempts have failed and a replica still lags, all probably do, and asking more
+	// of them at once would take the time that they need to catch up.
+	maxPromptBehindCount = 3
+	behindBackoff        = 400 * time.Millisecond
 	// A call accepts a refusal as final after minRefusalCount refusals that come from a majority of
 	// the endpoints or from maxRefuserCount of them.
 	minRefusalCount = 3
@@ -293,6 +297,13 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 			return 0, c.worst
 		}
 		return c.hedgeDelay, nil
+	}
+	if backoff := c.pool.config.OverloadBackoff; failure.Kind == Overloaded && backoff > 0 {
+		return backoff + rand.N(backoff), nil
+	}
+	if failure.Kind == Behind && len(c.attempts) >= maxPromptBehindCount {
+		c.backoff = max(c.backoff, behindBackoff)
+		return c.takeBackoff(), nil
 	}
 	if hasHealthy && len(c.attempts) < maxRefuserCount || len(c.attempts) == 1 && failure.Kind != Overloaded {
 		return 0, nil

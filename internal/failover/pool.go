@@ -38,6 +38,9 @@ type Config struct {
 	Transport   http.RoundTripper
 	// MinHedgeDelay is the shortest time for which an attempt runs alone.
 	MinHedgeDelay time.Duration
+	// OverloadBackoff, unless 0, is the least delay after a refusal as overloaded, and half of the
+	// greatest. It suits requests that load the whole cluster, whichever endpoint takes them.
+	OverloadBackoff time.Duration
 	// MaxAttempts limits the attempts of one call, unless it is 0.
 	MaxAttempts int
 	// OnFailure, unless nil, is called for each failed attempt.

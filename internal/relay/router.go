@@ -11,6 +11,8 @@ import (
 // so that the acknowledgements of a column share packets. A wider grid spreads them over more time.
 const bundleDelayPerColumn = 500 * time.Microsecond
 
+const writeDelayPerColumn = 2 * time.Millisecond
+
 // Router decides which packets carry which messages. It is deterministic, does no I/O and reads no
 // clock. It is not safe for concurrent use. Call Flush after any other method, and at Output.Deadline.
 type Router struct {
@@ -81,7 +83,7 @@ func (r *Router) Send(now time.Time, messages ...Message) error {
 		}
 		outgoing.computeChecksum()
 		if message.To != Everyone {
-			r.routeMessage(now, r.topology.self, message.To, &outgoing, now)
+			r.routeMessage(now, r.topology.self, message.To, &outgoing, now.Add(r.getWriteDelay(message.Channel)))
 			continue
 		}
 		for _, member := range slices.Concat(r.topology.grid.rows...) {
@@ -183,13 +185,22 @@ func (r *Router) routeArrival(now time.Time, a *arrival) {
 	relayed.computeChecksum()
 	deadline := now
 	if len(a.to) == 1 && len(a.bodies) == 0 {
-		deadline = now.Add(bundleDelayPerColumn * time.Duration(r.topology.grid.width))
+		deadline = now.Add(bundleDelayPerColumn*time.Duration(r.topology.grid.width) + r.getWriteDelay(a.channel))
 	}
 	for _, from := range a.from {
 		for _, to := range a.to {
 			r.routeMessage(now, from, to, &relayed, deadline)
 		}
 	}
+}
+
+// getWriteDelay returns the extra time for which each hop collects forwarded writes. A large cluster
+// has long block intervals, and its leader would otherwise receive a packet for each request.
+func (r *Router) getWriteDelay(channel Channel) time.Duration {
+	if channel != ChannelWrites || len(r.topology.grid.rows) == 1 {
+		return 0
+	}
+	return writeDelayPerColumn * time.Duration(r.topology.grid.width)
 }
 
 func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, deadline time.Time) {

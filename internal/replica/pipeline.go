@@ -235,6 +235,9 @@ func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
 	}
 	r.metrics.executionSeconds.Observe(time.Since(start).Seconds())
 	p.checkpointer.addReplayTime(block.checkTime + time.Since(start))
+	if len(block.writes) > 0 {
+		p.node.ReportExecutionTime(len(block.Payload), block.checkTime+time.Since(start))
+	}
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.pool.addDeferred(time.Now(), effects.Deferred)

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// targetPoolDelay is how long admitted writes should wait for a block during an overload.
-	targetPoolDelay = 700 * time.Millisecond
+	targetPoolDelay = 800 * time.Millisecond
 	// The age of the roots that finish writes is added to it, up to maxPipelineDelay in case the local clock is wrong.
 	maxPipelineDelay  = 3 * time.Second
 	pipelineDelayStep = 200 * time.Millisecond
@@ -33,15 +33,15 @@ const (
 // the leader's pool. It is not safe for concurrent use. See journal/write-backpressure.md.
 type writeLimit struct {
 	limit int
-	// The writes that finished since periodStart, and the sum of their latencies.
+	// The writes that finished since periodStart, and the sum of their waits for a block.
 	periodStart   time.Time
 	finishedCount int
-	latencySum    time.Duration
+	waitSum       time.Duration
 	// pipelineDelay follows the root age down at once and up slowly, so that a stall does not raise the limit.
 	pipelineDelay time.Duration
-	// lateCount periods in a row were late, the first with a mean latency of lateLatency.
-	lateCount   int
-	lateLatency time.Duration
+	// lateCount periods in a row were late, the first with a mean wait of lateWait.
+	lateCount int
+	lateWait  time.Duration
 	// lastProgress is when a write last finished, or none was held.
 	lastProgress, stallEnd, overloadEnd time.Time
 }
@@ -72,23 +72,24 @@ func (l *writeLimit) addSample(now time.Time, count int, latency, rootAge time.D
 		if l.finishedCount > 0 {
 			l.finishPeriod(now, elapsed)
 		}
-		l.periodStart, l.finishedCount, l.latencySum = now, 0, 0
+		l.periodStart, l.finishedCount, l.waitSum = now, 0, 0
 		l.pipelineDelay = min(l.pipelineDelay+pipelineDelayStep, maxPipelineDelay)
 	}
 	l.lastProgress = now
 	l.finishedCount += count
-	l.latencySum += time.Duration(count) * latency
+	l.waitSum += time.Duration(count) * max(latency-max(rootAge, 0), 0)
 	l.pipelineDelay = min(l.pipelineDelay, max(rootAge, 0))
 }
 
 func (l *writeLimit) finishPeriod(now time.Time, elapsed time.Duration) {
-	latency, target := l.latencySum/time.Duration(l.finishedCount), targetPoolDelay+l.pipelineDelay
-	isLate := latency > target
+	// Only the wait for a block shows an overload. Certification can be slow at any load.
+	wait, target := l.waitSum/time.Duration(l.finishedCount), targetPoolDelay+l.pipelineDelay
+	isLate := wait > targetPoolDelay
 	switch {
 	case !isLate:
 		l.lateCount = 0
-	case l.lateCount == 0 || latency < l.lateLatency*9/10:
-		l.lateCount, l.lateLatency = 1, latency
+	case l.lateCount == 0 || wait < l.lateWait*9/10:
+		l.lateCount, l.lateWait = 1, wait
 	default:
 		if l.lateCount++; l.lateCount >= latePeriodCount {
 			l.overloadEnd = now.Add(overloadTimeout)

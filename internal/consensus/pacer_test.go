@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// runPacer offers bytes per second for a minute to a cluster that executes
+// capacity bytes per second and then takes drawDelay to certify a block. It
+// returns the rate and the worst latency of the second half.
+func runPacer(offered, capacity float64, drawDelay func() time.Duration) (rate float64, worstLatency time.Duration) {
+	const interval, duration = 120 * time.Millisecond, time.Minute
+	type pending struct {
+		proposed, certified, execution time.Duration
+		size                           int
+	}
+	p := pacer{windowBytes: initialWindowBytes}
+	var queue []pending
+	var busyUntil time.Duration
+	waiting := 0
+	for now := interval; now < duration; now += TickInterval {
+		for ; len(queue) > 0 && queue[0].certified <= now; queue = queue[1:] {
+			p.addExecution(queue[0].size, queue[0].execution)
+			p.addCertificate(now, queue[0].proposed.Microseconds())
+			if now > duration/2 {
+				rate, worstLatency = rate+float64(queue[0].size)/(duration/2).Seconds(), max(worstLatency, now-queue[0].proposed)
+			}
+		}
+		if now%interval != 0 {
+			continue
+		}
+		waiting = min(waiting+int(offered*interval.Seconds()), int(offered))
+		if size := min(waiting, p.getTargetBytes(now, interval)); size > 0 {
+			execution := time.Duration(float64(size) / capacity * float64(time.Second))
+			waiting, busyUntil = waiting-size, max(busyUntil, now)+execution
+			p.addProposal(Time{Monotonic: now, Wall: now.Microseconds()}, size)
+			queue = append(queue, pending{now, busyUntil + drawDelay(), execution, size})
+		}
+	}
+	return rate, worstLatency
+}
+
+func TestPacerKeepsAnOverloadedClusterBusyAndPrompt(t *testing.T) {
+	for _, capacity := range []float64{200e3, 2e6, 20e6} {
+		rate, latency := runPacer(10*capacity, capacity, func() time.Duration { return TickInterval })
+		if rate < 0.95*capacity || latency > time.Second {
+			t.Errorf("rate is %.0f with a latency of %v, expected 95%% of %.0f within 1s", rate, latency, capacity)
+		}
+	}
+}
+
+func TestPacerDoesNotMistakeSlowCertificatesForOverload(t *testing.T) {
+	const offered = 1e6
+	random, count := rand.New(rand.NewPCG(1, 1)), 0
+	rate, _ := runPacer(offered, 2*offered, func() time.Duration {
+		if count++; count < 10 {
+			return TickInterval // The cluster is idle at first.
+		}
+		return 500*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))
+	})
+	if rate < 0.95*offered {
+		t.Errorf("rate is %.0f, expected 95%% of %.0f", rate, offered)
+	}
+}
