@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,9 @@ func newRootCommand() *cobra.Command {
 		Short:         "A replicated document store that proves every answer",
 		SilenceErrors: true,
 		SilenceUsage:  true,
+	}
+	if build, hasBuildInfo := debug.ReadBuildInfo(); hasBuildInfo {
+		root.Version = build.Main.Version
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")

@@ -87,11 +87,6 @@ func (h *Header) Hash() Hash {
 	return sha256.Sum256(h.Append(append(buffer[:0], headerTag...)))
 }
 
-// DecodeHeader decodes exactly one header.
-func DecodeHeader(data []byte) (Header, error) {
-	return decodeExactly(data, ReadHeader)
-}
-
 // ReadHeader reads a header that is part of a larger message. The reader records any error.
 func ReadHeader(reader *codec.Reader) Header {
 	var header Header

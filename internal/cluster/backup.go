@@ -27,12 +27,12 @@ import (
 	"github.com/proofjoin/proofjoin/internal/terminal"
 )
 
-// listReplicaDirectories returns directory if it is a replica's, and else the replica directories in it.
+// listReplicaDirectories returns directory if it is a replica's, and else those of the current members in it.
 func listReplicaDirectories(directory string) ([]string, error) {
 	if _, err := os.Stat(filepath.Join(directory, config.FileName)); err == nil {
 		return []string{directory}, nil
 	}
-	cluster, err := Open(directory, StartOptions{})
+	cluster, err := openMembers(directory)
 	if err != nil {
 		return nil, err
 	}

@@ -12,10 +12,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/membership"
 )
 
 // ManifestPath returns the path of cluster.json in a cluster directory.
@@ -58,6 +61,32 @@ func Open(directory string, options StartOptions) (*Cluster, error) {
 		}
 		cluster.Replicas = append(cluster.Replicas, NewProcess(replicaDirectory, options))
 	}
+}
+
+// openMembers is Open without the replicas that any of their rosters lists as removed, so Replicas
+// is not indexed by replica index. A replica that was removed while it was down does not know that.
+func openMembers(directory string) (*Cluster, error) {
+	cluster, err := Open(directory, StartOptions{})
+	if err != nil {
+		return nil, err
+	}
+	isRemoved := map[string]bool{}
+	for _, process := range cluster.Replicas {
+		roster, err := membership.LoadRoster(filepath.Join(process.Directory, membership.RosterFileName))
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range roster.Changes {
+			if change.Member.Role == membership.Removed {
+				isRemoved[ReplicaDirectory(directory, int(change.Member.Index))] = true
+			}
+		}
+	}
+	cluster.Replicas = slices.DeleteFunc(cluster.Replicas, func(process *Process) bool { return isRemoved[process.Directory] })
+	if len(cluster.Replicas) == 0 {
+		return nil, fmt.Errorf("every replica in %s was removed from the cluster", directory)
+	}
+	return cluster, nil
 }
 
 // Start launches every replica in directory and returns once all of them serve

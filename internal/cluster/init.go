@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/bulkload"
@@ -92,19 +93,20 @@ func Init(ctx context.Context, options InitOptions) (err error) {
 		if err != nil {
 			return err
 		}
-		content = fmt.Sprintf("%d documents", result.DocumentCount)
+		content = english.Plural(int(result.DocumentCount), "document", "")
 	}
 	// The manifest comes last, so a directory that has one is complete.
 	if err := saveManifest(options.Directory, roster); err != nil {
 		return err
 	}
 	tolerance := certificate.ComputeTolerance(options.Replicas, options.Quorum)
-	fmt.Fprintf(cmp.Or(options.Summary, io.Discard), `Created %s with %d voters, %d non-voting replicas and %s.
-A quorum is %d voters. The number of faulty voters that it tolerates:
+	fmt.Fprintf(cmp.Or(options.Summary, io.Discard), `Created %s with %s, %s and %s.
+A quorum is %s. The number of faulty voters that it tolerates:
   unavailable, with the cluster still certifying roots:   %d
   dishonest, with no invalid state certified:             %d
   dishonest, with no two states certified at one height:  %d
-`, options.Directory, options.Replicas, options.NonVoting, content, options.Quorum, tolerance.Unavailable, tolerance.Dishonest, tolerance.Equivocating)
+`, options.Directory, english.Plural(options.Replicas, "voter", ""), english.Plural(options.NonVoting, "non-voting replica", ""), content,
+		english.Plural(options.Quorum, "voter", ""), tolerance.Unavailable, tolerance.Dishonest, tolerance.Equivocating)
 	return nil
 }
 

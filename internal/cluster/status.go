@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/manifest"
+	"github.com/proofjoin/proofjoin/internal/terminal"
 )
 
 const (
@@ -112,20 +112,20 @@ func PrintStatuses(output io.Writer, statuses []EndpointStatus) error {
 	var notes []string
 	var newest *api.Status
 	for _, entry := range statuses {
-		endpoint, status := escapeText(entry.Endpoint), entry.Status
+		endpoint, status := terminal.Escape(entry.Endpoint), entry.Status
 		if status == nil {
 			fmt.Fprintf(table, "-\t%s\t-\tunreachable\t-\t-\t-\t-\t-\n", endpoint)
-			notes = append(notes, endpoint+": "+escapeText(entry.Error))
+			notes = append(notes, endpoint+": "+terminal.Escape(entry.Error))
 			continue
 		}
 		rootAge := "-"
 		if status.CertifiedHeight > 0 {
 			rootAge = fmt.Sprintf("%.2fs", status.RootAgeSeconds)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%+.3fs\n", status.Replica, endpoint, escapeText(status.Role), escapeText(string(status.State)),
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%+.3fs\n", status.Replica, endpoint, terminal.Escape(status.Role), terminal.Escape(string(status.State)),
 			status.CommittedHeight, status.ExecutedHeight, status.CertifiedHeight, rootAge, status.ClockOffsetSeconds)
 		if status.Reason != "" {
-			notes = append(notes, fmt.Sprintf("replica %d: %s", status.Replica, escapeText(status.Reason)))
+			notes = append(notes, fmt.Sprintf("replica %d: %s", status.Replica, terminal.Escape(status.Reason)))
 		}
 		if status.CertifiedHeight > 0 && (newest == nil || status.CertifiedHeight > newest.CertifiedHeight) {
 			newest = status
@@ -138,10 +138,4 @@ func PrintStatuses(output io.Writer, statuses []EndpointStatus) error {
 		fmt.Fprintln(table, note)
 	}
 	return table.Flush()
-}
-
-// escapeText keeps a replica's text from controlling the terminal.
-func escapeText(text string) string {
-	quoted := strconv.Quote(text)
-	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
 }

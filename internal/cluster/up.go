@@ -16,7 +16,7 @@ const startupReportInterval = 5 * time.Second
 // prints the line "ready" to output once all serve, and everything else to progress. It does not
 // restart a replica that exits, so that one can be stopped and run by hand.
 func RunUntilCanceled(ctx context.Context, directory string, output, progress io.Writer) error {
-	cluster, err := Open(directory, StartOptions{})
+	cluster, err := openMembers(directory)
 	if err != nil {
 		return err
 	}

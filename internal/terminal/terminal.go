@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/social"
@@ -62,7 +63,7 @@ func FormatFeed(feed *social.Feed) string {
 	for _, post := range feed.Posts() {
 		text.WriteString(FormatPost(post))
 	}
-	fmt.Fprintf(&text, "\n%d posts %s", feed.Len(), FormatInfo(feed.Info))
+	fmt.Fprintf(&text, "\n%s %s", english.Plural(feed.Len(), "post", ""), FormatInfo(feed.Info))
 	if cursor := feed.NextCursor(); cursor != "" {
 		fmt.Fprintf(&text, "next page: --cursor %s\n", cursor)
 	}

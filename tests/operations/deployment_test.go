@@ -29,6 +29,19 @@ import (
 	"github.com/proofjoin/proofjoin/internal/storage"
 )
 
+// startClusterUp runs `cluster up`, and returns once it has printed "ready".
+func startClusterUp(t *testing.T, directory string) *exec.Cmd {
+	t.Helper()
+	up := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "cluster", "up", "--dir", directory)
+	output, err := up.StdoutPipe()
+	requireNoError(t, errors.Join(err, up.Start()))
+	defer time.AfterFunc(clustertest.ReadyTimeout, func() { output.Close() }).Stop()
+	if line, err := bufio.NewReader(output).ReadString('\n'); line != "ready\n" {
+		t.Fatalf("cluster up printed %q (%v), expected the line \"ready\"", line, err)
+	}
+	return up
+}
+
 func TestClusterUpServesAnImportAndStopsOnSIGTERM(t *testing.T) {
 	t.Parallel()
 	directory, importPath := filepath.Join(t.TempDir(), "cluster"), filepath.Join(t.TempDir(), "import.jsonl")
@@ -45,12 +58,7 @@ func TestClusterUpServesAnImportAndStopsOnSIGTERM(t *testing.T) {
 		}
 	}
 
-	up := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "cluster", "up", "--dir", directory)
-	output, err := up.StdoutPipe()
-	requireNoError(t, errors.Join(err, up.Start()))
-	if line, err := bufio.NewReader(output).ReadString('\n'); line != "ready\n" {
-		t.Fatalf("cluster up printed %q (%v), expected the line \"ready\"", line, err)
-	}
+	up := startClusterUp(t, directory)
 	manifestPath := cluster.ManifestPath(directory)
 	requireContains(t, mustRunCommand(t, "feed", "--cluster", manifestPath, "--topic", "go"), "imported text")
 	var report struct{ Replicas []api.Status }
@@ -72,7 +80,7 @@ func TestClusterInitRefusesBadArguments(t *testing.T) {
 		"without a port":          {"--hosts", "a.example:7400"},
 		"3 hosts are given for 2": {"--replicas", "2", "--hosts", "a.example,b.example,c.example"},
 		"expected 1 to 65535":     {"--base-port", "65530"},
-		"expected at least 128":    {"--memory", "1MiB"},
+		"expected at least 128":   {"--memory", "1MiB"},
 		"no such file":            {"--schema", "absent.json"},
 	} {
 		requireCommandError(t, expectedText, append([]string{"cluster", "init", "--dir", t.TempDir()}, arguments...)...)

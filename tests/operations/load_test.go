@@ -27,6 +27,6 @@ func TestClusterLoadBuildsOneStateOnEachHost(t *testing.T) {
 
 	running, err := cluster.Start(t.Context(), directory, cluster.StartOptions{Executable: clustertest.GetExecutable(t)})
 	requireNoError(t, err)
-	defer running.Stop()
+	defer running.Kill()
 	requireContains(t, mustRunCommand(t, "feed", "--cluster", cluster.ManifestPath(directory), "--topic", "go"), "loaded text")
 }

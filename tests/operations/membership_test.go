@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/proofjoin/proofjoin"
@@ -67,6 +68,24 @@ func TestReplacingAVoterUnderLoad(t *testing.T) {
 	requireNoError(t, errors.Join(os.RemoveAll(f.Replicas[stopped].DataDirectory()), f.Replicas[stopped].Start()))
 	f.waitUntilVoting(stopped)
 	f.requireAcknowledged(stopped)
+}
+
+func TestClusterDirectoryIgnoresAReplicaThatWasRemovedWhileDown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	mustRunCommand(t, "backup", "--dir", f.Directory, backupPath)
+	f.Replicas[0].Kill()
+	mustRunCommand(t, f.getMemberArguments("remove", "0")...)
+	requireNoError(t, f.Stop())
+
+	up := startClusterUp(t, f.Directory)
+	requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
+	// The roster of replica 0 has no change, and would admit the backup.
+	for _, process := range f.Replicas {
+		requireNoError(t, os.RemoveAll(process.DataDirectory()))
+	}
+	requireCommandError(t, "the backup has 0 membership changes", "restore", "--dir", f.Directory, backupPath)
 }
 
 func TestRemovedReplicaErasesItsKeys(t *testing.T) {
