@@ -25,7 +25,7 @@ Goodput is answers per CPU second, relative to 16 connections in the same run, w
 | Queue, refuse after 500 ms, fixed batches of 32 | 89% / 56% | 32 / 78 ms | 0.32 / 0.35 s |
 | The same with batches sized to a 40 ms round | 90% / 76% | 81 / 91 ms | 0.34 / 0.37 s |
 | The same, timeout growing to allow 2,000 refusals/s (2 runs) | 88-93% / 79-86% | 89 / 159-181 ms | 0.39 / 0.38 s |
-| The same, 1,000 refusals/s, at most 8 s (2 runs; **chosen**) | 84-96% / 81-86% | 95-99 / 170-187 ms | 0.41 / 0.42 s |
+| The same, 1,000 refusals/s, at most 8 s (4 runs; **chosen**) | 84-99% / 79-86% | 88-99 / 167-187 ms | 0.41 / 0.42 s |
 
 An idle cluster's root age peaks at about 0.3 s, its interval between empty blocks.
 
@@ -39,6 +39,9 @@ An idle cluster's root age peaks at about 0.3 s, its interval between empty bloc
   runnable, so 32 reads a round capped the goodput. A profile showed reads at 45% of a saturated core.
 - **A fixed timeout** limits refusals to connections/timeout, which does not bind at 15,000 connections: an independent
   open-loop check measured 62-67% there. So the timeout now follows the length of the queue.
+- **Held connections cost memory**, about 30 KB each. The same check then found a 512 MiB replica at its memory limit with
+  15,000 of them: garbage collection took 29% of the core and caused an election. The connection limit now follows the memory
+  setting, and beyond it the replica stops accepting. fasthttp's own limit accepts, answers 503 and closes.
 
 ## The probe is not enough
 
