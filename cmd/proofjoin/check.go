@@ -14,7 +14,7 @@ func newCheckCommand() *cobra.Command {
 			return cluster.Check(command.Context(), directory, command.OutOrStdout(), command.ErrOrStderr())
 		},
 	}
-	command.Flags().StringVar(&directory, "dir", "", "the replica's `directory`")
+	command.Flags().StringVar(&directory, "dir", "", "`directory` of a replica, or of a cluster")
 	requireFlags(command, "dir")
 	return command
 }

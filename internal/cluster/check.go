@@ -13,8 +13,23 @@ import (
 )
 
 // Check recomputes every hash and index of a stopped replica's last checkpoint from its stored
-// bytes, and verifies its certificate. It reports each step to output.
-func Check(ctx context.Context, replicaDirectory string, output, progress io.Writer) error {
+// bytes, and verifies its certificate. directory is that replica's, or a cluster's, of which every
+// replica is checked. It reports each step to output.
+func Check(ctx context.Context, directory string, output, progress io.Writer) error {
+	directories, err := listReplicaDirectories(directory)
+	if err != nil {
+		return err
+	}
+	for _, replicaDirectory := range directories {
+		fmt.Fprintln(output, "replica:     ", replicaDirectory)
+		if err := checkReplica(ctx, replicaDirectory, output, progress); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkReplica(ctx context.Context, replicaDirectory string, output, progress io.Writer) error {
 	_, genesis, err := loadTrust(replicaDirectory)
 	if err != nil {
 		return err
