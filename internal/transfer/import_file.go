@@ -164,7 +164,7 @@ func (f *FileImport) openReader(current *schema.Schema, position Position) (*jso
 func (r Report) String() string {
 	text := "wrote no document"
 	if r.DocumentCount > 0 {
-		text = fmt.Sprintf("wrote %s (lines %s) by height %d", english.Plural(r.DocumentCount, "document", ""), formatRanges(r.Written), r.Height)
+		text = fmt.Sprintf("wrote %d %s (lines %s) by height %d", r.DocumentCount, english.PluralWord(r.DocumentCount, "document", ""), formatRanges(r.Written), r.Height)
 	}
 	if len(r.Unknown) > 0 {
 		text += fmt.Sprintf("; lines %s were sent and may have been written", formatRanges(r.Unknown))
