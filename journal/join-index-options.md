@@ -23,11 +23,11 @@ Entries for each write come from the state machine's benchmark of the same write
 | No join index | 96,812 | 99,576 | 172,111 | 138,000 | 1,279-1,408 | 1,073-1,103 | 3.92 |
 | Embedded values | 58,875 | 49,926 | 99,683 | 88,350 | 309-340 | 531-593 | 6.20 |
 | + pins, limit 4 | 12,283 | 20,192 | 99,683 | 58,616 | 170-193 | 317-356 | 6.78 |
-| **+ pins, limit 16** | **6,459** | **14,724** | **99,683** | **53,148** | 154-175 | 251-301 | 7.03 |
+| + pins, limit 16 | 6,459 | 14,724 | 99,683 | 53,148 | 154-175 | 251-301 | 7.03 |
 | + pins, limit 64 | 4,517 | 10,920 | 99,683 | 49,344 | 133-166 | 224-257 | 7.56 |
 | Limit 64 for authors, 4 for quotes | 5,286 | 11,850 | 99,683 | 50,274 | 136-168 | 245-275 | not measured |
 | Limit 16, topic index only | 14,795 | 17,630 | 99,683 | 56,054 | 205-210 | 306-334 | 6.63 |
-| Limit 16, also in the primary index | 6,444 | 13,771 | 68,751 | 52,194 | 159-172 | 269-289 | 7.42 |
+| **Limit 16, also in the primary index** | **6,444** | **13,771** | **68,751** | **52,194** | 159-172 | 269-289 | 7.42 |
 | Limit 16, and likes pin `post` and `post.owner` | 6,444 | 14,085 | 80,549 | 52,509 | 159-172 | 271-288 | not measured |
 | Limit 16, no index of likes by post | reads do not use that index | | | | | | 6.21 |
 
@@ -61,9 +61,9 @@ target there, with a median of 3.3 to 5.8 KB, so it could not have told them apa
 
 ## Choice
 
-Embedded values and pins with limit 16 in the two timeline indexes. It has the fewest entries among the options that meet all
-three targets, and server CPU, which writes dominate, ranks above bytes.
+Embedded values, and pins with limit 16 in the primary index and the two timeline indexes.
 
-The p99 has no margin. An app whose users often open their liked posts should add `"primary"` to `pins.indexes`: 6% more
-entries for a p99 that is 31% smaller. One that is short of bandwidth should use limit 64: 8% more entries for a mean proof that
-is 26% smaller.
+The first choice left out the primary index. It had the fewest entries among the options that met all three targets, but its
+p99 had no margin: under 20,000 writes/s it was 101,887 to 102,911 bytes in five runs. Pins in the primary index cost 6% more
+entries for a p99 that is 31% smaller. An app whose users rarely open their liked posts can remove `"primary"` from
+`pins.indexes`. One that is short of bandwidth should use limit 64: 8% more entries for a mean proof that is 26% smaller.
