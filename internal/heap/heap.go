@@ -17,6 +17,8 @@ const LargeBytes = 1 << 30
 const (
 	// prefaultChunkBytes is the size of each allocation of Prefault.
 	prefaultChunkBytes = 8 << 20
+	// prefaultShare is the share of the headroom that Prefault maps.
+	prefaultShare = 0.9
 	// maxGoalFactor bounds the goal, as a multiple of the live data.
 	maxGoalFactor = 4
 )
@@ -35,20 +37,23 @@ func UseHugePages(byteCount int64) error {
 	return nil
 }
 
-// heapSizes holds the bytes that the last collection marked, those of all objects now, and those at
-// which the next collection should end.
-type heapSizes struct{ live, allocated, goal int64 }
+// heapSizes holds the bytes that the last collection marked and those at which the next should end,
+// and the totals of allocated bytes and of collections.
+type heapSizes struct{ live, goal, allocatedTotal, cycleCount int64 }
 
 func readSizes() heapSizes {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
 	live := samples[0].Value.Uint64()
 	// With the collector off, the goal has no bound.
-	return heapSizes{int64(live), int64(samples[1].Value.Uint64()), int64(min(samples[2].Value.Uint64(), maxGoalFactor*live))}
+	goal := min(samples[1].Value.Uint64(), maxGoalFactor*live)
+	return heapSizes{int64(live), int64(goal), int64(samples[2].Value.Uint64()), int64(samples[3].Value.Uint64())}
 }
 
-// getEarlyTrigger returns the size at which CollectEarly starts a collection.
-func (s heapSizes) getEarlyTrigger() int64 { return s.goal - (s.goal-s.live)/reserveDivisor }
+// getTrigger returns the size at which this share of the headroom is used.
+func (s heapSizes) getTrigger(share float64) int64 {
+	return s.live + int64(share*float64(s.goal-s.live))
+}
 
 // Prefault grows the heap to the size that traffic would give it. The first write to a page costs a
 // page fault, which takes up to 70 µs in a virtual machine whose host maps memory on demand, and each
@@ -56,23 +61,20 @@ func (s heapSizes) getEarlyTrigger() int64 { return s.goal - (s.goal-s.live)/res
 func Prefault(ctx context.Context) {
 	runtime.GC() // It sets the goal from the current live data.
 	sizes, workerCount := readSizes(), max(1, runtime.GOMAXPROCS(0)/2)
-	chunkCount := (sizes.getEarlyTrigger() - sizes.live) / prefaultChunkBytes / int64(workerCount)
+	// The chunks stay referenced, or a collection would let a later one reuse the pages of an earlier one.
+	chunks := make([][]byte, max(0, sizes.getTrigger(prefaultShare)-sizes.live)/prefaultChunkBytes)
 	var workers sync.WaitGroup
-	for range workerCount {
+	for worker := range workerCount {
 		workers.Go(func() {
-			for remaining := chunkCount; remaining > 0 && ctx.Err() == nil; remaining-- {
-				chunk := make([]byte, prefaultChunkBytes)
-				for offset := 0; offset < len(chunk); offset += os.Getpagesize() {
-					chunk[offset] = 1
+			for index := worker; index < len(chunks) && ctx.Err() == nil; index += workerCount {
+				chunks[index] = make([]byte, prefaultChunkBytes)
+				for offset := 0; offset < prefaultChunkBytes; offset += os.Getpagesize() {
+					chunks[index][offset] = 1
 				}
-				runtime.KeepAlive(chunk)
 			}
 		})
 	}
 	workers.Wait()
-	// The runtime retains what was in use at its last collection, and releases the rest. So exactly one
-	// collection must follow: unless CollectEarly has just run it, this one.
-	if readSizes().allocated > (sizes.live+sizes.goal)/2 {
-		runtime.GC()
-	}
+	// The runtime retains as much memory as was in use when its last collection began to sweep.
+	runtime.GC()
 }
