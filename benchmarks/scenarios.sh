@@ -13,7 +13,8 @@
 #   lag             like spread, and the last replica executes each block 3 s late
 #   kill            like spread, and a follower is killed halfway; it must come last
 #
-# DURATION and WARM_UP set the seconds of each scenario. It needs Go, curl and jq.
+# DURATION and WARM_UP set the seconds of each scenario, and REPLICA_PROCESSORS each replica's GOMAXPROCS.
+# It needs Go, curl and jq.
 set -euo pipefail
 workload=$(realpath "$1") scale=$2 memory=$3
 shift 3
@@ -28,7 +29,7 @@ go build -C "$(dirname "$0")/.." -tags faultinjection -o "$proofjoin" ./cmd/proo
 "$proofjoin" cluster init --dir "$cluster" --replicas 4 --workload "$workload" --scale "$scale" \
 	--memory "$memory" --link-state >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
 for index in 0 1 2 3; do
-	"$proofjoin" serve --dir "$cluster/replica-$index" >"$directory/replica-$index.log" 2>&1 &
+	GOMAXPROCS=${REPLICA_PROCESSORS:-} "$proofjoin" serve --dir "$cluster/replica-$index" >"$directory/replica-$index.log" 2>&1 &
 	process_ids+=($!)
 	disown
 done
@@ -68,7 +69,7 @@ for scenario in "$@"; do
 	echo '{}' >"$cluster/replica-3/faults.json"
 	earlier=()
 	((run == 1)) || earlier=(--earlier "$directory/*.report")
-	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/latest" | jq -r --arg scenario "$scenario" '
+	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/latest" 2>"$directory/log" | jq -r --arg scenario "$scenario" '
 		def join_rounded(digits): map(. * digits | round / digits) | join("/");
 		"\($scenario) feeds,writes \([.feeds_per_second, .writes_per_second] | join_rounded(1))" +
 		" per-cpu \(.feeds_per_server_cpu_second | round) cores \([.replicas[].cores, .generator_cores] | join_rounded(100))" +

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/feedcheck"
 	"github.com/proofjoin/proofjoin/internal/reference"
@@ -65,18 +63,32 @@ func (r *reader) checkDataset(ctx context.Context) error {
 
 // send reads at a rate from one time until another, or until stop is done, and returns once all reads have finished.
 func (r *reader) send(ctx, stop context.Context, clusterRate float64, from, until time.Time) {
-	var senders errgroup.Group
-	senders.SetLimit(maxReadsInFlight)
+	// Senders are reused, because a new goroutine would grow its stack several times in the verifier.
+	var senders sync.WaitGroup
+	reads, senderCount := make(chan func()), 0
 	drawArrival := func(previous time.Time) time.Time { return previous.Add(r.arrivals.DrawInterval(clusterRate)) }
 	for next := drawArrival(from); next.Before(until) && sleepUntil(stop, next); next = drawArrival(next) {
 		scheduled, session := next, r.takeSession(next)
-		senders.Go(func() error {
-			r.sendRead(ctx, scheduled, session)
-			return nil
+		read := func() { r.sendRead(ctx, scheduled, session) }
+		select {
+		case reads <- read:
+			continue
+		default:
+		}
+		if senderCount == maxReadsInFlight {
+			reads <- read
+			continue
+		}
+		senderCount++
+		senders.Go(func() {
+			for ; read != nil; read = <-reads {
+				read()
+			}
 		})
 	}
 	sleepUntil(stop, until)
-	_ = senders.Wait() // no function returns an error
+	close(reads)
+	senders.Wait()
 }
 
 // takeSession returns the session that has been ready the longest, or a new one.
