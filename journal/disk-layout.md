@@ -27,8 +27,9 @@ Deltas looked free at first: after 50 s at scale 0.05 they had the same block re
 That run was too short. An inner page changes with every entry below it, so it ends up with a delta in every level, and a load
 reads them all.
 
-**Choice:** deltas while the state fits the cache, because nothing is read back. From the first eviction on, inner pages are
-written whole. For the third row, make the first branch of `changeWriter.writePage` unconditional. It suits a disk that is short of
+**Choice:** deltas while little is read back. A checkpoint writes inner pages whole if, since the last one, the store loaded more
+than one page for every eight that it must write. The first rule was to switch at the first eviction, which would have charged a
+state that almost fits. For the third row, make the first branch of `changeWriter.writePage` unconditional. It suits a disk that is short of
 read operations and has write bandwidth to spare.
 
 One record per entry was not built. A load would be a range scan, which seeks in every level without a Bloom filter, and the

@@ -24,10 +24,8 @@ type cache struct {
 	epoch         atomic.Uint32
 	// thresholdBytes is the size that starts an eviction. It exceeds limitBytes while dirty pages do.
 	thresholdBytes atomic.Int64
-	// hasEvicted means that the state has outgrown the cache, so saved pages will be read again.
-	hasEvicted    atomic.Bool
-	wake          chan struct{}
-	stop, stopped chan struct{}
+	wake           chan struct{}
+	stop, stopped  chan struct{}
 }
 
 func (c *cache) addBytes(byteCount int64) {
@@ -99,7 +97,6 @@ func (s *Store) evictPages(targetBytes int64) {
 		pass.cutoffBytes -= pass.bytesByAge[pass.cutoffAge]
 	}
 	if pass.totalBytes > targetBytes {
-		s.cache.hasEvicted.Store(true)
 		pass.totalBytes = 0
 		for _, tree := range trees {
 			pass.evict(tree.top, 0)

@@ -52,6 +52,10 @@ func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
 	return nil
 }
 
+// maxWritesPerLoad is the number of dirty pages for each page loaded since the last checkpoint, below
+// which a checkpoint expects its records to be read again.
+const maxWritesPerLoad = 8
+
 // changeWriter writes the dirty pages and the obsolete keys of a checkpoint in key order.
 type changeWriter struct {
 	tables       tableWriter
@@ -66,17 +70,24 @@ type changeWriter struct {
 }
 
 func (s *Store) writeChanges(trees map[string]treeState, obsolete []obsoleteKeys, savedVersion uint32) ([]string, error) {
-	writer := changeWriter{tables: tableWriter{disk: s.disk}, savedVersion: savedVersion, writesInnerPagesWhole: s.cache.hasEvicted.Load()}
+	writer := changeWriter{tables: tableWriter{disk: s.disk}, savedVersion: savedVersion}
 	for _, commit := range obsolete {
 		writer.obsolete = append(writer.obsolete, commit.keys...)
 	}
 	slices.SortFunc(writer.obsolete, bytes.Compare)
 	writer.obsolete = slices.CompactFunc(writer.obsolete, bytes.Equal)
-	for _, tree := range sortTrees(trees) {
-		for _, pages := range collectDirtyPages(nil, tree.top, savedVersion) {
-			for _, p := range pages {
-				writer.writePage(tree.name, p)
-			}
+	sortedTrees := sortTrees(trees)
+	dirtyPages, dirtyCount := make([][]*page, len(sortedTrees)), 0
+	for index, tree := range sortedTrees {
+		dirtyPages[index] = slices.Concat(collectDirtyPages(nil, tree.top, savedVersion)...)
+		dirtyCount += len(dirtyPages[index])
+	}
+	loadCount := s.disk.pageLoadCount.Load()
+	writer.writesInnerPagesWhole = (loadCount-s.checkpointLoadCount)*maxWritesPerLoad > int64(dirtyCount)
+	s.checkpointLoadCount = loadCount
+	for index, tree := range sortedTrees {
+		for _, p := range dirtyPages[index] {
+			writer.writePage(tree.name, p)
 		}
 	}
 	for _, key := range writer.obsolete {

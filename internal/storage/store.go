@@ -58,9 +58,11 @@ type Store struct {
 	limits                       pageLimits
 	chunkBytes                   uint64
 	forkChangeCount              int
-	// checkpointMutex is held for the whole of a checkpoint, and guards isClosed.
+	// checkpointMutex is held for the whole of a checkpoint, and guards the next two fields.
 	checkpointMutex sync.Mutex
 	isClosed        bool
+	// checkpointLoadCount is the number of pages loaded before the last checkpoint.
+	checkpointLoadCount int64
 
 	// mutex guards the fields below, and stores to latest. A commit decides under it which replaced
 	// pages the undo log needs, and eviction reads latest and savedVersion under it, so a page is

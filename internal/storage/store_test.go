@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/trie"
 	"github.com/proofjoin/proofjoin/internal/trie/trietest"
 )
 
@@ -145,4 +146,24 @@ func TestImport(t *testing.T) {
 		requireNoError(t, importer.Close())
 		g.checkWritable(t, openStore(t, options), expected)
 	})
+}
+
+// TestCheckpointWritesDeltas changes one entry of a store in memory, and then of one on disk.
+func TestCheckpointWritesDeltas(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem()})
+	saveNumberKeys(t, store)
+	measureCheckpoint := func(value string) int64 {
+		before, batch := store.GetStatistics().CheckpointedBytes, store.NewBatch()
+		batch.Tree("plain", trie.Plain).Put(getNumberKey(0), trie.NewValue([]byte(value)))
+		snapshot, err := batch.Commit()
+		requireNoError(t, err)
+		requireNoError(t, store.Checkpoint(snapshot, nil))
+		return store.GetStatistics().CheckpointedBytes - before
+	}
+	deltaBytes := measureCheckpoint("a")
+	store.evictPages(0)
+	if wholeBytes := measureCheckpoint("b"); wholeBytes < deltaBytes+20*trie.HashBytes {
+		t.Fatalf("checkpoints wrote %d and then %d bytes, expected the second to add the other children's hashes", deltaBytes, wholeBytes)
+	}
+	checkDisk(t, store)
 }
