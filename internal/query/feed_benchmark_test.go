@@ -86,7 +86,7 @@ func BenchmarkFeed(b *testing.B) {
 			option.edit(&definition.Collections[1], &definition.Collections[2])
 			s := must(schema.Compile(definition))
 			bench := &feedBenchmark{snapshot: loadSnapshot(b, s, must(dataset.Genesis(s, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))))}
-			bench.drawFeeds(s, dataset.NewReads(workload.Process{Count: 1}))
+			bench.drawFeeds(s, dataset.NewReads(workload.Process{Count: 1}), 4000)
 			b.Run("prove", bench.measureProver)
 			b.Run("verify", bench.measureVerifier)
 			b.Run("executor", bench.measureExecutor)
@@ -122,8 +122,7 @@ func (m *feedBenchmark) verify(f *drawnFeed) query.Result {
 	return result
 }
 
-func (m *feedBenchmark) drawFeeds(s *schema.Schema, reads *workload.Reads) {
-	const feedCount = 4000
+func (m *feedBenchmark) drawFeeds(s *schema.Schema, reads *workload.Reads, feedCount int) {
 	var cache query.Cache
 	for len(m.feeds) < feedCount {
 		for next, continues := reads.DrawSession(0), true; continues; {

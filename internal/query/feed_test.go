@@ -132,6 +132,46 @@ func TestCursorSurvivesDeletionOfItsRowAndOfTheNextPage(t *testing.T) {
 	checkEqual(t, "second page", listValues(second.Page(), "id"), []string{getPostID(4), getPostID(3), getPostID(2)})
 }
 
+func TestCursorSurvivesAnEditOfItsRow(t *testing.T) {
+	s, r := loadSocialSchema(2, "by_topic"), newFeedRequest(socialschema.TopicTimeline, "t", 3)
+	var records []schema.Record
+	for post := range 6 {
+		records = append(records, newPost(post, "u", "t", 0, nil))
+	}
+	r.cursor = newFixture(t, s, records).read(r).NextCursor()
+	for name, edited := range map[string]schema.Record{
+		"new quote": newPost(3, "u", "t", 0, getPostID(0)), "new topic": newPost(3, "u", "other", 0, nil), "later time": newPost(3, "u", "t", 1, nil),
+	} {
+		checkEqual(t, name, listValues(newFixture(t, s, append(records, edited)).read(r).Page(), "id"), []string{getPostID(2), getPostID(1), getPostID(0)})
+	}
+}
+
+func TestOverlappingJoinsGiveOneAnswerInEveryOrder(t *testing.T) {
+	// Posts 1 and 2 quote post 0 of the same page. Two joins read the likes of one index.
+	records := []schema.Record{newPost(0, "u", "t", 0, nil), newPost(1, "u", "t", 1, getPostID(0)), newPost(2, "u", "t", 2, getPostID(0))}
+	for like := range 5 {
+		records = append(records, schema.Record{Collection: "likes", Fields: fields{"owner": getUserID(like), "post": getPostID(like % 2), "created_at": getPostTime(like)}})
+	}
+	const likes = `"collection":"likes","where":[{"field":"post","parent":"id"}]`
+	joins := []string{
+		`{"name":"count",` + likes + `,"count":true}`,
+		`{"name":"likes",` + likes + `,"limit":2,"descending":true}`,
+		`{"name":"quoted","collection":"posts","where":[{"field":"id","parent":"quote"}],"join":[{"name":"count",` + likes + `,"count":true}]}`,
+	}
+	f := newFixture(t, loadSocialSchema(1, "by_topic"), records)
+	newRequest := func(joins ...string) request {
+		return request{template: `{"collection":"posts","where":[{"field":"topic","value":"t"}],"join":[` + strings.Join(joins, ",") + `]}`}
+	}
+	expected := f.read(newRequest(joins...)).Page().Decode().([]any)
+	first, last := expected[0].(fields), expected[2].(fields)
+	checkEqual(t, "counts", []any{first["count"], len(first["likes"].([]any)), last["count"], last["quoted"].(fields)["count"]}, []int{3, 2, 0, 3})
+	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		r := newRequest(joins[order[0]], joins[order[1]], joins[order[2]])
+		checkEqual(t, fmt.Sprint("order ", order), f.read(r).Page().Decode(), expected)
+		checkEqual(t, fmt.Sprint("bypassed, order ", order), f.read(r.withBypass()).Page().Decode(), expected)
+	}
+}
+
 func TestPollingReturnsEachNewerPostOnce(t *testing.T) {
 	s, r, random := loadSocialSchema(2, "by_topic"), newFeedRequest(socialschema.TopicTimeline, "t", 3), rand.New(rand.NewPCG(3, 6))
 	r.cursor = newFixture(t, s, nil).read(r).PreviousCursor()

@@ -14,11 +14,11 @@ import (
 var documentCount = flag.Int("documents", 10_000, "approximate number of documents of BenchmarkOperators")
 
 // loadSnapshot bulk loads shards into a real store.
-func loadSnapshot(b *testing.B, s *schema.Schema, shards []bulkload.Shard) *storage.Snapshot {
-	directory := b.TempDir()
-	b.Logf("loaded %d documents", must(bulkload.Load(b.Context(), directory, s, shards, bulkload.Options{})).DocumentCount)
+func loadSnapshot(t testing.TB, s *schema.Schema, shards []bulkload.Shard) *storage.Snapshot {
+	directory := t.TempDir()
+	t.Logf("loaded %d documents", must(bulkload.Load(t.Context(), directory, s, shards, bulkload.Options{})).DocumentCount)
 	store := must(storage.Open(directory, storage.Options{CacheBytes: 4 << 30}))
-	b.Cleanup(func() { store.Close() })
+	t.Cleanup(func() { store.Close() })
 	return store.Latest()
 }
 

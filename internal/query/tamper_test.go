@@ -56,7 +56,10 @@ func TestEachOperatorRefusesIncompleteProofs(t *testing.T) {
 				if !verifyWith(tree, nil) {
 					t.Errorf("accepted a proof that omits tree %q", tree)
 				}
-				verifyWith(tree, []trie.Selection{{Range: trie.NewKeyRange([]byte{0xff})}})
+				// The proof of one absent key opens both leaves of a tree that has only two short ones.
+				if !verifyWith(tree, []trie.Selection{{Range: trie.NewKeyRange([]byte{0xff})}}) && len(must(f.prover.Scan(nil, tree, trie.Range{}, false, 3, 0))) > 2 {
+					t.Errorf("accepted a proof of only an unrelated key of tree %q", tree)
+				}
 				for index := range min(len(selections), 25) {
 					verifyWith(tree, slices.Delete(slices.Clone(selections), index, index+1))
 				}

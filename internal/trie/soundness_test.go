@@ -130,6 +130,49 @@ func TestAmbiguousContentHasDistinctRoots(t *testing.T) {
 	}
 }
 
+func TestLeafCannotImitateAnInnerNode(t *testing.T) {
+	// After their tags, both hash inputs are 00 00, then 1f and 31 bytes, twice.
+	part := bytes.Repeat([]byte{0x1f}, trie.HashBytes)
+	child := &trie.Digest{Hash: trie.Hash(part)}
+	if trie.HashLeaf(nil, trie.NewValue(part[1:], part[1:])) == trie.HashInner(trie.Plain, nil, 0, child, child).Hash {
+		t.Error("a leaf has the hash of an inner node")
+	}
+	if trie.HashLeaf(nil, nil) == newProver(t).Root() {
+		t.Error("an empty leaf has the root of the empty state")
+	}
+}
+
+func TestRepeatedLeafHasNoRoot(t *testing.T) {
+	tree := newSequentialTree(3, func(int) []byte { return nil })
+	tree.Leaves = append(tree.Leaves, tree.Leaves[2])
+	if _, err := trie.NewMemoryState(tree); err == nil {
+		t.Fatal("accepted a tree whose last leaf is repeated")
+	}
+}
+
+func TestForgedCountsAndEmptinessAreRefused(t *testing.T) {
+	const leafCount = 100
+	tree, other := newSequentialTree(leafCount, func(int) []byte { return nil }), trie.TreeContent{Name: "other", Leaves: []trie.Leaf{{Key: []byte("k")}}}
+	prover := newProver(t, tree, other)
+	// The proof of the whole tree's count ends with its pruned root, whose last byte is that count.
+	_, data := checkReads(t, prover, newAggregate(tree, trie.Range{}))
+	countOffset := len(data) - 1
+	if data[countOffset] != leafCount {
+		t.Fatalf("proof %x does not end with the count %d", data, leafCount)
+	}
+	withoutTree, _ := proveReads(t, newProver(t, other), newAggregate(tree, trie.Range{}))
+	emptyState, _ := proveReads(t, newProver(t), newAggregate(tree, trie.Range{}))
+	forgeries := [][]byte{withoutTree, emptyState}
+	for _, count := range []byte{0, leafCount - 1, leafCount + 1} {
+		forgeries = append(forgeries, append(slices.Clone(data[:countOffset]), count))
+	}
+	for _, forged := range forgeries {
+		if err := new(trie.Proof).Verify(forged, prover.Root()); !errors.Is(err, trie.ErrInvalidProof) {
+			t.Errorf("error is %v for %x, expected ErrInvalidProof", err, forged)
+		}
+	}
+}
+
 func TestOversizedProofsFailInBoundedMemory(t *testing.T) {
 	// appendSubtree appends a complete tree of the given depth whose leaves have no parts.
 	var appendSubtree func(data []byte, depth int) []byte
