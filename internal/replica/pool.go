@@ -101,10 +101,11 @@ func (p *pool) takeBlock(now time.Time, targetBytes int) *state.Block {
 	var hashes []uint64
 	block, blockBytes, removedCount := &state.Block{NonceRoots: p.nonceRoots}, 0, 0
 	for _, next := range p.writes {
+		if len(hashes) == maxBlockWriteCount || blockBytes > 0 && blockBytes+len(next.data) > min(targetBytes, maxBlockWriteBytes) {
+			break
+		}
 		if now.Sub(next.arrival) > maxPoolDelay {
 			delete(p.known, next.hash)
-		} else if len(hashes) == maxBlockWriteCount || blockBytes > 0 && blockBytes+len(next.data) > min(targetBytes, maxBlockWriteBytes) {
-			break
 		} else {
 			block.Writes, hashes, blockBytes = append(block.Writes, next.data), append(hashes, next.hash), blockBytes+len(next.data)
 		}

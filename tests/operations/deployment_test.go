@@ -42,18 +42,6 @@ func startClusterUp(t *testing.T, directory string) *exec.Cmd {
 	return up
 }
 
-// startClusterUp returns once `cluster up` has printed "ready".
-func startClusterUp(t *testing.T, directory string) (stop func()) {
-	t.Helper()
-	up := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "cluster", "up", "--dir", directory)
-	output, err := up.StdoutPipe()
-	requireNoError(t, errors.Join(err, up.Start()))
-	if line, err := bufio.NewReader(output).ReadString('\n'); line != "ready\n" {
-		t.Fatalf("cluster up printed %q (%v), expected the line \"ready\"", line, err)
-	}
-	return func() { requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait())) }
-}
-
 func TestClusterUpServesAnImportAndStopsOnSIGTERM(t *testing.T) {
 	t.Parallel()
 	directory, importPath := filepath.Join(t.TempDir(), "cluster"), filepath.Join(t.TempDir(), "import.jsonl")
@@ -81,12 +69,13 @@ func TestClusterUpServesAnImportAndStopsOnSIGTERM(t *testing.T) {
 	requireCommandError(t, "address already in use", "cluster", "up", "--dir", directory)
 
 	mustRunCommand(t, "member", "remove", "0", "--cluster", manifestPath, "--key", cluster.AdminKeyPath(directory))
-	stop()
+	requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
 	requireCommandError(t, "no replica answered", "status", "--cluster", manifestPath)
 	requireContains(t, mustRunCommand(t, "check", "--dir", directory), "replica-0", "replica-3")
 
 	// The removed replica is not started again.
-	startClusterUp(t, directory)()
+	up = startClusterUp(t, directory)
+	requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
 }
 
 func TestClusterInitRefusesBadArguments(t *testing.T) {
