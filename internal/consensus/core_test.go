@@ -208,6 +208,21 @@ func TestFollowerTellsASilentLeaderWhatItFetched(t *testing.T) {
 	s.requireSent(kindAppendResponse, true)
 }
 
+func TestJoinerIsActiveOnlyOnceItsIDIsDurable(t *testing.T) {
+	s := startScriptedCore(t)
+	s.core.abandonIncarnation()
+	s.flush()
+	s.isDiskBlocked = true
+	s.core.position.Membership, _ = s.core.position.Membership.applyJoins([]join{{replaces: 1}})
+	s.core.updateIncarnation([]join{{replaces: 1, token: s.core.recovery.token}})
+	for _, expected := range []Phase{PhaseJoining, PhaseActive} {
+		if s.flush(); s.core.GetStatus().Phase != expected {
+			t.Fatalf("phase is %s, expected %s", s.core.GetStatus().Phase, expected)
+		}
+		s.isDiskBlocked = false
+	}
+}
+
 func TestLaggingReplicaAsksTheLeaderLast(t *testing.T) {
 	s := startScriptedCore(t)
 	s.finishCheck(1, genesisEntry)

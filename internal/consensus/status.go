@@ -47,7 +47,8 @@ func (c *Core) GetStatus() Status {
 	switch {
 	case member.Role == RoleNone && member.Incarnation > 0:
 		status.Phase = PhaseRemoved
-	case c.recovery.isJoining:
+	case c.recovery.isJoining || (!c.recovery.isChecking && c.raft.id != makeRaftID(c.config.Self, status.Incarnation)):
+		// The library starts with a new id once that is durable. A crash before then loses it.
 		status.Phase = PhaseJoining
 	case c.recovery.isChecking || c.position.Index < c.recovery.floor.index:
 		status.Phase = PhaseChecking
