@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/proofjoin/proofjoin/internal/membership"
 )
 
 // startupReportInterval is how often RunUntilCanceled says which replica it waits for.
@@ -21,9 +18,6 @@ const startupReportInterval = 5 * time.Second
 func RunUntilCanceled(ctx context.Context, directory string, output, progress io.Writer) error {
 	cluster, err := openMembers(directory)
 	if err != nil {
-		return err
-	}
-	if err := cluster.omitRemoved(); err != nil {
 		return err
 	}
 	exits := make(chan *Process, len(cluster.Replicas))
@@ -62,34 +56,4 @@ func RunUntilCanceled(ctx context.Context, directory string, output, progress io
 			return cluster.Stop()
 		}
 	}
-}
-
-// omitRemoved drops the replicas that have been removed from the cluster, which would never become
-// ready. A roster only grows, so the largest file is the newest.
-func (c *Cluster) omitRemoved() error {
-	var newestPath string
-	var newestSize int64 = -1
-	for _, process := range c.Replicas {
-		path := filepath.Join(process.Directory, membership.RosterFileName)
-		information, err := os.Stat(path)
-		if err != nil {
-			return err
-		}
-		if information.Size() > newestSize {
-			newestPath, newestSize = path, information.Size()
-		}
-	}
-	roster, err := membership.LoadRoster(newestPath)
-	if err != nil {
-		return err
-	}
-	members, err := roster.ListMembers()
-	var remaining []*Process
-	for index, process := range c.Replicas {
-		if index >= len(members) || members[index].Role != membership.Removed {
-			remaining = append(remaining, process)
-		}
-	}
-	c.Replicas = remaining
-	return err
 }

@@ -68,14 +68,9 @@ func TestClusterUpServesAnImportAndStopsOnSIGTERM(t *testing.T) {
 	}
 	requireCommandError(t, "address already in use", "cluster", "up", "--dir", directory)
 
-	mustRunCommand(t, "member", "remove", "0", "--cluster", manifestPath, "--key", cluster.AdminKeyPath(directory))
 	requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
 	requireCommandError(t, "no replica answered", "status", "--cluster", manifestPath)
 	requireContains(t, mustRunCommand(t, "check", "--dir", directory), "replica-0", "replica-3")
-
-	// The removed replica is not started again.
-	up = startClusterUp(t, directory)
-	requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
 }
 
 func TestClusterInitRefusesBadArguments(t *testing.T) {
