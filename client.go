@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 	"github.com/proofjoin/proofjoin/internal/failover"
 	"github.com/proofjoin/proofjoin/internal/freshness"
 	"github.com/proofjoin/proofjoin/internal/manifest"
@@ -254,7 +255,7 @@ func classifyFailure(failure *failover.Failure) error {
 }
 
 func classifyLocalError(err error) error {
-	if errors.Is(err, manifest.ErrUnknownVersion) {
+	if errors.Is(err, configfile.ErrUnknownVersion) {
 		return fmt.Errorf("%w: %w", ErrUpgradeRequired, err)
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/proofjoin/proofjoin/internal/bench"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 	"github.com/proofjoin/proofjoin/internal/workload"
 )
 
@@ -105,7 +106,7 @@ func (f *benchFlags) completeOptions() (err error) {
 		return fmt.Errorf("--start is %q, expected an RFC 3339 time or Unix seconds", f.start)
 	}
 	if f.tlsCAFile != "" {
-		if o.TLSConfig, err = bench.LoadTLSConfig(f.tlsCAFile); err != nil {
+		if o.TLSConfig, err = configfile.LoadTLSConfig(f.tlsCAFile); err != nil {
 			return err
 		}
 	}

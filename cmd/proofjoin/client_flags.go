@@ -1,19 +1,16 @@
 package main
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 )
 
 // clientFlags are the flags of every command that uses the SDK.
@@ -43,13 +40,9 @@ func (f *clientFlags) openClient() (*proofjoin.Client, error) {
 		return nil, fmt.Errorf("--max-age is %v and --timeout is %v, expected both to be more than 0", f.options.MaxAge, f.options.Timeout)
 	}
 	if f.caPath != "" {
-		certificates, err := os.ReadFile(f.caPath)
-		if err != nil {
-			return nil, err
-		}
-		f.options.TLSConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !f.options.TLSConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("--ca-file %s holds no PEM certificate", f.caPath)
+		var err error
+		if f.options.TLSConfig, err = configfile.LoadTLSConfig(f.caPath); err != nil {
+			return nil, fmt.Errorf("--ca-file: %w", err)
 		}
 	}
 	return proofjoin.Open(f.clusterPath, f.options)
@@ -66,7 +59,7 @@ func (f *clientFlags) runSession(function func(*proofjoin.Client, *proofjoin.Ses
 	if f.sessionPath == "" {
 		return function(client, session)
 	}
-	saved, err := os.ReadFile(f.sessionPath)
+	saved, err := configfile.Read(f.sessionPath)
 	if err == nil {
 		session, err = client.RestoreSession(saved)
 	}
@@ -100,26 +93,12 @@ func (f *readFlags) runQuerier(function func(proofjoin.Querier) error) error {
 	})
 }
 
-// maxInputBytes bounds the memory that a query, schema or document file can take. Each parser has
-// a lower limit of its own.
-const maxInputBytes = 2 << 20
-
 // readInput returns the content of the file at path, or of standard input if path is "-".
 func readInput(command *cobra.Command, path string) ([]byte, error) {
-	input := command.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
+	if path == "-" {
+		return configfile.ReadAll(command.InOrStdin(), "standard input")
 	}
-	data, err := io.ReadAll(io.LimitReader(input, maxInputBytes+1))
-	if len(data) > maxInputBytes {
-		return nil, fmt.Errorf("%s exceeds %d bytes", path, maxInputBytes)
-	}
-	return data, err
+	return configfile.Read(path)
 }
 
 // printJSON prints value on one line, or indented for a person.

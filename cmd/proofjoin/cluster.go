@@ -12,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/bulkload"
 	"github.com/proofjoin/proofjoin/internal/cluster"
 	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 	"github.com/proofjoin/proofjoin/internal/jsonl"
 	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/internal/membership"
@@ -120,7 +121,7 @@ func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOption
 		options.Identities = append(options.Identities, identity)
 	}
 	if g.schemaPath != "" {
-		if options.SchemaJSON, err = os.ReadFile(g.schemaPath); err != nil {
+		if options.SchemaJSON, err = configfile.Read(g.schemaPath); err != nil {
 			return err
 		}
 	}

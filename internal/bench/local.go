@@ -9,6 +9,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/cluster"
 	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 )
 
 // LocalCluster describes a temporary cluster of replica processes on this machine.
@@ -59,7 +60,7 @@ func (l *LocalCluster) start(ctx context.Context, directory string, options *Opt
 		Genesis: options.Dataset.Genesis, LinkState: true, Progress: options.Progress,
 	}
 	if l.SchemaFile != "" {
-		if initOptions.SchemaJSON, err = os.ReadFile(l.SchemaFile); err != nil {
+		if initOptions.SchemaJSON, err = configfile.Read(l.SchemaFile); err != nil {
 			return nil, fmt.Errorf("read schema: %w", err)
 		}
 	}
@@ -69,7 +70,7 @@ func (l *LocalCluster) start(ctx context.Context, directory string, options *Opt
 		if err := writeLoopbackCertificate(settings.TLSCertificateFile, settings.TLSKeyFile); err != nil {
 			return nil, fmt.Errorf("create TLS certificate: %w", err)
 		}
-		if options.TLSConfig, err = LoadTLSConfig(settings.TLSCertificateFile); err != nil {
+		if options.TLSConfig, err = configfile.LoadTLSConfig(settings.TLSCertificateFile); err != nil {
 			return nil, err
 		}
 	}

@@ -4,28 +4,13 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"time"
 )
-
-// LoadTLSConfig returns a client configuration that trusts the PEM certificates in the file at path.
-func LoadTLSConfig(path string) (*tls.Config, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read TLS certificates: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(data) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return &tls.Config{RootCAs: roots}, nil
-}
 
 // writeLoopbackCertificate writes a self-signed certificate for 127.0.0.1, and its key, as PEM files.
 func writeLoopbackCertificate(certificatePath, keyPath string) error {

@@ -63,30 +63,42 @@ func Open(directory string, options StartOptions) (*Cluster, error) {
 	}
 }
 
-// openMembers is Open without the replicas that any of their rosters lists as removed, so Replicas
+// openMembers is Open without the replicas that the newest of their rosters lists as removed, so Replicas
 // is not indexed by replica index. A replica that was removed while it was down does not know that.
 func openMembers(directory string) (*Cluster, error) {
 	cluster, err := Open(directory, StartOptions{})
 	if err != nil {
 		return nil, err
 	}
+	roster, err := cluster.loadNewestRoster()
+	if err != nil {
+		return nil, err
+	}
 	isRemoved := map[string]bool{}
-	for _, process := range cluster.Replicas {
-		roster, err := membership.LoadRoster(filepath.Join(process.Directory, membership.RosterFileName))
-		if err != nil {
-			return nil, err
-		}
-		for _, change := range roster.Changes {
-			if change.Member.Role == membership.Removed {
-				isRemoved[ReplicaDirectory(directory, int(change.Member.Index))] = true
-			}
-		}
+	for _, change := range roster.Changes {
+		isRemoved[ReplicaDirectory(directory, int(change.Member.Index))] = change.Member.Role == membership.Removed
 	}
 	cluster.Replicas = slices.DeleteFunc(cluster.Replicas, func(process *Process) bool { return isRemoved[process.Directory] })
 	if len(cluster.Replicas) == 0 {
 		return nil, fmt.Errorf("every replica in %s was removed from the cluster", directory)
 	}
 	return cluster, nil
+}
+
+// loadNewestRoster reads the largest of the replicas' rosters, which only grow.
+func (c *Cluster) loadNewestRoster() (*membership.Roster, error) {
+	newestPath, newestSize := "", int64(-1)
+	for _, process := range c.Replicas {
+		path := filepath.Join(process.Directory, membership.RosterFileName)
+		information, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if information.Size() > newestSize {
+			newestPath, newestSize = path, information.Size()
+		}
+	}
+	return membership.LoadRoster(newestPath)
 }
 
 // Start launches every replica in directory and returns once all of them serve

@@ -13,11 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
 
+	"github.com/proofjoin/proofjoin/internal/configfile"
 	"github.com/proofjoin/proofjoin/internal/strictjson"
 )
 
@@ -55,7 +55,7 @@ type Replica struct {
 // the file omits have their default values.
 func Load(directory string) (*Replica, error) {
 	path := filepath.Join(directory, FileName)
-	content, err := os.ReadFile(path)
+	content, err := configfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a replica directory: %w", directory, err)
 	}

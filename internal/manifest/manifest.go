@@ -10,13 +10,11 @@ import (
 	"os"
 
 	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 )
 
 // Version is the format version of both files.
 const Version = 1
-
-// ErrUnknownVersion is wrapped by the error for a file whose version is not Version.
-var ErrUnknownVersion = errors.New("unknown file version")
 
 // Manifest is the content of cluster.json. A reader ignores keys that it does not know.
 type Manifest struct {
@@ -73,23 +71,13 @@ func encodeFile(content any) []byte {
 	return append(data, '\n')
 }
 
-// decodeFile checks the version first, because another version may have other fields.
+// decodeFile accepts the byte order mark that an editor may have added.
 func decodeFile(data []byte, content any) error {
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	var header struct {
-		Version int `json:"version"`
-	}
-	if err := json.Unmarshal(data, &header); err != nil {
-		return err
-	}
-	if header.Version != Version {
-		return fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, header.Version, Version)
-	}
-	return json.Unmarshal(data, content)
+	return configfile.DecodeVersioned(bytes.TrimPrefix(data, []byte("\ufeff")), Version, content)
 }
 
 func loadFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
-	data, err := os.ReadFile(path)
+	data, err := configfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 )
 
 // Version is the format version of the files and of the document of this package.
@@ -148,7 +149,7 @@ func DecodeChanges(data []byte) ([]Change, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	if err := decodeVersioned(data, &decoded); err != nil {
+	if err := configfile.DecodeVersioned(data, Version, &decoded); err != nil {
 		return nil, fmt.Errorf("membership document: %w", err)
 	}
 	return decoded.Changes, nil

@@ -9,6 +9,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 )
 
 // RosterFileName names the Roster in a replica's directory.
@@ -60,28 +61,14 @@ func saveFile(path string, value any, mode os.FileMode) error {
 }
 
 func loadFile(path string, destination any) error {
-	content, err := os.ReadFile(path)
+	content, err := configfile.Read(path)
 	if err != nil {
 		return err
 	}
-	if err := decodeVersioned(content, destination); err != nil {
+	if err := configfile.DecodeVersioned(content, Version, destination); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
-}
-
-// decodeVersioned decodes a JSON object after it has checked its "version".
-func decodeVersioned(content []byte, destination any) error {
-	var header struct {
-		Version int `json:"version"`
-	}
-	if err := json.Unmarshal(content, &header); err != nil {
-		return err
-	}
-	if header.Version != Version {
-		return fmt.Errorf("format version is %d, but this binary reads version %d", header.Version, Version)
-	}
-	return json.Unmarshal(content, destination)
 }
 
 // ListMembers returns the members after all changes of the roster.

@@ -127,9 +127,9 @@ func TestCursorSurvivesDeletionOfItsRowAndOfTheNextPage(t *testing.T) {
 	}
 	s, r := loadSocialSchema(2, "by_topic"), newFeedRequest(socialschema.TopicTimeline, "t", 3)
 	first := newFixture(t, s, records).read(r)
-	checkEqual(t, "first page", listValues(first.Page(), "id"), []string{getPostID(11), getPostID(10), getPostID(9)})
+	checkEqual(t, "first page", listIDs(first.Page()), []string{getPostID(11), getPostID(10), getPostID(9)})
 	second := newFixture(t, s, slices.Delete(records, 5, 10)).read(r.withCursor(first.NextCursor()))
-	checkEqual(t, "second page", listValues(second.Page(), "id"), []string{getPostID(4), getPostID(3), getPostID(2)})
+	checkEqual(t, "second page", listIDs(second.Page()), []string{getPostID(4), getPostID(3), getPostID(2)})
 }
 
 func TestCursorSurvivesAnEditOfItsRow(t *testing.T) {
@@ -142,7 +142,7 @@ func TestCursorSurvivesAnEditOfItsRow(t *testing.T) {
 	for name, edited := range map[string]schema.Record{
 		"new quote": newPost(3, "u", "t", 0, getPostID(0)), "new topic": newPost(3, "u", "other", 0, nil), "later time": newPost(3, "u", "t", 1, nil),
 	} {
-		checkEqual(t, name, listValues(newFixture(t, s, append(records, edited)).read(r).Page(), "id"), []string{getPostID(2), getPostID(1), getPostID(0)})
+		checkEqual(t, name, listIDs(newFixture(t, s, append(records, edited)).read(r).Page()), []string{getPostID(2), getPostID(1), getPostID(0)})
 	}
 }
 
@@ -186,7 +186,7 @@ func TestPollingReturnsEachNewerPostOnce(t *testing.T) {
 		f := newFixture(t, s, records)
 		for hasMore := true; hasMore; {
 			result := f.read(r)
-			seen, r.cursor, hasMore = append(seen, listValues(result.Page(), "id")...), result.PreviousCursor(), result.HasMore()
+			seen, r.cursor, hasMore = append(seen, listIDs(result.Page())...), result.PreviousCursor(), result.HasMore()
 		}
 	}
 	checkEqual(t, "polled posts", slices.Sorted(slices.Values(seen)), slices.Sorted(slices.Values(expected)))

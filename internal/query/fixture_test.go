@@ -215,11 +215,11 @@ func checkEqual(t testing.TB, description string, actual, expected any) {
 	}
 }
 
-// listValues returns one field of each row.
-func listValues(rows query.Rows, name string) []string {
+// listIDs returns the id of each row.
+func listIDs(rows query.Rows) []string {
 	values := []string{}
 	for row := range rows.All() {
-		values = append(values, row.GetString(name))
+		values = append(values, row.GetString("id"))
 	}
 	return values
 }

@@ -57,6 +57,12 @@ func (f *File) Errorf(path, format string, arguments ...any) error {
 	return fmt.Errorf("line %d: field %q: %w", line, path, cause)
 }
 
+// HasValue reports whether the file has a value other than null at path.
+func (f *File) HasValue(path string) bool {
+	offset, found := f.offsets[path]
+	return found && f.data[offset] != 'n'
+}
+
 // JoinPath returns the path of key in the object at path.
 func JoinPath(path, key string) string { return strings.TrimPrefix(path+"."+key, ".") }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/configfile"
 	"github.com/proofjoin/proofjoin/internal/jsonl"
 	"github.com/proofjoin/proofjoin/internal/schema"
 )
@@ -101,17 +102,14 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 }
 
 func (f *FileImport) loadCheckpoint() (*proofjoin.Session, Position, error) {
-	data, err := os.ReadFile(f.CheckpointPath)
+	data, err := configfile.Read(f.CheckpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return f.Client.NewSession(), Position{}, nil
 	}
 	var saved checkpoint
 	var session *proofjoin.Session
 	if err == nil {
-		err = json.Unmarshal(data, &saved)
-	}
-	if err == nil && saved.Version != checkpointVersion {
-		err = fmt.Errorf("version is %d, expected %d", saved.Version, checkpointVersion)
+		err = configfile.DecodeVersioned(data, checkpointVersion, &saved)
 	}
 	if err == nil {
 		session, err = f.Client.RestoreSession(saved.Session)

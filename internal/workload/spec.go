@@ -6,15 +6,11 @@
 package workload
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"maps"
-	"os"
 	"reflect"
-	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/configfile"
+	"github.com/proofjoin/proofjoin/internal/strictjson"
 	"github.com/proofjoin/proofjoin/workloads"
 )
 
@@ -136,7 +132,7 @@ func Default() *Spec {
 
 // Load reads and validates the workload file at path.
 func Load(path string) (*Spec, error) {
-	data, err := os.ReadFile(path)
+	data, err := configfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read workload file: %w", err)
 	}
@@ -149,16 +145,12 @@ func Load(path string) (*Spec, error) {
 
 // Parse decodes a workload file. An unknown, missing or out-of-range field is an error that names the field.
 func Parse(data []byte) (*Spec, error) {
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	var object json.RawMessage
-	if err := json.Unmarshal(data, &object); err != nil {
-		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
-			return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntaxError.Offset], []byte("\n")), err)
-		}
+	spec := new(Spec)
+	file, err := strictjson.Decode(data, configfile.MaxBytes, spec)
+	if err != nil {
 		return nil, err
 	}
-	spec := new(Spec)
-	if err := decodeObject(object, reflect.ValueOf(spec).Elem(), ""); err != nil {
+	if err := requireFields(file, reflect.TypeFor[Spec](), ""); err != nil {
 		return nil, err
 	}
 	if err := spec.validate(); err != nil {
@@ -167,32 +159,18 @@ func Parse(data []byte) (*Spec, error) {
 	return spec, nil
 }
 
-// decodeObject decodes a JSON object that has exactly the fields of the struct target.
-// prefix is the object's path in the file, followed by a dot unless it is empty.
-func decodeObject(data json.RawMessage, target reflect.Value, prefix string) error {
-	var members map[string]json.RawMessage
-	if err := json.Unmarshal(data, &members); err != nil {
-		return fmt.Errorf("%s* is %.40q, expected an object", prefix, data)
-	}
-	var missing error
-	for field, value := range target.Fields() {
-		name := field.Tag.Get("json")
-		member, found := members[name]
-		delete(members, name)
-		switch {
-		case !found || string(member) == "null":
-			missing = errors.Join(missing, fmt.Errorf("missing field %s%s", prefix, name))
-		case value.Kind() == reflect.Struct:
-			if err := decodeObject(member, value, prefix+name+"."); err != nil {
+// requireFields returns an error unless the object at path has every field of the struct objectType.
+func requireFields(file *strictjson.File, objectType reflect.Type, path string) error {
+	for field := range objectType.Fields() {
+		fieldPath := strictjson.JoinPath(path, field.Tag.Get("json"))
+		if !file.HasValue(fieldPath) {
+			return file.Errorf(fieldPath, "a value is required")
+		}
+		if field.Type.Kind() == reflect.Struct {
+			if err := requireFields(file, field.Type, fieldPath); err != nil {
 				return err
 			}
-		case json.Unmarshal(member, value.Addr().Interface()) != nil:
-			return fmt.Errorf("%s%s is %.40q, expected a value of type %s", prefix, name, member, field.Type)
 		}
 	}
-	if len(members) > 0 {
-		name := slices.Min(slices.Collect(maps.Keys(members)))
-		return errors.Join(fmt.Errorf("unknown field %q with value %.40q", prefix+name, members[name]), missing)
-	}
-	return missing
+	return nil
 }

@@ -35,21 +35,22 @@ func TestParseAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 
 func TestParseNamesFieldAndValue(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
-		{`"seed": 7321,`, ``, "missing field seed"},
-		{`"seed": 7321`, `"seed": null`, "missing field seed"},
+		{`"seed": 7321,`, ``, `field "seed": a value is required`},
+		{`"seed": 7321`, `"seed": null`, `field "seed": a value is required`},
 		{`"seed": 7321`, `"seed": 9007199254740992`, "seed is 9007199254740992"},
 		{`"seed": 7321,`, `"seed": 7321`, "line 4"},
-		{`"history_days"`, `"History_Days"`, `unknown field "dataset.History_Days" with value "180"`},
-		{`"user_count": 100000`, `"user_count": 1.5`, `dataset.user_count is "1.5"`},
+		{`"history_days"`, `"History_Days"`, `field "dataset.History_Days": unknown key`},
+		{`"user_count": 100000`, `"user_count": 1.5`, `field "dataset.user_count": found number 1.5`},
 		{`"user_count": 100000`, `"user_count": 0`, "dataset.user_count is 0"},
 		{`"moderation_count": 15000`, `"moderation_count": 1000001`, "dataset.moderation_count is 1000001"},
-		{`"exponent": 0.95, `, ``, "missing field dataset.liked_post_skew.exponent"},
+		{`"exponent": 0.95, `, ``, `field "dataset.liked_post_skew.exponent": a value is required`},
 		{`"median": 100`, `"median": 2801`, "dataset.post_text_bytes.median is 2801"},
 		{`"page_sizes": [100]`, `"page_sizes": []`, "reads.page_sizes is []"},
 		{`"page_sizes": [100]`, `"page_sizes": [101]`, "reads.page_sizes is [101]"},
 		{`"next_page_probability": 0.3`, `"next_page_probability": 1`, "reads.next_page_probability is 1"},
 		{`"unlike": 2`, `"unlike": -2`, "Unlike:-2"},
-		{`"profile_skew": {"exponent": 0.7, "offset_ratio": 0}`, `"profile_skew": 3`, `writes.profile_skew.* is "3"`},
+		{`"profile_skew": {"exponent": 0.7, "offset_ratio": 0}`, `"profile_skew": 3`, `field "writes.profile_skew": expected an object`},
+		{`"seed": 7321,`, `"seed": 1, "seed": 2,`, `line 3: field "seed": duplicate key`},
 		{`"post_count": 2`, `"post_count": 1001`, "viral.post_count is 1001"},
 	} {
 		_, err := Parse([]byte(strings.Replace(workloads.Social, test.original, test.replacement, 1)))

@@ -1,0 +1,66 @@
+// Package configfile reads the small files that a user names: settings, keys, schemas and queries.
+package configfile
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+)
+
+// MaxBytes bounds the memory that naming the wrong file can take. It holds the members.json of the
+// largest cluster. Most parsers have a lower limit of their own.
+const MaxBytes = 16 << 20
+
+// ErrUnknownVersion is wrapped by the error of DecodeVersioned for another version than the expected one.
+var ErrUnknownVersion = errors.New("unknown version")
+
+// Read returns the content of the file at path.
+func Read(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return ReadAll(file, path)
+}
+
+// ReadAll returns the rest of input, which an error calls name.
+func ReadAll(input io.Reader, name string) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(input, MaxBytes+1))
+	if len(data) > MaxBytes {
+		return nil, fmt.Errorf("%s exceeds %d bytes", name, MaxBytes)
+	}
+	return data, err
+}
+
+// DecodeVersioned decodes a JSON object, and ignores unknown keys. It checks the key "version" first,
+// because another version may have other fields.
+func DecodeVersioned(data []byte, version int, destination any) error {
+	var header struct {
+		Version int `json:"version"`
+	}
+	if err := json.Unmarshal(data, &header); err != nil {
+		return err
+	}
+	if header.Version != version {
+		return fmt.Errorf("format version is %d, expected %d: %w", header.Version, version, ErrUnknownVersion)
+	}
+	return json.Unmarshal(data, destination)
+}
+
+// LoadTLSConfig returns a client configuration that trusts the PEM certificates in the file at path.
+func LoadTLSConfig(path string) (*tls.Config, error) {
+	data, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
