@@ -70,7 +70,7 @@ func TestClusterUpServesAnImportAndStopsOnSIGTERM(t *testing.T) {
 
 	requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
 	requireCommandError(t, "no replica answered", "status", "--cluster", manifestPath)
-	requireContains(t, mustRunCommand(t, "check", "--dir", directory), "replica-0", "replica-3")
+	requireContains(t, mustRunCommand(t, "check", "--dir", directory), "replica-1", "replica-3")
 }
 
 func TestClusterInitRefusesBadArguments(t *testing.T) {
