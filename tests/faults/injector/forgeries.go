@@ -141,6 +141,21 @@ func refuseSubmittedWrites(*round) (lie, error) {
 	}}, nil
 }
 
+// replayWrites submits the writes of each request a second time: in reverse order, once
+// the first time has been acknowledged. A toggled like would then end with another state or time.
+func replayWrites(*round) (lie, error) {
+	return lie{path: api.WritePath, respond: func(body []byte, forward forwardFunc) ([]byte, error) {
+		var request api.WriteRequest
+		response, err := forward(api.WritePath, body)
+		if err = cmp.Or(err, request.Decode(body)); err != nil {
+			return nil, err
+		}
+		slices.Reverse(request.Writes)
+		_, err = forward(api.WritePath, request.Append(nil))
+		return response, err
+	}}, nil
+}
+
 // refuseQueries refuses every query with code, which must not end a call that another replica can answer.
 func refuseQueries(code api.Code) func(*round) (lie, error) {
 	return func(*round) (lie, error) {

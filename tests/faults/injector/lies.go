@@ -41,6 +41,7 @@ func getLies() map[string]injectFunc {
 		"lie-refused-write":   tellLie(0, refuseSubmittedWrites),
 		"lie-overloaded":      tellLie(time.Second, refuseQueries(api.Overloaded)),
 		"lie-bad-request":     tellLie(time.Second, refuseQueries(api.BadRequest)),
+		"lie-replayed-write":  tellLie(time.Second, replayWrites),
 		"lie-old-nonce":       tellLie(0, replayNonceResponse),
 		"lie-unsigned-write":  proposeUnsignedWrite,
 		"lie-two-blocks":      proposeTwoBlocks,

@@ -1,0 +1,84 @@
+# The history check
+
+## The problem
+
+Each part of the system had tests by its own author, against the faults that the author expected. The promises are about
+what a client sees, so the check had to know nothing else: it records calls, and judges them afterwards.
+
+All runs here are on a 32-vCPU AMD EPYC KVM guest that other jobs kept at a load of 25 to 90, unless a row says otherwise.
+
+## Design choices
+
+**Receipts order the history, so no search is needed.** A linearizability checker must guess the order of writes and the fate
+of each timed-out one. Here a receipt gives the height and position, and a failed call can be looked up until its outcome is
+proven. The model is then exact, and every answer is compared. The load generator's alternative, marking pages as uncertain
+after an unknown outcome, would have exempted the hot topics after the first partition. An outcome that stays unknown is a
+violation instead.
+
+**Receipts come from the system under test**, so they are checked too: against each other, against the heights seen before the
+write began, against every later answer, and against a scan of all documents at the start and the end. The scan is the only
+rule that sees a lost write that nobody read, or a write that nobody made.
+
+**A root's timestamp comes from the system as well.** Freshness is therefore also measured by the time since any client saw a
+greater height.
+
+**Clients that know one replica** do most of the finding. The ordinary SDK leaves a stale replica within 100 ms and a lying one for 30 s,
+so it hardly meets the fault. Each lie therefore also gets new clients until it has altered 8 responses, and a lie that alters nothing
+fails the run. An edited proof counts as altered only if it differs from the re-encoded honest one.
+
+**One-way partitions block by the side that dialed.** Blocking one direction of every TCP connection stops the TLS handshake, and
+soon is a two-way partition. Replicas send only on connections that they dial, so blocking those is the harder case.
+
+## Does it find anything?
+
+42 synthetic histories cover each rule and the nearest valid history. That does not show that the faults reach the checks, so
+eight bugs were compiled into the real system with `go build -overlay`, one at a time. All were found.
+
+| Bug | Faults | Violations |
+|---|---|---|
+| The proof's root is not compared | 9 lies | 130 answers, 4 durability, 4 receipts, 5 one history |
+| A pruned node reads as absent | 3 lies | 32 answers |
+| One signature fewer than a quorum suffices | 2 lies | 271 answers, 5 durability, 4 receipts, 26 one history |
+| Blocks' signatures are not checked | `lie-unsigned-write` | 29 answers, 1 durability |
+| The root's age is not checked | `lie-old-root` | 61 freshness |
+| The session's height is not checked | `partition-minority` | 52 session heights |
+| Writes supersede nothing | `kill`, `pause` | 1 write order |
+| The election timeout is 3.2 s | `kill` | 1 failover |
+
+The write order is the weakest: one violation in two faults. Promise 5 has only synthetic violations, because no small change
+lets a minority produce a receipt.
+
+## What it found
+
+No run of the unaltered system lost a write, accepted a wrong or stale answer, or lowered a session's height.
+
+1. **A full disk crashed the replica**, in each of the first two runs. Pebble treats a failed write of its manifest as fatal, in a
+   background goroutine. The existing test, which fills the disk with a file, had passed.
+   The check shrinks the file system to its usage. Storage now waits for space, and 6 of 6 passed.
+2. **Overload left 33%, 47%, 72% and 93% of the capacity**, or 62-67% for each CPU second. The refusals were bounded by the number
+   of connections, which the existing benchmark kept at 4,000 and an open loop does not. See [overload-control.md](overload-control.md).
+3. **The fix for that starved consensus.** Reads were now held for seconds, and 15,000 held connections took 450 MB of a 512 MiB
+   setting. The collector took 29% of the core, goodput was 59-84%, and one overloaded leader lost an election. The connection
+   limit now follows the memory setting.
+4. **The smallest memory setting, 64 MiB, did not work** with a million documents: 49 of 56 MB were live, the collector took 45% of
+   the CPU, and 86% of the calls failed at a machine load of 65 (0.04% at a load of 25, with kills only). The minimum is now 128 MiB.
+
+A wrong guess: at 128 MiB, the collector still ran about twice a second, so I reserved 64 MiB before sizing the cache. Side by
+side, that cut the collections from 58 to 23 in 37 s, but the extra misses raised a replica's CPU time from 18.5 to 19.5 s. It was
+not kept.
+
+## Timing needs spare capacity
+
+| Run on the loaded machine | Failed calls | Longest certificate gap | Longest time to a read |
+|---|---|---|---|
+| 1 million documents, 128 MiB, 2 processors, 300 writes/s | 37% | 11.3 s | 22 s |
+| The same with 1 processor and 1,500 writes/s | 90% | 9.2 s | 19 s |
+
+Every safety rule held in both. The leader paces blocks by the fastest quorum. A replica that restarts with a cold cache and no
+spare CPU then stays behind although it serves, and when the next fault makes it part of the quorum, certificates wait for it.
+
+## Mistakes of the check itself
+
+- Looking up each failed write in its own goroutine took 20 GB when 10,000 writes/s exceeded the capacity. Lookups are now limited to 256.
+- The overload first required three times the capacity to be sent. A replica that holds connections makes that impossible, so
+  a request that finds all 15,000 in use now counts as failed. The goodput limit is unchanged.
