@@ -63,7 +63,7 @@ func (r Result) countNewDocumentBytes() (byteCounts [maxNodeCount]int) {
 	e := r.executor
 	var isCounted [maxNodeCount]bool
 	for _, first := range e.plan.nodes {
-		if isCounted[first.number] {
+		if isCounted[first.number] || first.isExclusion {
 			continue
 		}
 		rowCount := 0
