@@ -1,0 +1,87 @@
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { ProofjoinError } from "../errors.js";
+import { readWriteResult, type SignedWrite, type WriteResult } from "../write/write.js";
+import { startRequest, startRootRequest } from "./api.js";
+import type { Connection } from "./connection.js";
+import type { Deadline } from "./deadline.js";
+import { DEFAULT_MAX_AGE_MS } from "./options.js";
+
+/** How long a write waits for others to share its request. A block takes far longer. */
+const BATCH_DELAY_MS = 5;
+const MAX_BATCH_COUNT = 1024;
+const MAX_BATCH_BYTES = 1 << 20;
+
+interface Submission {
+  readonly write: SignedWrite;
+  readonly resolve: (result: WriteResult) => void;
+  readonly reject: (error: unknown) => void;
+}
+
+/** Coalesces the writes of all sessions into requests, which share one certificate and one proof. */
+export class WriteBatcher {
+  private batch: Submission[] = [];
+  private batchBytes = 0;
+  private timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(private readonly connection: Connection) {}
+
+  /** Resolves to a result that is not pending. If it rejects, the outcome is unknown. */
+  send(write: SignedWrite): Promise<WriteResult> {
+    return new Promise((resolve, reject) => {
+      this.batch.push({ write, resolve, reject });
+      this.batchBytes += write.bytes.length;
+      if (this.batch.length >= MAX_BATCH_COUNT || this.batchBytes >= MAX_BATCH_BYTES) this.flush();
+      else this.timer ??= setTimeout(this.flush.bind(this), BATCH_DELAY_MS);
+    });
+  }
+
+  /** Returns the result of a write, under a root that is fresh if the result is pending. */
+  fetchResult(writeId: string, deadline: Deadline): Promise<WriteResult> {
+    const { connection } = this;
+    const prepare = () => {
+      const known = connection.trust.newest;
+      const verify = async (body: Uint8Array) => {
+        const { header, proof } = await connection.verifyResponse(body, known);
+        const result = readWriteResult(proof, header, writeId);
+        if (result.status === "pending") await connection.checkFreshness(header, DEFAULT_MAX_AGE_MS, deadline);
+        return result;
+      };
+      const request = startRootRequest({ knownHeight: known?.height ?? 0 }).writeList([hexToBytes(writeId)]);
+      return { body: request.finish(), verify };
+    };
+    return connection.readPool.call({ path: "/v1/results", prepare, onFailure: connection.createClockWatcher() }, deadline);
+  }
+
+  private flush(): void {
+    const unfinished = new Set(this.batch);
+    clearTimeout(this.timer);
+    this.batch = [];
+    this.batchBytes = 0;
+    this.timer = undefined;
+    const request = { path: "/v1/write", prepare: () => this.prepareAttempt(unfinished) };
+    this.connection
+      .runWithDeadline({}, (deadline) => this.connection.writePool.call(request, deadline))
+      .catch((error: unknown) => {
+        for (const { reject } of unfinished) reject(error);
+      });
+  }
+
+  /** A result or an expiry is final under any certified header, so there is no freshness check. */
+  private prepareAttempt(unfinished: Set<Submission>) {
+    const { connection } = this;
+    const sent = [...unfinished];
+    const known = connection.trust.newest;
+    const verify = async (body: Uint8Array) => {
+      const { header, proof } = await connection.verifyResponse(body, known);
+      connection.time.observeTimestamp(header.timestamp);
+      for (const submission of sent) {
+        const result = readWriteResult(proof, header, submission.write.writeId);
+        if (result.status !== "pending" && unfinished.delete(submission)) submission.resolve(result);
+      }
+      if (unfinished.size > 0)
+        throw new ProofjoinError("unavailable", `${unfinished.size} writes are still pending at height ${header.height}`);
+    };
+    const request = startRequest().writeUvarint(known?.height ?? 0);
+    return { body: request.writeList(sent.map(({ write }) => write.bytes)).finish(), verify };
+  }
+}

@@ -1,0 +1,59 @@
+/** The end of a call: a timeout, or the abort of its signal. `dispose` releases its timer. */
+export class Deadline {
+  /** Resolves, and never rejects, when the call has to end. */
+  readonly expiry: Promise<undefined>;
+  isExpired = false;
+  readonly expire: () => void;
+  readonly dispose: () => void;
+
+  constructor(timeoutMs: number | undefined, signal: AbortSignal | undefined) {
+    let resolveExpiry: (value: undefined) => void;
+    this.expiry = new Promise((resolve) => (resolveExpiry = resolve));
+    const expire = () => {
+      this.isExpired = true;
+      resolveExpiry(undefined);
+    };
+    this.expire = expire;
+    const timer = timeoutMs === undefined ? undefined : setTimeout(expire, timeoutMs);
+    signal?.addEventListener("abort", expire);
+    if (signal?.aborted) expire();
+    this.dispose = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", expire);
+    };
+  }
+
+  /** Returns the result of `promise`, or undefined once the deadline expires or `delayMs` has passed. */
+  async race<T>(promise: Promise<T> | undefined, delayMs?: number): Promise<T | undefined> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const delay = new Promise<undefined>((resolve) => {
+      if (delayMs !== undefined) timer = setTimeout(resolve, delayMs, undefined);
+    });
+    try {
+      return await Promise.race([promise ?? delay, delay, this.expiry]);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}
+
+/** Runs a function on behalf of all the calls that need it, one run at a time. */
+export class SharedTask {
+  private current: Promise<unknown> | undefined;
+  private notBefore = 0;
+
+  constructor(
+    private readonly intervalMs: number,
+    private readonly run: (delayMs: number) => Promise<void>,
+  ) {}
+
+  /** Joins the run in progress, or starts one `intervalMs` after the last. Resolves to its error, if any. */
+  start(): Promise<unknown> {
+    return (this.current ??= this.run(Math.max(0, this.notBefore - performance.now()))
+      .catch((error: unknown) => error)
+      .finally(() => {
+        this.current = undefined;
+        this.notBefore = performance.now() + this.intervalMs;
+      }));
+  }
+}

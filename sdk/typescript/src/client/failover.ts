@@ -1,0 +1,228 @@
+import { type ErrorCode, getMessage, OverloadedError, ProofjoinError } from "../errors.js";
+import { decodeRefusal } from "./api.js";
+import type { Deadline } from "./deadline.js";
+
+/** The part of `fetch` that the SDK uses. */
+export type Fetch = (
+  url: string,
+  init: { method: "POST"; body: Uint8Array<ArrayBuffer>; signal: AbortSignal; redirect: "error" },
+) => Promise<{ readonly status: number; readonly headers: { get(name: string): string | null }; arrayBuffer(): Promise<ArrayBuffer> }>;
+
+export interface PoolOptions {
+  /** In the order of preference. */
+  readonly endpoints: readonly string[];
+  readonly fetch: Fetch;
+  readonly maxAttempts: number;
+  readonly minHedgeDelayMs: number;
+  readonly onFailure: ((endpoint: string, error: ProofjoinError) => void) | undefined;
+}
+
+export interface PoolRequest<T> {
+  readonly path: string;
+  /** Called for each attempt. `verify` throws a `ProofjoinError` to have the call try again. */
+  prepare(): { body: Uint8Array; verify: (body: Uint8Array, endpoint: string) => Promise<T> };
+  readonly preferredEndpoint?: string | undefined;
+  readonly onFailure?: ((error: ProofjoinError) => void) | undefined;
+}
+
+/** A failed attempt that is not its endpoint's fault, and so is repeated at once. */
+export class OutdatedError extends ProofjoinError {}
+
+/** Carries an error that no other replica can change out of `verify`, and ends the call. */
+export class FinalError extends Error {
+  constructor(readonly error: ProofjoinError) {
+    super(error.message);
+  }
+}
+
+const MAX_RESPONSE_BYTES = 64 << 20;
+const INITIAL_LATENCY_MS = 150;
+const MAX_HEDGE_DELAY_MS = 2000;
+const MIN_BACKOFF_MS = 20;
+const MAX_BACKOFF_MS = 1000;
+const MAX_PENALTY_FACTOR = 16;
+const UNAVAILABLE_PENALTY_MS = 250;
+const PENALTIES_MS: Partial<Record<ErrorCode, number>> = { invalid_proof: 30_000, unavailable: UNAVAILABLE_PENALTY_MS };
+const DEFAULT_PENALTY_MS = 100;
+/** A call fails with the error of the last class in this list that one of its attempts had. */
+const CLASSES_BY_PRECEDENCE: readonly ErrorCode[] = [
+  "unavailable",
+  "stale_root",
+  "not_retained",
+  "invalid_request",
+  "upgrade_required",
+  "invalid_proof",
+];
+const FINAL_REFUSALS: readonly ErrorCode[] = ["invalid_request", "upgrade_required", "not_retained"];
+
+class Endpoint {
+  avoidedUntil = 0;
+  failureCount = 0;
+  /** A load balancer that hashes the route keeps the client on one replica until that fails. */
+  route = drawRoute();
+
+  constructor(readonly url: string) {}
+
+  penalize(durationMs: number): void {
+    const factor = Math.min(2 ** this.failureCount++, MAX_PENALTY_FACTOR);
+    this.avoidedUntil = Math.max(this.avoidedUntil, performance.now() + durationMs * factor);
+    this.route = drawRoute();
+  }
+}
+
+/** `error` of a reply is a network error or a refusal. */
+type Reply<T> = { attempt: Attempt<T> } & ({ body: Uint8Array } | { error: ProofjoinError });
+
+interface Attempt<T> {
+  readonly endpoint: Endpoint;
+  readonly controller: AbortController;
+  readonly verify: (body: Uint8Array, endpoint: string) => Promise<T>;
+}
+
+/** Sends each call to one endpoint while that works, and retries and hedges across the others. */
+export class EndpointPool {
+  readonly endpoints: readonly Endpoint[];
+  /** The endpoint that gave the last verified answer. */
+  current: Endpoint | undefined;
+  latencyMs = INITIAL_LATENCY_MS;
+
+  constructor(readonly options: PoolOptions) {
+    this.endpoints = options.endpoints.map((url) => new Endpoint(url));
+  }
+
+  async call<T>(request: PoolRequest<T>, deadline: Deadline): Promise<T> {
+    const call = new Call(this, request);
+    try {
+      return await call.run(deadline);
+    } finally {
+      call.abortAttempts();
+    }
+  }
+
+  async send<T>(attempt: Attempt<T>, path: string, route: string, body: Uint8Array): Promise<Reply<T>> {
+    const { fetch } = this.options;
+    const startTime = performance.now();
+    try {
+      const init = { method: "POST", body: body as Uint8Array<ArrayBuffer>, signal: attempt.controller.signal, redirect: "error" } as const;
+      const response = await fetch(`${attempt.endpoint.url}${path}?route=${route}`, init);
+      checkResponseLength(Number(response.headers.get("content-length")));
+      const received = new Uint8Array(await response.arrayBuffer());
+      checkResponseLength(received.length);
+      if (response.status !== 200) return { attempt, error: decodeRefusal(response.status, received) };
+      this.latencyMs += (performance.now() - startTime - this.latencyMs) / 8;
+      return { attempt, body: received };
+    } catch (error) {
+      attempt.controller.abort();
+      return { attempt, error: new ProofjoinError("unavailable", `${attempt.endpoint.url}: ${getMessage(error)}`, { cause: error }) };
+    }
+  }
+}
+
+/** The attempts of one call. Replies are verified one at a time. */
+class Call<T> {
+  private readonly inFlight = new Map<Attempt<T>, Promise<Reply<T>>>();
+  private readonly refusers: Endpoint[] = [];
+  private attemptCount = 0;
+  private backoffMs = MIN_BACKOFF_MS;
+  private worstError: ProofjoinError | undefined;
+
+  constructor(
+    private readonly pool: EndpointPool,
+    private readonly request: PoolRequest<T>,
+  ) {}
+
+  async run(deadline: Deadline): Promise<T> {
+    const { maxAttempts, minHedgeDelayMs } = this.pool.options;
+    let hedgeDelayMs = Math.max(minHedgeDelayMs, 3 * this.pool.latencyMs);
+    let nextAttemptTime = 0;
+    while (!deadline.isExpired && !this.isRefused()) {
+      if (this.attemptCount < maxAttempts && performance.now() >= nextAttemptTime) {
+        if (this.inFlight.size > 0) hedgeDelayMs = Math.max(hedgeDelayMs, Math.min(2 * hedgeDelayMs, MAX_HEDGE_DELAY_MS));
+        this.startAttempt();
+        nextAttemptTime = performance.now() + hedgeDelayMs;
+      }
+      const mayAttempt = this.attemptCount < maxAttempts;
+      if (!mayAttempt && this.inFlight.size === 0) break;
+      const reply = await deadline.race(Promise.race(this.inFlight.values()), mayAttempt ? nextAttemptTime - performance.now() : undefined);
+      if (!reply) continue;
+      this.inFlight.delete(reply.attempt);
+      const { endpoint, verify } = reply.attempt;
+      try {
+        if ("error" in reply) throw reply.error;
+        return this.recordSuccess(endpoint, await verify(reply.body, endpoint.url));
+      } catch (error) {
+        if (error instanceof FinalError) throw error.error;
+        if (!(error instanceof ProofjoinError)) throw error;
+        nextAttemptTime = performance.now() + this.recordFailure(endpoint, error, "error" in reply);
+      }
+    }
+    throw this.worstError ?? new ProofjoinError("unavailable", "no replica answered before the call timed out or was aborted");
+  }
+
+  abortAttempts(): void {
+    for (const { controller } of this.inFlight.keys()) controller.abort();
+  }
+
+  private startAttempt(): void {
+    const endpoint = this.chooseEndpoint();
+    const { body, verify } = this.request.prepare();
+    const attempt = { endpoint, verify, controller: new AbortController() };
+    const route = this.inFlight.size > 0 ? drawRoute() : endpoint.route;
+    this.attemptCount++;
+    this.inFlight.set(attempt, this.pool.send(attempt, this.request.path, route, body));
+  }
+
+  /** Prefers an endpoint without an attempt of this call, then a healthy one, then the one in use. */
+  private chooseEndpoint(): Endpoint {
+    const { endpoints, current } = this.pool;
+    const preferred = endpoints.find(({ url }) => url === this.request.preferredEndpoint);
+    if (preferred && this.attemptCount % 2 === 0) return preferred;
+    const busy = [...this.inFlight.keys()].map(({ endpoint }) => endpoint);
+    const idle = endpoints.filter((endpoint) => !busy.includes(endpoint));
+    const now = performance.now();
+    const getRank = (endpoint: Endpoint) => {
+      if (endpoint.avoidedUntil > now) return endpoint.avoidedUntil;
+      return endpoint === current ? -Infinity : -1 / (1 + endpoint.failureCount);
+    };
+    return (idle.length > 0 ? idle : endpoints).reduce((best, endpoint) => (getRank(endpoint) < getRank(best) ? endpoint : best));
+  }
+
+  private recordSuccess(endpoint: Endpoint, result: T): T {
+    for (const loser of this.inFlight.keys()) loser.endpoint.penalize(UNAVAILABLE_PENALTY_MS);
+    endpoint.failureCount = endpoint.avoidedUntil = 0;
+    this.pool.current = endpoint;
+    return result;
+  }
+
+  /** Returns the delay before the next attempt. */
+  private recordFailure(endpoint: Endpoint, error: ProofjoinError, isRefusal: boolean): number {
+    const getPrecedence = ({ code }: ProofjoinError) => CLASSES_BY_PRECEDENCE.indexOf(code);
+    if (!this.worstError || getPrecedence(error) >= getPrecedence(this.worstError)) this.worstError = error;
+    if (error instanceof OutdatedError) return 0;
+    if (isRefusal && FINAL_REFUSALS.includes(error.code)) this.refusers.push(endpoint);
+    endpoint.penalize(PENALTIES_MS[error.code] ?? DEFAULT_PENALTY_MS);
+    if (this.pool.current === endpoint) this.pool.current = undefined;
+    this.pool.options.onFailure?.(endpoint.url, error);
+    this.request.onFailure?.(error);
+    const now = performance.now();
+    const isFirstRound = this.attemptCount < this.pool.endpoints.length;
+    if (isFirstRound && this.pool.endpoints.some(({ avoidedUntil }) => avoidedUntil <= now)) return 0;
+    const delayMs = this.backoffMs * (0.5 + Math.random() / 2);
+    this.backoffMs = Math.min((error instanceof OverloadedError ? 4 : 2) * this.backoffMs, MAX_BACKOFF_MS);
+    return delayMs;
+  }
+
+  /** A refusal is not signed, so it takes three, from a majority of the endpoints or from eight. */
+  private isRefused(): boolean {
+    const endpointCount = new Set(this.refusers).size;
+    return this.refusers.length >= 3 && (2 * endpointCount > this.pool.endpoints.length || endpointCount >= 8);
+  }
+}
+
+function checkResponseLength(length: number): void {
+  if (length > MAX_RESPONSE_BYTES) throw new RangeError(`the response has ${length} bytes, expected at most ${MAX_RESPONSE_BYTES}`);
+}
+
+function drawRoute(): string {
+  return Math.floor(Math.random() * 2 ** 32).toString(16);
+}

@@ -1,0 +1,71 @@
+import type { CryptoProvider } from "../crypto.js";
+import { type ProofjoinError, rejectRequest } from "../errors.js";
+import type { Fetch } from "./failover.js";
+import type { Clock } from "./freshness.js";
+
+export interface ClientOptions {
+  /** Replaces the base URLs of `cluster.json`, with those of load balancers, for example. */
+  readonly endpoints?: readonly string[];
+  /** `random`, the default, spreads clients over the endpoints. `listed` tries the first one first. */
+  readonly endpointOrder?: "random" | "listed";
+  /** The freshness bound of new sessions. The default is 5,000. */
+  readonly maxAgeMs?: number;
+  /** The limit of each call, retries included. The default is 10,000. */
+  readonly timeoutMs?: number;
+  /** Limits the HTTP requests of one call. 1 disables retries and hedges. */
+  readonly maxAttempts?: number;
+  /** The time until a signed write expires. The default is 30,000, and the maximum 40,000. */
+  readonly writeLifetimeMs?: number;
+  /**
+   * Makes the first answer wait for a nonce exchange. Without it, a client whose clock is slow by d can be
+   * given roots that are d too old, until it sees a current one. It is off because it costs a block and a
+   * pairing. Turn it on where the clock may be wrong and the first answer matters. See journal/client-clock.md.
+   */
+  readonly distrustWallClock?: boolean;
+  /**
+   * Asks for the newest verified root for as long as it is within the freshness bound. It is on by default,
+   * because each new root costs a pairing. See journal/typescript-verifier.md.
+   */
+  readonly preferVerifiedRoot?: boolean;
+  /** The text of `Session.fetchSchema` that the app has stored. The first response omits it if its hash matches. */
+  readonly expectedSchema?: string;
+  readonly crypto?: Partial<CryptoProvider>;
+  readonly fetch?: Fetch;
+  /** Replaces the system's clocks in decisions about freshness and expiry, but not in timeouts. */
+  readonly clock?: Clock;
+  /** Called for each failed attempt, also if a retry hides it. */
+  readonly onFailure?: (endpoint: string, error: ProofjoinError) => void;
+}
+
+export interface CallOptions {
+  /** Ends the call early. It then fails as it does on a timeout. */
+  readonly signal?: AbortSignal;
+}
+
+export const DEFAULT_MAX_AGE_MS = 5000;
+/** The largest delay that `setTimeout` accepts. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+export function resolveLimits(options: ClientOptions) {
+  return {
+    maxAgeMs: checkPositive("maxAgeMs", options.maxAgeMs ?? DEFAULT_MAX_AGE_MS),
+    timeoutMs: checkPositive("timeoutMs", options.timeoutMs ?? 10_000, MAX_TIMEOUT_MS),
+    maxAttempts: checkPositive("maxAttempts", options.maxAttempts ?? Infinity),
+    writeLifetimeMs: checkPositive("writeLifetimeMs", options.writeLifetimeMs ?? 30_000, 40_000),
+  };
+}
+
+export function checkPositive(name: string, value: number, maximum = Infinity): number {
+  return value > 0 && value <= maximum ? value : rejectRequest(`${name} is ${value}, expected more than 0 and at most ${maximum}`);
+}
+
+export function resolveEndpoints(urls: readonly string[], order: ClientOptions["endpointOrder"]): string[] {
+  if (urls.length === 0) rejectRequest("there are no endpoints in cluster.json or in the options");
+  const endpoints = urls.map((url) => ({
+    url: /^https?:\/\/[^/?#\s]+[^?#\s]*$/i.test(url)
+      ? url.replace(/\/$/, "")
+      : rejectRequest(`endpoint ${JSON.stringify(url)} is not an HTTP base URL`),
+    rank: order === "listed" ? 0 : Math.random(),
+  }));
+  return endpoints.sort((left, right) => left.rank - right.rank).map(({ url }) => url);
+}

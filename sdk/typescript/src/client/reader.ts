@@ -1,0 +1,225 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { areBytesEqual, decodeUtf8, encodeUtf8 } from "../bytes.js";
+import { hasErrorCode, ProofjoinError, rejectProof } from "../errors.js";
+import { executeQuery } from "../query/executor.js";
+import type { Query } from "../query/query.js";
+import { decodeAnswer, type DecodedAnswer } from "../query/result.js";
+import type { Proof } from "../verifier/proof.js";
+import { Schema } from "../verifier/schema.js";
+import { getPart } from "../verifier/tree.js";
+import { encodeQueryRequest, type RootSelector } from "./api.js";
+import type { Connection } from "./connection.js";
+import type { Deadline } from "./deadline.js";
+import { FinalError, OutdatedError } from "./failover.js";
+import type { CertifiedHeader } from "./trust.js";
+
+/** The part of the freshness bound that a request reserves for the way back. */
+const TRANSIT_MARGIN = 0.05;
+
+/** How an answer was proven. */
+export interface ProofInfo {
+  readonly height: number;
+  readonly rootTime: Date;
+  /** The age of the root at delivery, by the client's estimate of cluster time. */
+  readonly rootAgeMs: number;
+  /** In hexadecimal. */
+  readonly stateRoot: string;
+  readonly signerCount: number;
+  readonly voterCount: number;
+  readonly responseBytes: number;
+  /** `responseBytes` minus the bytes of the distinct documents in the answer. */
+  readonly proofBytes: number;
+  /** Covers the certificate, if it was new, the hashes, the query's execution and the decoding of its rows. */
+  readonly verificationMs: number;
+  /** The base URL that answered. */
+  readonly endpoint: string;
+}
+
+/** The part of one tree that a proof opens. */
+export interface TreeOutline {
+  readonly name: string;
+  readonly byteCount: number;
+  /** The leaves and pruned subtrees in key order. Their depths determine the tree's shape. */
+  readonly terminals: readonly { readonly depth: number; readonly isPruned: boolean }[];
+}
+
+/** A verified answer. */
+export interface QueryResult<Page> extends DecodedAnswer<Page>, ProofInfo {
+  readonly describeProof: () => TreeOutline[];
+}
+
+/** Accepts any root within `maxAgeMs` and at or above `session.height`, which it raises. */
+export interface FreshScope {
+  readonly session: { height: number };
+  readonly maxAgeMs: number;
+  readonly isLease?: boolean;
+}
+
+/** Accepts the root at `height`, whose header it records. */
+export interface HeightScope {
+  readonly height: number;
+  readonly leaseEndpoint?: string;
+  header?: CertifiedHeader;
+}
+
+export type ReadScope = FreshScope | HeightScope;
+
+export interface VerifiedRead<T> {
+  readonly value: T;
+  readonly header: CertifiedHeader;
+  readonly proof: Proof;
+  readonly endpoint: string;
+  readonly responseBytes: number;
+  readonly verificationMs: number;
+}
+
+/** Sends queries and takes the steps of docs/spec/http.md, "Query". */
+export class QueryReader {
+  /** The proven schema of the greatest height. */
+  private cached: { readonly schema: Schema; readonly height: number } | undefined;
+  private readonly expected: Schema | undefined;
+
+  constructor(private readonly connection: Connection) {
+    const json = connection.options.expectedSchema;
+    this.expected = json === undefined ? undefined : new Schema(json, connection.crypto.sha256(encodeUtf8(json)));
+  }
+
+  async runQuery<Page>(scope: ReadScope, query: Query<Page>, deadline: Deadline): Promise<QueryResult<Page>> {
+    const validate = (schema: Schema) => query.createBinding(schema);
+    const isValidated = this.cached !== undefined;
+    if (isValidated) await this.useSchema(scope, deadline, validate);
+    try {
+      const read = await this.read(scope, query, deadline, (schema, proof) => {
+        const binding = query.createBinding(schema);
+        return decodeAnswer(binding, executeQuery(binding, proof)) as DecodedAnswer<Page>;
+      });
+      return this.createResult(read);
+    } catch (error) {
+      // The proven schema gives an error that does not depend on the replicas' word.
+      if (!isValidated && hasErrorCode(error, "invalid_request")) await this.useSchema(scope, deadline, validate);
+      throw error;
+    }
+  }
+
+  readSchema(scope: ReadScope, deadline: Deadline): Promise<VerifiedRead<Schema>> {
+    return this.read(scope, undefined, deadline, (schema) => schema);
+  }
+
+  /** Calls `use` with the cached schema or, if that may predate a schema change, with that of a root in `scope`. */
+  async useSchema<T>(scope: ReadScope, deadline: Deadline, use: (schema: Schema) => T): Promise<T> {
+    try {
+      if (this.cached) return use(this.cached.schema);
+    } catch (error) {
+      if (!hasErrorCode(error, "invalid_request")) throw error;
+    }
+    return use((await this.readSchema(scope, deadline)).value);
+  }
+
+  private async read<T>(
+    scope: ReadScope,
+    query: Query<unknown> | undefined,
+    deadline: Deadline,
+    execute: (schema: Schema, proof: Proof) => T,
+  ): Promise<VerifiedRead<T>> {
+    const { connection } = this;
+    const isFresh = "session" in scope;
+    if (isFresh && connection.options.distrustWallClock && !connection.time.isSynchronized) {
+      const error = await connection.synchronizeClock(deadline);
+      if (error) throw error;
+    }
+    const encoded = query?.encode();
+    const prepare = () => {
+      const known = isFresh ? connection.trust.newest : scope.header;
+      const named = this.cached?.schema ?? this.expected;
+      // A request for the schema alone is there to learn something new, so it takes the newest root.
+      const root = this.selectRoot(scope, known, query !== undefined);
+      const verify = async (body: Uint8Array, endpoint: string) => {
+        const startTime = performance.now();
+        const { header, proof } = await connection.verifyResponse(body, known);
+        let value: T;
+        try {
+          value = execute(this.resolveSchema(proof, named, header.height), proof);
+        } catch (error) {
+          if (hasErrorCode(error, "invalid_proof") || !(error instanceof ProofjoinError)) throw error;
+          // A certified schema or certified data refuses the query, which counts only under an acceptable root.
+          await this.acceptHeader(scope, root, header, deadline);
+          throw new FinalError(error);
+        }
+        const verificationMs = performance.now() - startTime;
+        await this.acceptHeader(scope, root, header, deadline);
+        return { value, header, proof, endpoint, responseBytes: body.length, verificationMs };
+      };
+      return { body: encodeQueryRequest(root, named?.hash, encoded), verify };
+    };
+    const options = isFresh ? { onFailure: connection.createClockWatcher() } : { preferredEndpoint: scope.leaseEndpoint };
+    return connection.readPool.call({ path: "/v1/query", prepare, ...options }, deadline);
+  }
+
+  private selectRoot(scope: ReadScope, known: CertifiedHeader | undefined, mayPreferKnown: boolean): RootSelector {
+    const knownHeight = known?.height ?? 0;
+    if (!("session" in scope)) return { knownHeight, height: scope.height, isLease: scope.leaseEndpoint !== undefined };
+    return {
+      knownHeight,
+      prefersKnown: mayPreferKnown && (this.connection.options.preferVerifiedRoot ?? true),
+      isLease: scope.isLease ?? false,
+      minHeight: scope.session.height,
+      minTimestamp: this.connection.time.estimateTime() - 1000 * scope.maxAgeMs * (1 - TRANSIT_MARGIN),
+    };
+  }
+
+  private resolveSchema(proof: Proof, named: Schema | undefined, height: number): Schema {
+    const { sha256 } = this.connection.crypto;
+    const leaf = proof.getTree("$schema").lookup("s", 0) ?? rejectProof("the state has no schema");
+    const hash = leaf.parts[0]?.hash ?? sha256(getPart(leaf, 0));
+    const known = [this.cached?.schema, named].find((candidate) => candidate && areBytesEqual(candidate.hash, hash));
+    const schema = known ?? new Schema(decodeUtf8(getPart(leaf, 0)), Uint8Array.from(hash));
+    if (height > (this.cached?.height ?? 0)) this.cached = { schema, height };
+    return schema;
+  }
+
+  /** The last step of a read, so that a response that fails any check leaves the session as it was. */
+  private async acceptHeader(scope: ReadScope, root: RootSelector, header: CertifiedHeader, deadline: Deadline): Promise<void> {
+    const { height } = header;
+    if (!("session" in scope)) {
+      if (height !== scope.height) rejectProof(`the answer is at height ${height}, expected ${scope.height}`);
+      scope.header = header;
+      return;
+    }
+    if (height < (root.minHeight ?? 0))
+      throw new ProofjoinError("stale_root", `its height is ${height}, expected at least ${root.minHeight ?? 0}`);
+    await this.connection.checkFreshness(header, scope.maxAgeMs, deadline);
+    const { session } = scope;
+    if (height < session.height)
+      throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${height} to ${session.height}`);
+    session.height = height;
+  }
+
+  private createResult<Page>({
+    value,
+    header,
+    proof,
+    endpoint,
+    responseBytes,
+    verificationMs,
+  }: VerifiedRead<DecodedAnswer<Page>>): QueryResult<Page> {
+    return {
+      ...value,
+      height: header.height,
+      rootTime: new Date(header.timestamp / 1000),
+      rootAgeMs: (this.connection.time.estimateTime() - header.timestamp) / 1000,
+      stateRoot: bytesToHex(header.stateRoot),
+      signerCount: header.signerCount,
+      voterCount: header.voterCount,
+      responseBytes,
+      proofBytes: responseBytes - value.documentBytes,
+      verificationMs,
+      endpoint,
+      describeProof: () =>
+        [...proof.trees.values()].map(({ name, byteCount, terminals }) => ({
+          name,
+          byteCount,
+          terminals: terminals.map(({ depth, parts }) => ({ depth, isPruned: !parts })),
+        })),
+    };
+  }
+}

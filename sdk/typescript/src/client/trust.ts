@@ -1,0 +1,102 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { areBytesEqual, bytesToBinary, Reader } from "../bytes.js";
+import type { CryptoProvider } from "../crypto.js";
+import { checkVersion, ProofjoinError, rejectRequest } from "../errors.js";
+import {
+  advanceEpoch,
+  checkSignerSet,
+  type Header,
+  readCertificate,
+  type SignerSet,
+  verifyCertificate,
+  type Voter,
+} from "../verifier/certificate.js";
+import { isObject } from "../verifier/json.js";
+import { decodeHex } from "../write/key.js";
+
+/** The content of `cluster.json`, the one input that a client trusts. */
+export interface ClusterManifest extends SignerSet {
+  readonly version: number;
+  readonly cluster_id: string;
+  readonly endpoints?: readonly string[] | null;
+}
+
+/** A header with a valid certificate. */
+export interface CertifiedHeader extends Header {
+  readonly signerCount: number;
+  readonly voterCount: number;
+}
+
+const HEADER_CACHE_SIZE = 64;
+
+/** Checks a `cluster.json`, or the signer set of a saved session. `name` starts an error message. */
+export function normalizeManifest(input: unknown, name: string): ClusterManifest {
+  if (!isObject(input)) rejectRequest(`${name} is not a JSON object`);
+  checkVersion(name, input.version);
+  const manifest = input as unknown as ClusterManifest;
+  if (!Array.isArray(input.voters) || !input.voters.every((voter) => isObject(voter) && typeof voter.public_key === "string")) {
+    rejectRequest(`${name}: voters is not a list of objects with a public_key`);
+  }
+  const voters = manifest.voters.map((voter): Voter => ({ ...voter, public_key: voter.public_key.toLowerCase() }));
+  const clusterId = bytesToHex(decodeHex(input.cluster_id, 32, `${name}: cluster_id`));
+  const normalized = { ...manifest, cluster_id: clusterId, voters: voters.sort((left, right) => left.replica - right.replica) };
+  checkSignerSet(normalized, (message) => rejectRequest(`${name}: ${message}`));
+  return normalized;
+}
+
+/** The newest signer set and the headers that have been verified. */
+export class TrustStore {
+  signers: SignerSet;
+  newest: CertifiedHeader | undefined;
+  /** By height, in the order of verification. */
+  private readonly headers = new Map<number, CertifiedHeader>();
+  /** By certificate, so that concurrent calls share an asynchronous signature check. */
+  private readonly verifications = new Map<string, Promise<void>>();
+
+  constructor(
+    readonly manifest: ClusterManifest,
+    private readonly crypto: CryptoProvider,
+    private readonly onLaterEpoch: () => void,
+  ) {
+    this.signers = manifest;
+  }
+
+  async verifyCertificate(data: Uint8Array): Promise<CertifiedHeader> {
+    const reader = new Reader(data, "certificate");
+    const certificate = readCertificate(reader);
+    reader.finish();
+    const { height, epoch, bytes } = certificate.header;
+    const cached = this.headers.get(height);
+    if (cached && areBytesEqual(cached.bytes, bytes)) return cached;
+    const { signers } = this;
+    // The later epoch is an unverified claim, so the call retries instead of waiting for transitions.
+    if (epoch > signers.epoch) this.onLaterEpoch();
+    if (epoch !== signers.epoch)
+      throw new ProofjoinError("stale_root", `the header is of epoch ${epoch}, and the client of epoch ${signers.epoch}`);
+    const key = bytesToBinary(data);
+    const verification = this.verifications.get(key) ?? verifyCertificate(certificate, this.manifest.cluster_id, signers, this.crypto);
+    this.verifications.set(key, verification);
+    await verification.finally(() => this.verifications.delete(key));
+    const header = { ...certificate.header, signerCount: certificate.positions.length, voterCount: signers.voters.length };
+    this.headers.set(height, header);
+    if (this.headers.size > HEADER_CACHE_SIZE) this.headers.delete(this.headers.keys().next().value as number);
+    if (epoch === this.signers.epoch && height > (this.newest?.height ?? 0)) this.newest = header;
+    return header;
+  }
+
+  /** Advances from `signers` along `transitions`, and keeps a valid prefix. */
+  async followTransitions(signers: SignerSet, transitions: readonly Uint8Array[]): Promise<void> {
+    for (const transition of transitions) {
+      signers = await advanceEpoch(transition, this.manifest.cluster_id, signers, this.crypto);
+      this.adoptSigners(signers);
+    }
+  }
+
+  /** Forgets the headers of earlier epochs, so that no later request names one as known. */
+  adoptSigners(signers: SignerSet): void {
+    if (signers.epoch <= this.signers.epoch) return;
+    this.signers = signers;
+    this.newest = undefined;
+    this.headers.clear();
+  }
+}

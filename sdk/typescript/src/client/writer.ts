@@ -1,0 +1,124 @@
+import { ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
+import { formatTimestamp } from "../verifier/value.js";
+import type { Key } from "../write/key.js";
+import { encodeOperations, type Operation } from "../write/operation.js";
+import { MAX_SUPERSEDED_COUNT, type SignedWrite, signWrite, type WriteResult } from "../write/write.js";
+import type { WriteBatcher } from "./batcher.js";
+import type { Connection } from "./connection.js";
+import type { Deadline } from "./deadline.js";
+import { DEFAULT_MAX_AGE_MS } from "./options.js";
+import type { FreshScope, QueryReader } from "./reader.js";
+import type { SessionState, WriteRecord } from "./saved_session.js";
+
+/** How far the estimate of cluster time may be ahead of the newest certified timestamp when a write is dated. */
+const CONFIRMATION_AGE_MICROSECONDS = 10_000_000;
+const RESOLVE_INTERVAL_MS = 250;
+
+/** The verified result of a write that was applied. */
+export interface Receipt {
+  readonly writeId: string;
+  /** `height` and `time`, in RFC 3339, are those of the block that applied the write. */
+  readonly height: number;
+  readonly time: string;
+  /** The write's index in that block. */
+  readonly position: number;
+}
+
+/** The parts of a client that its sessions share. */
+export interface Services {
+  readonly connection: Connection;
+  readonly reader: QueryReader;
+  readonly batcher: WriteBatcher;
+}
+
+/** Signs the writes of one session in the order of the calls, and tracks their outcomes. */
+export class SessionWriter {
+  /** Settles when every earlier call of `sign` has. */
+  private queue: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly services: Services,
+    private readonly state: SessionState,
+  ) {}
+
+  /** Returns a write that the session has recorded as unresolved, and that nothing has sent yet. */
+  sign(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
+    const previous = this.queue;
+    const signing = deadline.race(previous).then(() => this.signNext(key, operations, scope, deadline));
+    this.queue = Promise.allSettled([previous, signing]).then(() => undefined);
+    return signing;
+  }
+
+  /** Sends `write`, and records its result even if no caller waits for it any more. */
+  async send(write: SignedWrite): Promise<Receipt> {
+    const result = await this.services.batcher.send(write).catch((error: unknown) => {
+      throw new UnknownOutcomeError(write.writeId, error);
+    });
+    this.recordResult(write.writeId, result);
+    return createReceipt(write.writeId, result);
+  }
+
+  /** Polls until the write has a result or has expired. Throws the error of a poll. */
+  async waitForResult(writeId: string, deadline: Deadline): Promise<WriteResult> {
+    const { connection, batcher } = this.services;
+    while (!deadline.isExpired) {
+      const result = await connection.runWithDeadline({}, (pollDeadline) => {
+        const poll = batcher.fetchResult(writeId, pollDeadline);
+        return deadline.race(poll).finally(pollDeadline.expire);
+      });
+      if (result && result.status !== "pending") return this.recordResult(writeId, result);
+      await deadline.race(undefined, RESOLVE_INTERVAL_MS);
+    }
+    throw new ProofjoinError("unavailable", `write ${writeId} was still pending when the call timed out or was aborted`);
+  }
+
+  private async signNext(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
+    const { connection, reader } = this.services;
+    const { crypto, time, trust, limits } = connection;
+    const { bytes, targets } = await reader.useSchema(scope, deadline, (schema) => encodeOperations(schema, operations, crypto.sha256));
+    for (;;) {
+      if (deadline.isExpired) throw new ProofjoinError("unavailable", "the call timed out or was aborted before the write was signed");
+      const now = time.estimateTime();
+      // A write that a fast clock dates could otherwise be withheld, and executed much later.
+      if (now - time.newestTimestamp > CONFIRMATION_AGE_MICROSECONDS) {
+        await reader.readSchema({ session: { height: 0 }, maxAgeMs: DEFAULT_MAX_AGE_MS }, deadline);
+        continue;
+      }
+      const superseded = this.findPredecessors(targets);
+      const blocker = superseded.find(({ account }) => account !== key.account) ?? superseded[MAX_SUPERSEDED_COUNT];
+      if (blocker) {
+        await this.waitForResult(blocker.writeId, deadline);
+        continue;
+      }
+      const expiry = Math.round(now + 1000 * limits.writeLifetimeMs);
+      const signed = await signWrite({ expiry, superseded, operations: bytes }, key, trust.manifest.cluster_id, crypto);
+      const { writeId, contentHash } = signed;
+      this.state.unresolved.set(writeId, { writeId, account: key.account, expiry, contentHash, targets });
+      return signed;
+    }
+  }
+
+  /** Returns the writes to `targets` that can still execute, and forgets all that cannot. */
+  private findPredecessors(targets: readonly string[]): WriteRecord[] {
+    const { unresolved } = this.state;
+    const targetSet = new Set(targets);
+    for (const { writeId, expiry } of unresolved.values()) {
+      if (expiry <= this.services.connection.time.newestTimestamp) unresolved.delete(writeId);
+    }
+    return [...unresolved.values()].filter((record) => record.targets.some((target) => targetSet.has(target)));
+  }
+
+  private recordResult(writeId: string, result: WriteResult): WriteResult {
+    this.state.height = Math.max(this.state.height, result.height);
+    this.state.unresolved.delete(writeId);
+    return result;
+  }
+}
+
+/** Returns the receipt of an applied write, and throws for every other final result. */
+export function createReceipt(writeId: string, { status, height, timestamp, position, operationIndex }: WriteResult): Receipt {
+  if (status === "applied") return { writeId, height, time: formatTimestamp(timestamp), position };
+  if (status === "pruned")
+    throw new UnknownOutcomeError(writeId, new ProofjoinError("not_retained", "the write expired more than 2 minutes ago"));
+  throw new WriteRejectedError(writeId, status, operationIndex, height);
+}

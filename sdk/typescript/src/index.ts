@@ -1,0 +1,18 @@
+export { Client } from "./client/client.js";
+export type { Fetch } from "./client/failover.js";
+export type { Clock } from "./client/freshness.js";
+export type { CallOptions, ClientOptions } from "./client/options.js";
+export type { ProofInfo, QueryResult, TreeOutline } from "./client/reader.js";
+export type { PreparedWrite, Querier, Session, Snapshot } from "./client/session.js";
+export type { ClusterManifest } from "./client/trust.js";
+export type { Receipt } from "./client/writer.js";
+export type { CryptoProvider } from "./crypto.js";
+export { type ErrorCode, hasErrorCode, OverloadedError, ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "./errors.js";
+export { from, type OperandReference, parameter, parent, type QueryBuilder, sibling } from "./query/builder.js";
+export { Query } from "./query/query.js";
+export type { Row } from "./query/result.js";
+export type { Condition, Operator, QueryNode, Scalar, Template } from "./query/template.js";
+export type { Fields } from "./verifier/document.js";
+export type { Int } from "./verifier/value.js";
+export { formatKey, generateId, generateKey, type Key, parseKey } from "./write/key.js";
+export type { Operation, WriteCondition } from "./write/operation.js";

@@ -1,0 +1,99 @@
+import { Query } from "./query.js";
+import type { Row } from "./result.js";
+import type { Condition, Operator, Scalar, Template } from "./template.js";
+
+/** An operand that is not a literal. */
+export class OperandReference {
+  constructor(readonly keys: Pick<Condition, "parameter" | "parent" | "sibling" | "select">) {}
+}
+
+/** The value that `Query.bind` gives to `name`. */
+export function parameter(name: string): OperandReference {
+  return new OperandReference({ parameter: name });
+}
+
+/** A field of the parent row, in a join or an exclusion. */
+export function parent(field: string): OperandReference {
+  return new OperandReference({ parent: field });
+}
+
+/** The values of `field` in the rows of an earlier sibling, for `in`. */
+export function sibling(name: string, field: string): OperandReference {
+  return new OperandReference({ sibling: name, select: field });
+}
+
+/** Starts a query, a join or an exclusion on `collection`. */
+export function from(collection: string): QueryBuilder {
+  return new QueryBuilder({ collection });
+}
+
+/** An immutable builder of a template. docs/queries.md describes each key. */
+export class QueryBuilder {
+  constructor(readonly template: Template) {}
+
+  where(field: string, op: "absent" | "present"): QueryBuilder;
+  where(field: string, op: "in", operand: readonly Scalar[] | OperandReference): QueryBuilder;
+  where(field: string, op: Exclude<Operator, "absent" | "present" | "in">, operand: Scalar | OperandReference): QueryBuilder;
+  where(field: string, op: Operator, operand?: Scalar | readonly Scalar[] | OperandReference): QueryBuilder {
+    const keys = operand instanceof OperandReference ? operand.keys : operand === undefined ? {} : { value: operand };
+    return this.extend({ where: [...(this.template.where ?? []), { field, op, ...keys }] });
+  }
+
+  useIndex(name: string): QueryBuilder {
+    return this.extend({ index: name });
+  }
+
+  orderBy(...fields: string[]): QueryBuilder {
+    return this.extend({ order_by: fields });
+  }
+
+  descending(): QueryBuilder {
+    return this.extend({ descending: true });
+  }
+
+  limit(limit: number): QueryBuilder {
+    return this.extend({ limit });
+  }
+
+  offset(offset: number): QueryBuilder {
+    return this.extend({ offset });
+  }
+
+  /** Makes the result the number of matching documents. */
+  count(): QueryBuilder {
+    return this.extend({ count: true });
+  }
+
+  /** Makes the result `{count, sum}` of `field` over the matching documents. */
+  sum(field: string): QueryBuilder {
+    return this.extend({ sum: field });
+  }
+
+  /** Adds the result of `node` to each row, under `name`. */
+  join(name: string, node: QueryBuilder): QueryBuilder {
+    return this.extend({ join: [...(this.template.join ?? []), { ...node.template, name }] });
+  }
+
+  /** Drops each row for which `node` finds a document. */
+  exclude(node: QueryBuilder): QueryBuilder {
+    return this.extend({ exclude: [...(this.template.exclude ?? []), node.template] });
+  }
+
+  /** Limits the entries that are examined for `exclude`. */
+  scanLimit(limit: number): QueryBuilder {
+    return this.extend({ scan_limit: limit });
+  }
+
+  /** Adds an independent query that the same proof answers, under `name`. */
+  sibling(name: string, node: QueryBuilder): QueryBuilder {
+    return this.extend({ siblings: [...(this.template.siblings ?? []), { ...node.template, name }] });
+  }
+
+  build<Page = Row[]>(): Query<Page> {
+    return Query.fromTemplate(this.template);
+  }
+
+  private extend(keys: Partial<Template>): QueryBuilder {
+    return new QueryBuilder({ ...this.template, ...keys });
+  }
+}

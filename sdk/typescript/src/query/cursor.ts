@@ -1,0 +1,51 @@
+// Positions and cursors, as in docs/spec/query.md.
+import type { Binary } from "../bytes.js";
+import { rejectRequest } from "../errors.js";
+import { skipColumn } from "../verifier/document.js";
+import { skipComponent } from "../verifier/value.js";
+import type { PlanNode } from "./plan.js";
+
+const HAS_POSITION = 1;
+const IS_BACKWARD = 2;
+
+/** Where an entry is in the order of its node. */
+export interface Position {
+  readonly suffix: Binary;
+  readonly element: Binary;
+}
+
+export interface Cursor {
+  readonly isBackward: boolean;
+  readonly position: Position | undefined;
+}
+
+export const START_CURSOR: Cursor = { isBackward: false, position: undefined };
+
+/** Reports whether the positions of `node` include the element of its `in`. */
+export function hasElement({ list, collection }: PlanNode): boolean {
+  return list !== undefined && collection.primaryKey.includes(list.field);
+}
+
+export function takesCursor(page: PlanNode): boolean {
+  return page.operator === "scan" && !page.isSingle;
+}
+
+export function encodeCursor({ isBackward, position }: Cursor): Binary {
+  const flags = (isBackward ? IS_BACKWARD : 0) | (position ? HAS_POSITION : 0);
+  return String.fromCharCode(1, flags) + (position ? position.suffix + position.element : "");
+}
+
+export function decodeCursor(data: Binary, page: PlanNode): Cursor {
+  if (data === "") return START_CURSOR;
+  if (!takesCursor(page)) rejectRequest("the query has a cursor, but its page is not a scan of several rows");
+  const flags = data.charCodeAt(1);
+  let offset = data[0] === "\x01" && flags <= (HAS_POSITION | IS_BACKWARD) ? 2 : -1;
+  let position: Position | undefined;
+  if (flags & HAS_POSITION) {
+    for (const column of page.index.columns.slice(page.equalities.length)) if (offset >= 0) offset = skipColumn(column, data, offset);
+    position = { suffix: data.slice(2, offset), element: data.slice(offset) };
+    if (page.list && hasElement(page) && offset >= 0) offset = skipComponent(page.list.field.type, data, offset);
+  }
+  if (offset !== data.length) rejectRequest(`the cursor is not one of index ${page.index.tree}`);
+  return { isBackward: (flags & IS_BACKWARD) !== 0, position };
+}

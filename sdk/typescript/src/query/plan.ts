@@ -1,0 +1,213 @@
+// The planner of docs/spec/query.md, "Planning".
+import { rejectRequest } from "../errors.js";
+import type { Collection, Embedded, Field, Index, Pin, Schema } from "../verifier/schema.js";
+import type { PartMask } from "../verifier/tree.js";
+import { checkName, compileCondition, isScalar, type OperandScope, type ParameterType, type Predicate } from "./condition.js";
+import type { QueryNode, Template } from "./template.js";
+
+const DEFAULT_LIMIT = 100;
+const ROW_KEYS = ["order_by", "descending", "limit", "offset", "exclude", "join"] as const;
+
+/** Where a row's body is: in its own entry of an index, in a pin, or neither. */
+export type Origin = Index | Pin | undefined;
+
+export interface Plan {
+  readonly siblings: readonly PlanNode[];
+  readonly page: PlanNode;
+  readonly parameters: ReadonlyMap<string, ParameterType>;
+}
+
+export interface PlanNode {
+  readonly name: string;
+  readonly source: QueryNode;
+  readonly collection: Collection;
+  readonly operator: "embedded" | "aggregate" | "lookup" | "scan";
+  /** The primary index if the operator is `embedded`. */
+  readonly index: Index;
+  readonly embedded: Embedded | undefined;
+  /** In the order of the index's columns. */
+  readonly equalities: readonly Predicate[];
+  readonly bounds: readonly Predicate[];
+  /** The equality whose op is `in`. */
+  readonly list: Predicate | undefined;
+  /** The parent's field along which the node may follow a pin. */
+  readonly pinField: Field | undefined;
+  readonly limit: number;
+  readonly isAggregate: boolean;
+  readonly isSingle: boolean;
+  readonly isExclusion: boolean;
+  // The planner sets the remaining members after it has compiled later nodes.
+  isListSource: boolean;
+  joins: readonly PlanNode[];
+  exclusions: readonly PlanNode[];
+  parts: PartMask;
+  filterParts: PartMask;
+}
+
+/** Throws `invalid_request` unless `template`, which is normalized, is valid for `schema`. */
+export function createPlan(schema: Schema, template: Template): Plan {
+  const planner = new Planner(schema, Boolean(template.bypass_join_index));
+  checkNames(template.siblings ?? [], "query.siblings");
+  for (const [index, sibling] of (template.siblings ?? []).entries()) {
+    planner.siblings.push(planner.compileNode(sibling, undefined, false, `query.siblings[${index}]`));
+  }
+  return { page: planner.compileNode(template, undefined, false, "query"), siblings: planner.siblings, parameters: planner.parameters };
+}
+
+class Planner {
+  readonly siblings: PlanNode[] = [];
+  readonly parameters = new Map<string, ParameterType>();
+
+  constructor(
+    private readonly schema: Schema,
+    private readonly bypassesJoinIndex: boolean,
+  ) {}
+
+  compileNode(source: QueryNode, parent: PlanNode | undefined, isExclusion: boolean, path: string): PlanNode {
+    const node = this.chooseAccess(source, parent, isExclusion, path);
+    if (source.offset) checkOffset(node, path);
+    checkNames(source.join ?? [], `${path}.join`);
+    node.exclusions = (source.exclude ?? []).map((child, index) => this.compileNode(child, node, true, `${path}.exclude[${index}]`));
+    node.joins = (source.join ?? []).map((child, index) => this.compileNode(child, node, false, `${path}.join[${index}]`));
+    node.parts = findNeededParts(node.joins, node.index, 0);
+    node.filterParts = findNeededParts(node.exclusions, node.index, 0);
+    return node;
+  }
+
+  private chooseAccess(source: QueryNode, parent: PlanNode | undefined, isExclusion: boolean, path: string): PlanNode {
+    const collection = this.schema.getCollection(source.collection);
+    const scope: OperandScope = { parent: parent?.collection, siblings: this.siblings, parameters: this.parameters };
+    const predicates = (source.where ?? []).map((condition, index) =>
+      compileCondition(condition, collection, scope, `${path}.where[${index}]`),
+    );
+    const equalities = predicates.filter(({ isEquality }) => isEquality);
+    const bounds = predicates.filter(({ isEquality }) => !isEquality);
+    const order = source.order_by?.map((name) => collection.getColumnField(name)) ?? bounds.slice(0, 1).map(({ field }) => field);
+    const list = equalities.find(({ op }) => op === "in");
+    const isAggregate = Boolean(source.count ?? source.sum);
+    checkConditions(equalities, bounds, order, path);
+    if (isAggregate || isExclusion) forbidKeys(source, ROW_KEYS, `${path} is an ${isExclusion ? "exclusion" : "aggregate"}`);
+    if (isAggregate && (isExclusion || list?.field.type === "string_array"))
+      rejectRequest(`${path}: an aggregate is no exclusion and has no in on an array`);
+    if (source.scan_limit && !source.exclude) rejectRequest(`${path} has scan_limit without exclude`);
+
+    const servingIndex = collection.indexes.find((index) => servesNode(index, source, equalities, bounds, order));
+    const embedded = this.bypassesJoinIndex && servingIndex ? undefined : findEmbedded(source, collection, predicates, parent);
+    const index = embedded ? collection.indexes[0] : (servingIndex ?? rejectMissingIndex(source, equalities, order, path));
+    const covers = (names: readonly string[]) => names.every((name) => equalities.some(({ field }) => field.name === name));
+    const coversKey = covers(collection.indexes[0].fields);
+    const isKeyAccess = index.isPrimary && coversKey && !isAggregate;
+    if (isKeyAccess && list) forbidKeys(source, ["descending", "limit", "offset", "exclude"], `${path} is a lookup of a list of keys`);
+    const operator = embedded ? "embedded" : isAggregate ? "aggregate" : isKeyAccess && !source.exclude ? "lookup" : "scan";
+    const findColumn = (predicate: Predicate) => index.columns.findIndex(({ field }) => field === predicate.field);
+    const operand = equalities[0]?.operand;
+    const mayFollowPin = operator === "lookup" && !list && !this.bypassesJoinIndex && equalities.length === 1;
+    return {
+      name: source.name ?? "",
+      source,
+      collection,
+      operator,
+      index,
+      embedded,
+      equalities: equalities.sort((left, right) => findColumn(left) - findColumn(right)),
+      bounds,
+      list,
+      pinField: mayFollowPin && operand?.kind === "parent" && operand.field.references === collection.name ? operand.field : undefined,
+      limit: isExclusion ? 1 : (source.limit ?? DEFAULT_LIMIT),
+      isAggregate,
+      isSingle: !list && (coversKey || Boolean(index.unique && covers(index.fields))),
+      isExclusion,
+      isListSource: false,
+      joins: [],
+      exclusions: [],
+      parts: 0,
+      filterParts: 0,
+    };
+  }
+}
+
+function checkNames(nodes: readonly QueryNode[], path: string): void {
+  const names = nodes.map(({ name }, index) => checkName(name ?? "", `${path}[${index}].name`));
+  if (new Set(names).size < names.length) rejectRequest(`${path} has the names ${names.join(", ")}, expected distinct ones`);
+}
+
+function forbidKeys(source: QueryNode, keys: readonly (keyof QueryNode)[], reason: string): void {
+  for (const key of keys) if (key in source) rejectRequest(`${reason}, and takes no ${key}`);
+}
+
+function checkConditions(equalities: Predicate[], bounds: Predicate[], order: Field[], path: string): void {
+  const fields = [...equalities.map(({ field }) => field), ...order];
+  if (new Set(fields).size < fields.length) rejectRequest(`${path}: a field occurs twice among the equalities, the bounds and order_by`);
+  if (equalities.filter(({ op }) => op === "in").length > 1) rejectRequest(`${path} has more than one in`);
+  if (!order.every(isScalar)) rejectRequest(`${path}.order_by has a field that is not a scalar`);
+  if (bounds.length > 2 || bounds.some(({ field }) => field !== order[0])) {
+    rejectRequest(`${path} has ${bounds.length} bounds, expected at most 2, on the first field of order_by`);
+  }
+}
+
+export function checkOffset({ operator, index, list, source }: PlanNode, path: string): void {
+  if (operator !== "scan" || !isCounted(index) || list || source.exclude) {
+    rejectRequest(`${path}: an offset needs a scan of a countable index, without in and exclude`);
+  }
+}
+
+function isCounted(index: Index): boolean {
+  return Boolean(index.countable) || Boolean(index.sum);
+}
+
+function servesNode(index: Index, source: QueryNode, equalities: Predicate[], bounds: Predicate[], order: Field[]): boolean {
+  const leading = index.columns.slice(0, equalities.length);
+  const trailing = index.columns.slice(equalities.length);
+  return (
+    (source.index ?? index.name) === index.name &&
+    equalities.every(({ field, op }) => leading.some((column) => column.field === field && (op !== "absent" || column.isNullable))) &&
+    order.every((field, position) => trailing[position]?.field === field) &&
+    !trailing.slice(bounds.length > 0 ? 1 : 0).some(({ isOmitting }) => isOmitting) &&
+    (isCounted(index) || !(source.count ?? source.sum ?? source.offset)) &&
+    (source.sum ?? index.sum) === index.sum &&
+    index.backfill !== "running"
+  );
+}
+
+function rejectMissingIndex(source: QueryNode, equalities: Predicate[], order: Field[], path: string): never {
+  const fields = [...equalities.map(({ field }) => field), ...order].map(({ name }) => name);
+  const needed = { fields, countable: (source.count ?? source.offset) ? true : undefined, sum: source.sum };
+  const candidates = source.index ? `no index named ${source.index}` : "no index";
+  return rejectRequest(`${path}: ${candidates} of ${source.collection} serves it; it needs the index ${JSON.stringify(needed)}`);
+}
+
+function findEmbedded(
+  source: QueryNode,
+  collection: Collection,
+  predicates: Predicate[],
+  parent: PlanNode | undefined,
+): Embedded | undefined {
+  const [predicate] = predicates;
+  if (!parent || parent.embedded || parent.collection.primaryKey.length > 1 || predicates.length > 1 || predicate?.op !== "eq")
+    return undefined;
+  if (predicate.operand.kind !== "parent" || predicate.operand.field !== parent.collection.primaryKey[0]) return undefined;
+  if (["index", "order_by", "descending", "limit", "offset", "sum", "exclude"].some((key) => key in source)) return undefined;
+  return parent.collection.embedded.find(
+    ({ isCount, source: sourceName, by }) =>
+      sourceName === collection.name &&
+      isCount === Boolean(source.count) &&
+      predicate.field.name === (isCount ? by : collection.primaryKey[0]?.name),
+  );
+}
+
+/** Returns the declared path that `node` follows from a parent row of `origin`. */
+export function findPin({ pinField }: PlanNode, origin: Origin): Pin | undefined {
+  if (!pinField || !origin) return undefined;
+  if ("path" in origin) return origin.collection.pins.get(`${origin.path}.${pinField.name}`);
+  return origin.carriesPins ? origin.collection.pins.get(pinField.name) : undefined;
+}
+
+function findNeededParts(children: readonly PlanNode[], origin: Origin, bodyPart: number): PartMask {
+  let parts = 1 << bodyPart;
+  for (const child of children) {
+    const pin = findPin(child, origin);
+    if (child.embedded) parts |= 1 << (bodyPart + child.embedded.part);
+    if (pin) parts |= findNeededParts(child.joins, pin, pin.part);
+  }
+  return parts;
+}

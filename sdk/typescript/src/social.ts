@@ -1,0 +1,170 @@
+// A typed client for the bundled schema: profiles, posts, likes and moderation records.
+import { bytesToBinary, encodeBase64Url, encodeUtf8 } from "./bytes.js";
+import { rejectRequest } from "./errors.js";
+import {
+  type CallOptions,
+  from,
+  type Operation,
+  parameter,
+  parent,
+  type Querier,
+  type Query,
+  type QueryBuilder,
+  type QueryResult,
+} from "./index.js";
+import { encodeCursor } from "./query/cursor.js";
+import { checkCount } from "./query/template.js";
+import { encodeComponent, encodeValue } from "./verifier/value.js";
+
+/** The size of the largest page, and the default. */
+export const MAX_FEED_LIMIT = 100;
+
+export interface Profile {
+  readonly id: string;
+  readonly owner: string;
+  readonly name: string;
+  readonly bio: string;
+}
+
+export interface Moderation {
+  readonly post: string;
+  readonly label: number;
+  readonly reason?: string;
+}
+
+/** The content of a post. `id` usually comes from `generateId`, and `quote` is the id of a quoted post. */
+export interface Draft {
+  readonly id: string;
+  readonly owner: string;
+  readonly topic: string;
+  readonly text: string;
+  readonly quote?: string;
+}
+
+/** A post with what is joined to it, under the names of `proofjoin feed --json`. Null is a proven absence. */
+export interface JoinedPost extends Draft {
+  /** RFC 3339 in UTC. */
+  readonly created_at: string;
+  readonly like_count: number;
+  readonly viewer_liked: boolean;
+  readonly author: Profile | null;
+  readonly moderation: Moderation | null;
+}
+
+export interface Post extends JoinedPost {
+  readonly quoted: JoinedPost | null;
+  readonly deleted?: undefined;
+}
+
+/** A liked post that is proven absent. */
+export interface DeletedPost {
+  readonly id: string;
+  readonly deleted: true;
+}
+
+/** Selects a page, newest first, by exactly one of `topic`, `author` and `liked`. */
+export interface FeedQuery {
+  readonly topic?: string;
+  readonly author?: string;
+  /** Selects the posts that `viewer` likes, by the time of the like. */
+  readonly liked?: boolean;
+  readonly viewer?: string;
+  readonly limit?: number;
+  readonly cursor?: string | null;
+  /** Proves each join from its own tree. The feed is the same, and its proof larger. */
+  readonly bypassJoinIndex?: boolean;
+}
+
+export interface Feed extends Omit<QueryResult<unknown>, "page" | "siblings"> {
+  readonly posts: readonly (Post | DeletedPost)[];
+}
+
+interface PostRow extends Omit<JoinedPost, "viewer_liked"> {
+  readonly viewer_like: object | null;
+  readonly quoted?: PostRow | null;
+}
+
+type FeedRow = PostRow | { readonly post: string; readonly liked: PostRow | null };
+
+function joinDetails(posts: QueryBuilder): QueryBuilder {
+  return posts
+    .join("author", from("profiles").where("owner", "eq", parent("owner")))
+    .join("like_count", from("likes").where("post", "eq", parent("id")).count())
+    .join("viewer_like", from("likes").where("owner", "eq", parameter("viewer")).where("post", "eq", parent("id")))
+    .join("moderation", from("moderation").where("post", "eq", parent("id")));
+}
+
+function joinPost(posts: QueryBuilder): QueryBuilder {
+  return joinDetails(posts).join("quoted", joinDetails(from("posts").where("id", "eq", parent("quote"))));
+}
+
+function selectNewest(collection: string, field: string): QueryBuilder {
+  return from(collection).where(field, "eq", parameter("subject")).orderBy("created_at").descending();
+}
+
+function buildVariants(builder: QueryBuilder): { joined: Query<FeedRow[]>; bypassed: Query<FeedRow[]> } {
+  const joined = builder.build<FeedRow[]>();
+  return { joined, bypassed: joined.bypassJoinIndex() };
+}
+
+const TOPIC_FEED = buildVariants(joinPost(selectNewest("posts", "topic")));
+const AUTHOR_FEED = buildVariants(joinPost(selectNewest("posts", "owner")));
+const LIKED_FEED = buildVariants(selectNewest("likes", "owner").join("liked", joinPost(from("posts").where("id", "eq", parent("post")))));
+
+/** Returns a verified page of posts with everything that is joined to them, from one request. */
+export async function readFeed(querier: Querier, feedQuery: FeedQuery, options?: CallOptions): Promise<Feed> {
+  const { topic, author, liked, viewer = "", limit = 0, cursor, bypassJoinIndex } = feedQuery;
+  if ([topic, author, liked].filter(Boolean).length !== 1 || (liked && !viewer)) {
+    rejectRequest("a feed needs exactly one of a topic, an author, and liked with a viewer");
+  }
+  const [variants, subject] = topic ? [TOPIC_FEED, topic] : author ? [AUTHOR_FEED, author] : [LIKED_FEED, viewer];
+  const query = (bypassJoinIndex ? variants.bypassed : variants.joined)
+    .bind("subject", subject)
+    .bind("viewer", viewer || null)
+    .withLimit(checkCount(limit, MAX_FEED_LIMIT, "limit"))
+    .withCursor(cursor);
+  const { page, siblings, ...info } = await querier.query(query, options);
+  return { ...info, posts: page.map(convertEntry) };
+}
+
+function convertEntry(row: FeedRow): Post | DeletedPost {
+  if ("liked" in row) return row.liked ? convertEntry(row.liked) : { id: row.post, deleted: true };
+  return { ...convertPost(row), quoted: row.quoted ? convertPost(row.quoted) : null };
+}
+
+function convertPost({ viewer_like, quoted, ...fields }: PostRow): JoinedPost {
+  return { ...fields, viewer_liked: viewer_like !== null };
+}
+
+/** Returns the cursor of the entries that are older than one with this time and post id, which need not exist. */
+export function createFeedCursor(time: Date | string, postId = ""): string {
+  const suffix = bytesToBinary(encodeValue("timestamp", time, "time")) + encodeComponent("string", encodeUtf8(postId));
+  return encodeBase64Url(encodeCursor({ isBackward: false, position: { suffix, element: "" } }));
+}
+
+export function putProfile(owner: string, name: string, bio: string): Operation {
+  return { kind: "put", collection: "profiles", fields: { id: owner, owner, name, bio } };
+}
+
+/** Creates or replaces a post. The cluster sets its creation time. */
+export function putPost({ id, owner, topic, text, quote }: Draft): Operation {
+  return { kind: "put", collection: "posts", fields: { id, owner, topic, text, quote } };
+}
+
+/** Deletes a post. Its id can never be used again. */
+export function deletePost(id: string): Operation {
+  return { kind: "delete", collection: "posts", fields: { id } };
+}
+
+export function likePost(owner: string, post: string): Operation {
+  return { kind: "put", collection: "likes", fields: { owner, post } };
+}
+
+export function unlikePost(owner: string, post: string): Operation {
+  return { kind: "delete", collection: "likes", fields: { owner, post } };
+}
+
+/** Creates or replaces the moderation record of a post. It needs the role `moderator`. */
+export function moderatePost({ post, label, reason }: Moderation): Operation {
+  return { kind: "put", collection: "moderation", fields: { post, label, reason } };
+}

@@ -1,0 +1,115 @@
+// Primary keys and bodies, as in docs/spec/schema.md.
+import { type Binary, Reader, Writer } from "../bytes.js";
+import { checkVersion, rejectProof, rejectRequest } from "../errors.js";
+import type { Collection, Column, Field, Index } from "./schema.js";
+import { decodeComponent, decodeInt, decodeValue, encodeComponent, encodeValue, skipComponent, splitElements } from "./value.js";
+
+const MAX_BODY_BYTES = 131072;
+
+/** Field values by name. `null` and `undefined` are absent. */
+export type Fields = Readonly<Record<string, unknown>>;
+
+/** A proven document, split into its values. */
+export class Document {
+  /** By field number. An absent value is undefined. */
+  readonly values: (Uint8Array | undefined)[] = [];
+  private readonly components: (Binary | undefined)[] = [];
+
+  constructor(
+    readonly collection: Collection,
+    readonly key: Binary,
+    readonly body: Uint8Array,
+  ) {
+    let offset = 0;
+    for (const { type, number } of collection.primaryKey) {
+      const component = key.slice(offset, (offset = skipComponent(type, key, offset)));
+      this.components[number] = component;
+      this.values[number] = decodeComponent(type, component);
+    }
+    const reader = new Reader(body, "document body");
+    checkVersion("a document body", reader.readByte());
+    // A later schema may have appended fields, which this loop skips.
+    for (const { number } of collection.bodyFields) {
+      const header = reader.isAtEnd ? 0 : reader.readUvarint();
+      this.values[number] = header === 0 ? undefined : reader.readBytes(header - 1);
+    }
+  }
+
+  /** Returns the component of a scalar, that of each element of an array, or none if `field` is absent. */
+  getComponents(field: Field): Binary[] {
+    const value = this.values[field.number];
+    if (!value) return [];
+    if (field.type === "string_array") return splitElements(value).map((element) => encodeComponent("string", element));
+    return [(this.components[field.number] ??= encodeComponent(field.type, value))];
+  }
+
+  decode(): Record<string, unknown> {
+    const fields: Record<string, unknown> = {};
+    for (const { name, type, number } of this.collection.fields) {
+      const value = this.values[number];
+      if (value) fields[name] = decodeValue(type, value);
+    }
+    return fields;
+  }
+}
+
+/** Returns the offset after the component of `column` at `offset` of `key`, or -1 if it is malformed. */
+export function skipColumn({ field, isNullable }: Column, key: Binary, offset: number): number {
+  if (!isNullable) return skipComponent(field.type, key, offset);
+  if (key[offset] === "\0") return offset + 1;
+  return key[offset] === "\x01" ? skipComponent(field.type, key, offset + 1) : -1;
+}
+
+export function extractPrimaryKey(index: Index, indexKey: Binary): Binary {
+  if (index.isPrimary) return indexKey;
+  const { primaryKey } = index.collection;
+  const components: Binary[] = [];
+  let offset = 0;
+  for (const column of index.columns) {
+    const end = skipColumn(column, indexKey, offset);
+    if (end < 0) rejectProof(`a key of tree ${index.tree} has a malformed ${column.field.name}`);
+    const position = primaryKey.indexOf(column.field);
+    if (position >= 0) components[position] = indexKey.slice(offset, end);
+    offset = end;
+  }
+  return components.join("");
+}
+
+/** Encodes the primary key fields of `fields`. Other declared fields are ignored. */
+export function encodePrimaryKey(collection: Collection, fields: Fields): Binary {
+  for (const name of Object.keys(fields)) collection.getField(name);
+  return collection.primaryKey
+    .map((field) =>
+      encodeComponent(field.type, encodeField(collection, field, fields) ?? rejectRequest(`${collection.name}.${field.name} is missing`)),
+    )
+    .join("");
+}
+
+export function encodeBody(collection: Collection, fields: Fields): Uint8Array {
+  const values = collection.bodyFields.map((field) => encodeField(collection, field, fields));
+  while (values.length > 0 && !values[values.length - 1]) values.pop();
+  const writer = new Writer().writeByte(1);
+  for (const value of values) {
+    if (value) writer.writeUvarint(value.length + 1).writeBytes(value);
+    else writer.writeByte(0);
+  }
+  const body = writer.finish();
+  if (body.length > MAX_BODY_BYTES)
+    rejectRequest(`a document of ${collection.name} has ${body.length} bytes, expected at most ${MAX_BODY_BYTES}`);
+  return body;
+}
+
+function encodeField(collection: Collection, field: Field, fields: Fields): Uint8Array | undefined {
+  const name = `${collection.name}.${field.name}`;
+  const input = Object.keys(fields).includes(field.name) ? fields[field.name] : undefined;
+  if (input === undefined || input === null) return field.optional || field.block_time ? undefined : rejectRequest(`${name} is missing`);
+  const value = encodeValue(field.type, input, name);
+  const checkRange = (quantity: string, actual: number | bigint, minimum: number | bigint, maximum: number | bigint) => {
+    if (actual < minimum || actual > maximum) rejectRequest(`${quantity} is ${actual}, expected ${minimum} to ${maximum}`);
+  };
+  if (field.type === "int") checkRange(name, decodeInt(value), field.min ?? -Infinity, field.max ?? Infinity);
+  const strings = field.type === "string_array" ? splitElements(value) : field.type === "string" || field.type === "json" ? [value] : [];
+  checkRange(`the element count of ${name}`, strings.length, 0, field.max_items);
+  for (const { length } of strings) checkRange(`the byte length of ${name}`, length, field.min_bytes ?? 0, field.max_bytes);
+  return value;
+}

@@ -1,0 +1,138 @@
+// The operations of docs/spec/write.md.
+import { binaryToBytes, encodeUtf8, Writer } from "../bytes.js";
+import type { HashFunction } from "../crypto.js";
+import { rejectRequest } from "../errors.js";
+import { checkCount } from "../query/template.js";
+import { encodeBody, encodePrimaryKey, type Fields } from "../verifier/document.js";
+import type { Collection, Schema } from "../verifier/schema.js";
+import { decodeHex } from "./key.js";
+
+/** `unchanged` holds the whole stored document, as a query without joins returned it. */
+export type WriteCondition = "absent" | "present" | { readonly unchanged: Fields };
+
+interface DocumentOperation {
+  /** For `delete`, `takedown` and `check`, `fields` needs only the primary key. */
+  readonly kind: "put" | "import" | "delete" | "takedown" | "check";
+  readonly collection: string;
+  readonly fields: Fields;
+  readonly if?: WriteCondition;
+}
+
+/** Public keys are in hexadecimal. `writeLimit` is in operations per minute, and 0 is no limit. */
+type AccountOperation = { readonly owner: string } & (
+  | {
+      readonly kind: "create_account";
+      readonly keys: readonly string[];
+      readonly recoveryKey?: string | null;
+      readonly roles?: readonly string[];
+      readonly suspended?: boolean;
+      readonly writeLimit?: number;
+    }
+  | { readonly kind: "add_keys" | "revoke_keys" | "replace_keys"; readonly keys: readonly string[] }
+  | { readonly kind: "set_recovery_key"; readonly recoveryKey: string | null }
+  | { readonly kind: "set_roles"; readonly roles: readonly string[] }
+  | { readonly kind: "set_suspended"; readonly suspended: boolean }
+  | { readonly kind: "set_write_limit"; readonly writeLimit: number }
+);
+
+/** One step of an atomic write. docs/writes.md describes who may apply each kind. */
+export type Operation = DocumentOperation | AccountOperation | { readonly kind: "set_schema"; readonly schemaJson: string };
+
+/** A kind's number is its index plus 1. */
+const KINDS: readonly Operation["kind"][] = [
+  "put",
+  "import",
+  "delete",
+  "takedown",
+  "check",
+  "create_account",
+  "add_keys",
+  "revoke_keys",
+  "replace_keys",
+  "set_recovery_key",
+  "set_roles",
+  "set_suspended",
+  "set_write_limit",
+  "set_schema",
+];
+const MAX_OPERATION_COUNT = 1000;
+const MAX_KEY_BYTES = 1024;
+const MAX_ACCOUNT_LIST_LENGTH = 16;
+const MAX_ROLE_BYTES = 64;
+export const MAX_ACCOUNT_BYTES = 128;
+
+export interface EncodedOperations {
+  /** The number of operations, then each. */
+  readonly bytes: Uint8Array;
+  /** A name for each document or account that the operations change. */
+  readonly targets: readonly string[];
+}
+
+export function encodeOperations(schema: Schema, operations: readonly Operation[], sha256: HashFunction): EncodedOperations {
+  if (operations.length === 0 || operations.length > MAX_OPERATION_COUNT) {
+    rejectRequest(`the write has ${operations.length} operations, expected 1 to ${MAX_OPERATION_COUNT}`);
+  }
+  const writer = new Writer().writeUvarint(operations.length);
+  const targets = new Set<string>();
+  for (const operation of operations) {
+    if (!KINDS.includes(operation.kind))
+      rejectRequest(`an operation has kind ${JSON.stringify(operation.kind)}, expected one of ${KINDS.join(", ")}`);
+    writer.writeByte(KINDS.indexOf(operation.kind) + 1);
+    if (operation.kind === "set_schema") {
+      if (operations.length > 1) rejectRequest(`set_schema is one of ${operations.length} operations, expected the only one`);
+      writer.writePrefixed(encodeUtf8(operation.schemaJson)).writeByte(0);
+      targets.add("$schema");
+    } else if ("collection" in operation) {
+      const key = writeDocumentOperation(writer, schema.getCollection(operation.collection), operation, sha256);
+      if (operation.kind !== "check") targets.add(`${operation.collection}/${key}`);
+    } else {
+      writeAccountOperation(writer, operation);
+      targets.add(`/${operation.owner}`);
+    }
+  }
+  return { bytes: writer.finish(), targets: [...targets] };
+}
+
+/** Returns the document's primary key. */
+function writeDocumentOperation(writer: Writer, collection: Collection, operation: DocumentOperation, sha256: HashFunction): string {
+  const key = encodePrimaryKey(collection, operation.fields);
+  checkCount(key.length, MAX_KEY_BYTES, "the byte length of the primary key");
+  writer.writePrefixed(encodeUtf8(collection.name)).writePrefixed(binaryToBytes(key));
+  if (operation.kind === "put" || operation.kind === "import") writer.writePrefixed(encodeBody(collection, operation.fields));
+  const condition = operation.if;
+  if (typeof condition === "object") {
+    writer.writeByte(3).writeBytes(sha256(encodeBody(collection, condition.unchanged)));
+  } else {
+    const number = [undefined, "absent", "present"].indexOf(condition);
+    writer.writeByte(number >= 0 ? number : rejectRequest(`if is ${JSON.stringify(condition)}, expected "absent", "present" or an object`));
+  }
+  return key;
+}
+
+function writeAccountOperation(writer: Writer, operation: AccountOperation): void {
+  writeName(writer, operation.owner, MAX_ACCOUNT_BYTES, "owner");
+  const { kind } = operation;
+  const isCreation = kind === "create_account";
+  if (isCreation || kind === "add_keys" || kind === "revoke_keys" || kind === "replace_keys") {
+    writer.writeUvarint(checkCount(operation.keys.length, MAX_ACCOUNT_LIST_LENGTH, "the number of keys"));
+    for (const key of operation.keys) writer.writeBytes(decodeHex(key, 32, "a public key"));
+  }
+  if (isCreation || kind === "set_recovery_key") {
+    const recoveryKey = operation.recoveryKey ?? null;
+    if (recoveryKey === null) writer.writeByte(0);
+    else writer.writeByte(1).writeBytes(decodeHex(recoveryKey, 32, "recoveryKey"));
+  }
+  if (isCreation || kind === "set_roles") {
+    const roles = operation.roles ?? [];
+    writer.writeUvarint(checkCount(roles.length, MAX_ACCOUNT_LIST_LENGTH, "the number of roles"));
+    for (const role of roles) writeName(writer, role, MAX_ROLE_BYTES, "a role");
+  }
+  if (isCreation || kind === "set_suspended") writer.writeByte(operation.suspended ? 1 : 0);
+  if (isCreation || kind === "set_write_limit") writer.writeUvarint(checkCount(operation.writeLimit ?? 0, 2 ** 31 - 1, "writeLimit"));
+}
+
+export function writeName(writer: Writer, name: string, maxBytes: number, description: string): void {
+  const bytes = encodeUtf8(name);
+  if (bytes.length === 0 || bytes.length > maxBytes) rejectRequest(`${description} has ${bytes.length} bytes, expected 1 to ${maxBytes}`);
+  writer.writePrefixed(bytes);
+}

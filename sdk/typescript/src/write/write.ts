@@ -1,0 +1,111 @@
+// Signed writes and their results, as in docs/spec/write.md.
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToBinary, encodeUtf8, Reader, Writer } from "../bytes.js";
+import type { CryptoProvider } from "../crypto.js";
+import { checkCount } from "../query/template.js";
+import type { Header } from "../verifier/certificate.js";
+import type { Proof } from "../verifier/proof.js";
+import { ALL_PARTS, getPart } from "../verifier/tree.js";
+import { decodeHex, type Key } from "./key.js";
+import { MAX_ACCOUNT_BYTES, writeName } from "./operation.js";
+
+export const MAX_SUPERSEDED_COUNT = 256;
+export const WRITE_ID_BYTES = 40;
+const MAX_WRITE_BYTES = 1 << 20;
+const SIGNATURE_BYTES = 64;
+const RESULT_RETENTION_MICROSECONDS = 120_000_000;
+const FIRST_STATUS = 16;
+const STATUS_NAMES = [
+  "applied",
+  "superseded",
+  "unknown_account",
+  "unknown_key",
+  "suspended",
+  "write_limit_exceeded",
+  "permission_denied",
+  "unknown_collection",
+  "invalid_document",
+  "condition_failed",
+  "unique_violation",
+  "key_deleted",
+  "account_exists",
+  "invalid_account",
+  "invalid_schema",
+  "invalid_membership",
+  "too_expensive",
+];
+
+/** How a later write names one that it supersedes. */
+export interface WriteReference {
+  /** Microseconds since the Unix epoch. */
+  readonly expiry: number;
+  readonly contentHash: string;
+}
+
+export interface SignedWrite extends WriteReference {
+  /** The result key, in hexadecimal. */
+  readonly writeId: string;
+  readonly bytes: Uint8Array;
+}
+
+export interface UnsignedWrite {
+  readonly expiry: number;
+  readonly superseded: readonly WriteReference[];
+  readonly operations: Uint8Array;
+}
+
+export async function signWrite(
+  { expiry, superseded, operations }: UnsignedWrite,
+  key: Key,
+  clusterId: string,
+  crypto: CryptoProvider,
+): Promise<SignedWrite> {
+  const writer = new Writer().writeByte(1);
+  writeName(writer, key.account, MAX_ACCOUNT_BYTES, "account");
+  writer
+    .writeBytes(decodeHex(key.publicKey, 32, "publicKey"))
+    .writeBytes(crypto.getRandomBytes(16))
+    .writeUint64(expiry);
+  writer.writeUvarint(superseded.length);
+  for (const reference of superseded) writer.writeUint64(reference.expiry).writeBytes(hexToBytes(reference.contentHash));
+  const content = writer.writeBytes(operations).finish();
+  checkCount(content.length + SIGNATURE_BYTES, MAX_WRITE_BYTES, "the byte length of the write");
+  const contentHash = crypto.sha256(content);
+  const signature = await crypto.signEd25519(concatBytes(encodeUtf8("proofjoin write\0"), contentHash, hexToBytes(clusterId)), key.seed);
+  const resultKey = new Writer().writeUint64(expiry).writeBytes(crypto.sha256(concatBytes(contentHash, encodeUtf8(key.account))));
+  return { expiry, contentHash: bytesToHex(contentHash), writeId: bytesToHex(resultKey.finish()), bytes: concatBytes(content, signature) };
+}
+
+export interface WriteResult {
+  /** The name of a stored status, or `pending`, `expired` or `pruned`. */
+  readonly status: string;
+  /** Of the block that stored the result or, if there is none, of the header that proves its absence. */
+  readonly height: number;
+  readonly timestamp: number;
+  readonly position: number;
+  readonly operationIndex: number;
+}
+
+/** Reads the outcome of a write from a proof that is verified under `header`. */
+export function readWriteResult(proof: Proof, header: Header, writeId: string): WriteResult {
+  const resultKey = hexToBytes(writeId);
+  const expiry = new Reader(resultKey, "write id").readUint(8);
+  const leaf = proof.getTree("$results").lookup(bytesToBinary(resultKey), ALL_PARTS);
+  if (!leaf) {
+    const { height, timestamp } = header;
+    const status = timestamp < expiry ? "pending" : timestamp <= expiry + RESULT_RETENTION_MICROSECONDS ? "expired" : "pruned";
+    return { status, height, timestamp, position: 0, operationIndex: 0 };
+  }
+  const reader = new Reader(getPart(leaf, 0), "write result");
+  const code = reader.readByte();
+  if (code < FIRST_STATUS) reader.fail(`the status is ${code}, expected at least ${FIRST_STATUS}`);
+  const result = {
+    status: STATUS_NAMES[code - FIRST_STATUS] ?? `status_${code}`,
+    height: reader.readUvarint(),
+    timestamp: expiry - reader.readUvarint(),
+    position: reader.readUvarint(),
+    operationIndex: reader.readUvarint(),
+  };
+  reader.finish();
+  return result;
+}
