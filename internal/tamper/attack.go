@@ -119,3 +119,20 @@ func Replay() Attack {
 		return response, err
 	}
 }
+
+// Rewind answers each query under the true root just below the request's minimum height, which the
+// client's session has already passed. A request without a minimum gets an honest answer.
+func Rewind() Attack {
+	return func(request api.QueryRequest, upstream Upstream) (api.ProofResponse, error) {
+		// A replica does not certify every height, so several may have to be tried.
+		const maxDistance = 16
+		for distance, root := uint64(1), request.Root; distance < min(root.MinHeight, maxDistance); distance++ {
+			older := request
+			older.Root = api.RootSelector{Height: root.MinHeight - distance}
+			if response, err := upstream(older); err == nil {
+				return response, nil
+			}
+		}
+		return upstream(request)
+	}
+}
