@@ -1,0 +1,220 @@
+// Retries, input checks and encodings, on recorded responses.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { TimeEstimator } from "../src/client/freshness.js";
+import { createCryptoProvider } from "../src/crypto.js";
+import {
+  Client,
+  type ClientOptions,
+  from,
+  generateId,
+  generateKey,
+  OverloadedError,
+  parameter,
+  parent,
+  parseKey,
+  ProofjoinError,
+  Query,
+  sibling,
+} from "../src/index.js";
+import { likePost, readFeed } from "../src/social.js";
+import { Schema } from "../src/verifier/schema.js";
+import { encodeOperations } from "../src/write/operation.js";
+import { signWrite } from "../src/write/write.js";
+import { runCall } from "./conformance.js";
+import { answerFromVector, createVectorClient, findVector, loadVectorFile } from "./vector_file.js";
+
+const file = loadVectorFile("proofs.json");
+const honest = findVector(file, "honest");
+const FEED = { topic: "go", viewer: "bob", limit: 3 };
+
+type Behavior = (url: string, signal: AbortSignal) => Promise<Response>;
+
+const answerHonestly: Behavior = (url) => Promise.resolve(answerFromVector(honest, url));
+const omitPost: Behavior = (url) => Promise.resolve(answerFromVector(findVector(file, "post replaced by its hash"), url));
+const resetConnection: Behavior = () => Promise.reject(new Error("connection reset"));
+const neverAnswer: Behavior = () => new Promise(() => undefined);
+
+function refuseWith(code: number, status: number): Behavior {
+  return () => Promise.resolve(new Response(Uint8Array.of(1, code, 0), { status }));
+}
+
+/** Returns a client with one mock endpoint for each behavior, and the endpoint index of each query. */
+function createMockClient(behaviors: Behavior[], options: ClientOptions = {}) {
+  const requests: number[] = [];
+  const client = createVectorClient(file, honest, {
+    endpoints: behaviors.map((_, index) => `http://${index}.invalid`),
+    endpointOrder: "listed",
+    maxAttempts: Infinity,
+    fetch: (url, { signal }) => {
+      const index = parseInt(new URL(url).hostname);
+      if (url.includes("/v1/query")) requests.push(index);
+      return (behaviors[index] as Behavior)(url, signal);
+    },
+    ...options,
+  });
+  return { client, session: client.createSession(), requests };
+}
+
+for (const [name, behavior] of Object.entries({
+  omitPost,
+  resetConnection,
+  neverAnswer,
+  overloaded: refuseWith(6, 429),
+  badRequest: refuseWith(1, 400),
+})) {
+  test(`a call survives an endpoint with the behavior ${name}, and later calls skip that endpoint`, async () => {
+    const { session, requests } = createMockClient([behavior, answerHonestly]);
+    for (let call = 0; call < 2; call++) assert.equal((await readFeed(session, FEED)).posts.length, 3);
+    assert.deepEqual(requests, [0, 1, 1]);
+  });
+}
+
+test("behind one load balancer, a bad answer changes the route and a good one keeps it", async () => {
+  const urls: string[] = [];
+  const { session } = createMockClient([(url, signal) => (urls.push(url) === 1 ? omitPost : answerHonestly)(url, signal)]);
+  for (let call = 0; call < 2; call++) await readFeed(session, FEED);
+  assert.deepEqual([urls[0] === urls[1], urls[1] === urls[2]], [false, true]);
+});
+
+test("a failed call reports its most informative error and leaves the session as it was", async () => {
+  const codes: string[] = [];
+  const { session } = createMockClient([resetConnection, omitPost, refuseWith(4, 503)], {
+    maxAttempts: 3,
+    onFailure: (_, { code }) => codes.push(code),
+  });
+  await assert.rejects(readFeed(session, FEED), { code: "invalid_proof" });
+  assert.deepEqual([codes, session.height], [["unavailable", "invalid_proof", "stale_root"], 0]);
+});
+
+test("three refusals end a call, and overload gets few retries", async () => {
+  const refusing = createMockClient([refuseWith(3, 400), refuseWith(3, 400)]);
+  await assert.rejects(readFeed(refusing.session, FEED), { code: "upgrade_required" });
+  assert.equal(refusing.requests.length, 3);
+  const overloaded = createMockClient([refuseWith(6, 429)], { timeoutMs: 500 });
+  await assert.rejects(readFeed(overloaded.session, FEED), OverloadedError);
+  assert.ok(overloaded.requests.length <= 5, `${overloaded.requests.length} requests`);
+});
+
+test("a timeout, an abort and close each end a call and abort its request", async () => {
+  for (const cause of ["timeout", "abort", "close"]) {
+    const signals: AbortSignal[] = [];
+    const controller = new AbortController();
+    const recordSignal: Behavior = (url, signal) => {
+      signals.push(signal);
+      if (cause === "abort") controller.abort();
+      if (cause === "close") client.close();
+      return neverAnswer(url, signal);
+    };
+    const { client, session } = createMockClient([recordSignal], { timeoutMs: cause === "timeout" ? 20 : 1_000_000 });
+    await assert.rejects(readFeed(session, FEED, { signal: controller.signal }), { code: "unavailable" });
+    assert.deepEqual(
+      signals.map(({ aborted }) => aborted),
+      [true],
+    );
+  }
+});
+
+test("no change of one byte of a response, and no truncation, is accepted or escapes as another error", async () => {
+  const count = findVector(file, "honest count");
+  const original = Buffer.from(count.responses["/v1/query"]?.body ?? "", "base64");
+  const proofOffset = 238;
+  let body = original;
+  const client = createVectorClient(file, count, { fetch: () => Promise.resolve(new Response(body)) });
+  assert.deepEqual(await runCall(client, count), count.expected);
+  for (let index = proofOffset + 1; index < original.length; index++) {
+    const changed = Buffer.from(original);
+    changed[index] = (original[index] as number) ^ (1 << (index % 8));
+    for (body of [changed, original.subarray(0, index)])
+      assert.equal((await runCall(client, count)).error, "invalid_proof", `byte ${index}`);
+  }
+});
+
+test("one client verifies certificates whose signers differ", async () => {
+  const certificates = loadVectorFile("certificates.json");
+  const crypto = createCryptoProvider();
+  for (const name of ["quorum", "all voters", "bitmap names a voter that did not sign", "quorum", "changed height", "all voters"]) {
+    const vector = findVector(certificates, name);
+    assert.equal((await runCall(createVectorClient(certificates, vector, { crypto }), vector)).error, vector.expected.error, name);
+  }
+});
+
+test("a wall clock that is set back does not make an old root look fresh", () => {
+  let [wallMs, monotonicMs] = [1_000_000, 0];
+  const time = new TimeEstimator({ getWallTime: () => wallMs, getMonotonicTime: () => monotonicMs });
+  assert.ok(time.observeTimestamp(1e9));
+  [wallMs, monotonicMs] = [1_000_000, 60_000];
+  assert.equal(time.estimateTime(), 1e9 + 60e6);
+  assert.ok(time.observeTimestamp(1e9 + 1));
+  assert.equal(time.estimateTime(), 1e9 + 0.999 * 60e6);
+});
+
+test("the signed write equals the example of the specification", async () => {
+  const crypto = createCryptoProvider({ getRandomBytes: (length) => new Uint8Array(length).fill(0xaa) });
+  const operations = encodeOperations(new Schema(file.schema, new Uint8Array()), [likePost("ann", "p1")], crypto.sha256).bytes;
+  const key = generateKey("ann", new Uint8Array(32).fill(1));
+  const signed = await signWrite({ expiry: 1_800_000_000_000_000, superseded: [], operations }, key, "cc".repeat(32), crypto);
+  assert.equal(signed.writeId, "0006651728988000b99b0409212768b55ddb2571a53499103d6bb2bdcffa576c05216ecd7d8eb1ec");
+  assert.match(bytesToHex(signed.bytes), /^0103616e6e8a88e3dd.*0100bfebdb1bd3f63ec0b3.*0943cb330704$/);
+});
+
+test("the builder gives the template of a query file", () => {
+  const built = from("posts")
+    .sibling("follows", from("follows").where("owner", "eq", parameter("viewer")).offset(2))
+    .where("owner", "in", sibling("follows", "target"))
+    .where("quote", "absent")
+    .useIndex("by_owner")
+    .exclude(from("blocks").where("target", "eq", parent("owner")))
+    .scanLimit(50)
+    .limit(5)
+    .join("tips", from("tips").where("amount", "gt", 0).sum("amount"));
+  assert.deepEqual(built.template, {
+    collection: "posts",
+    siblings: [{ name: "follows", collection: "follows", where: [{ field: "owner", op: "eq", parameter: "viewer" }], offset: 2 }],
+    where: [
+      { field: "owner", op: "in", sibling: "follows", select: "target" },
+      { field: "quote", op: "absent" },
+    ],
+    index: "by_owner",
+    exclude: [{ collection: "blocks", where: [{ field: "target", op: "eq", parent: "owner" }] }],
+    scan_limit: 50,
+    limit: 5,
+    join: [{ name: "tips", collection: "tips", where: [{ field: "amount", op: "gt", value: 0 }], sum: "amount" }],
+  });
+});
+
+test("ids have 24 characters and sort by time", (context) => {
+  context.mock.method(Date, "now", () => 1);
+  assert.equal(generateId(new Uint8Array(9).fill(0xff)), "0000000007VVVVVVVVVVVVVV");
+});
+
+test("bad input gets an error that names it", () => {
+  const { cluster } = file;
+  const [voter] = cluster.voters;
+  const client = new Client(`\ufeff${JSON.stringify(cluster, null, "\r\n")}`);
+  const cases: [() => unknown, RegExp][] = [
+    [() => new Client("{"), /invalid request: cluster.json/],
+    [() => new Client({ ...cluster, version: 2 }), /upgrade required: cluster.json has version 2/],
+    [() => new Client({ ...cluster, quorum: 2 }), /quorum is 2, expected a majority of the 4/],
+    [
+      () => new Client({ ...cluster, voters: cluster.voters.map((other) => ({ ...other, public_key: voter?.public_key ?? "" })) }),
+      /same public_key/,
+    ],
+    [() => new Client(cluster, { endpoints: ["replica:7400"] }), /endpoint "replica:7400"/],
+    [() => new Client(cluster, { writeLifetimeMs: 41_000 }), /writeLifetimeMs is 41000/],
+    [() => new Client(cluster, { maxAgeMs: NaN }), /maxAgeMs is NaN/],
+    [() => client.restoreSession('{"version":1,"cluster_id":"00"}'), /is of cluster 00/],
+    [() => client.restoreSession(client.createSession().save().replace("[]", "[null]")), /write 0 of the saved session/],
+    [() => parseKey(formatKeyWithWrongPublicKey()), /public_key of the key file/],
+    [() => Query.fromTemplate(`{"collection":"posts","join":${"[".repeat(30_000)}${"]".repeat(30_000)}}`), /invalid request/],
+    [() => from("posts").build().bind("limit", 1.5), /parameter limit is 1.5/],
+    [() => new Schema('{"version":1,"collections":[],"views":[]}', new Uint8Array()), /upgrade required.*"views"/],
+  ];
+  for (const [run, message] of cases)
+    assert.throws(run, (error) => error instanceof ProofjoinError && message.test(error.message), String(message));
+});
+
+function formatKeyWithWrongPublicKey(): string {
+  return JSON.stringify({ version: 1, account: "ann", seed: "01".repeat(32), public_key: "02".repeat(32) });
+}

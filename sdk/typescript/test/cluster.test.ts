@@ -1,0 +1,292 @@
+// The client against real replica processes.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { createHash, createPrivateKey, sign } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  Client,
+  type ClientOptions,
+  type Fetch,
+  formatKey,
+  from,
+  generateId,
+  generateKey,
+  type Key,
+  type Operation,
+  parseKey,
+  type Row,
+  UnknownOutcomeError,
+} from "../src/index.js";
+import {
+  createFeedCursor,
+  deletePost,
+  likePost,
+  moderatePost,
+  type Post,
+  putPost,
+  putProfile,
+  readFeed,
+  unlikePost,
+} from "../src/social.js";
+import { EXECUTABLE, startProofjoin } from "./processes.js";
+
+const HOUR_MS = 3_600_000;
+
+const directory = mkdtempSync(join(tmpdir(), "proofjoin-typescript-"));
+const clusterPath = join(directory, "cluster.json");
+execFileSync(EXECUTABLE, ["cluster", "init", "--dir", directory, "--replicas", "4", "--memory", "512MiB"], { stdio: "pipe" });
+const cluster = await startProofjoin(["cluster", "up", "--dir", directory], /^ready/);
+const admin = parseKey(readFileSync(join(directory, "admin.key"), "utf8"));
+const clients: Client[] = [];
+after(async () => {
+  for (const client of clients) client.close();
+  await cluster.stop();
+  rmSync(directory, { recursive: true });
+});
+
+function openClient(options: ClientOptions = {}): Client {
+  const client = new Client(readFileSync(clusterPath, "utf8"), options);
+  clients.push(client);
+  return client;
+}
+
+const adminSession = openClient().createSession();
+
+async function createUser(account: string): Promise<Key> {
+  const key = generateKey(account);
+  await adminSession.write(admin, [{ kind: "create_account", owner: account, keys: [key.publicKey] }]);
+  return key;
+}
+
+function selectProfile(owner: string) {
+  return from("profiles").where("owner", "eq", owner).build<Row | null>();
+}
+
+function createSkewedClock(offsetMs: number) {
+  return { getWallTime: () => Date.now() + offsetMs, getMonotonicTime: () => performance.now() };
+}
+
+/** Loses each write request, or only its response. */
+function dropWrites(isDelivered: boolean): Fetch {
+  return async (url, init) => {
+    if (!url.includes("/v1/write")) return fetch(url, init);
+    if (isDelivered) await fetch(url, init);
+    throw new Error("connection reset");
+  };
+}
+
+test("a session reads its own writes, and its feeds equal those of the command line", async () => {
+  const ann = parseKey(formatKey(await createUser("ann")));
+  const session = openClient().createSession();
+  const [first, second, deleted] = ["a\0first", generateId(), generateId()];
+  await session.write(ann, [
+    putProfile("ann", "Ann 🌊", ""),
+    putPost({ id: first, owner: "ann", topic: "t", text: "שלום" }),
+    likePost("ann", first),
+  ]);
+  await session.write(ann, [putPost({ id: deleted, owner: "ann", topic: "t", text: "" }), likePost("ann", deleted)]);
+  await adminSession.write(admin, [moderatePost({ post: first, label: 3 })]);
+  const receipt = await session.write(ann, [
+    putPost({ id: second, owner: "ann", topic: "t", text: "quote", quote: first }),
+    deletePost(deleted),
+  ]);
+  for (const [query, flags] of [
+    [{ topic: "t" }, ["--topic", "t"]],
+    [{ author: "ann", bypassJoinIndex: true }, ["--author", "ann"]],
+    [{ liked: true }, ["--liked"]],
+  ] as const) {
+    const feed = await readFeed(session, { ...query, viewer: "ann" });
+    const printed = execFileSync(EXECUTABLE, ["feed", "--cluster", clusterPath, ...flags, "--viewer", "ann", "--json"], {
+      encoding: "utf8",
+    });
+    assert.equal(feed.posts.length, 2);
+    assert.ok(feed.height >= receipt.height);
+    assert.deepEqual(feed.posts, (JSON.parse(printed) as { posts: unknown }).posts);
+  }
+  const older = await readFeed(session, { topic: "t", cursor: createFeedCursor(receipt.time) });
+  assert.deepEqual(
+    older.posts.map(({ id }) => id),
+    [first],
+  );
+  assert.equal(((await readFeed(session, { topic: "t", limit: 1 })).posts[0] as Post).created_at, receipt.time);
+});
+
+test("every kind of operation and condition has its effect", async () => {
+  const [key, added, recovery] = [generateKey("bob"), generateKey("bob"), generateKey("bob")];
+  const apply = (...operations: Operation[]) => adminSession.write(admin, operations);
+  const readAccount = async () => (await adminSession.query(from("$accounts").where("owner", "eq", "bob").build<Row>())).page;
+  await apply({
+    kind: "create_account",
+    owner: "bob",
+    keys: [key.publicKey],
+    recoveryKey: recovery.publicKey,
+    roles: ["a"],
+    suspended: true,
+    writeLimit: 5,
+  });
+  assert.deepEqual(await readAccount(), {
+    owner: "bob",
+    keys: [key.publicKey],
+    roles: ["a"],
+    recovery_key: recovery.publicKey,
+    suspended: true,
+    write_limit: 5,
+  });
+  await apply(
+    { kind: "replace_keys", owner: "bob", keys: [added.publicKey] },
+    { kind: "add_keys", owner: "bob", keys: [key.publicKey] },
+    { kind: "revoke_keys", owner: "bob", keys: [added.publicKey] },
+    { kind: "set_recovery_key", owner: "bob", recoveryKey: null },
+    { kind: "set_roles", owner: "bob", roles: ["moderator"] },
+    { kind: "set_suspended", owner: "bob", suspended: false },
+    { kind: "set_write_limit", owner: "bob", writeLimit: 900 },
+  );
+  assert.deepEqual(await readAccount(), { owner: "bob", keys: [key.publicKey], roles: ["moderator"], write_limit: 900 });
+  const post = { id: "old", owner: "bob", topic: "old", text: "x", created_at: "2001-02-03T04:05:06.000007Z" };
+  const target = { collection: "posts", fields: { id: "old" } };
+  await apply({ kind: "import", collection: "posts", fields: post, if: "absent" }, { kind: "check", ...target, if: "present" });
+  const changed = { kind: "takedown", ...target, if: { unchanged: { ...post, text: "y" } } } as const;
+  await assert.rejects(apply({ kind: "check", ...target }, changed), {
+    code: "write_rejected",
+    reason: "condition_failed",
+    operationIndex: 1,
+  });
+  await adminSession.write(key, [{ kind: "takedown", ...target, if: { unchanged: post } }]);
+  await assert.rejects(adminSession.write(key, [putProfile("ann", "", "")]), { reason: "permission_denied" });
+  await assert.rejects(apply(putPost({ ...post, topic: "" })), { code: "invalid_request", message: /posts.topic is 0, expected 1 to 128/ });
+  await assert.rejects(apply(putProfile("bob", "\ud800", "")), { code: "invalid_request", message: /unpaired surrogate/ });
+  assert.deepEqual(adminSession.listUnresolved(), []);
+});
+
+test("a client that has cached the schema follows a schema change", async () => {
+  const session = openClient().createSession();
+  const schema = JSON.parse(await session.fetchSchema()) as { collections: unknown[] };
+  const fields = Object.entries({ id: "int", data: "json", tags: "string_array", flag: "bool" }).map(([name, type]) => ({ name, type }));
+  schema.collections.push({ name: "notes", fields, primary_key: ["id"], write: { roles: ["admin"] } });
+  await adminSession.write(admin, [{ kind: "set_schema", schemaJson: JSON.stringify(schema) }]);
+  const note = { id: -(2n ** 63n), data: { list: [1, null] }, tags: ["", "é"], flag: false };
+  await adminSession.write(admin, [{ kind: "put", collection: "notes", fields: note }]);
+  await sleep(500); // Every replica has the new root then.
+  assert.deepEqual((await session.query(from("notes").build())).page, [note]);
+});
+
+test("concurrent writes share a request, and those to one document keep their order", async () => {
+  const key = await createUser("cy");
+  const writeRequests: string[] = [];
+  const countingFetch: Fetch = (url, init) => {
+    if (url.includes("/v1/write")) writeRequests.push(url);
+    return fetch(url, init);
+  };
+  const session = openClient({ fetch: countingFetch }).createSession();
+  await Promise.allSettled(Array.from({ length: 20 }, (_, index) => session.write(key, [putProfile("cy", `name ${index}`, "")])));
+  assert.equal((await session.query(selectProfile("cy"))).page?.name, "name 19");
+  assert.ok(writeRequests.length < 20, `${writeRequests.length} requests for 20 writes`);
+});
+
+test("a delayed write does not override a later one of a restored session", async () => {
+  const key = await createUser("dee");
+  const session = openClient().createSession();
+  const delayed = await session.prepareWrite(key, [likePost("dee", "p")]);
+  const restored = openClient().restoreSession(session.save());
+  await restored.write(key, [unlikePost("dee", "p")]);
+  await assert.rejects(delayed.send(), { code: "write_rejected", reason: "superseded" });
+  assert.deepEqual((await readFeed(session, { liked: true, viewer: "dee" })).posts, []);
+});
+
+test("an unknown outcome resolves to the receipt or to the expiry, also after a restore", async () => {
+  const key = await createUser("eve");
+  for (const isDelivered of [true, false]) {
+    const session = openClient({ fetch: dropWrites(isDelivered), writeLifetimeMs: isDelivered ? 30_000 : 1500 }).createSession();
+    await session.fetchSchema();
+    const error: unknown = await session
+      .write(key, [putProfile("eve", String(isDelivered), "")], { signal: AbortSignal.timeout(1500) })
+      .catch((thrown: unknown) => thrown);
+    assert.ok(error instanceof UnknownOutcomeError);
+    const restored = openClient().restoreSession(session.save());
+    assert.deepEqual(restored.listUnresolved(), [error.writeId]);
+    if (isDelivered) assert.equal((await restored.resolve(error.writeId)).height, restored.height);
+    else await assert.rejects(restored.resolve(error.writeId), { reason: "expired" });
+    assert.equal((await restored.query(selectProfile("eve"))).page?.name, "true");
+  }
+});
+
+for (const offsetMs of [-HOUR_MS, HOUR_MS]) {
+  test(`a client whose clock is off by ${offsetMs} ms reads and writes after a nonce exchange`, async () => {
+    const client = openClient({ clock: createSkewedClock(offsetMs) });
+    const session = client.createSession();
+    await session.write(admin, [putProfile("skewed", String(offsetMs), "")]);
+    assert.equal((await session.query(selectProfile("skewed"))).page?.name, String(offsetMs));
+    assert.ok(Math.abs(client.estimateTime().getTime() - Date.now()) < 5000);
+  });
+}
+
+test("a replayed nonce response does not set the clock", async () => {
+  let recorded: Promise<ArrayBuffer> | undefined;
+  const replayNonce: Fetch = async (url, init) =>
+    url.includes("/v1/nonce")
+      ? new Response(await (recorded ??= fetch(url, init).then((response) => response.arrayBuffer())))
+      : fetch(url, init);
+  const options = { fetch: replayNonce, distrustWallClock: true, maxAttempts: 1 };
+  await openClient(options).createSession().fetchSchema();
+  await assert.rejects(openClient(options).createSession().fetchSchema(), { code: "clock_skew", message: /does not include the nonce/ });
+});
+
+test("a verified root is reused while it is fresh, and a snapshot stays at its height", async () => {
+  const client = openClient({ maxAgeMs: 60_000 });
+  const session = client.createSession();
+  const leased = await session.leaseSnapshot();
+  const before = await session.query(selectProfile("later"));
+  await adminSession.write(admin, [putProfile("later", "Later", "")]);
+  assert.equal((await session.query(selectProfile("later"))).height, before.height);
+  await sleep(1500);
+  session.maxAgeMs = 1400;
+  assert.equal((await session.query(selectProfile("later"))).page?.name, "Later");
+  for (const snapshot of [leased, client.getSnapshot(before.height)]) {
+    const { height, page } = await snapshot.query(selectProfile("later"));
+    assert.deepEqual([height, page], [snapshot.height, null]);
+  }
+});
+
+test("an app's own hash and signature functions are used", async () => {
+  const used = new Set<string>();
+  const pkcs8Prefix = Buffer.from("302e020100300506032b657004220420", "hex");
+  const crypto = {
+    sha256(data: Uint8Array) {
+      used.add("sha256");
+      return createHash("sha256").update(data).digest();
+    },
+    signEd25519(message: Uint8Array, seed: Uint8Array) {
+      used.add("signEd25519");
+      return Promise.resolve(
+        sign(null, message, createPrivateKey({ key: Buffer.concat([pkcs8Prefix, seed]), format: "der", type: "pkcs8" })),
+      );
+    },
+  };
+  await openClient({ crypto })
+    .createSession()
+    .write(admin, [putProfile("native", "", "")]);
+  assert.deepEqual([...used], ["sha256", "signEd25519"]);
+  const refusing = openClient({ crypto: { verifyBls: () => Promise.resolve(false) }, maxAttempts: 1 });
+  await assert.rejects(refusing.createSession().fetchSchema(), { code: "invalid_proof" });
+});
+
+// This test is the last, because it changes the voters.
+test("a client follows a membership change, and a saved session carries the new voters", async () => {
+  const session = openClient({ preferVerifiedRoot: false }).createSession();
+  const original = readFileSync(clusterPath, "utf8");
+  assert.equal((await session.query(selectProfile("ann"))).voterCount, 4);
+  execFileSync(EXECUTABLE, ["member", "remove", "3", "--cluster", clusterPath, "--key", join(directory, "admin.key"), "--quorum", "2"], {
+    stdio: "pipe",
+  });
+  await session.write(admin, [putProfile("epoch", "", "")]);
+  assert.equal((await session.query(selectProfile("ann"))).voterCount, 3);
+  const withoutEpochs: Fetch = (url, init) =>
+    url.includes("/v1/epochs") ? Promise.reject(new Error("unexpected request")) : fetch(url, init);
+  const client = new Client(original, { fetch: withoutEpochs });
+  clients.push(client);
+  assert.equal((await client.restoreSession(session.save()).query(selectProfile("ann"))).voterCount, 3);
+});

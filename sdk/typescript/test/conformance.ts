@@ -1,0 +1,42 @@
+// The calls and outcomes of docs/spec/vectors.md.
+import { type Client, ProofjoinError, Query, WriteRejectedError } from "../src/index.js";
+
+export interface Call {
+  template?: string;
+  parameters?: Record<string, string[]>;
+  limit?: number;
+  offset?: number;
+  cursor?: string;
+  write_id?: string;
+  session_height?: number;
+}
+
+export type Outcome = Record<string, unknown>;
+
+/** Makes the call in a new session. The outcome omits each key whose value is false, 0 or null. */
+export async function runCall(client: Client, call: Call): Promise<Outcome> {
+  const outcome = await executeCall(client, call).catch((error: unknown) => {
+    if (!(error instanceof ProofjoinError)) throw error;
+    return { error: error.code, reason: error instanceof WriteRejectedError && error.reason, message: error.message };
+  });
+  return Object.fromEntries(Object.entries(outcome).filter(([, value]) => value));
+}
+
+async function executeCall(client: Client, call: Call): Promise<Outcome> {
+  const session = client.restoreSession(JSON.stringify({ version: 1, cluster_id: client.clusterId, height: call.session_height ?? 0 }));
+  if (call.write_id) {
+    const { writeId, ...receipt } = await session.resolve(call.write_id);
+    return { result: { write_id: writeId, ...receipt } };
+  }
+  let query = Query.fromTemplate<unknown>(call.template ?? "");
+  for (const [name, texts] of Object.entries(call.parameters ?? {})) query = query.bind(name, texts);
+  query = query.withLimit(call.limit ?? 0).withOffset(call.offset ?? 0);
+  const { page, siblings, isTruncated, ...info } = await session.query(query.withCursor(call.cursor));
+  return {
+    result: { page, ...(isTruncated && { page_truncated: true }), ...(Object.keys(siblings).length > 0 && { siblings }) },
+    has_more: info.hasMore,
+    next_cursor: info.nextCursor,
+    previous_cursor: info.previousCursor,
+    document_bytes: info.documentBytes,
+  };
+}
