@@ -69,3 +69,5 @@ The simulation found no safety violation in the unmodified code. What failed was
    before the fix. Replicas now keep their checkpoint certified and offer it without a quorum, which also lets an operator
    back up a lone survivor. Accepting an uncertified state from a few peers was rejected: it would let a liar sign twice,
    once through the replica that it misled.
+4. **A joiner reported itself active before its new id was durable**, in one of about 24,000 schedules. Its disk was slow, it
+   crashed, and the schedule, trusting the status, had meanwhile erased a second disk of four.
