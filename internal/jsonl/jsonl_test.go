@@ -173,3 +173,15 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestLongFileKeepsItsOrderUpToTheFirstError(t *testing.T) {
+	const lineCount = 20_000
+	var lines strings.Builder
+	for number := range lineCount {
+		lines.WriteString(strings.Replace(shortLine, `"a"`, fmt.Sprintf(`"%d"`, number), 1))
+	}
+	output, err := convert(t, parseSchema(t), lines.String()+"{\n"+lines.String()+"[\n")
+	if output != lines.String() || err == nil || !strings.HasPrefix(err.Error(), fmt.Sprintf("line %d:", lineCount+1)) {
+		t.Fatalf("output has %d lines and the error is %v, expected the first %d lines in order and an error in the next", strings.Count(output, "\n"), err, lineCount)
+	}
+}

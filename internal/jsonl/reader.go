@@ -10,8 +10,8 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"iter"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -32,7 +32,7 @@ type Reader struct {
 	scanner    *bufio.Scanner
 	lineNumber int
 	digest     hash.Hash
-	isAmended  bool
+	isAmended  atomic.Bool
 }
 
 // NewReader returns a reader of input. If importer is not nil, a record of that key's own account
@@ -62,7 +62,7 @@ func (r *Reader) LineNumber() int { return r.lineNumber }
 func (r *Reader) GetDigest() []byte { return r.digest.Sum(nil) }
 
 // HasAmendedImporter reports whether a record of the importer's account was changed; see NewReader.
-func (r *Reader) HasAmendedImporter() bool { return r.isAmended }
+func (r *Reader) HasAmendedImporter() bool { return r.isAmended.Load() }
 
 // SkipLine reads one line without parsing it. It returns io.EOF at the end of the input.
 func (r *Reader) SkipLine() error {
@@ -84,37 +84,44 @@ func (r *Reader) SkipLine() error {
 
 // Read returns the next document, or io.EOF at the end of the input.
 func (r *Reader) Read() (schema.Document, error) {
+	next, err := r.readLine()
+	if err != nil {
+		return schema.Document{}, err
+	}
+	return r.parseDocument(next)
+}
+
+// line is a line of the input that is not blank.
+type line struct {
+	text   []byte
+	number int
+	// readErr, such as that of a truncated gzip file, explains a partial last line.
+	readErr error
+}
+
+// readLine returns the next line, whose text is valid until the next call.
+func (r *Reader) readLine() (line, error) {
 	for {
 		if err := r.SkipLine(); err != nil {
-			return schema.Document{}, err
+			return line{}, err
 		}
 		// Concatenated files have a byte order mark on later lines too.
-		line := bytes.TrimSpace(bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff")))
-		if len(line) == 0 {
-			continue
+		if text := bytes.TrimSpace(bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff"))); len(text) > 0 {
+			return line{text, r.lineNumber, r.scanner.Err()}, nil
 		}
-		document, err := ParseLine(r.schema, line)
-		if err == nil && document.Collection == schema.AccountsName {
-			document, err = r.checkAccount(document)
-		}
-		if err != nil {
-			// A read error, such as that of a truncated gzip file, explains a partial last line.
-			return schema.Document{}, fmt.Errorf("line %d: %w", r.lineNumber, cmp.Or(r.scanner.Err(), err))
-		}
-		return document, nil
 	}
 }
 
-// All iterates over the documents, and ends after the first error.
-func (r *Reader) All() iter.Seq2[schema.Document, error] {
-	return func(yield func(schema.Document, error) bool) {
-		for {
-			document, err := r.Read()
-			if errors.Is(err, io.EOF) || !yield(document, err) || err != nil {
-				return
-			}
-		}
+// parseDocument is safe for concurrent use.
+func (r *Reader) parseDocument(source line) (schema.Document, error) {
+	document, err := ParseLine(r.schema, source.text)
+	if err == nil && document.Collection == schema.AccountsName {
+		document, err = r.checkAccount(document)
 	}
+	if err != nil {
+		return schema.Document{}, fmt.Errorf("line %d: %w", source.number, cmp.Or(source.readErr, err))
+	}
+	return document, nil
 }
 
 func (r *Reader) checkAccount(document schema.Document) (schema.Document, error) {
@@ -135,6 +142,7 @@ func (r *Reader) checkAccount(document schema.Document) (schema.Document, error)
 	if !slices.Contains(account.Roles, write.RoleAdmin) {
 		account.Roles = append(account.Roles, write.RoleAdmin)
 	}
-	account.Suspended, r.isAmended = false, true
+	account.Suspended = false
+	r.isAmended.Store(true)
 	return account.Encode(r.schema), account.Validate()
 }
