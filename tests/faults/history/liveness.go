@@ -1,5 +1,10 @@
 package history
 
+import (
+	"cmp"
+	"slices"
+)
+
 // checkVisibility bounds the time from a write's durability to the end of the first read at or
 // above its height. A client cannot see when a majority stored the write, so the measurement starts
 // earlier, when the leader proposed its block.
@@ -80,8 +85,9 @@ func (c *checker) checkFailover() {
 		}
 		gap := end.Sub(start)
 		c.report.CertificateGap.add(gap)
-		for _, fault := range c.listFaults(start, end) {
-			summary := c.report.Faults[fault.Kind]
+		// A gap begins up to a block before its fault, and so may overlap the recovery from the previous one.
+		if faults := c.listFaults(start, end); len(faults) > 0 {
+			summary := c.report.Faults[slices.MaxFunc(faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) }).Kind]
 			summary.MaxCertificateGap = max(summary.MaxCertificateGap, gap)
 		}
 		if gap > maxCertificateGap {
