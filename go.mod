@@ -2,6 +2,8 @@ module github.com/proofjoin/proofjoin
 
 go 1.26.8
 
+ignore ./sdk/typescript/node_modules
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.1.2
 	github.com/KimMachineGun/automemlimit v1.0.2

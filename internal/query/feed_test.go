@@ -172,6 +172,16 @@ func TestOverlappingJoinsGiveOneAnswerInEveryOrder(t *testing.T) {
 	}
 }
 
+func TestOmittedFieldsGiveTheProofOfTheirDefaults(t *testing.T) {
+	f := newFixture(t, loadSocialSchema(2, "by_topic"), generateSocialRecords(rand.New(rand.NewPCG(5, 8)), 400))
+	omitted := request{template: `{"collection":"posts","where":[{"field":"topic","value":"t0"}]}`}
+	explicit := request{limit: query.DefaultLimit, template: fmt.Sprintf(`{"collection":"posts","index":"by_topic","where":[{"field":"topic","op":"eq","value":"t0"}],`+
+		`"order_by":["created_at"],"descending":false,"limit":%d,"bypass_join_index":false}`, query.DefaultLimit)}
+	checkEqual(t, "proof", f.prove(omitted), f.prove(explicit))
+	result := f.read(omitted)
+	checkEqual(t, "row count and HasMore", []any{result.Page().Len(), result.HasMore()}, []any{query.DefaultLimit, true})
+}
+
 func TestPollingReturnsEachNewerPostOnce(t *testing.T) {
 	s, r, random := loadSocialSchema(2, "by_topic"), newFeedRequest(socialschema.TopicTimeline, "t", 3), rand.New(rand.NewPCG(3, 6))
 	r.cursor = newFixture(t, s, nil).read(r).PreviousCursor()
