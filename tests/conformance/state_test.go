@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -91,7 +92,8 @@ func newSocialState(t testing.TB) *certifiedState {
 			add("likes", fields{"owner": owner, "post": id, "created_at": createdAt})
 		}
 	}
-	social := must(schema.Parse([]byte(socialschema.JSON)))
+	// The vectors have their own copy of the bundled schema, so that tuning that one does not change them.
+	social := must(schema.Parse(must(os.ReadFile("testdata/social_schema.json"))))
 	return newCertifiedState(t, social, encodeRecords(social, records), 4)
 }
 
