@@ -30,10 +30,10 @@ func TestManifestSurvivesAnEditor(t *testing.T) {
 func TestBadManifestIsRefused(t *testing.T) {
 	text := string(newManifest(t).Marshal())
 	for expected, changed := range map[string]string{
-		"version is 2":  strings.Replace(text, `"version": 1`, `"version": 2`, 1),
-		"quorum":     strings.Replace(text, `"quorum": 2`, `"quorum": 1`, 1),
-		"JSON":       text[:100],
-		"cluster_id": string(manifest.GenerateKey("ada").Marshal()),
+		"version is 2": strings.Replace(text, `"version": 1`, `"version": 2`, 1),
+		"quorum":       strings.Replace(text, `"quorum": 2`, `"quorum": 1`, 1),
+		"JSON":         text[:100],
+		"cluster_id":   string(manifest.GenerateKey("ada").Marshal()),
 	} {
 		parsed, err := manifest.Parse([]byte(changed))
 		if err == nil {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxSummand bounds a summed field, so that the sum of fewer than 2^32 documents is exact.
-	maxSummand = 1 << 31
+	maxSummand int64 = 1 << 31
 	// MaxPinLimit is the largest pin_limit.
 	MaxPinLimit = 256
 )
