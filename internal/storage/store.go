@@ -45,7 +45,8 @@ func (o Options) withDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.limits = cmp.Or(o.limits, pageLimits{leafItemCount: 24, leafBytes: 3 << 10, innerItemCount: maxChildCount})
 	o.forkChangeCount = cmp.Or(o.forkChangeCount, defaultForkChangeCount)
-	o.chunkBytes = cmp.Or(o.chunkBytes, 8<<20)
+	// Several chunks are in memory at once, beside the cache.
+	o.chunkBytes = cmp.Or(o.chunkBytes, uint64(min(max(o.CacheBytes/64, 1<<20), 8<<20)))
 	return o
 }
 
