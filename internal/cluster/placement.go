@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"strconv"
@@ -24,13 +23,6 @@ const (
 	peerPortOffset
 	adminPortOffset
 	portsPerReplica
-)
-
-// Free ports are chosen below the range from which operating systems take those of outgoing
-// connections, so that none is taken while its replica is down.
-const (
-	minFreePort = 10000
-	maxFreePort = 32767
 )
 
 // placement is where one replica runs.
@@ -75,25 +67,6 @@ func placeReplicas(replicaCount int, hosts []string, basePort int) (_ []placemen
 		}
 	}
 	return placements, nil
-}
-
-// findFreePorts returns the first of count consecutive loopback ports on which nothing listens.
-func findFreePorts(count int) (int, error) {
-	const attemptCount = 100
-	for attempt := 0; attempt < attemptCount && count < maxFreePort-minFreePort; attempt++ {
-		first, freeCount := minFreePort+rand.IntN(maxFreePort-minFreePort-count), 0
-		for ; freeCount < count; freeCount++ {
-			listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(first+freeCount)))
-			if err != nil {
-				break
-			}
-			listener.Close()
-		}
-		if freeCount == count {
-			return first, nil
-		}
-	}
-	return 0, fmt.Errorf("found no %d consecutive free ports from %d to %d; choose a base port", count, minFreePort, maxFreePort)
 }
 
 func (p placement) isLoopback() bool {
