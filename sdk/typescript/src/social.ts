@@ -129,11 +129,13 @@ export async function readFeed(querier: Querier, feedQuery: FeedQuery, options?:
 
 function convertEntry(row: FeedRow): Post | DeletedPost {
   if ("liked" in row) return row.liked ? convertEntry(row.liked) : { id: row.post, deleted: true };
-  return { ...convertPost(row), quoted: row.quoted ? convertPost(row.quoted) : null };
+  return Object.assign(convertPost(row), { quoted: row.quoted ? convertPost(row.quoted) : null });
 }
 
-function convertPost({ viewer_like, quoted, ...fields }: PostRow): JoinedPost {
-  return { ...fields, viewer_liked: viewer_like !== null };
+/** Names each field, because a rest pattern and a spread together take 6% of a feed's time. */
+function convertPost({ id, owner, topic, created_at, text, quote, like_count, viewer_like, author, moderation }: PostRow): JoinedPost {
+  const post = { id, owner, topic, created_at, text, like_count, viewer_liked: viewer_like !== null, author, moderation };
+  return quote === undefined ? post : Object.assign(post, { quote });
 }
 
 /** Returns the cursor of the entries that are older than one with this time and post id, which need not exist. */

@@ -1,6 +1,7 @@
 // Retries, input checks and encodings, on recorded responses.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { TimeEstimator } from "../src/client/freshness.js";
 import { createCryptoProvider } from "../src/crypto.js";
@@ -20,6 +21,7 @@ import {
 } from "../src/index.js";
 import { likePost, readFeed } from "../src/social.js";
 import { Schema } from "../src/verifier/schema.js";
+import { decodeValue, encodeValue } from "../src/verifier/value.js";
 import { encodeOperations } from "../src/write/operation.js";
 import { signWrite } from "../src/write/write.js";
 import { runCall } from "./conformance.js";
@@ -70,6 +72,22 @@ for (const [name, behavior] of Object.entries({
     assert.deepEqual(requests, [0, 1, 1]);
   });
 }
+
+test("a slow download is not hedged, but one that stalls is", async () => {
+  for (const [downloadMs, expectedRequests] of [
+    [700, [0]],
+    [60_000, [0, 1]],
+  ] as const) {
+    const downloadSlowly: Behavior = async (url, signal) => {
+      const response = await answerHonestly(url, signal);
+      const body = await response.arrayBuffer();
+      return Object.assign(response, { arrayBuffer: () => sleep(downloadMs, body, { signal }) });
+    };
+    const { session, requests } = createMockClient([downloadSlowly, answerHonestly]);
+    await readFeed(session, FEED);
+    assert.deepEqual(requests, expectedRequests);
+  }
+});
 
 test("behind one load balancer, a bad answer changes the route and a good one keeps it", async () => {
   const urls: string[] = [];
@@ -182,6 +200,17 @@ test("the builder gives the template of a query file", () => {
     limit: 5,
     join: [{ name: "tips", collection: "tips", where: [{ field: "amount", op: "gt", value: 0 }], sum: "amount" }],
   });
+});
+
+test("timestamps keep their microseconds over the whole range", () => {
+  for (const text of [
+    "0001-01-01T00:00:00.000001Z",
+    "1969-12-31T23:59:59.999999Z",
+    "2027-01-15T08:00:00.05Z",
+    "9999-12-31T23:59:59.999999Z",
+  ]) {
+    assert.equal(decodeValue("timestamp", encodeValue("timestamp", text, "time")), text);
+  }
 });
 
 test("ids have 24 characters and sort by time", (context) => {

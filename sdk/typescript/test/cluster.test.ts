@@ -197,6 +197,21 @@ test("a delayed write does not override a later one of a restored session", asyn
   assert.deepEqual((await readFeed(session, { liked: true, viewer: "dee" })).posts, []);
 });
 
+test("an answer that a write of the session overtakes is not delivered", async () => {
+  let overtake: (() => Promise<unknown>) | undefined;
+  const delayAnswer: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    const write = overtake;
+    overtake = undefined;
+    await write?.();
+    return response;
+  };
+  const session = openClient({ fetch: delayAnswer, maxAttempts: 1 }).createSession();
+  await session.fetchSchema();
+  overtake = () => session.write(admin, [putProfile("overtaken", "", "")]);
+  await assert.rejects(session.query(selectProfile("overtaken")), { code: "stale_root", message: /a concurrent call raised the session/ });
+});
+
 test("an unknown outcome resolves to the receipt or to the expiry, also after a restore", async () => {
   const key = await createUser("eve");
   for (const isDelivered of [true, false]) {

@@ -75,7 +75,10 @@ type Reply<T> = { attempt: Attempt<T> } & ({ body: Uint8Array } | { error: Proof
 
 interface Attempt<T> {
   readonly endpoint: Endpoint;
+  readonly route: string;
   readonly controller: AbortController;
+  /** When the response's headers arrived, and its body began to. */
+  headerTime?: number;
   readonly verify: (body: Uint8Array, endpoint: string) => Promise<T>;
 }
 
@@ -99,12 +102,13 @@ export class EndpointPool {
     }
   }
 
-  async send<T>(attempt: Attempt<T>, path: string, route: string, body: Uint8Array): Promise<Reply<T>> {
+  async send<T>(attempt: Attempt<T>, path: string, body: Uint8Array): Promise<Reply<T>> {
     const { fetch } = this.options;
     const startTime = performance.now();
     try {
       const init = { method: "POST", body: body as Uint8Array<ArrayBuffer>, signal: attempt.controller.signal, redirect: "error" } as const;
-      const response = await fetch(`${attempt.endpoint.url}${path}?route=${route}`, init);
+      const response = await fetch(`${attempt.endpoint.url}${path}?route=${attempt.route}`, init);
+      attempt.headerTime = performance.now();
       checkResponseLength(Number(response.headers.get("content-length")));
       const received = new Uint8Array(await response.arrayBuffer());
       checkResponseLength(received.length);
@@ -136,6 +140,7 @@ class Call<T> {
     let hedgeDelayMs = Math.max(minHedgeDelayMs, 3 * this.pool.latencyMs);
     let nextAttemptTime = 0;
     while (!deadline.isExpired && !this.isRefused()) {
+      nextAttemptTime = Math.max(nextAttemptTime, this.getDownloadGraceEnd());
       if (this.attemptCount < maxAttempts && performance.now() >= nextAttemptTime) {
         if (this.inFlight.size > 0) hedgeDelayMs = Math.max(hedgeDelayMs, Math.min(2 * hedgeDelayMs, MAX_HEDGE_DELAY_MS));
         this.startAttempt();
@@ -149,7 +154,7 @@ class Call<T> {
       const { endpoint, verify } = reply.attempt;
       try {
         if ("error" in reply) throw reply.error;
-        return this.recordSuccess(endpoint, await verify(reply.body, endpoint.url));
+        return this.recordSuccess(reply.attempt, await verify(reply.body, endpoint.url));
       } catch (error) {
         if (error instanceof FinalError) throw error.error;
         if (!(error instanceof ProofjoinError)) throw error;
@@ -163,13 +168,18 @@ class Call<T> {
     for (const { controller } of this.inFlight.keys()) controller.abort();
   }
 
+  /** A hedge would compete with a download for a slow link, so it waits for that for a while. */
+  private getDownloadGraceEnd(): number {
+    return Math.max(0, ...[...this.inFlight.keys()].map(({ headerTime }) => (headerTime ?? -Infinity) + MAX_HEDGE_DELAY_MS));
+  }
+
   private startAttempt(): void {
     const endpoint = this.chooseEndpoint();
     const { body, verify } = this.request.prepare();
-    const attempt = { endpoint, verify, controller: new AbortController() };
     const route = this.inFlight.size > 0 ? drawRoute() : endpoint.route;
+    const attempt = { endpoint, route, verify, controller: new AbortController() };
     this.attemptCount++;
-    this.inFlight.set(attempt, this.pool.send(attempt, this.request.path, route, body));
+    this.inFlight.set(attempt, this.pool.send(attempt, this.request.path, body));
   }
 
   /** Prefers an endpoint without an attempt of this call, then a healthy one, then the one in use. */
@@ -187,9 +197,10 @@ class Call<T> {
     return (idle.length > 0 ? idle : endpoints).reduce((best, endpoint) => (getRank(endpoint) < getRank(best) ? endpoint : best));
   }
 
-  private recordSuccess(endpoint: Endpoint, result: T): T {
+  private recordSuccess({ endpoint, route }: Attempt<T>, result: T): T {
     for (const loser of this.inFlight.keys()) loser.endpoint.penalize(UNAVAILABLE_PENALTY_MS);
     endpoint.failureCount = endpoint.avoidedUntil = 0;
+    endpoint.route = route;
     this.pool.current = endpoint;
     return result;
   }

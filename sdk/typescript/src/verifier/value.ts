@@ -37,10 +37,15 @@ function encodeInt(number: bigint): Uint8Array {
 
 /** Returns RFC 3339 in UTC, without trailing zeros in the fraction. */
 export function formatTimestamp(microseconds: Int): string {
-  const total = BigInt(microseconds);
-  const fraction = ((total % 1000000n) + 1000000n) % 1000000n;
-  const seconds = new Date(Number((total - fraction) / 1000n)).toISOString().slice(0, 19);
-  return `${seconds}${fraction ? `.${fraction.toString().padStart(6, "0").replace(/0+$/, "")}` : ""}Z`;
+  const remainder = typeof microseconds === "number" ? microseconds % 1e6 : Number(microseconds % 1000000n);
+  const fraction = remainder < 0 ? remainder + 1e6 : remainder;
+  // The conversion of a bigint is off by some microseconds, which the rounding removes.
+  const seconds = new Date(1000 * Math.round((Number(microseconds) - fraction) / 1e6)).toISOString().slice(0, 19);
+  return fraction
+    ? `${seconds}.${String(1e6 + fraction)
+        .slice(1)
+        .replace(/0+$/, "")}Z`
+    : `${seconds}Z`;
 }
 
 function parseTimestamp(input: unknown): bigint | undefined {
