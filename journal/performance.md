@@ -1,0 +1,109 @@
+# Tuning the whole replica
+
+## Problem
+
+The [baseline](baseline.md) served about 310 feeds per server CPU second, with stalls of over a second, and a cluster that got
+its load from the first second stayed overloaded. The join index made feeds cheaper and writes dearer. With it, a replica on
+4 cores executed only about 10,000 writes/s.
+
+All runs use Kuroshio on a 32-vCPU AMD EPYC KVM guest with 125 GiB. **Loaded** means one replica and its generator on a
+machine with a load average of 35 to 100 from other work, where only large differences and the shares of a profile mean
+anything. **Quiet** means four replicas and the generator on a machine that ran nothing else, on a host with other tenants.
+Most figures here are single runs, and several changes were measured only together; each section says which.
+
+## Cold start: page loads
+
+Loaded, scale 0.01, 20 GiB, 2,500 feeds/s and 20,000 writes/s offered: the replica executed about 5,000 writes/s, and 40% of
+its CPU time went to loading pages. Two thirds of a load was Pebble's point lookup. After 70 s only 4.9 of 9.2 GB were cached.
+The preload used the same lookups on a quarter of the processors, and took the trees in name order, so it began with the
+three trees of likes.
+
+It now reads each 4 MB subtree through one Pebble iterator, on half of the processors, smallest trees first.
+
+| Loaded, scale 0.01 | Pages loaded each second | Goroutines | For each goroutine |
+|---|---|---|---|
+| Point lookups, beside traffic, demand loads included | 43,000 | 2, and the readers | |
+| Iterator, no traffic | 178,000 | 6 | 30,000 |
+
+The two rows differ in more than the iterator, so this is not its own gain. Loading everything now takes 32 s there. The
+status reports `preloading`, and `bench` waits for it. Readiness does not wait: a restarted replica is correct at once, and a
+cluster that lost power should not stay down for a minute. So a cold replica under full load still falls behind.
+
+## Page faults and huge pages
+
+That first run also took 4.1 million page faults, and in these guests the first write to a page costs 8 to 70 µs. The heap now
+asks for transparent huge pages, and is grown to its working size after the preload.
+
+| Loaded | Small pages | Huge pages |
+|---|---|---|
+| Page faults each second under writes, while the heap grows | 80,000 | 2,700 |
+| Proving a feed, scale 0.005, four runs side by side, µs | 168, 181, 189, 232 | 148, 158, 161, 194 |
+
+My first prefault failed. It ended with a forced collection after the runtime's own, and within ten seconds the resident size
+had fallen from about 21 GB to 13 GB: the runtime retains only what was in use at its last collection. The same rule means that a
+replica that is idle for two minutes releases the memory again.
+
+## Stalls: the garbage collector
+
+Sampling a replica every 200 ms showed that each stall of execution coincided with a mark phase, and none with a checkpoint.
+A write allocates about 36 KB, mostly page copies, so a collection comes every 8 to 20 s. Marking follows every child pointer
+of every inner page, also those of retained old heights, and each one is a cache miss.
+
+| Loaded | Mark phase | Marking by allocating goroutines | Write p99 |
+|---|---|---|---|
+| The runtime's trigger, 11 GB live | 1,369 ms | 2,354 ms | 7,569 ms |
+| The runtime's trigger, 2.2 GB live | 677-718 ms | 4-1,096 ms | 2,040 ms |
+| Started with a fifth of the headroom left, 2.4 GB live | 245-469 ms | 0-57 ms | 639-946 ms |
+
+The middle column is the change's own effect. The last row also has huge pages, parallel commits and 32 processors in place of 8.
+
+All replicas allocate alike, so a fixed trigger should make a whole quorum collect at once. The trigger is now random, between
+60% and 85% of the headroom. Quiet, in the first 20 s at 2,500 feeds/s and 20,000 writes/s, write p99 was 545 ms before and
+332 ms after, and read p99.9 29 and 18 ms: one run each.
+
+I expected idle mark workers on 32 processors in each of four processes to be the remaining cause, and tried `GOMAXPROCS=8`.
+It was worse: read p99 30.5 against 10.9 ms, write p99 713 against 332 ms, and 4.2 against 3.8 cores.
+
+## Smaller changes
+
+- **Parallel subtrees.** A commit took as long as its slowest tree. A page with 1,024 or more changes below it now updates its
+  children on separate goroutines. Not measured alone. It cannot save CPU time, and on the quiet machine CPU time was the limit.
+- **The generator** spent 8% of its time growing the stacks of new goroutines and 5% collecting a heap of tens of MB. It now
+  reuses its readers and holds 256 MB of ballast. Quiet, at 2,500 feeds/s and 20,000 writes/s, reuse took it from 2.60 to 2.47 cores.
+- **Pins in the primary index** took the p99 proof under live writes from 101,887 to 74,239 bytes.
+
+## Where the time is now
+
+Loaded, scale 0.002, everything cached, one replica. A write, of 157 µs:
+
+| Part | Share |
+|---|---|
+| Copying and hashing pages | 30% |
+| Signatures | 17% |
+| Compaction, and checkpoints | 9% and 4% |
+| Execution, without the commit | 13% |
+| Marking and sweeping | 8% |
+| Intake, receipts, scheduling and the rest | 19% |
+
+A feed, of 237 µs:
+
+| Part | Share |
+|---|---|
+| Encoding the proof | 32% |
+| Finding the entries in the trees | 20% |
+| The executor | 11% |
+| Sending | 11% |
+| Waking and parking threads | 15% |
+| HTTP and the rest | 11% |
+
+No function has more than 8% of a write's profile, and apart from system calls none has more than 8% of a feed's.
+
+## Considered and not built
+
+- **Recycling pages outside the Go heap** would remove allocation, marking and sweeping, about a fifth of a write, and with them the
+  stalls. But every key and value that a reader holds points into a page, so one missed reference would be a wrong answer.
+- **Copying child pointers without write barriers** helps only during a mark phase, and relies on the collector's internals.
+- **Reusing encoded fragments** would help the first page of hot topics only until their next like, which is nearly every block.
+- **A block interval of 200 ms** would share more upper pages, but adds up to 100 ms to each write.
+- **Dropping the stored hashes of short entries' pages** would save an estimated 1.6 of 9.2 GB, and make each lookup of a viewer's
+  like rehash a page.
