@@ -234,7 +234,7 @@ func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
 		return err
 	}
 	r.metrics.executionSeconds.Observe(time.Since(start).Seconds())
-	p.checkpointer.addReplayTime(block.checkTime + time.Since(start))
+	p.checkpointer.addReplayTime(max(block.checkTime, time.Since(start))) // A replay overlaps the two.
 	if len(block.writes) > 0 {
 		p.node.ReportExecutionTime(len(block.Payload), block.checkTime+time.Since(start))
 	}
