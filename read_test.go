@@ -77,6 +77,18 @@ func TestBuiltQueryIsAnsweredInOneRequestAndPages(t *testing.T) {
 	})
 }
 
+func TestScanLimitEndsAnAntiJoinEarly(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.applyPosts(5)
+		likes := proofjoin.From("likes").Where("post", proofjoin.Equal, proofjoin.Parent("id"))
+		result, err := cluster.openSession(proofjoin.Options{}).Query(t.Context(), proofjoin.From("posts").Exclude(likes).ScanLimit(3).Build())
+		requireSuccess(t, err)
+		if page := result.Page(); page.Len() != 2 || page.At(1).GetString("id") != "p02" || result.NextCursor() == "" {
+			t.Errorf("the page is %v with cursor %q, expected p00, p02 and a cursor", page.Decode(), result.NextCursor())
+		}
+	})
+}
+
 func TestInvalidQueryGetsTheClientsOwnError(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		parsed, err := proofjoin.ParseQuery([]byte("{\n\"collection\": \"posts\",\n\"where\": [{\"field\": \"colour\", \"value\": 1}]}"))
