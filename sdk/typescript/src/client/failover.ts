@@ -148,7 +148,11 @@ class Call<T> {
       }
       const mayAttempt = this.attemptCount < maxAttempts;
       if (!mayAttempt && this.inFlight.size === 0) break;
-      const reply = await deadline.race(Promise.race(this.inFlight.values()), mayAttempt ? nextAttemptTime - performance.now() : undefined);
+      // Promise.race of Hermes 0.12 takes only an array.
+      const reply = await deadline.race(
+        Promise.race([...this.inFlight.values()]),
+        mayAttempt ? nextAttemptTime - performance.now() : undefined,
+      );
       if (!reply) continue;
       this.inFlight.delete(reply.attempt);
       const { endpoint, verify } = reply.attempt;

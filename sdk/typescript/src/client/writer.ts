@@ -45,7 +45,7 @@ export class SessionWriter {
   sign(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
     const previous = this.queue;
     const signing = deadline.race(previous).then(() => this.signNext(key, operations, scope, deadline));
-    this.queue = Promise.allSettled([previous, signing]).then(() => undefined);
+    this.queue = Promise.all([previous, signing.catch(() => undefined)]).then(() => undefined);
     return signing;
   }
 
