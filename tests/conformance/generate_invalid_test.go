@@ -74,6 +74,8 @@ func generateProofVectors(t *testing.T) *vectorFile {
 		terminals[slices.IndexFunc(terminals, func(node *tamper.Node) bool { return node.Type == trie.PrunedNode })].Digest.Count++
 	}))
 	add("count of another range", count, must(s.prove(call{Template: strings.Replace(count.Template, "p15", "p03", 1)}, 0)))
+	const skipping = `{"collection":"likes","offset":20,"limit":%d,"where":[{"field":"post","op":"ge","value":%q}]}`
+	add("offset from a bound inside a pruned node", call{Template: fmt.Sprintf(skipping, 1, "p02")}, must(s.prove(call{Template: fmt.Sprintf(skipping, 9, "p")}, 0)))
 	add("proof of a smaller limit", feed, must(s.prove(newFeedCall(socialschema.TopicTimeline, "go", 1), 0)))
 	add("proof of another topic", feed, must(s.prove(newFeedCall(socialschema.TopicTimeline, "ts", 3), 0)))
 	ascending := feed

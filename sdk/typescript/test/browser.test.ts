@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import type { Page } from "playwright-core";
+import { generateKey } from "../src/index.js";
 import { launchChromium, startProofjoin } from "./processes.js";
 
 const DESKTOP = { width: 1180, height: 800 };
@@ -84,6 +85,12 @@ test("a like changes the count for its author and for another visitor", () =>
     await post.locator(".like").click();
     await page.getByText("It is proven that there are no posts here.").waitFor();
   }));
+
+test("sign-up refuses a malformed key and a request from another site", async () => {
+  const signUp = async (body: string, headers = {}) => (await fetch(`${demo.match}/sign-up`, { method: "POST", body, headers })).status;
+  assert.equal(await signUp('"00"'), 400);
+  assert.equal(await signUp(JSON.stringify(generateKey("").publicKey), { "Sec-Fetch-Site": "cross-site" }), 403);
+});
 
 test("scrolling loads further pages, each with its own figures and drawing", () =>
   usePage(DESKTOP, async (page) => {

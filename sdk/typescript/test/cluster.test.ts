@@ -10,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import {
   Client,
   type ClientOptions,
+  type ClusterManifest,
   type Fetch,
   formatKey,
   from,
@@ -41,6 +42,7 @@ const clusterPath = join(directory, "cluster.json");
 execFileSync(EXECUTABLE, ["cluster", "init", "--dir", directory, "--replicas", "4", "--memory", "512MiB"], { stdio: "pipe" });
 const cluster = await startProofjoin(["cluster", "up", "--dir", directory], /^ready/);
 const admin = parseKey(readFileSync(join(directory, "admin.key"), "utf8"));
+const manifest = JSON.parse(readFileSync(clusterPath, "utf8")) as ClusterManifest;
 const clients: Client[] = [];
 after(async () => {
   for (const client of clients) client.close();
@@ -49,7 +51,7 @@ after(async () => {
 });
 
 function openClient(options: ClientOptions = {}): Client {
-  const client = new Client(readFileSync(clusterPath, "utf8"), options);
+  const client = new Client(manifest, options);
   clients.push(client);
   return client;
 }
@@ -94,6 +96,8 @@ test("a session reads its own writes, and its feeds equal those of the command l
     putPost({ id: second, owner: "ann", topic: "t", text: "quote", quote: first }),
     deletePost(deleted),
   ]);
+  // The command line starts a new session, which any replica may answer.
+  for (const endpoint of manifest.endpoints ?? []) await openClient({ endpoints: [endpoint] }).restoreSession(session.save()).fetchSchema();
   for (const [query, flags] of [
     [{ topic: "t" }, ["--topic", "t"]],
     [{ author: "ann", bypassJoinIndex: true }, ["--author", "ann"]],
@@ -163,14 +167,14 @@ test("every kind of operation and condition has its effect", async () => {
 });
 
 test("a client that has cached the schema follows a schema change", async () => {
-  const session = openClient().createSession();
-  const schema = JSON.parse(await session.fetchSchema()) as { collections: unknown[] };
+  const client = openClient();
+  const schema = JSON.parse(await client.createSession().fetchSchema()) as { collections: unknown[] };
   const fields = Object.entries({ id: "int", data: "json", tags: "string_array", flag: "bool" }).map(([name, type]) => ({ name, type }));
   schema.collections.push({ name: "notes", fields, primary_key: ["id"], write: { roles: ["admin"] } });
   await adminSession.write(admin, [{ kind: "set_schema", schemaJson: JSON.stringify(schema) }]);
   const note = { id: -(2n ** 63n), data: { list: [1, null] }, tags: ["", "é"], flag: false };
   await adminSession.write(admin, [{ kind: "put", collection: "notes", fields: note }]);
-  await sleep(500); // Every replica has the new root then.
+  const session = client.restoreSession(adminSession.save());
   assert.deepEqual((await session.query(from("notes").build())).page, [note]);
 });
 
@@ -292,7 +296,6 @@ test("an app's own hash and signature functions are used", async () => {
 // This test is the last, because it changes the voters.
 test("a client follows a membership change, and a saved session carries the new voters", async () => {
   const session = openClient({ preferVerifiedRoot: false }).createSession();
-  const original = readFileSync(clusterPath, "utf8");
   assert.equal((await session.query(selectProfile("ann"))).voterCount, 4);
   execFileSync(EXECUTABLE, ["member", "remove", "3", "--cluster", clusterPath, "--key", join(directory, "admin.key"), "--quorum", "2"], {
     stdio: "pipe",
@@ -301,7 +304,6 @@ test("a client follows a membership change, and a saved session carries the new 
   assert.equal((await session.query(selectProfile("ann"))).voterCount, 3);
   const withoutEpochs: Fetch = (url, init) =>
     url.includes("/v1/epochs") ? Promise.reject(new Error("unexpected request")) : fetch(url, init);
-  const client = new Client(original, { fetch: withoutEpochs });
-  clients.push(client);
+  const client = openClient({ fetch: withoutEpochs });
   assert.equal((await client.restoreSession(session.save()).query(selectProfile("ann"))).voterCount, 3);
 });
