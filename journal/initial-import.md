@@ -23,4 +23,4 @@ EPYC KVM guest with 125 GiB and a load average of 40 to 70:
 | Parallel | 4.9 s, 4.4 s | 30.4 s, 28.6 s | 324 MiB, 328 MiB |
 
 `proofjoin import` into a running cluster keeps the serial parser. It needs the digest of the lines after each document for its
-checkpoint, and its rate is about half of the serial parser's.
+checkpoint, and the cluster, not the parser, limits its rate.

@@ -83,9 +83,12 @@ func TestLaggingReplicaSyncsOnceTheLogIsTruncated(t *testing.T) {
 	stopLoad := f.startLoad()
 	f.mustWriteProfiles(1000)
 	f.Replicas[1].Kill()
+	// The killed replica lacks this write, which must leave the peers' logs and the leader's memory.
+	f.mustWriteProfiles(1000)
 	oldSegments, err := filepath.Glob(filepath.Join(f.Directory, "replica-[023]", "data", "log", "*"))
 	requireNoError(t, err)
-	f.mustWriteProfiles(1000)
+	const blocksInMemory = 16
+	f.waitForStatus(0, "is beyond the leader's window", func(status api.Status) bool { return status.CertifiedHeight > f.session.Height()+blocksInMemory })
 	waitUntil(t, "the peers have truncated their logs", func() error {
 		for _, path := range oldSegments {
 			if _, err := os.Stat(path); err == nil {
