@@ -97,7 +97,10 @@ test("a session reads its own writes, and its feeds equal those of the command l
     deletePost(deleted),
   ]);
   // The command line starts a new session, which any replica may answer.
-  for (const endpoint of manifest.endpoints ?? []) await openClient({ endpoints: [endpoint] }).restoreSession(session.save()).fetchSchema();
+  for (const endpoint of manifest.endpoints ?? [])
+    await openClient({ endpoints: [endpoint] })
+      .restoreSession(session.save())
+      .fetchSchema();
   for (const [query, flags] of [
     [{ topic: "t" }, ["--topic", "t"]],
     [{ author: "ann", bypassJoinIndex: true }, ["--author", "ann"]],
