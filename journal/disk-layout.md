@@ -123,3 +123,18 @@ ends the process, which a fault run on a full file system showed. Those writes n
 Compacting only the keys of a deleted document would miss copies. A pin that was dropped a minute earlier left the document in
 an overwritten record of some other key. So a purge rewrites whole trees. Pebble's `Compact` also skips a lowest-level table that
 nothing overlaps, although it may hold versions that a snapshot once retained, so a purge first puts a deletion into each table's range.
+
+## Memory outside the Go heap
+
+Over 30 minutes the process grew by 90 MB while two heap profiles, eight minutes apart, showed no growth. About 250 MB lay outside
+the Go heap, for a block cache of 44 MB. Pebble allocates blocks with `malloc` from about 80 threads, each of which may get its own
+glibc arena. With `MALLOC_ARENA_MAX=2`, the process had 1,333 MB after 75 s instead of 1,495 MB, at about the same latency.
+Whether that also ends the growth was not measured.
+
+## Faults with a small cache
+
+`faultcheck run --memory 128MiB --scale 0.5 --read-rate 50 --write-rate 200 --log-retention 5s` has about 570 MB of state and
+60 MB of pages. Its 55 faults gave no wrong answer and lost no write. But 55 blocks took over 3 s to become visible, at most 5.1 s.
+The ones that the report lists came while one of the three remaining voters was the only source of a state sync, on two processors.
+Chunks were 8 MiB then, and now scale with the cache, to 1 MiB here. Six faults that cause state syncs then passed, with at most 2.1 s.
+The machine's load differed between the runs, so this does not show that the chunk size was the cause.

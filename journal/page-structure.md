@@ -7,7 +7,7 @@ One heap object for each trie node would mean 600 million objects at 100 million
 each of about 30 levels. On the test machine a random read of memory costs 300 to 500 ns.
 
 Times are from a 32-vCPU AMD EPYC KVM guest with 125 GiB, at a load average of 30 to 120 from other work, so they compare
-only within a table. Byte counts are exact. The data is the reference workload at scale 0.005, 9.9 million documents.
+only within a table. Byte counts are exact. The data is Kuroshio at scale 0.005, 9.9 million documents.
 
 ## Shape
 
