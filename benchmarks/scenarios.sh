@@ -10,7 +10,8 @@
 #   small           pages of 20
 #   viral-N         one post that gains N likes a minute and starts a third of the sessions; viral-0 has none
 #   spread          reads go to all replicas; in the scenarios above they go to the first
-#   lag             like spread, and the last replica executes each block 3 s late
+#   lag             like spread, and a follower executes each block 3 s late
+#   lag-leader      the same for the leader
 #   kill            like spread, and a follower is killed halfway; it must come last
 #
 # DURATION and WARM_UP set the seconds of each scenario, and REPLICA_PROCESSORS each replica's GOMAXPROCS.
@@ -38,11 +39,13 @@ for endpoint in "${endpoints[@]}"; do
 	curl --silent --fail --retry 60 --retry-delay 1 --retry-all-errors --output /dev/null "$endpoint/ready"
 done
 
+find_leader() { curl --silent "${endpoints[0]}/v1/status" | jq .leader; }
+find_follower() { echo $((($(find_leader) + 3) % 4)); }
+delay_replica() { echo '{"execution_delay": 3000000000}' >"$cluster/replica-$1/faults.json"; }
+
 kill_follower() {
-	local leader
 	sleep $((warm_up + duration / 2))
-	leader=$(curl --silent "${endpoints[0]}/v1/status" | jq .leader)
-	kill -9 "${process_ids[leader == 3 ? 2 : 3]}"
+	kill -9 "${process_ids[$(find_follower)]}"
 }
 
 run=0
@@ -57,7 +60,8 @@ for scenario in "$@"; do
 	viral-0) filter='.viral.post_count = 0' ;;
 	viral-*) filter=".viral += {post_count: 1, likes_per_minute: ${name#viral-}, read_probability: 0.33}" ;;
 	spread) flags=() ;;
-	lag) flags=() && echo '{"execution_delay": 3000000000}' >"$cluster/replica-3/faults.json" ;;
+	lag) flags=() && delay_replica "$(find_follower)" ;;
+	lag-leader) flags=() && delay_replica "$(find_leader)" ;;
 	kill) flags=() && { kill_follower & } ;;
 	*) echo "scenario name is $name, expected one of those listed in $0" >&2 && exit 2 ;;
 	esac
@@ -66,7 +70,7 @@ for scenario in "$@"; do
 	"$proofjoin" bench --cluster "$cluster/cluster.json" --key "$cluster/admin.key" --workload "$directory/workload.json" \
 		--scale "$scale" --read-rate "$read_rate" --write-rate "$write_rate" --warm-up "${warm_up}s" --duration "${duration}s" \
 		--run $((run += 1)) --report "$directory/latest" "${flags[@]}" >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
-	echo '{}' >"$cluster/replica-3/faults.json"
+	echo '{}' | tee "$cluster"/replica-{0,1,2,3}/faults.json >/dev/null
 	earlier=()
 	((run == 1)) || earlier=(--earlier "$directory/*.report")
 	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/latest" 2>"$directory/log" | jq -r --arg scenario "$scenario" '

@@ -64,12 +64,28 @@ All replicas allocate alike, so a fixed trigger should make a whole quorum colle
 I expected idle mark workers on 32 processors in each of four processes to be the remaining cause, and tried `GOMAXPROCS=8`.
 It was worse: read p99 30.5 against 10.9 ms, write p99 713 against 332 ms, and 4.2 against 3.8 cores.
 
+## The cost grows during the first minutes
+
+Quiet, a replica that serves no reads used 3.1 cores in a cluster's first run, 4.2 in the second, and about 5 later. I blamed
+compaction, and raised Pebble's base level from 32 MB to 1.5 GB so that the last level would be rewritten less often. The
+second run then took 4.3 cores, so the change was dropped. Profiles of three consecutive 25 s at 15,000 writes/s, loaded, show two causes:
+
+| CPU seconds | First | Second | Third |
+|---|---|---|---|
+| Compaction | 3.6 | 7.1 | 12.3 |
+| Marking | 9.5 | 12.9 | 13.6 |
+| Updating pages | 19.3 | 20.0 | 20.4 |
+| Total | 73.1 | 83.5 | 90.1 |
+
+Neither is solved. Any figure from a new cluster, the baseline's too, is better than the steady state.
+
 ## Smaller changes
 
 - **Parallel subtrees.** A commit took as long as its slowest tree. A page with 1,024 or more changes below it now updates its
   children on separate goroutines. Not measured alone. It cannot save CPU time, and on the quiet machine CPU time was the limit.
 - **The generator** spent 8% of its time growing the stacks of new goroutines and 5% collecting a heap of tens of MB. It now
   reuses its readers and holds 256 MB of ballast. Quiet, at 2,500 feeds/s and 20,000 writes/s, reuse took it from 2.60 to 2.47 cores.
+- **Checkpoints** now count the longer of a block's signature check and execution toward the replay time, not their sum. Not measured alone.
 - **Pins in the primary index** took the p99 proof under live writes from 101,887 to 74,239 bytes.
 
 ## Where the time is now
