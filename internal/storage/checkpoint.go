@@ -12,8 +12,11 @@ import (
 // maxDirtyDivisor makes a checkpoint due when dirty pages take a quarter of the page cache.
 const maxDirtyDivisor = 4
 
-// NeedsCheckpoint reports whether unsaved pages, which cannot be evicted, fill their share of the cache.
-func (s *Store) NeedsCheckpoint() bool { return s.getDirtyBytes() > s.cache.limitBytes/maxDirtyDivisor }
+// NeedsCheckpoint reports whether unsaved pages, which cannot be evicted, fill their share of the cache,
+// or whether a file is damaged, which Checkpoint then reports.
+func (s *Store) NeedsCheckpoint() bool {
+	return s.getDirtyBytes() > s.cache.limitBytes/maxDirtyDivisor || s.disk.corruption.Load() != nil
+}
 
 // Checkpoint stores snapshot and metadata atomically and durably. It may run beside later batches.
 // snapshot must not be older than the last checkpoint. After an error that checkpoint is intact,
@@ -35,6 +38,9 @@ func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
 	}
 	if s.isClosed {
 		return ErrClosed
+	}
+	if corruption := s.disk.corruption.Load(); corruption != nil {
+		return fmt.Errorf("checkpoint: %w", *corruption)
 	}
 	paths, err := s.writeChanges(trees, obsolete, savedVersion)
 	if err == nil {

@@ -29,6 +29,9 @@ type disk struct {
 	tableCount       atomic.Int64
 	pageLoadCount    atomic.Int64
 	decoders         sync.Pool
+	// corruption is the first damage that Pebble reported, or nil. A compaction that finds damage fails
+	// no call, and is repeated without end.
+	corruption atomic.Pointer[error]
 
 	// mutex is held for reading during each use of database, which panics once it is closed.
 	mutex    sync.RWMutex
@@ -49,7 +52,7 @@ type diskView struct {
 	closed   chan struct{}
 }
 
-func newPebbleOptions(options Options) *pebble.Options {
+func newPebbleOptions(options Options, corruption *atomic.Pointer[error]) *pebble.Options {
 	result := &pebble.Options{
 		// Pebble repeats a failed compaction at once, which on a full disk would occupy a core.
 		FS:                         vfs.OnDiskFull(options.FS, func() { time.Sleep(diskFullDelay) }),
@@ -68,6 +71,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 			// The default handler ends the process. The failed read reports the error too.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				options.Logger.Error("storage file is corrupt", "path", info.Path, "error", info.Details)
+				corruption.CompareAndSwap(nil, new(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details)))
 			},
 		},
 	}
@@ -83,7 +87,8 @@ func newPebbleOptions(options Options) *pebble.Options {
 }
 
 func openDisk(directory string, options Options) (*disk, error) {
-	d := &disk{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(directory, "staging"), views: map[*diskView]struct{}{}}
+	d := &disk{stagingDirectory: options.FS.PathJoin(directory, "staging"), views: map[*diskView]struct{}{}}
+	d.options = newPebbleOptions(options, &d.corruption)
 	d.decoders.New = func() any { return new(itemDecoder) }
 	var err error
 	if d.database, err = pebble.Open(directory, d.options); err != nil {

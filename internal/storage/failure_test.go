@@ -213,6 +213,19 @@ func TestDamagedFileIsCorruption(t *testing.T) {
 }
 
 // overwriteRecord writes a record with a valid checksum.
+func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
+	options := newSmallOptions()
+	requireNoError(t, loadStore(t, options, newGenerator(5).drawModel(300)).Close())
+	store, err := Open("store", options)
+	requireNoError(t, err)
+	defer store.Close()
+	store.disk.options.EventListener.DataCorruption(pebble.DataCorruptionInfo{Path: "000001.sst", Details: errors.New("bad checksum")})
+	if !store.NeedsCheckpoint() {
+		t.Error("NeedsCheckpoint is false, expected true after a compaction found damage")
+	}
+	requireErrorIs(t, store.Checkpoint(store.Latest(), nil), ErrCorrupt)
+}
+
 func overwriteRecord(t *testing.T, store *Store, kind pebble.InternalKeyKind, key, record []byte) {
 	t.Helper()
 	writer := tableWriter{disk: store.disk}
