@@ -238,3 +238,16 @@ func TestLaggingReplicaAsksTheLeaderLast(t *testing.T) {
 		t.Errorf("replica asked %v, expected leader 1 last", sources)
 	}
 }
+
+func TestReplicaThatWasPausedCampaignsLater(t *testing.T) {
+	measureCampaignTime := func(pause time.Duration) time.Duration {
+		s := startScriptedCore(t)
+		s.finishCheck(1, entryID{})
+		s.now = Time{Monotonic: s.now.Monotonic + pause, Wall: s.now.Wall + pause.Microseconds()}
+		s.waitForPreVote()
+		return s.now.Monotonic
+	}
+	if steady, paused := measureCampaignTime(0), measureCampaignTime(minPause); paused < steady+pausedCampaignDelay-2*TickInterval {
+		t.Errorf("a paused replica campaigned at %v, expected %v after the %v of a steady one", paused, pausedCampaignDelay, steady)
+	}
+}

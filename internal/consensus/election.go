@@ -128,6 +128,8 @@ func (c *Core) tickElection() {
 	start := max(c.getLeaderDeadline(), e.postponedUntil)
 	if !c.isFit() {
 		start += unfitCampaignDelay
+	} else if c.now.Monotonic < c.handover.pausedUntil {
+		start += pausedCampaignDelay
 	}
 	if c.now.Monotonic < start || !c.mayCampaign() || !c.disk.isIdle() || c.now.Monotonic < start+c.getStagger() {
 		return

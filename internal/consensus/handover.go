@@ -15,6 +15,12 @@ const (
 	// unfitCampaignDelay lets the other voters campaign first. An unfit voter
 	// must still campaign, because it may have the only complete log.
 	unfitCampaignDelay = time.Second
+	// A replica that has not run for minPause campaigns pausedCampaignDelay later for the next
+	// pauseMemory. One that keeps pausing would be a leader that is too slow to collect signatures,
+	// but not slow enough to be replaced.
+	minPause            = 250 * time.Millisecond
+	pausedCampaignDelay = 500 * time.Millisecond
+	pauseMemory         = time.Second
 	// transferInterval is how long an unfit leader proposes blocks between
 	// two transfers, in case no voter is fit.
 	transferInterval = 500 * time.Millisecond
@@ -28,6 +34,8 @@ type handover struct {
 	isRetiring        bool
 	executedTimestamp int64
 	lastFit           time.Duration
+	// lastUpdate is the time of the last updateFitness, and pausedUntil ends the last pauseMemory.
+	lastUpdate, pausedUntil time.Duration
 	// transferEnd is when the running transfer is given up, and nextTransfer
 	// the earliest time of the next one.
 	transferEnd, nextTransfer time.Duration
@@ -46,6 +54,10 @@ func (c *Core) ReportExecuted(timestamp int64) {
 }
 
 func (c *Core) updateFitness() {
+	if h, now := &c.handover, c.now.Monotonic; h.lastUpdate != 0 && now-h.lastUpdate > minPause {
+		h.pausedUntil = now + pauseMemory
+	}
+	c.handover.lastUpdate = c.now.Monotonic
 	if c.position.Timestamp-c.handover.executedTimestamp <= maxExecutionLag.Microseconds() {
 		c.handover.lastFit = c.now.Monotonic
 	}
