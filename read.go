@@ -84,8 +84,16 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			return err
 		}
 	}
-	_, err := c.call(ctx, c.readPool, call)
-	return result, err
+	for {
+		if _, err := c.call(ctx, c.readPool, call); err != nil {
+			return nil, err
+		}
+		// A call ends by taking locks, for which a busy process can wait beyond the bound.
+		if scope.snapshot != nil || c.EstimateTime().Sub(result.RootTime) <= scope.maxAge {
+			return result, nil
+		}
+		result.Release()
+	}
 }
 
 func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failover.Request) error {
