@@ -28,7 +28,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	)
 	options := injector.Options{
 		Directory: t.TempDir(), ReplicaCount: 4, Settings: config.Settings{Memory: 256 << 20},
-		Start:   cluster.StartOptions{Executable: clustertest.GetExecutable(t), Environment: []string{"GOMAXPROCS=2"}},
+		Start:   cluster.StartOptions{Executable: clustertest.GetExecutableExclusively(t), Environment: []string{"GOMAXPROCS=2"}},
 		Dataset: dataset, ReadRate: 20, WriteRate: 100, Seed: 1, Kinds: kinds, FaultCount: len(kinds), Progress: t.Output(),
 	}
 	if err := injector.Run(t.Context(), options); err != nil {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -101,14 +102,17 @@ func TestRequestBodyLimits(t *testing.T) {
 	stalled := []net.Conn{startUpload(api.MaxRequestBytes), startUpload(api.MaxRequestBytes)}
 	waitUntil(t, "a large body is refused", func() error {
 		if response := sendRequest(t, http.MethodPost, url, bytes.NewReader(make([]byte, 10<<10))); response.statusCode != http.StatusTooManyRequests {
+			// This request may have held a part of the budget, so that an upload was refused.
+			stalled = append(stalled, startUpload(api.MaxRequestBytes))
 			return fmt.Errorf("status is %d", response.statusCode)
 		}
 		return nil
 	})
 	f.mustWriteProfiles(1)
 	for _, connection := range stalled {
-		_, err := io.ReadAll(connection)
-		requireNoError(t, err)
+		if _, err := io.ReadAll(connection); !errors.Is(err, syscall.ECONNRESET) {
+			requireNoError(t, err)
+		}
 	}
 	f.mustWriteProfiles(1000)
 }

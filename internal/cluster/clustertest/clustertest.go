@@ -48,11 +48,32 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 })
 
 // GetExecutable returns the path of a proofjoin binary that obeys cluster.Process.SetFaults.
+// It first waits for a test of another package that has called GetExecutableExclusively.
 func GetExecutable(t testing.TB) string {
+	t.Helper()
+	return lockExecutable(t, syscall.LOCK_SH)
+}
+
+// GetExecutableExclusively is GetExecutable for a test that checks deadlines: until t ends, no other
+// test of this checkout runs a cluster. Such a test must not call GetExecutable or Init.
+func GetExecutableExclusively(t testing.TB) string {
+	t.Helper()
+	return lockExecutable(t, syscall.LOCK_EX)
+}
+
+func lockExecutable(t testing.TB, mode int) string {
 	t.Helper()
 	executable, err := buildExecutable()
 	if err != nil {
 		t.Fatalf("build cmd/proofjoin: %v", err)
+	}
+	lock, err := os.OpenFile(executable+".lock", os.O_CREATE|os.O_RDONLY, 0o644)
+	if err == nil {
+		t.Cleanup(func() { lock.Close() })
+		err = syscall.Flock(int(lock.Fd()), mode)
+	}
+	if err != nil {
+		t.Fatalf("lock %s: %v", executable, err)
 	}
 	return executable
 }
