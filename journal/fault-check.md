@@ -50,7 +50,7 @@ lets a minority produce a receipt.
 
 ## What it found
 
-No run of the unaltered system lost a write, accepted a wrong or stale answer, or lowered a session's height.
+No run of the unaltered system lost a write, accepted a wrong answer, or lowered a session's height.
 
 1. **A full disk crashed the replica**, in each of the first two runs. Pebble treats a failed write of its manifest as fatal, in a
    background goroutine. The existing test, which fills the disk with a file, had passed.
@@ -62,6 +62,18 @@ No run of the unaltered system lost a write, accepted a wrong or stale answer, o
    limit now follows the memory setting.
 4. **The smallest memory setting, 64 MiB, did not work** with a million documents: 49 of 56 MB were live, the collector took 45% of
    the CPU, and 86% of the calls failed at a machine load of 65 (0.04% at a load of 25, with kills only). The minimum is now 128 MiB.
+5. **Two slow leaders in a row stopped certificates for 4.3 s**, once in 510 faults, with no stall of the machine. The first was replaced
+   after 1.8 s by the other `slow` replica, which was heard often enough to stay, but collected no certificate for 2.5 s. A replica that has
+   just been paused now campaigns 500 ms later. A scripted test shows the delay. 36 `slow` faults passed both before and after the
+   change, so they say nothing about it, and a slow replica can still win.
+6. **Damage that only a compaction reads was never repaired.** Pebble logged it and retried without end. The small-cache run on an idle
+   8-vCPU guest pointed there: it slowed down for good after one replica's table was damaged, and a later gap of 8.7 s ended exactly when
+   another replica returned, so the first was not keeping up. That replica's log was not kept, so this cause is inferred. The check's own
+   verification of a stopped replica also competed for the cores at the onset. A checkpoint now reports such damage, which starts a state sync.
+7. **Five answers were 55 to 80 ms too old**, all for the client whose clock is an hour slow, 300 ms after `pause-all`. Two causes fit, and the
+   record does not separate them. A leader that is paused between reading its clock and filling its block can include a nonce that is newer than
+   the timestamp, which sets the client's estimate back. And a call takes its pool's locks after the verifier has checked the age, in the burst
+   that follows a pause. The SDK now checks the age again last.
 
 A wrong guess: at 128 MiB, the collector still ran about twice a second, so I reserved 64 MiB before sizing the cache. Side by
 side, that cut the collections from 58 to 23 in 37 s, but the extra misses raised a replica's CPU time from 18.5 to 19.5 s. It was
@@ -74,11 +86,13 @@ not kept.
 | 1 million documents, 128 MiB, 2 processors, 300 writes/s | 37% | 11.3 s | 22 s |
 | The same with 1 processor and 1,500 writes/s | 90% | 9.2 s | 19 s |
 
-Every safety rule held in both. The leader paces blocks by the fastest quorum. A replica that restarts with a cold cache and no
+Both ran before the changes for finding 6, and the first passed twice later, at a machine load of about 45. Every safety rule held in both. The leader paces blocks by the fastest quorum. A replica that restarts with a cold cache and no
 spare CPU then stays behind although it serves, and when the next fault makes it part of the quorum, certificates wait for it.
 
 ## Mistakes of the check itself
 
 - Looking up each failed write in its own goroutine took 20 GB when 10,000 writes/s exceeded the capacity. Lookups are now limited to 256.
+- A run on another guest ended when a restarted replica could not bind its port for a minute. An outgoing connection had probably taken it;
+  free ports are chosen below 32,768 on the assumption that the system takes its own from above.
 - The overload first required three times the capacity to be sent. A replica that holds connections makes that impossible, so
   a request that finds all 15,000 in use now counts as failed. The goodput limit is unchanged.
