@@ -33,10 +33,14 @@ const (
 type pool struct {
 	seed maphash.Seed
 
-	mutex      sync.Mutex
-	writes     []pooledWrite
-	byteCount  int
-	nonceRoots []trie.Hash
+	mutex     sync.Mutex
+	writes    []pooledWrite
+	byteCount int
+	// A client takes the timestamp of the block that holds its nonce as a bound on the time at which
+	// it sent that nonce. The leader reads its clock before it takes a block, and may be paused in
+	// between. So a root stays in nonceRoots for one call of takeBlock, and the next call takes it
+	// from heldNonceRoots, under a timestamp that was read after its arrival.
+	nonceRoots, heldNonceRoots []trie.Hash
 	// known holds the hashes of writes, and of those in proposals.
 	known     map[uint64]struct{}
 	proposals []proposal // oldest first
@@ -59,6 +63,7 @@ func (p *pool) clear() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.writes, p.byteCount, p.nonceRoots, p.proposals, p.known = nil, 0, nil, nil, make(map[uint64]struct{})
+	p.heldNonceRoots = nil
 }
 
 // add appends content, without duplicates and as far as it fits.
@@ -99,7 +104,7 @@ func (p *pool) takeBlock(now time.Time, targetBytes int) *state.Block {
 		}
 	}
 	var hashes []uint64
-	block, blockBytes, removedCount := &state.Block{NonceRoots: p.nonceRoots}, 0, 0
+	block, blockBytes, removedCount := &state.Block{NonceRoots: p.heldNonceRoots}, 0, 0
 	for _, next := range p.writes {
 		if len(hashes) == maxBlockWriteCount || blockBytes > 0 && blockBytes+len(next.data) > min(targetBytes, maxBlockWriteBytes) {
 			break
@@ -111,7 +116,7 @@ func (p *pool) takeBlock(now time.Time, targetBytes int) *state.Block {
 		}
 		p.byteCount, removedCount = p.byteCount-len(next.data), removedCount+1
 	}
-	p.writes, p.nonceRoots = slices.Delete(p.writes, 0, removedCount), nil
+	p.writes, p.heldNonceRoots, p.nonceRoots = slices.Delete(p.writes, 0, removedCount), p.nonceRoots, nil
 	p.proposals = append(p.proposals, proposal{now, hashes})
 	return block
 }

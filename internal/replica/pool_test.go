@@ -73,3 +73,13 @@ func TestPoolAndItsBlocksAreBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestNonceRootWaitsForATimestampReadAfterItsArrival(t *testing.T) {
+	p := newPool()
+	p.add(time.Now(), &state.Block{NonceRoots: []trie.Hash{{1}}})
+	for call, expectedCount := range []int{0, 1, 0} {
+		if count := len(p.takeBlock(time.Now(), maxBlockWriteBytes).NonceRoots); count != expectedCount {
+			t.Errorf("call %d took %d nonce roots, expected %d", call, count, expectedCount)
+		}
+	}
+}
