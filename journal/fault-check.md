@@ -73,7 +73,7 @@ No run of the unaltered system lost a write, accepted a wrong answer, or lowered
 7. **Five answers were 55 to 80 ms too old**, all for the client whose clock is an hour slow, 300 ms after `pause-all`. Two causes fit, and the
    record does not separate them. A leader that is paused between reading its clock and filling its block can include a nonce that is newer than
    the timestamp, which sets the client's estimate back. And a call takes its pool's locks after the verifier has checked the age, in the burst
-   that follows a pause. The SDK now checks the age again last.
+   that follows a pause. A block is now stamped after its nonces have arrived, and the SDK checks the age again last.
 
 A wrong guess: at 128 MiB, the collector still ran about twice a second, so I reserved 64 MiB before sizing the cache. Side by
 side, that cut the collections from 58 to 23 in 37 s, but the extra misses raised a replica's CPU time from 18.5 to 19.5 s. It was
