@@ -88,6 +88,14 @@ Neither is solved. Any figure from a new cluster, the baseline's too, is better 
 - **Checkpoints** now count the longer of a block's signature check and execution toward the replay time, not their sum. Not measured alone.
 - **Pins in the primary index** took the p99 proof under live writes from 101,887 to 74,239 bytes.
 
+## A lagging leader
+
+With one replica executing 3 s late, 20,000 writes/s fell to 2,632 while the replicas were idle. Choosing the replica showed that a
+follower is harmless and the leader is not: it paces blocks by its own certificates, and the delay equals `maxExecutionLag`, so it
+never hands over. With that constant at 2 s, a leader lagging by 3 s failed no call at 8,000 writes/s (write p99 664 ms), and the
+consensus tests pass. The change is not applied, because it has not been through the fault runs. It also only moves the threshold; pacing by
+the quorum's execution would remove the cause.
+
 ## Where the time is now
 
 Loaded, scale 0.002, everything cached, one replica. A write, of 157 µs:
