@@ -114,9 +114,9 @@ func checkEarlierRuns(run Run, earlier []*Report) error {
 	reportsByStart := map[int64][]*Report{}
 	for _, report := range earlier {
 		other := report.Run
-		if other.ClusterID != run.ClusterID || other.StartMicroseconds >= run.StartMicroseconds || !other.SamplesAnswers ||
+		if other.ClusterID != run.ClusterID || other.StartMicroseconds == run.StartMicroseconds || !other.SamplesAnswers ||
 			other.Scale != run.Scale || other.Workload.Seed != run.Workload.Seed || other.Workload.Dataset != run.Workload.Dataset {
-			return fmt.Errorf("run %d is not an earlier run with a write history on the same cluster and dataset", other.Number)
+			return fmt.Errorf("run %d is not another run with a write history on the same cluster and dataset", other.Number)
 		}
 		reportsByStart[other.StartMicroseconds] = append(reportsByStart[other.StartMicroseconds], report)
 	}
