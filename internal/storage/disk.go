@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -92,8 +93,9 @@ func openDisk(directory string, options Options) (*disk, error) {
 	d.decoders.New = func() any { return new(itemDecoder) }
 	var err error
 	if d.database, err = pebble.Open(directory, d.options); err != nil {
-		// Pebble does not mark a missing or truncated table as corruption.
-		if message := err.Error(); strings.Contains(message, "unknown to the objstorage provider") || strings.Contains(message, "object size mismatch") {
+		// Pebble does not mark a missing manifest, or a missing or truncated table, as corruption.
+		if message := err.Error(); errors.Is(err, fs.ErrNotExist) ||
+			strings.Contains(message, "unknown to the objstorage provider") || strings.Contains(message, "object size mismatch") {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))

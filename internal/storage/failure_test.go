@@ -212,7 +212,19 @@ func TestDamagedFileIsCorruption(t *testing.T) {
 	}
 }
 
-// overwriteRecord writes a record with a valid checksum.
+func TestMissingManifestIsCorruption(t *testing.T) {
+	options := newSmallOptions()
+	requireNoError(t, loadStore(t, options, newGenerator(5).drawModel(300)).Close())
+	names, err := options.FS.List("store")
+	requireNoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST-") {
+			requireNoError(t, options.FS.Remove(options.FS.PathJoin("store", name)))
+		}
+	}
+	requireErrorIs(t, verifyStore(t.Context(), options), ErrCorrupt)
+}
+
 func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
 	options := newSmallOptions()
 	requireNoError(t, loadStore(t, options, newGenerator(5).drawModel(300)).Close())
@@ -226,6 +238,7 @@ func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
 	requireErrorIs(t, store.Checkpoint(store.Latest(), nil), ErrCorrupt)
 }
 
+// overwriteRecord writes a record with a valid checksum.
 func overwriteRecord(t *testing.T, store *Store, kind pebble.InternalKeyKind, key, record []byte) {
 	t.Helper()
 	writer := tableWriter{disk: store.disk}
