@@ -96,3 +96,14 @@ spare CPU then stays behind although it serves, and when the next fault makes it
   free ports are chosen below 32,768 on the assumption that the system takes its own from above.
 - The overload first required three times the capacity to be sent. A replica that holds connections makes that impossible, so
   a request that finds all 15,000 in use now counts as failed. The goodput limit is unchanged.
+
+## The repeat after those fixes
+
+The four idle runs were repeated with the same seeds. The 5.08 s root did not recur, and the longest gap was 2.0 s. Before the fixes, 1,109
+faults had given that root and one gap of 4.3 s, on a loaded machine.
+
+- **A deleted manifest was not corruption.** One run deleted `MANIFEST-000122`. Pebble reports that as an ordinary missing file, so the
+  replica retried the open for ever. The file that a seed damages depends on the store's contents, so the first run had missed it.
+- **The small cache still fails**, now with 46% of the calls. So the compaction bug was not its cause. The median time from a proposal
+  to a read was 3.1 s over the whole run, which suggests that four replicas with 128 MiB each cannot carry this load on 8 cores at all.
+- **The port in use** was in those guests' ephemeral range, 16384 to 32767, where a local cluster also picks its ports.
