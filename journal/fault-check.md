@@ -104,6 +104,8 @@ faults had given that root and one gap of 4.3 s, on a loaded machine.
 
 - **A deleted manifest was not corruption.** One run deleted `MANIFEST-000122`. Pebble reports that as an ordinary missing file, so the
   replica retried the open for ever. The file that a seed damages depends on the store's contents, so the first run had missed it.
+  For the same reason, that seed's pass after the fix proves nothing about it. 180 further `corrupt-state` faults, of which 6 deleted a
+  manifest, do. The other three seeds and the run on separate machines were not repeated after this fix.
 - **The small cache still fails**, now with 46% of the calls. So the compaction bug was not its cause. The median time from a proposal
   to a read was 3.1 s over the whole run, which suggests that four replicas with 128 MiB each cannot carry this load on 8 cores at all.
 - **The port in use** was in those guests' ephemeral range, 16384 to 32767, where a local cluster also picks its ports.
