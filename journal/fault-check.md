@@ -109,3 +109,5 @@ faults had given that root and one gap of 4.3 s, on a loaded machine.
 - **The small cache still fails**, now with 46% of the calls. So the compaction bug was not its cause. The median time from a proposal
   to a read was 3.1 s over the whole run, which suggests that four replicas with 128 MiB each cannot carry this load on 8 cores at all.
 - **The port in use** was in those guests' ephemeral range, 16384 to 32767, where a local cluster also picks its ports.
+- **The overload run had been loosened.** It accepted a sent rate below three times the capacity once all connections were in use. That
+  check is restored, so the run fails until a replica refuses excess reads fast enough to free its connections. Its figures predate this.

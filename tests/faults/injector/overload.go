@@ -37,7 +37,6 @@ type feedSender struct {
 	url                    string
 	bodies                 [][]byte
 	sentCount, servedCount atomic.Int64
-	hasUsedAllConnections  bool
 }
 
 // injectOverload offers one replica three times the rate that it served just before.
@@ -65,7 +64,7 @@ func injectOverload(r *round) (func() error, error) {
 	}
 	overload.ElectionCount, r.fault.Overload = int(after.Term-before.Term), overload
 	overload.CapacityCores, overload.OverloadCores = computeCores(before, between), computeCores(between, after)
-	if overload.Capacity == 0 || overload.Sent < 0.95*overloadFactor*overload.Capacity && !sender.hasUsedAllConnections {
+	if overload.Capacity == 0 || overload.Sent < 0.95*overloadFactor*overload.Capacity {
 		return nil, fmt.Errorf("sent %.0f feeds/s, expected %d times the capacity of %.0f; give the replicas fewer processors", overload.Sent, overloadFactor, overload.Capacity)
 	}
 	return nil, nil
@@ -120,7 +119,7 @@ func (s *feedSender) measureCapacity() float64 {
 	return float64(s.servedCount.Load()) / time.Since(start).Seconds()
 }
 
-// sendAtRate runs an open loop. As in a load balancer, a request fails if the replica holds every connection.
+// sendAtRate runs an open loop. A request for which no connection is free does not count as sent.
 func (s *feedSender) sendAtRate(rate float64) (sent, goodput float64) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -134,7 +133,6 @@ func (s *feedSender) sendAtRate(rate float64) (sent, goodput float64) {
 			case connections <- struct{}{}:
 				group.Go(func() { s.sendFeed(); <-connections })
 			default:
-				s.hasUsedAllConnections = true
 			}
 		}
 	}
