@@ -220,7 +220,7 @@ func TestEverySubsetOfJoinsAtEveryLimitEqualsEachJoinAlone(t *testing.T) {
 		}
 		for r.limit = len(complete) - 1; r.limit <= len(complete)+1; r.limit++ {
 			result := f.read(r)
-			checkEqual(t, "row count and HasMore", []any{result.Page().Len(), result.HasMore()}, []any{min(r.limit, len(complete)), r.limit <= len(complete)})
+			checkEqual(t, "row count and HasMore", []any{result.Page().Len(), result.HasMore()}, []any{min(r.limit, len(complete)), r.limit < len(complete)})
 			for index, row := range result.Page().Decode().([]any) {
 				for name, value := range row.(fields) {
 					checkEqual(t, name, value, complete[index].(fields)[name])

@@ -194,7 +194,12 @@ func FuzzQuery(fuzzer *testing.F) {
 			t.Fatal(err)
 		}
 		verified := must(new(query.Executor).Execute(plan, arguments, cursor, &proof))
-		checkEqual(t, "answer", []any{verified, verified.NextCursor(), verified.PreviousCursor(), verified.Explain()},
-			[]any{direct, direct.NextCursor(), direct.PreviousCursor(), direct.Explain()})
+		checkEqual(t, "answer", []any{verified, verified.PreviousCursor(), verified.Explain()}, []any{direct, direct.PreviousCursor(), direct.Explain()})
+		// Only a proof shows that a full page is the last.
+		if next := verified.NextCursor(); next != nil {
+			checkEqual(t, "next cursor", next, direct.NextCursor())
+		} else if next = direct.NextCursor(); next != nil {
+			checkEqual(t, "rows after the end", must(new(query.Executor).Execute(plan, arguments, next, f.prover)).Page().Len(), 0)
+		}
 	})
 }

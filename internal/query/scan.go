@@ -48,6 +48,9 @@ func (e *Executor) runScan(n *node, state *nodeState, parents []row) error {
 			return err
 		}
 		if examined.hasMore = examined.hasMore && !n.isSingle; isPage {
+			if examined.hasMore && len(state.rows) == limit {
+				examined.hasMore = !s.endsPrefix(examined.lastKey)
+			}
 			e.extent = examined
 		}
 		if from.isBackward() {
@@ -56,6 +59,19 @@ func (e *Executor) runScan(n *node, state *nodeState, parents []row) error {
 		state.spans = append(state.spans, span{int32(start), int32(len(state.rows)), examined.hasMore && len(state.rows)-start < limit})
 	}
 	return nil
+}
+
+// endsPrefix reports whether a proof shows that key is the last with the prefix of the only stream.
+// That takes no further read, and every proof gives the same answer: each sibling on the path to
+// key either holds only keys with the prefix, or none.
+func (s scan) endsPrefix(key []byte) bool {
+	proof, isProof := s.reader.(*trie.Proof)
+	if !isProof || len(s.state.streams) != 1 {
+		return false
+	}
+	whole := s.state.streams[0]
+	whole.keys = s.narrowRange(trie.Range{}, Prefix, whole.prefix)
+	return proof.ShowsEmpty(s.index.Tree, s.skipTo(&whole, s.getPosition(key), s.direction))
 }
 
 func (s scan) advanceStreams(p position) {

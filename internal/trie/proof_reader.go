@@ -151,6 +151,12 @@ func (p *Proof) Include(tree string, keys [][]byte, parts PartMask) error {
 	return err
 }
 
+// ShowsEmpty reports whether the proof shows that tree has no key in r.
+func (p *Proof) ShowsEmpty(tree string, r Range) bool {
+	view, err := p.openTree(tree)
+	return err == nil && len(view.findRange(r)) == 0
+}
+
 // LookupPartHash returns HashPart of one part of the leaf with this key, whether or not the proof
 // reveals the part. found is false if the leaf is absent.
 func (p *Proof) LookupPartHash(tree string, key []byte, partIndex int) (hash Hash, found bool, err error) {

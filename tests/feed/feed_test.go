@@ -144,7 +144,7 @@ func (c *feedChecker) checkFeed(ctx context.Context, query reference.Query, bypa
 		switch {
 		case feedQuery.Cursor == "" && len(remaining) == 0:
 			return entryCount, nil
-		case feedQuery.Cursor == "" || len(actual) < query.Limit:
+		case feedQuery.Cursor == "" || len(remaining) == 0:
 			return 0, fmt.Errorf("after %d entries the cursor is %q, with %d entries remaining", entryCount, feedQuery.Cursor, len(remaining))
 		}
 	}

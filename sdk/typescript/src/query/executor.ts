@@ -233,7 +233,8 @@ class Executor {
       group.first = entries[0];
       group.last = entries[entries.length - 1];
     }
-    group.hasMore &&= !node.isSingle;
+    const isFullPage = node === this.binding.plan.page && entries.length === limit;
+    group.hasMore &&= !node.isSingle && !(isFullPage && reader.endsPrefix(streams, group.last as Position));
     group.isTruncated = group.hasMore && entries.length < limit;
     const rows = entries.map((entry) => this.openEntry(node, entry));
     if (!node.index.isPrimary) for (const row of rows) self.rows.set(row.document.key, row);

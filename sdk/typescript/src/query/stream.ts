@@ -90,6 +90,14 @@ export class StreamReader {
     }));
   }
 
+  /** Reports whether there is one stream, and the proof shows that no key with its prefix lies beyond `last`. */
+  endsPrefix(streams: readonly Stream[], last: Position): boolean {
+    const [only] = streams;
+    if (!only || streams.length > 1) return false;
+    const whole = { ...only, start: only.prefix, end: findPrefixEnd(only.prefix) };
+    return this.getTree().showsEmpty(narrowBeyond(whole, last, this.isDescending));
+  }
+
   private scan(stream: Stream, count: number, parts: PartMask): Entry[] {
     if (isEmptyRange(stream)) return [];
     const suffixEnd = this.hasSum ? -SUM_COMPONENT_BYTES : undefined;

@@ -66,6 +66,12 @@ export class Tree {
     return terminal && terminal.key <= key ? this.openLeaf(terminal, parts) : undefined;
   }
 
+  /** Reports whether the proof shows that the tree has no key in `range`. */
+  showsEmpty(range: Range): boolean {
+    const [first, end] = this.locate(range);
+    return first >= end;
+  }
+
   aggregate(range: Range): Totals {
     const [first, end] = this.locate(range);
     let count = 0;
