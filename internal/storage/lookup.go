@@ -13,8 +13,6 @@ type prefetchMode int
 const (
 	// prefetchItem loads the entry.
 	prefetchItem prefetchMode = iota
-	// prefetchProof also loads the hashes beside the path.
-	prefetchProof
 	// prefetchPages loads all pages of the path, which a commit will copy.
 	prefetchPages
 )
@@ -50,7 +48,7 @@ func (t *Tree) descendInMemory(keys [][]byte, pages []*page, mode prefetchMode) 
 // descendGroup advances all descents by one page in each round, so that their cache misses overlap.
 func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (isComplete bool) {
 	var buffer [lookupGroupSize]uint8
-	active, first := buffer[:len(keys)], t.descendSharedPath(keys, mode)
+	active, first := buffer[:len(keys)], t.descendSharedPath(keys)
 	for index := range keys {
 		active[index], pages[index] = uint8(index), first
 	}
@@ -67,9 +65,7 @@ func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (is
 					p.prefetch(searchBytes, min(int(p.getSlot(int(p.count)).offset), maxReadAheadBytes))
 				}
 			}
-			if previous, previousIndex = p, index; mode == prefetchProof && !isRepeated {
-				p.prefetchPath(keys[keyIndex])
-			}
+			previous, previousIndex = p, index
 			if p.height == 0 {
 				if start := int(p.getSlot(index).offset); mode != prefetchPages && !isRepeated {
 					p.prefetch(start, min(int(p.getSlot(index+1).offset), start+maxPrefetchedItemBytes))
@@ -97,7 +93,7 @@ func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (is
 const maxPrefetchedItemBytes = 1 << 10
 
 // descendSharedPath returns a page on the paths of all keys, such as the one above a user's likes.
-func (t *Tree) descendSharedPath(keys [][]byte, mode prefetchMode) *page {
+func (t *Tree) descendSharedPath(keys [][]byte) *page {
 	first, sharedBits := keys[0], 8*len(keys[0])
 	for _, key := range keys[1:] {
 		sharedBits = min(sharedBits, countSharedBits(first, key))
@@ -109,9 +105,7 @@ func (t *Tree) descendSharedPath(keys [][]byte, mode prefetchMode) *page {
 		if child == nil || p.getLabelBits(index) > sharedBits {
 			break
 		}
-		if t.markUsed(p); mode == prefetchProof {
-			p.prefetchPath(first)
-		}
+		t.markUsed(p)
 		p = child
 	}
 	return p

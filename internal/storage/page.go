@@ -52,9 +52,9 @@ type page struct {
 type reference uint8
 
 const (
-	itemFlag reference = 0x80
+	itemFlag reference = maxItemCount
 	// smallLeafFlag marks an item that is a single entry for which trie.IsSmallLeaf holds.
-	smallLeafFlag reference = 0x40
+	smallLeafFlag reference = 2 * maxItemCount
 )
 
 func (r reference) isItem() bool { return r&itemFlag != 0 }
@@ -205,22 +205,6 @@ const searchBytes = 256
 // prefetch starts to load the page's bytes from start to end, exclusive, into the CPU cache.
 func (p *page) prefetch(start, end int) {
 	prefetchLines(uintptr(unsafe.Pointer(p))+uintptr(start), end-start)
-}
-
-// prefetchPath starts to load what a proof of key reads: the nodes' keys and the siblings' hashes.
-func (p *page) prefetchPath(key []byte) {
-	for position := p.root; !position.isItem(); {
-		node := p.getNode(int(position))
-		branch := getBranch(key, node.bit)
-		offset := int(p.getSlot(int(position)).offset)
-		p.prefetch(offset, offset+1)
-		if sibling := node.children[1-branch]; !sibling.isItem() {
-			prefetchLines(uintptr(unsafe.Pointer(p.getNodeHash(int(sibling)))), trie.HashBytes)
-		} else if p.hasItemHashes {
-			prefetchLines(uintptr(unsafe.Pointer(p.getItemHash(sibling.index()))), trie.HashBytes)
-		}
-		position = node.children[branch]
-	}
 }
 
 // getBranch returns a bit of key, or 0 past its end.

@@ -12,3 +12,19 @@ loop:
 	CMPQ AX, BX
 	JCS  loop
 	RET
+
+// func prefetchHashes(addresses []uintptr)
+TEXT ·prefetchHashes(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), AX
+	MOVQ addresses_len+8(FP), BX
+	LEAQ (AX)(BX*8), BX
+	JMP  condition
+loop:
+	MOVQ (AX), CX
+	PREFETCHT0 (CX)
+	PREFETCHT0 31(CX)
+	ADDQ $8, AX
+condition:
+	CMPQ AX, BX
+	JCS  loop
+	RET

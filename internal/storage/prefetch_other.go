@@ -4,3 +4,5 @@ package storage
 
 // prefetchLines is a hint to the CPU that only amd64 implements.
 func prefetchLines(uintptr, int) {}
+
+func prefetchHashes([]uintptr) {}

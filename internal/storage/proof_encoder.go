@@ -2,99 +2,98 @@ package storage
 
 import (
 	"fmt"
+	"math/bits"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// proofEncoder writes the nodes of one tree that a selectionSet opens. Its methods pass a node as
-// a page and a position in it, with the bounds inside its label, all of which fit in registers.
+// proofEncoder writes the nodes of an openedSet, and the pruned nodes and small leaves beside them.
 type proofEncoder struct {
-	writer     trie.Writer
-	tree       Tree
-	selections *selectionSet
-	maxBytes   int
-	// err is the first error. After it, the encoder opens no page, and its output is invalid.
-	err error
+	writer   trie.Writer
+	opened   *openedSet
+	kind     trie.Kind
+	maxBytes int
 }
 
-func (e *proofEncoder) appendTree(tree Tree, selections *selectionSet) error {
-	e.tree, e.selections, e.err = tree, selections, nil
-	selections.sort()
-	bounds := boundRange{0, len(selections.bounds)}
-	p, position, nodeType := e.classify(tree.top, tree.top.root, bounds)
-	e.writer.AppendRootType(nodeType)
-	e.appendSubtree(p, position, nodeType, 0, bounds)
-	return e.err
+func (e *proofEncoder) appendTree(treeIndex int) error {
+	top := &e.opened.pages[e.opened.tops[treeIndex]]
+	e.kind = e.opened.trees[treeIndex].kind
+	e.writer.AppendRootType(getNodeType(itemFlag, top.positions, top.singleEntries))
+	return e.appendPage(top, 0)
 }
 
-// classify returns the form in which the proof holds a node. If it opens a child page, the node
-// becomes the root of that page.
-func (e *proofEncoder) classify(p *page, position reference, bounds boundRange) (*page, reference, trie.NodeType) {
-	switch {
-	case position&smallLeafFlag == 0 && !e.selections.opens(bounds):
-		return p, position, trie.PrunedNode
-	case !position.isItem():
-		return p, position, trie.InnerNode
-	case p.height == 0:
-		return p, position, trie.LeafNode
-	}
-	var child *page
-	if e.err == nil {
-		child, e.err = e.tree.getChild(p, position.index())
-	}
-	switch {
-	case child == nil:
-		return p, position, trie.PrunedNode
-	case child.root.isItem():
-		return child, child.root, trie.LeafNode
-	default:
-		return child, child.root, trie.InnerNode
-	}
+// getNodeType returns the form in which the proof holds a position. leaves is the part of opened
+// that is entries. It has no branch, because none could be predicted.
+func getNodeType(position reference, opened, leaves positionSet) trie.NodeType {
+	isSmall, shift := positionSet(position/smallLeafFlag), position%smallLeafFlag
+	return trie.NodeType((opened>>shift|isSmall)&1 + (leaves>>shift|isSmall)&1)
 }
 
-func (e *proofEncoder) appendSubtree(p *page, position reference, nodeType trie.NodeType, knownBits int, bounds boundRange) {
-	// The loop continues with the right child.
-	for nodeType == trie.InnerNode {
-		node := *p.getNode(int(position))
-		bit, left, right := int(node.bit), bounds, bounds
-		var key []byte
-		if bit > knownBits {
-			if key = p.getKey(int(position)); bounds.low < bounds.high {
-				left = e.selections.narrow(bounds, trie.Label{Key: key, Bits: bit})
-				right = left
+// subtree is a position that waits for its turn, with the items below it, from start to end, exclusive.
+type subtree struct {
+	knownBits  uint16
+	position   reference
+	nodeType   trie.NodeType
+	start, end uint8
+}
+
+// appendPage writes the subtree of a page, whose label has knownBits bits.
+func (e *proofEncoder) appendPage(opened *openedPage, knownBits int) error {
+	p, positions, leaves := opened.page, opened.positions, opened.singleEntries
+	if p.height == 0 {
+		leaves = positions >> itemFlag << itemFlag
+	}
+	cachedItems := uint64(positions.getItems() | opened.comparedItems)
+	// stack holds the right children of the nodes whose left subtree is being written.
+	var stack [maxItemCount]subtree
+	depth, position, nodeType, start, end := 0, p.root, getNodeType(p.root, positions, leaves), 0, int(p.count)
+	for {
+		for positionSet(uint32(positions))&position.getSet() != 0 {
+			node := p.getNode(int(position))
+			bit, rightType := int(node.bit), getNodeType(node.children[1], positions, leaves)
+			nodeType = getNodeType(node.children[0], positions, leaves)
+			// Any key below the node has its prefix.
+			keyIndex := min(start+bits.TrailingZeros64(cachedItems>>(start&63)), end-1)
+			e.writer.AppendInner(knownBits, bit, p.getData(keyIndex), nodeType, rightType)
+			right := &stack[depth%maxItemCount]
+			right.knownBits, right.position, right.nodeType, right.start, right.end = uint16(bit+1), node.children[1], rightType, uint8(position+1), uint8(end)
+			depth, knownBits, end, position = depth+1, bit+1, int(position)+1, node.children[0]
+		}
+		switch {
+		case nodeType != trie.PrunedNode:
+			if err := e.appendItem(opened, start, knownBits); err != nil {
+				return err
 			}
+		case e.kind == trie.Plain && p.hasItemHashes:
+			e.writer.AppendHash(p.getNodeHash(position.index() + int(position/itemFlag&1)*(int(p.count)-1)))
+		default:
+			var digest trie.Digest
+			p.readDigest(&digest, e.kind, position, start, end)
+			e.writer.AppendPruned(e.kind, &digest)
 		}
-		if left.low < left.high {
-			left, right = e.selections.split(left, bit)
+		if depth == 0 {
+			return nil
 		}
-		leftPage, leftPosition, leftType := e.classify(p, node.children[0], left)
-		p, position, nodeType = e.classify(p, node.children[1], right)
-		e.writer.AppendInner(knownBits, bit, key, leftType, nodeType)
-		e.appendSubtree(leftPage, leftPosition, leftType, bit+1, left)
-		knownBits, bounds = bit+1, right
+		depth--
+		next := &stack[depth%maxItemCount]
+		knownBits, position, nodeType, start, end = int(next.knownBits), next.position, next.nodeType, int(next.start), int(next.end)
 	}
-	if nodeType == trie.LeafNode {
-		e.appendLeaf(p, position.index(), knownBits, bounds)
-		return
-	}
-	start, end := position.index(), position.index()+1
-	if e.tree.kind != trie.Plain {
-		start, end = p.getItemRange(position)
-	}
-	var digest trie.Digest
-	p.readDigest(&digest, e.tree.kind, position, start, end)
-	e.writer.AppendPruned(e.tree.kind, &digest)
 }
 
-func (e *proofEncoder) appendLeaf(p *page, index, knownBits int, bounds boundRange) {
-	key, parts := p.getKey(index), e.selections.intervals[bounds.low].parts
-	if bounds.low < bounds.high {
-		parts = e.selections.getRevealedParts(key, bounds)
+// appendItem writes an item that is opened or is a small leaf.
+func (e *proofEncoder) appendItem(opened *openedPage, index, knownBits int) (err error) {
+	p, link := opened.page, opened.links[index]
+	if p.height > 0 && link != 0 {
+		return e.appendPage(&e.opened.pages[link], knownBits)
 	}
-	if e.err != nil {
-		return
+	if p.height > 0 {
+		if p, err = e.opened.trees[opened.treeIndex].getChild(p, index); err != nil {
+			return err
+		}
+		index = 0
 	}
-	if e.writer.AppendLeaf(knownBits, key, p.getValue(index), parts); e.writer.Len() > e.maxBytes {
-		e.err = fmt.Errorf("%w: expected at most %d bytes", ErrProofTooLarge, e.maxBytes)
+	if e.writer.AppendLeaf(knownBits, p.getKey(index), p.getValue(index), trie.PartMask(link)); e.writer.Len() > e.maxBytes {
+		return fmt.Errorf("%w: expected at most %d bytes", ErrProofTooLarge, e.maxBytes)
 	}
+	return nil
 }

@@ -18,8 +18,6 @@ type scanner struct {
 	descending bool
 	// expectedCount is the number of entries that the caller will still take, if it is known.
 	expectedCount int
-	// isProven means that a proof of the scan follows.
-	isProven bool
 }
 
 // maxReadAheadBytes bounds the entries that a scan prefetches at once.
@@ -42,10 +40,6 @@ func (s *scanner) getIndex(items *span, step int) int {
 }
 
 func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value trie.Value) bool) (more bool, err error) {
-	if s.isProven && p.height > 0 && (r.Start != nil || r.End != nil) {
-		// A binary search would miss the cache at each step, and the proof needs some of the hashes.
-		p.prefetch(0, int(p.allocatedBytes)-innerOverheadBytes+headerBytes)
-	}
 	items := p.findSpan(r)
 	for step, readAheadEnd := 0, 0; step < items.end-items.start; step++ {
 		index := s.getIndex(&items, step)

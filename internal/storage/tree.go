@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"sort"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
@@ -54,33 +53,25 @@ func (p *page) canChildHold(index int, key []byte) bool {
 	return countSharedBits(key, label.Key) >= label.Bits
 }
 
-// locate returns the first item of p that is not wholly below bound, and whether that item may also
-// hold keys below bound.
-func (p *page) locate(bound []byte) (index int, inside bool) {
-	if p.height == 0 {
-		return sort.Search(int(p.count), func(index int) bool { return bytes.Compare(p.getKey(index), bound) >= 0 }), false
-	}
-	index = sort.Search(int(p.count), func(index int) bool { return getIDLabel(p.getKey(index)).Locate(bound) != trie.After })
-	return index, index < int(p.count) && getIDLabel(p.getKey(index)).Locate(bound) == trie.Inside
-}
-
 // span is the items of a page that overlap a range, from start to end, exclusive. first and last
 // keep the bounds that cut the first and the last of them.
 type span struct {
 	start, end  int
 	first, last []byte
+	// startPath and endPath hold the positions whose labels the range's Start and End lie inside.
+	startPath, endPath positionSet
 }
 
 func (p *page) findSpan(r trie.Range) span {
 	result := span{end: int(p.count)}
 	var inside bool
 	if len(r.Start) > 0 {
-		if result.start, inside = p.locate(r.Start); inside {
+		if result.start, inside, result.startPath = p.locate(r.Start); inside {
 			result.first = r.Start
 		}
 	}
 	if r.End != nil {
-		if result.end, inside = p.locate(r.End); inside {
+		if result.end, inside, result.endPath = p.locate(r.End); inside {
 			result.end, result.last = result.end+1, r.End
 		}
 	}

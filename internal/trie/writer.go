@@ -2,6 +2,8 @@ package trie
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -59,19 +61,40 @@ func (w *Writer) Len() int { return len(w.buffer) }
 // AppendRootType starts a tree. Its root node follows.
 func (w *Writer) AppendRootType(root NodeType) { w.buffer = append(w.buffer, byte(root)) }
 
-// AppendInner appends the inner node that splits at bit. key is any key below it. Its left and
-// right child follow.
+// AppendInner appends the inner node that splits at bit. key is any key below it, and may have
+// further bytes. Its left and right child follow.
 func (w *Writer) AppendInner(knownBits, bit int, key []byte, left, right NodeType) {
-	header := ((bit-knownBits)*nodeTypeCount+int(left))*nodeTypeCount + int(right)
-	w.buffer = binary.AppendUvarint(w.buffer, uint64(header))
-	if bit > knownBits {
-		w.buffer = Label{key[knownBits>>3:], bit - knownBits&^7}.AppendMinimum(w.buffer)
+	const wordBytes = 8
+	skippedBits, start, length := bit-knownBits, knownBits>>3, len(w.buffer)
+	header, prefixBits := (skippedBits*nodeTypeCount+int(left))*nodeTypeCount+int(right), bit-8*start
+	if header < 0x80 && start+wordBytes <= len(key) && length+1+wordBytes <= cap(w.buffer) {
+		// The usual case has no branch that depends on the node.
+		output := w.buffer[length : length+1+wordBytes]
+		output[0] = byte(header)
+		binary.BigEndian.PutUint64(output[1:], binary.BigEndian.Uint64(key[start:])&^(math.MaxUint64>>(prefixBits&63)))
+		w.buffer = w.buffer[:length+1+(prefixBits+7)>>3&(-skippedBits>>(bits.UintSize-1))]
+		return
 	}
+	if w.buffer = binary.AppendUvarint(w.buffer, uint64(header)); skippedBits > 0 {
+		w.buffer = Label{key[start:], prefixBits}.AppendMinimum(w.buffer)
+	}
+}
+
+// AppendHash is AppendPruned for a Plain tree.
+func (w *Writer) AppendHash(hash *Hash) {
+	length := len(w.buffer)
+	if length+HashBytes > cap(w.buffer) {
+		w.buffer = append(w.buffer, hash[:]...)
+		return
+	}
+	w.buffer = w.buffer[:length+HashBytes]
+	value := *hash // A copy through a local variable needs no call of memmove.
+	*(*Hash)(w.buffer[length:]) = value
 }
 
 // AppendPruned appends a node that the proof does not open.
 func (w *Writer) AppendPruned(kind Kind, digest *Digest) {
-	w.buffer = append(w.buffer, digest.Hash[:]...)
+	w.AppendHash(&digest.Hash)
 	if kind >= Counted {
 		w.buffer = binary.AppendUvarint(w.buffer, digest.Count)
 	}

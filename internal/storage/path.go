@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// positionSet is a set of the nodes and items of one page: bit i is node i, and bit itemFlag+i is item i.
+type positionSet uint64
+
+// getSet returns the set that holds only r.
+func (r reference) getSet() positionSet { return 1 << (r % smallLeafFlag) }
+
+// getItems returns the items of s: bit i is item i.
+func (s positionSet) getItems() uint32 { return uint32(s >> itemFlag) }
+
+// getRunSet returns the items from start to end, exclusive, and the nodes between them.
+func getRunSet(start, end int) positionSet {
+	items := positionSet(1)<<end - 1<<start
+	return items<<itemFlag | items&(items>>1)
+}
+
+// followKey follows the crit bits of key from the root, as far as the labels have at most
+// maxLabelBits bits. It returns the last position and all that it visited. It compares no prefix.
+func (p *page) followKey(key []byte, maxLabelBits int) (position reference, path positionSet) {
+	for position = p.root; ; {
+		if path |= position.getSet(); position.isItem() {
+			return position, path
+		}
+		node := p.getNode(int(position))
+		if int(node.bit) >= maxLabelBits {
+			return position, path
+		}
+		position = node.children[getBranch(key, node.bit)]
+	}
+}
+
+// getItemPath returns the item at index and its ancestors.
+func (p *page) getItemPath(index int) positionSet {
+	position, path := p.root, p.root.getSet()
+	for !position.isItem() {
+		position = p.getNode(int(position)).children[uint(int(position)-index)>>(bits.UintSize-1)]
+		path |= position.getSet()
+	}
+	return path
+}
+
+// getMaxLabelBits returns the length of the longest label that the non-empty bound lies inside. For
+// a longer one, it is the smallest member.
+func getMaxLabelBits(bound []byte) int {
+	return 8*len(bound) - min(1+bits.TrailingZeros8(bound[len(bound)-1]), 8)
+}
+
+// locate returns the first item of p that is not wholly below bound, whether that item may also
+// hold keys below bound, and the positions whose labels bound lies inside. It requires that bound
+// lies inside the label of the root.
+func (p *page) locate(bound []byte) (index int, inside bool, path positionSet) {
+	position, path := p.followKey(bound, math.MaxInt)
+	index = position.index()
+	key := p.getKey(index)
+	keyBits := 8 * len(key)
+	if p.height > 0 {
+		keyBits = getIDLabel(key).Bits
+	}
+	sharedBits, maxLabelBits := countSharedBits(bound, key), getMaxLabelBits(bound)
+	if labelBits := min(sharedBits, maxLabelBits); labelBits < keyBits {
+		_, path = p.followKey(bound, labelBits)
+	}
+	switch {
+	case sharedBits < keyBits:
+		// All keys below the position at which the bound leaves the tree are on one side of it.
+		position, _ = p.followKey(bound, sharedBits)
+		start, end := p.getItemRange(position)
+		if sharedBits < 8*len(bound) && trie.GetBit(bound, sharedBits) == 1 {
+			return end, false, path
+		}
+		return start, false, path
+	case p.height > 0:
+		return index, keyBits <= maxLabelBits, path
+	case len(bound) > len(key):
+		return index + 1, false, path
+	default:
+		return index, false, path
+	}
+}
