@@ -8,12 +8,27 @@ import (
 )
 
 const (
-	// statusInterval is the period of the status on each link, which also keeps its network path in use.
-	statusInterval = 250 * time.Millisecond
+	// statusInterval is the period of the status on a link that either side monitors. It exceeds the
+	// period of heartbeats, whose packets then carry every status of their links.
+	statusInterval = 300 * time.Millisecond
+	// statusAdvance is how early a status is added to a packet that is sent anyway.
+	statusAdvance = 200 * time.Millisecond
 	// statusChangeDelay collects changes of the links before the neighbors are told.
 	statusChangeDelay = 25 * time.Millisecond
-	// linkTimeout is the silence after which a link is down: three statuses and some slack.
+	// linkTimeout is the silence after which a monitored link is down: two statuses and some slack.
 	linkTimeout = 800 * time.Millisecond
+	// idleStatusInterval and idleLinkTimeout apply to the other links. Their statuses keep the network
+	// paths in use.
+	idleStatusInterval = 3 * time.Second
+	idleLinkTimeout    = 7 * time.Second
+	// usageLifetime is the time after its last message for which a link is monitored.
+	usageLifetime = 2 * time.Second
+	// A replica monitors all its links once it has received no message at all, or no packet on a link
+	// in use, for suspicionTimeout. It also does so for failureAlertPeriod after any link has failed.
+	suspicionTimeout   = 500 * time.Millisecond
+	failureAlertPeriod = 2 * time.Second
+	// answerTimeout is the least time in which a peer must answer when the monitoring of its link begins.
+	answerTimeout = 400 * time.Millisecond
 	// reconnectTimeout is the time for which a link stays down before its connections are replaced.
 	// After a partition, a new connection works sooner than TCP's next retransmission on an old one.
 	reconnectTimeout = 2 * time.Second
@@ -38,7 +53,40 @@ type link struct {
 	reconnectAt time.Time
 	// An extra link exists until neither this replica needs it nor the peer has requested it.
 	neededUntil, requestedUntil time.Time
-	statusDue                   bool
+	// usedUntil is usageLifetime after the last message in either direction.
+	usedUntil time.Time
+	// isMonitored means that this replica has asked for frequent statuses, since monitoredAt.
+	isMonitored bool
+	monitoredAt time.Time
+	// The next status is sent an interval after statusSentAt, or at once if statusDue is set.
+	statusSentAt time.Time
+	statusDue    bool
+}
+
+func (l *link) isInUse(now time.Time) bool { return l.up && now.Before(l.usedUntil) }
+
+// getSuspicionTime returns when a monitored link counts as silent unless a packet arrives.
+func (l *link) getSuspicionTime() time.Time {
+	return getLater(l.heardAt, l.monitoredAt).Add(suspicionTimeout)
+}
+
+// getExpiry returns when the link is down unless a packet arrives.
+func (l *link) getExpiry() time.Time {
+	if l.isMonitored {
+		return getLater(l.heardAt.Add(linkTimeout), l.monitoredAt.Add(answerTimeout))
+	}
+	return l.heardAt.Add(idleLinkTimeout)
+}
+
+func (l *link) getNextStatusTime() time.Time {
+	switch {
+	case l.statusDue:
+		return l.statusSentAt
+	case l.isMonitored || (l.heard && l.status.isMonitored):
+		return l.statusSentAt.Add(statusInterval)
+	default:
+		return l.statusSentAt.Add(idleStatusInterval)
+	}
 }
 
 // topology is one replica's view of its links and of the routes through them.
@@ -55,9 +103,14 @@ type topology struct {
 	probes       map[int]*rowProbe
 	// firstProbeAt lets the links of a new grid come up before any extra link is opened.
 	firstProbeAt time.Time
-	// nextStatus is when all links get a status. No link expires before nextExpiry.
-	nextStatus, nextExpiry time.Time
-	anyStatusDue           bool
+	// messageAt is when a message last arrived on any link. All links are monitored until alertUntil.
+	messageAt, alertUntil time.Time
+	// suspectsOutage means that several links in use are silent.
+	suspectsOutage bool
+	// announceAt, unless zero, is when all links get a status, because its content has changed.
+	announceAt time.Time
+	// No timer of any link is due before nextCheck.
+	nextCheck time.Time
 }
 
 func (t *topology) setMembers(now time.Time, members []uint32) {
@@ -72,7 +125,7 @@ func (t *topology) setMembers(now time.Time, members []uint32) {
 		l.inGrid = t.grid.areNeighbors(t.self, l.peer)
 	}
 	t.probes, t.firstProbeAt = make(map[int]*rowProbe), now.Add(statusInterval)
-	t.stale, t.nextStatus = true, now
+	t.stale, t.announceAt, t.nextCheck = true, now, now
 }
 
 func (t *topology) searchLinks(peer uint32) (int, bool) {
@@ -91,13 +144,14 @@ func (t *topology) ensureLink(now time.Time, peer uint32) *link {
 	index, found := t.searchLinks(peer)
 	if !found {
 		t.links = slices.Insert(t.links, index, &link{peer: peer, reconnectAt: now.Add(reconnectTimeout), statusDue: true})
-		t.anyStatusDue, t.stale = true, true
+		t.nextCheck, t.stale = now, true
 	}
 	return t.links[index]
 }
 
-// recordPacket notes a packet from peer, whose status may be nil.
-func (t *topology) recordPacket(now time.Time, peer uint32, status *linkStatus) {
+// recordPacket notes a packet from peer.
+func (t *topology) recordPacket(now time.Time, peer uint32, packet *wirePacket) {
+	status := packet.status
 	if status != nil && status.needsLink {
 		t.ensureLink(now, peer).requestedUntil = now.Add(2 * linkTimeout)
 	}
@@ -105,18 +159,32 @@ func (t *topology) recordPacket(now time.Time, peer uint32, status *linkStatus) 
 	if l == nil {
 		return
 	}
+	if len(packet.envelopes) > 0 {
+		t.messageAt = now
+		t.recordUsage(now, l)
+	}
 	// Answering at once brings a link up in one and a half round trips.
-	if !l.heard || (status != nil && l.status.hearsReceiver && !status.hearsReceiver) {
-		l.statusDue, t.anyStatusDue = true, true
+	if !l.heard || (status != nil && (l.status.hearsReceiver && !status.hearsReceiver || status.isMonitored && !l.status.isMonitored)) {
+		l.statusDue, t.nextCheck = true, now
 	}
 	l.heard, l.heardAt = true, now
 	if status != nil {
 		if status.width != l.status.width || !slices.Equal(status.upPeers, l.status.upPeers) || !bytes.Equal(status.rowDistances, l.status.rowDistances) {
 			t.stale = true
 		}
+		if status.suspectsOutage {
+			t.alertUntil, t.nextCheck = getLater(t.alertUntil, now.Add(suspicionTimeout)), now
+		}
 		l.status = *status
 	}
 	t.updateLink(now, l)
+}
+
+// recordUsage notes a message on l, in either direction.
+func (t *topology) recordUsage(now time.Time, l *link) {
+	if l.usedUntil = now.Add(usageLifetime); l.up && !l.isMonitored {
+		t.nextCheck = now
+	}
 }
 
 // failLink takes a link down until the peer's next status.
@@ -126,17 +194,21 @@ func (t *topology) failLink(now time.Time, l *link) {
 }
 
 func (t *topology) updateLink(now time.Time, l *link) {
-	if up := l.heard && l.status.hearsReceiver; up != l.up {
-		l.up, l.reconnectAt, t.stale = up, now.Add(reconnectTimeout), true
-		if up {
-			l.generation++
-		}
+	up := l.heard && l.status.hearsReceiver
+	if up == l.up {
+		return
+	}
+	l.up, l.reconnectAt, t.stale, t.nextCheck = up, now.Add(reconnectTimeout), true, now
+	if up {
+		l.generation++
+	} else {
+		t.alertUntil = now.Add(failureAlertPeriod)
 	}
 }
 
-// expireLinks applies the timeouts, and returns the peers whose connections should be closed.
-func (t *topology) expireLinks(now time.Time) (disconnect []uint32) {
-	if now.Before(t.nextExpiry) {
+// checkLinks applies the timeouts, and returns the peers whose connections should be closed.
+func (t *topology) checkLinks(now time.Time) (disconnect []uint32) {
+	if now.Before(t.nextCheck) {
 		return nil
 	}
 	t.links = slices.DeleteFunc(t.links, func(l *link) bool {
@@ -146,11 +218,8 @@ func (t *topology) expireLinks(now time.Time) (disconnect []uint32) {
 		}
 		return unused
 	})
-	t.nextExpiry = now.Add(linkTimeout)
 	for _, l := range t.links {
-		if expiry := l.heardAt.Add(linkTimeout); now.Before(expiry) {
-			t.nextExpiry = getEarlier(t.nextExpiry, expiry)
-		} else {
+		if !now.Before(l.getExpiry()) {
 			t.failLink(now, l)
 		}
 		if !l.up && !now.Before(l.reconnectAt) {
@@ -158,33 +227,96 @@ func (t *topology) expireLinks(now time.Time) (disconnect []uint32) {
 			l.reconnectAt = now.Add(reconnectTimeout)
 		}
 	}
+	t.updateMonitoring(now)
 	return disconnect
 }
 
-// emitStatuses calls emit for each status that is due.
-func (t *topology) emitStatuses(now time.Time, emit func(peer uint32, status *linkStatus)) {
-	t.refreshRoutes(now)
-	periodic := !now.Before(t.nextStatus)
-	if !periodic && !t.anyStatusDue {
-		return
-	}
-	if periodic {
-		t.nextStatus = now.Add(statusInterval)
-	}
-	t.anyStatusDue = false
+// updateMonitoring selects the links with frequent statuses and a short timeout. In a large grid
+// most links carry no message, and frequent statuses on them would be most of all packets. So a
+// replica monitors those only while it suspects a failure, or a neighbor suspects several.
+func (t *topology) updateMonitoring(now time.Time) {
+	silentCount := 0
 	for _, l := range t.links {
-		if periodic || l.statusDue {
-			l.statusDue = false
-			emit(l.peer, &linkStatus{
-				hearsReceiver: l.heard, needsLink: l.inGrid || now.Before(l.neededUntil),
-				width: t.grid.width, upPeers: t.upPeers, rowDistances: t.rowDistances,
-			})
+		if l.isInUse(now) && l.isMonitored && !now.Before(l.getSuspicionTime()) {
+			silentCount++
 		}
 	}
+	if silentCount > 0 || now.Sub(t.messageAt) >= suspicionTimeout {
+		t.alertUntil = getLater(t.alertUntil, now.Add(suspicionTimeout))
+	}
+	if silentCount > 1 && !t.suspectsOutage {
+		t.announceAt = now
+	}
+	t.suspectsOutage = silentCount > 1
+	for _, l := range t.links {
+		isMonitored := len(t.grid.rows) == 1 || !l.inGrid || l.isInUse(now) || now.Before(t.alertUntil)
+		if isMonitored && !l.isMonitored {
+			l.monitoredAt, l.statusDue = now, true
+		}
+		l.isMonitored = isMonitored
+	}
+}
+
+// updateStatuses makes a status due on every link once a change of its content has been collected.
+func (t *topology) updateStatuses(now time.Time) {
+	t.refreshRoutes(now)
+	if t.announceAt.IsZero() || now.Before(t.announceAt) {
+		return
+	}
+	for _, l := range t.links {
+		l.statusDue = true
+	}
+	t.announceAt, t.nextCheck = time.Time{}, now
+}
+
+// takeStatus returns the status for l if it is due within advance, and otherwise nil.
+func (t *topology) takeStatus(now time.Time, l *link, advance time.Duration) *linkStatus {
+	if now.Add(advance).Before(l.getNextStatusTime()) {
+		return nil
+	}
+	l.statusDue, l.statusSentAt = false, now
+	return &linkStatus{
+		hearsReceiver: l.heard, needsLink: l.inGrid || now.Before(l.neededUntil), isMonitored: l.isMonitored, suspectsOutage: t.suspectsOutage,
+		width: t.grid.width, upPeers: t.upPeers, rowDistances: t.rowDistances,
+	}
+}
+
+// emitStatuses calls emit for each status that is due, and returns the time of the next timer.
+func (t *topology) emitStatuses(now time.Time, emit func(peer uint32, status *linkStatus)) time.Time {
+	if !now.Before(t.nextCheck) {
+		t.nextCheck = now.Add(statusInterval)
+		addTimer := func(deadline time.Time) {
+			if now.Before(deadline) {
+				t.nextCheck = getEarlier(t.nextCheck, deadline)
+			}
+		}
+		addTimer(t.messageAt.Add(suspicionTimeout))
+		for _, l := range t.links {
+			if status := t.takeStatus(now, l, 0); status != nil {
+				emit(l.peer, status)
+			}
+			addTimer(l.getNextStatusTime())
+			addTimer(l.getExpiry())
+			if l.isInUse(now) {
+				addTimer(l.getSuspicionTime())
+			}
+		}
+	}
+	if t.announceAt.IsZero() {
+		return t.nextCheck
+	}
+	return getEarlier(t.nextCheck, t.announceAt)
 }
 
 func getEarlier(a, b time.Time) time.Time {
 	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func getLater(a, b time.Time) time.Time {
+	if b.After(a) {
 		return b
 	}
 	return a

@@ -104,7 +104,7 @@ func (r *Router) Receive(now time.Time, peer uint32, bulk bool, data []byte) err
 	if err != nil {
 		return fmt.Errorf("packet from replica %d: %w", peer, err)
 	}
-	r.topology.recordPacket(now, peer, packet.status)
+	r.topology.recordPacket(now, peer, packet)
 	l := r.topology.findLink(peer)
 	for _, data := range packet.bodies {
 		if received := r.cache.intern(now, data); l != nil {
@@ -152,23 +152,28 @@ func (r *Router) GetStats() RouterStats {
 
 // Flush applies the timeouts and returns everything that is due.
 func (r *Router) Flush(now time.Time) Output {
-	output := Output{Disconnect: r.topology.expireLinks(now)}
+	output := Output{Disconnect: r.topology.checkLinks(now), Deadline: now.Add(statusInterval)}
 	r.releaseArrivals(now)
-	r.topology.emitStatuses(now, func(peer uint32, status *linkStatus) {
-		output.Packets = append(output.Packets, Packet{To: peer, Segments: (&wirePacket{status: status}).encode()})
-	})
-	output.Deadline = getEarlier(r.topology.nextStatus, r.topology.nextExpiry)
+	// Forwarding may have begun to use a link.
+	output.Disconnect = append(output.Disconnect, r.topology.checkLinks(now)...)
+	r.topology.updateStatuses(now)
 	r.outboxes = slices.DeleteFunc(r.outboxes, func(box *outbox) bool {
 		if now.Before(box.deadline) {
 			output.Deadline = getEarlier(output.Deadline, box.deadline)
 			return false
 		}
 		box.emitPackets(func(packet *wirePacket) {
+			if !box.bulk {
+				packet.status = r.topology.takeStatus(now, box.link, statusAdvance)
+			}
 			output.Packets = append(output.Packets, Packet{To: box.link.peer, Bulk: box.bulk, Segments: packet.encode()})
 		})
 		delete(r.outboxByKey, box.outboxKey)
 		return true
 	})
+	output.Deadline = getEarlier(output.Deadline, r.topology.emitStatuses(now, func(peer uint32, status *linkStatus) {
+		output.Packets = append(output.Packets, Packet{To: peer, Segments: (&wirePacket{status: status}).encode()})
+	}))
 	for _, a := range r.fetcher.waiting {
 		if now.Before(a.nextFetch) {
 			output.Deadline = getEarlier(output.Deadline, a.nextFetch)
@@ -222,6 +227,7 @@ func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, 
 		r.counters.DroppedMessages++
 		return
 	}
+	r.topology.recordUsage(now, route)
 	r.ensureOutbox(route, message.bulk, deadline).addMessage(from, to, message)
 }
 

@@ -143,6 +143,28 @@ func TestFailedRelaysAreBypassed(t *testing.T) {
 	})
 }
 
+// After steady traffic, the links outside the leader's tree have only rare statuses.
+func TestFailuresAreBypassedWhileMostLinksAreIdle(t *testing.T) {
+	runAtSizes(t, []int{12, 60, 200}, func(t *testing.T, count int) {
+		for seed, failedCount := range []int{1, 2, count * 3 / 10, count * 3 / 10, count * 3 / 10} {
+			r := newReplication(t, count, uint64(seed))
+			r.ColdDelay = 0
+			for range 20 + seed {
+				r.expectReplication(0, 0, nil)
+			}
+			// Replica 1 collects the acknowledgements of its column.
+			r.Stop(1)
+			for _, id := range r.Random.Perm(count - 3)[:failedCount-1] {
+				r.Stop(uint32(id + 2))
+			}
+			r.expectReplication(0, 2*bypassTimeout, nil)
+			r.Stop(0)
+			r.RunFor(bypassTimeout)
+			r.expectReplication(uint32(count-1), bypassTimeout, nil)
+		}
+	})
+}
+
 // The larger side of these partitions needs every one of its members for a quorum.
 func TestBareMajorityOfThousandStaysConnected(t *testing.T) {
 	t.Parallel()

@@ -41,8 +41,8 @@ func (t *topology) refreshRoutes(now time.Time) {
 			distances[row] = min(distances[row], min(distance, unreachable)+1)
 		}
 	}
-	if !slices.Equal(upPeers, t.upPeers) || !bytes.Equal(distances, t.rowDistances) {
-		t.nextStatus = getEarlier(t.nextStatus, now.Add(statusChangeDelay))
+	if t.announceAt.IsZero() && (!slices.Equal(upPeers, t.upPeers) || !bytes.Equal(distances, t.rowDistances)) {
+		t.announceAt = now.Add(statusChangeDelay)
 	}
 	t.stale, t.upPeers, t.rowDistances = false, upPeers, distances
 	clear(t.routes)

@@ -17,6 +17,8 @@ const (
 	flagStatus = 1 << iota
 	flagHearsReceiver
 	flagNeedsLink
+	flagIsMonitored
+	flagSuspectsOutage
 )
 
 // maxPacketReplicas bounds the replica indexes in one packet, because a short run encodes many.
@@ -39,6 +41,10 @@ type linkStatus struct {
 	hearsReceiver bool
 	// needsLink asks a receiver that is not a grid neighbor to keep sending its status.
 	needsLink bool
+	// isMonitored asks the receiver for its status at once, and then every statusInterval.
+	isMonitored bool
+	// suspectsOutage asks the receiver to monitor all its links.
+	suspectsOutage bool
 	// width is the sender's grid width, without which rowDistances has no meaning.
 	width uint32
 	// upPeers lists the sender's working links in ascending order.
@@ -66,6 +72,12 @@ func (p *wirePacket) encode() [][]byte {
 		}
 		if status.needsLink {
 			head[0] |= flagNeedsLink
+		}
+		if status.isMonitored {
+			head[0] |= flagIsMonitored
+		}
+		if status.suspectsOutage {
+			head[0] |= flagSuspectsOutage
 		}
 		head = appendReplicas(binary.AppendUvarint(head, uint64(status.width)), status.upPeers)
 		head = codec.AppendPrefixed(head, status.rowDistances)
@@ -124,15 +136,17 @@ func decodePacket(data []byte) (*wirePacket, error) {
 	packet := new(wirePacket)
 	switch flags := reader.ReadUint8(); {
 	case flags == 0:
-	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink:
+	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink|flagIsMonitored|flagSuspectsOutage:
 		reader.Failf("packet has unknown flags %#x", flags)
 	default:
 		packet.status = &linkStatus{
-			hearsReceiver: flags&flagHearsReceiver != 0,
-			needsLink:     flags&flagNeedsLink != 0,
-			width:         uint32(reader.ReadCount("grid width", MaxPeerID)),
-			upPeers:       reader.readReplicas(),
-			rowDistances:  reader.ReadPrefixed("row distances", MaxPeerID),
+			hearsReceiver:  flags&flagHearsReceiver != 0,
+			needsLink:      flags&flagNeedsLink != 0,
+			isMonitored:    flags&flagIsMonitored != 0,
+			suspectsOutage: flags&flagSuspectsOutage != 0,
+			width:          uint32(reader.ReadCount("grid width", MaxPeerID)),
+			upPeers:        reader.readReplicas(),
+			rowDistances:   reader.ReadPrefixed("row distances", MaxPeerID),
 		}
 	}
 	packet.fetches = reader.readHashes()
