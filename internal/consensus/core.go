@@ -33,7 +33,7 @@ type CoreConfig struct {
 	// item. Only a leader calls it. It must not block.
 	BuildPayload func(targetBytes int) []byte
 	// BlockInterval is the time between blocks with payloads, from TickInterval
-	// to MaxBlockInterval. Zero selects it by the number of voters. It must be
+	// to MaxBlockInterval. Zero selects it by the number of replicas. It must be
 	// equal on all replicas.
 	BlockInterval time.Duration
 	// Random must not repeat its output after a restart.
@@ -63,8 +63,10 @@ type Core struct {
 
 	// position is the last entry that is committed and durable here.
 	position Position
-	// voters caches position.Membership.ListReplicas(RoleVoter).
-	voters []uint32
+	// voters and replicaCount cache position.Membership. The count includes
+	// the non-voters.
+	voters       []uint32
+	replicaCount int
 
 	raft     raftInstance
 	disk     writeQueue
@@ -73,6 +75,7 @@ type Core struct {
 	handover handover
 	recovery recovery
 	catchUp  catchUp
+	filter   responseFilter
 }
 
 // NewCore returns the Core for the content of log, which it does not retain.
@@ -106,7 +109,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 		return nil, err
 	}
 	c.resetStorage(uncommitted)
-	c.voters = c.position.Membership.ListReplicas(RoleVoter)
+	c.cacheMembership()
 	c.startRecovery()
 	c.Restore(config.Checkpoint)
 	return c, c.failure
@@ -219,6 +222,11 @@ func (c *Core) TakeOutput() (Output, error) {
 // GetPosition returns the last entry that is committed and durable here.
 func (c *Core) GetPosition() Position {
 	return c.position
+}
+
+func (c *Core) cacheMembership() {
+	c.voters = c.position.Membership.ListReplicas(RoleVoter)
+	c.replicaCount = len(c.position.Membership.ListReplicas(RoleNonVoter))
 }
 
 func (c *Core) send(m *message) {

@@ -214,6 +214,9 @@ func (c *Core) deliver(m *raftpb.Message) {
 		term: m.GetTerm(), entry: entryID{term: m.GetLogTerm(), index: m.GetIndex()}, commit: m.GetCommit(),
 		reject: m.GetReject(), rejectHint: m.GetRejectHint(), entries: m.GetEntries(),
 	}
+	if c.filter.isRedundant(c.now.Monotonic, &outgoing, c.getBlockInterval()*5/4) {
+		return
+	}
 	switch outgoing.kind {
 	case kindHeartbeat:
 		outgoing.commit = min(outgoing.commit, c.position.Index)
@@ -240,7 +243,7 @@ func (c *Core) applyEntries(m *raftpb.Message) {
 		}
 		if entry.GetType() != raftpb.EntryNormal {
 			c.reconfigure(previous)
-			c.voters = c.position.Membership.ListReplicas(RoleVoter)
+			c.cacheMembership()
 			joins = append(joins, applied.joins...)
 		}
 		c.raft.windowSizes = append(c.raft.windowSizes, len(entry.GetData()))

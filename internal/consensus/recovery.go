@@ -75,7 +75,7 @@ func (c *Core) resume() bool {
 	if c.position.Index == 0 {
 		return false
 	}
-	c.voters = c.position.Membership.ListReplicas(RoleVoter)
+	c.cacheMembership()
 	if state := c.disk.state; state.Term < c.position.CommitTerm {
 		state.Term, state.Vote = c.position.CommitTerm, 0
 		c.disk.setState(state)

@@ -47,14 +47,14 @@ const (
 	idleInterval = 250 * time.Millisecond
 )
 
-// getBlockInterval grows with the cluster because the library's cost per block
-// is quadratic in the number of voters: 100 ms at 4 voters, 500 ms at 1,000.
+// getBlockInterval grows with the cluster because each block costs the leader
+// work for every replica, voting or not: 100 ms at 4 replicas, 500 ms at 1,000.
 func (c *Core) getBlockInterval() time.Duration {
 	return cmp.Or(c.config.BlockInterval, c.getDefaultBlockInterval())
 }
 
 func (c *Core) getDefaultBlockInterval() time.Duration {
-	return min(100*time.Millisecond+time.Duration(len(c.voters)/50)*TickInterval, MaxBlockInterval)
+	return min(100*time.Millisecond+time.Duration(c.replicaCount/50)*TickInterval, MaxBlockInterval)
 }
 
 func (c *Core) getHeartbeatInterval() time.Duration {

@@ -91,6 +91,8 @@ type cluster struct {
 	pendingChange consensus.Change
 	// isOverloaded makes every payload as large as the leader allows.
 	isOverloaded bool
+	// payloadBytes, if not 0, is the size of every payload that the leader allows.
+	payloadBytes int
 	payloadCount uint64
 	// violation is the first failed check.
 	violation error
@@ -108,6 +110,8 @@ type machine struct {
 	process *process
 	// busyUntil is when its queued bulk packets will have been sent.
 	busyUntil time.Duration
+	// packetCount counts the packets that it has sent and received.
+	packetCount int
 }
 
 func newCluster(config options) *cluster {
@@ -208,6 +212,8 @@ func (c *cluster) isBlocked(from, to uint32) bool {
 // process sends no reset, so every failure is found by a timeout.
 func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	data := bytes.Join(packet.Segments, nil)
+	sender.packetCount++
+	c.machines[packet.To].packetCount++
 	departure := c.now
 	if packet.Bulk && c.bandwidth > 0 {
 		departure = max(departure, sender.busyUntil) + time.Duration(len(data))*time.Second/time.Duration(c.bandwidth)

@@ -101,6 +101,8 @@ func (c *cluster) buildPayload(targetBytes int) []byte {
 	size := c.random.IntN(200)
 	if c.isOverloaded {
 		size = max(targetBytes-8, 0)
+	} else if c.payloadBytes > 0 {
+		size = min(c.payloadBytes, targetBytes)
 	} else if size < 50 {
 		return nil
 	}
