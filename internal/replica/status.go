@@ -51,6 +51,10 @@ func (r *Replica) GetStatus() api.Status {
 		State: current.state, Reason: current.reason, Time: r.faults.readClock().UTC(),
 		MissingSigners: []uint32{}, Documents: map[string]uint64{},
 	}
+	// A replica that is this far behind answers no client at the default bound, and its signatures are too late.
+	if lag := r.GetExecutionLag(); status.State == api.Serving && lag > maxReadyRootAge {
+		status.State, status.Reason = api.CatchingUp, fmt.Sprintf("execution is %s behind the log", lag.Round(time.Millisecond))
+	}
 	if node := r.node.Load(); node != nil {
 		r.addConsensusStatus(&status, node.GetStatus())
 	}

@@ -167,6 +167,18 @@ func TestLaggingReplicaFailsNoCall(t *testing.T) {
 	stopLoad()
 }
 
+func TestReplicaThatIsFarBehindReportsCatchingUp(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	leader := f.waitForStatus(0, "knows the leader", func(status api.Status) bool { return status.Leader != nil }).Leader
+	lagging := int(*leader+1) % len(f.Replicas)
+	requireNoError(t, f.Replicas[lagging].SetFaults(config.Faults{ExecutionDelay: 6 * time.Second}))
+	status := f.waitForStatus(lagging, "is catching up", func(status api.Status) bool { return status.State == api.CatchingUp })
+	requireContains(t, status.Reason, "behind the log")
+	requireNoError(t, f.Replicas[lagging].SetFaults(config.Faults{}))
+	f.waitForStatus(lagging, "serves", func(status api.Status) bool { return status.State == api.Serving })
+}
+
 func TestDivergedReplicaStopsAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	created, other := clustertest.Init(t, cluster.InitOptions{}), clustertest.Init(t, cluster.InitOptions{})
