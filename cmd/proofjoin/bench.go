@@ -34,7 +34,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench (--cluster FILE --key FILE | --replicas N)",
 		Short: "Measure verified feed reads under live writes",
 		Long: "Send the traffic of a workload file with open-loop arrivals, verify every answer, and compare a sample\n" +
-			"with a reference model at the same height. The exit status is 1 if an answer was wrong.",
+			"with a reference model at the same height. The exit status is 1 if an answer was wrong or a write lost.",
 		Example: "  proofjoin bench --replicas 4 --read-rate max --write-rate 5000",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return f.run(command) },
@@ -68,6 +68,7 @@ func (f *benchFlags) define(flags *pflag.FlagSet) {
 	flags.IntVar(&o.ReadReplicaCount, "read-replicas", 0, "send reads to only the first K replicas (default: all)")
 	flags.BoolVar(&o.BypassJoinIndex, "bypass-join-index", false, "prove every joined document from its own tree")
 	flags.IntVar(&o.SampleCount, "samples", 5000, "answers to compare with the reference model; 0 keeps no write history")
+	flags.BoolVar(&o.AuditsAllWrites, "audit-all-writes", false, "at the end, read back every applied write, and not only as many as --samples")
 	flags.DurationVar(&o.Timeout, "timeout", 10*time.Second, "time from the scheduled arrival after which a call has timed out")
 	flags.IntVar(&o.MaxAttempts, "max-attempts", 0, "HTTP requests for one call; 1 disables retries and hedging (default: unlimited)")
 	flags.StringSliceVar(&o.Endpoints, "endpoints", nil, "URLs that replace those of cluster.json")
@@ -152,12 +153,20 @@ func (f *benchFlags) run(command *cobra.Command) error {
 func newBenchMergeCommand() *cobra.Command {
 	var options bench.MergeOptions
 	var earlierPatterns []string
+	var isolatedGenerators, isolatedSeconds []int
 	var printsJSON bool
 	command := &cobra.Command{
 		Use:   "merge REPORT...",
 		Short: "Merge and check the reports of a run's generator processes",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			if isolatedGenerators != nil {
+				if len(isolatedGenerators) != 2 || len(isolatedSeconds) != 2 {
+					return fmt.Errorf("--isolated-generators is %v and --isolated-seconds is %v, expected two numbers each", isolatedGenerators, isolatedSeconds)
+				}
+				options.Isolation.FirstGenerator, options.Isolation.EndGenerator = isolatedGenerators[0], isolatedGenerators[1]+1
+				options.Isolation.StartSecond, options.Isolation.EndSecond = isolatedSeconds[0], isolatedSeconds[1]
+			}
 			reports, err := bench.LoadReports(paths)
 			if err != nil {
 				return err
@@ -179,6 +188,10 @@ func newBenchMergeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringArrayVar(&earlierPatterns, "earlier", nil, "glob of the reports of earlier runs on the same cluster (repeatable)")
 	flags.BoolVar(&options.AllowMissing, "allow-missing", false, "merge an incomplete set, without comparing answers with the model")
+	flags.IntSliceVar(&isolatedGenerators, "isolated-generators", nil, "FIRST,LAST: the generators that a partition cut off from the quorum")
+	flags.IntSliceVar(&isolatedSeconds, "isolated-seconds", nil, "START,END: the seconds of the measurement in which it did")
+	flags.IntVar(&options.Isolation.MarginSeconds, "isolation-margin", 0, "seconds by which those times may be wrong")
+	command.MarkFlagsRequiredTogether("isolated-generators", "isolated-seconds")
 	flags.BoolVar(&printsJSON, "json", false, "print one line of JSON")
 	return command
 }

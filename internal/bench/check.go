@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -24,23 +25,29 @@ type Checks struct {
 	// be the cause. They are not part of AnswersCompared.
 	AnswersInconclusive int `json:"answers_inconclusive"`
 	UnknownWrites       int `json:"unknown_writes"`
+	// WritesAudited counts the applied writes whose documents were read back at the end, and LostWrites those of them
+	// that differed from the model.
+	WritesAudited int `json:"writes_audited"`
+	LostWrites    int `json:"lost_writes"`
 	// ComparisonSkipped says why no answer was compared with the model.
 	ComparisonSkipped string `json:"comparison_skipped,omitempty"`
 	HeightsObserved   int    `json:"heights_observed"`
 	ConflictingRoots  int    `json:"conflicting_roots"`
 	SessionSteps      int64  `json:"session_steps"`
 	HeightDecreases   int64  `json:"height_decreases"`
+	// MinorityWrites counts the write calls that ended while their generators were isolated.
+	MinorityWrites int64 `json:"minority_writes"`
 	// Violations describes the first few violations.
 	Violations []string `json:"violations,omitempty"`
 }
 
-// Err returns an error if the cluster broke a promise.
+// Err returns an error if the cluster broke a promise other than a time limit.
 func (c *Checks) Err() error {
 	if len(c.Violations) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d wrong answers, %d conflicting roots and %d session height decreases:\n  %s",
-		c.WrongAnswers, c.ConflictingRoots, c.HeightDecreases, strings.Join(c.Violations, "\n  "))
+	return fmt.Errorf("%d wrong answers, %d lost writes, %d conflicting roots and %d session height decreases:\n  %s",
+		c.WrongAnswers, c.LostWrites, c.ConflictingRoots, c.HeightDecreases, strings.Join(c.Violations, "\n  "))
 }
 
 func (c *Checks) describeViolation(format string, arguments ...any) {
@@ -64,6 +71,32 @@ func (c *Checks) checkRoots(reports []*Report) {
 		}
 	}
 	c.HeightsObserved, c.ConflictingRoots = len(firstPrefixes), len(conflicts)
+}
+
+// checkTimestamps checks that answers and receipts agree on one timestamp at each height, and that timestamps
+// increase with the height.
+func (c *Checks) checkTimestamps(reports []*Report) {
+	timestamps := map[uint64]int64{}
+	addTimestamp := func(height uint64, timestamp int64) {
+		if other, found := timestamps[height]; found && other != timestamp {
+			c.describeViolation("height %d has the timestamps %d and %d", height, other, timestamp)
+		}
+		timestamps[height] = timestamp
+	}
+	for _, report := range reports {
+		for _, root := range report.History.Roots {
+			addTimestamp(root.Height, root.Timestamp)
+		}
+		for height, timestamp := range report.History.BlockTimes {
+			addTimestamp(height, timestamp)
+		}
+	}
+	heights := slices.Sorted(maps.Keys(timestamps))
+	for index := 1; index < len(heights); index++ {
+		if previous, next := heights[index-1], heights[index]; timestamps[next] <= timestamps[previous] {
+			c.describeViolation("height %d has timestamp %d, expected more than %d of height %d", next, timestamps[next], timestamps[previous], previous)
+		}
+	}
 }
 
 // checkSessions checks that no session's height decreased.
@@ -112,7 +145,7 @@ func (c *Checks) compareAnswers(model *reference.Model, reports []*Report) {
 
 // buildModel applies the writes of all reports to the dataset, in the order in which the cluster executed them.
 // Every receipt proves its write's height and position, so the order is exact even within a block.
-func buildModel(dataset *workload.Dataset, index *workload.Index, reports []*Report) *reference.Model {
+func (c *Checks) buildModel(dataset *workload.Dataset, index *workload.Index, reports []*Report) *reference.Model {
 	model := reference.NewModel(index)
 	var applied []*writeRecord
 	blockTimes := map[uint64]int64{}
@@ -130,7 +163,10 @@ func buildModel(dataset *workload.Dataset, index *workload.Index, reports []*Rep
 	slices.SortFunc(applied, func(a, b *writeRecord) int {
 		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Position, b.Position))
 	})
-	for _, record := range applied {
+	for index, record := range applied {
+		if index > 0 && record.Height == applied[index-1].Height && record.Position == applied[index-1].Position {
+			c.describeViolation("two writes have position %d at height %d", record.Position, record.Height)
+		}
 		dataset.ApplyWrite(model, record.Height, blockTimes[record.Height], record.Write)
 	}
 	return model

@@ -47,9 +47,9 @@ func parseSummary(t *testing.T, output []byte, err error) *Summary {
 
 func requireCorrectRun(t *testing.T, s *Summary) {
 	t.Helper()
-	if s.AnswersCompared < 100 || s.WrongAnswers != 0 || s.VerificationFailures != 0 || s.ReadFailures != 0 || s.WriteFailures != 0 ||
+	if s.AnswersCompared < 100 || s.WritesAudited < 500 || s.WrongAnswers != 0 || s.VerificationFailures != 0 || s.ReadFailures != 0 || s.WriteFailures != 0 ||
 		s.DocumentsAfter <= s.DocumentsBefore || s.FeedsPerServerCPUSecond <= 0 || s.GeneratorCores <= 0 || s.SessionSteps == 0 {
-		t.Errorf("summary is %+v, expected at least 100 correct answers, no failure, new documents and CPU figures", s)
+		t.Errorf("summary is %+v, expected at least 100 correct answers and 500 audited writes, no failure, new documents and CPU figures", s)
 	}
 }
 

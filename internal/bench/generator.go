@@ -57,6 +57,7 @@ func Generate(ctx context.Context, options Options) (*Report, error) {
 	}
 	ballast := make([]byte, ballastBytes)
 	g.sendTraffic(ctx)
+	g.auditWrites(ctx)
 	runtime.KeepAlive(ballast)
 	if g.Process.Index == 0 {
 		g.report.DocumentsAfter = g.monitor.countDocuments(ctx)

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
+	"time"
 
+	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/reference"
 	"github.com/proofjoin/proofjoin/internal/workload"
 )
@@ -21,11 +23,15 @@ type history struct {
 	Samples []sampledAnswer
 	// Roots holds each distinct root of a verified answer.
 	Roots []observedRoot
+	// FirstSeenDelays[i] is the age of Roots[i] when its first answer was delivered, in milliseconds.
+	FirstSeenDelays []int64
 	// HeightSteps counts, for each difference, the consecutive answers of one session whose heights differ by it.
 	HeightSteps map[int64]int64
 	// FailedAttemptCount counts failed HTTP requests, also those that a retry replaced.
 	// InvalidResponseCount counts those of them whose response failed verification.
 	FailedAttemptCount, InvalidResponseCount int64
+	// AuditError says why a write could not be read back.
+	AuditError string
 }
 
 // writeRecord is a write and its position in the execution order.
@@ -35,6 +41,9 @@ type writeRecord struct {
 	Unknown  bool
 	Height   uint64
 	Position uint32
+	// AuditHeight, unless 0, is the height at which the write's document had AuditDigest at the end of the run.
+	AuditHeight uint64
+	AuditDigest reference.DocumentDigest
 }
 
 // sampledAnswer is a verified answer, reduced to a digest.
@@ -45,7 +54,11 @@ type sampledAnswer struct {
 }
 
 // observedRoot holds the first 8 bytes of a state root. They only need to detect a fork that a quorum certified.
-type observedRoot struct{ Height, RootPrefix uint64 }
+type observedRoot struct {
+	Height, RootPrefix uint64
+	// Timestamp is in Unix microseconds.
+	Timestamp int64
+}
 
 // recorder builds a history. It is safe for concurrent use.
 type recorder struct {
@@ -74,11 +87,12 @@ func (r *recorder) reserveWrites(expectedCount float64) {
 
 // recordAnswer notes a verified answer. previousHeight is that of its session's previous answer, or 0.
 // It calls computeDigest only if the answer enters the sample (reservoir sampling).
-func (r *recorder) recordAnswer(request workload.Request, height, previousHeight uint64, root [32]byte, computeDigest func() reference.Digest) {
+func (r *recorder) recordAnswer(request workload.Request, info *proofjoin.Info, rootAge time.Duration, previousHeight uint64, computeDigest func() reference.Digest) {
+	height := info.Height
 	r.mutex.Lock()
-	if observed := (observedRoot{height, binary.BigEndian.Uint64(root[:])}); !r.roots[observed] {
+	if observed := (observedRoot{height, binary.BigEndian.Uint64(info.StateRoot[:]), info.RootTime.UnixMicro()}); !r.roots[observed] {
 		r.roots[observed] = true
-		r.history.Roots = append(r.history.Roots, observed)
+		r.history.Roots, r.history.FirstSeenDelays = append(r.history.Roots, observed), append(r.history.FirstSeenDelays, rootAge.Milliseconds())
 	}
 	if previousHeight != 0 {
 		r.history.HeightSteps[int64(height-previousHeight)]++

@@ -17,6 +17,8 @@ type MergeOptions struct {
 	Earlier []*Report
 	// AllowMissing merges a run of which some reports are lost. Its answers are then not compared with the model.
 	AllowMissing bool
+	// Isolation describes a partition during the run. Its zero value isolates no generator.
+	Isolation Isolation
 }
 
 // Merge combines the reports of all processes of one run, and checks their histories. Counts and histograms are
@@ -31,6 +33,9 @@ func Merge(reports []*Report, options MergeOptions) (*Summary, error) {
 		return nil, err
 	}
 	run := reports[0].Run
+	if err := options.Isolation.validate(run); err != nil {
+		return nil, err
+	}
 	missingErr := checkComplete(reports)
 	if missingErr != nil && !options.AllowMissing {
 		return nil, missingErr
@@ -46,7 +51,10 @@ func Merge(reports []*Report, options MergeOptions) (*Summary, error) {
 	summary := summarize(reports)
 	allReports := slices.Concat(options.Earlier, reports)
 	summary.checkRoots(allReports)
+	summary.checkTimestamps(allReports)
 	summary.checkSessions(reports)
+	summary.checkIsolation(reports, options.Isolation)
+	summary.checkTimeLimits(reports, options.Isolation)
 	switch {
 	case !run.SamplesAnswers:
 		summary.ComparisonSkipped = "no answers were sampled"
@@ -70,7 +78,9 @@ func (s *Summary) compareWithModel(dataset *workload.Dataset, reports, allReport
 			return
 		}
 	}
-	s.compareAnswers(buildModel(dataset, index, allReports), reports)
+	model := s.buildModel(dataset, index, allReports)
+	s.compareAnswers(model, reports)
+	s.compareAudits(model, reports)
 }
 
 // checkSameRun requires reports to be sorted by process index.

@@ -12,11 +12,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/reference"
 	"github.com/proofjoin/proofjoin/internal/workload"
 )
 
-const testScale = 0.01
+const (
+	testScale         = 0.01
+	testBlockInterval = time.Second
+	testRootAge       = 300 * time.Millisecond
+)
 
 var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
@@ -135,27 +140,33 @@ func simulateRun(t *testing.T) []*Report {
 	reads, writes := dataset.NewReads(workload.Process{Count: 1}), dataset.NewWrites(workload.Process{Count: 1}, 2000)
 	recorders := []*recorder{newRecorder(20), newRecorder(20), newRecorder(20)}
 	for height := uint64(1); height <= 30; height++ {
+		blockTime := testStart.Add(time.Duration(height) * testBlockInterval).UnixMicro()
 		for position := range uint32(200) {
 			write := writes.DrawWrite(testStart, time.Duration(height)*100*time.Millisecond)
 			if position%20 == 0 {
 				write = workload.Write{Kind: workload.UpdateProfile, User: dataset.UserAtRank(0), ProfileSeed: random.Uint32()}
 			}
-			blockTime := testStart.UnixMicro() + int64(height)
 			dataset.ApplyWrite(cluster, height, blockTime, write)
 			writes.RecordAcknowledgement(write)
 			recorders[random.IntN(processCount)].recordWrite(writeRecord{Write: write, Height: height, Position: position}, blockTime)
 		}
 		for _, recorder := range recorders {
 			request := reads.DrawSession(0)
-			recorder.recordAnswer(request, height, height-1, [32]byte{byte(height)}, func() reference.Digest {
+			info := &proofjoin.Info{Height: height, RootTime: time.UnixMicro(blockTime), StateRoot: [32]byte{byte(height)}}
+			recorder.recordAnswer(request, info, testRootAge, height-1, func() reference.Digest {
 				return reference.ComputeDigest(cluster.ReadFeed(height, request.Query()).Entries)
 			})
 		}
 	}
 	var reports []*Report
 	for index, recorder := range recorders {
-		reports = append(reports, newTestReport(index, processCount, time.Second))
-		reports[index].History = recorder.history
+		reports = append(reports, newTestReport(index, processCount, 31*testBlockInterval))
+		reports[index].History, reports[index].Run.ReadRate = recorder.history, 6
+		for position := range recorder.history.Writes {
+			record := &recorder.history.Writes[position]
+			record.AuditHeight = 30
+			record.AuditDigest, _ = cluster.ReadDocument(30, record.Write.GetDocumentKey())
+		}
 		slices.Reverse(reports[index].History.Writes)
 	}
 	return reports
@@ -163,15 +174,22 @@ func simulateRun(t *testing.T) []*Report {
 
 func TestMergeAcceptsCorrectRun(t *testing.T) {
 	actual := mergeReports(t, simulateRun(t), MergeOptions{}).Checks
-	if expected := (Checks{AnswersCompared: 60, HeightsObserved: 30, SessionSteps: 87}); !reflect.DeepEqual(actual, expected) {
+	if expected := (Checks{AnswersCompared: 60, WritesAudited: 6000, HeightsObserved: 30, SessionSteps: 87}); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("checks are %+v, expected %+v", actual, expected)
 	}
 }
 
 func TestMergeDetectsEachViolation(t *testing.T) {
 	for expected, corrupt := range map[string]func(*history){
-		"differs in: moderation":            func(h *history) { h.Samples[0].Digest[5]++ },
-		"like counts":                       func(h *history) { h.Writes = nil },
+		"differs in: moderation": func(h *history) { h.Samples[0].Digest[5]++ },
+		"like counts":            func(h *history) { h.Writes = nil },
+		"has digest 00000000 at height 30": func(h *history) {
+			h.Writes[slices.IndexFunc(h.Writes, func(record writeRecord) bool { return record.AuditDigest != 0 })].AuditDigest = 0
+		},
+		"read back":                         func(h *history) { h.AuditError = "read back a like: unavailable" },
+		"two writes have position":          func(h *history) { h.Writes = append(h.Writes, h.Writes[0]) },
+		"height 7 has the timestamps":       func(h *history) { h.BlockTimes[7]++ },
+		"height 31 has timestamp":           func(h *history) { h.BlockTimes[31] = h.BlockTimes[30] },
 		"height 7 has the roots":            func(h *history) { h.Roots[6].RootPrefix++ },
 		"a session's height decreased by 2": func(h *history) { h.HeightSteps[-2] = 1 },
 		"differs in: profiles": func(h *history) {
@@ -187,6 +205,56 @@ func TestMergeDetectsEachViolation(t *testing.T) {
 		if err := mergeReports(t, reports, MergeOptions{}).Err(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
+	}
+}
+
+func TestMergeReportsEachMissedTimeLimit(t *testing.T) {
+	actual := mergeReports(t, simulateRun(t), MergeOptions{}).TimeLimits
+	if expected := (TimeLimits{VisibilityMaxMilliseconds: 300, CertificateGapMaxMilliseconds: 1300}); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("time limits are %+v, expected %+v", actual, expected)
+	}
+	for expected, corrupt := range map[string]func(*Report){
+		"from a write to a read is 3300 ms": func(report *Report) {
+			for index := range report.History.FirstSeenDelays {
+				report.History.FirstSeenDelays[index] += min(int64(index)*500, 3000)
+			}
+		},
+		"without a new height is 3700 ms": func(report *Report) { report.History.Roots = report.History.Roots[:27] },
+		"oldest root is 5100 ms":          func(report *Report) { report.Measurement.Scheduled.RootAge.record(5_100_000) },
+		"6 of 3006 calls failed":          func(report *Report) { report.Measurement.Scheduled.Reads = outcomeCounts{succeeded: 1000, refused: 2} },
+	} {
+		reports := simulateRun(t)
+		for _, report := range reports {
+			corrupt(report)
+		}
+		if s := mergeReports(t, reports, MergeOptions{}); s.Err() != nil || len(s.MissedLimits) != 1 || !strings.Contains(s.MissedLimits[0], expected) {
+			t.Errorf("error is %v and missed limits are %q, expected no error and only %q", s.Err(), s.MissedLimits, expected)
+		}
+	}
+}
+
+func TestIsolatedGeneratorMayFailButGetsNoReceipt(t *testing.T) {
+	reports := simulateRun(t)
+	options := MergeOptions{Isolation: Isolation{FirstGenerator: 1, EndGenerator: 2, StartSecond: 5, EndSecond: 10, MarginSeconds: 1}}
+	addWrite := func(generator, second int, result outcome) {
+		reports[generator].Measurement.Scheduled.Writes[result]++
+		reports[generator].Measurement.Seconds[second].Writes[result]++
+	}
+	addWrite(1, 5, succeeded)
+	addWrite(1, 7, timedOut)
+	addWrite(1, 20, timedOut)
+	addWrite(2, 7, succeeded)
+	if s := mergeReports(t, reports, options); s.Err() != nil || s.MissedLimits != nil || s.MinorityWrites != 1 || s.CoveredCalls != 1 {
+		t.Errorf("summary has %+v and %+v, expected no violation, 1 minority write and 1 covered call", s.Checks, s.TimeLimits)
+	}
+	addWrite(1, 8, succeeded)
+	addWrite(1, 21, timedOut)
+	if s := mergeReports(t, reports, options); s.Err() == nil || !strings.Contains(s.Err().Error(), "without a quorum") || s.CoveredFailures != 1 {
+		t.Errorf("summary has %+v and %+v, expected a receipt without a quorum and 1 covered failure", s.Checks, s.TimeLimits)
+	}
+	options.Isolation.EndSecond = 32
+	if _, err := Merge(reports, options); err == nil || !strings.Contains(err.Error(), "to 32") {
+		t.Errorf("error is %v, expected it to name second 32", err)
 	}
 }
 
@@ -248,7 +316,8 @@ func TestReportOfLargeRunIsCompact(t *testing.T) {
 		elapsed := time.Duration(index) * time.Second / 150
 		height := uint64(1 + elapsed/(250*time.Millisecond))
 		window.recordRead(drawCall(random, duration))
-		recorder.recordAnswer(reads.DrawSession(elapsed), height, height-1, sha256.Sum256(fmt.Append(nil, height)), func() (digest reference.Digest) {
+		info := &proofjoin.Info{Height: height, RootTime: testStart.Add(time.Duration(height) * 250_013 * time.Microsecond), StateRoot: sha256.Sum256(fmt.Append(nil, height))}
+		recorder.recordAnswer(reads.DrawSession(elapsed), info, time.Duration(random.Int64N(2e9)), height-1, func() (digest reference.Digest) {
 			for part := range digest {
 				digest[part] = random.Uint64()
 			}
@@ -256,7 +325,7 @@ func TestReportOfLargeRunIsCompact(t *testing.T) {
 		})
 		if index%75 == 0 {
 			window.recordWrite(drawCall(random, duration).timedCall)
-			record := writeRecord{Write: writes.DrawWrite(testStart, elapsed), Height: height, Position: random.Uint32N(500)}
+			record := writeRecord{Write: writes.DrawWrite(testStart, elapsed), Height: height, Position: random.Uint32N(500), AuditHeight: 481, AuditDigest: reference.DocumentDigest(random.Uint32())}
 			recorder.recordWrite(record, testStart.Add(elapsed).UnixMicro())
 		}
 	}
@@ -277,8 +346,8 @@ func TestDecodeReportRejectsDamage(t *testing.T) {
 		}
 	}
 	encoded[len(reportHeader)-2]++
-	if _, err := decodeReport(bytes.NewReader(encoded)); err == nil || !strings.Contains(err.Error(), "report 2") {
-		t.Errorf("error is %v, expected it to name version 2", err)
+	if _, err := decodeReport(bytes.NewReader(encoded)); err == nil || !strings.Contains(err.Error(), "report 3") {
+		t.Errorf("error is %v, expected it to name version 3", err)
 	}
 }
 

@@ -33,7 +33,9 @@ type Options struct {
 	Timeout time.Duration
 	// SampleCount is the number of answers of all processes that are compared with the model.
 	// With 0, the process also keeps no write history.
-	SampleCount     int
+	SampleCount int
+	// AuditsAllWrites reads back the document of every applied write at the end, and not only SampleCount of them.
+	AuditsAllWrites bool
 	BypassJoinIndex bool
 
 	// ClusterFile and AdminKeyFile are the paths of cluster.json and admin.key.

@@ -120,7 +120,7 @@ func (r *reader) sendRead(ctx context.Context, scheduled time.Time, s readSessio
 	call.postCount, call.responseBytes, call.proofBytes = feed.Len(), feed.ResponseBytes, feed.ProofBytes
 	call.rootAge, call.verifyTime = call.finished.Sub(feed.RootTime), feed.VerificationTime
 	r.window.Load().recordRead(call)
-	r.recorder.recordAnswer(s.request, feed.Height, s.height, feed.StateRoot, func() reference.Digest {
+	r.recorder.recordAnswer(s.request, &feed.Info, call.rootAge, s.height, func() reference.Digest {
 		return reference.ComputeDigest(feedcheck.ConvertFeed(feed))
 	})
 	if feed.Height > r.newestHeight.Load() {

@@ -15,7 +15,7 @@ import (
 )
 
 // reportHeader starts a report file and holds its format version. A gzip stream of one gob-encoded Report follows.
-const reportHeader = "proofjoin bench report 1\n"
+const reportHeader = "proofjoin bench report 2\n"
 
 // Report is everything that one generator process observed. [Merge] turns the reports of a run into a [Summary].
 type Report struct {
@@ -112,6 +112,9 @@ func decodeReport(input io.Reader) (*Report, error) {
 	}
 	if report.Measurement == nil || len(report.Measurement.Seconds) != countSeconds(report.Run.Duration) {
 		return nil, fmt.Errorf("the measurement does not cover the duration of %v", report.Run.Duration)
+	}
+	if recorded := &report.History; len(recorded.FirstSeenDelays) != len(recorded.Roots) {
+		return nil, fmt.Errorf("the history has %d roots and %d delays, expected equal counts", len(recorded.Roots), len(recorded.FirstSeenDelays))
 	}
 	return report, nil
 }

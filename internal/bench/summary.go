@@ -62,6 +62,7 @@ type Summary struct {
 	// FailureExamples holds the errors of a few failed calls.
 	FailureExamples []string `json:"failure_examples,omitempty"`
 	Checks
+	TimeLimits
 
 	DocumentsBefore int64 `json:"documents_before"`
 	DocumentsAfter  int64 `json:"documents_after"`

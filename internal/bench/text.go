@@ -41,10 +41,15 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if s.ComparisonSkipped != "" {
 		writeRow("reference model", "NOT COMPARED: %s", s.ComparisonSkipped)
 	} else {
-		writeRow("reference model", "%d answers compared, %d wrong, %d inconclusive", s.AnswersCompared, s.WrongAnswers, s.AnswersInconclusive)
+		writeRow("reference model", "%d answers compared, %d wrong, %d inconclusive; %d writes read back, %d lost",
+			s.AnswersCompared, s.WrongAnswers, s.AnswersInconclusive, s.WritesAudited, s.LostWrites)
 	}
 	writeRow("history", "%d heights, %d with two roots; %d session height decreases; %d writes of unknown outcome",
 		s.HeightsObserved, s.ConflictingRoots, s.HeightDecreases, s.UnknownWrites)
+	writeRow("longest delays", "%d ms from a write to a read, %d ms without a new height", s.VisibilityMaxMilliseconds, s.CertificateGapMaxMilliseconds)
+	for _, missed := range s.MissedLimits {
+		writeRow("time limit", "MISSED: %s", missed)
+	}
 	writeRow("cores", "%.2f per replica that serves reads, %.2f for all generators", s.CoresPerReadReplica, s.GeneratorCores)
 	for _, replica := range s.Replicas[:min(len(s.Replicas), maxListedReplicas)] {
 		label := printer.Sprintf("replica %d", replica.Index)

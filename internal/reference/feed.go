@@ -134,7 +134,7 @@ type feedReader struct {
 }
 
 func (r *feedReader) checkCertainty(id string) {
-	if fromHeight, found := r.model.uncertainFrom[id]; found && fromHeight <= r.height {
+	if r.model.isUncertain(r.height, id) {
 		r.page.Uncertain = true
 	}
 }

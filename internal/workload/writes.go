@@ -74,6 +74,20 @@ func (d *Dataset) ApplyWrite(model *reference.Model, height uint64, timestamp in
 	}
 }
 
+// GetDocumentKey returns the key of the document that the write changes.
+func (w Write) GetDocumentKey() reference.DocumentKey {
+	switch w.Kind {
+	case Like, Unlike:
+		return reference.DocumentKey{Collection: reference.Likes, Owner: UserID(w.User), Post: w.Post.ID()}
+	case CreatePost, DeletePost:
+		return reference.DocumentKey{Collection: reference.Posts, Post: w.Post.ID()}
+	case UpdateProfile:
+		return reference.DocumentKey{Collection: reference.Profiles, Owner: UserID(w.User)}
+	default:
+		return reference.DocumentKey{Collection: reference.Moderation, Post: w.Post.ID()}
+	}
+}
+
 // MarkUncertain records in model that the write may or may not have been applied, at fromHeight or later.
 func (w Write) MarkUncertain(model *reference.Model, fromHeight uint64) {
 	if w.Kind != Moderate {
