@@ -99,11 +99,12 @@ func (c *cluster) startProcess(m *machine) {
 
 func (c *cluster) buildPayload(targetBytes int) []byte {
 	size := c.random.IntN(200)
-	if c.isOverloaded {
+	switch {
+	case c.isOverloaded:
 		size = max(targetBytes-8, 0)
-	} else if c.payloadBytes > 0 {
+	case c.payloadBytes > 0:
 		size = min(c.payloadBytes, targetBytes)
-	} else if size < 50 {
+	case size < 50:
 		return nil
 	}
 	c.payloadCount++
