@@ -2,15 +2,18 @@ package state_test
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/bulkload"
+	"github.com/proofjoin/proofjoin/internal/heap"
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/storage"
@@ -61,6 +64,9 @@ func openDataset(b *testing.B, name string, listShards func(*schema.Schema) ([]b
 		if _, err := bulkload.Load(b.Context(), directory, s, shards, bulkload.Options{}); err != nil {
 			b.Fatal(err)
 		}
+	}
+	if err := heap.UseHugePages(*benchmarkCache); err != nil {
+		b.Log(err)
 	}
 	store, err := storage.Open(directory, storage.Options{CacheBytes: *benchmarkCache})
 	if err != nil {
@@ -172,11 +178,14 @@ func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 		for _, block := range blocks[:warmUpBlockCount] {
 			f.executeUnverified(block)
 		}
+		heap.Prefault(b.Context())
 		b.StartTimer()
 		startCPUTime := getProcessCPUTime(b)
-		for _, block := range blocks[warmUpBlockCount:] {
-			f.executeUnverified(block)
-		}
+		pprof.Do(b.Context(), pprof.Labels("phase", "measured"), func(context.Context) {
+			for _, block := range blocks[warmUpBlockCount:] {
+				f.executeUnverified(block)
+			}
+		})
 		cpuTime += getProcessCPUTime(b) - startCPUTime
 	}
 	writeCount := float64(b.N * *measuredBlockCount * *blockWriteCount)

@@ -110,10 +110,11 @@ func (f *fixture) executeBlock(writes ...*write.Signed) *state.Effects {
 	f.Helper()
 	f.height++
 	f.timestamp += blockInterval.Microseconds()
-	_, effects, err := f.machine.Execute(f.height, f.timestamp, writes)
+	snapshot, effects, err := f.machine.Execute(f.height, f.timestamp, writes)
 	if err != nil {
 		f.Fatal(err)
 	}
+	f.store.ExpireBefore(snapshot)
 	return effects
 }
 

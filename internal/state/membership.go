@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/proofjoin/proofjoin/internal/storage"
@@ -19,7 +20,7 @@ func LoadMembership(snapshot *storage.Snapshot) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the membership: %w", err)
 	}
-	return value.GetPart(0).Data, nil
+	return bytes.Clone(value.GetPart(0).Data), nil
 }
 
 // changeMembership applies an admin's SetMembership. It is its write's only operation and has no
@@ -30,7 +31,7 @@ func (e *execution) changeMembership(operation *write.Operation) *rejection {
 	}
 	stored := e.effects.Membership
 	if stored == nil {
-		stored = e.readLeaf(membershipTree, []byte(membershipKey))
+		stored = bytes.Clone(e.readLeaf(membershipTree, []byte(membershipKey))) // The effects outlive the snapshot.
 	}
 	if !operation.Condition.Holds(stored) {
 		return rejectf(write.ConditionFailed, "the condition on the membership does not hold")

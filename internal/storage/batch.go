@@ -30,11 +30,42 @@ func (s *Store) NewBatch() *Batch {
 
 // BatchTree collects the changes to one tree. The last change to a key wins.
 type BatchTree struct {
-	base    Tree
-	changes []change
-	arena   arena
+	base Tree
+	*changeBuffers
 	// err is the first invalid call, which Commit reports.
 	err error
+}
+
+// changeBuffers is the memory of a BatchTree, which the next batch reuses for the same tree.
+type changeBuffers struct {
+	changes, sortedChanges []change
+	sortedKeys             [][]byte
+	arena                  arena
+	sorter                 keySorter
+}
+
+// maxReusedChangeCount keeps one huge batch from holding its memory forever.
+const maxReusedChangeCount = 1 << 16
+
+// takeBuffers returns the buffers that the last commit left for the tree with this name, or new ones.
+func (s *Store) takeBuffers(name string) *changeBuffers {
+	if buffers, found := s.changeBuffers.LoadAndDelete(name); found {
+		return buffers.(*changeBuffers)
+	}
+	return &changeBuffers{}
+}
+
+func (t *BatchTree) releaseBuffers() {
+	buffers := t.changeBuffers
+	if t.changeBuffers = nil; cap(buffers.changes) > maxReusedChangeCount {
+		return
+	}
+	clear(buffers.changes)
+	clear(buffers.sortedChanges)
+	clear(buffers.sortedKeys)
+	buffers.changes = buffers.changes[:0]
+	buffers.arena.reset()
+	t.base.snapshot.store.changeBuffers.Store(t.base.name, buffers)
 }
 
 // Tree returns the changes to one tree. Different trees may be used from different goroutines.
@@ -43,7 +74,7 @@ func (b *Batch) Tree(name string, kind trie.Kind) *BatchTree {
 	defer b.mutex.Unlock()
 	tree := b.trees[name]
 	if tree == nil {
-		tree = &BatchTree{base: b.base.Tree(name), err: checkTree(name, kind)}
+		tree = &BatchTree{base: b.base.Tree(name), changeBuffers: b.base.store.takeBuffers(name), err: checkTree(name, kind)}
 		if tree.base.top == nil {
 			tree.base.kind = kind
 		}
@@ -111,19 +142,20 @@ func (t *BatchTree) DeleteRange(r trie.Range) error {
 }
 
 // Commit hashes the changes, with the trees in parallel, and makes the result the latest snapshot.
-// After an error the store is unchanged.
+// After an error the store is unchanged. The batch must not be used again.
 func (b *Batch) Commit() (*Snapshot, error) {
 	store := b.base.store
 	if b.base.version == math.MaxUint32 {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
+	store.recycler.recycleExpired()
 	trees := slices.Collect(maps.Values(b.trees))
 	updates, tops := make([]*treeUpdate, len(trees)), make([]*page, len(trees))
 	var group errgroup.Group
 	for index, tree := range trees {
-		updates[index] = &treeUpdate{
+		updates[index] = store.newUpdate(updateSettings{
 			base: tree.base, limits: store.limits, version: b.base.version + 1, epoch: store.cache.epoch.Load(), forkChangeCount: store.forkChangeCount,
-		}
+		})
 		group.Go(func() (err error) {
 			if tops[index], err = tree.applyChanges(updates[index]); err != nil {
 				return fmt.Errorf("tree %q: %w", tree.base.name, err)
@@ -145,6 +177,12 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if err := store.publish(b.base, snapshot, updates); err != nil {
 		return nil, err
 	}
+	for _, update := range updates {
+		store.releaseUpdate(update)
+	}
+	for _, tree := range trees {
+		tree.releaseBuffers()
+	}
 	return snapshot, nil
 }
 
@@ -152,9 +190,8 @@ func (t *BatchTree) applyChanges(update *treeUpdate) (*page, error) {
 	if t.err != nil || len(t.changes) == 0 {
 		return t.base.top, t.err
 	}
-	var sorter keySorter
-	order := sorter.sort(len(t.changes), func(index int) []byte { return t.changes[index].getKey() })
-	changes, keys := make([]change, 0, len(order)), make([][]byte, 0, len(order))
+	order := t.sorter.sort(len(t.changes), func(index int) []byte { return t.changes[index].getKey() })
+	changes, keys := t.sortedChanges[:0], t.sortedKeys[:0]
 	for _, entry := range order {
 		pending := t.changes[entry]
 		if last := len(keys) - 1; last >= 0 && bytes.Equal(keys[last], pending.getKey()) {
@@ -163,6 +200,7 @@ func (t *BatchTree) applyChanges(update *treeUpdate) (*page, error) {
 			changes, keys = append(changes, pending), append(keys, pending.getKey())
 		}
 	}
+	t.sortedChanges, t.sortedKeys = changes, keys
 	update.keys, update.lookahead.keys = keys, keys
 	return update.apply(changes)
 }

@@ -85,7 +85,9 @@ type eviction struct {
 // evictPages evicts the least recently used saved pages until targetBytes remain.
 func (s *Store) evictPages(targetBytes int64) {
 	s.mutex.Lock()
-	trees := s.Latest().trees
+	latest, pin := s.pinLatest()
+	defer pin.Release()
+	trees := latest.trees
 	pass := eviction{epoch: s.cache.epoch.Load(), savedVersion: s.savedVersion}
 	estimatedBytes := s.cache.residentBytes.Load()
 	s.mutex.Unlock()

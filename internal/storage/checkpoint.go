@@ -27,6 +27,11 @@ func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
 	if snapshot.store != s || snapshot.view != nil {
 		return fmt.Errorf("snapshot %x belongs to a view or to another store", snapshot.Root())
 	}
+	pin, err := snapshot.Pin()
+	if err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	defer pin.Release()
 	// Only these are kept, because snapshot retains all that later commits replace.
 	version, dirtyTotal, trees := snapshot.version, snapshot.dirtyTotal, snapshot.trees
 	s.mutex.Lock()

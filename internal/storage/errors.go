@@ -13,6 +13,8 @@ var (
 	ErrDiskFull = errors.New("disk is full")
 	// ErrClosed means that an operation needed the disk after Close.
 	ErrClosed = errors.New("store is closed")
+	// ErrExpired means that Store.ExpireBefore has passed a snapshot, and that its pages may be reused.
+	ErrExpired = errors.New("snapshot has expired")
 	// ErrProofTooLarge means that a proof exceeds Prover.MaxProofBytes.
 	ErrProofTooLarge = errors.New("proof is too large")
 	// ErrInvalidChunk means that a manifest or a chunk does not match the expected root.

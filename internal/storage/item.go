@@ -105,13 +105,18 @@ const minHashedItemBytes = 96
 
 // buildPage returns the page that holds items, which are linked and form a whole subtree, and its hash.
 func buildPage(kind trie.Kind, height uint16, items []item) (*page, trie.Hash) {
+	return (*pageAllocator)(nil).buildPage(kind, height, items)
+}
+
+// buildPage is the function buildPage, with memory from a.
+func (a *pageAllocator) buildPage(kind trie.Kind, height uint16, items []item) (*page, trie.Hash) {
 	dataBytes := 0
 	for index := range items {
 		dataBytes += len(items[index].data)
 	}
 	hasItemHashes := height > 0 || dataBytes >= minHashedItemBytes*len(items)
 	offset := getDataOffset(len(items), hasItemHashes)
-	p := allocatePage(height, offset+dataBytes)
+	p := a.allocatePage(height, offset+dataBytes)
 	p.count, p.hasItemHashes = uint8(len(items)), hasItemHashes
 	content := p.getBytes(0, offset+dataBytes)
 	var changed uint64
@@ -179,16 +184,23 @@ func (p *page) newItemReference(source *item, index int, parentBit uint16) refer
 }
 
 // arena allocates byte slices that share blocks. Its slices stay valid for as long as they are referenced.
-type arena struct{ block []byte }
+type arena struct {
+	block []byte
+	// fullBytes is the size of the blocks that were filled since the last reset.
+	fullBytes int
+}
 
 const (
 	minArenaBlockBytes = 1 << 10
 	maxArenaBlockBytes = 64 << 10
+	// maxReusedArenaBytes bounds the block that reset allocates.
+	maxReusedArenaBytes = 8 << 20
 )
 
 // allocate returns an empty slice with the given capacity.
 func (a *arena) allocate(capacity int) []byte {
 	if capacity > cap(a.block)-len(a.block) {
+		a.fullBytes += len(a.block)
 		a.block = make([]byte, 0, max(capacity, minArenaBlockBytes, min(2*cap(a.block), maxArenaBlockBytes)))
 	}
 	start := len(a.block)
@@ -196,8 +208,13 @@ func (a *arena) allocate(capacity int) []byte {
 	return a.block[start:start:len(a.block)]
 }
 
-// reset reuses the current block. It invalidates the slices allocated so far.
-func (a *arena) reset() { a.block = a.block[:0] }
+// reset invalidates the slices allocated so far, and keeps one block that would have held them all.
+func (a *arena) reset() {
+	if usedBytes := a.fullBytes + len(a.block); a.fullBytes > 0 && usedBytes <= maxReusedArenaBytes {
+		a.block = make([]byte, 0, usedBytes+usedBytes/4)
+	}
+	a.block, a.fullBytes = a.block[:0], 0
+}
 
 // newEntryItem returns the item of an entry, with a copy of key and value.
 func (a *arena) newEntryItem(key, value []byte) item {

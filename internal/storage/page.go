@@ -46,6 +46,7 @@ type page struct {
 	root   reference
 	// hasItemHashes is false for a page of short entries, whose hashes are recomputed on demand.
 	hasItemHashes bool
+	class         sizeClass
 }
 
 // reference names a node or an item of a page.
@@ -84,8 +85,9 @@ const (
 	nodeBytes         = int(unsafe.Sizeof(node{}))
 	slotBytes         = int(unsafe.Sizeof(slot{}))
 	childPointerBytes = int(unsafe.Sizeof(childPointers{}))
-	// innerOverheadBytes includes the word that the allocator adds to an object with pointers.
-	innerOverheadBytes = childPointerBytes + headerBytes + 8
+	// allocatorHeaderBytes is the word that the Go allocator adds to an object with pointers.
+	allocatorHeaderBytes = 8
+	innerOverheadBytes   = childPointerBytes + headerBytes + allocatorHeaderBytes
 )
 
 func getHashOffset(count int) int { return headerBytes + count*nodeBytes + (count+1)*slotBytes }
@@ -97,54 +99,10 @@ func getDataOffset(count int, hasItemHashes bool) int {
 	return getHashOffset(count) + (count-1)*trie.HashBytes
 }
 
-// allocatePage returns a zeroed page of byteCount bytes, header included.
-func allocatePage(height uint16, byteCount int) *page {
-	if height == 0 {
-		p := (*page)(unsafe.Pointer(unsafe.SliceData(make([]byte, byteCount))))
-		p.allocatedBytes = uint32(byteCount + byteCount/16) // The mean rounding to a size class.
-		return p
-	}
-	// The totals are size classes of the Go allocator.
-	switch total := byteCount - headerBytes + innerOverheadBytes; {
-	case total <= 640:
-		return allocateInnerPage[[640 - innerOverheadBytes]byte](height)
-	case total <= 896:
-		return allocateInnerPage[[896 - innerOverheadBytes]byte](height)
-	case total <= 1152:
-		return allocateInnerPage[[1152 - innerOverheadBytes]byte](height)
-	case total <= 1408:
-		return allocateInnerPage[[1408 - innerOverheadBytes]byte](height)
-	case total <= 1536:
-		return allocateInnerPage[[1536 - innerOverheadBytes]byte](height)
-	case total <= 1792:
-		return allocateInnerPage[[1792 - innerOverheadBytes]byte](height)
-	case total <= 2048:
-		return allocateInnerPage[[2048 - innerOverheadBytes]byte](height)
-	case total <= 2304:
-		return allocateInnerPage[[2304 - innerOverheadBytes]byte](height)
-	case total <= 3072:
-		return allocateInnerPage[[3072 - innerOverheadBytes]byte](height)
-	case total <= 6144:
-		return allocateInnerPage[[6144 - innerOverheadBytes]byte](height)
-	default:
-		return allocateInnerPage[[maxChildCount * (trie.MaxKeyBytes + 128)]byte](height)
-	}
-}
-
-func allocateInnerPage[Body any](height uint16) *page {
-	allocation := new(struct {
-		children childPointers
-		header   page
-		body     Body
-	})
-	allocation.header.height, allocation.header.allocatedBytes = height, uint32(unsafe.Sizeof(*allocation))
-	return &allocation.header
-}
-
 // cloneInner returns an unpublished copy of an inner page.
-func (p *page) cloneInner() *page {
+func (p *page) cloneInner(allocator *pageAllocator) *page {
 	end := int(p.getSlot(int(p.count)).offset)
-	clone := allocatePage(p.height, end)
+	clone := allocator.allocatePage(p.height, end)
 	clone.baseVersion, clone.count, clone.root, clone.hasItemHashes = p.baseVersion, p.count, p.root, true
 	copy(clone.getBytes(headerBytes, end), p.getBytes(headerBytes, end))
 	// Plain stores suffice before publication, and atomic ones would cost more than the copy.

@@ -27,8 +27,10 @@ func (s *Store) Preload(ctx context.Context) error {
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 		for _, size := range trees {
-			tree := s.Latest().Tree(size.Name)
+			latest, pin := s.pinLatest()
+			tree := latest.Tree(size.Name)
 			subtrees, err := tree.listSubtrees(preloadTaskBytes)
+			pin.Release()
 			if err != nil {
 				group.Go(func() error { return err })
 			}
@@ -51,7 +53,9 @@ func (s *Store) Preload(ctx context.Context) error {
 // preloadRange reads from the latest snapshot. An older one would retain every replaced page, and
 // load pages that no reader uses.
 func (s *Store) preloadRange(name string, r trie.Range, minHeight uint16) (err error) {
-	tree := s.Latest().Tree(name)
+	latest, pin := s.pinLatest()
+	defer pin.Release()
+	tree := latest.Tree(name)
 	if tree.top == nil {
 		return nil
 	}

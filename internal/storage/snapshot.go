@@ -21,9 +21,11 @@ func buildTopPage(kind trie.Kind, root item) *page {
 	return top
 }
 
-// Snapshot is an immutable state. It is safe for concurrent use and needs no release, but it
-// retains the pages that later commits replace, so drop references to old snapshots. A View suits
-// a reader that takes minutes.
+// Snapshot is an immutable state. It is safe for concurrent use. It retains the pages that later
+// commits replace, so drop references to old snapshots. A View suits a reader that takes minutes.
+//
+// A reader whose snapshot Store.ExpireBefore may expire must hold a Pin for as long as it uses a Tree
+// or a Prover of it, or a key or value from one.
 type Snapshot struct {
 	store     *Store
 	trees     map[string]treeState
@@ -36,29 +38,25 @@ type Snapshot struct {
 	supersededBytes int64
 	// undo lists what later commits replaced.
 	undo *undoLog
+	pin  *Pin
 	// view is set for the snapshot of a View, which reads that and not the latest checkpoint.
 	view *diskView
 }
 
 // undoLog makes versioned disk reads unnecessary. A checkpoint overwrites pages that an older
 // snapshot may not have in memory. So a commit, which loads every page that it replaces, appends
-// those that were on disk to this list. The links point forward in time, and the garbage collector
+// them to this list. The links point forward in time, and the garbage collector
 // frees a link when no older snapshot is left.
 type undoLog struct {
-	pages []undoPage
+	pages []replacedPage
 	next  atomic.Pointer[undoLog]
-}
-
-type undoPage struct {
-	page *page
-	hash trie.Hash
 }
 
 // findPage returns a page with this hash that a later commit replaced, or nil.
 func (l *undoLog) findPage(hash *trie.Hash) *page {
 	for l = l.next.Load(); l != nil; l = l.next.Load() {
 		for _, replaced := range l.pages {
-			if replaced.hash == *hash {
+			if replaced.hashPrefix == [4]byte(hash[:]) && *replaced.hash == *hash {
 				return replaced.page
 			}
 		}
@@ -67,7 +65,7 @@ func (l *undoLog) findPage(hash *trie.Hash) *page {
 }
 
 func newSnapshot(store *Store, trees map[string]treeState) *Snapshot {
-	return &Snapshot{store: store, trees: trees, directory: newDirectory(trees), undo: &undoLog{}}
+	return &Snapshot{store: store, trees: trees, directory: newDirectory(trees), undo: &undoLog{}, pin: &Pin{}}
 }
 
 func newDirectory(trees map[string]treeState) *trie.Directory {
@@ -159,7 +157,7 @@ func (t *Tree) loadChild(parent *page, index int) (*page, error) {
 	}
 	if errors.Is(err, ErrCorrupt) {
 		if replaced := t.snapshot.undo.findPage(parent.getItemHash(index)); replaced != nil {
-			pointer.CompareAndSwap(nil, replaced)
+			// parent gets no pointer to it: it may be another tree's equal page, and expire before parent does.
 			return replaced, nil
 		}
 	}

@@ -56,18 +56,20 @@ type Store struct {
 	// Provers have their own readers, so that a burst of queries does not delay the next commit.
 	commitReaders, proverReaders *readerPool
 	cache                        cache
-	limits                       pageLimits
-	chunkBytes                   uint64
-	forkChangeCount              int
+	recycler                     recycler
+	// updates holds idle *treeUpdate values, and changeBuffers the idle *changeBuffers by tree name.
+	updates         sync.Pool
+	changeBuffers   sync.Map
+	limits          pageLimits
+	chunkBytes      uint64
+	forkChangeCount int
 	// checkpointMutex is held for the whole of a checkpoint, and guards the next two fields.
 	checkpointMutex sync.Mutex
 	isClosed        bool
 	// checkpointLoadCount is the number of pages loaded before the last checkpoint.
 	checkpointLoadCount int64
 
-	// mutex guards the fields below, and stores to latest. A commit decides under it which replaced
-	// pages the undo log needs, and eviction reads latest and savedVersion under it, so a page is
-	// evicted only if the commit that replaces it logs it.
+	// mutex guards the fields below, and stores to latest.
 	mutex  sync.Mutex
 	latest atomic.Pointer[Snapshot]
 	// savedVersion, savedDirtyTotal and metadata belong to the last checkpoint.
@@ -96,6 +98,7 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), disk.close())
 	}
 	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, forkChangeCount: options.forkChangeCount, metadata: metadata}
+	store.recycler.limitBytes = options.CacheBytes / recyclerDivisor
 	store.latest.Store(newSnapshot(store, trees))
 	store.startEviction(options.CacheBytes - options.CacheBytes/blockCacheDivisor)
 	return store, nil
@@ -135,15 +138,19 @@ func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) error {
 	}
 	next.version, next.dirtyTotal, next.supersededBytes = base.version+1, base.dirtyTotal, base.supersededBytes
 	var growth int64
+	replacedCount := 0
 	for _, update := range updates {
+		replacedCount += len(update.replaced)
+	}
+	next.undo.pages = make([]replacedPage, 0, replacedCount)
+	for _, update := range updates {
+		next.undo.pages = append(next.undo.pages, update.replaced...)
 		growth += update.allocatedBytes
 		next.dirtyTotal += update.allocatedBytes
 		for _, replaced := range update.replaced {
 			growth -= int64(replaced.allocatedBytes)
 			next.supersededBytes += int64(replaced.allocatedBytes)
-			if replaced.version <= s.savedVersion {
-				next.undo.pages = append(next.undo.pages, undoPage{replaced.page, *replaced.hash})
-			} else {
+			if replaced.version > s.savedVersion {
 				next.dirtyTotal -= int64(replaced.allocatedBytes)
 			}
 		}
@@ -154,6 +161,7 @@ func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) error {
 	base.undo.next.Store(next.undo)
 	s.latest.Store(next)
 	s.cache.addBytes(growth)
+	s.recycler.retire(retiredSnapshot{base.version, base.pin, next.undo.pages, next.supersededBytes - base.supersededBytes})
 	return nil
 }
 

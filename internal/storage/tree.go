@@ -6,7 +6,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// Tree reads one tree of a snapshot. Keys and values that it returns are read-only and stay valid.
+// Tree reads one tree of a snapshot. Keys and values that it returns are read-only, and valid
+// until the snapshot expires.
 type Tree struct {
 	treeState
 	snapshot *Snapshot

@@ -22,21 +22,29 @@ func (c *change) getKey() []byte { return c.data[:c.keyLength:c.keyLength] }
 
 // replacedPage is a page that a commit removed from the latest tree.
 type replacedPage struct {
-	page    *page
+	page *page
+	// hash points into the parent, which the same commit replaced.
 	hash    *trie.Hash
 	version uint32
-	// allocatedBytes saves publish a cache miss.
+	// These save later steps a cache miss.
+	hashPrefix     [4]byte
 	allocatedBytes uint32
+	class          sizeClass
 }
 
-// treeUpdate merges sorted changes into one tree. It copies and hashes each affected page once.
-type treeUpdate struct {
+// updateSettings is what all updates of one tree in one commit share.
+type updateSettings struct {
 	base    Tree
 	limits  pageLimits
 	version uint32
 	epoch   uint32
 	// forkChangeCount is the number of changes from which the children of a page are updated in parallel.
 	forkChangeCount int
+}
+
+// treeUpdate merges sorted changes into one tree. It copies and hashes each affected page once.
+type treeUpdate struct {
+	updateSettings
 	// keys holds the keys of all changes of this update.
 	keys [][]byte
 	// items is a stack. Each level of the recursion builds the items of its page at the top, and
@@ -44,6 +52,7 @@ type treeUpdate struct {
 	items     []item
 	scratch   arena
 	lookahead lookahead
+	allocator pageAllocator
 
 	replaced []replacedPage
 	// obsoleteKeys are disk keys whose records must be deleted or rewritten whole.
@@ -51,11 +60,33 @@ type treeUpdate struct {
 	allocatedBytes int64
 	// forks lists the updates of subtrees, at any depth. The three fields above do not include theirs.
 	forks []*treeUpdate
+	// changed is the result of a fork.
+	changed bool
+}
+
+// newUpdate returns an update whose buffers an earlier one may have grown.
+func (s *Store) newUpdate(settings updateSettings) *treeUpdate {
+	u, isReused := s.updates.Get().(*treeUpdate)
+	if !isReused {
+		u = &treeUpdate{}
+	}
+	u.updateSettings, u.allocator.lists = settings, &s.recycler.freeLists
+	return u
+}
+
+// releaseUpdate keeps the buffers of u, and nothing that they point to.
+func (s *Store) releaseUpdate(u *treeUpdate) {
+	clear(u.items[:cap(u.items)])
+	clear(u.replaced)
+	u.scratch.reset()
+	*u = treeUpdate{items: u.items[:0], scratch: u.scratch, replaced: u.replaced[:0]}
+	s.updates.Put(u)
 }
 
 // apply returns the tree's new top page, or nil if the tree becomes empty.
 func (u *treeUpdate) apply(changes []change) (*page, error) {
 	changes = slices.Clip(changes) // So the capacity of a part of it counts the remaining changes.
+	defer u.allocator.returnPages()
 	var err error
 	if u.base.top == nil {
 		err = u.insertEntries(changes)
@@ -95,7 +126,8 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 		u.items = parent.appendItems(u.items[:start], index, index+1)
 		return false, nil
 	}
-	u.replaced = append(u.replaced, replacedPage{old, parent.getItemHash(index), parent.getSlot(index).version, old.allocatedBytes})
+	hash := parent.getItemHash(index)
+	u.replaced = append(u.replaced, replacedPage{old, hash, parent.getSlot(index).version, [4]byte(hash[:]), old.allocatedBytes, old.class})
 	if outcome == patched {
 		return true, nil
 	}
@@ -259,7 +291,7 @@ func (u *treeUpdate) canPatch(edits []edit) bool {
 
 // patchPage is the common case of an inner page: a copy with a few children replaced.
 func (u *treeUpdate) patchPage(old *page, edits []edit, start int) {
-	p := old.cloneInner()
+	p := old.cloneInner(&u.allocator)
 	var changed uint64
 	for _, next := range edits {
 		source, slot := &u.items[next.start], p.getSlot(next.index)
@@ -319,7 +351,7 @@ func (u *treeUpdate) packItems(height uint16, start int) error {
 		count := u.limits.countGroup(height, items, leftBit)
 		packed := items[0]
 		if height == 0 || count > 1 {
-			p, hash := buildPage(u.base.kind, height, items[:count])
+			p, hash := u.allocator.buildPage(u.base.kind, height, items[:count])
 			p.baseVersion = u.version
 			packed = u.adoptPage(p, &hash)
 		}
