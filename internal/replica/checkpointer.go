@@ -84,6 +84,10 @@ func (c *checkpointer) run(ctx context.Context) error {
 		}
 		c.leases.removeExpired(time.Now())
 		err := c.saveNewest()
+		if errors.Is(err, storage.ErrExpired) {
+			c.requestCheckpoint() // A newer root has replaced it.
+			continue
+		}
 		if errors.Is(err, storage.ErrDiskFull) {
 			// The previous checkpoint and the log are intact, so the replica goes on from memory.
 			r.logger.Error("checkpoint failed", "error", err)

@@ -167,7 +167,7 @@ func (i *intake) verifyRequest(encoded [][]byte) ([]*write.Signed, error) {
 // all the same: their clients get a proven rejection, or success if the key is newer than root.
 func (i *intake) admit(root *Root, signed *write.Signed) (bool, error) {
 	key := write.AppendAccountKey(nil, signed.Account)
-	value, isFound, err := root.Snapshot.Tree(schema.AccountsName).Get(key)
+	value, isFound, err := root.Snapshot.CopyValue(schema.AccountsName, key)
 	if err != nil {
 		return false, err
 	}

@@ -95,7 +95,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeline, error) {
 	p := &pipeline{replica: r, node: node, store: store.Store, position: store.metadata.Position, headerHash: store.metadata.HeaderHash}
 	p.failure = make(chan error, 1)
-	p.publisher = newPublisher(r, node)
+	p.publisher = newPublisher(r, node, p.store)
 	p.checkpointer = newCheckpointer(p)
 	roster := r.roster.Load()
 	var err error

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/certificate"
 	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/storage"
 )
 
 // maxCertificateDelay is how long, in block time, an executed root waits for its certificate. It
@@ -19,6 +21,7 @@ const maxCertificateDelay = 4 * time.Second
 type publisher struct {
 	replica *Replica
 	node    *consensus.Node
+	store   *storage.Store
 	// lastCertificate holds the newest certificate that has not been received, for finishEpoch.
 	lastCertificate chan *certificate.Certificate
 
@@ -32,8 +35,8 @@ type publisher struct {
 	minHeight uint64
 }
 
-func newPublisher(replica *Replica, node *consensus.Node) *publisher {
-	return &publisher{replica: replica, node: node, lastCertificate: make(chan *certificate.Certificate, 1)}
+func newPublisher(replica *Replica, node *consensus.Node, store *storage.Store) *publisher {
+	return &publisher{replica: replica, node: node, store: store, lastCertificate: make(chan *certificate.Certificate, 1)}
 }
 
 // enable allows the roots from committedHeight on to be served. Only the first call has an effect.
@@ -54,6 +57,15 @@ func (p *publisher) addExecuted(root *Root) {
 		p.uncertified = slices.Delete(p.uncertified, 0, 1)
 	}
 	p.uncertified = append(p.uncertified, root)
+	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
+}
+
+// getOldestLocked returns the oldest root that may still be served or checkpointed.
+func (p *publisher) getOldestLocked() *Root {
+	if served := p.replica.window.current.Load().roots; len(served) > 0 {
+		return served[0]
+	}
+	return cmp.Or(p.certified, p.uncertified[0])
 }
 
 // addCertificate receives a verified certificate of an executed header, from one goroutine.

@@ -61,7 +61,12 @@ func (p *pipeline) purgeTrees(ctx context.Context, last purgeRecord) (purgeRecor
 		return last, nil
 	}
 	next := purgeRecord{purgeRecordVersion, root.Header.Height, time.Now()}
+	pin, err := root.Snapshot.Pin()
+	if err != nil {
+		return last, err
+	}
 	trees, err := state.ListTreesToPurge(root.Snapshot, root.Schema, last.Height)
+	pin.Release()
 	if err != nil || len(trees) == 0 {
 		return last, err
 	}

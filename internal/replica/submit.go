@@ -104,7 +104,7 @@ func (r *Root) isDecided(key *write.ResultKey) (bool, error) {
 	if r.Header.Timestamp > key.GetExpiry() {
 		return true, nil
 	}
-	_, isFound, err := r.Snapshot.Tree(write.ResultsTree).Get(key[:])
+	_, isFound, err := r.Snapshot.CopyValue(write.ResultsTree, key[:])
 	return isFound, err
 }
 

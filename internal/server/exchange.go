@@ -19,6 +19,8 @@ const maxPooledResponseBytes = 1 << 20
 // exchange holds the memory in which one proof is built and from which it is sent. Exchanges are
 // pooled by processor, not kept by connection, so the few in use stay in the processor's cache.
 type exchange struct {
+	// pin is that of the prover's snapshot, and nil once the prover has none.
+	pin      *storage.Pin
 	pool     *exchangePool
 	prover   storage.Prover
 	executor query.Executor
@@ -42,10 +44,15 @@ func (p *exchangePool) acquire(request *fasthttp.RequestCtx, root *replica.Root)
 	if p.sendingBytes.Load() > p.maxSendingBytes {
 		return nil, api.Refusef(api.Overloaded, "more than %d bytes of responses wait for slow clients", p.maxSendingBytes)
 	}
+	pin, err := root.Snapshot.Pin()
+	if err != nil {
+		return nil, err
+	}
 	acquired, isReused := p.pool.Get().(*exchange)
 	if !isReused {
 		acquired = &exchange{pool: p}
 	}
+	acquired.pin = pin
 	acquired.prover.Reset(root.Snapshot)
 	request.SetUserValue(exchangeKey{}, acquired)
 	return acquired, nil
@@ -60,7 +67,7 @@ func (e *exchange) respond(request *fasthttp.RequestCtx, root *replica.Root, kno
 	}
 	e.prover.MaxProofBytes = api.MaxResponseBytes
 	response, err := e.prover.AppendProof(prefix.Append(e.response))
-	e.prover.Reset(nil) // A slow client must not keep the snapshot alive.
+	e.releaseSnapshot() // A slow client must not keep it alive.
 	if errors.Is(err, storage.ErrProofTooLarge) || len(response) > api.MaxResponseBytes {
 		return api.Refusef(api.TooLarge, "the response has at least %d bytes, expected at most %d", len(response), api.MaxResponseBytes)
 	}
@@ -73,11 +80,19 @@ func (e *exchange) respond(request *fasthttp.RequestCtx, root *replica.Root, kno
 	return nil
 }
 
+func (e *exchange) releaseSnapshot() {
+	if e.pin != nil {
+		e.prover.Reset(nil)
+		e.pin.Release()
+		e.pin = nil
+	}
+}
+
 // Close returns the exchange to its pool.
 func (e *exchange) Close() error {
 	e.pool.sendingBytes.Add(-int64(len(e.response)))
+	e.releaseSnapshot()
 	if cap(e.response) <= maxPooledResponseBytes {
-		e.prover.Reset(nil)
 		e.response = e.response[:0]
 		e.pool.pool.Put(e)
 	}

@@ -225,6 +225,8 @@ func (s *server) toRefusal(err error) *api.Refusal {
 		return api.Refusef(api.TooLarge, "%v", err)
 	case errors.Is(err, query.ErrInvalidQuery):
 		return api.Refusef(api.BadRequest, "%v", err)
+	case errors.Is(err, storage.ErrExpired):
+		return api.Refusef(api.Overloaded, "the selected root left the window before the request read it")
 	case !errors.Is(err, storage.ErrClosed):
 		s.logger.Error("request failed", "error", err)
 		s.replica.ReportReadError(err)

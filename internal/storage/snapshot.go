@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"sync/atomic"
 
@@ -90,6 +91,17 @@ func (s *Snapshot) Tree(name string) Tree {
 	state := s.trees[name]
 	state.name = name
 	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders, epoch: s.store.cache.epoch.Load()}
+}
+
+// CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.
+func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found bool, err error) {
+	pin, err := s.Pin()
+	if err != nil {
+		return nil, false, err
+	}
+	defer pin.Release()
+	value, found, err = s.Tree(name).Get(key)
+	return bytes.Clone(value), found, err
 }
 
 // TreeSize describes a non-empty tree.
