@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,9 +64,9 @@ type Options struct {
 	// can stay unknown. It is at most 40 seconds.
 	WriteLifetime time.Duration
 	// DistrustWallClock makes the first call wait for a nonce exchange. Without it, a client whose
-	// clock is slow by d can be given roots that are d too old, until it sees a current one. It is off
-	// because it delays the first answer by a block and needs a quorum. Turn it on where the clock may
-	// be wrong and the first answer matters. See journal/client-clock.md.
+	// clock is slow can be given older roots during its first freshness bound, if no current replica
+	// answers its survey. It is off because it delays the first answer by two blocks and needs a quorum.
+	// Turn it on where one party controls all endpoints. See journal/client-clock.md.
 	DistrustWallClock bool
 	// PreferVerifiedRoot asks for the newest root that the client has verified for as long as it
 	// is within the freshness bound, which saves the pairing of each new block, about 1 ms. It is off
@@ -90,14 +91,20 @@ type Client struct {
 	options Options
 	// Reads and writes have separate pools, because a replica that is cut off still serves reads.
 	readPool, writePool *failover.Pool
-	trust               *trustStore
-	time                freshness.Estimator
-	schema              atomic.Pointer[schemaCache]
-	expectedSchema      *schema.Schema
-	plans               query.Cache
-	batcher             writeBatcher
-	clockTask           backgroundTask
-	epochTask           backgroundTask
+	// clockPool carries nonces, which take as long as writes but must not queue behind them.
+	clockPool      *failover.Pool
+	transport      http.RoundTripper
+	trust          *trustStore
+	time           freshness.Estimator
+	schema         atomic.Pointer[schemaCache]
+	expectedSchema *schema.Schema
+	plans          query.Cache
+	batcher        writeBatcher
+	clockTask      backgroundTask
+	epochTask      backgroundTask
+	// clockCheck starts the survey, which closes surveyDone.
+	clockCheck sync.Once
+	surveyDone chan struct{}
 	// background is the context of all HTTP requests. Close cancels it.
 	background       context.Context
 	cancelBackground context.CancelFunc
@@ -130,8 +137,11 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster.json: %w", err)
 	}
-	client := &Client{options: options, trust: newTrustStore(cluster.ClusterID, signers)}
+	client := &Client{options: options, trust: newTrustStore(cluster.ClusterID, signers), surveyDone: make(chan struct{})}
 	client.batcher.client = client
+	if options.DistrustWallClock {
+		client.time.DistrustWallClock()
+	}
 	if options.ExpectedSchema != nil {
 		if client.expectedSchema, err = schema.Parse(options.ExpectedSchema); err != nil {
 			return nil, fmt.Errorf("ExpectedSchema: %w", err)
@@ -149,8 +159,13 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 		config.OnFailure = func(failure *failover.Failure) { options.OnFailure(failure.Endpoint, classifyFailure(failure)) }
 	}
 	client.background, client.cancelBackground = context.WithCancel(context.Background())
+	client.transport = config.Transport
 	if client.readPool, err = failover.NewPool(client.background, config); err == nil {
-		config.MaxInFlight, config.MinHedgeDelay = writeInFlightFactor*options.MaxInFlight, minWriteHedgeDelay
+		config.MinHedgeDelay = minWriteHedgeDelay
+		client.clockPool, err = failover.NewPool(client.background, config)
+	}
+	if err == nil {
+		config.MaxInFlight = writeInFlightFactor * options.MaxInFlight
 		config.OverloadBackoff = writeOverloadBackoff
 		client.writePool, err = failover.NewPool(client.background, config)
 	}

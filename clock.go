@@ -3,6 +3,7 @@ package proofjoin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	clockTaskInterval = time.Second
 	// suspectClockCount is the number of stale answers to one call that starts a nonce exchange.
 	suspectClockCount = 2
+	// firstExchangeDelay spares a process that exits after one answer the exchange.
+	firstExchangeDelay = 250 * time.Millisecond
 )
 
 // Clock is the client's source of time.
@@ -43,14 +46,63 @@ func (c *Client) readClock() freshness.Reading {
 // the age of a root.
 func (c *Client) EstimateTime() time.Time { return time.UnixMicro(c.time.Estimate(c.readClock())) }
 
+// startClockCheck begins to check the wall clock beside the client's first read: by a survey,
+// which the first answer waits for, and then by a nonce exchange, which it does not.
+func (c *Client) startClockCheck(maxAge time.Duration) {
+	c.time.Start(c.readClock())
+	go func() {
+		if !c.options.DistrustWallClock {
+			c.surveyEndpoints()
+		}
+		close(c.surveyDone)
+		time.AfterFunc(firstExchangeDelay, func() {
+			if !c.time.IsSynchronized() {
+				c.startNonceExchange(maxAge)
+			}
+		})
+	}()
+}
+
+// prepareClock starts the checks of the clock that a read with the bound maxAge needs.
+func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) error {
+	c.clockCheck.Do(func() { c.startClockCheck(maxAge) })
+	switch need := c.time.GetNeed(c.readClock(), maxAge); {
+	case need == freshness.Required && c.options.DistrustWallClock:
+		return c.synchronizeClock(ctx, maxAge)
+	case need != freshness.NotNeeded:
+		c.startNonceExchange(maxAge)
+	}
+	return nil
+}
+
+// confirmFreshness is checkFreshness by a clock that has passed the checks that prepareClock started.
+func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
+	if err := c.checkFreshness(ctx, header, maxAge); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("%w: the survey of the endpoints' time did not finish: %w", ErrUnavailable, ctx.Err())
+	case <-c.surveyDone:
+	}
+	if c.time.GetNeed(c.readClock(), maxAge) == freshness.Required {
+		if err := c.synchronizeClock(ctx, maxAge); err != nil {
+			return err
+		}
+	}
+	return c.checkFreshness(ctx, header, maxAge)
+}
+
 // checkFreshness fails the attempt if header is older than maxAge. A certified header from the
 // future shows that the client's clock is wrong, so it waits for a nonce exchange.
 func (c *Client) checkFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
-	if lead := c.time.Observe(header.Timestamp, c.readClock()); lead > 0 {
-		if err := c.synchronizeClock(ctx); err != nil {
+	now := c.readClock()
+	c.time.Observe(header.Timestamp, now)
+	if lead := c.time.GetLead(header.Timestamp, now); lead > 0 {
+		if err := c.synchronizeClock(ctx, maxAge); err != nil {
 			return fmt.Errorf("the root at height %d is dated %v ahead of the client: %w", header.Height, lead, err)
 		}
-		if lead = c.time.Observe(header.Timestamp, c.readClock()); lead > 0 {
+		if lead = c.time.GetLead(header.Timestamp, c.readClock()); lead > 0 {
 			return fmt.Errorf("%w: the root at height %d is dated %v ahead of the cluster's own time", ErrClockSkew, header.Height, lead)
 		}
 	}
@@ -62,38 +114,43 @@ func (c *Client) checkFreshness(ctx context.Context, header *certificate.Header,
 
 // newClockWatcher returns the OnFailure of one call. It starts a nonce exchange once several
 // replicas seem to lag, as all do for a client whose clock is fast. The call keeps retrying meanwhile.
-func (c *Client) newClockWatcher() func(failure, worst *failover.Failure) {
+func (c *Client) newClockWatcher(maxAge time.Duration) func(failure, worst *failover.Failure) {
 	behindCount := 0
 	return func(failure, _ *failover.Failure) {
 		if failure.Kind != failover.Behind {
 			return
 		}
 		if behindCount++; behindCount >= suspectClockCount {
-			c.startNonceExchange()
+			c.startNonceExchange(maxAge)
 		}
 	}
 }
 
-func (c *Client) startNonceExchange() *taskRun {
-	return c.clockTask.start(c.background, clockTaskInterval, c.options.Timeout, c.exchangeNonce)
+func (c *Client) startNonceExchange(maxAge time.Duration) *taskRun {
+	return c.clockTask.start(c.background, clockTaskInterval, c.options.Timeout, func(ctx context.Context) error { return c.exchangeNonce(ctx, maxAge) })
 }
 
 // synchronizeClock waits for a nonce exchange. Its error has the class ErrClockSkew and no other.
-func (c *Client) synchronizeClock(ctx context.Context) error {
-	run := c.startNonceExchange()
-	select {
-	case <-ctx.Done():
-		return fmt.Errorf("%w: the nonce exchange did not finish: %w", ErrClockSkew, ctx.Err())
-	case <-run.done:
+func (c *Client) synchronizeClock(ctx context.Context, maxAge time.Duration) error {
+	for {
+		run := c.startNonceExchange(maxAge)
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: the nonce exchange did not finish: %w", ErrClockSkew, ctx.Err())
+		case <-run.done:
+		}
+		if run.err == nil {
+			return nil
+		}
+		// The run may have begun long before this call, so its timeout does not end the call.
+		if !errors.Is(run.err, context.DeadlineExceeded) {
+			return fmt.Errorf("%w: the nonce exchange failed: %s", ErrClockSkew, run.err.Error())
+		}
 	}
-	if run.err != nil {
-		return fmt.Errorf("%w: the nonce exchange failed: %s", ErrClockSkew, run.err.Error())
-	}
-	return nil
 }
 
-func (c *Client) exchangeNonce(ctx context.Context) error {
-	_, err := c.call(ctx, c.writePool, failover.Request{Path: api.NoncePath, Prepare: func() ([]byte, failover.Verifier) {
+func (c *Client) exchangeNonce(ctx context.Context, maxAge time.Duration) error {
+	_, err := c.call(ctx, c.clockPool, failover.Request{Path: api.NoncePath, Prepare: func() ([]byte, failover.Verifier) {
 		var request api.NonceRequest
 		_, _ = rand.Read(request.Nonce[:]) // It never returns an error.
 		sent := c.readClock()
@@ -107,7 +164,7 @@ func (c *Client) exchangeNonce(ctx context.Context) error {
 				err = response.VerifyNonce(request.Nonce, header.NonceRoot)
 			}
 			if err == nil {
-				c.time.Synchronize(header.Timestamp, sent, c.readClock())
+				c.time.Synchronize(header.Timestamp, sent, c.readClock(), maxAge)
 			}
 			return rejectResponse(err)
 		}

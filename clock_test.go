@@ -94,13 +94,101 @@ func TestRootFromTheFutureNeedsAnExchangeOfThisNonce(t *testing.T) {
 	})
 }
 
-func TestDistrustWallClockRefusesAnOldRootThatMatchesASlowClock(t *testing.T) {
+// replayPast returns the interceptor of a replica that pretends to be delay behind the present, and
+// never answers a nonce.
+func (c *fakeCluster) replayPast(delay time.Duration) interceptor {
+	return func(request exchange) ([]byte, error) {
+		block := c.getBlock(c.getBlock(0).header.Height - uint64(delay/blockInterval))
+		switch request.path {
+		case api.QueryPath:
+			return proveQuery(block, decode[api.QueryRequest](c.t, request.body))
+		case api.ResultsPath:
+			return proveLookup(block, decode[api.ResultsRequest](c.t, request.body))
+		}
+		return hang(request)
+	}
+}
+
+func hang(request exchange) ([]byte, error) { return nil, sleep(request.ctx, time.Hour) }
+
+func TestOneLiarCannotGiveOldRootsToANewClientWithASlowClock(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.replayNewest()
-		time.Sleep(time.Minute)
+		time.Sleep(time.Minute + time.Second)
+		cluster.apply(putProfile("ada", "Ada"))
+		cluster.intercept(cluster.replayPast(time.Minute), "r0")
+		// The honest replicas are slower than the liar, and one of them hangs.
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			time.Sleep(50 * time.Millisecond)
+			return cluster.serve(request)
+		}, "r1", "r2")
+		cluster.intercept(hang, "r3")
+		for range 12 {
+			requireName(t, cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-time.Minute)}), "Ada")
+		}
+	})
+}
+
+func TestOldRootsFromEveryEndpointPassForOneBoundAtMost(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		time.Sleep(time.Minute + time.Second)
+		cluster.intercept(cluster.replayPast(time.Minute))
 		options := proofjoin.Options{Clock: newSkewedClock(-time.Minute)}
-		requireName(t, cluster.openSession(options), "")
+		session := cluster.openSession(options)
+		requireName(t, session, "")
+		time.Sleep(proofjoin.DefaultMaxAge + time.Microsecond)
+		requireReadError(t, session, proofjoin.ErrClockSkew)
 		options.DistrustWallClock = true
-		requireReadError(t, cluster.openSession(options), proofjoin.ErrStaleRoot)
+		requireReadError(t, cluster.openSession(options), proofjoin.ErrClockSkew)
+	})
+}
+
+func TestRootFromTheFutureAgesOldRootsEvenIfNoExchangeSucceeds(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		time.Sleep(time.Minute + time.Second)
+		cluster.interceptPath(api.NoncePath, hang)
+		session := cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-time.Minute), Endpoints: []string{"http://r0"}, Timeout: time.Second})
+		requireReadError(t, session, proofjoin.ErrClockSkew)
+		cluster.intercept(cluster.replayPast(time.Minute))
+		requireReadError(t, session, proofjoin.ErrStaleRoot)
+	})
+}
+
+func TestRightClockCostsNoReadABlock(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		for range 3 {
+			start := time.Now()
+			if requireName(t, session, ""); time.Since(start) != 0 {
+				t.Errorf("a read waited for %v of simulated time, expected 0", time.Since(start))
+			}
+			time.Sleep(time.Minute)
+		}
+		if count := cluster.countRequests(api.NoncePath); count != 1 {
+			t.Errorf("the client sent %d nonces, expected 1", count)
+		}
+	})
+}
+
+func TestLoneReplicaServesANewClientWithinItsBound(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.isHalted.Store(true)
+		cluster.intercept(hang, "r1", "r2", "r3")
+		session := cluster.openSession(proofjoin.Options{MaxAge: time.Minute})
+		requireName(t, session, "")
+		time.Sleep(50 * time.Second)
+		requireName(t, session, "")
+		time.Sleep(10 * time.Second)
+		requireReadError(t, session, proofjoin.ErrStaleRoot)
+	})
+}
+
+func TestReadOutlastsTheTimeoutOfAnEarlierExchange(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.interceptPath(api.NoncePath, hang)
+		session := cluster.openSession(proofjoin.Options{})
+		requireName(t, session, "")
+		time.Sleep(proofjoin.DefaultTimeout)
+		time.AfterFunc(time.Second, func() { cluster.intercept(nil) })
+		requireName(t, session, "")
 	})
 }

@@ -241,8 +241,7 @@ func (c *fakeCluster) serve(request exchange) ([]byte, error) {
 	case api.WritePath:
 		return c.serveWrites(request.ctx, decode[api.WriteRequest](c.t, request.body))
 	case api.ResultsPath:
-		lookup := decode[api.ResultsRequest](c.t, request.body)
-		return proveResults(c.getBlock(0), lookup.Root.KnownHeight, write.ResultKey(lookup.Keys[0]))
+		return proveLookup(c.getBlock(0), decode[api.ResultsRequest](c.t, request.body))
 	case api.NoncePath:
 		return c.serveNonce(request.ctx, decode[api.NonceRequest](c.t, request.body).Nonce)
 	default:
@@ -312,6 +311,14 @@ func prove(block *fakeBlock, knownHeight uint64, read func(trie.Reader) error) (
 		response.Certificate = block.certify()
 	}
 	return prover.AppendProof(response.Append(nil))
+}
+
+func proveLookup(block *fakeBlock, request *api.ResultsRequest) ([]byte, error) {
+	keys := make([]write.ResultKey, len(request.Keys))
+	for index, key := range request.Keys {
+		keys[index] = write.ResultKey(key)
+	}
+	return proveResults(block, request.Root.KnownHeight, keys...)
 }
 
 func proveResults(block *fakeBlock, knownHeight uint64, keys ...write.ResultKey) ([]byte, error) {

@@ -106,11 +106,8 @@ func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failov
 	case scope.maxAge <= 0:
 		return fmt.Errorf("%w: the freshness bound is %v, expected more than 0", ErrInvalidRequest, scope.maxAge)
 	}
-	call.OnFailure = c.newClockWatcher()
-	if c.options.DistrustWallClock && !c.time.IsSynchronized() {
-		return c.synchronizeClock(ctx)
-	}
-	return nil
+	call.OnFailure = c.newClockWatcher(scope.maxAge)
+	return c.prepareClock(ctx, scope.maxAge)
 }
 
 // readAttempt is one request, with what it told the replica that the client already has.
@@ -190,7 +187,7 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 	if header.Height < a.request.Root.MinHeight {
 		return rejectResponse(fmt.Errorf("%w: its height is %d, expected at least %d", ErrStaleRoot, header.Height, a.request.Root.MinHeight))
 	}
-	if err := a.client.checkFreshness(ctx, header, a.scope.maxAge); err != nil {
+	if err := a.client.confirmFreshness(ctx, header, a.scope.maxAge); err != nil {
 		return err
 	}
 	if session := a.scope.session; session != nil && !session.raiseHeight(header.Height) {

@@ -234,6 +234,9 @@ func TestTamperedFeedIsRefusedAndRetriedElsewhere(t *testing.T) {
 			"omit": tamper.Omit("posts"), "inject": tamper.Inject("posts"), "swap": tamper.Swap("posts"), "other page": otherPage,
 		} {
 			cluster.intercept(func(request exchange) ([]byte, error) {
+				if request.path != api.QueryPath {
+					return cluster.serve(request)
+				}
 				response, err := attack(*decode[api.QueryRequest](t, request.body), func(request api.QueryRequest) (api.ProofResponse, error) {
 					body, err := cluster.serveQuery(&request)
 					return *decode[api.ProofResponse](t, body), err

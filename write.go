@@ -276,6 +276,6 @@ func (c *Client) fetchResult(ctx context.Context, id WriteID) (result write.Resu
 			return c.checkFreshness(ctx, header, DefaultMaxAge)
 		}
 	}
-	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnFailure: c.newClockWatcher()})
+	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnFailure: c.newClockWatcher(DefaultMaxAge)})
 	return result, height, err
 }

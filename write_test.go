@@ -147,9 +147,12 @@ func TestWriteSurvivesReplicasThatDropIt(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{})
 		requireName(t, session, "")
-		cluster.intercept(func(request exchange) ([]byte, error) { return nil, sleep(request.ctx, time.Hour) }, "r0")
+		cluster.intercept(hang, "r0")
 		cluster.intercept(func(exchange) ([]byte, error) { return nil, api.Refusef(api.BadRequest, "a lie") }, "r1")
 		cluster.intercept(func(request exchange) ([]byte, error) {
+			if request.path != api.WritePath {
+				return cluster.serve(request)
+			}
 			return proveResults(cluster.getBlock(0), 0, getResultKeys(t, decode[api.WriteRequest](t, request.body).Writes)...)
 		}, "r2")
 		for index := range 20 {

@@ -11,7 +11,34 @@ import (
 const (
 	second = int64(time.Second / time.Microsecond)
 	origin = 1_800_000_000 * second
+	bound  = 5 * time.Second
 )
+
+func readTrueClock(elapsed int64) freshness.Reading {
+	return freshness.Reading{Wall: origin + elapsed, Monotonic: elapsed}
+}
+
+func TestSlowLeaderDoesNotSetARightClockBack(t *testing.T) {
+	for maxAge, expected := range map[time.Duration]int64{bound: origin + second/2, time.Second: origin - 3*second/2} {
+		var estimator freshness.Estimator
+		estimator.Synchronize(origin-2*second, readTrueClock(0), readTrueClock(second/2), maxAge)
+		if actual := estimator.Estimate(readTrueClock(second / 2)); actual != expected {
+			t.Errorf("with a bound of %v the estimate is %d, expected %d", maxAge, actual, expected)
+		}
+	}
+}
+
+func TestSlowExchangeIsRepeatedUntilItConfirmsTheWallClock(t *testing.T) {
+	var estimator freshness.Estimator
+	estimator.Synchronize(origin+3*second, readTrueClock(0), readTrueClock(3*second), bound)
+	if now := readTrueClock(9 * second); estimator.Estimate(now) != now.Wall+3*second || estimator.GetNeed(now, bound) != freshness.Useful {
+		t.Errorf("the estimate leads by %d µs and the need is %d, expected 3 s and Useful", estimator.Estimate(now)-now.Wall, estimator.GetNeed(now, bound))
+	}
+	estimator.Synchronize(origin+10*second, readTrueClock(9*second), readTrueClock(10*second), bound)
+	if now := readTrueClock(99 * second); estimator.Estimate(now) != now.Wall || estimator.GetNeed(now, bound) != freshness.NotNeeded {
+		t.Errorf("the estimate leads by %d µs and the need is %d, expected 0 and NotNeeded", estimator.Estimate(now)-now.Wall, estimator.GetNeed(now, bound))
+	}
+}
 
 func TestEstimateAfterAnExchangeIsNeverEarly(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
@@ -21,10 +48,10 @@ func TestEstimateAfterAnExchangeIsNeverEarly(t *testing.T) {
 		blockTime := origin + random.Int64N(3*second)
 		received := blockTime + random.Int64N(3*second)
 		var estimator freshness.Estimator
-		estimator.Synchronize(blockTime, read(origin), read(received))
+		estimator.Synchronize(blockTime, read(origin), read(received), bound)
 		now := received + random.Int64N(100*second)
-		if lead := estimator.Estimate(read(now)) - now; lead < -freshness.Tolerance.Microseconds() || lead > received-origin {
-			t.Fatalf("with skew %d, the estimate leads by %d µs, expected from minus the tolerance to the round trip of %d", skew, lead, received-origin)
+		if lead := estimator.Estimate(read(now)) - now; lead < -freshness.Tolerance.Microseconds() || lead > max(received-origin, bound.Microseconds()/2) {
+			t.Fatalf("with skew %d, the estimate leads by %d µs, expected from minus the tolerance to the round trip of %d or half the bound", skew, lead, received-origin)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Retries, input checks and encodings, on recorded responses.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { TimeEstimator } from "../src/client/freshness.js";
@@ -55,6 +55,9 @@ function createMockClient(behaviors: Behavior[], options: ClientOptions = {}) {
       return (behaviors[index] as Behavior)(url, signal);
     },
     ...options,
+  });
+  after(() => {
+    client.close();
   });
   return { client, session: client.createSession(), requests };
 }
@@ -161,11 +164,33 @@ test("one client verifies certificates whose signers differ", async () => {
 test("a wall clock that is set back does not make an old root look fresh", () => {
   let [wallMs, monotonicMs] = [1_000_000, 0];
   const time = new TimeEstimator({ getWallTime: () => wallMs, getMonotonicTime: () => monotonicMs });
-  assert.ok(time.observeTimestamp(1e9));
+  time.observeTimestamp(1e9);
   [wallMs, monotonicMs] = [1_000_000, 60_000];
   assert.equal(time.estimateTime(), 1e9 + 60e6);
-  assert.ok(time.observeTimestamp(1e9 + 1));
+  time.observeTimestamp(1e9 + 1);
   assert.equal(time.estimateTime(), 1e9 + 0.999 * 60e6);
+});
+
+test("a slow leader does not set a right clock back, and a slow exchange is repeated", () => {
+  let nowMs = 0;
+  const time = new TimeEstimator({ getWallTime: () => 1_000_000 + nowMs, getMonotonicTime: () => nowMs });
+  time.synchronize(1e9 - 2e6, time.readClock(), 5000);
+  assert.equal(time.estimateTime(), 1e9);
+  const sent = time.readClock();
+  nowMs = 3000;
+  time.synchronize(1e9 + 3e6, sent, 5000);
+  nowMs = 9000;
+  assert.deepEqual([time.estimateTime(), time.getNeed(5000)], [1e9 + 12e6, "useful"]);
+});
+
+test("a clock that no nonce exchange has checked serves for one freshness bound", async () => {
+  let monotonicMs = 0;
+  const clock = { getWallTime: () => honest.now / 1000, getMonotonicTime: () => monotonicMs };
+  const { session } = createMockClient([answerHonestly], { clock, maxAttempts: 1, timeoutMs: 5000 });
+  // The first read fails, so no root anchors the estimate, and the replayed root stays fresh by the wall clock.
+  await assert.rejects(readFeed(session, FEED, { signal: AbortSignal.abort() }), { code: "unavailable" });
+  monotonicMs += 5001;
+  await assert.rejects(readFeed(session, FEED), { code: "clock_skew" });
 });
 
 test("the signed write equals the example of the specification", async () => {

@@ -246,6 +246,24 @@ for (const offsetMs of [-HOUR_MS, HOUR_MS]) {
   });
 }
 
+test("one endpoint cannot give an old root to a new client whose clock is slow", async () => {
+  const [liar = "", ...others] = manifest.endpoints ?? [];
+  const recorded = new Map<string, ArrayBuffer>();
+  const replayAtLiar: Fetch = async (url, init) => {
+    if (!url.startsWith(liar)) return sleep(50).then(() => fetch(url, init));
+    const { pathname } = new URL(url);
+    if (!recorded.has(pathname)) recorded.set(pathname, await (await fetch(url, init)).arrayBuffer());
+    return new Response(recorded.get(pathname));
+  };
+  const options: ClientOptions = { fetch: replayAtLiar, endpoints: [liar, ...others], endpointOrder: "listed" };
+  const recordingTime = Date.now();
+  assert.equal((await openClient(options).createSession().query(selectProfile("replayed"))).page, null);
+  await adminSession.write(admin, [putProfile("replayed", "Current", "")]);
+  await sleep(3000);
+  const client = openClient({ ...options, maxAgeMs: 2500, clock: createSkewedClock(recordingTime - Date.now()) });
+  assert.equal((await client.createSession().query(selectProfile("replayed"))).page?.name, "Current");
+});
+
 test("a replayed nonce response does not set the clock", async () => {
   let recorded: Promise<ArrayBuffer> | undefined;
   const replayNonce: Fetch = async (url, init) =>

@@ -43,13 +43,16 @@ export class WriteBatcher {
       const verify = async (body: Uint8Array) => {
         const { header, proof } = await connection.verifyResponse(body, known);
         const result = readWriteResult(proof, header, writeId);
-        if (result.status === "pending") await connection.checkFreshness(header, DEFAULT_MAX_AGE_MS, deadline);
+        if (result.status === "pending") await connection.clockChecker.checkFreshness(header, DEFAULT_MAX_AGE_MS, deadline);
         return result;
       };
       const request = startRootRequest({ knownHeight: known?.height ?? 0 }).writeList([hexToBytes(writeId)]);
       return { body: request.finish(), verify };
     };
-    return connection.readPool.call({ path: "/v1/results", prepare, onFailure: connection.createClockWatcher() }, deadline);
+    return connection.readPool.call(
+      { path: "/v1/results", prepare, onFailure: connection.clockChecker.createWatcher(DEFAULT_MAX_AGE_MS) },
+      deadline,
+    );
   }
 
   private flush(): void {

@@ -1,9 +1,9 @@
 import { createCryptoProvider, type CryptoProvider } from "../crypto.js";
-import { getMessage, ProofjoinError } from "../errors.js";
 import { type Proof, verifyProof } from "../verifier/proof.js";
-import { decodeEpochsResponse, decodeNonceResponse, startRequest, startResponse, verifyNonce } from "./api.js";
+import { decodeEpochsResponse, startRequest, startResponse } from "./api.js";
+import { ClockChecker } from "./clock_checker.js";
 import { Deadline, SharedTask } from "./deadline.js";
-import { EndpointPool, FinalError } from "./failover.js";
+import { EndpointPool } from "./failover.js";
 import { SYSTEM_CLOCK, TimeEstimator } from "./freshness.js";
 import { type CallOptions, type ClientOptions, resolveEndpoints, resolveLimits } from "./options.js";
 import { type CertifiedHeader, type ClusterManifest, TrustStore } from "./trust.js";
@@ -11,10 +11,7 @@ import { type CertifiedHeader, type ClusterManifest, TrustStore } from "./trust.
 /** A verification on the same thread delays a reply, so a read is hedged later than in the Go SDK. */
 const MIN_READ_HEDGE_DELAY_MS = 150;
 const MIN_WRITE_HEDGE_DELAY_MS = 750;
-const CLOCK_TASK_INTERVAL_MS = 1000;
 const EPOCH_TASK_INTERVAL_MS = 200;
-/** The number of stale answers to one call that starts a nonce exchange. */
-const SUSPECT_CLOCK_COUNT = 2;
 
 /** What reads and writes share: the endpoints, the trusted signers and the estimate of cluster time. */
 export class Connection {
@@ -22,13 +19,13 @@ export class Connection {
   readonly crypto: CryptoProvider;
   readonly trust: TrustStore;
   readonly time: TimeEstimator;
+  readonly clockChecker: ClockChecker;
   /** The pools are separate, because a replica that is cut off still serves reads. */
   readonly readPool: EndpointPool;
   readonly writePool: EndpointPool;
   private readonly deadlines = new Set<Deadline>();
   private isClosed = false;
-  private readonly clockTask = this.createTask(CLOCK_TASK_INTERVAL_MS, (deadline) => this.exchangeNonce(deadline));
-  private readonly epochTask = this.createTask(EPOCH_TASK_INTERVAL_MS, (deadline) => this.followEpochs(deadline));
+  private readonly epochTask = this.createTask(EPOCH_TASK_INTERVAL_MS);
 
   constructor(
     manifest: ClusterManifest,
@@ -36,7 +33,7 @@ export class Connection {
   ) {
     this.limits = resolveLimits(options);
     this.crypto = createCryptoProvider(options.crypto);
-    this.trust = new TrustStore(manifest, this.crypto, () => void this.epochTask.start());
+    this.trust = new TrustStore(manifest, this.crypto, () => void this.epochTask.start((deadline) => this.followEpochs(deadline)));
     this.time = new TimeEstimator(options.clock ?? SYSTEM_CLOCK);
     const poolOptions = {
       endpoints: resolveEndpoints(options.endpoints ?? manifest.endpoints ?? [], options.endpointOrder),
@@ -46,6 +43,7 @@ export class Connection {
     };
     this.readPool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS });
     this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS });
+    this.clockChecker = new ClockChecker(this);
   }
 
   close(): void {
@@ -74,60 +72,8 @@ export class Connection {
     return { header, proof: verifyProof(reader.readRest(), header.stateRoot, this.crypto.sha256) };
   }
 
-  /** Fails the attempt if `header` is too old. One from the future shows a wrong clock, and waits for a nonce. */
-  async checkFreshness({ height, timestamp }: CertifiedHeader, maxAgeMs: number, deadline: Deadline): Promise<void> {
-    if (!this.time.observeTimestamp(timestamp)) {
-      const error = await this.synchronizeClock(deadline);
-      if (!this.time.observeTimestamp(timestamp)) {
-        throw new FinalError(
-          error ?? new ProofjoinError("clock_skew", `the root at height ${height} is dated after the cluster's own time`),
-        );
-      }
-    }
-    const ageMs = (this.time.estimateTime() - timestamp) / 1000;
-    if (ageMs > maxAgeMs)
-      throw new ProofjoinError("stale_root", `height ${height} is ${Math.round(ageMs)} ms old, expected at most ${maxAgeMs} ms`);
-  }
-
-  /** Waits for a nonce exchange, and returns its error, if any. */
-  async synchronizeClock(deadline: Deadline): Promise<ProofjoinError | undefined> {
-    const error = await deadline.race(this.clockTask.start());
-    if (!error && !deadline.isExpired) return undefined;
-    return new ProofjoinError("clock_skew", `the nonce exchange failed: ${getMessage(error ?? "it did not finish in time")}`, {
-      cause: error,
-    });
-  }
-
-  /** Returns the `onFailure` of one call. All replicas seem to lag to a client whose clock is fast. */
-  createClockWatcher(): (error: ProofjoinError) => void {
-    let staleCount = 0;
-    return ({ code }) => {
-      if (code === "stale_root" && ++staleCount >= SUSPECT_CLOCK_COUNT) void this.clockTask.start();
-    };
-  }
-
-  private createTask(intervalMs: number, run: (deadline: Deadline) => Promise<void>): SharedTask {
-    return new SharedTask(intervalMs, (delayMs) =>
-      this.runWithDeadline({}, async (deadline) => {
-        await deadline.race(undefined, delayMs);
-        await run(deadline);
-      }),
-    );
-  }
-
-  private exchangeNonce(deadline: Deadline): Promise<void> {
-    const prepare = () => {
-      const nonce = this.crypto.getRandomBytes(32);
-      const sent = this.time.readClock();
-      const verify = async (body: Uint8Array) => {
-        const response = decodeNonceResponse(body);
-        const header = await this.trust.verifyCertificate(response.certificate);
-        verifyNonce(response, nonce, header.nonceRoot, this.crypto.sha256);
-        this.time.synchronize(header.timestamp, sent);
-      };
-      return { body: startRequest().writeBytes(nonce).finish(), verify };
-    };
-    return this.writePool.call({ path: "/v1/nonce", prepare }, deadline);
+  createTask(intervalMs: number): SharedTask {
+    return new SharedTask(intervalMs, (run) => this.runWithDeadline({}, run));
   }
 
   private followEpochs(deadline: Deadline): Promise<void> {

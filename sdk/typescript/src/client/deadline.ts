@@ -44,12 +44,15 @@ export class SharedTask {
 
   constructor(
     private readonly intervalMs: number,
-    private readonly run: (delayMs: number) => Promise<void>,
+    private readonly runWithDeadline: (run: (deadline: Deadline) => Promise<void>) => Promise<void>,
   ) {}
 
-  /** Joins the run in progress, or starts one `intervalMs` after the last. Resolves to its error, if any. */
-  start(): Promise<unknown> {
-    return (this.current ??= this.run(Math.max(0, this.notBefore - performance.now()))
+  /** Joins the run in progress, or starts `run` `intervalMs` after the last. Resolves to its error, if any. */
+  start(run: (deadline: Deadline) => Promise<void>): Promise<unknown> {
+    return (this.current ??= this.runWithDeadline(async (deadline) => {
+      await deadline.race(undefined, Math.max(0, this.notBefore - performance.now()));
+      await run(deadline);
+    })
       .catch((error: unknown) => error)
       .finally(() => {
         this.current = undefined;

@@ -17,9 +17,9 @@ export interface ClientOptions {
   /** The time until a signed write expires. The default is 30,000, and the maximum 40,000. */
   readonly writeLifetimeMs?: number;
   /**
-   * Makes the first answer wait for a nonce exchange. Without it, a client whose clock is slow by d can be
-   * given roots that are d too old, until it sees a current one. It is off because it costs a block and a
-   * pairing. Turn it on where the clock may be wrong and the first answer matters. See journal/client-clock.md.
+   * Makes the first answer wait for a nonce exchange. Without it, a client whose clock is slow can be given older
+   * roots during its first freshness bound, if no current replica answers its survey. It is off because it costs two
+   * blocks and needs a quorum. Turn it on where one party controls all endpoints. See journal/client-clock.md.
    */
   readonly distrustWallClock?: boolean;
   /**

@@ -123,10 +123,7 @@ export class QueryReader {
   ): Promise<VerifiedRead<T>> {
     const { connection } = this;
     const isFresh = "session" in scope;
-    if (isFresh && connection.options.distrustWallClock && !connection.time.isSynchronized) {
-      const error = await connection.synchronizeClock(deadline);
-      if (error) throw error;
-    }
+    if (isFresh) await connection.clockChecker.prepareRead(scope.maxAgeMs, deadline);
     const encoded = query?.encode();
     const prepare = () => {
       const known = isFresh ? connection.trust.newest : scope.header;
@@ -151,7 +148,9 @@ export class QueryReader {
       };
       return { body: encodeQueryRequest(root, named?.hash, encoded), verify };
     };
-    const options = isFresh ? { onFailure: connection.createClockWatcher() } : { preferredEndpoint: scope.leaseEndpoint };
+    const options = isFresh
+      ? { onFailure: connection.clockChecker.createWatcher(scope.maxAgeMs) }
+      : { preferredEndpoint: scope.leaseEndpoint };
     return connection.readPool.call({ path: "/v1/query", prepare, ...options }, deadline);
   }
 
@@ -187,7 +186,7 @@ export class QueryReader {
     }
     if (height < (root.minHeight ?? 0))
       throw new ProofjoinError("stale_root", `its height is ${height}, expected at least ${root.minHeight ?? 0}`);
-    await this.connection.checkFreshness(header, scope.maxAgeMs, deadline);
+    await this.connection.clockChecker.confirmFreshness(header, scope.maxAgeMs, deadline);
     const { session } = scope;
     if (height < session.height)
       throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${height} to ${session.height}`);
