@@ -11,10 +11,11 @@ import (
 )
 
 // Free ports are chosen below the range from which operating systems take those of outgoing
-// connections, so that none is taken while its replica is down.
+// connections, so that none is taken while its replica is down. That range starts at 32768 on most
+// Linux hosts, and at 16384 on some.
 const (
 	minFreePort = 10000
-	maxFreePort = 32767
+	maxFreePort = 16383
 )
 
 // findFreePorts reserves count consecutive loopback ports, and returns the first.
