@@ -45,7 +45,8 @@ func TestJoinIndexNeverEnlargesAProofOfAWorkload(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			dataset := must(workload.NewDataset(must(workload.Load(path)), 0.002))
+			spec := must(workload.Load(path))
+			dataset := must(workload.NewDataset(spec, 2000/float64(spec.Dataset.PostCount)))
 			m := &feedBenchmark{snapshot: loadSnapshot(t, s, must(dataset.Genesis(s, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))))}
 			m.drawFeeds(s, dataset.NewReads(workload.Process{Count: 1}), 500)
 			requireNoLargerThanBypassed(t, s, m)

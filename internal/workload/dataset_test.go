@@ -1,8 +1,6 @@
 package workload
 
 import (
-	"errors"
-	"io/fs"
 	"math"
 	"slices"
 	"testing"
@@ -26,12 +24,10 @@ func requireNear(t *testing.T, name string, actual, expected, tolerance float64)
 	}
 }
 
-// The expected values are those that the author of kuroshio.json computed from the formulas.
-func TestKuroshioMatchesExpectedValues(t *testing.T) {
-	spec, err := Load("../../../shared/workloads/kuroshio.json")
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skip("kuroshio.json is not present")
-	} else if err != nil {
+// The expected values were computed from the formulas, independently of the generator.
+func TestLargeAppMatchesExpectedValues(t *testing.T) {
+	spec, err := Load("../../workloads/large-app.json")
+	if err != nil {
 		t.Fatal(err)
 	}
 	for _, expected := range []struct{ scale, topAuthors, noLike, atMostOneLike, likesLoaded, topTopic float64 }{
