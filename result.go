@@ -70,6 +70,10 @@ func (r *Result) PreviousCursor() string {
 // Decode returns a copy of the answer for encoding/json, under the keys "page" and "siblings".
 func (r *Result) Decode() map[string]any { return r.answer.Decode() }
 
+// DecodeLazily is Decode with each Row left in place of its copy, for a caller that expands one at a
+// time with Row.DecodeLazily. Decode copies a document once for each row that it is joined to.
+func (r *Result) DecodeLazily() map[string]any { return r.answer.DecodeLazily() }
+
 // Explanation says how a query was answered.
 type Explanation struct {
 	// Cost is the query's worst-case number of seeks and entries.

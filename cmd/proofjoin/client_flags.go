@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/configfile"
+	"github.com/proofjoin/proofjoin/internal/terminal"
 )
 
 // clientFlags are the flags of every command that uses the SDK.
@@ -103,10 +103,5 @@ func readInput(command *cobra.Command, path string) ([]byte, error) {
 
 // printJSON prints value on one line, or indented for a person.
 func printJSON(command *cobra.Command, value any, isCompact bool) error {
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetEscapeHTML(false)
-	if !isCompact {
-		encoder.SetIndent("", "  ")
-	}
-	return encoder.Encode(value)
+	return terminal.WriteJSON(command.OutOrStdout(), value, !isCompact)
 }

@@ -86,7 +86,7 @@ func (f *queryFlags) loadQuery(command *cobra.Command, source string) (query pro
 func isJSONObject(argument string) bool { return strings.HasPrefix(strings.TrimSpace(argument), "{") }
 
 func describeResult(result *proofjoin.Result, isExplained bool) map[string]any {
-	object := result.Decode()
+	object := result.DecodeLazily()
 	object["height"], object["root_time"] = result.Height, result.RootTime
 	object["response_bytes"], object["proof_bytes"] = result.ResponseBytes, result.ProofBytes
 	for key, cursor := range map[string]string{"next_cursor": result.NextCursor(), "previous_cursor": result.PreviousCursor()} {

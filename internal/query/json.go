@@ -4,11 +4,19 @@ import "encoding/json"
 
 // Decode returns a copy of the whole result that encoding/json can print. The key "page" holds
 // Rows.Decode of the page, and "siblings", if there are any, that of each sibling by name.
-func (r Result) Decode() map[string]any {
+func (r Result) Decode() map[string]any { return r.decode(Row.Decode) }
+
+// DecodeLazily is Decode with each Row left in place of its copy. A document is copied once for
+// each row that it is joined to, so Decode can need far more memory than the response.
+func (r Result) DecodeLazily() map[string]any { return r.decode(keepRow) }
+
+func keepRow(row Row) any { return row }
+
+func (r Result) decode(decodeRow func(Row) any) map[string]any {
 	decoded, siblings := map[string]any{}, map[string]any{}
-	r.Page().decodeInto(decoded, "page")
+	r.Page().decodeInto(decoded, "page", decodeRow)
 	for _, n := range r.executor.plan.roots[:len(r.executor.plan.roots)-1] {
-		Rows{r.executor, n, 0}.decodeInto(siblings, n.name)
+		Rows{r.executor, n, 0}.decodeInto(siblings, n.name, decodeRow)
 		decoded["siblings"] = siblings
 	}
 	return decoded
@@ -19,24 +27,26 @@ func (r Result) MarshalJSON() ([]byte, error) { return json.Marshal(r.Decode()) 
 
 // Decode returns a copy of the rows: a number for count, an object with "count" and "sum" for sum,
 // Row.Decode for a node that matches at most one document, and otherwise a list of Row.Decode.
-func (r Rows) Decode() any {
+func (r Rows) Decode() any { return r.decode(Row.Decode) }
+
+func (r Rows) decode(decodeRow func(Row) any) any {
 	switch {
 	case r.node.hasSum:
 		return map[string]any{"count": r.Count(), "sum": r.Sum()}
 	case r.node.operator == aggregateOperator:
 		return r.Count()
 	case r.node.isSingle:
-		return r.At(0).Decode()
+		return decodeRow(r.At(0))
 	}
 	list := make([]any, 0, r.Len())
 	for row := range r.All() {
-		list = append(list, row.Decode())
+		list = append(list, decodeRow(row))
 	}
 	return list
 }
 
-func (r Rows) decodeInto(object map[string]any, name string) {
-	object[name] = r.Decode()
+func (r Rows) decodeInto(object map[string]any, name string, decodeRow func(Row) any) {
+	object[name] = r.decode(decodeRow)
 	if r.IsTruncated() {
 		object[name+"_truncated"] = true
 	}
@@ -44,13 +54,18 @@ func (r Rows) decodeInto(object map[string]any, name string) {
 
 // Decode returns nil if the document does not exist. Otherwise it returns a map[string]any of Fields
 // and of Rows.Decode of each join, which replaces a field of the same name.
-func (r Row) Decode() any {
+func (r Row) Decode() any { return r.decode(Row.Decode) }
+
+// DecodeLazily is Decode with each joined Row left in place of its copy.
+func (r Row) DecodeLazily() any { return r.decode(keepRow) }
+
+func (r Row) decode(decodeRow func(Row) any) any {
 	if !r.Exists() {
 		return nil
 	}
 	object := r.Fields()
 	for _, n := range r.node.joins {
-		Rows{r.executor, n, r.index}.decodeInto(object, n.name)
+		Rows{r.executor, n, r.index}.decodeInto(object, n.name, decodeRow)
 	}
 	return object
 }
