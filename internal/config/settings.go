@@ -65,9 +65,15 @@ func (s Settings) WithDefaults() Settings {
 // GetDefaultMemory divides half of this machine's memory, or of the container's limit, among
 // replicaCount replicas. The other half is for the page cache.
 func GetDefaultMemory(replicaCount int) ByteSize {
-	total, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // It is 0 after an error.
 	const mebibyte = 1 << 20
-	return max(ByteSize(total/2/uint64(replicaCount)/mebibyte*mebibyte), MinMemory)
+	return max(GetTotalMemory()/2/ByteSize(replicaCount)/mebibyte*mebibyte, MinMemory)
+}
+
+// GetTotalMemory returns the memory limit of the process's cgroup, or else the machine's memory. It is
+// 0 if neither is known.
+func GetTotalMemory() ByteSize {
+	total, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return ByteSize(total)
 }
 
 // Validate reports the first setting that is out of range.

@@ -68,6 +68,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"store_disk_bytes", "Size of the store on disk.", gauge, float64(store.DiskBytes)},
 		{"store_compaction_debt_bytes", "Bytes that wait for compaction.", gauge, float64(store.CompactionDebtBytes)},
 		{"store_page_loads_total", "Pages read from disk.", counter, float64(store.PageLoadCount)},
+		{"store_record_hits_total", "Pages rebuilt from the record cache.", counter, float64(store.RecordHitCount)},
 		{"store_block_reads_total", "Misses of the disk block cache.", counter, float64(store.BlockReadCount)},
 		{"store_checkpointed_bytes_total", "Bytes that checkpoints wrote.", counter, float64(store.CheckpointedBytes)},
 		{"store_compacted_bytes_total", "Bytes that compactions wrote.", counter, float64(store.CompactedBytes)},

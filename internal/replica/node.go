@@ -12,6 +12,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/config"
 	"github.com/proofjoin/proofjoin/internal/consensus"
 	"github.com/proofjoin/proofjoin/internal/relay"
 	"github.com/proofjoin/proofjoin/internal/statesync"
@@ -35,7 +36,11 @@ func (r *Replica) openStore() (*openedStore, error) {
 	if _, err := os.Stat(r.paths.State); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	store, err := storage.Open(r.paths.State, storage.Options{CacheBytes: int64(r.settings.Memory) / cacheMemoryDivisor, Logger: r.logger})
+	memory := int64(r.settings.Memory)
+	store, err := storage.Open(r.paths.State, storage.Options{
+		CacheBytes: memory / cacheMemoryDivisor, RecordCacheBytes: memory / recordCacheMemoryDivisor,
+		KernelCacheBytes: getKernelCacheBytes(memory), Logger: r.logger,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
@@ -172,4 +177,10 @@ func (r *Replica) installIncomingStore() error {
 		return err
 	}
 	return checkpoint.SyncDirectory(r.paths.Data)
+}
+
+// getKernelCacheBytes returns storage.Options.KernelCacheBytes for the memory setting.
+func getKernelCacheBytes(memory int64) int64 {
+	total := int64(config.GetTotalMemory())
+	return min(total, max(1, total-memory))
 }

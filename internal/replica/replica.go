@@ -125,8 +125,10 @@ func New(options Options) (*Replica, error) {
 
 // The shares of config.Settings.Memory. The rest is headroom for the garbage collector.
 const (
-	cacheMemoryDivisor  = 2
-	windowMemoryDivisor = 16
+	cacheMemoryDivisor = 2
+	// recordCacheMemoryDivisor applies to a state that is much larger than the cache, which then halves.
+	recordCacheMemoryDivisor = 3
+	windowMemoryDivisor      = 16
 )
 
 func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (*relay.Network, error) {

@@ -40,7 +40,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 	replicaConfig.Settings = replicaConfig.WithDefaults()
 	logger = logger.With("replica", replicaConfig.Index)
 	// An allocation beyond the machine's memory would end the process.
-	if heapBytes := int64(min(replicaConfig.Memory, config.GetDefaultMemory(1)*3/2)); heapBytes >= 2*heap.LargeBytes {
+	if heapBytes := int64(min(replicaConfig.Memory, config.GetDefaultMemory(1)*3/2)); heapBytes >= heap.LargeBytes {
 		if err := heap.UseHugePages(heapBytes); err != nil {
 			logger.Info("the heap uses small pages", "reason", err)
 		}

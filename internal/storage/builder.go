@@ -38,7 +38,7 @@ const builderBatchCount = 2 * maxItemCount
 
 func (b *treeBuilder) getLevel(height uint16) *builderLevel {
 	for len(b.levels) <= int(height) {
-		b.levels = append(b.levels, &builderLevel{leftBit: noBit, tables: tableWriter{disk: b.disk}})
+		b.levels = append(b.levels, &builderLevel{leftBit: noBit, tables: tableWriter{disk: b.disk, level: lowestLevel}})
 	}
 	return b.levels[height]
 }
@@ -110,7 +110,7 @@ func (b *treeBuilder) writeLeafPage(leaf *item) {
 func (b *treeBuilder) writeRecord(tables *tableWriter, p *page) {
 	b.id = p.appendID(b.id[:0])
 	b.key = appendPageKey(b.key[:0], b.name, p.height, b.id)
-	tables.add(pebble.InternalKeyKindSet, b.key, b.records.encodePage(p, 0))
+	tables.add(pebble.InternalKeyKindSet, b.key, b.records.encodePage(p))
 }
 
 // finishSubtree packs the pending items from minHeight up, and returns the root's item, or the

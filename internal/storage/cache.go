@@ -1,36 +1,44 @@
 package storage
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 const (
-	// blockCacheDivisor gives Pebble's block cache a sixteenth of the cache, for indexes and filters.
-	// The kernel's page cache holds data blocks with less overhead.
-	blockCacheDivisor = 16
 	// epochsPerLimit is the number of epochs in which the cache turns over once.
 	epochsPerLimit = 32
 	// maxAge is the age in epochs from which pages count as equally old.
 	maxAge = 255
 	// evictionDivisor makes one eviction free an eighth of the limit, which amortizes its traversal.
 	evictionDivisor = 8
+	// entryOverheadBytes is about what pages add to the key and value of each entry.
+	entryOverheadBytes = 64
 )
 
 // cache approximates LRU without a list or a lock. A visit stamps a page with the current epoch,
 // and eviction clears the pointers to the oldest saved pages of the latest snapshot.
 type cache struct {
-	limitBytes int64
+	// limitBytes bounds the pages. It falls when the record cache starts.
+	limitBytes atomic.Int64
+	// maxDirtyBytes is the size of the unsaved pages that makes a checkpoint due.
+	maxDirtyBytes    int64
+	recordCacheBytes int64
 	// residentBytes is exact after an eviction, and estimated from loads and commits in between.
 	residentBytes atomic.Int64
 	addedBytes    atomic.Int64
 	epoch         atomic.Uint32
 	// thresholdBytes is the size that starts an eviction. It exceeds limitBytes while dirty pages do.
 	thresholdBytes atomic.Int64
-	wake           chan struct{}
-	stop, stopped  chan struct{}
+	// evictionMutex keeps an older version of a page from replacing a newer one in the record cache.
+	evictionMutex sync.Mutex
+	wake          chan struct{}
+	stop, stopped chan struct{}
 }
 
 func (c *cache) addBytes(byteCount int64) {
 	if byteCount > 0 {
-		epochBytes := c.limitBytes/epochsPerLimit + 1
+		epochBytes := c.limitBytes.Load()/epochsPerLimit + 1
 		if total := c.addedBytes.Add(byteCount); total/epochBytes != (total-byteCount)/epochBytes {
 			c.epoch.Add(1)
 		}
@@ -47,23 +55,52 @@ func (c *cache) requestEviction() {
 	}
 }
 
-func (s *Store) startEviction(limitBytes int64) {
-	c := &s.cache
-	c.limitBytes, c.wake, c.stop, c.stopped = limitBytes, make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+// getTargetBytes returns the size to which an eviction reduces the pages.
+func (c *cache) getTargetBytes() int64 {
+	limitBytes := c.limitBytes.Load()
+	return limitBytes - limitBytes/evictionDivisor
+}
+
+func (s *Store) startEviction(options Options) {
+	c, limitBytes := &s.cache, options.CacheBytes-options.CacheBytes/smallBlockCacheDivisor
+	c.maxDirtyBytes, c.recordCacheBytes = limitBytes/maxDirtyDivisor, options.RecordCacheBytes
+	c.wake, c.stop, c.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+	c.limitBytes.Store(limitBytes)
 	c.thresholdBytes.Store(limitBytes)
+	s.startRecordCache()
 	go func() {
 		defer close(c.stopped)
 		for {
 			select {
 			case <-c.wake:
-				if c.residentBytes.Load() > limitBytes {
-					s.evictPages(limitBytes - limitBytes/evictionDivisor)
+				if c.residentBytes.Load() > c.limitBytes.Load() {
+					s.startRecordCache()
+					s.evictPages(c.getTargetBytes())
 				}
 			case <-c.stop:
 				return
 			}
 		}
 	}()
+}
+
+// startRecordCache halves the page cache and allocates the record cache, once the pages of the state
+// would take one and a half times the page cache.
+func (s *Store) startRecordCache() {
+	c := &s.cache
+	if c.recordCacheBytes == 0 || s.disk.records.Load() != nil {
+		return
+	}
+	var stateBytes int64
+	for _, size := range s.Latest().ListTrees() {
+		stateBytes += int64(size.ByteCount + size.EntryCount*entryOverheadBytes)
+	}
+	if limitBytes := c.limitBytes.Load(); stateBytes > limitBytes+limitBytes/2 {
+		c.limitBytes.Store(limitBytes / 2)
+		s.evictPages(c.getTargetBytes())
+		s.disk.records.Store(newRecordCache(c.recordCacheBytes))
+		s.disk.growBlockCache()
+	}
 }
 
 func (s *Store) stopEviction() {
@@ -80,15 +117,23 @@ type eviction struct {
 	// Saved pages older than cutoffAge are evicted, and cutoffBytes of those of that age.
 	cutoffAge   uint32
 	cutoffBytes int64
+
+	// records, unless nil, receives the evicted pages of the tree named treeName.
+	records  *recordCache
+	treeName string
+	writer   recordWriter
+	key      []byte
 }
 
 // evictPages evicts the least recently used saved pages until targetBytes remain.
 func (s *Store) evictPages(targetBytes int64) {
+	s.cache.evictionMutex.Lock()
+	defer s.cache.evictionMutex.Unlock()
 	s.mutex.Lock()
 	latest, pin := s.pinLatest()
 	defer pin.Release()
 	trees := latest.trees
-	pass := eviction{epoch: s.cache.epoch.Load(), savedVersion: s.savedVersion}
+	pass := eviction{epoch: s.cache.epoch.Load(), savedVersion: s.savedVersion, records: s.disk.records.Load()}
 	estimatedBytes := s.cache.residentBytes.Load()
 	s.mutex.Unlock()
 	for _, tree := range trees {
@@ -101,11 +146,13 @@ func (s *Store) evictPages(targetBytes int64) {
 	if pass.totalBytes > targetBytes {
 		pass.totalBytes = 0
 		for _, tree := range trees {
+			pass.treeName = tree.name
 			pass.evict(tree.top, 0)
 		}
 	}
 	s.cache.residentBytes.Add(pass.totalBytes - estimatedBytes)
-	s.cache.thresholdBytes.Store(max(s.cache.limitBytes, pass.totalBytes+s.cache.limitBytes/evictionDivisor))
+	limitBytes := s.cache.limitBytes.Load()
+	s.cache.thresholdBytes.Store(max(limitBytes, pass.totalBytes+limitBytes/evictionDivisor))
 }
 
 // getAge returns the age of p, which is at least that of its parent. It halves with each height,
@@ -152,6 +199,11 @@ func (e *eviction) evict(parent *page, parentAge uint32) (hasResidentChild bool)
 		if isNeeded || !saved || age < e.cutoffAge || age == e.cutoffAge && e.cutoffBytes <= 0 {
 			e.totalBytes, hasResidentChild = e.totalBytes+int64(child.allocatedBytes), true
 			return
+		}
+		if e.records != nil {
+			child.prefetch(0, int(min(child.allocatedBytes, maxReadAheadBytes)))
+			e.key = appendPageKey(e.key[:0], e.treeName, child.height, parent.getKey(index))
+			e.records.setRecord(e.key, e.writer.encodePage(child))
 		}
 		if parent.getChildren()[index].Store(nil); age == e.cutoffAge {
 			e.cutoffBytes -= int64(child.allocatedBytes)

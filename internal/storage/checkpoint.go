@@ -15,7 +15,7 @@ const maxDirtyDivisor = 4
 // NeedsCheckpoint reports whether unsaved pages, which cannot be evicted, fill their share of the cache,
 // or whether a file is damaged, which Checkpoint then reports.
 func (s *Store) NeedsCheckpoint() bool {
-	return s.getDirtyBytes() > s.cache.limitBytes/maxDirtyDivisor || s.disk.corruption.Load() != nil
+	return s.getDirtyBytes() > s.cache.maxDirtyBytes || s.disk.corruption.Load() != nil
 }
 
 // Checkpoint stores snapshot and metadata atomically and durably. It may run beside later batches.
@@ -72,9 +72,10 @@ type changeWriter struct {
 	tables       tableWriter
 	records      recordWriter
 	savedVersion uint32
-	// writesInnerPagesWhole saves reads at the cost of writes. An inner page changes with each entry
-	// below it, so its changed items would be spread over every level (journal/disk-layout.md).
-	writesInnerPagesWhole bool
+	// writesParentsWhole saves reads at the cost of writes. A page of height 1 changes with each entry
+	// below it, so its changed items would be spread over every level (journal/disk-layout.md). Higher
+	// pages mostly stay in a cache.
+	writesParentsWhole bool
 	// obsolete holds the sorted keys that are still to be deleted or overwritten.
 	obsolete [][]byte
 	key, id  []byte
@@ -94,7 +95,7 @@ func (s *Store) writeChanges(trees map[string]treeState, obsolete []obsoleteKeys
 		dirtyCount += len(dirtyPages[index])
 	}
 	loadCount := s.disk.pageLoadCount.Load()
-	writer.writesInnerPagesWhole = (loadCount-s.checkpointLoadCount)*maxWritesPerLoad > int64(dirtyCount)
+	writer.writesParentsWhole = (loadCount-s.checkpointLoadCount)*maxWritesPerLoad > int64(dirtyCount)
 	s.checkpointLoadCount = loadCount
 	for index, tree := range sortedTrees {
 		for _, p := range dirtyPages[index] {
@@ -135,16 +136,24 @@ func (w *changeWriter) writePage(tree string, p *page) {
 			w.tables.add(pebble.InternalKeyKindDelete, w.obsolete[0], nil)
 		}
 	}
-	changedCount := 0
-	for index := range int(p.count) {
-		if p.getSlot(index).version > w.savedVersion {
-			changedCount++
+	if p.baseVersion <= w.savedVersion && (p.height != 1 || !w.writesParentsWhole) {
+		// A whole record ends a later read at its level, which is worth up to twice the bytes.
+		if delta := w.records.encodeDelta(p, w.savedVersion); len(delta) == 0 {
+			return
+		} else if 2*len(delta) < p.estimateRecordBytes() {
+			w.tables.add(pebble.InternalKeyKindMerge, w.key, delta)
+			return
 		}
 	}
-	// A whole record ends a later read at its level, which is worth up to twice the bytes.
-	if p.baseVersion > w.savedVersion || 2*changedCount >= int(p.count) || p.height > 0 && w.writesInnerPagesWhole {
-		w.tables.add(pebble.InternalKeyKindSet, w.key, w.records.encodePage(p, 0))
-	} else {
-		w.tables.add(pebble.InternalKeyKindMerge, w.key, w.records.encodePage(p, w.savedVersion+1))
+	w.tables.add(pebble.InternalKeyKindSet, w.key, w.records.encodePage(p))
+}
+
+// estimateRecordBytes returns about the length of the record of p, without reading its items.
+func (p *page) estimateRecordBytes() int {
+	const childRecordBytes = 44
+	if p.height > 0 {
+		return int(p.count) * childRecordBytes
 	}
+	// Records share key prefixes and omit the hashes of long parts.
+	return int(p.getSlot(int(p.count)).offset-p.getSlot(0).offset) * 3 / 4
 }

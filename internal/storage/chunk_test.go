@@ -112,7 +112,7 @@ func FuzzRecord(f *testing.F) {
 	fixture := newTransferFixture(f)
 	f.Add(fixture.chunks[0][1:])
 	f.Add(encodeState(fixture.view.snapshot.trees, nil))
-	f.Add(new(recordWriter).encodePage(fixture.view.snapshot.trees["plain"].top, 0))
+	f.Add(new(recordWriter).encodePage(fixture.view.snapshot.trees["plain"].top))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		_, _, _ = decodeState(record)
 		for height := range uint16(2) {
@@ -121,9 +121,9 @@ func FuzzRecord(f *testing.F) {
 				continue
 			}
 			p, _ := buildPage(trie.Summed, height, items)
-			merger := recordMerger{record}
+			merger := recordMerger{record: bytes.Clone(record), isLeafPage: height == 0}
 			requireNoError(t, merger.MergeNewer(record))
-			if expected := new(recordWriter).encodePage(p, 0); height == 0 && !bytes.Equal(merger.record, expected) {
+			if expected := new(recordWriter).encodePage(p); height == 0 && !bytes.Equal(merger.record, expected) {
 				t.Fatalf("record merged with itself is %x, expected %x", merger.record, expected)
 			}
 		}

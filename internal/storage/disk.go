@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,18 +19,33 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+// Pebble's block cache is for indexes and filters, which take about 0.3% of the files. It has the small
+// share of Options.CacheBytes until the record cache starts.
+const (
+	smallBlockCacheDivisor, largeBlockCacheDivisor = 64, 8
+	minBlockCacheBytes                             = 2 << 20
 )
 
 // disk is the Pebble database of a store. Every write is an ingestion of sorted tables, which is
 // atomic and durable without a write-ahead log, and which reports a full disk to its caller.
 type disk struct {
 	options *pebble.Options
+	tables  *tableFS
+	// growBlockCache gives the block cache its large size. It may be called once.
+	growBlockCache func()
+	// records is nil while the state is small enough for the page cache.
+	records atomic.Pointer[recordCache]
 	// stagingDirectory holds the tables that wait for ingestion.
-	stagingDirectory string
-	tableCount       atomic.Int64
-	pageLoadCount    atomic.Int64
-	decoders         sync.Pool
+	stagingDirectory              string
+	tableCount                    atomic.Int64
+	pageLoadCount, recordHitCount atomic.Int64
+	decoders                      sync.Pool
 	// corruption is the first damage that Pebble reported, or nil. A compaction that finds damage fails
 	// no call, and is repeated without end.
 	corruption atomic.Pointer[error]
@@ -58,15 +74,14 @@ func newPebbleOptions(options Options, corruption *atomic.Pointer[error]) *pebbl
 		// Pebble repeats a failed compaction at once, which on a full disk would occupy a core.
 		FS:                         vfs.OnDiskFull(options.FS, func() { time.Sleep(diskFullDelay) }),
 		Logger:                     pebbleLogger{options.Logger},
-		CacheSize:                  options.CacheBytes / blockCacheDivisor,
 		DisableWAL:                 true,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		Merger:                     newRecordMerger(),
 		MemTableSize:               256 << 10,
-		LBaseMaxBytes:              32 << 20,
-		L0CompactionThreshold:      8, // Each checkpoint overlaps the whole base level, so compact four at once.
+		LBaseMaxBytes:              min(max(options.CacheBytes/4, 32<<20), 512<<20), // About eight checkpoints.
+		L0CompactionThreshold:      8,                                               // Each checkpoint overlaps the whole base level, so compact four at once.
 		MaxOpenFiles:               16384,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/3) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { options.Logger.Error("storage background operation failed", "error", err) },
 			// The default handler ends the process. The failed read reports the error too.
@@ -77,20 +92,31 @@ func newPebbleOptions(options Options, corruption *atomic.Pointer[error]) *pebbl
 		},
 	}
 	for level := range result.Levels {
-		result.Levels[level].BlockSize = 16 << 10
-		result.Levels[level].IndexBlockSize = 32 << 10
-		result.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		// Records above the lowest level are soon rewritten, so compressing them would save little space.
+		filter, compression := pebble.FilterPolicy(bloom.FilterPolicy(10)), sstable.NoCompression
+		if level == lowestLevel {
+			filter, compression = pebble.NoFilterPolicy, sstable.FastestCompression // Pebble reads no filter there.
+		}
+		result.Levels[level] = pebble.LevelOptions{
+			BlockSize: 16 << 10, IndexBlockSize: 32 << 10, FilterPolicy: filter, Compression: func() *sstable.CompressionProfile { return compression },
+		}
 		result.TargetFileSizes[level] = min(int64(16<<20)<<level, maxTableBytes)
 	}
-	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	result.EnsureDefaults()
 	return result
 }
 
 func openDisk(directory string, options Options) (*disk, error) {
 	d := &disk{stagingDirectory: options.FS.PathJoin(directory, "staging"), views: map[*diskView]struct{}{}}
+	d.tables = &tableFS{FS: options.FS, logger: options.Logger, kernelCacheBytes: options.KernelCacheBytes}
+	d.tables.measureDirectory(directory)
+	options.FS = d.tables
 	d.options = newPebbleOptions(options, &d.corruption)
 	d.decoders.New = func() any { return new(itemDecoder) }
+	smallBytes := max(options.CacheBytes/smallBlockCacheDivisor, minBlockCacheBytes)
+	d.options.Cache = pebble.NewCache(max(options.CacheBytes/largeBlockCacheDivisor, smallBytes))
+	defer d.options.Cache.Unref()
+	d.growBlockCache = d.options.Cache.Reserve(int(d.options.Cache.MaxSize() - smallBytes))
 	var err error
 	if d.database, err = pebble.Open(directory, d.options); err != nil {
 		// Pebble does not mark a missing manifest, or a missing or truncated table, as corruption.
@@ -98,7 +124,7 @@ func openDisk(directory string, options Options) (*disk, error) {
 			strings.Contains(message, "unknown to the objstorage provider") || strings.Contains(message, "object size mismatch") {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
-		return nil, fmt.Errorf("open store %q: %w", directory, classifyError(err))
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, classifyError(err)), d.tables.close())
 	}
 	if err = options.FS.RemoveAll(d.stagingDirectory); err == nil {
 		err = options.FS.MkdirAll(d.stagingDirectory, 0o755)
@@ -120,7 +146,7 @@ func (d *disk) close() error {
 	for _, view := range d.listViews() {
 		err = errors.Join(err, d.closeView(view))
 	}
-	return errors.Join(err, d.database.Close(), d.options.FS.RemoveAll(d.stagingDirectory))
+	return errors.Join(err, d.database.Close(), d.tables.close(), d.options.FS.RemoveAll(d.stagingDirectory))
 }
 
 // use calls operation unless the database is closed, and classifies its error.
@@ -247,32 +273,53 @@ func (d *disk) readState(view *diskView) (trees map[string]treeState, metadata [
 }
 
 // readPage reads a child of parent and checks it against what parent holds.
-func (d *disk) readPage(view *diskView, tree treeState, parent *page, index int) (*page, error) {
+func (d *disk) readPage(view *diskView, tree treeState, parent *page, index int) (child *page, err error) {
 	d.pageLoadCount.Add(1)
 	decoder := d.decoders.Get().(*itemDecoder)
 	defer d.decoders.Put(decoder)
-	id, height := parent.getKey(index), parent.getSlot(index).childHeight
-	decoder.value = appendPageKey(decoder.value[:0], tree.name, height, id)
-	var items []item
-	err := d.readRecord(view, decoder.value, func(record []byte) (err error) {
-		if items, err = decoder.decodeItems(tree.kind, height, record, getMaxItemCount(height)); err != nil {
-			return fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
-		return nil
+	id := parent.getKey(index)
+	decoder.pageKey = appendPageKey(decoder.pageKey[:0], tree.name, parent.getSlot(index).childHeight, id)
+	err = d.readRecord(view, decoder.pageKey, func(record []byte) (err error) {
+		child, err = decoder.decodePage(tree.kind, parent, index, record)
+		return err
 	})
 	if errors.Is(err, pebble.ErrNotFound) {
 		err = fmt.Errorf("%w: record is missing", ErrCorrupt)
 	}
-	if err == nil && height > 0 && len(items) == 1 {
-		err = fmt.Errorf("%w: inner page has 1 child, expected at least 2", ErrCorrupt)
+	if err != nil {
+		return nil, fmt.Errorf("read page %x of tree %q: %w", id, tree.name, err)
 	}
-	if err == nil {
-		child, hash := buildPage(tree.kind, height, items)
-		if err = checkChild(parent, index, decoder.arena.newPageItem(tree.kind, child, &hash)); err == nil {
-			return child, nil
+	return child, nil
+}
+
+// readLatestPage is readPage of the latest version, which the record cache may answer.
+func (d *disk) readLatestPage(tree treeState, parent *page, index int) (*page, error) {
+	if records := d.records.Load(); records != nil {
+		decoder := d.decoders.Get().(*itemDecoder)
+		defer d.decoders.Put(decoder)
+		decoder.pageKey = appendPageKey(decoder.pageKey[:0], tree.name, parent.getSlot(index).childHeight, parent.getKey(index))
+		if decoder.record = records.appendRecord(decoder.record[:0], decoder.pageKey); len(decoder.record) > 0 {
+			if child, err := decoder.decodePage(tree.kind, parent, index, decoder.record); err == nil {
+				d.recordHitCount.Add(1)
+				return child, nil
+			}
 		}
 	}
-	return nil, fmt.Errorf("read page %x of tree %q: %w", id, tree.name, err)
+	return d.readPage(nil, tree, parent, index)
+}
+
+// decodePage returns the page of record, or ErrCorrupt unless it is the child of parent at index.
+func (d *itemDecoder) decodePage(kind trie.Kind, parent *page, index int, record []byte) (*page, error) {
+	height := parent.getSlot(index).childHeight
+	items, err := d.decodeItems(kind, height, record, getMaxItemCount(height))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if height > 0 && len(items) == 1 {
+		return nil, fmt.Errorf("%w: inner page has 1 child, expected at least 2", ErrCorrupt)
+	}
+	child, hash := buildPage(kind, height, items)
+	return child, checkChild(parent, index, d.arena.newPageItem(kind, child, &hash))
 }
 
 func checkChild(parent *page, index int, child item) error {
@@ -295,7 +342,10 @@ func (d *disk) ingestTables(writer *tableWriter, paths []string) error {
 	if err != nil {
 		return err
 	}
-	if err = d.use(func() error { return d.database.Ingest(context.Background(), append(writerPaths, paths...)) }); err != nil {
+	if err = d.use(func() error {
+		d.tables.setStoreBytes(int64(d.database.Metrics().DiskSpaceUsage()))
+		return d.database.Ingest(context.Background(), append(writerPaths, paths...))
+	}); err != nil {
 		d.removeTables(writerPaths)
 	}
 	return err

@@ -63,11 +63,12 @@ func newGenerator(seed uint64) generator { return generator{rand.New(rand.NewPCG
 
 func (g generator) drawOptions() Options {
 	return Options{
-		FS:              vfs.NewCrashableMem(),
-		CacheBytes:      []int64{1, 30 << 10, 1 << 30}[g.IntN(3)],
-		forkChangeCount: []int{2, 16, 0}[g.IntN(3)],
-		limits:          []pageLimits{{1, 1, 2}, {3, 200, 3}, {8, 1000, 5}, {}}[g.IntN(4)],
-		chunkBytes:      []uint64{1, 500, 5000, 0}[g.IntN(4)],
+		FS:               vfs.NewCrashableMem(),
+		CacheBytes:       []int64{1, 30 << 10, 1 << 30}[g.IntN(3)],
+		RecordCacheBytes: int64(g.IntN(2)),
+		forkChangeCount:  []int{2, 16, 0}[g.IntN(3)],
+		limits:           []pageLimits{{1, 1, 2}, {3, 200, 3}, {8, 1000, 5}, {}}[g.IntN(4)],
+		chunkBytes:       []uint64{1, 500, 5000, 0}[g.IntN(4)],
 	}
 }
 
@@ -131,6 +132,12 @@ func (g generator) commitBatch(t testing.TB, store *Store, expected model) *Snap
 		case g.IntN(100) < deletePercent:
 			tree.Delete(key)
 			delete(expected[index], string(key))
+		case draw < 200 && len(expected[index][string(key)]) > 0:
+			// The other parts stay, so a delta can omit them.
+			parts := expected[index][string(key)].AppendParts(nil)
+			parts[g.IntN(len(parts))] = g.drawValue().GetPart(0)
+			expected[index][string(key)] = trie.AppendValue(nil, parts...)
+			tree.Put(key, expected[index][string(key)])
 		default:
 			expected[index][string(key)] = g.drawValue()
 			tree.Put(key, expected[index][string(key)])

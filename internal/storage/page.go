@@ -72,10 +72,15 @@ type slot struct {
 	// offset is the distance from the page header to the key, which the value follows.
 	offset uint32
 	// version is the commit that last changed the item, or 0 if the item was read from disk.
-	version     uint32
-	keyLength   uint16
+	version   uint32
+	keyLength uint16
+	// childHeight is the height of a child. An entry uses the field for getLongPartVersion.
 	childHeight uint16
 }
+
+// getLongPartVersion returns a version of an entry after which it has received no new long part. The
+// slot holds its distance from the last change.
+func (s *slot) getLongPartVersion() uint32 { return s.version - uint32(s.childHeight) }
 
 // childPointers holds the children of an inner page. A nil child is on disk only.
 type childPointers [maxChildCount]atomic.Pointer[page]

@@ -36,7 +36,7 @@ func (s *Store) Preload(ctx context.Context) error {
 			}
 			for _, subtree := range subtrees {
 				group.Go(func() error {
-					if groupContext.Err() != nil || s.cache.residentBytes.Load() >= s.cache.limitBytes-s.cache.limitBytes/evictionDivisor {
+					if groupContext.Err() != nil || s.cache.residentBytes.Load() >= s.cache.getTargetBytes() {
 						return nil
 					}
 					return s.preloadRange(size.Name, getIDRange(subtree.getKey()), minHeight)

@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"slices"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/proofjoin/proofjoin/internal/codec"
 	"github.com/proofjoin/proofjoin/internal/trie"
@@ -27,7 +24,8 @@ import (
 // An item is the length of the prefix that its key shares with the previous key, the rest of the key,
 // and a payload. An entry's payload is its value without hashes. A child's payload is its hash,
 // height and summary. No other hash is stored: a load recomputes them and compares the result with
-// the parent's. The changed items of a page may be stored as a Pebble merge operand in the same format.
+// the parent's. The changed items of a page may be stored as a Pebble merge operand in the same format,
+// a delta. There an entry omits its long parts if none of them is new; see keptPartLength.
 const (
 	formatVersion = 1
 	pageKeyTag    = 'p'
@@ -89,12 +87,25 @@ func (w *recordWriter) appendChild(id []byte, height uint16, hash *trie.Hash, to
 	w.appendItem(id, w.payload)
 }
 
-// encodePage returns the record of the items of p whose version is at least minVersion. It is valid
-// until the next call.
-func (w *recordWriter) encodePage(p *page, minVersion uint32) []byte {
+// encodePage returns the record of p. It is valid until the next call.
+func (w *recordWriter) encodePage(p *page) []byte {
 	w.reset()
 	for index := range int(p.count) {
-		if p.getSlot(index).version >= minVersion {
+		w.appendPageItem(p, index)
+	}
+	return w.record
+}
+
+// encodeDelta is encodePage for what changed after savedVersion.
+func (w *recordWriter) encodeDelta(p *page, savedVersion uint32) []byte {
+	w.reset()
+	for index := range int(p.count) {
+		switch slot := p.getSlot(index); {
+		case slot.version <= savedVersion:
+		case p.height == 0 && slot.getLongPartVersion() <= savedVersion:
+			w.payload = appendShortParts(w.payload[:0], p.getValue(index))
+			w.appendItem(p.getKey(index), w.payload)
+		default:
 			w.appendPageItem(p, index)
 		}
 	}
@@ -122,10 +133,10 @@ func (r *recordReader) readItem() bool {
 
 // itemDecoder turns records into items. Its buffers are reusable.
 type itemDecoder struct {
-	reader recordReader
-	items  []item
-	arena  arena
-	value  []byte
+	reader                 recordReader
+	items                  []item
+	arena                  arena
+	value, pageKey, record []byte
 }
 
 // decodeEntryValue returns the value of the current item, which is valid until the next call.
@@ -213,7 +224,7 @@ func encodeState(trees map[string]treeState, metadata []byte) []byte {
 	record := codec.AppendPrefixed([]byte{formatVersion}, metadata)
 	var writer recordWriter
 	for _, tree := range sortTrees(trees) {
-		record = treeRecord{tree.name, tree.kind, writer.encodePage(tree.top, 0)}.append(record)
+		record = treeRecord{tree.name, tree.kind, writer.encodePage(tree.top)}.append(record)
 	}
 	return record
 }
@@ -238,58 +249,4 @@ func decodeState(record []byte) (trees map[string]treeState, metadata []byte, er
 		trees[tree.name] = treeState{tree.name, tree.kind, buildTopPage(tree.kind, items[0])}
 	}
 	return trees, metadata, nil
-}
-
-// recordMerger is the pebble.ValueMerger of page records: the union of the items, where the newer
-// item of a key wins.
-type recordMerger struct{ record []byte }
-
-func newRecordMerger() *pebble.Merger {
-	return &pebble.Merger{
-		Name: "proofjoin.page.v1",
-		Merge: func(_, value []byte) (pebble.ValueMerger, error) {
-			return &recordMerger{bytes.Clone(value)}, nil
-		},
-	}
-}
-
-// MergeNewer implements pebble.ValueMerger.
-func (m *recordMerger) MergeNewer(value []byte) error { return m.merge(m.record, value) }
-
-// MergeOlder implements pebble.ValueMerger.
-func (m *recordMerger) MergeOlder(value []byte) error { return m.merge(value, m.record) }
-
-// Finish implements pebble.ValueMerger.
-func (m *recordMerger) Finish(bool) ([]byte, io.Closer, error) { return m.record, nil, nil }
-
-func (m *recordMerger) merge(olderRecord, newerRecord []byte) error {
-	const keyCapacity = 96
-	buffer := make([]byte, 3*keyCapacity+len(olderRecord)+len(newerRecord))
-	older := recordReader{Reader: codec.NewReader(olderRecord), key: buffer[:0:keyCapacity]}
-	newer := recordReader{Reader: codec.NewReader(newerRecord), key: buffer[keyCapacity : keyCapacity : 2*keyCapacity]}
-	writer := recordWriter{previousKey: buffer[2*keyCapacity : 2*keyCapacity : 3*keyCapacity], record: buffer[3*keyCapacity : 3*keyCapacity]}
-	for hasOlder, hasNewer := older.readItem(), newer.readItem(); hasOlder || hasNewer; {
-		order := -1
-		if !hasOlder {
-			order = 1
-		} else if hasNewer {
-			order = bytes.Compare(older.key, newer.key)
-		}
-		if order < 0 {
-			writer.appendItem(older.key, older.payload)
-		} else {
-			writer.appendItem(newer.key, newer.payload)
-			hasNewer = newer.readItem()
-		}
-		if order <= 0 {
-			hasOlder = older.readItem()
-		}
-	}
-	for _, err := range []error{older.Err(), newer.Err()} {
-		if err != nil {
-			return fmt.Errorf("%w: page record: %w", ErrCorrupt, err)
-		}
-	}
-	m.record = writer.record
-	return nil
 }

@@ -162,10 +162,13 @@ func (t *Tree) loadChild(parent *page, index int) (*page, error) {
 			return child, err
 		}
 	}
-	child, err := store.disk.readPage(t.sequentialView, t.treeState, parent, index)
-	if err != nil && t.sequentialView != nil {
-		// The view may precede the checkpoint that holds the page.
-		child, err = store.disk.readPage(nil, t.treeState, parent, index)
+	var child *page
+	var err error
+	if t.sequentialView != nil {
+		child, _ = store.disk.readPage(t.sequentialView, t.treeState, parent, index) // The view may precede the checkpoint that holds the page.
+	}
+	if child == nil {
+		child, err = store.disk.readLatestPage(t.treeState, parent, index)
 	}
 	if errors.Is(err, ErrCorrupt) {
 		if replaced := t.snapshot.undo.findPage(parent.getItemHash(index)); replaced != nil {

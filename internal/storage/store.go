@@ -26,6 +26,12 @@ type Options struct {
 	// CacheBytes bounds the memory of cached pages and disk blocks. 0 selects DefaultCacheBytes.
 	// Pages that no checkpoint holds yet stay in memory even beyond it; see NeedsCheckpoint.
 	CacheBytes int64
+	// RecordCacheBytes is the memory for evicted pages in their compact form. The store allocates it once
+	// the state is much larger than CacheBytes, and then frees half of that. 0 disables it.
+	RecordCacheBytes int64
+	// KernelCacheBytes is the memory that is left for the kernel's page cache, or 0 if it is unknown.
+	// The store bypasses a cache that is too small for its files.
+	KernelCacheBytes int64
 	// FS is the file system; nil selects the operating system's. Tests pass vfs.NewMem().
 	FS vfs.FS
 	// Logger receives background errors; nil discards them.
@@ -100,7 +106,7 @@ func Open(directory string, options Options) (*Store, error) {
 	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, forkChangeCount: options.forkChangeCount, metadata: metadata}
 	store.recycler.limitBytes = options.CacheBytes / recyclerDivisor
 	store.latest.Store(newSnapshot(store, trees))
-	store.startEviction(options.CacheBytes - options.CacheBytes/blockCacheDivisor)
+	store.startEviction(options)
 	return store, nil
 }
 
@@ -171,15 +177,16 @@ type Statistics struct {
 	ResidentBytes, DirtyBytes int64
 	// DiskBytes is the size of the files.
 	DiskBytes, CompactionDebtBytes int64
-	// PageLoadCount and BlockReadCount count the pages decoded and the block cache's misses since Open.
-	PageLoadCount, BlockReadCount int64
+	// PageLoadCount and RecordHitCount count the pages decoded since Open, from the database and from the
+	// record cache. BlockReadCount counts the block cache's misses.
+	PageLoadCount, RecordHitCount, BlockReadCount int64
 	// CheckpointedBytes and CompactedBytes count the bytes written since Open.
 	CheckpointedBytes, CompactedBytes int64
 }
 
 // GetStatistics returns the current statistics. Those of the disk are 0 after Close.
 func (s *Store) GetStatistics() Statistics {
-	result := Statistics{ResidentBytes: s.cache.residentBytes.Load(), DirtyBytes: s.getDirtyBytes(), PageLoadCount: s.disk.pageLoadCount.Load()}
+	result := Statistics{ResidentBytes: s.cache.residentBytes.Load(), DirtyBytes: s.getDirtyBytes(), PageLoadCount: s.disk.pageLoadCount.Load(), RecordHitCount: s.disk.recordHitCount.Load()}
 	_ = s.disk.use(func() error {
 		metrics := s.disk.database.Metrics()
 		result.DiskBytes, result.CompactionDebtBytes = int64(metrics.DiskSpaceUsage()), int64(metrics.Compact.EstimatedDebt)

@@ -9,11 +9,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const maxTableBytes = 64 << 20
+const (
+	maxTableBytes = 64 << 20
+	// lowestLevel holds most of the database, and receives a bulk load.
+	lowestLevel = 6
+)
 
 // tableWriter writes records with increasing keys to staged tables. It keeps its first error.
 type tableWriter struct {
-	disk  *disk
+	disk *disk
+	// level is the level of the database whose format the tables have.
+	level int
 	table *sstable.Writer
 	paths []string
 	err   error
@@ -50,7 +56,7 @@ func (w *tableWriter) createTable() {
 	// Syncing in steps keeps a large table from delaying the fsync of the consensus log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: options.BytesPerSync})
 	w.paths = append(w.paths, path)
-	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, options.FormatMajorVersion.MaxTableFormat()))
+	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(w.level, options.FormatMajorVersion.MaxTableFormat()))
 }
 
 // closeTable syncs and closes the current table, if there is one.

@@ -134,8 +134,10 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 	if err := u.packItems(old.height, start); err != nil {
 		return false, err
 	}
-	if id := parent.getKey(index); outcome == extended && len(u.items) == start+1 && bytes.Equal(u.items[start].getKey(), id) {
-		u.items[start].child.baseVersion = old.baseVersion
+	// If a page splits, the part that has its id still holds all of its keys.
+	id := parent.getKey(index)
+	if kept := slices.IndexFunc(u.items[start:], func(next item) bool { return bytes.Equal(next.getKey(), id) }); outcome == extended && kept >= 0 {
+		u.items[start+kept].child.baseVersion = old.baseVersion
 	} else {
 		u.obsoleteKeys = append(u.obsoleteKeys, appendPageKey(nil, u.base.name, old.height, id))
 	}
@@ -168,13 +170,16 @@ func (u *treeUpdate) mergeEntries(old *page, changes []change) mergeOutcome {
 			continue
 		}
 		u.items = old.appendItems(u.items, next, position)
+		entry := u.newEntryItem(change)
 		if next = position; exists {
-			next++
+			if next++; !hasNewLongPart(old.getValue(position), entry.getValue()) {
+				entry.childHeight = uint16(min(u.version-old.getSlot(position).getLongPartVersion(), math.MaxUint16))
+			}
 		}
 		if change.deleted {
 			gaps, outcome = append(gaps, len(u.items)), restructured
 		} else {
-			u.items, outcome = append(u.items, u.newEntryItem(change)), max(outcome, extended)
+			u.items, outcome = append(u.items, entry), max(outcome, extended)
 		}
 	}
 	u.items = old.appendItems(u.items, next, count)

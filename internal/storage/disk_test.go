@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+const countedEntryCount = 2000
+
+// saveCounts gives each entry an incompressible part of 500 bytes that never changes, and count.
+func saveCounts(t *testing.T, store *Store, count byte) {
+	t.Helper()
+	batch, random, body := store.NewBatch(), rand.NewChaCha8([32]byte{}), make([]byte, 500)
+	for number := range uint32(countedEntryCount) {
+		_, _ = random.Read(body)
+		batch.Tree("counted", trie.Plain).Put(binary.BigEndian.AppendUint32(nil, number), trie.NewValue(body, []byte{count}))
+	}
+	snapshot, err := batch.Commit()
+	requireNoError(t, err)
+	requireNoError(t, store.Checkpoint(snapshot, nil))
+}
+
+func requireCounts(t *testing.T, store *Store, expected byte) {
+	t.Helper()
+	entryCount := 0
+	requireNoError(t, store.Latest().Tree("counted").Scan(trie.Range{}, false, func(key []byte, value trie.Value) bool {
+		if entryCount++; !bytes.Equal(value.GetPart(1).Data, []byte{expected}) {
+			t.Fatalf("entry %x has count %x, expected %x", key, value.GetPart(1).Data, expected)
+		}
+		return true
+	}))
+	if entryCount != countedEntryCount {
+		t.Fatalf("tree has %d entries, expected %d", entryCount, countedEntryCount)
+	}
+}
+
+func TestDeltaOmitsUnchangedLongParts(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem()})
+	saveCounts(t, store, 0)
+	wholeBytes := store.GetStatistics().CheckpointedBytes
+	saveCounts(t, store, 1)
+	if deltaBytes := store.GetStatistics().CheckpointedBytes - wholeBytes; deltaBytes > wholeBytes/10 {
+		t.Errorf("new counts took %d bytes, expected at most a tenth of %d", deltaBytes, wholeBytes)
+	}
+	saveCounts(t, store, 2)
+	store.evictPages(0)
+	requireCounts(t, store, 2)
+	requireNoError(t, store.Purge(t.Context()))
+	store.evictPages(0)
+	requireCounts(t, store, 2)
+}
+
+func TestRecordCacheReplacesDiskReads(t *testing.T) {
+	options := Options{FS: vfs.NewMem(), CacheBytes: 64 << 10, RecordCacheBytes: 64 << 20}
+	store := openStore(t, options)
+	saveCounts(t, store, 0)
+	requireNoError(t, store.Close())
+	store = openStore(t, options)
+	for count := range byte(3) {
+		requireCounts(t, store, count)
+		saveCounts(t, store, count+1)
+	}
+	// Each page is read from disk once, although all are evicted and changed three times.
+	if statistics := store.GetStatistics(); statistics.PageLoadCount > countedEntryCount/2 || statistics.RecordHitCount < statistics.PageLoadCount {
+		t.Errorf("%d pages came from disk and %d from the record cache, expected at most %d and more than those", statistics.PageLoadCount, statistics.RecordHitCount, countedEntryCount/2)
+	}
+}
+
+func TestDirectReads(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("direct reads need Linux")
+	}
+	directory := t.TempDir()
+	for count := range byte(3) {
+		store, err := Open(directory, Options{KernelCacheBytes: 1})
+		requireNoError(t, err)
+		if count > 0 {
+			requireCounts(t, store, count-1)
+		}
+		saveCounts(t, store, count)
+		requireNoError(t, store.Purge(t.Context())) // A compaction reads in sequence.
+		if count > 0 && store.disk.tables.reader == nil {
+			t.Error("store has no direct reader, expected one for files larger than the kernel's cache")
+		}
+		requireNoError(t, store.Close())
+	}
+}
