@@ -162,8 +162,8 @@ func TestCheckpointWritesDeltas(t *testing.T) {
 	}
 	deltaBytes := measureCheckpoint("a")
 	store.evictPages(0)
-	if wholeBytes := measureCheckpoint("b"); wholeBytes < deltaBytes+20*trie.HashBytes {
-		t.Fatalf("checkpoints wrote %d and then %d bytes, expected the second to add the other children's hashes", deltaBytes, wholeBytes)
+	if wholeBytes := measureCheckpoint("b"); wholeBytes < deltaBytes+7*trie.HashBytes {
+		t.Fatalf("checkpoints wrote %d and then %d bytes, expected the second to add the hashes of the leaf page's 7 siblings", deltaBytes, wholeBytes)
 	}
 	checkDisk(t, store)
 }
