@@ -64,7 +64,7 @@ func (c *checkpointer) addReplayTime(duration time.Duration) {
 // waitForRoom pauses execution while unsaved pages, which cannot be evicted, fill half the cache.
 // That happens only if the disk is full or slower than the writes.
 func (c *checkpointer) waitForRoom(ctx context.Context) {
-	store, limit := c.pipeline.store, int64(c.pipeline.replica.settings.Memory)/cacheMemoryDivisor/2
+	store, limit := c.pipeline.store, c.pipeline.replica.memory.cacheBytes/2
 	for store.NeedsCheckpoint() {
 		c.requestCheckpoint()
 		if store.GetStatistics().DirtyBytes <= limit || !sleep(ctx, roomPollInterval) {

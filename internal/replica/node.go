@@ -12,7 +12,6 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/checkpoint"
-	"github.com/proofjoin/proofjoin/internal/config"
 	"github.com/proofjoin/proofjoin/internal/consensus"
 	"github.com/proofjoin/proofjoin/internal/relay"
 	"github.com/proofjoin/proofjoin/internal/statesync"
@@ -36,10 +35,9 @@ func (r *Replica) openStore() (*openedStore, error) {
 	if _, err := os.Stat(r.paths.State); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	memory := int64(r.settings.Memory)
+	shares := r.memory
 	store, err := storage.Open(r.paths.State, storage.Options{
-		CacheBytes: memory / cacheMemoryDivisor, RecordCacheBytes: memory / recordCacheMemoryDivisor,
-		KernelCacheBytes: getKernelCacheBytes(memory), Logger: r.logger,
+		CacheBytes: shares.cacheBytes, RecordCacheBytes: shares.recordCacheBytes, KernelCacheBytes: shares.kernelCacheBytes, Logger: r.logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
@@ -177,10 +175,4 @@ func (r *Replica) installIncomingStore() error {
 		return err
 	}
 	return checkpoint.SyncDirectory(r.paths.Data)
-}
-
-// getKernelCacheBytes returns storage.Options.KernelCacheBytes for the memory setting.
-func getKernelCacheBytes(memory int64) int64 {
-	total := int64(config.GetTotalMemory())
-	return min(total, max(1, total-memory))
 }

@@ -55,6 +55,7 @@ type Replica struct {
 	paths     checkpoint.Paths
 	config    *config.Replica
 	settings  config.Settings
+	memory    memoryShares
 	keys      *membership.Keys
 	genesis   *checkpoint.Chain
 	logger    *slog.Logger
@@ -100,10 +101,11 @@ func New(options Options) (*Replica, error) {
 		return nil, err
 	}
 	settings := options.Config.WithDefaults()
+	memory := divideMemory(settings.Memory)
 	r := &Replica{
-		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings,
+		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings, memory: memory,
 		logger: options.Logger, faults: newFaultInjector(options.Directory), pool: newPool(),
-		window: newWindow(time.Duration(settings.SnapshotRetention), int64(settings.Memory)/windowMemoryDivisor),
+		window: newWindow(time.Duration(settings.SnapshotRetention), memory.windowBytes),
 		intake: newIntake(roster.ClusterID),
 	}
 	r.roster.Store(roster)
@@ -122,14 +124,6 @@ func New(options Options) (*Replica, error) {
 	r.metrics = newMetrics(options.Metrics, r)
 	return r, nil
 }
-
-// The shares of config.Settings.Memory. The rest is headroom for the garbage collector.
-const (
-	cacheMemoryDivisor = 2
-	// recordCacheMemoryDivisor applies to a state that is much larger than the cache, which then halves.
-	recordCacheMemoryDivisor = 3
-	windowMemoryDivisor      = 16
-)
 
 func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (*relay.Network, error) {
 	peers, err := r.listPeers(roster)

@@ -19,7 +19,7 @@ type recordCache struct {
 }
 
 func newRecordCache(byteCount int64) *recordCache {
-	partBytes := int(byteCount-byteCount/16) / 2 // The sixteenth is for the library's index.
+	partBytes := int(byteCount-byteCount/8) / 2 // The eighth is for the library's index.
 	return &recordCache{leaves: freecache.NewCache(partBytes), inner: freecache.NewCache(partBytes), seed: maphash.MakeSeed()}
 }
 
