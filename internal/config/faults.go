@@ -20,4 +20,7 @@ type Faults struct {
 	// ExecutionDelay postpones the execution of each block, so that the replica
 	// lags by this much.
 	ExecutionDelay time.Duration `json:"execution_delay"`
+	// WriteCost is added to the execution time of each write in a block, so that the replica's
+	// capacity is low and does not depend on the machine.
+	WriteCost time.Duration `json:"write_cost"`
 }

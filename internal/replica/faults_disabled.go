@@ -21,6 +21,8 @@ func (*faultInjector) readClock() time.Time { return time.Now() }
 
 func (*faultInjector) delayBlock(context.Context, int64) {}
 
+func (*faultInjector) delayWrites(context.Context, int) {}
+
 func (*faultInjector) alterBlock(*state.Block) {}
 
 func (*faultInjector) wrapSend(send func(...relay.Message)) func(...relay.Message) { return send }

@@ -55,6 +55,12 @@ func (f *faultInjector) delayBlock(ctx context.Context, timestamp int64) {
 	}
 }
 
+func (f *faultInjector) delayWrites(ctx context.Context, writeCount int) {
+	if cost := f.faults.Load().WriteCost; cost > 0 {
+		sleep(ctx, time.Duration(writeCount)*cost)
+	}
+}
+
 func (f *faultInjector) alterBlock(block *state.Block) {
 	block.Writes = append(block.Writes, f.faults.Load().ExtraWrites...)
 }
