@@ -51,6 +51,9 @@ type Output struct {
 	// Certificates are verified, are in ascending order of height, and certify exactly headers that
 	// were passed to Executed. Heights may be skipped.
 	Certificates []*certificate.Certificate
+	// QuorumTimestamp, unless 0, is that of a new highest verified certificate, whose header this
+	// replica need not have executed.
+	QuorumTimestamp int64
 	// Warnings describe invalid messages, which were ignored.
 	Warnings []error
 	// Deadline is the latest time for the next call of Flush. It is zero when there is no timer.
@@ -196,6 +199,7 @@ func (c *Core) acceptCertificate(verified *certificate.Certificate) {
 	height := verified.Header.Height
 	if height > c.certifiedHeight {
 		c.certifiedHeight, c.voter.waitingSince = height, time.Time{}
+		c.output.QuorumTimestamp = verified.Header.Timestamp
 	}
 	if c.last != nil && height <= c.last.header.Height {
 		c.matchCertificate(verified)

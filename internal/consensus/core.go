@@ -29,7 +29,7 @@ type CoreConfig struct {
 	// has none.
 	Checkpoint Position
 	// BuildPayload returns the next block's payload, or nil if nothing is
-	// waiting. The payload should exceed targetBytes only to hold one large
+	// waiting. The payload should exceed targetBytes by at most one
 	// item. Only a leader calls it. It must not block.
 	BuildPayload func(targetBytes int) []byte
 	// BlockInterval is the time between blocks with payloads, from TickInterval

@@ -27,8 +27,8 @@ const (
 )
 
 // handover moves the leadership away from a replica that is about to stop, or
-// that does not execute its log. The leader collects the signatures and paces
-// the payloads, so one that is copying a state would stop both for that long.
+// that does not execute its log. The leader collects the signatures, which it
+// cannot do while it copies a state, and proposes deferred writes again.
 // Times are monotonic.
 type handover struct {
 	isRetiring        bool

@@ -194,13 +194,6 @@ func (n *Node) ReportCertified(timestamp int64) {
 	n.queueCall(func(core *Core) { core.ReportCertified(timestamp) })
 }
 
-// ReportExecutionTime is Core.ReportExecutionTime.
-func (n *Node) ReportExecutionTime(payloadBytes int, duration time.Duration) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.queueCall(func(core *Core) { core.ReportExecutionTime(payloadBytes, duration) })
-}
-
 // ProposeChange is Core.ProposeChange. Every replica calls it for a change that
 // its state has authorized. NextBlock returns the change once.
 func (n *Node) ProposeChange(change Change) {

@@ -3,16 +3,14 @@ package consensus
 import "time"
 
 const (
-	// targetQueueDelay is how much payloads may add to the time from a proposal
-	// to its certificate.
-	targetQueueDelay = 400 * time.Millisecond
-	// Beyond the window, payloads may use executionShare of the leader's execution
-	// time, until a proposal has waited maxUncertifiedAge plus one block interval.
-	executionShare    = 0.7
-	maxUncertifiedAge = 1500 * time.Millisecond
+	// Payloads may add minQueueDelay and pipelineDepth block intervals to the time
+	// from a proposal to its certificate. Without any queue, a full block spends up
+	// to one interval in each of transfer, signature checks and execution.
+	minQueueDelay = 200 * time.Millisecond
+	pipelineDepth = 2
 	// The window of each leader starts at initialWindowBytes.
 	initialWindowBytes = 512 << 10
-	minWindowBytes     = 64 << 10
+	minWindowBytes     = 32 << 10
 	maxWindowBytes     = 4 * MaxPayloadBytes
 	// ratePeriod outlasts the pauses of a checkpoint or a garbage collection. A
 	// smaller window does not shorten those, and would leave the replicas idle
@@ -33,8 +31,6 @@ type pacer struct {
 	// current and the previous ratePeriod.
 	rate, previousRate float64
 	periodEnd          time.Duration
-	// executedBytes and executionSeconds are decaying sums over recent payloads.
-	executedBytes, executionSeconds float64
 	// proposals are uncertified, oldest first.
 	proposals []proposal
 }
@@ -46,27 +42,17 @@ type proposal struct {
 	payloadBytes, queuedBytes int
 }
 
+// getTargetLatency allows for the variation of a long base latency.
+func (p *pacer) getTargetLatency(interval time.Duration) time.Duration {
+	return p.baseLatency + minQueueDelay + max(pipelineDepth*interval, p.baseLatency*3/4)
+}
+
 // getTargetBytes returns the size of the next payload, which is not positive if
 // there must be none. It spreads the window over several blocks, so that their
 // transfer, signature checks and execution overlap.
-//
-// A late certificate does not prove a queue: many voters, slow hops or busy
-// cores delay small blocks too. So while execution has spare time, the rate may
-// exceed the certified rate by half, whatever the window.
-func (p *pacer) getTargetBytes(now, interval time.Duration) int {
-	share := 1.5 * float64(interval) / float64(p.baseLatency+targetQueueDelay)
-	targetBytes := min(int(share*float64(p.windowBytes)), p.windowBytes-p.uncertifiedBytes)
-	if p.executionSeconds > 0 && (len(p.proposals) == 0 || now < p.proposals[0].time+maxUncertifiedAge+interval) {
-		rate := min(executionShare*p.executedBytes/p.executionSeconds, 1.5*max(p.rate, p.previousRate))
-		targetBytes = max(targetBytes, int(rate*interval.Seconds()))
-	}
-	return min(targetBytes, MaxPayloadBytes)
-}
-
-func (p *pacer) addExecution(payloadBytes int, duration time.Duration) {
-	const decay = 0.9
-	p.executedBytes = decay*p.executedBytes + float64(payloadBytes)
-	p.executionSeconds = decay*p.executionSeconds + duration.Seconds()
+func (p *pacer) getTargetBytes(interval time.Duration) int {
+	share := 1.5 * float64(interval) / float64(p.getTargetLatency(interval))
+	return min(int(share*float64(p.windowBytes)), p.windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
 }
 
 func (p *pacer) addProposal(now Time, payloadBytes int) {
@@ -77,7 +63,7 @@ func (p *pacer) addProposal(now Time, payloadBytes int) {
 }
 
 // addCertificate releases the proposals up to timestamp and adapts the window.
-func (p *pacer) addCertificate(now time.Duration, timestamp int64) {
+func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 	if len(p.proposals) == 0 || p.proposals[0].timestamp > timestamp {
 		return
 	}
@@ -88,9 +74,8 @@ func (p *pacer) addCertificate(now time.Duration, timestamp int64) {
 	}
 	latency := max(now-newest.time, TickInterval)
 	isLight := newest.queuedBytes <= 2*minWindowBytes
-	if latency < p.baseLatency {
-		p.baseLatency = latency
-	} else if isLight {
+	// The base is an average, because one fast certificate would make all others look like a queue.
+	if isLight || latency < p.baseLatency {
 		p.baseLatency += (latency - p.baseLatency) / 4
 	}
 	if now >= p.periodEnd {
@@ -98,7 +83,7 @@ func (p *pacer) addCertificate(now time.Duration, timestamp int64) {
 	}
 	p.rate = max(p.rate, float64(newest.queuedBytes)/latency.Seconds())
 	// A prompt certificate gives only a lower bound of the rate.
-	target := p.baseLatency + targetQueueDelay
+	target := p.getTargetLatency(interval)
 	if estimate := int(max(p.rate, p.previousRate) * target.Seconds()); estimate > p.windowBytes || (latency > target && !isLight) {
 		p.windowBytes = min(max((p.windowBytes+estimate)/2, minWindowBytes), maxWindowBytes)
 	}

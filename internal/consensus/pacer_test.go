@@ -12,8 +12,8 @@ import (
 func runPacer(offered, capacity float64, drawDelay func() time.Duration) (rate float64, worstLatency time.Duration) {
 	const interval, duration = 120 * time.Millisecond, time.Minute
 	type pending struct {
-		proposed, certified, execution time.Duration
-		size                           int
+		proposed, certified time.Duration
+		size                int
 	}
 	p := pacer{windowBytes: initialWindowBytes}
 	var queue []pending
@@ -21,8 +21,7 @@ func runPacer(offered, capacity float64, drawDelay func() time.Duration) (rate f
 	waiting := 0
 	for now := interval; now < duration; now += TickInterval {
 		for ; len(queue) > 0 && queue[0].certified <= now; queue = queue[1:] {
-			p.addExecution(queue[0].size, queue[0].execution)
-			p.addCertificate(now, queue[0].proposed.Microseconds())
+			p.addCertificate(now, interval, queue[0].proposed.Microseconds())
 			if now > duration/2 {
 				rate, worstLatency = rate+float64(queue[0].size)/(duration/2).Seconds(), max(worstLatency, now-queue[0].proposed)
 			}
@@ -31,11 +30,11 @@ func runPacer(offered, capacity float64, drawDelay func() time.Duration) (rate f
 			continue
 		}
 		waiting = min(waiting+int(offered*interval.Seconds()), int(offered))
-		if size := min(waiting, p.getTargetBytes(now, interval)); size > 0 {
+		if size := min(waiting, p.getTargetBytes(interval)); size > 0 {
 			execution := time.Duration(float64(size) / capacity * float64(time.Second))
 			waiting, busyUntil = waiting-size, max(busyUntil, now)+execution
 			p.addProposal(Time{Monotonic: now, Wall: now.Microseconds()}, size)
-			queue = append(queue, pending{now, busyUntil + drawDelay(), execution, size})
+			queue = append(queue, pending{now, busyUntil + drawDelay(), size})
 		}
 	}
 	return rate, worstLatency

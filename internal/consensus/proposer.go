@@ -24,16 +24,11 @@ type proposer struct {
 	joins   map[uint32]join
 }
 
-// ReportCertified gives the timestamp of the newest block that this replica has
-// executed and holds a certificate for. A leader paces its payloads by these
-// reports, which bounds the backlog of execution.
+// ReportCertified gives the timestamp of the newest block that a quorum has
+// certified, whether or not this replica has executed it. A leader paces its
+// payloads by these reports, so its own execution does not limit the cluster.
 func (c *Core) ReportCertified(timestamp int64) {
-	c.proposer.pacer.addCertificate(c.now.Monotonic, timestamp)
-}
-
-// ReportExecutionTime gives the time that the application spent on a payload.
-func (c *Core) ReportExecutionTime(payloadBytes int, duration time.Duration) {
-	c.proposer.pacer.addExecution(payloadBytes, duration)
+	c.proposer.pacer.addCertificate(c.now.Monotonic, c.getBlockInterval(), timestamp)
 }
 
 // ProposeChange makes this replica propose change whenever it leads, until the
@@ -85,7 +80,7 @@ func (c *Core) tickLeader() {
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
-	if targetBytes := p.pacer.getTargetBytes(c.now.Monotonic, interval); targetBytes > 0 && c.isFit() {
+	if targetBytes := p.pacer.getTargetBytes(interval); targetBytes > 0 {
 		block.payload = c.config.BuildPayload(targetBytes)
 	}
 	if len(block.payload) > MaxPayloadBytes {

@@ -22,6 +22,8 @@ const (
 	// The backoff applies once a call has run out of healthy endpoints that it has not tried.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = time.Second
+	// maxOverloadDoublings limits the growth of Config.OverloadBackoff.
+	maxOverloadDoublings = 2
 	// When this many attempts have failed and a replica still lags, all probably do, and asking more
 	// of them at once would take the time that they need to catch up.
 	maxPromptBehindCount = 3
@@ -71,8 +73,10 @@ type call struct {
 	queued   *waiter
 	attempts []*attempt
 	// tried holds the target of each attempt, and refusers that of each failure of kind Refused.
-	tried, refusers     []*endpoint
-	pendingCount        int
+	tried, refusers []*endpoint
+	pendingCount    int
+	// overloadCount counts the delays of Config.OverloadBackoff.
+	overloadCount       int
 	hedgeDelay, backoff time.Duration
 	// successCount is that of the pool when the last attempt started.
 	successCount uint64
@@ -299,6 +303,8 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 		return c.hedgeDelay, nil
 	}
 	if backoff := c.pool.config.OverloadBackoff; failure.Kind == Overloaded && backoff > 0 {
+		backoff <<= min(c.overloadCount, maxOverloadDoublings)
+		c.overloadCount++
 		return backoff + rand.N(backoff), nil
 	}
 	if failure.Kind == Behind && len(c.attempts) >= maxPromptBehindCount {

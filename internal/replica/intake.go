@@ -43,7 +43,7 @@ type intake struct {
 
 	mutex     sync.Mutex
 	heldCount int
-	limit     writeLimit
+	throttle  throttle
 	verified  map[signaturePrefix]*write.Signed
 }
 
@@ -56,7 +56,6 @@ type intakeRequest struct {
 func newIntake(clusterID certificate.ClusterID) *intake {
 	return &intake{
 		clusterID: clusterID, requests: make(chan *intakeRequest, 1024), stopped: make(chan struct{}),
-		limit:    writeLimit{limit: initialWriteLimit},
 		verified: make(map[signaturePrefix]*write.Signed), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
@@ -92,8 +91,8 @@ func (i *intake) run(ctx context.Context) {
 // hold returns the parsed writes if all are well formed and validly signed. The caller passes them
 // to release when its request ends.
 func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
-	if !i.reserve(len(encoded)) {
-		return nil, api.Refusef(api.Overloaded, "the replica holds as many writes as the cluster can acknowledge in time")
+	if err := i.reserve(len(encoded)); err != nil {
+		return nil, err
 	}
 	writes, err := i.verifyRequest(encoded)
 	i.mutex.Lock()
@@ -108,27 +107,35 @@ func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
 	return writes, nil
 }
 
-func (i *intake) reserve(count int) bool {
+func (i *intake) reserve(count int) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.heldCount+count > maxHeldWriteCount || !i.limit.admit(time.Now(), i.heldCount) {
-		return false
+	if i.heldCount+count > maxHeldWriteCount {
+		return api.Refusef(api.Overloaded, "the replica holds %d writes, and at most %d", i.heldCount, maxHeldWriteCount)
+	}
+	if !i.throttle.admit(time.Now(), count, i.heldCount == 0) {
+		return refuseAsOverloaded()
 	}
 	i.heldCount += count
-	return true
+	return nil
 }
 
-// addLatencySample is writeLimit.addSample.
-func (i *intake) addLatencySample(count int, latency, rootAge time.Duration) {
+func refuseAsOverloaded() error {
+	return &api.Refusal{Code: api.Overloaded, Message: "the cluster receives more writes than it can execute"}
+}
+
+func (i *intake) activateThrottle() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.limit.addSample(time.Now(), count, latency, rootAge)
+	i.throttle.activate(time.Now())
 }
 
-func (i *intake) release(writes []*write.Signed) {
+// release ends a request, of whose writes decidedCount have a result.
+func (i *intake) release(writes []*write.Signed, decidedCount int) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.heldCount -= len(writes)
+	i.throttle.addAcknowledged(decidedCount)
 	for _, signed := range writes {
 		delete(i.verified, getSignaturePrefix(signed.Bytes))
 	}

@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	verificationSeconds, executionSeconds, certificationSeconds, checkpointSeconds prometheus.Histogram
-	executedWrites, recoveries, stateSyncs                                         prometheus.Counter
+	forwardedWrites, refusedWrites, executedWrites, recoveries, stateSyncs         prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, r *Replica) *metrics {
@@ -26,6 +26,8 @@ func newMetrics(registerer prometheus.Registerer, r *Replica) *metrics {
 		executionSeconds:     newHistogram("block_execution_seconds", "Time to execute and hash a block."),
 		certificationSeconds: newHistogram("block_certification_seconds", "Time from a block's timestamp until its root is served."),
 		checkpointSeconds:    newHistogram("checkpoint_seconds", "Time to write a checkpoint."),
+		forwardedWrites:      newCounter("writes_forwarded_total", "Writes sent to the leader."),
+		refusedWrites:        newCounter("writes_refused_total", "Forwarded writes that the replica refused as leader."),
 		executedWrites:       newCounter("writes_executed_total", "Writes in executed blocks."),
 		recoveries:           newCounter("recoveries_total", "Restarts from disk after an error."),
 		stateSyncs:           newCounter("state_syncs_total", "Completed state syncs."),

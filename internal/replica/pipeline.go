@@ -95,7 +95,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeline, error) {
 	p := &pipeline{replica: r, node: node, store: store.Store, position: store.metadata.Position, headerHash: store.metadata.HeaderHash}
 	p.failure = make(chan error, 1)
-	p.publisher = newPublisher(r, node, p.store)
+	p.publisher = newPublisher(r, p.store)
 	p.checkpointer = newCheckpointer(p)
 	roster := r.roster.Load()
 	var err error
@@ -117,6 +117,10 @@ func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeli
 	p.certifier, err = certifier.Start(certifier.Config{
 		ClusterID: roster.ClusterID, Self: r.config.Index, Key: r.keys.Signing, SignerSet: p.chain.GetSigners(), RecordPath: r.paths.Signed,
 		Send: r.network.Send, FindNextHop: r.network.FindNextHop, OnCertificate: p.publisher.addCertificate, OnFailure: p.fail, Logger: r.logger,
+		OnQuorum: func(timestamp int64) {
+			r.quorumTimestamp.Store(timestamp)
+			node.ReportCertified(timestamp)
+		},
 	})
 	return p, err
 }
@@ -236,9 +240,6 @@ func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
 	}
 	r.metrics.executionSeconds.Observe(time.Since(start).Seconds())
 	p.checkpointer.addReplayTime(max(block.checkTime, time.Since(start))) // A replay overlaps the two.
-	if len(block.writes) > 0 {
-		p.node.ReportExecutionTime(len(block.Payload), block.checkTime+time.Since(start))
-	}
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.pool.addDeferred(time.Now(), effects.Deferred)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
@@ -8,9 +9,9 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/consensus"
-	"github.com/proofjoin/proofjoin/internal/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/write"
 )
 
 const (
@@ -18,38 +19,90 @@ const (
 	maxBlockWriteCount = 1 << 14
 	// maxBlockWriteBytes leaves room for the nonce roots and the lengths.
 	maxBlockWriteBytes = consensus.MaxPayloadBytes - state.MaxBlockNonceRootCount*trie.HashBytes - (maxBlockWriteCount+3)*binary.MaxVarintLen32
-	// The pool holds at most four blocks, and drops what is forwarded beyond that.
-	maxPoolWriteCount = 4 * maxBlockWriteCount
+	// The pool refuses what is forwarded beyond these sizes.
+	maxPoolWriteCount = 8 * maxBlockWriteCount
 	maxPoolBytes      = 4 * maxBlockWriteBytes
-	// maxPoolDelay is how long a write may wait for a block. Its request is about to end by then, and
-	// forwards it again if it has not.
-	maxPoolDelay = 1500 * time.Millisecond
-	// duplicateWindow is how long after its proposal a write is ignored if it is forwarded again.
-	duplicateWindow = 2500 * time.Millisecond
+	// burstDelay is how long a write may wait for a block. It absorbs the backlog of an election or a pause.
+	burstDelay = 1500 * time.Millisecond
+	// overloadDelay replaces burstDelay until no write has been refused for overloadTimeout. A longer
+	// queue would add latency and no throughput.
+	overloadDelay   = 200 * time.Millisecond
+	overloadTimeout = time.Second
+	// maxClockStep is the most that the time between two blocks adds to a write's wait, so that a stall
+	// is not taken for an overload.
+	maxClockStep = consensus.MaxBlockInterval
+	// roundBytes is what each account may put in a full block before any account puts in more.
+	roundBytes = 8 << 10
+	// duplicateWindow is how long after its proposal a write is ignored if it is forwarded again. It
+	// covers the retries of a call.
+	duplicateWindow = 10 * time.Second
 )
 
-// pool holds what the leader will propose, in order of arrival. Losing its content is harmless,
-// because the forwarding replicas resend it; so is a duplicate, which only wastes work.
+// pool holds what the leader will propose. It is the only queue of the write path, and so the only place
+// that decides which writes an overloaded cluster refuses: see journal/write-backpressure.md.
+//
+// Losing its content is harmless, because the replicas forward it again to the next leader; so is a
+// duplicate, which only wastes work.
 type pool struct {
 	seed maphash.Seed
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	poolContent
+}
+
+// poolContent is the part of a pool that belongs to one term.
+type poolContent struct {
+	// writes is in order of arrival. It may hold one write several times, for different requests.
 	writes    []pooledWrite
 	byteCount int
+	// hasDeferred means that writes holds one that did not fit the work limit of a block.
+	hasDeferred bool
 	// A client takes the timestamp of the block that holds its nonce as a bound on the time at which
 	// it sent that nonce. The leader reads its clock before it takes a block, and may be paused in
 	// between. So a root stays in nonceRoots for one call of takeBlock, and the next call takes it
 	// from heldNonceRoots, under a timestamp that was read after its arrival.
 	nonceRoots, heldNonceRoots []trie.Hash
-	// known holds the hashes of writes, and of those in proposals.
-	known     map[uint64]struct{}
+	// proposed holds the hashes of the writes in proposals.
+	proposed  map[uint64]struct{}
 	proposals []proposal // oldest first
+	// clock is the value of readClock at lastTake, the time of the last takeBlock.
+	clock    time.Duration
+	lastTake time.Time
+	// overloadEnd is the value of readClock until which overloadDelay applies.
+	overloadEnd time.Duration
 }
 
 type pooledWrite struct {
-	data    []byte
-	hash    uint64
-	arrival time.Time
+	data              []byte
+	hash, accountHash uint64
+	request           *pooledRequest
+	index             int
+	// arrivalClock is the value of readClock at arrival.
+	arrival      time.Time
+	arrivalClock time.Duration
+	// round is the account's bytes in the pool up to the end of this write, divided by roundBytes.
+	round int
+}
+
+// pooledRequest is shared by the writes that entered the pool together.
+type pooledRequest struct {
+	origin
+	// isDeferred means that the writes come from a block, and have no origin.
+	isDeferred bool
+	// isStarted means that a block has taken one of the writes.
+	isStarted bool
+}
+
+// origin identifies a forwarded request.
+type origin struct {
+	replica   uint32
+	requestID uint64
+}
+
+// refusedWrite is the write at index in the request of origin.
+type refusedWrite struct {
+	origin
+	index int
 }
 
 type proposal struct {
@@ -57,89 +110,156 @@ type proposal struct {
 	hashes []uint64
 }
 
-func newPool() *pool { return &pool{seed: maphash.MakeSeed(), known: make(map[uint64]struct{})} }
+func newPool() *pool {
+	p := &pool{seed: maphash.MakeSeed()}
+	p.clear()
+	return p
+}
 
 func (p *pool) clear() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.writes, p.byteCount, p.nonceRoots, p.proposals, p.known = nil, 0, nil, nil, make(map[uint64]struct{})
-	p.heldNonceRoots = nil
+	p.poolContent = poolContent{proposed: make(map[uint64]struct{})}
 }
 
-// add appends content, without duplicates and as far as it fits.
-func (p *pool) add(now time.Time, content *state.Block) {
+// readClock returns the time that the leader has spent proposing blocks.
+func (p *pool) readClock(now time.Time) time.Duration {
+	return p.clock + min(now.Sub(p.lastTake), maxClockStep)
+}
+
+func (p *pool) newWrite(now time.Time, request *pooledRequest, index int, data []byte) pooledWrite {
+	return pooledWrite{
+		data: data, hash: maphash.Bytes(p.seed, data), accountHash: maphash.Bytes(p.seed, write.PeekAccount(data)),
+		request: request, index: index, arrival: now, arrivalClock: p.readClock(now),
+	}
+}
+
+// add appends the content of a request, and returns the writes that do not fit.
+func (p *pool) add(now time.Time, from origin, content *state.Block) (refused []refusedWrite) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.nonceRoots = append(p.nonceRoots, content.NonceRoots[:min(len(content.NonceRoots), state.MaxBlockNonceRootCount-len(p.nonceRoots))]...)
-	for _, data := range content.Writes {
-		if len(p.writes) >= maxPoolWriteCount || p.byteCount+len(data) > maxPoolBytes {
-			return
-		}
-		hash := maphash.Bytes(p.seed, data)
-		if _, isKnown := p.known[hash]; !isKnown {
-			p.known[hash] = struct{}{}
-			p.writes, p.byteCount = append(p.writes, pooledWrite{data, hash, now}), p.byteCount+len(data)
+	request := &pooledRequest{origin: from}
+	for index, data := range content.Writes {
+		added := p.newWrite(now, request, index, data)
+		switch {
+		case p.isProposed(&added):
+		case len(p.writes) >= maxPoolWriteCount || p.byteCount+len(data) > maxPoolBytes:
+			refused = append(refused, refusedWrite{from, index})
+		default:
+			p.writes, p.byteCount = append(p.writes, added), p.byteCount+len(data)
 		}
 	}
+	return refused
 }
 
 // addDeferred puts first the writes that did not fit the work limit of their block.
 func (p *pool) addDeferred(now time.Time, writes [][]byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	deferred := make([]pooledWrite, len(writes))
+	deferred, request := make([]pooledWrite, len(writes)), &pooledRequest{isDeferred: true}
 	for index, data := range writes {
-		deferred[index], p.byteCount = pooledWrite{data, maphash.Bytes(p.seed, data), now}, p.byteCount+len(data)
+		deferred[index], p.byteCount = p.newWrite(now, request, index, data), p.byteCount+len(data)
+		delete(p.proposed, deferred[index].hash)
 	}
-	p.writes = slices.Concat(deferred, p.writes)
+	p.writes, p.hasDeferred = slices.Concat(deferred, p.writes), true
 }
 
-// takeBlock removes and returns the content of the next block. Only a single write exceeds targetBytes.
-func (p *pool) takeBlock(now time.Time, targetBytes int) *state.Block {
+func (p *pool) isProposed(pooled *pooledWrite) bool {
+	_, isProposed := p.proposed[pooled.hash]
+	return isProposed
+}
+
+// takeBlock removes and returns the content of the next block, which exceeds targetBytes by at most one
+// write, and the writes that have waited too long for one.
+func (p *pool) takeBlock(now time.Time, targetBytes int) (*state.Block, []refusedWrite) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.clock, p.lastTake = p.readClock(now), now
 	for ; len(p.proposals) > 0 && now.Sub(p.proposals[0].time) > duplicateWindow; p.proposals = p.proposals[1:] {
 		for _, hash := range p.proposals[0].hashes {
-			delete(p.known, hash)
+			delete(p.proposed, hash)
 		}
 	}
+	// The request of such a write has ended, and a retry brings another copy.
+	p.removeWrites(func(pooled *pooledWrite) bool { return now.Sub(pooled.arrival) > submitTimeout })
+
+	block := &state.Block{NonceRoots: p.heldNonceRoots}
+	p.heldNonceRoots, p.nonceRoots = p.nonceRoots, nil
 	var hashes []uint64
-	block, blockBytes, removedCount := &state.Block{NonceRoots: p.heldNonceRoots}, 0, 0
-	for _, next := range p.writes {
-		if len(hashes) == maxBlockWriteCount || blockBytes > 0 && blockBytes+len(next.data) > min(targetBytes, maxBlockWriteBytes) {
+	blockBytes := 0
+	for _, next := range p.orderWrites(targetBytes) {
+		if len(hashes) == maxBlockWriteCount || blockBytes >= targetBytes || blockBytes+len(next.data) > maxBlockWriteBytes {
 			break
 		}
-		if now.Sub(next.arrival) > maxPoolDelay {
-			delete(p.known, next.hash)
-		} else {
+		if !p.isProposed(next) {
+			p.proposed[next.hash], next.request.isStarted = struct{}{}, true
 			block.Writes, hashes, blockBytes = append(block.Writes, next.data), append(hashes, next.hash), blockBytes+len(next.data)
 		}
-		p.byteCount, removedCount = p.byteCount-len(next.data), removedCount+1
 	}
-	p.writes, p.heldNonceRoots, p.nonceRoots = slices.Delete(p.writes, 0, removedCount), p.nonceRoots, nil
 	p.proposals = append(p.proposals, proposal{now, hashes})
-	return block
+	p.removeWrites(p.isProposed)
+	return block, p.refuseLateWrites()
 }
 
-// receiveForwarded handles relay.ChannelWrites.
-func (r *Replica) receiveForwarded(message relay.Message) {
-	if !r.isLeader(r.leadership.Load().Status) {
-		return
+// orderWrites returns the writes in order of arrival if one block can take them all. Otherwise it orders
+// them by round, so that one account cannot delay the others, and still gets all the capacity that they leave.
+func (p *pool) orderWrites(targetBytes int) []*pooledWrite {
+	ordered := make([]*pooledWrite, len(p.writes))
+	for index := range p.writes {
+		ordered[index] = &p.writes[index]
 	}
-	content, err := state.ParseBlock(message.Payload)
-	if err != nil {
-		r.logger.Warn("ignored malformed forwarded writes", "peer", message.From, "error", err)
-		return
+	if p.byteCount <= targetBytes && len(p.writes) <= maxBlockWriteCount && !p.hasDeferred {
+		return ordered
 	}
-	r.pool.add(time.Now(), content)
+	p.hasDeferred = false
+	accountBytes := make(map[uint64]int, len(p.writes))
+	for _, pooled := range ordered {
+		accountBytes[pooled.accountHash] += len(pooled.data)
+		pooled.round = accountBytes[pooled.accountHash] / roundBytes
+	}
+	slices.SortStableFunc(ordered, func(first, second *pooledWrite) int { return cmp.Compare(first.round, second.round) })
+	return ordered
 }
 
-// buildPayload returns the payload of the next block, or nil if it is empty.
-func (r *Replica) buildPayload(targetBytes int) []byte {
-	block := r.pool.takeBlock(time.Now(), targetBytes)
-	r.faults.alterBlock(block)
-	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 {
-		return nil
+// refuseLateWrites declares an overload only for a write of the first round. The later rounds hold the
+// backlog of single accounts, such as the window of an import, which delays no other account.
+func (p *pool) refuseLateWrites() (refused []refusedWrite) {
+	p.removeWrites(func(pooled *pooledWrite) bool {
+		maxDelay := burstDelay
+		// A request that is in a block in part is finished, so that its client need not send it again.
+		if p.clock < p.overloadEnd && (pooled.round > 0 || !pooled.request.isStarted) {
+			maxDelay = overloadDelay
+		}
+		if pooled.request.isDeferred || p.clock-pooled.arrivalClock <= maxDelay {
+			return false
+		}
+		if pooled.round == 0 {
+			p.overloadEnd = p.clock + overloadTimeout
+		}
+		refused = append(refused, refusedWrite{pooled.request.origin, pooled.index})
+		return true
+	})
+	return refused
+}
+
+// isOverloaded reports whether the writes of all accounts together exceed the capacity.
+func (p *pool) isOverloaded() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.clock < p.overloadEnd
+}
+
+// removeWrites calls isRemoved for each write, in order.
+func (p *pool) removeWrites(isRemoved func(*pooledWrite) bool) {
+	kept := p.writes[:0]
+	for index := range p.writes {
+		if pooled := &p.writes[index]; isRemoved(pooled) {
+			p.byteCount -= len(pooled.data)
+		} else {
+			kept = append(kept, *pooled)
+		}
 	}
-	return block.Append(nil)
+	clear(p.writes[len(kept):])
+	p.writes = kept
 }

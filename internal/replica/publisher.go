@@ -8,7 +8,6 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/consensus"
 	"github.com/proofjoin/proofjoin/internal/storage"
 )
 
@@ -20,7 +19,6 @@ const maxCertificateDelay = 4 * time.Second
 // replica has caught up.
 type publisher struct {
 	replica *Replica
-	node    *consensus.Node
 	store   *storage.Store
 	// lastCertificate holds the newest certificate that has not been received, for finishEpoch.
 	lastCertificate chan *certificate.Certificate
@@ -35,8 +33,8 @@ type publisher struct {
 	minHeight uint64
 }
 
-func newPublisher(replica *Replica, node *consensus.Node, store *storage.Store) *publisher {
-	return &publisher{replica: replica, node: node, store: store, lastCertificate: make(chan *certificate.Certificate, 1)}
+func newPublisher(replica *Replica, store *storage.Store) *publisher {
+	return &publisher{replica: replica, store: store, lastCertificate: make(chan *certificate.Certificate, 1)}
 }
 
 // enable allows the roots from committedHeight on to be served. Only the first call has an effect.
@@ -70,7 +68,6 @@ func (p *publisher) getOldestLocked() *Root {
 
 // addCertificate receives a verified certificate of an executed header, from one goroutine.
 func (p *publisher) addCertificate(verified *certificate.Certificate) {
-	p.node.ReportCertified(verified.Header.Timestamp)
 	select {
 	case <-p.lastCertificate:
 	default:

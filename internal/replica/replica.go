@@ -62,12 +62,15 @@ type Replica struct {
 	metrics   *metrics
 	faults    *faultInjector
 
-	roster  atomic.Pointer[membership.Roster]
-	network *relay.Network
-	window  *window
-	intake  *intake
-	pool    *pool
-	nonces  nonceBatcher
+	roster    atomic.Pointer[membership.Roster]
+	network   *relay.Network
+	window    *window
+	intake    *intake
+	pool      *pool
+	nonces    nonceBatcher
+	forwarded forwardedRequests
+	// quorumTimestamp is that of the newest certificate, which may be ahead of this replica's execution.
+	quorumTimestamp atomic.Int64
 
 	// peersMutex orders the updates of the network's peers, and guards settledChangeCount. That is the
 	// number of membership changes whose removed members may no longer connect.
@@ -106,7 +109,7 @@ func New(options Options) (*Replica, error) {
 		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings, memory: memory,
 		logger: options.Logger, faults: newFaultInjector(options.Directory), pool: newPool(),
 		window: newWindow(time.Duration(settings.SnapshotRetention), memory.windowBytes),
-		intake: newIntake(roster.ClusterID),
+		intake: newIntake(roster.ClusterID), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}
 	r.roster.Store(roster)
 	r.settledChangeCount = max(len(roster.Changes)-1, 0)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/trie"
 	"github.com/proofjoin/proofjoin/internal/write"
@@ -14,65 +13,80 @@ import (
 
 const (
 	submitTimeout = api.WriteWaitSeconds * time.Second
-	// resendInterval is the time after which content is forwarded again to the same leader.
-	resendInterval = time.Second
+	// leaderTimeout is how long a request waits for a leader, so that the client of a replica that is cut
+	// off tries another.
+	leaderTimeout = time.Second
+	// maxSubmitLag is how far the newest root may be behind the quorum's while a request waits for a result.
+	maxSubmitLag = 1500 * time.Millisecond
 	// nonceInterval is how long a batch of nonces stays open. It limits a replica to one nonce root
 	// for each block, whatever its clients send.
 	nonceInterval = 100 * time.Millisecond
 )
 
-// forwardUntilIncluded forwards content to the leader until nothing of it is missing from the newest
-// root or submitTimeout has passed, and returns that root. Forwarding is unreliable and a leader
-// may fail, so it is repeated after each leader change and each resendInterval.
-//
-// isIncluded is called for each new window, and may remove the included parts from content.
-// A replica without a leader for a resendInterval refuses, so that the client tries another.
-func (r *Replica) forwardUntilIncluded(content *state.Block, isIncluded func(*windowState) (bool, error)) (*Root, error) {
-	deadline := time.Now().Add(submitTimeout)
-	resendTicker := time.NewTicker(resendInterval)
-	defer resendTicker.Stop()
+// submission is the content of a request on its way into a block.
+type submission interface {
+	// isFinished is called for each new window, which has a root.
+	isFinished(*windowState) (bool, error)
+	// getContent returns what still has to be put in a block.
+	getContent() *state.Block
+	// markRefused receives indexes of the writes that getContent returned last.
+	markRefused(indexes []int)
+}
+
+// forwardUntilFinished forwards submitted once to each leader, until it is finished or submitTimeout has
+// passed, and returns the newest root. A message that is lost without a leader change is left to the
+// client's hedge: a resend here would add to the load exactly when the cluster is slow.
+func (r *Replica) forwardUntilFinished(submitted submission) (*Root, error) {
+	start := time.Now()
+	ticker := time.NewTicker(leaderTimeout)
+	defer ticker.Stop()
 	var forwardedUnder *leadership
-	for isResendDue := false; ; {
+	request := &forwardedRequest{}
+	defer func() { r.forwarded.close(request) }()
+	for {
 		current, leader := r.window.current.Load(), r.leadership.Load()
-		if current.getNewest() == nil {
+		newest := current.getNewest()
+		if newest == nil {
 			return nil, r.refuseAsUnavailable()
 		}
-		isDone, err := isIncluded(current)
-		if err != nil || isDone || !time.Now().Before(deadline) {
-			return current.getNewest(), err
+		if isFinished, err := submitted.isFinished(current); err != nil || isFinished || time.Since(start) >= submitTimeout {
+			return newest, err
 		}
-		if isResendDue && !leader.HasLeader {
+		if !leader.HasLeader && time.Since(start) >= leaderTimeout {
 			return nil, api.Refusef(api.Unavailable, "replica %d knows no leader", r.config.Index)
 		}
-		if leader.HasLeader && (isResendDue || leader != forwardedUnder) {
-			r.network.Send(relay.Message{To: leader.Leader, Channel: relay.ChannelWrites, Bulk: true, Payload: content.Append(nil)})
-			forwardedUnder = leader
+		if leader.HasLeader && leader != forwardedUnder {
+			r.forwarded.close(request)
+			request, forwardedUnder = r.forwarded.open(), leader
+			r.forwardRequest(leader.Leader, request, submitted.getContent())
 		}
-		isResendDue = false
+		// The content has been forwarded, so a client that knows no other replica gets its result from a retry.
+		if lag := time.UnixMicro(r.quorumTimestamp.Load()).Sub(newest.Header.Time()); lag > maxSubmitLag {
+			return nil, api.Refusef(api.Lagging, "replica %d is %s behind the newest certificate, expected at most %s", r.config.Index, lag.Round(time.Millisecond), maxSubmitLag)
+		}
 		select {
 		case <-current.replaced:
 		case <-leader.replaced:
-		case <-resendTicker.C:
-			isResendDue = true
+		case <-ticker.C:
+		case <-request.hasRefusals:
+			submitted.markRefused(r.forwarded.takeRefusals(request))
 		}
 	}
 }
 
 // SubmitWrites has the encoded writes, which it retains, put in a block. It returns their result keys
-// and the newest root, once that decides every admitted write or api.WriteWaitSeconds have passed.
+// and the newest root, once that decides every write that is not refused or api.WriteWaitSeconds have passed.
 func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, error) {
 	newest := r.GetNewestRoot()
 	if newest == nil {
 		return nil, nil, r.refuseAsUnavailable()
 	}
-	start := time.Now()
 	writes, err := r.intake.hold(encoded)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer r.intake.release(writes)
-	keys, pendingKeys := make([]write.ResultKey, len(writes)), make([]write.ResultKey, 0, len(writes))
-	content := &state.Block{Writes: make([][]byte, 0, len(writes))}
+	keys, submitted := make([]write.ResultKey, len(writes)), &writeSubmission{pending: make([]*pendingWrite, 0, len(writes))}
+	defer func() { r.intake.release(writes, submitted.decidedCount) }()
 	for index, signed := range writes {
 		keys[index] = signed.GetResultKey()
 		isAdmitted, err := r.intake.admit(newest, signed)
@@ -80,23 +94,60 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 			return nil, nil, err
 		}
 		if isAdmitted {
-			pendingKeys, content.Writes = append(pendingKeys, keys[index]), append(content.Writes, signed.Bytes)
+			submitted.pending = append(submitted.pending, &pendingWrite{key: &keys[index], data: signed.Bytes})
 		}
 	}
-	root, err := r.forwardUntilIncluded(content, func(current *windowState) (bool, error) {
-		// The writes execute in order, so most calls need one lookup.
-		for ; len(pendingKeys) > 0; pendingKeys, content.Writes = pendingKeys[1:], content.Writes[1:] {
-			if isDecided, err := current.getNewest().isDecided(&pendingKeys[0]); !isDecided {
-				return false, err
-			}
-		}
-		return true, nil
-	})
-	// A request that needed no new block, such as a retry, says nothing about the rate.
-	if err == nil && root != newest {
-		r.intake.addLatencySample(len(writes)-len(pendingKeys), time.Since(start), r.faults.readClock().Sub(root.Header.Time()))
+	root, err := r.forwardUntilFinished(submitted)
+	if err == nil && submitted.refusedCount > 0 && submitted.refusedCount == len(writes) {
+		err = refuseAsOverloaded()
 	}
 	return keys, root, err
+}
+
+// writeSubmission is the submission of a request's writes.
+type writeSubmission struct {
+	// pending ends with every write that is neither decided nor refused.
+	pending                    []*pendingWrite
+	forwarded                  []*pendingWrite
+	decidedCount, refusedCount int
+}
+
+type pendingWrite struct {
+	key       *write.ResultKey
+	data      []byte
+	isRefused bool
+}
+
+func (s *writeSubmission) isFinished(current *windowState) (bool, error) {
+	// The writes usually execute in order, so most calls need one lookup.
+	for ; len(s.pending) > 0; s.pending = s.pending[1:] {
+		if s.pending[0].isRefused {
+			continue
+		}
+		if isDecided, err := current.getNewest().isDecided(s.pending[0].key); !isDecided {
+			return false, err
+		}
+		s.decidedCount++
+	}
+	return true, nil
+}
+
+func (s *writeSubmission) getContent() *state.Block {
+	s.forwarded = slices.DeleteFunc(slices.Clone(s.pending), func(pending *pendingWrite) bool { return pending.isRefused })
+	content := &state.Block{Writes: make([][]byte, len(s.forwarded))}
+	for index, pending := range s.forwarded {
+		content.Writes[index] = pending.data
+	}
+	return content
+}
+
+func (s *writeSubmission) markRefused(indexes []int) {
+	for _, index := range indexes {
+		if index < len(s.forwarded) && !s.forwarded[index].isRefused {
+			s.forwarded[index].isRefused = true
+			s.refusedCount++
+		}
+	}
 }
 
 // isDecided reports whether the write with key has a result under r, or can no longer get one.
@@ -117,6 +168,8 @@ type nonceBatcher struct {
 // nonceBatch holds at most one nonce for each client connection.
 type nonceBatch struct {
 	nonces [][32]byte
+	// checkedHeight is the newest height that isFinished has searched.
+	checkedHeight uint64
 	// The fields below are valid once done is closed.
 	done       chan struct{}
 	set        *api.NonceSet
@@ -154,27 +207,35 @@ func (r *Replica) ProveNonce(nonce [32]byte) (*api.NonceResponse, error) {
 
 func (r *Replica) submitNonces(batch *nonceBatch) error {
 	batch.set = api.NewNonceSet(batch.nonces)
-	batchRoot := batch.set.Root()
-	var checkedHeight uint64
-	_, err := r.forwardUntilIncluded(&state.Block{NonceRoots: []trie.Hash{batchRoot}}, func(current *windowState) (bool, error) {
-		for _, root := range slices.Backward(current.roots) {
-			if root.Header.Height <= checkedHeight {
-				break
-			}
-			if slices.Contains(root.nonceRoots, batchRoot) {
-				batch.root = root
-				return true, nil
-			}
-		}
-		checkedHeight = current.getNewest().Header.Height
-		return false, nil
-	})
+	_, err := r.forwardUntilFinished(batch)
 	if err != nil {
 		return err
 	}
 	if batch.root == nil {
 		return api.Refusef(api.Unavailable, "no certified block included the nonce within %s", submitTimeout)
 	}
-	batch.blockProof, err = api.NewNonceSet(batch.root.nonceRoots).Prove(batchRoot)
+	batch.blockProof, err = api.NewNonceSet(batch.root.nonceRoots).Prove(batch.set.Root())
 	return err
 }
+
+func (b *nonceBatch) isFinished(current *windowState) (bool, error) {
+	batchRoot := b.set.Root()
+	for _, root := range slices.Backward(current.roots) {
+		if root.Header.Height <= b.checkedHeight {
+			break
+		}
+		if slices.Contains(root.nonceRoots, batchRoot) {
+			b.root = root
+			return true, nil
+		}
+	}
+	b.checkedHeight = current.getNewest().Header.Height
+	return false, nil
+}
+
+func (b *nonceBatch) getContent() *state.Block {
+	return &state.Block{NonceRoots: []trie.Hash{b.set.Root()}}
+}
+
+// markRefused does nothing, because a batch has no writes.
+func (*nonceBatch) markRefused([]int) {}

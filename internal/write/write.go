@@ -126,6 +126,13 @@ func Parse(data []byte) (*Signed, error) {
 	return signed, nil
 }
 
+// PeekAccount returns the account of the write in data without validating the write, or nil if it has none.
+func PeekAccount(data []byte) []byte {
+	reader := codec.NewReader(data)
+	reader.ReadUint8()
+	return reader.ReadPrefixed("account", MaxOwnerBytes)
+}
+
 func readExpiry(reader *codec.Reader, limit int64) int64 {
 	expiry := reader.ReadUint64()
 	if expiry > uint64(limit) {

@@ -269,7 +269,9 @@ func (p *process) flushCertifier() (hasInput bool) {
 		if p.awaitsTransition && p.certified == p.state.header {
 			p.finishEpoch()
 		}
-		p.core.ReportCertified(verified.Header.Timestamp)
+	}
+	if output.QuorumTimestamp != 0 {
+		p.core.ReportCertified(output.QuorumTimestamp)
 	}
 	p.scheduleWake(output.Deadline)
 	return len(output.Certificates) > 0
