@@ -7,25 +7,33 @@ const (
 	// from a proposal to its certificate. Without any queue, a full block spends up
 	// to one interval in each of transfer, signature checks and execution.
 	minQueueDelay = 200 * time.Millisecond
-	pipelineDepth = 2
+	pipelineDepth = 3
 	// The window of each leader starts at initialWindowBytes.
 	initialWindowBytes = 512 << 10
-	minWindowBytes     = 32 << 10
+	minWindowBytes     = 16 << 10
 	maxWindowBytes     = 4 * MaxPayloadBytes
 	// ratePeriod outlasts the pauses of a checkpoint or a garbage collection. A
 	// smaller window does not shorten those, and would leave the replicas idle
-	// between them.
+	// between them. A period also lasts at least two target latencies.
 	ratePeriod = 1500 * time.Millisecond
+	// A probe follows 1/probeDivisor of the bytes that a late block followed.
+	probeDivisor = 3
+	// probePeriod is the usual least time between probes, in target latencies.
+	probePeriod = 12
 )
 
 // pacer limits the payload bytes that are proposed but not certified to a window:
 // the measured rate of certification times the target latency. That rate is the
 // slowest of the network, the disks and a quorum's execution, whatever the
-// offered load. Times are monotonic.
+// offered load.
+//
+// A late certificate does not prove a queue: many voters, slow hops or busy cores
+// delay small blocks too. So the pacer then proposes a probe, a small block behind
+// fewer bytes, which shows how much of the latency a smaller window would remove.
+// Times are monotonic. See journal/write-backpressure.md.
 type pacer struct {
 	windowBytes, uncertifiedBytes int
 	// baseLatency is the time to certify a block when almost nothing is queued.
-	// Without it, slow disks would shrink the window to its minimum for good.
 	baseLatency time.Duration
 	// rate and previousRate are the highest rates, in bytes per second, of the
 	// current and the previous ratePeriod.
@@ -33,32 +41,58 @@ type pacer struct {
 	periodEnd          time.Duration
 	// proposals are uncertified, oldest first.
 	proposals []proposal
+	// queueStart is when proposals[0] became the oldest.
+	queueStart time.Duration
+	// lateLatency and lateBytes are the latency and the queuedBytes of the block
+	// that caused the running probe. lateLatency is 0 if there is none.
+	lateLatency time.Duration
+	lateBytes   int
+	// isDraining means that the probe has not been proposed yet.
+	isDraining bool
+	lastProbe  time.Duration
 }
 
 type proposal struct {
 	timestamp int64
 	time      time.Duration
+	// queueStart is when the oldest of its queuedBytes reached the head of the queue.
+	queueStart time.Duration
 	// queuedBytes is the payload's size plus that of the uncertified ones before it.
 	payloadBytes, queuedBytes int
+	isProbe                   bool
 }
 
 // getTargetLatency allows for the variation of a long base latency.
 func (p *pacer) getTargetLatency(interval time.Duration) time.Duration {
-	return p.baseLatency + minQueueDelay + max(pipelineDepth*interval, p.baseLatency*3/4)
+	return p.baseLatency + minQueueDelay + max(pipelineDepth*interval, p.baseLatency/2)
 }
 
 // getTargetBytes returns the size of the next payload, which is not positive if
 // there must be none. It spreads the window over several blocks, so that their
 // transfer, signature checks and execution overlap.
-func (p *pacer) getTargetBytes(interval time.Duration) int {
-	share := 1.5 * float64(interval) / float64(p.getTargetLatency(interval))
+func (p *pacer) getTargetBytes(now, interval time.Duration) int {
+	target := p.getTargetLatency(interval)
+	switch {
+	case len(p.proposals) > 0 && now-p.proposals[0].time > target*3/2:
+		// The window is too large if execution has just become slower.
+		return 0
+	case p.isDraining && p.uncertifiedBytes > p.lateBytes/probeDivisor:
+		return 0
+	case p.isDraining:
+		return minWindowBytes / 4
+	}
+	share := 1.5 * float64(interval) / float64(target)
 	return min(int(share*float64(p.windowBytes)), p.windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
 }
 
 func (p *pacer) addProposal(now Time, payloadBytes int) {
-	if payloadBytes > 0 || len(p.proposals) == 0 {
-		p.uncertifiedBytes += payloadBytes
-		p.proposals = append(p.proposals, proposal{now.Wall, now.Monotonic, payloadBytes, p.uncertifiedBytes})
+	isProbe := p.isDraining && p.uncertifiedBytes <= p.lateBytes/probeDivisor
+	if len(p.proposals) == 0 {
+		p.queueStart = now.Monotonic
+	}
+	if payloadBytes > 0 || len(p.proposals) == 0 || isProbe {
+		p.uncertifiedBytes, p.isDraining = p.uncertifiedBytes+payloadBytes, p.isDraining && !isProbe
+		p.proposals = append(p.proposals, proposal{now.Wall, now.Monotonic, p.queueStart, payloadBytes, p.uncertifiedBytes, isProbe})
 	}
 }
 
@@ -71,20 +105,37 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 	for len(p.proposals) > 0 && p.proposals[0].timestamp <= timestamp {
 		newest, p.proposals = p.proposals[0], p.proposals[1:]
 		p.uncertifiedBytes -= newest.payloadBytes
+		if newest.isProbe {
+			p.finishProbe(now, newest)
+		}
 	}
 	latency := max(now-newest.time, TickInterval)
-	isLight := newest.queuedBytes <= 2*minWindowBytes
-	// The base is an average, because one fast certificate would make all others look like a queue.
+	isLight := newest.queuedBytes <= minWindowBytes
+	// The base is an average, because one fast certificate would make all others look late.
 	if isLight || latency < p.baseLatency {
 		p.baseLatency += (latency - p.baseLatency) / 4
 	}
-	if now >= p.periodEnd {
-		p.periodEnd, p.previousRate, p.rate = now+ratePeriod, p.rate, 0
-	}
-	p.rate = max(p.rate, float64(newest.queuedBytes)/latency.Seconds())
-	// A prompt certificate gives only a lower bound of the rate.
 	target := p.getTargetLatency(interval)
-	if estimate := int(max(p.rate, p.previousRate) * target.Seconds()); estimate > p.windowBytes || (latency > target && !isLight) {
-		p.windowBytes = min(max((p.windowBytes+estimate)/2, minWindowBytes), maxWindowBytes)
+	if now >= p.periodEnd {
+		p.periodEnd, p.previousRate, p.rate = now+max(ratePeriod, 2*target), p.rate, 0
 	}
+	p.rate = max(p.rate, float64(newest.queuedBytes)/max(now-newest.queueStart, TickInterval).Seconds())
+	p.queueStart = now
+	isLate := latency > target && !isLight
+	// A probe can leave the replicas idle, so a steady overload, which is always a little late, gets few.
+	sinceProbe := now - p.lastProbe
+	if isLate && p.lateLatency == 0 && (sinceProbe > probePeriod*target || latency > 2*target && sinceProbe > latency) {
+		p.lateLatency, p.isDraining, p.lateBytes = latency, true, newest.queuedBytes
+	}
+	// A prompt certificate gives only a lower bound of the rate.
+	if estimate := int(max(p.rate, p.previousRate) * target.Seconds()); estimate > p.windowBytes || isLate && p.lateLatency == 0 {
+		p.windowBytes = min(max(estimate, minWindowBytes), maxWindowBytes)
+	}
+}
+
+// finishProbe extrapolates the latencies of the late block and of probe to an empty queue.
+func (p *pacer) finishProbe(now time.Duration, probe proposal) {
+	share, latency := min(float64(probe.queuedBytes)/float64(p.lateBytes), 0.5), min(now-probe.time, p.lateLatency)
+	base := max(time.Duration((float64(latency)-share*float64(p.lateLatency))/(1-share)), 0)
+	p.baseLatency, p.lastProbe, p.lateLatency = max(base, (base+p.baseLatency)/2), now, 0
 }

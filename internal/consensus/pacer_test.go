@@ -30,7 +30,7 @@ func runPacer(offered, capacity float64, drawDelay func() time.Duration) (rate f
 			continue
 		}
 		waiting = min(waiting+int(offered*interval.Seconds()), int(offered))
-		if size := min(waiting, p.getTargetBytes(interval)); size > 0 {
+		if size := min(waiting, p.getTargetBytes(now, interval)); size > 0 {
 			execution := time.Duration(float64(size) / capacity * float64(time.Second))
 			waiting, busyUntil = waiting-size, max(busyUntil, now)+execution
 			p.addProposal(Time{Monotonic: now, Wall: now.Microseconds()}, size)
@@ -51,14 +51,30 @@ func TestPacerKeepsAnOverloadedClusterBusyAndPrompt(t *testing.T) {
 
 func TestPacerDoesNotMistakeSlowCertificatesForOverload(t *testing.T) {
 	const offered = 1e6
-	random, count := rand.New(rand.NewPCG(1, 1)), 0
-	rate, _ := runPacer(offered, 2*offered, func() time.Duration {
-		if count++; count < 10 {
-			return TickInterval // The cluster is idle at first.
+	for seed := range uint64(20) {
+		random, count := rand.New(rand.NewPCG(seed, 1)), 0
+		rate, _ := runPacer(offered, 2*offered, func() time.Duration {
+			if count++; count < 10 {
+				return TickInterval // The cluster is idle at first.
+			}
+			return 500*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))
+		})
+		if rate < 0.95*offered {
+			t.Errorf("seed %d has the rate %.0f, expected 95%% of %.0f", seed, rate, offered)
 		}
-		return 500*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))
-	})
-	if rate < 0.95*offered {
-		t.Errorf("rate is %.0f, expected 95%% of %.0f", rate, offered)
+	}
+}
+
+func TestPacerStopsWhileACertificateIsOverdue(t *testing.T) {
+	const interval, smallBytes = 100 * time.Millisecond, 1000
+	p, proposedCount := pacer{windowBytes: maxWindowBytes}, 0
+	for now := interval; now < 10*time.Second; now += interval {
+		if p.getTargetBytes(now, interval) > 0 {
+			p.addProposal(Time{Monotonic: now, Wall: now.Microseconds()}, smallBytes)
+			proposedCount++
+		}
+	}
+	if proposedCount < 4 || proposedCount > 10 {
+		t.Errorf("%d payloads were proposed without a certificate, expected 4 to 10", proposedCount)
 	}
 }

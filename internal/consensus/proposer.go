@@ -80,7 +80,7 @@ func (c *Core) tickLeader() {
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
-	if targetBytes := p.pacer.getTargetBytes(interval); targetBytes > 0 {
+	if targetBytes := p.pacer.getTargetBytes(c.now.Monotonic, interval); targetBytes > 0 {
 		block.payload = c.config.BuildPayload(targetBytes)
 	}
 	if len(block.payload) > MaxPayloadBytes {

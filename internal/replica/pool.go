@@ -181,8 +181,7 @@ func (p *pool) takeBlock(now time.Time, targetBytes int) (*state.Block, []refuse
 			delete(p.proposed, hash)
 		}
 	}
-	// The request of such a write has ended, and a retry brings another copy.
-	p.removeWrites(func(pooled *pooledWrite) bool { return now.Sub(pooled.arrival) > submitTimeout })
+	p.dropAbandonedWrites(now)
 
 	block := &state.Block{NonceRoots: p.heldNonceRoots}
 	p.heldNonceRoots, p.nonceRoots = p.nonceRoots, nil
@@ -200,6 +199,18 @@ func (p *pool) takeBlock(now time.Time, targetBytes int) (*state.Block, []refuse
 	p.proposals = append(p.proposals, proposal{now, hashes})
 	p.removeWrites(p.isProposed)
 	return block, p.refuseLateWrites()
+}
+
+// dropAbandonedWrites removes the writes whose requests have ended. A retry brings another copy.
+func (p *pool) dropAbandonedWrites(now time.Time) {
+	p.removeWrites(func(pooled *pooledWrite) bool {
+		isAbandoned := now.Sub(pooled.arrival) > submitTimeout
+		// While blocks are rare, readClock is too slow to reach burstDelay.
+		if isAbandoned && pooled.round == 0 && p.clock-pooled.arrivalClock > 2*maxClockStep {
+			p.overloadEnd = p.clock + overloadTimeout
+		}
+		return isAbandoned
+	})
 }
 
 // orderWrites returns the writes in order of arrival if one block can take them all. Otherwise it orders

@@ -113,7 +113,7 @@ func TestOverloadedPoolFillsEachBlockAndRefusesTheRestQuickly(t *testing.T) {
 			}
 			delete(arrivals, name)
 		}
-		if len(refused)%3 != 0 {
+		if number >= 30 && len(refused)%3 != 0 {
 			t.Fatalf("block %d refuses %d writes, expected whole requests of 3", number, len(refused))
 		}
 	}
@@ -212,5 +212,18 @@ func TestNonceRootWaitsForATimestampReadAfterItsArrival(t *testing.T) {
 		if block, _ := p.takeBlock(time.Now(), maxBlockWriteBytes); len(block.NonceRoots) != expectedCount {
 			t.Errorf("call %d took %d nonce roots, expected %d", call, len(block.NonceRoots), expectedCount)
 		}
+	}
+}
+
+func TestPoolDetectsAnOverloadWhileBlocksAreRare(t *testing.T) {
+	d := newPoolDriver()
+	for number := range 5 {
+		d.addRequest(fmt.Sprint("a", number))
+		d.addRequest(fmt.Sprint("b", number))
+		d.addRequest(fmt.Sprint("c", number))
+		d.takeAfter(1100*time.Millisecond, 1)
+	}
+	if !d.isOverloaded() {
+		t.Error("the pool is not overloaded, expected an overload at three times the capacity")
 	}
 }

@@ -76,7 +76,7 @@ func (f *fixture) findLeader() int {
 
 func TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers(t *testing.T) {
 	t.Parallel()
-	const capacity, offeredCount = 200, 3000
+	const capacity, offeredCount = 400, 7200
 	f := startFixture(t, cluster.InitOptions{})
 	keys := f.createAccounts(500)
 	for _, process := range f.Replicas {
@@ -84,7 +84,9 @@ func TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers(t *testing.T) {
 	}
 	// With one attempt, each write that is executed must be acknowledged by the request that forwarded it.
 	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{MaxAttempts: 1})
-	f.offerWrites(client, keys, capacity, 3*capacity)
+	// The first seconds fill the window that suited the earlier, much higher capacity.
+	f.offerWrites(client, keys, offeredCount/2, 3*capacity)
+	f.waitUntilExecuted(0)
 	executedBefore := f.fetchCounter(0, "writes_executed_total")
 	overload := f.offerWrites(client, keys, offeredCount, 3*capacity)
 	f.waitUntilExecuted(0)
