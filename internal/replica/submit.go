@@ -77,8 +77,7 @@ func (r *Replica) forwardUntilFinished(submitted submission) (*Root, error) {
 // SubmitWrites has the encoded writes, which it retains, put in a block. It returns their result keys
 // and the newest root, once that decides every write that is not refused or api.WriteWaitSeconds have passed.
 func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, error) {
-	newest := r.GetNewestRoot()
-	if newest == nil {
+	if r.GetNewestRoot() == nil {
 		return nil, nil, r.refuseAsUnavailable()
 	}
 	writes, err := r.intake.hold(encoded)
@@ -87,6 +86,10 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 	}
 	keys, submitted := make([]write.ResultKey, len(writes)), &writeSubmission{pending: make([]*pendingWrite, 0, len(writes))}
 	defer func() { r.intake.release(writes, submitted.decidedCount) }()
+	newest := r.GetNewestRoot()
+	if newest == nil {
+		return nil, nil, r.refuseAsUnavailable()
+	}
 	for index, signed := range writes {
 		keys[index] = signed.GetResultKey()
 		isAdmitted, err := r.intake.admit(newest, signed)
