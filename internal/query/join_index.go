@@ -45,6 +45,7 @@ func (p planner) planJoinIndex() {
 				n.donors = append(n.donors, donor)
 			}
 		}
+		n.isIndependent = len(n.donors) == 0 && !n.hasPins()
 	}
 }
 

@@ -13,16 +13,12 @@ import (
 // donor, or the primary tree, which it reads in one batch.
 func (e *Executor) runLookup(n *node, state *nodeState, parents []row) (err error) {
 	e.indexes = e.indexes[:0] // of the unresolved rows
-	for index := range parents {
-		start := len(state.rows)
-		if parent := &parents[index]; parent.parts != nil && n.list == nil {
-			e.addLookupRow(n, state, parent, nil)
-		} else if parent.parts != nil {
-			for _, element := range e.getElements(n, parent) {
-				e.addLookupRow(n, state, parent, element)
-			}
-		}
-		state.spans = append(state.spans, span{start: int32(start), end: int32(len(state.rows))})
+	if n.list != nil {
+		e.addListRows(n, state, parents)
+	} else if !e.needsRows(n) && n.isIndependent {
+		return e.includeKeys(n, parents)
+	} else {
+		e.addSingleRows(n, state, parents)
 	}
 	if len(n.donors) > 0 && len(e.indexes) > 0 {
 		e.copyFromDonors(n, state.rows)
@@ -43,22 +39,99 @@ func (e *Executor) runLookup(n *node, state *nodeState, parents []row) (err erro
 	return nil
 }
 
-func (e *Executor) addLookupRow(n *node, state *nodeState, parent *row, element []byte) {
-	key, hasValue := e.buildKey(n, nil, n.equalities, parent, element)
-	if !hasValue {
-		return
-	}
-	if pin := n.getPin(int(parent.origin)); pin != nil {
-		if body := parent.getPart(pin.Part); len(body) > 0 {
-			pinned := appendRow(&state.rows, key, parent.parts, fromPin)
-			if pinned.bodyPart, pinned.origin = uint8(pin.Part), parent.origin+1; string(body) == schema.AbsentPin {
-				pinned.parts = nil
+func (e *Executor) addListRows(n *node, state *nodeState, parents []row) {
+	for index := range parents {
+		start := len(state.rows)
+		if parent := &parents[index]; parent.parts != nil {
+			for _, element := range e.getElements(n, parent) {
+				if key, hasValue := e.buildKey(n, nil, n.equalities, parent, element); hasValue {
+					e.indexes = append(e.indexes, int32(len(state.rows)))
+					appendRow(&state.rows, key, nil, unresolved)
+				}
 			}
-			return
+		}
+		state.spans = append(state.spans, span{start: int32(start), end: int32(len(state.rows))})
+	}
+}
+
+// addSingleRows adds at most one row for each parent row.
+func (e *Executor) addSingleRows(n *node, state *nodeState, parents []row) {
+	builder := e.newKeyBuilder(n)
+	state.spans = slices.Grow(state.spans, len(parents))[:len(parents)]
+	for index := range parents {
+		parent, start := &parents[index], int32(len(state.rows))
+		key := builder.buildKey(e, parent)
+		if key == nil {
+			state.spans[index] = span{start: start, end: start}
+			continue
+		}
+		state.spans[index] = span{start: start, end: start + 1}
+		added := appendRow(&state.rows, key, nil, unresolved)
+		pin := n.getPin(int(parent.origin))
+		if pin == nil || len(parent.getPart(pin.Part)) == 0 {
+			e.indexes = append(e.indexes, start)
+			continue
+		}
+		if added.bodyPart, added.origin, added.source = uint8(pin.Part), parent.origin+1, fromPin; string(parent.parts[pin.Part]) != schema.AbsentPin {
+			added.parts = parent.parts
 		}
 	}
-	e.indexes = append(e.indexes, int32(len(state.rows)))
-	appendRow(&state.rows, key, nil, unresolved)
+}
+
+// includeKeys is runLookup for a node whose rows nothing reads.
+func (e *Executor) includeKeys(n *node, parents []row) error {
+	builder, keys := e.newKeyBuilder(n), e.keys[:0]
+	for index := range parents {
+		if key := builder.buildKey(e, &parents[index]); key != nil {
+			keys = append(keys, key)
+		}
+	}
+	e.keys = keys
+	return e.reader.Include(n.index.Tree, keys, n.parts)
+}
+
+// keyBuilder builds the primary keys of a lookup without a list. Usually they are constants followed
+// by one field of the parent row, and then the constants are encoded once.
+type keyBuilder struct {
+	node *node
+	// field is nil unless the keys have that form.
+	field  *schema.Field
+	prefix []byte
+}
+
+func (e *Executor) newKeyBuilder(n *node) keyBuilder {
+	last := len(n.equalities) - 1
+	if slices.IndexFunc(n.equalities, func(c *condition) bool { return c.field != nil }) == last {
+		if prefix, hasValue := e.buildKey(n, nil, n.equalities[:last], nil, nil); hasValue {
+			return keyBuilder{n, n.equalities[last].field, prefix}
+		}
+	}
+	return keyBuilder{node: n}
+}
+
+// buildKey returns nil if parent does not exist or an operand has no value.
+func (b *keyBuilder) buildKey(e *Executor, parent *row) []byte {
+	if parent.parts == nil {
+		return nil
+	}
+	if b.field == nil {
+		key, _ := e.buildKey(b.node, nil, b.node.equalities, parent, nil)
+		return key
+	}
+	arena := e.arena
+	if len(b.prefix) > 0 {
+		arena = append(arena, b.prefix...)
+	}
+	if b.field.BodyIndex < 0 {
+		arena = append(arena, b.node.parent.collection.ReadKeyComponent(b.field, parent.key)...)
+	} else if value := b.field.ReadBodyValue(parent.getBody()); value != nil {
+		arena = b.field.Type.AppendComponent(arena, value)
+	} else {
+		return nil
+	}
+	start := len(e.arena)
+	e.arena = arena
+	return arena[start:len(arena):len(arena)]
 }
 
 // copyFromDonors resolves the rows in e.indexes whose document a pin or a secondary index has already
@@ -96,7 +169,7 @@ func (t *keyTable) reset(capacity int) {
 	if t.slots == nil {
 		t.seed = maphash.MakeSeed()
 	}
-	slotCount := 4 << bits.Len(uint(capacity))
+	slotCount := 8 << bits.Len(uint(capacity))
 	t.slots = slices.Grow(t.slots[:0], slotCount)[:slotCount]
 	clear(t.slots)
 }

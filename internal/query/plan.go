@@ -68,6 +68,8 @@ type node struct {
 	parts, filterParts trie.PartMask
 	// donors lists the nodes, up to and including this one, whose rows can replace a lookup.
 	donors []*node
+	// isIndependent means that a lookup has no pins and no donors, and so is no donor either.
+	isIndependent bool
 }
 
 // planner builds a Plan.

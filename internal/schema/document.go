@@ -40,8 +40,11 @@ func (c *Collection) AppendBody(destination []byte, values []Value) []byte {
 // ReadBodyValue returns the value of a field that is not in the primary key from a valid body.
 func (f *Field) ReadBodyValue(body []byte) Value {
 	for offset, remaining := 1, f.BodyIndex; offset < len(body); remaining-- {
-		header, size := uint64(body[offset]), 1
-		if header >= 0x80 {
+		// A branch between headers of 1 and 2 bytes would be mispredicted for half of all texts.
+		hasSecond := uint64(body[offset] >> 7)
+		last := uint64(body[min(offset+int(hasSecond), len(body)-1)])
+		header, size := uint64(body[offset]&0x7f)|last<<7&-hasSecond, 1+int(hasSecond)
+		if last >= 0x80 {
 			header, size = binary.Uvarint(body[offset:])
 		}
 		start := offset + size

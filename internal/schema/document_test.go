@@ -152,3 +152,18 @@ func FuzzSplitAcceptsOneEncoding(f *testing.F) {
 		must(notes.Encode(must(notes.Decode(key, body))))
 	})
 }
+
+func TestStringComponentEscapesAtEveryOffset(t *testing.T) {
+	for length := 1; length < 20; length++ {
+		for offset := range length {
+			for character, escaped := range map[byte]string{0: "\x01\x01", 1: "\x01\x02", 2: "\x02", 0x80: "\x80", 0x81: "\x81"} {
+				text := bytes.Repeat([]byte{'a'}, length)
+				text[offset] = character
+				expected := string(text[:offset]) + escaped + string(text[offset+1:]) + "\x00"
+				if component := schema.String.AppendComponent(nil, text); string(component) != expected {
+					t.Fatalf("the component of %x is %x, expected %x", text, component, expected)
+				}
+			}
+		}
+	}
+}

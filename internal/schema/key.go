@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -22,6 +23,9 @@ func (t Type) AppendComponent(destination []byte, value Value) []byte {
 // AppendStringPrefix appends the bytes with which the component of each string that starts with
 // prefix starts.
 func AppendStringPrefix(destination, prefix []byte) []byte {
+	if !mayNeedEscape(prefix) {
+		return append(destination, prefix...)
+	}
 	start := 0
 	for index, character := range prefix {
 		if character <= stringEscape {
@@ -30,6 +34,24 @@ func AppendStringPrefix(destination, prefix []byte) []byte {
 		}
 	}
 	return append(destination, prefix[start:]...)
+}
+
+// mayNeedEscape tests 4 to 16 bytes at once for one that is at most stringEscape. For another
+// length, it returns true.
+func mayNeedEscape(text []byte) bool {
+	const eachByte = 0x0101010101010101
+	var first, last uint64
+	switch length := len(text); {
+	case length < 4 || length > 16:
+		return true
+	case length <= 8:
+		first = uint64(binary.LittleEndian.Uint32(text))<<32 | uint64(binary.LittleEndian.Uint32(text[length-4:]))
+		last = first
+	default:
+		first, last = binary.LittleEndian.Uint64(text), binary.LittleEndian.Uint64(text[length-8:])
+	}
+	const limits = (stringEscape + 1) * eachByte
+	return ((first-limits)&^first|(last-limits)&^last)&(0x80*eachByte) != 0
 }
 
 // CutComponent splits key after its first component, which is nil if key is truncated.

@@ -170,6 +170,11 @@ func (p *page) prefetch(start, end int) {
 	prefetchLines(uintptr(unsafe.Pointer(p))+uintptr(start), end-start)
 }
 
+// getHashIndex returns the index of a position's hash in a page with item hashes, without a branch.
+func (p *page) getHashIndex(position reference) int {
+	return position.index() + (int(p.count)-1)&-int(position/itemFlag&1)
+}
+
 // getBranch returns a bit of key, or 0 past its end.
 func getBranch(key []byte, bit uint16) byte {
 	if offset := int(bit >> 3); offset < len(key) {

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
+	"unsafe"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
@@ -35,6 +37,29 @@ func (p *page) followKey(key []byte, maxLabelBits int) (position reference, path
 		}
 		position = node.children[getBranch(key, node.bit)]
 	}
+}
+
+// prefetchPath is followKey without a limit, and also returns the length of the item's label, or 0
+// for the root. It queues the hashes beside the path. A word can be read from key's end.
+func (p *page) prefetchPath(key []byte, queue *prefetchQueue) (position reference, path positionSet, labelBits int) {
+	addresses, count, hashes := queue.reserve(), uint(0), uintptr(unsafe.Pointer(p.getNodeHash(0)))
+	// Each step waits for the one before it, so the key's bits are kept in a register.
+	var window uint64
+	windowStart := -64
+	for position = p.root; !position.isItem(); count++ {
+		node := p.getNode(int(position))
+		if labelBits = int(node.bit); labelBits-windowStart >= 64 {
+			offset := min(labelBits>>3, len(key))
+			window, windowStart = binary.BigEndian.Uint64(key[offset:offset+8]), labelBits&^7
+		}
+		left, difference := node.children[0], node.children[0]^node.children[1]
+		path |= position.getSet()
+		position = left ^ difference&reference(int64(window<<((labelBits-windowStart)&63))>>63)
+		addresses[count%maxItemCount] = hashes + uintptr(p.getHashIndex(position^difference))*trie.HashBytes
+	}
+	addresses[count%maxItemCount] = uintptr(unsafe.Pointer(p)) + uintptr(p.getSlot(position.index()).offset)
+	queue.count += int(count) + 1
+	return position, path | position.getSet(), labelBits + int(min(count, 1))
 }
 
 // getItemPath returns the item at index and its ancestors.

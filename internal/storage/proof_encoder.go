@@ -65,7 +65,7 @@ func (e *proofEncoder) appendPage(opened *openedPage, knownBits int) error {
 				return err
 			}
 		case e.kind == trie.Plain && p.hasItemHashes:
-			e.writer.AppendHash(p.getNodeHash(position.index() + int(position/itemFlag&1)*(int(p.count)-1)))
+			e.writer.AppendHash(p.getNodeHash(p.getHashIndex(position)))
 		default:
 			var digest trie.Digest
 			p.readDigest(&digest, e.kind, position, start, end)

@@ -61,16 +61,15 @@ func (s *provenScan) readEntries(leaf *openedPage, items *span, count int) {
 }
 
 // scanChildren scans stepCount children, and lowers stepCount if the scan ends before the last.
-func (s *provenScan) scanChildren(current pageIndex, items *span, stepCount *int) (err error) {
+func (s *provenScan) scanChildren(current pageIndex, items *span, stepCount *int) error {
 	p := s.prover.opened.pages[current].page
-	for step, readAheadEnd := 0, 0; step < *stepCount; step++ {
+	var window leafWindow
+	for step := range *stepCount {
 		index := s.getIndex(items, step)
 		if p.getSlot(index).childHeight > 0 {
 			s.prefetchInnerChild(p, index)
-		} else if step >= readAheadEnd {
-			if readAheadEnd, err = s.readAhead(p, items, step); err != nil {
-				return err
-			}
+		} else if err := s.readAhead(p, items, step, &window); err != nil {
+			return err
 		}
 		child, err := s.prover.opened.openChild(current, index)
 		if err == nil {

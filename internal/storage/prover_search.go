@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"unsafe"
+	"encoding/binary"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
@@ -121,6 +121,7 @@ func (p *Prover) searchBounds(tree string, ranges ...trie.Range) error {
 func (p *Prover) runSearches(results []trie.Entry) error {
 	b := &p.searches
 	defer b.reset()
+	b.keyBytes = binary.BigEndian.AppendUint64(b.keyBytes, 0) // A word can be read from any key's end.
 	for next := 0; next < len(b.queue); {
 		// A round ends with the prefetches that the next one needs.
 		for roundEnd := len(b.queue); next < roundEnd; next++ {
@@ -139,7 +140,14 @@ func (p *Prover) runSearches(results []trie.Entry) error {
 func (p *Prover) advanceDescent(d *descent, results []trie.Entry) {
 	b, opened, index := &p.searches, &p.opened.pages[d.page], int(d.item)
 	current, key := opened.page, b.getKey(d.start)
-	sharedBits := countSharedBits(key, current.getKey(index))
+	var sharedBits int
+	if current.height == 0 {
+		sharedBits = countSharedBits(key, current.getKey(index))
+	} else {
+		// Whole words are the fastest to compare. What follows the key and the id lies beyond the label.
+		length, keyStart := min(int(d.labelBits)>>3, len(key))|7+1, int(b.searches[d.start].keyStart)
+		sharedBits = countSharedBits(b.keyBytes[keyStart:keyStart+length], current.getData(index)[:length])
+	}
 	if labelBits := min(sharedBits, int(b.searches[d.start].maxLabelBits)); labelBits < int(d.labelBits) {
 		// All searches of the run leave the tree at the same node.
 		_, path := current.followKey(key, labelBits)
@@ -162,24 +170,9 @@ func (p *Prover) advanceDescent(d *descent, results []trie.Entry) {
 // whose label they start with.
 func (p *Prover) splitDescent(index pageIndex, start, end int32) {
 	b, current := &p.searches, p.opened.pages[index].page
-	hashes, itemHashOffset := uintptr(unsafe.Pointer(current.getNodeHash(0))), (uintptr(current.count)-1)*trie.HashBytes
-	if !current.hasItemHashes {
-		itemHashOffset = 0
-	}
 	for start < end {
-		key, position, labelBits := b.getKey(start), current.root, 0
-		path, addresses, addressCount := position.getSet(), b.prefetches.reserve(), 0
-		for !position.isItem() {
-			node := current.getNode(int(position))
-			branch := getBranch(key, node.bit)
-			sibling := node.children[branch^1]
-			addresses[addressCount%maxItemCount] = hashes + uintptr(sibling.index())*trie.HashBytes + uintptr(sibling/itemFlag&1)*itemHashOffset
-			position, labelBits, addressCount = node.children[branch], int(node.bit)+1, addressCount+1
-			path |= position.getSet()
-		}
+		position, path, labelBits := current.prefetchPath(b.getKey(start), &b.prefetches)
 		item := position.index()
-		addresses[addressCount%maxItemCount] = uintptr(unsafe.Pointer(current)) + uintptr(current.getSlot(item).offset)
-		b.prefetches.count += addressCount + 1
 		if current.height > 0 {
 			if child := current.getChildren()[item].Load(); child != nil {
 				child.prefetch(-childPointerBytes*min(int(current.getSlot(item).childHeight), 1), searchBytes)

@@ -41,7 +41,8 @@ func (s *scanner) getIndex(items *span, step int) int {
 
 func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value trie.Value) bool) (more bool, err error) {
 	items := p.findSpan(r)
-	for step, readAheadEnd := 0, 0; step < items.end-items.start; step++ {
+	var window leafWindow
+	for step := 0; step < items.end-items.start; step++ {
 		index := s.getIndex(&items, step)
 		if p.height == 0 {
 			if s.expectedCount--; !visit(p.getKey(index), p.getValue(index)) {
@@ -49,8 +50,8 @@ func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value t
 			}
 			continue
 		}
-		if step >= readAheadEnd && s.expectedCount > 0 && p.getSlot(index).childHeight == 0 {
-			if readAheadEnd, err = s.readAhead(p, &items, step); err != nil {
+		if s.expectedCount > 0 && p.getSlot(index).childHeight == 0 {
+			if err = s.readAhead(p, &items, step, &window); err != nil {
 				return false, err
 			}
 		}
@@ -65,9 +66,32 @@ func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value t
 	return true, nil
 }
 
-// readAhead prefetches the adjacent leaf pages that the scan will visit from step on, and returns
-// the step after them.
-func (s *scanner) readAhead(parent *page, items *span, step int) (int, error) {
+// leafLookaheadCount is the number of leaf pages by which prefetches precede a scan. The CPU drops
+// prefetches that arrive faster than memory answers them.
+const leafLookaheadCount = 2
+
+// leafWindow holds the steps up to which a scan has loaded the headers and the bodies of leaf pages.
+type leafWindow struct{ headerEnd, bodyEnd int }
+
+// readAhead prefetches the leaf pages that the scan will visit from step on, which is one of them.
+func (s *scanner) readAhead(parent *page, items *span, step int, window *leafWindow) (err error) {
+	if step >= window.headerEnd {
+		window.bodyEnd = step
+		window.headerEnd, err = s.loadHeaders(parent, items, step)
+	}
+	for ; window.bodyEnd < min(window.headerEnd, step+1+leafLookaheadCount); window.bodyEnd++ {
+		index := s.getIndex(items, window.bodyEnd)
+		if child := parent.getChildren()[index].Load(); child != nil {
+			size := decodeSummary(parent.getValue(index))
+			child.prefetch(0, getDataOffset(int(size.Count), true)+int(min(size.byteCount, maxReadAheadBytes)))
+		}
+	}
+	return err
+}
+
+// loadHeaders brings the adjacent leaf pages that the scan will visit from step on into memory and
+// their headers into the CPU cache, and returns the step after them.
+func (s *scanner) loadHeaders(parent *page, items *span, step int) (int, error) {
 	var buffer [maxChildCount]uint8
 	missing := buffer[:0]
 	for total := (summary{}); step < items.end-items.start && total.Count < uint64(s.expectedCount) && total.byteCount < maxReadAheadBytes; step++ {
@@ -75,13 +99,12 @@ func (s *scanner) readAhead(parent *page, items *span, step int) (int, error) {
 		if parent.getSlot(index).childHeight > 0 {
 			break
 		}
-		size := decodeSummary(parent.getValue(index))
 		if child := parent.getChildren()[index].Load(); child != nil {
-			child.prefetch(0, getDataOffset(int(size.Count), true)+int(min(size.byteCount, maxReadAheadBytes)))
+			child.prefetch(0, 1)
 		} else {
 			missing = append(missing, uint8(index))
 		}
-		total = total.add(size)
+		total = total.add(decodeSummary(parent.getValue(index)))
 	}
 	if len(missing) < 2 || s.tree.snapshot.view != nil {
 		return step, nil

@@ -12,18 +12,35 @@ func GetBit(key []byte, index int) int { return int(key[index>>3]>>(7-index&7)) 
 // FindCritBit returns the index of the first bit in which a and b differ, or -1 if one is a prefix
 // of the other, which two distinct keys of one tree never are.
 func FindCritBit(a, b []byte) int {
-	length, offset := min(len(a), len(b)), 0
-	for ; offset+8 <= length; offset += 8 {
+	length := min(len(a), len(b))
+	if length < 8 {
+		return findShortCritBit(a[:length], b[:length])
+	}
+	// The last word may overlap the one before it.
+	for offset := 0; ; offset = min(offset+8, length-8) {
 		if difference := binary.BigEndian.Uint64(a[offset:]) ^ binary.BigEndian.Uint64(b[offset:]); difference != 0 {
 			return 8*offset + bits.LeadingZeros64(difference)
+		} else if offset == length-8 {
+			return -1
 		}
 	}
-	for ; offset < length; offset++ {
-		if difference := a[offset] ^ b[offset]; difference != 0 {
-			return 8*offset + bits.LeadingZeros8(difference)
+}
+
+// findShortCritBit is FindCritBit for keys that have the same length of less than 8 bytes.
+func findShortCritBit(a, b []byte) int {
+	var difference uint64
+	if last := len(a) - 4; last >= 0 {
+		difference = uint64(binary.BigEndian.Uint32(a)^binary.BigEndian.Uint32(b))<<32 |
+			uint64(binary.BigEndian.Uint32(a[last:])^binary.BigEndian.Uint32(b[last:]))<<((32-8*last)&63)
+	} else {
+		for offset := range a {
+			difference |= uint64(a[offset]^b[offset]) << ((56 - 8*offset) & 63)
 		}
 	}
-	return -1
+	if difference == 0 {
+		return -1
+	}
+	return bits.LeadingZeros64(difference)
 }
 
 // Range is the keys from Start, inclusive, to End, exclusive, in bytewise order. A nil End is

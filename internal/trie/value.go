@@ -61,10 +61,18 @@ func (v Value) Cut() (Part, Value) {
 	if length := int(v[0]); length <= MaxInlinePartBytes {
 		return Part{Data: v[1 : 1+length : 1+length]}, v[1+length:]
 	}
-	length, lengthBytes := binary.Uvarint(v)
+	length, lengthBytes := decodeLongLength(binary.LittleEndian.Uint32(v))
 	start := lengthBytes + HashBytes
-	end := start + int(length)
+	end := start + length
 	return Part{v[start:end:end], (*Hash)(v[lengthBytes:start])}, v[end:]
+}
+
+// decodeLongLength decodes the length of a long part, a uvarint of 1 to 3 bytes, from the part's first
+// 4 bytes. A branch on the number of bytes would be mispredicted for half of all documents.
+func decodeLongLength(word uint32) (length, lengthBytes int) {
+	hasSecond := word >> 7 & 1
+	hasThird := word >> 15 & hasSecond
+	return int(word&0x7f | word>>1&0x3f80&-hasSecond | word>>2&0x1fc000&-hasThird), int(1 + hasSecond + hasThird)
 }
 
 // GetPart returns the part at index, which is empty if v has fewer parts.
@@ -90,10 +98,14 @@ func (v Value) AppendParts(destination []Part) []Part {
 
 // AppendData appends the bytes of each part of v, for Entry.Parts.
 func (v Value) AppendData(destination [][]byte) [][]byte {
-	for len(v) > 0 {
-		var part Part
-		part, v = v.Cut()
-		destination = append(destination, part.Data)
+	for end := 0; end < len(v); {
+		start, length := end+1, int(v[end])
+		if length > MaxInlinePartBytes {
+			length, start = decodeLongLength(binary.LittleEndian.Uint32(v[end:]))
+			start += end + HashBytes
+		}
+		end = start + length
+		destination = append(destination, v[start:end:end])
 	}
 	return destination
 }

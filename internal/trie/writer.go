@@ -38,7 +38,7 @@ type Writer struct {
 	// longParts lists the parts longer than MaxInlinePartBytes that the proof holds so far.
 	longParts []writtenPart
 	// slots is an open-addressing table of indexes into longParts, plus 1, keyed by part hash.
-	// Its length is a power of 2 and more than twice len(longParts).
+	// Its length is a power of 2 and at least slotsPerPart times len(longParts).
 	slots []uint32
 }
 
@@ -47,7 +47,11 @@ type writtenPart struct {
 	revealed bool
 }
 
-const initialSlotCount = 1024
+// Each collision costs a mispredicted branch, which is as much as clearing 200 slots.
+const (
+	initialSlotCount = 4096
+	slotsPerPart     = 4
+)
 
 func (w *Writer) reset(destination []byte) {
 	w.buffer, w.longParts = destination, w.longParts[:0]
@@ -115,17 +119,50 @@ func IsSmallLeafLength(knownBits, leafBytes int) bool { return 2+leafBytes-known
 // AppendLeaf appends a leaf. It withholds the long parts that are not in revealed.
 func (w *Writer) AppendLeaf(knownBits int, key []byte, value Value, revealed PartMask) {
 	w.appendKeySuffix(knownBits, key)
-	countOffset, partCount := len(w.buffer), byte(0)
-	w.buffer = append(w.buffer, 0)
-	for ; len(value) > 0; partCount++ {
-		var part Part
-		if part, value = value.Cut(); part.Hash == nil {
-			w.buffer = append(append(w.buffer, byte(2*len(part.Data))), part.Data...)
-		} else {
-			w.appendLongPart(part, revealed>>partCount&1 != 0)
+	// No part is longer than in value, and the spare bytes let a short copy have a fixed length.
+	countOffset := len(w.buffer)
+	output := slices.Grow(w.buffer, 1+len(value)+spareBytes)
+	output = output[:cap(output)]
+	length, partCount := countOffset+1, 0
+	for offset := 0; offset < len(value); partCount, revealed = partCount+1, revealed>>1 {
+		partBytes := int(value[offset])
+		if partBytes <= MaxInlinePartBytes {
+			output[length] = byte(2 * partBytes)
+			if offset, length = offset+1, length+1; partBytes <= spareBytes && offset+spareBytes <= len(value) {
+				binary.LittleEndian.PutUint64(output[length:], binary.LittleEndian.Uint64(value[offset:]))
+			} else {
+				copy(output[length:], value[offset:offset+partBytes])
+			}
+			offset, length = offset+partBytes, length+partBytes
+			continue
+		}
+		partBytes, lengthBytes := decodeLongLength(binary.LittleEndian.Uint32(value[offset:]))
+		hash, start := (*Hash)(value[offset+lengthBytes:]), offset+lengthBytes+HashBytes
+		offset = start + partBytes
+		switch number := w.addLongPart(hash, revealed&1 != 0); {
+		case number != 0:
+			length += putUvarint(output[length:], 2*number+1)
+		case revealed&1 != 0:
+			length += putUvarint(output[length:], 2*uint32(partBytes))
+			length += copy(output[length:], value[start:offset])
+		default:
+			output[length] = hashOnlyPartHeader
+			length += 1 + copy(output[length+1:], hash[:])
 		}
 	}
-	w.buffer[countOffset] = partCount
+	output[countOffset], w.buffer = byte(partCount), output[:length]
+}
+
+const spareBytes = 8
+
+// putUvarint is binary.PutUvarint, without a branch between 1 and 2 bytes. It may write one more byte.
+func putUvarint(output []byte, value uint32) int {
+	if value >= 1<<14 {
+		return binary.PutUvarint(output, uint64(value))
+	}
+	hasSecond := (0x7f - value) >> 31
+	binary.LittleEndian.PutUint16(output, uint16(value&0x7f|hasSecond<<7|value>>7<<8))
+	return int(1 + hasSecond)
 }
 
 func (w *Writer) appendKeySuffix(knownBits int, key []byte) {
@@ -133,22 +170,21 @@ func (w *Writer) appendKeySuffix(knownBits int, key []byte) {
 	w.buffer = append(binary.AppendUvarint(w.buffer, uint64(len(suffix))), suffix...)
 }
 
-func (w *Writer) appendLongPart(part Part, reveal bool) {
-	slot := w.findSlot(part.Hash)
+// addLongPart returns 1 plus the index of an earlier part that can replace this one. If there is
+// none, it lists the part and returns 0.
+func (w *Writer) addLongPart(hash *Hash, reveal bool) uint32 {
+	slot := w.findSlot(hash)
 	if *slot != 0 && (!reveal || w.longParts[*slot-1].revealed) {
-		w.buffer = binary.AppendUvarint(w.buffer, 2*uint64(*slot)+1)
-		return
+		return *slot
 	}
-	if reveal {
-		w.buffer = append(binary.AppendUvarint(w.buffer, 2*uint64(len(part.Data))), part.Data...)
-	} else {
-		w.buffer = append(append(w.buffer, hashOnlyPartHeader), part.Hash[:]...)
+	w.longParts = append(w.longParts, writtenPart{})
+	added := &w.longParts[len(w.longParts)-1]
+	value := *hash
+	added.hash, added.revealed, *slot = value, reveal, uint32(len(w.longParts))
+	if slotsPerPart*len(w.longParts) > len(w.slots) {
+		w.resizeSlots(2 * len(w.slots))
 	}
-	w.longParts = append(w.longParts, writtenPart{*part.Hash, reveal})
-	*slot = uint32(len(w.longParts))
-	if 2*len(w.longParts) >= len(w.slots) {
-		w.resizeSlots(4 * len(w.slots))
-	}
+	return 0
 }
 
 // findSlot returns the slot of the latest part with this hash, or the free slot where it belongs.
