@@ -18,16 +18,9 @@ const (
 	// newestFirstDelay is the age of the oldest queued read above which the newest go first, so
 	// that the reads served during a lasting overload still have a low latency.
 	newestFirstDelay = 100 * time.Millisecond
-	// Once the oldest queued read is sheddingDelay old, a read that finds sheddingBatchCount batches of
-	// recent ones in the queue is refused on arrival, which is the cheapest refusal and frees its connection.
-	sheddingDelay      = 200 * time.Millisecond
-	sheddingBatchCount = 2
-	// Clients that retry at once could spend the whole capacity on refusals. So each admitted read allows
-	// refusalsPerRead of them, which covers an overload of four times the goodput.
-	refusalsPerRead  = 4
-	maxRefusalCredit = 4096
-	// Beyond that, a queued read occupies its connection, for as long as keeps each processor to one
-	// refusal in refusalInterval, within these bounds. See journal/overload-control.md.
+	// A refusal costs a fifth of a feed, so refusing the excess at once would use up the capacity. A
+	// queued read occupies its connection instead, for as long as keeps each processor to one refusal
+	// in refusalInterval, within these bounds. See journal/overload-control.md.
 	refusalInterval = time.Millisecond
 	minQueueTimeout = 500 * time.Millisecond
 	maxQueueTimeout = 8 * time.Second
@@ -56,9 +49,7 @@ const (
 // many short waits of a block whose pages are on disk. So the lag of execution also starts the
 // queue, and reduces the number of reads that execute at once.
 type admission struct {
-	processorCount int
-	// sheddingLength is the queue length that starts the shedding before sheddingDelay, to leave connections to other clients.
-	sheddingLength  int
+	processorCount  int
 	getExecutionLag func() time.Duration
 
 	isQueueing atomic.Bool
@@ -68,9 +59,6 @@ type admission struct {
 	mutex    sync.Mutex
 	queue    []queuedRead // oldest first; at most one for each connection
 	isClosed bool
-	// isShedding lasts until the queue is empty. refusalCredit is the number of reads that may be refused on arrival.
-	isShedding               bool
-	batchSize, refusalCredit int
 }
 
 type queuedRead struct {
@@ -78,8 +66,8 @@ type queuedRead struct {
 	admitted chan bool
 }
 
-func newAdmission(maxConnectionCount int, getExecutionLag func() time.Duration) *admission {
-	return &admission{refusalCredit: maxRefusalCredit, sheddingLength: maxConnectionCount / 4, processorCount: runtime.GOMAXPROCS(0), getExecutionLag: getExecutionLag, wake: make(chan struct{}, 1)}
+func newAdmission(getExecutionLag func() time.Duration) *admission {
+	return &admission{processorCount: runtime.GOMAXPROCS(0), getExecutionLag: getExecutionLag, wake: make(chan struct{}, 1)}
 }
 
 // getActiveLimit returns the number of reads that may execute at once while execution lags by lag.
@@ -106,39 +94,18 @@ func (a *admission) tryEnter() bool {
 	return true
 }
 
-// waitToEnter queues a read unless it is shed, and reports whether it was admitted before its timeout.
+// waitToEnter queues a read, and reports whether it was admitted before its timeout.
 func (a *admission) waitToEnter() bool {
-	admitted := a.enqueue(time.Now())
-	if admitted == nil {
+	admitted := make(chan bool, 1)
+	a.mutex.Lock()
+	if a.isClosed {
+		a.mutex.Unlock()
 		return false
 	}
+	a.queue = append(a.queue, queuedRead{time.Now(), admitted})
+	a.mutex.Unlock()
 	a.wakeDispatcher()
 	return <-admitted
-}
-
-// enqueue returns nil if the read is refused.
-func (a *admission) enqueue(now time.Time) chan bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.isClosed {
-		return nil
-	}
-	a.isShedding = len(a.queue) > 0 && (a.isShedding || len(a.queue) > a.sheddingLength || now.Sub(a.queue[0].arrival) > sheddingDelay)
-	if a.trySheddingAt(len(a.queue) + 1) {
-		return nil
-	}
-	admitted := make(chan bool, 1)
-	a.queue = append(a.queue, queuedRead{now, admitted})
-	return admitted
-}
-
-// trySheddingAt reports whether to refuse one read of a queue of queueLength. It requires the mutex.
-func (a *admission) trySheddingAt(queueLength int) bool {
-	if !a.isShedding || a.refusalCredit == 0 || queueLength <= sheddingBatchCount*a.batchSize {
-		return false
-	}
-	a.refusalCredit--
-	return true
 }
 
 func (a *admission) leave() {
@@ -184,7 +151,7 @@ func (a *admission) run(ctx context.Context) error {
 			batchSize = batchSize * 5 / 4
 		}
 		lag := a.getExecutionLag()
-		releasedCount, queuedCount = a.dispatch(time.Now(), batchSize, a.getActiveLimit(lag)-int(a.active.Load()))
+		releasedCount, queuedCount = a.dispatch(time.Now(), min(batchSize, a.getActiveLimit(lag)-int(a.active.Load())))
 		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay || lag > mildLag)
 		if releasedCount == 0 {
 			select {
@@ -196,16 +163,16 @@ func (a *admission) run(ctx context.Context) error {
 	return nil
 }
 
-// dispatch refuses the reads that have timed out and admits a batch of the others, or roomCount if that is less.
-func (a *admission) dispatch(now time.Time, batchSize, roomCount int) (releasedCount, queuedCount int) {
+// dispatch refuses the reads that have timed out and admits at most maxCount of the others.
+func (a *admission) dispatch(now time.Time, maxCount int) (releasedCount, queuedCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	timeout := min(max(time.Duration(len(a.queue)/a.processorCount)*refusalInterval, minQueueTimeout), maxQueueTimeout)
-	for len(a.queue) > 0 && (now.Sub(a.queue[0].arrival) >= timeout || a.trySheddingAt(len(a.queue))) {
+	for len(a.queue) > 0 && now.Sub(a.queue[0].arrival) >= timeout {
 		a.queue[0].admitted <- false
 		a.queue = a.queue[1:]
 	}
-	a.batchSize, releasedCount = batchSize, min(len(a.queue), batchSize, roomCount)
+	releasedCount = min(len(a.queue), maxCount)
 	if releasedCount <= 0 {
 		return 0, len(a.queue)
 	}
@@ -217,7 +184,6 @@ func (a *admission) dispatch(now time.Time, batchSize, roomCount int) (releasedC
 		released, a.queue = a.queue[:releasedCount], a.queue[releasedCount:]
 	}
 	a.active.Add(int64(releasedCount))
-	a.refusalCredit = min(a.refusalCredit+refusalsPerRead*releasedCount, maxRefusalCredit*a.processorCount)
 	for _, read := range released {
 		read.admitted <- true
 	}

@@ -18,7 +18,7 @@ func describeDispatch(a *admission, maxCount int, ages ...time.Duration) string 
 		reads = append(reads, queuedRead{now.Add(-age), make(chan bool, 1)})
 	}
 	a.queue = append(a.queue, reads...)
-	a.dispatch(now, 1<<20, maxCount)
+	a.dispatch(now, maxCount)
 	var outcomes []byte
 	for _, read := range reads {
 		outcome := byte('-')
@@ -58,7 +58,7 @@ func TestALongQueueHoldsReadsLonger(t *testing.T) {
 
 func TestQueuedReadsAreAdmittedOrRefusedAndNeverLost(t *testing.T) {
 	// A lagging replica has the lower limit.
-	a := newAdmission(1<<20, func() time.Duration { return time.Hour })
+	a := newAdmission(func() time.Duration { return time.Hour })
 	a.processorCount = 1
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup

@@ -20,7 +20,7 @@ func (s *server) admitRead(selector *api.RootSelector) (*replica.Root, error) {
 		return root, err
 	}
 	if !s.admission.waitToEnter() {
-		return nil, &api.Refusal{Code: api.Overloaded, Message: "the replica receives more reads than it can answer"}
+		return nil, &api.Refusal{Code: api.Overloaded, Message: "the read timed out in the queue"}
 	}
 	if selector.Lease {
 		return root, nil

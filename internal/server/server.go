@@ -67,7 +67,7 @@ type route struct {
 func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics) *server {
 	budgetBytes := int64(settings.Memory) / budgetMemoryDivisor
 	s := &server{
-		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, admission: newAdmission(settings.MaxConnections, served.GetExecutionLag),
+		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, admission: newAdmission(served.GetExecutionLag),
 		exchanges: exchangePool{maxSendingBytes: budgetBytes}, requestBudget: semaphore.NewWeighted(max(budgetBytes, 2*api.MaxRequestBytes)),
 		schemaKeys: [][]byte{[]byte(schema.TreeKey)}, startTime: time.Now().UTC(),
 	}
