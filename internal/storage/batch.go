@@ -148,6 +148,11 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if b.base.version == math.MaxUint32 {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
+	store.commitMutex.Lock()
+	defer store.commitMutex.Unlock()
+	if latest := store.Latest(); latest != b.base {
+		return nil, fmt.Errorf("batch started at version %d, expected the latest version %d", b.base.version, latest.version)
+	}
 	store.recycler.recycleExpired()
 	trees := slices.Collect(maps.Values(b.trees))
 	updates, tops := make([]*treeUpdate, len(trees)), make([]*page, len(trees))
@@ -163,20 +168,22 @@ func (b *Batch) Commit() (*Snapshot, error) {
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	for index := range trees {
+		updates = append(updates, updates[index].forks...)
+	}
+	if err != nil {
+		unsealPages(updates)
 		return nil, err
 	}
 	states := maps.Clone(b.base.trees)
 	for index, tree := range trees {
-		updates = append(updates, updates[index].forks...)
 		if states[tree.base.name] = (treeState{tree.base.name, tree.base.kind, tops[index]}); tops[index] == nil {
 			delete(states, tree.base.name)
 		}
 	}
 	snapshot := newSnapshot(store, states)
-	if err := store.publish(b.base, snapshot, updates); err != nil {
-		return nil, err
-	}
+	store.publish(b.base, snapshot, updates)
 	for _, update := range updates {
 		store.releaseUpdate(update)
 	}
@@ -184,6 +191,19 @@ func (b *Batch) Commit() (*Snapshot, error) {
 		tree.releaseBuffers()
 	}
 	return snapshot, nil
+}
+
+// unsealPages returns to the latest tree the pages that a failed commit was about to replace. The pages
+// that it made stay allocated until the store is closed.
+func unsealPages(updates []*treeUpdate) {
+	for _, update := range updates {
+		if top := update.base.top; top != nil {
+			top.guard.unset(guardVisited | guardSealed)
+		}
+		for _, replaced := range update.replaced {
+			replaced.getPage().guard.unset(guardVisited | guardSealed)
+		}
+	}
 }
 
 func (t *BatchTree) applyChanges(update *treeUpdate) (*page, error) {

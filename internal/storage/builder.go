@@ -73,7 +73,7 @@ func (b *treeBuilder) writePages(height uint16, keepCount int) error {
 		count := b.limits.countGroup(height, items, level.leftBit)
 		packed := items[0]
 		if height == 0 || count > 1 {
-			p, hash := buildPage(b.kind, height, items[:count])
+			p, hash := buildPage(heapAllocator{}, b.kind, height, items[:count])
 			if packed = b.arena.newPageItem(b.kind, p, &hash); height == 0 {
 				packed.child = p // It is written with its parent.
 			} else {

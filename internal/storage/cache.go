@@ -110,6 +110,7 @@ func (s *Store) stopEviction() {
 
 // eviction is one pass over the pages in memory.
 type eviction struct {
+	recycler            *recycler
 	epoch, savedVersion uint32
 	totalBytes          int64
 	// bytesByAge counts the saved pages.
@@ -133,7 +134,7 @@ func (s *Store) evictPages(targetBytes int64) {
 	latest, pin := s.pinLatest()
 	defer pin.Release()
 	trees := latest.trees
-	pass := eviction{epoch: s.cache.epoch.Load(), savedVersion: s.savedVersion, records: s.disk.records.Load()}
+	pass := eviction{recycler: &s.recycler, epoch: s.cache.epoch.Load(), savedVersion: s.savedVersion, records: s.disk.records.Load()}
 	estimatedBytes := s.cache.residentBytes.Load()
 	s.mutex.Unlock()
 	for _, tree := range trees {
@@ -196,7 +197,7 @@ func (e *eviction) measure(parent *page, parentAge uint32) {
 func (e *eviction) evict(parent *page, parentAge uint32) (hasResidentChild bool) {
 	e.visitResident(parent, parentAge, func(index int, child *page, age uint32, saved bool) {
 		isNeeded := child.height > 0 && e.evict(child, age)
-		if isNeeded || !saved || age < e.cutoffAge || age == e.cutoffAge && e.cutoffBytes <= 0 {
+		if isNeeded || !saved || age < e.cutoffAge || age == e.cutoffAge && e.cutoffBytes <= 0 || !parent.detachChild(index, child) {
 			e.totalBytes, hasResidentChild = e.totalBytes+int64(child.allocatedBytes), true
 			return
 		}
@@ -205,7 +206,7 @@ func (e *eviction) evict(parent *page, parentAge uint32) (hasResidentChild bool)
 			e.key = appendPageKey(e.key[:0], e.treeName, child.height, parent.getKey(index))
 			e.records.setRecord(e.key, e.writer.encodePage(child))
 		}
-		if parent.getChildren()[index].Store(nil); age == e.cutoffAge {
+		if e.recycler.addEvicted(child); age == e.cutoffAge {
 			e.cutoffBytes -= int64(child.allocatedBytes)
 		}
 	})

@@ -27,12 +27,6 @@ func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
 	if snapshot.store != s || snapshot.view != nil {
 		return fmt.Errorf("snapshot %x belongs to a view or to another store", snapshot.Root())
 	}
-	pin, err := snapshot.Pin()
-	if err != nil {
-		return fmt.Errorf("checkpoint: %w", err)
-	}
-	defer pin.Release()
-	// Only these are kept, because snapshot retains all that later commits replace.
 	version, dirtyTotal, trees := snapshot.version, snapshot.dirtyTotal, snapshot.trees
 	s.mutex.Lock()
 	savedVersion := s.savedVersion
@@ -47,7 +41,14 @@ func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
 	if corruption := s.disk.corruption.Load(); corruption != nil {
 		return fmt.Errorf("checkpoint: %w", *corruption)
 	}
+	pin, err := snapshot.Pin()
+	if err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	s.recycler.holdVersions(savedVersion, version)
+	pin.Release()
 	paths, err := s.writeChanges(trees, obsolete, savedVersion)
+	s.recycler.holdVersions(0, 0)
 	if err == nil {
 		err = s.disk.ingest(paths, trees, metadata)
 	}

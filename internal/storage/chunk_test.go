@@ -120,7 +120,7 @@ func FuzzRecord(f *testing.F) {
 			if err != nil {
 				continue
 			}
-			p, _ := buildPage(trie.Summed, height, items)
+			p, _ := buildPage(heapAllocator{}, trie.Summed, height, items)
 			merger := recordMerger{record: bytes.Clone(record), isLeafPage: height == 0}
 			requireNoError(t, merger.MergeNewer(record))
 			if expected := new(recordWriter).encodePage(p); height == 0 && !bytes.Equal(merger.record, expected) {

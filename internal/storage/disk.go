@@ -273,14 +273,14 @@ func (d *disk) readState(view *diskView) (trees map[string]treeState, metadata [
 }
 
 // readPage reads a child of parent and checks it against what parent holds.
-func (d *disk) readPage(view *diskView, tree treeState, parent *page, index int) (child *page, err error) {
+func (d *disk) readPage(allocator pageAllocator, view *diskView, tree treeState, parent *page, index int) (child *page, err error) {
 	d.pageLoadCount.Add(1)
 	decoder := d.decoders.Get().(*itemDecoder)
 	defer d.decoders.Put(decoder)
 	id := parent.getKey(index)
 	decoder.pageKey = appendPageKey(decoder.pageKey[:0], tree.name, parent.getSlot(index).childHeight, id)
 	err = d.readRecord(view, decoder.pageKey, func(record []byte) (err error) {
-		child, err = decoder.decodePage(tree.kind, parent, index, record)
+		child, err = decoder.decodePage(allocator, tree.kind, parent, index, record)
 		return err
 	})
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -293,23 +293,23 @@ func (d *disk) readPage(view *diskView, tree treeState, parent *page, index int)
 }
 
 // readLatestPage is readPage of the latest version, which the record cache may answer.
-func (d *disk) readLatestPage(tree treeState, parent *page, index int) (*page, error) {
+func (d *disk) readLatestPage(allocator pageAllocator, tree treeState, parent *page, index int) (*page, error) {
 	if records := d.records.Load(); records != nil {
 		decoder := d.decoders.Get().(*itemDecoder)
 		defer d.decoders.Put(decoder)
 		decoder.pageKey = appendPageKey(decoder.pageKey[:0], tree.name, parent.getSlot(index).childHeight, parent.getKey(index))
 		if decoder.record = records.appendRecord(decoder.record[:0], decoder.pageKey); len(decoder.record) > 0 {
-			if child, err := decoder.decodePage(tree.kind, parent, index, decoder.record); err == nil {
+			if child, err := decoder.decodePage(allocator, tree.kind, parent, index, decoder.record); err == nil {
 				d.recordHitCount.Add(1)
 				return child, nil
 			}
 		}
 	}
-	return d.readPage(nil, tree, parent, index)
+	return d.readPage(allocator, nil, tree, parent, index)
 }
 
 // decodePage returns the page of record, or ErrCorrupt unless it is the child of parent at index.
-func (d *itemDecoder) decodePage(kind trie.Kind, parent *page, index int, record []byte) (*page, error) {
+func (d *itemDecoder) decodePage(allocator pageAllocator, kind trie.Kind, parent *page, index int, record []byte) (*page, error) {
 	height := parent.getSlot(index).childHeight
 	items, err := d.decodeItems(kind, height, record, getMaxItemCount(height))
 	if err != nil {
@@ -318,8 +318,12 @@ func (d *itemDecoder) decodePage(kind trie.Kind, parent *page, index int, record
 	if height > 0 && len(items) == 1 {
 		return nil, fmt.Errorf("%w: inner page has 1 child, expected at least 2", ErrCorrupt)
 	}
-	child, hash := buildPage(kind, height, items)
-	return child, checkChild(parent, index, d.arena.newPageItem(kind, child, &hash))
+	child, hash := buildPage(allocator, kind, height, items)
+	if err := checkChild(parent, index, d.arena.newPageItem(kind, child, &hash)); err != nil {
+		freeUnpublished(allocator, child)
+		return nil, err
+	}
+	return child, nil
 }
 
 func checkChild(parent *page, index int, child item) error {

@@ -56,20 +56,33 @@ func TestConcurrentUse(t *testing.T) {
 		g := newGenerator(seed)
 		runUntilCanceled("read", func(t *testing.T) {
 			old := current.Load()
+			pin, err := old.snapshot.Pin()
+			if err != nil {
+				return
+			}
+			defer pin.Release()
 			for range 3 {
 				g.checkSnapshot(t, old.snapshot, old.expected)
 			}
 		})
 	}
 	runUntilCanceled("checkpoint", func(t *testing.T) {
-		requireNoError(t, store.Checkpoint(current.Load().snapshot, nil))
+		if err := store.Checkpoint(current.Load().snapshot, nil); !errors.Is(err, ErrExpired) {
+			requireNoError(t, err)
+		}
 		requireNoError(t, store.Preload(t.Context()))
 		store.evictPages(0)
 	})
 	for range 100 {
 		current.Store(&version{g.commitBatch(t, store, expected), expected.clone()})
+		store.ExpireBefore(store.Latest())
+		store.recycler.recycleExpired()
+		overwriteFreePages(store)
 	}
 	checkDisk(t, store)
+	cancel()
+	group.Wait()
+	checkBlocks(t, store)
 }
 
 // TestDiskFull fails each write of a checkpoint's tables in turn.

@@ -104,19 +104,14 @@ func (l pageLimits) countGroup(height uint16, items []item, leftBit int16) int {
 const minHashedItemBytes = 96
 
 // buildPage returns the page that holds items, which are linked and form a whole subtree, and its hash.
-func buildPage(kind trie.Kind, height uint16, items []item) (*page, trie.Hash) {
-	return (*pageAllocator)(nil).buildPage(kind, height, items)
-}
-
-// buildPage is the function buildPage, with memory from a.
-func (a *pageAllocator) buildPage(kind trie.Kind, height uint16, items []item) (*page, trie.Hash) {
+func buildPage(allocator pageAllocator, kind trie.Kind, height uint16, items []item) (*page, trie.Hash) {
 	dataBytes := 0
 	for index := range items {
 		dataBytes += len(items[index].data)
 	}
 	hasItemHashes := height > 0 || dataBytes >= minHashedItemBytes*len(items)
 	offset := getDataOffset(len(items), hasItemHashes)
-	p := a.allocatePage(height, offset+dataBytes)
+	p := allocatePage(allocator, height, offset+dataBytes)
 	p.count, p.hasItemHashes = uint8(len(items)), hasItemHashes
 	content := p.getBytes(0, offset+dataBytes)
 	var changed uint64

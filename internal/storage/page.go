@@ -26,19 +26,20 @@ func getMaxItemCount(height uint16) int {
 // Node i lies between items i and i+1. The items of a leaf page are entries. The items of an inner
 // page are child pages: the key is the child's id, and the value is its summary.
 //
-// A page is one allocation, so that a visit follows no pointer and the garbage collector never scans
-// a leaf page. This struct is its header, and only this file depends on the layout:
+// A page is one block of bytes, so that a visit follows no pointer and the garbage collector never
+// scans it. This struct is its header, and only this file depends on the layout:
 //
 //	children (inner only) | header | nodes | slots | node hashes | item hashes | keys and values
 //
-// Once a page is published, only lastUse and the child pointers change.
+// Once a page is published, only lastUse, guard and the child pointers change.
 type page struct {
 	// lastUse is the cache epoch of the last visit.
 	lastUse atomic.Uint32
+	guard   pageGuard
 	// baseVersion is the last version that created the page or removed one of its keys. A disk
 	// record from that version or later becomes current by adding the items that are newer.
 	baseVersion uint32
-	// allocatedBytes is the page's share of the cache.
+	// allocatedBytes is the size of the page's block.
 	allocatedBytes uint32
 	// height is 0 for a leaf page. Every version of a page has the same height.
 	height uint16
@@ -46,7 +47,6 @@ type page struct {
 	root   reference
 	// hasItemHashes is false for a page of short entries, whose hashes are recomputed on demand.
 	hasItemHashes bool
-	class         sizeClass
 }
 
 // reference names a node or an item of a page.
@@ -90,9 +90,6 @@ const (
 	nodeBytes         = int(unsafe.Sizeof(node{}))
 	slotBytes         = int(unsafe.Sizeof(slot{}))
 	childPointerBytes = int(unsafe.Sizeof(childPointers{}))
-	// allocatorHeaderBytes is the word that the Go allocator adds to an object with pointers.
-	allocatorHeaderBytes = 8
-	innerOverheadBytes   = childPointerBytes + headerBytes + allocatorHeaderBytes
 )
 
 func getHashOffset(count int) int { return headerBytes + count*nodeBytes + (count+1)*slotBytes }
@@ -104,17 +101,25 @@ func getDataOffset(count int, hasItemHashes bool) int {
 	return getHashOffset(count) + (count-1)*trie.HashBytes
 }
 
-// cloneInner returns an unpublished copy of an inner page.
-func (p *page) cloneInner(allocator *pageAllocator) *page {
+// getHeaderOffset returns the distance from the start of a page's block to its header.
+func getHeaderOffset(height uint16) int {
+	if height > 0 {
+		return childPointerBytes
+	}
+	return 0
+}
+
+func (p *page) getBlock() block {
+	return block{getAddress(p) - address(getHeaderOffset(p.height)), p.allocatedBytes}
+}
+
+// cloneInner returns an unpublished copy of a sealed inner page.
+func (p *page) cloneInner(allocator pageAllocator) *page {
 	end := int(p.getSlot(int(p.count)).offset)
-	clone := allocator.allocatePage(p.height, end)
+	clone := allocatePage(allocator, p.height, end)
 	clone.baseVersion, clone.count, clone.root, clone.hasItemHashes = p.baseVersion, p.count, p.root, true
 	copy(clone.getBytes(headerBytes, end), p.getBytes(headerBytes, end))
-	// Plain stores suffice before publication, and atomic ones would cost more than the copy.
-	source, destination := p.getChildren(), (*[maxChildCount]*page)(unsafe.Pointer(clone.getChildren()))
-	for index := range int(p.count) {
-		destination[index] = source[index].Load()
-	}
+	*(*[childPointerBytes]byte)(unsafe.Pointer(clone.getChildren())) = *(*[childPointerBytes]byte)(unsafe.Pointer(p.getChildren()))
 	return clone
 }
 

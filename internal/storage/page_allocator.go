@@ -1,89 +1,85 @@
 package storage
 
-import (
-	"sync"
-	"unsafe"
-)
+import "unsafe"
 
-// freeLists holds the pages that no reader can reach, by size class.
-type freeLists struct {
-	mutex sync.Mutex
-	pages [oversizedClass][]*page
+// pageAllocator is a source of memory for pages.
+type pageAllocator interface {
+	// allocateBlock returns blockBytes bytes, a size from roundToClass, with undefined content.
+	allocateBlock(blockBytes int) unsafe.Pointer
 }
 
-// countBytes requires the mutex.
-func (l *freeLists) countBytes() (total int64) {
-	for class, pages := range l.pages {
-		total += int64(len(pages)) * int64(classBytes[class])
-	}
-	return total
-}
-
-// stockLength is the number of pages of one class that an allocator takes from the lists at once.
-const stockLength = 16
-
-// pageAllocator provides one goroutine with pages, from the free lists where it can. A nil allocator
-// always allocates.
-type pageAllocator struct {
-	lists  *freeLists
-	stocks [oversizedClass]struct {
-		count int
-		pages [stockLength]*page
+// freeUnpublished frees a page of allocator that no other goroutine has seen.
+func freeUnpublished(allocator pageAllocator, p *page) {
+	if pool, isPool := allocator.(*blockPool); isPool {
+		pool.freeBlocks(p.getBlock())
 	}
 }
 
-// allocatePage returns a page of byteCount bytes, header included, without items and children. Its
-// other bytes are undefined.
-func (a *pageAllocator) allocatePage(height uint16, byteCount int) *page {
-	class := findSizeClass(height, byteCount)
-	p := a.takePage(class)
-	if p == nil {
-		p = newPage(class, height, byteCount)
-		p.height, p.class = height, class
-		return p
-	}
-	if *p = (page{allocatedBytes: uint32(classBytes[class]), height: height, class: class}); height > 0 {
-		*(*[maxChildCount]*page)(unsafe.Pointer(p.getChildren())) = [maxChildCount]*page{}
-	}
+// allocatePage returns a page of byteCount bytes, header included, without items and children.
+func allocatePage(allocator pageAllocator, height uint16, byteCount int) *page {
+	offset := getHeaderOffset(height)
+	blockBytes := roundToClass(offset + byteCount)
+	start := allocator.allocateBlock(blockBytes)
+	clear(unsafe.Slice((*byte)(start), offset+headerBytes))
+	p := (*page)(unsafe.Add(start, offset))
+	p.height, p.allocatedBytes = height, uint32(blockBytes)
 	return p
 }
 
-// takePage returns a free page of class, or nil. It prefetches the next one, which is not in any CPU cache.
-func (a *pageAllocator) takePage(class sizeClass) *page {
-	if a == nil || class == oversizedClass {
-		return nil
-	}
-	stock := &a.stocks[class]
-	if stock.count <= 1 {
-		a.lists.mutex.Lock()
-		free := a.lists.pages[class]
-		start := max(0, len(free)-(stockLength-1))
-		// The page that is already prefetched stays at the top.
-		stock.pages[len(free)-start] = stock.pages[0]
-		stock.count += copy(stock.pages[:], free[start:])
-		clear(free[start:])
-		a.lists.pages[class] = free[:start]
-		a.lists.mutex.Unlock()
-	}
-	if stock.count == 0 {
-		return nil
-	}
-	if stock.count--; stock.count > 0 {
-		start := 0
-		if class >= firstInnerClass {
-			start = -childPointerBytes
-		}
-		stock.pages[stock.count-1].prefetch(start, start+int(classBytes[class]))
-	}
-	return stock.pages[stock.count]
+// heapAllocator allocates pages that the garbage collector frees. It does not see their child
+// pointers, so a child of such a page needs another reference.
+type heapAllocator struct{}
+
+func (heapAllocator) allocateBlock(blockBytes int) unsafe.Pointer {
+	return unsafe.Pointer(unsafe.SliceData(make([]byte, blockBytes)))
 }
 
-// returnPages puts the unused pages back on the lists.
-func (a *pageAllocator) returnPages() {
-	a.lists.mutex.Lock()
-	defer a.lists.mutex.Unlock()
-	for class := range a.stocks {
-		stock := &a.stocks[class]
-		a.lists.pages[class], stock.count = append(a.lists.pages[class], stock.pages[:stock.count]...), 0
+func (p *blockPool) allocateBlock(blockBytes int) unsafe.Pointer {
+	var taken [1]address
+	p.takeBlocks(taken[:], blockBytes)
+	return taken[0].getPointer()
+}
+
+// stockLength is the number of blocks of one class that a blockStock takes from its pool at once.
+const stockLength = 16
+
+// blockStock allocates many pages on one goroutine. A free block is in no CPU cache, so it prefetches
+// the next one of each class.
+type blockStock struct {
+	pool    *blockPool
+	classes [classCount]struct {
+		count  int
+		blocks [stockLength]address
+	}
+}
+
+func (s *blockStock) allocateBlock(blockBytes int) unsafe.Pointer {
+	class := getClass(blockBytes)
+	if class >= classCount {
+		return s.pool.allocateBlock(blockBytes)
+	}
+	stock := &s.classes[class]
+	if stock.count == 0 {
+		stock.count = s.pool.takeBlocks(stock.blocks[:], blockBytes)
+	}
+	stock.count--
+	taken := stock.blocks[stock.count]
+	if stock.count == 0 {
+		stock.count = s.pool.takeBlocks(stock.blocks[:], blockBytes)
+	}
+	prefetchLines(uintptr(stock.blocks[stock.count-1]), blockBytes)
+	return taken.getPointer()
+}
+
+// returnBlocks frees the unused blocks.
+func (s *blockStock) returnBlocks() {
+	s.pool.mutex.Lock()
+	defer s.pool.mutex.Unlock()
+	for class := range s.classes {
+		stock := &s.classes[class]
+		for _, start := range stock.blocks[:stock.count] {
+			s.pool.freeLocked(block{start, uint32((class + 1) * classStepBytes)})
+		}
+		stock.count = 0
 	}
 }

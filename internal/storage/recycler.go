@@ -7,10 +7,7 @@ import (
 	"sync/atomic"
 )
 
-// recyclerDivisor limits the pages that wait for their readers, and the free ones, each to a quarter of the cache.
-const recyclerDivisor = 4
-
-// Pin keeps later commits from reusing the pages of a snapshot. It does not keep the snapshot alive.
+// Pin keeps later commits from reusing the pages of a snapshot.
 type Pin struct {
 	// readerCount is negative from the moment that the snapshot's pages may be reused.
 	readerCount atomic.Int64
@@ -21,7 +18,7 @@ func (s *Snapshot) Pin() (*Pin, error) {
 	if s.pin.readerCount.Add(1) <= 0 {
 		return nil, ErrExpired
 	}
-	return s.pin, nil
+	return &s.pin, nil
 }
 
 // Release ends one call of Snapshot.Pin.
@@ -38,84 +35,89 @@ func (s *Store) pinLatest() (*Snapshot, *Pin) {
 }
 
 // ExpireBefore lets commits reuse the pages of the snapshots older than oldest, once those have no
-// pins. Without calls of it, no snapshot expires and the garbage collector frees every page.
+// pins. Without calls of it, every snapshot stays readable and no page is ever freed.
 func (s *Store) ExpireBefore(oldest *Snapshot) {
 	s.recycler.mutex.Lock()
 	defer s.recycler.mutex.Unlock()
 	s.recycler.oldestVersion = max(s.recycler.oldestVersion, oldest.version)
 }
 
-// recycler moves the pages that commits replace to the free lists. A commit then allocates almost
-// nothing, so garbage collections are rare. See journal/page-recycling.md.
-//
-// A page that commit n replaced is reachable from any snapshot before n, and from no later one. So it
-// is free once all of those have expired. Whatever exceeds the limit is left to the garbage collector,
-// as are evicted pages.
+// recycler frees the pages that have left the latest tree. One that left while snapshot n was the
+// latest is reachable from any snapshot up to n and from no later one, so it is free once all of
+// those have expired.
 type recycler struct {
-	limitBytes int64
-	freeLists  freeLists
+	pool *blockPool
+	// evictedBytes is the size of evicted.
+	evictedBytes atomic.Int64
 
 	// mutex guards the fields below.
 	mutex         sync.Mutex
 	oldestVersion uint32
-	// retired holds the superseded snapshots that have not expired, oldest first. The first
-	// droppedCount have no pages, and retiredBytes is the size of the others'.
-	retired      []retiredSnapshot
-	droppedCount int
-	retiredBytes int64
+	// retired holds the superseded snapshots that have not expired, oldest first.
+	retired []retiredSnapshot
+	// evicted lists the pages that were evicted since the last commit.
+	evicted []block
+	// A running checkpoint reads the pages whose version is above heldAfter and at most heldUpTo.
+	// held lists those of them that would otherwise be free.
+	heldAfter, heldUpTo uint32
+	held                []block
 }
 
-// retiredSnapshot is a snapshot with the pages that the next commit replaced.
+// retiredSnapshot is a snapshot with the pages that left the tree while it was the latest.
 type retiredSnapshot struct {
-	version   uint32
-	pin       *Pin
-	pages     []replacedPage
-	byteCount int64
+	snapshot *Snapshot
+	replaced []replacedPage
+	evicted  []block
 }
 
-func (r *recycler) retire(snapshot retiredSnapshot) {
+func (r *recycler) addEvicted(p *page) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.retired, r.retiredBytes = append(r.retired, snapshot), r.retiredBytes+snapshot.byteCount
-	if r.retiredBytes > r.limitBytes {
-		r.dropFreePages()
-	}
-	for ; r.retiredBytes > r.limitBytes; r.droppedCount++ {
-		oldest := &r.retired[r.droppedCount]
-		r.retiredBytes, oldest.pages, oldest.byteCount = r.retiredBytes-oldest.byteCount, nil, 0
-	}
+	r.evicted = append(r.evicted, p.getBlock())
+	r.evictedBytes.Add(int64(p.allocatedBytes))
 }
 
-// dropFreePages empties all lists. A free inner page still points to its old children, so it would
-// keep any dropped page alive.
-func (r *recycler) dropFreePages() {
-	r.freeLists.mutex.Lock()
-	defer r.freeLists.mutex.Unlock()
-	clear(r.freeLists.pages[:])
+// retire records that a commit has superseded snapshot, and returns the size of the pages that wait for it.
+func (r *recycler) retire(snapshot *Snapshot, replaced []replacedPage, replacedBytes int64) int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.retired, r.evicted = append(r.retired, retiredSnapshot{snapshot, replaced, r.evicted}), nil
+	return replacedBytes + r.evictedBytes.Swap(0)
+}
+
+// holdVersions keeps the pages that the commits after one version and up to another made. Unlike a
+// pin, it lets the pages of later commits be reused. Equal versions end the hold.
+func (r *recycler) holdVersions(after, upTo uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pool.freeBlocks(r.held...)
+	r.heldAfter, r.heldUpTo, r.held = after, upTo, nil
 }
 
 // recycleExpired frees the pages of the oldest snapshots, up to the first that is still needed.
 func (r *recycler) recycleExpired() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	lists := &r.freeLists
-	lists.mutex.Lock()
-	defer lists.mutex.Unlock()
-	// The demand for each class drifts, so a surplus builds up in some.
-	if lists.countBytes() > r.limitBytes {
-		clear(lists.pages[:])
-	}
 	expiredCount := 0
 	for _, oldest := range r.retired {
-		if oldest.version >= r.oldestVersion || !oldest.pin.readerCount.CompareAndSwap(0, math.MinInt64) {
+		if oldest.snapshot.version >= r.oldestVersion || !oldest.snapshot.pin.readerCount.CompareAndSwap(0, math.MinInt64) {
 			break
 		}
-		for _, replaced := range oldest.pages {
-			if replaced.class != oversizedClass {
-				lists.pages[replaced.class] = append(lists.pages[replaced.class], replaced.page)
+		var buffer [256]block
+		for chunk := range slices.Chunk(oldest.replaced, len(buffer)) {
+			free := buffer[:0]
+			for _, replaced := range chunk {
+				if replaced.version > r.heldAfter && replaced.version <= r.heldUpTo {
+					r.held = append(r.held, replaced.getBlock())
+				} else {
+					free = append(free, replaced.getBlock())
+				}
 			}
+			r.pool.freeBlocks(free...)
 		}
-		expiredCount, r.retiredBytes = expiredCount+1, r.retiredBytes-oldest.byteCount
+		r.pool.freeBlocks(oldest.evicted...)
+		expiredCount++
 	}
-	r.retired, r.droppedCount = slices.Delete(r.retired, 0, expiredCount), max(0, r.droppedCount-expiredCount)
+	r.retired = slices.Delete(r.retired, 0, expiredCount)
+	r.pool.dropEmptySlabs()
 }

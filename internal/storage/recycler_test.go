@@ -1,40 +1,76 @@
 package storage
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
-)
+	"unsafe"
 
-func countFreePages(store *Store) (count int) {
-	lists := &store.recycler.freeLists
-	lists.mutex.Lock()
-	defer lists.mutex.Unlock()
-	for _, pages := range lists.pages {
-		count += len(pages)
-	}
-	return count
-}
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
 
 // overwriteFreePages makes a page that was freed too early fail its next reader, as a reuse might not.
 func overwriteFreePages(store *Store) {
-	lists := &store.recycler.freeLists
-	lists.mutex.Lock()
-	defer lists.mutex.Unlock()
-	for _, pages := range lists.pages {
-		for _, p := range pages {
-			if p.count > 0 {
-				clear(p.getBytes(headerBytes, int(p.getSlot(int(p.count)).offset)))
-				p.count = 0
+	pool := store.recycler.pool
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	for class := range classCount {
+		for _, start := range slices.Concat(pool.free[class], pool.recent[class]) {
+			clear(unsafe.Slice((*byte)(start.getPointer()), (class+1)*classStepBytes))
+		}
+	}
+}
+
+// checkBlocks requires that each block of an idle store is in the latest tree or free, and only once.
+func checkBlocks(t *testing.T, store *Store) {
+	t.Helper()
+	store.cache.evictionMutex.Lock()
+	defer store.cache.evictionMutex.Unlock()
+	latest, err := store.NewBatch().Commit()
+	requireNoError(t, err)
+	store.ExpireBefore(latest)
+	store.recycler.recycleExpired()
+	isListed, listedBytes := map[address]bool{}, int64(0)
+	addBlock := func(listed block) {
+		if isListed[listed.start] {
+			t.Fatalf("block %#x has two owners, expected one", listed.start)
+		}
+		isListed[listed.start], listedBytes = true, listedBytes+int64(listed.byteCount)
+	}
+	var addChildren func(p *page)
+	addChildren = func(p *page) {
+		for index := 0; p.height > 0 && index < int(p.count); index++ {
+			if child := p.getChildren()[index].Load(); child != nil {
+				if flags := child.guard.flags.Load(); flags != 0 {
+					t.Fatalf("a page of the latest tree has the guard flags %b, expected none", flags)
+				}
+				addBlock(child.getBlock())
+				addChildren(child)
 			}
 		}
+	}
+	for _, tree := range latest.trees {
+		addChildren(tree.top)
+	}
+	pool := store.recycler.pool
+	for class := range classCount {
+		for _, start := range slices.Concat(pool.free[class], pool.recent[class]) {
+			addBlock(block{start, uint32((class + 1) * classStepBytes)})
+		}
+	}
+	if listedBytes != pool.totalBytes {
+		t.Fatalf("cached and free blocks have %d bytes, expected all %d of the slabs", listedBytes, pool.totalBytes)
 	}
 }
 
 func TestPinnedSnapshotsSurviveRecycling(t *testing.T) {
 	runSeeds(t, 32, func(t *testing.T, g generator) {
 		store, expected := openStore(t, g.drawOptions()), newModel()
-		store.recycler.limitBytes = []int64{20 << 10, 1 << 30}[g.IntN(2)]
 		var readers sync.WaitGroup
 		for range 40 {
 			snapshot := g.commitBatch(t, store, expected)
@@ -64,6 +100,7 @@ func TestPinnedSnapshotsSurviveRecycling(t *testing.T) {
 		g.checkSnapshot(t, store.Latest(), expected)
 		requireNoError(t, store.Checkpoint(store.Latest(), nil))
 		checkDisk(t, store)
+		checkBlocks(t, store)
 	})
 }
 
@@ -88,9 +125,6 @@ func TestSnapshotExpiresOnlyWithoutPins(t *testing.T) {
 
 	pin.Release()
 	commitBatches()
-	if countFreePages(store) == 0 {
-		t.Error("no page is free, expected those of the expired snapshots")
-	}
 	_, pinErr := old.Pin()
 	_, _, readErr := old.CopyValue(getTreeName(0), g.drawKey())
 	for _, err := range []error{pinErr, readErr, store.Checkpoint(old, nil)} {
@@ -100,26 +134,52 @@ func TestSnapshotExpiresOnlyWithoutPins(t *testing.T) {
 	}
 }
 
-func TestStalledReaderRetainsBoundedMemoryInTheRecycler(t *testing.T) {
-	g := newGenerator(2)
-	store, expected := openStore(t, g.drawOptions()), newModel()
-	store.recycler.limitBytes = 20 << 10
-	pin, err := store.Latest().Pin()
+// putEntries sets the entries from start to end, exclusive, to values of valueBytes, and saves them.
+func putEntries(t *testing.T, store *Store, start, end uint32, valueBytes int) {
+	t.Helper()
+	batch := store.NewBatch()
+	for number := start; number < end; number++ {
+		batch.Tree("tree", trie.Plain).Put(binary.BigEndian.AppendUint32(nil, number), trie.NewValue(bytes.Repeat([]byte{1}, valueBytes)))
+	}
+	snapshot, err := batch.Commit()
 	requireNoError(t, err)
-	defer pin.Release()
-	for range 60 {
-		store.ExpireBefore(g.commitBatch(t, store, expected))
-		var total int64
-		for _, retired := range store.recycler.retired {
-			for _, replaced := range retired.pages {
-				total += int64(replaced.allocatedBytes)
-			}
+	store.ExpireBefore(snapshot)
+	requireNoError(t, store.Checkpoint(snapshot, nil))
+	store.evictPages(store.cache.getTargetBytes())
+}
+
+func TestSlabsFollowTheSizesOfThePages(t *testing.T) {
+	const cacheBytes, batchLength = 4 << 20, 250
+	store, next := openStore(t, Options{FS: vfs.NewMem(), CacheBytes: cacheBytes}), uint32(0)
+	// Each size of value fills the cache with pages of another class.
+	for _, valueBytes := range []int{1600, 2000, 2400, 3000, 3600, 4400, 5200, 9000} {
+		for range cacheBytes / valueBytes / batchLength * 2 {
+			putEntries(t, store, next, next+batchLength, valueBytes)
+			next += batchLength
 		}
-		if total > store.recycler.limitBytes || countFreePages(store) > 0 {
-			t.Fatalf("%d bytes wait and %d pages are free, expected at most %d and none", total, countFreePages(store), store.recycler.limitBytes)
+		if slabBytes := store.GetStatistics().SlabBytes; slabBytes > 3*cacheBytes {
+			t.Fatalf("slabs have %d bytes after values of %d, expected at most %d", slabBytes, valueBytes, 3*cacheBytes)
 		}
 	}
-	if store.recycler.droppedCount == 0 {
-		t.Fatal("no snapshot's pages were dropped, expected the limit to be reached")
+	checkBlocks(t, store)
+}
+
+func TestReadsWithoutCommitsTakeBoundedMemory(t *testing.T) {
+	const cacheBytes, entryCount = 1 << 20, 4000
+	store := openStore(t, Options{FS: vfs.NewMem(), CacheBytes: cacheBytes})
+	for start := uint32(0); start < entryCount; start += 100 {
+		putEntries(t, store, start, start+100, 2000)
+	}
+	before := store.GetStatistics().SlabBytes
+	for number := range uint32(entryCount) {
+		if _, found, err := store.Latest().CopyValue("tree", binary.BigEndian.AppendUint32(nil, number)); !found {
+			t.Fatalf("entry %d is missing (%v), expected it", number, err)
+		}
+		if number%50 == 0 {
+			store.evictPages(store.cache.getTargetBytes())
+		}
+	}
+	if after := store.GetStatistics().SlabBytes; after > before+cacheBytes {
+		t.Fatalf("slabs grew from %d to %d bytes, expected at most %d more", before, after, cacheBytes)
 	}
 }

@@ -2,7 +2,7 @@ package storage
 
 import (
 	"bytes"
-	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
@@ -18,12 +18,12 @@ type treeState struct {
 }
 
 func buildTopPage(kind trie.Kind, root item) *page {
-	top, _ := buildPage(kind, 1, []item{root})
+	top, _ := buildPage(heapAllocator{}, kind, 1, []item{root})
 	return top
 }
 
-// Snapshot is an immutable state. It is safe for concurrent use. It retains the pages that later
-// commits replace, so drop references to old snapshots. A View suits a reader that takes minutes.
+// Snapshot is an immutable state. It is safe for concurrent use. Until it expires, it retains
+// the pages that later commits replace or that are evicted. A View suits a reader that takes minutes.
 //
 // A reader whose snapshot Store.ExpireBefore may expire must hold a Pin for as long as it uses a Tree
 // or a Prover of it, or a key or value from one.
@@ -35,13 +35,15 @@ type Snapshot struct {
 	version uint32
 	// dirtyTotal is the sum, over those commits, of the growth of the pages that no checkpoint held.
 	dirtyTotal int64
-	// supersededBytes is the size of the pages that those commits replaced.
+	// supersededBytes is the size of the pages that left the latest tree up to this commit.
 	supersededBytes int64
 	// undo lists what later commits replaced.
 	undo *undoLog
-	pin  *Pin
+	pin  Pin
 	// view is set for the snapshot of a View, which reads that and not the latest checkpoint.
 	view *diskView
+	// viewPages keeps alive the pages that the snapshot of a View caches. Its keys are of type *page.
+	viewPages sync.Map
 }
 
 // undoLog makes versioned disk reads unnecessary. A checkpoint overwrites pages that an older
@@ -57,8 +59,13 @@ type undoLog struct {
 func (l *undoLog) findPage(hash *trie.Hash) *page {
 	for l = l.next.Load(); l != nil; l = l.next.Load() {
 		for _, replaced := range l.pages {
-			if replaced.hashPrefix == [4]byte(hash[:]) && *replaced.hash == *hash {
-				return replaced.page
+			if replaced.hashPrefix != [4]byte(hash[:]) {
+				continue
+			}
+			var digest trie.Digest
+			p := replaced.getPage()
+			if p.readDigest(&digest, trie.Plain, p.root, 0, int(p.count)); digest.Hash == *hash {
+				return p
 			}
 		}
 	}
@@ -66,7 +73,7 @@ func (l *undoLog) findPage(hash *trie.Hash) *page {
 }
 
 func newSnapshot(store *Store, trees map[string]treeState) *Snapshot {
-	return &Snapshot{store: store, trees: trees, directory: newDirectory(trees), undo: &undoLog{}, pin: &Pin{}}
+	return &Snapshot{store: store, trees: trees, directory: newDirectory(trees), undo: &undoLog{}}
 }
 
 func newDirectory(trees map[string]treeState) *trie.Directory {
@@ -82,7 +89,7 @@ func newDirectory(trees map[string]treeState) *trie.Directory {
 // Root returns the state root.
 func (s *Snapshot) Root() trie.Hash { return s.directory.Root() }
 
-// GetSupersededBytes returns the size of the pages that the commits up to this snapshot replaced.
+// GetSupersededBytes returns the size of the pages that were replaced or evicted up to this snapshot.
 // The difference between two snapshots bounds the memory that the older one retains.
 func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
 
@@ -120,78 +127,4 @@ func (s *Snapshot) ListTrees() []TreeSize {
 		sizes = append(sizes, TreeSize{tree.name, tree.kind, total.Count, total.byteCount})
 	}
 	return sizes
-}
-
-// getChild returns a child of the inner page parent, from memory or from disk.
-func (t *Tree) getChild(parent *page, index int) (*page, error) {
-	child := parent.getChildren()[index].Load()
-	if child == nil {
-		return t.loadChild(parent, index)
-	}
-	t.markUsed(child)
-	return child, nil
-}
-
-func (t *Tree) markUsed(p *page) {
-	if p.lastUse.Load() < t.epoch {
-		p.lastUse.Store(t.epoch)
-	}
-}
-
-// minViewCachedHeight is the height from which the snapshot of a View keeps the pages that it
-// loads. They are about a thousandth of the state.
-const minViewCachedHeight = 3
-
-func (t *Tree) loadChild(parent *page, index int) (*page, error) {
-	store, pointer := t.snapshot.store, &parent.getChildren()[index]
-	if t.snapshot.view != nil {
-		child, err := store.disk.readPage(t.snapshot.view, t.treeState, parent, index)
-		if err == nil && child.height >= minViewCachedHeight {
-			pointer.CompareAndSwap(nil, child)
-		}
-		return child, err
-	}
-	// Readers use snapshots that are a few commits old. A page that only such a snapshot's copy of
-	// parent pointed to would be read again for each new snapshot.
-	if latest := store.Latest(); latest != t.snapshot {
-		latestTree := latest.Tree(t.name)
-		latestTree.sequentialView = t.sequentialView
-		if latestParent, latestIndex := latestTree.findChild(parent.getKey(index), parent.getItemHash(index)); latestParent != nil {
-			child, err := latestTree.getChild(latestParent, latestIndex)
-			pointer.CompareAndSwap(nil, child)
-			return child, err
-		}
-	}
-	var child *page
-	var err error
-	if t.sequentialView != nil {
-		child, _ = store.disk.readPage(t.sequentialView, t.treeState, parent, index) // The view may precede the checkpoint that holds the page.
-	}
-	if child == nil {
-		child, err = store.disk.readLatestPage(t.treeState, parent, index)
-	}
-	if errors.Is(err, ErrCorrupt) {
-		if replaced := t.snapshot.undo.findPage(parent.getItemHash(index)); replaced != nil {
-			// parent gets no pointer to it: it may be another tree's equal page, and expire before parent does.
-			return replaced, nil
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	child.lastUse.Store(t.epoch)
-	if pointer.CompareAndSwap(nil, child) {
-		store.cache.addBytes(int64(child.allocatedBytes))
-	}
-	return child, nil
-}
-
-// findChild returns the position of the page with this id and hash, if its parent is in memory.
-func (t *Tree) findChild(id []byte, hash *trie.Hash) (parent *page, index int) {
-	for parent = t.top; parent != nil && parent.height > 0; parent = parent.getChildren()[index].Load() {
-		if index = parent.findItem(id); *parent.getItemHash(index) == *hash {
-			return parent, index
-		}
-	}
-	return nil, 0
 }

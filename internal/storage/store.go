@@ -62,7 +62,9 @@ type Store struct {
 	// Provers have their own readers, so that a burst of queries does not delay the next commit.
 	commitReaders, proverReaders *readerPool
 	cache                        cache
-	recycler                     recycler
+	// commitMutex is held for the whole of a commit.
+	commitMutex sync.Mutex
+	recycler    recycler
 	// updates holds idle *treeUpdate values, and changeBuffers the idle *changeBuffers by tree name.
 	updates         sync.Pool
 	changeBuffers   sync.Map
@@ -104,7 +106,7 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), disk.close())
 	}
 	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, forkChangeCount: options.forkChangeCount, metadata: metadata}
-	store.recycler.limitBytes = options.CacheBytes / recyclerDivisor
+	store.recycler.pool = newBlockPool(options.CacheBytes)
 	store.latest.Store(newSnapshot(store, trees))
 	store.startEviction(options)
 	return store, nil
@@ -136,27 +138,20 @@ func (s *Store) Metadata() []byte {
 }
 
 // publish makes next, which updates derived from base, the latest snapshot.
-func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) error {
+func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if latest := s.Latest(); latest != base {
-		return fmt.Errorf("batch started at version %d, expected the latest version %d", base.version, latest.version)
-	}
-	next.version, next.dirtyTotal, next.supersededBytes = base.version+1, base.dirtyTotal, base.supersededBytes
-	var growth int64
+	next.version, next.dirtyTotal = base.version+1, base.dirtyTotal
+	var allocatedBytes, replacedBytes int64
 	replacedCount := 0
 	for _, update := range updates {
 		replacedCount += len(update.replaced)
 	}
 	next.undo.pages = make([]replacedPage, 0, replacedCount)
 	for _, update := range updates {
-		next.undo.pages = append(next.undo.pages, update.replaced...)
-		growth += update.allocatedBytes
-		next.dirtyTotal += update.allocatedBytes
+		next.undo.pages, allocatedBytes = append(next.undo.pages, update.replaced...), allocatedBytes+update.allocatedBytes
 		for _, replaced := range update.replaced {
-			growth -= int64(replaced.allocatedBytes)
-			next.supersededBytes += int64(replaced.allocatedBytes)
-			if replaced.version > s.savedVersion {
+			if replacedBytes += int64(replaced.allocatedBytes); replaced.version > s.savedVersion {
 				next.dirtyTotal -= int64(replaced.allocatedBytes)
 			}
 		}
@@ -164,17 +159,19 @@ func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) error {
 			s.obsolete = append(s.obsolete, obsoleteKeys{next.version, update.obsoleteKeys})
 		}
 	}
+	next.dirtyTotal += allocatedBytes
+	next.supersededBytes = base.supersededBytes + s.recycler.retire(base, next.undo.pages, replacedBytes)
 	base.undo.next.Store(next.undo)
 	s.latest.Store(next)
-	s.cache.addBytes(growth)
-	s.recycler.retire(retiredSnapshot{base.version, base.pin, next.undo.pages, next.supersededBytes - base.supersededBytes})
-	return nil
+	s.cache.addBytes(allocatedBytes - replacedBytes)
 }
 
 // Statistics holds a store's gauges and counters.
 type Statistics struct {
 	// ResidentBytes estimates the pages in memory, and DirtyBytes those that no checkpoint holds.
 	ResidentBytes, DirtyBytes int64
+	// SlabBytes is the memory for pages: the resident ones, those that wait for old snapshots, and FreeBytes.
+	SlabBytes, FreeBytes int64
 	// DiskBytes is the size of the files.
 	DiskBytes, CompactionDebtBytes int64
 	// PageLoadCount and RecordHitCount count the pages decoded since Open, from the database and from the
@@ -187,6 +184,7 @@ type Statistics struct {
 // GetStatistics returns the current statistics. Those of the disk are 0 after Close.
 func (s *Store) GetStatistics() Statistics {
 	result := Statistics{ResidentBytes: s.cache.residentBytes.Load(), DirtyBytes: s.getDirtyBytes(), PageLoadCount: s.disk.pageLoadCount.Load(), RecordHitCount: s.disk.recordHitCount.Load()}
+	result.SlabBytes, result.FreeBytes = s.recycler.pool.getSizes()
 	_ = s.disk.use(func() error {
 		metrics := s.disk.database.Metrics()
 		result.DiskBytes, result.CompactionDebtBytes = int64(metrics.DiskSpaceUsage()), int64(metrics.Compact.EstimatedDebt)

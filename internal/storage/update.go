@@ -20,16 +20,20 @@ type change struct {
 
 func (c *change) getKey() []byte { return c.data[:c.keyLength:c.keyLength] }
 
-// replacedPage is a page that a commit removed from the latest tree.
+// replacedPage is a page that a commit removed from the latest tree. Its fields save later steps a cache miss.
 type replacedPage struct {
-	page *page
-	// hash points into the parent, which the same commit replaced.
-	hash    *trie.Hash
-	version uint32
-	// These save later steps a cache miss.
-	hashPrefix     [4]byte
+	header         address
 	allocatedBytes uint32
-	class          sizeClass
+	// version is the commit that made the page, or 0 if it was read from disk.
+	version    uint32
+	hashPrefix [4]byte
+	height     uint16
+}
+
+func (r *replacedPage) getPage() *page { return (*page)(r.header.getPointer()) }
+
+func (r *replacedPage) getBlock() block {
+	return block{r.header - address(getHeaderOffset(r.height)), r.allocatedBytes}
 }
 
 // updateSettings is what all updates of one tree in one commit share.
@@ -52,7 +56,7 @@ type treeUpdate struct {
 	items     []item
 	scratch   arena
 	lookahead lookahead
-	allocator pageAllocator
+	stock     blockStock
 
 	replaced []replacedPage
 	// obsoleteKeys are disk keys whose records must be deleted or rewritten whole.
@@ -70,28 +74,30 @@ func (s *Store) newUpdate(settings updateSettings) *treeUpdate {
 	if !isReused {
 		u = &treeUpdate{}
 	}
-	u.updateSettings, u.allocator.lists = settings, &s.recycler.freeLists
+	u.updateSettings, u.stock.pool = settings, s.recycler.pool
 	return u
 }
 
 // releaseUpdate keeps the buffers of u, and nothing that they point to.
 func (s *Store) releaseUpdate(u *treeUpdate) {
 	clear(u.items[:cap(u.items)])
-	clear(u.replaced)
 	u.scratch.reset()
-	*u = treeUpdate{items: u.items[:0], scratch: u.scratch, replaced: u.replaced[:0]}
+	u.updateSettings, u.lookahead, u.keys = updateSettings{}, lookahead{}, nil
+	u.items, u.replaced, u.obsoleteKeys, u.allocatedBytes, u.forks = u.items[:0], u.replaced[:0], nil, 0, nil
 	s.updates.Put(u)
 }
 
 // apply returns the tree's new top page, or nil if the tree becomes empty.
 func (u *treeUpdate) apply(changes []change) (*page, error) {
 	changes = slices.Clip(changes) // So the capacity of a part of it counts the remaining changes.
-	defer u.allocator.returnPages()
+	defer u.stock.returnBlocks()
 	var err error
 	if u.base.top == nil {
 		err = u.insertEntries(changes)
 	} else {
+		u.base.top.guard.set(guardVisited)
 		_, err = u.updateChild(u.base.top, 0, changes)
+		u.base.top.guard.set(guardSealed)
 	}
 	for err == nil && len(u.items) > 1 {
 		var height uint16
@@ -126,8 +132,8 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 		u.items = parent.appendItems(u.items[:start], index, index+1)
 		return false, nil
 	}
-	hash := parent.getItemHash(index)
-	u.replaced = append(u.replaced, replacedPage{old, hash, parent.getSlot(index).version, [4]byte(hash[:]), old.allocatedBytes, old.class})
+	hashPrefix := [4]byte(parent.getItemHash(index)[:])
+	u.replaced = append(u.replaced, replacedPage{getAddress(old), old.allocatedBytes, parent.getSlot(index).version, hashPrefix, old.height})
 	if outcome == patched {
 		return true, nil
 	}
@@ -212,6 +218,7 @@ type edit struct {
 func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, error) {
 	var buffer [maxChildCount]edit
 	edits, start, outcome := buffer[:0], len(u.items), unchanged
+	old.guard.set(guardVisited)
 	forks, err := u.runForks(old, changes)
 	if err != nil {
 		return unchanged, err
@@ -237,7 +244,11 @@ func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, e
 		}
 		edits = append(edits, next)
 	}
-	if outcome == extended && u.canPatch(edits) {
+	if outcome == unchanged {
+		old.guard.unset(guardVisited)
+		return unchanged, nil
+	}
+	if old.guard.set(guardSealed); outcome == extended && u.canPatch(edits) {
 		u.patchPage(old, edits, start)
 		return patched, nil
 	}
@@ -296,7 +307,7 @@ func (u *treeUpdate) canPatch(edits []edit) bool {
 
 // patchPage is the common case of an inner page: a copy with a few children replaced.
 func (u *treeUpdate) patchPage(old *page, edits []edit, start int) {
-	p := old.cloneInner(&u.allocator)
+	p := old.cloneInner(&u.stock)
 	var changed uint64
 	for _, next := range edits {
 		source, slot := &u.items[next.start], p.getSlot(next.index)
@@ -356,7 +367,7 @@ func (u *treeUpdate) packItems(height uint16, start int) error {
 		count := u.limits.countGroup(height, items, leftBit)
 		packed := items[0]
 		if height == 0 || count > 1 {
-			p, hash := u.allocator.buildPage(u.base.kind, height, items[:count])
+			p, hash := buildPage(&u.stock, u.base.kind, height, items[:count])
 			p.baseVersion = u.version
 			packed = u.adoptPage(p, &hash)
 		}

@@ -17,6 +17,11 @@ func (u *treeUpdate) runForks(old *page, changes []change) ([]*treeUpdate, error
 	}
 	var forks []*treeUpdate
 	var group errgroup.Group
+	defer func() {
+		for _, fork := range forks {
+			u.forks = append(append(u.forks, fork), fork.forks...)
+		}
+	}()
 	for len(changes) > 0 {
 		target, count, err := u.routeChanges(old, changes)
 		if err != nil {
@@ -26,7 +31,7 @@ func (u *treeUpdate) runForks(old *page, changes []change) ([]*treeUpdate, error
 		fork.keys = u.keys[len(u.keys)-cap(changes):][:count]
 		fork.lookahead.keys, fork.lookahead.isLoaded = fork.keys, u.lookahead.isLoaded
 		group.Go(func() (err error) {
-			defer fork.allocator.returnPages()
+			defer fork.stock.returnBlocks()
 			fork.changed, err = fork.applyEdit(old, target, own)
 			return err
 		})
@@ -38,6 +43,5 @@ func (u *treeUpdate) runForks(old *page, changes []change) ([]*treeUpdate, error
 // joinFork pushes the items of finished, and reports whether it changed its target.
 func (u *treeUpdate) joinFork(finished *treeUpdate) bool {
 	u.items = append(u.items, finished.items...)
-	u.forks = append(append(u.forks, finished), finished.forks...)
 	return finished.changed
 }

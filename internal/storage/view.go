@@ -63,7 +63,6 @@ func (v *View) Verify(ctx context.Context) error {
 				if groupContext.Err() != nil {
 					return nil
 				}
-				// A separate top page lets the pages be collected when the task ends.
 				return tree.loadRange(buildTopPage(tree.kind, subtree), trie.Range{}, 0)
 			})
 		}
