@@ -172,7 +172,10 @@ func (s *proofjoinStore) PrepareBlock(likes []like) (func() error, error) {
 		}
 	}
 	return func() error {
-		_, _, err := s.machine.Execute(height, timestamp, writes)
+		snapshot, _, err := s.machine.Execute(height, timestamp, writes)
+		if err == nil {
+			s.store.ExpireBefore(snapshot)
+		}
 		return err
 	}, nil
 }

@@ -1,22 +1,24 @@
 package heap
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"testing"
 )
 
-func TestPrefaultGrowsHeapToGoal(t *testing.T) {
-	const liveBytes = 128 << 20
+func TestLimitHeadroomSetsTheGoal(t *testing.T) {
+	const liveBytes, headroomBytes = 256 << 20, 32 << 20
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	live := make([]byte, liveBytes)
-	Prefault(t.Context())
 	runtime.GC()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	LimitHeadroom(ctx, headroomBytes)
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	runtime.KeepAlive(live)
-	if statistics.HeapSys < liveBytes*13/8 || statistics.HeapAlloc > liveBytes*5/4 {
-		t.Errorf("heap has %d bytes of which %d are allocated, expected about %d and %d", statistics.HeapSys, statistics.HeapAlloc, liveBytes*9/5, liveBytes)
+	if headroom := statistics.NextGC - liveBytes; headroom < headroomBytes || headroom > 2*headroomBytes {
+		t.Errorf("headroom is %d bytes, expected %d to %d", headroom, headroomBytes, 2*headroomBytes)
 	}
 }

@@ -2,47 +2,37 @@ package heap
 
 import (
 	"context"
-	"math/rand/v2"
-	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"time"
 )
 
 const (
-	pollInterval = 50 * time.Millisecond
-	// A collection starts when a random share of the heap's headroom between these two is used. Replicas
-	// allocate alike, and with a fixed share a whole quorum would collect at the same moment.
-	minTriggerShare, maxTriggerShare = 0.6, 0.85
+	pollInterval = 100 * time.Millisecond
+	// maxGarbagePercent is the GOGC of a small heap.
+	maxGarbagePercent = 300
 )
 
-// CollectEarly starts the collections of a large heap until ctx ends.
+// LimitHeadroom starts a collection after about headroomBytes of garbage, until ctx ends.
 //
-// The runtime starts one as late as the previous cycles suggest is safe. When marking takes longer
-// than that, each goroutine that allocates must mark too, which stalls blocks and reads for up to a
-// second. With a reserve, the background workers finish alone. See journal/performance.md.
-func CollectEarly(ctx context.Context) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	var cycleStart heapSizes
-	share := maxTriggerShare
-	for {
+// GOGC alone would allow garbage in proportion to the live data. That is mostly slabs, which cost a
+// collection almost nothing, so the memory would be wasted, and each allocation would miss the caches.
+func LimitHeadroom(ctx context.Context, headroomBytes int64) {
+	samples, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
+	for ticks := time.Tick(pollInterval); ; {
+		metrics.Read(samples)
+		if next := getGarbagePercent(int64(samples[0].Value.Uint64()), headroomBytes); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
 		select {
-		case <-ticker.C:
+		case <-ticks:
 		case <-ctx.Done():
 			return
-		}
-		// The runtime's own size of the heap includes the dead objects that it has not swept yet.
-		sizes := readSizes()
-		if sizes.cycleCount != cycleStart.cycleCount {
-			cycleStart, share = sizes, drawTriggerShare()
-		} else if sizes.live >= LargeBytes && sizes.live+sizes.allocatedTotal-cycleStart.allocatedTotal >= sizes.getTrigger(share) {
-			// The call also sweeps, for longer than it marks, so its start is where the next cycle counts from.
-			runtime.GC()
-			cycleStart.cycleCount, cycleStart.allocatedTotal = readSizes().cycleCount, sizes.allocatedTotal
-			share = drawTriggerShare()
 		}
 	}
 }
 
-func drawTriggerShare() float64 {
-	return minTriggerShare + rand.Float64()*(maxTriggerShare-minTriggerShare)
+func getGarbagePercent(liveBytes, headroomBytes int64) int {
+	return int(min(1+100*headroomBytes/max(1, liveBytes), maxGarbagePercent))
 }

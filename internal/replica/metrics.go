@@ -66,6 +66,8 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"clock_offset_seconds", "Difference between this clock and the leader's.", gauge, status.ClockOffsetSeconds},
 		{"missing_signers", "Voters in no recent certificate.", gauge, float64(len(status.MissingSigners))},
 		{"store_resident_bytes", "Memory of cached pages.", gauge, float64(store.ResidentBytes)},
+		{"store_slab_bytes", "Memory for pages: cached, retained for old heights, and free.", gauge, float64(store.SlabBytes)},
+		{"store_free_bytes", "Memory for pages that is free.", gauge, float64(store.FreeBytes)},
 		{"store_dirty_bytes", "Memory of pages that no checkpoint holds.", gauge, float64(store.DirtyBytes)},
 		{"store_disk_bytes", "Size of the store on disk.", gauge, float64(store.DiskBytes)},
 		{"store_compaction_debt_bytes", "Bytes that wait for compaction.", gauge, float64(store.CompactionDebtBytes)},

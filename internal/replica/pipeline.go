@@ -14,7 +14,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/certifier"
 	"github.com/proofjoin/proofjoin/internal/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/consensus"
-	"github.com/proofjoin/proofjoin/internal/heap"
 	"github.com/proofjoin/proofjoin/internal/membership"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/statesync"
@@ -125,18 +124,14 @@ func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeli
 	return p, err
 }
 
-// preload pays the costs of a cold process in the background: page loads and page faults.
+// preload fills the cache in the background.
 func (p *pipeline) preload(ctx context.Context) error {
 	defer p.isPreloaded.Store(true)
 	start := time.Now()
 	if err := p.store.Preload(ctx); err != nil {
 		return err
 	}
-	loadTime, cachedBytes := time.Since(start), p.store.GetStatistics().ResidentBytes
-	if cachedBytes >= heap.LargeBytes {
-		heap.Prefault(ctx)
-	}
-	p.replica.logger.Info("cache preloaded", "bytes", cachedBytes, "load_time", loadTime, "total_time", time.Since(start))
+	p.replica.logger.Info("cache preloaded", "bytes", p.store.GetStatistics().ResidentBytes, "duration", time.Since(start))
 	return nil
 }
 

@@ -55,6 +55,14 @@ func (p *publisher) addExecuted(root *Root) {
 		p.uncertified = slices.Delete(p.uncertified, 0, 1)
 	}
 	p.uncertified = append(p.uncertified, root)
+	// A root retains all that later blocks replace, so one that execution has left far behind must go.
+	if old := p.certified; old != nil && root.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay &&
+		root.Snapshot.GetSupersededBytes()-old.Snapshot.GetSupersededBytes() > p.replica.window.maxSupersededBytes {
+		if p.certified = nil; p.replica.GetNewestRoot() != nil {
+			p.replica.window.clear()
+			p.replica.setCondition(api.CatchingUp, "")
+		}
+	}
 	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
 }
 

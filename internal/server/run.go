@@ -22,9 +22,12 @@ import (
 // shutdownTimeout is how long a stopping replica waits for its open requests.
 const shutdownTimeout = (api.WriteWaitSeconds + 1) * time.Second
 
-// garbagePercent is GOGC. Most of the heap is long-lived pages, so a collection costs the same
-// whenever it runs, and the memory limit caps what the higher value costs.
-const garbagePercent = 300
+// The garbage between two collections may take a share of the memory setting, and at least
+// minHeadroomBytes as far as that setting allows. 20,000 writes/s make about 250 MB of it a second.
+const (
+	headroomMemoryDivisor = 32
+	minHeadroomBytes      = 256 << 20
+)
 
 // unmanagedMemoryDivisor reserves a part of the memory setting for what the Go runtime does not
 // count: the executable, and Pebble's block cache and buffers, which come from malloc.
@@ -45,8 +48,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 			logger.Info("the heap uses small pages", "reason", err)
 		}
 	}
-	configureGarbageCollector(replicaConfig.Memory)
-	go heap.CollectEarly(ctx)
+	configureGarbageCollector(ctx, replicaConfig.Memory)
 
 	clientListener, clientErr := listenForClients(directory, replicaConfig)
 	peerListener, peerErr := net.Listen("tcp", replicaConfig.PeerListen)
@@ -69,12 +71,12 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 }
 
 // configureGarbageCollector leaves alone what the environment sets.
-func configureGarbageCollector(memory config.ByteSize) {
+func configureGarbageCollector(ctx context.Context, memory config.ByteSize) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(memory - memory/unmanagedMemoryDivisor))
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbagePercent)
+		go heap.LimitHeadroom(ctx, max(int64(memory/headroomMemoryDivisor), minHeadroomBytes))
 	}
 }
 

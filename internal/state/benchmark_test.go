@@ -68,6 +68,7 @@ func openDataset(b *testing.B, name string, listShards func(*schema.Schema) ([]b
 	if err := heap.UseHugePages(*benchmarkCache); err != nil {
 		b.Log(err)
 	}
+	go heap.LimitHeadroom(b.Context(), 512<<20)
 	store, err := storage.Open(directory, storage.Options{CacheBytes: *benchmarkCache})
 	if err != nil {
 		b.Fatal(err)
@@ -178,7 +179,6 @@ func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 		for _, block := range blocks[:warmUpBlockCount] {
 			f.executeUnverified(block)
 		}
-		heap.Prefault(b.Context())
 		b.StartTimer()
 		startCPUTime := getProcessCPUTime(b)
 		pprof.Do(b.Context(), pprof.Labels("phase", "measured"), func(context.Context) {

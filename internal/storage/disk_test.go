@@ -34,6 +34,9 @@ func requireCounts(t *testing.T, store *Store, expected byte) {
 		if entryCount++; !bytes.Equal(value.GetPart(1).Data, []byte{expected}) {
 			t.Fatalf("entry %x has count %x, expected %x", key, value.GetPart(1).Data, expected)
 		}
+		// Without commits, the cache stops taking pages.
+		_, err := store.NewBatch().Commit()
+		requireNoError(t, err)
 		return true
 	}))
 	if entryCount != countedEntryCount {

@@ -91,30 +91,29 @@ func (r *recycler) holdVersions(after, upTo uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pool.freeBlocks(r.held...)
-	r.heldAfter, r.heldUpTo, r.held = after, upTo, nil
+	r.heldAfter, r.heldUpTo, r.held = after, upTo, r.held[:0]
 }
 
 // recycleExpired frees the pages of the oldest snapshots, up to the first that is still needed.
 func (r *recycler) recycleExpired() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	var buffer [256]block
 	expiredCount := 0
 	for _, oldest := range r.retired {
 		if oldest.snapshot.version >= r.oldestVersion || !oldest.snapshot.pin.readerCount.CompareAndSwap(0, math.MinInt64) {
 			break
 		}
-		var buffer [256]block
-		for chunk := range slices.Chunk(oldest.replaced, len(buffer)) {
-			free := buffer[:0]
-			for _, replaced := range chunk {
-				if replaced.version > r.heldAfter && replaced.version <= r.heldUpTo {
-					r.held = append(r.held, replaced.getBlock())
-				} else {
-					free = append(free, replaced.getBlock())
-				}
+		free := buffer[:0]
+		for _, replaced := range oldest.replaced {
+			if replaced.version > r.heldAfter && replaced.version <= r.heldUpTo {
+				r.held = append(r.held, replaced.getBlock())
+			} else if free = append(free, replaced.getBlock()); len(free) == len(buffer) {
+				r.pool.freeBlocks(free...)
+				free = free[:0]
 			}
-			r.pool.freeBlocks(free...)
 		}
+		r.pool.freeBlocks(free...)
 		r.pool.freeBlocks(oldest.evicted...)
 		expiredCount++
 	}
