@@ -130,7 +130,8 @@ func (p *blockPool) dropEmptySlabs() {
 		return
 	}
 	for class := range classCount {
-		free := append(p.free[class], p.recent[class]...)
+		p.free[class] = append(p.free[class], p.recent[class]...)
+		free := p.free[class]
 		blockBytes := (class + 1) * classStepBytes
 		slabBytes := p.getSlabBytes(blockBytes)
 		lastOffset, kept := slabBytes/blockBytes-1, free[:0]

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
+
+func TestExecutionWithoutCertificatesExpiresTheServedRoot(t *testing.T) {
+	const delayHeights = uint64(maxCertificateDelay / time.Microsecond / blockMicroseconds)
+	for name, test := range map[string]struct {
+		maxSupersededBytes int64
+		lastHeight         uint64
+		isServed           bool
+	}{
+		"within the delay":  {1, delayHeights, true},
+		"within the memory": {1 << 30, 3 * delayHeights, true},
+		"beyond both":       {1, 3 * delayHeights, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, err := storage.Open("store", storage.Options{FS: vfs.NewMem()})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer store.Close()
+			r := newServingReplica()
+			r.logger, r.window.maxSupersededBytes = slog.New(slog.DiscardHandler), test.maxSupersededBytes
+			p := newPublisher(r, store)
+			served := newTestRoot(0, store.Latest())
+			p.certified = served
+			r.window.publish(served)
+			for height := uint64(1); height <= test.lastHeight; height++ {
+				batch := store.NewBatch()
+				batch.Tree("tree", trie.Plain).Put([]byte("key"), trie.NewValue([]byte{byte(height)}))
+				snapshot, err := batch.Commit()
+				if err != nil {
+					t.Fatal(err)
+				}
+				p.addExecuted(newTestRoot(height, snapshot))
+			}
+			_, err = served.Snapshot.Pin()
+			isExpired, state := errors.Is(err, storage.ErrExpired), r.condition.Load().state
+			if isExpired == test.isServed || (r.GetNewestRoot() != nil) != test.isServed || (state == api.Serving) != test.isServed {
+				t.Errorf("expired is %t, the newest root is %v and the state is %s, expected served to be %t", isExpired, r.GetNewestRoot(), state, test.isServed)
+			}
+		})
+	}
+}
