@@ -122,7 +122,8 @@ func TestClientsWithWrongClocksAndLyingReplicas(t *testing.T) {
 func TestPreferVerifiedRootKeepsItsHeightUntilAWrite(t *testing.T) {
 	t.Parallel()
 	running := clustertest.Start(t, cluster.InitOptions{Replicas: 1})
-	client, key := clustertest.OpenClient(t, running, proofjoin.Options{PreferVerifiedRoot: true, MaxAge: time.Minute})
+	// A nonce exchange verifies a newer root, so it must not happen in the background.
+	client, key := clustertest.OpenClient(t, running, proofjoin.Options{PreferVerifiedRoot: true, MaxAge: time.Minute, DistrustWallClock: true})
 	session := client.NewSession()
 	postAndRead(t, session, key, "first")
 	height := session.Height()

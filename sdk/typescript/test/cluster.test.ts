@@ -276,7 +276,8 @@ test("a replayed nonce response does not set the clock", async () => {
 });
 
 test("a verified root is reused while it is fresh, and a snapshot stays at its height", async () => {
-  const client = openClient({ maxAgeMs: 60_000 });
+  // A nonce exchange verifies a newer root, so it must not happen in the background.
+  const client = openClient({ maxAgeMs: 60_000, distrustWallClock: true });
   const session = client.createSession();
   const leased = await session.leaseSnapshot();
   const before = await session.query(selectProfile("later"));
