@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,24 +10,53 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/cluster"
 	"github.com/proofjoin/proofjoin/internal/configfile"
+	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/internal/terminal"
 )
 
+// clusterFlags are the flags of every command that reaches a running cluster.
+type clusterFlags struct{ clusterPath, caPath string }
+
+func (f *clusterFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&f.clusterPath, "cluster", "", "the cluster's cluster.json")
+	command.Flags().StringVar(&f.caPath, "ca-file", "", "PEM certificates to trust for https endpoints, in place of the system's")
+	requireFlags(command, "cluster")
+}
+
+// loadTLSConfig returns nil without --ca-file.
+func (f *clusterFlags) loadTLSConfig() (config *tls.Config, err error) {
+	if f.caPath != "" {
+		if config, err = configfile.LoadTLSConfig(f.caPath); err != nil {
+			return nil, fmt.Errorf("--ca-file: %w", err)
+		}
+	}
+	return config, nil
+}
+
+func (f *clusterFlags) openRemote() (*cluster.Remote, error) {
+	target, err := manifest.Load(f.clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	config, err := f.loadTLSConfig()
+	return cluster.NewRemote(target, config), err
+}
+
 // clientFlags are the flags of every command that uses the SDK.
 type clientFlags struct {
-	clusterPath, caPath, sessionPath string
-	options                          proofjoin.Options
+	clusterFlags
+	sessionPath string
+	options     proofjoin.Options
 }
 
 func (f *clientFlags) register(command *cobra.Command) {
+	f.clusterFlags.register(command)
 	flags := command.Flags()
-	flags.StringVar(&f.clusterPath, "cluster", "", "the cluster's cluster.json")
 	flags.StringSliceVar(&f.options.Endpoints, "endpoint", nil, "base URLs to use in place of those in cluster.json")
 	flags.DurationVar(&f.options.MaxAge, "max-age", proofjoin.DefaultMaxAge, "refuse a root that is older than this")
 	flags.DurationVar(&f.options.Timeout, "timeout", proofjoin.DefaultTimeout, "time limit of each request, retries included")
-	flags.StringVar(&f.caPath, "ca-file", "", "PEM certificates to trust for https endpoints, in place of the system's")
-	requireFlags(command, "cluster")
 }
 
 // registerWithSession is register for a command that calls runSession.
@@ -39,11 +69,9 @@ func (f *clientFlags) openClient() (*proofjoin.Client, error) {
 	if f.options.MaxAge <= 0 || f.options.Timeout <= 0 {
 		return nil, fmt.Errorf("--max-age is %v and --timeout is %v, expected both to be more than 0", f.options.MaxAge, f.options.Timeout)
 	}
-	if f.caPath != "" {
-		var err error
-		if f.options.TLSConfig, err = configfile.LoadTLSConfig(f.caPath); err != nil {
-			return nil, fmt.Errorf("--ca-file: %w", err)
-		}
+	var err error
+	if f.options.TLSConfig, err = f.loadTLSConfig(); err != nil {
+		return nil, err
 	}
 	return proofjoin.Open(f.clusterPath, f.options)
 }

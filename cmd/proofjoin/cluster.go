@@ -22,13 +22,9 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cluster", Short: "Create a cluster and run it on this machine", Args: cobra.NoArgs, RunE: showHelp}
-	command.AddCommand(newClusterInitCommand(), newClusterLoadCommand(), newClusterUpCommand(), newClusterKeygenCommand())
-	return command
+	return newCommandGroup("cluster", "Create a cluster and run it on this machine",
+		newClusterInitCommand(), newClusterLoadCommand(), newClusterUpCommand(), newClusterKeygenCommand())
 }
-
-// showHelp runs a command that only groups others, so that cobra refuses an unknown subcommand.
-func showHelp(command *cobra.Command, _ []string) error { return command.Help() }
 
 // addSettingsFlags defines the flags that set a new replica's config.Settings.
 func addSettingsFlags(command *cobra.Command, settings *config.Settings) {

@@ -8,27 +8,25 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/internal/membership"
 )
 
 func newMemberCommand() *cobra.Command {
-	command := &cobra.Command{Use: "member", Short: "Add, promote or remove a replica of a running cluster", Args: cobra.NoArgs, RunE: showHelp}
-	command.AddCommand(
+	return newCommandGroup("member", "Add, promote or remove a replica of a running cluster",
 		newMemberAddCommand(),
 		newMemberRoleCommand("promote", "Make a non-voting replica a voter", membership.Voter),
-		newMemberRoleCommand("remove", "Remove a replica for good", membership.Removed),
+		newMemberRoleCommand("remove", "Remove a replica permanently", membership.Removed),
 	)
-	return command
 }
 
-// addAdminFlags defines --cluster and --key, and returns the function that connects with them.
+// addAdminFlags defines the cluster's flags and --key, and returns the function that connects with them.
 func addAdminFlags(command *cobra.Command) func() (*cluster.Admin, error) {
-	manifestPath := command.Flags().String("cluster", "", "cluster.json `file`")
+	var target clusterFlags
+	target.register(command)
 	keyPath := command.Flags().String("key", "", "key `file` of an admin")
-	requireFlags(command, "cluster", "key")
+	requireFlags(command, "key")
 	return func() (*cluster.Admin, error) {
-		target, err := manifest.Load(*manifestPath)
+		remote, err := target.openRemote()
 		if err != nil {
 			return nil, err
 		}
@@ -36,7 +34,7 @@ func addAdminFlags(command *cobra.Command) func() (*cluster.Admin, error) {
 		if err != nil {
 			return nil, err
 		}
-		return cluster.NewAdmin(command.Context(), target, key)
+		return remote.NewAdmin(command.Context(), key)
 	}
 }
 

@@ -1,29 +1,27 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/manifest"
 )
 
 func newStatusCommand() *cobra.Command {
-	var manifestPath string
+	var target clusterFlags
 	var isJSON bool
 	command := &cobra.Command{
 		Use: "status", Short: "Show what each replica reports about itself", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			target, err := manifest.Load(manifestPath)
+			remote, err := target.openRemote()
 			if err != nil {
 				return err
 			}
-			statuses := cluster.FetchStatuses(command.Context(), target)
+			statuses := remote.FetchStatuses(command.Context())
 			if isJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"cluster_id": target.ClusterID, "replicas": statuses})
+				err = printJSON(command, map[string]any{"cluster_id": remote.Manifest.ClusterID, "replicas": statuses}, true)
 			} else {
 				err = cluster.PrintStatuses(command.OutOrStdout(), statuses)
 			}
@@ -33,8 +31,7 @@ func newStatusCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&manifestPath, "cluster", "", "cluster.json `file`")
+	target.register(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object")
-	requireFlags(command, "cluster")
 	return command
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/internal/terminal"
 	"github.com/proofjoin/proofjoin/internal/transfer"
 )
@@ -39,8 +37,8 @@ command resumes where it stopped.`,
 				return err
 			}
 			// The next command has a new session, and would accept a replica that is a block behind.
-			if target, err := manifest.Load(client.clusterPath); err == nil && len(client.options.Endpoints) == 0 {
-				cluster.WaitForHeight(command.Context(), target, report.Height)
+			if remote, err := client.openRemote(); err == nil && len(client.options.Endpoints) == 0 {
+				remote.WaitForHeight(command.Context(), report.Height)
 			}
 			_, err = fmt.Fprintln(command.OutOrStdout(), report)
 			return err

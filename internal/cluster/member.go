@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/config"
-	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/internal/membership"
 	"github.com/proofjoin/proofjoin/internal/write"
 )
@@ -33,37 +31,37 @@ const (
 
 // Admin changes the members of a running cluster, one change for each Admin.
 type Admin struct {
-	cluster *manifest.Manifest
-	key     *proofjoin.Key
-	roster  *membership.Roster
+	remote *Remote
+	key    *proofjoin.Key
+	roster *membership.Roster
 	// Current is the configuration before the change.
 	Current membership.Configuration
 }
 
 // NewAdmin reads the cluster's members from its replicas. key belongs to an account with the admin role.
-func NewAdmin(ctx context.Context, cluster *manifest.Manifest, key *proofjoin.Key) (*Admin, error) {
-	roster, err := fetchRoster(ctx, cluster, cluster.Endpoints)
+func (r *Remote) NewAdmin(ctx context.Context, key *proofjoin.Key) (*Admin, error) {
+	roster, err := r.fetchRoster(ctx, r.Manifest.Endpoints)
 	if err != nil {
 		return nil, err
 	}
 	current, err := roster.Genesis.Apply(roster.Changes)
-	return &Admin{cluster, key, roster, current}, err
+	return &Admin{r, key, roster, current}, err
 }
 
 // fetchRoster returns the newest roster of some of endpoints. Nothing proves a roster, so all that
-// answer must agree; the state machine checks the resulting change in any case.
-func fetchRoster(ctx context.Context, cluster *manifest.Manifest, endpoints []string) (*membership.Roster, error) {
+// answer must agree, also with the manifest; the state machine checks the resulting change in any case.
+func (r *Remote) fetchRoster(ctx context.Context, endpoints []string) (*membership.Roster, error) {
 	rosters := make([]*membership.Roster, min(len(endpoints), maxRosterSourceCount))
 	fetchErr := runForEach(len(rosters), func(index int) error {
 		roster := &membership.Roster{}
-		err := fetchJSON(ctx, http.DefaultClient, strings.TrimSuffix(endpoints[index*len(endpoints)/len(rosters)], "/")+api.MembersPath, roster)
-		if err == nil && roster.ClusterID == cluster.ClusterID {
+		err := fetchJSON(ctx, r.client, strings.TrimSuffix(endpoints[index*len(endpoints)/len(rosters)], "/")+api.MembersPath, roster)
+		if err == nil && roster.ClusterID == r.Manifest.ClusterID {
 			rosters[index] = roster
 		}
 		return err
 	})
 	if rosters = slices.DeleteFunc(rosters, func(roster *membership.Roster) bool { return roster == nil }); len(rosters) == 0 {
-		return nil, errors.Join(fmt.Errorf("no replica of cluster %s answered", cluster.ClusterID), fetchErr)
+		return nil, errors.Join(fmt.Errorf("no replica of cluster %s answered", r.Manifest.ClusterID), fetchErr)
 	}
 	newest := slices.MaxFunc(rosters, func(a, b *membership.Roster) int { return cmp.Compare(len(a.Changes), len(b.Changes)) })
 	for _, roster := range rosters {
@@ -71,6 +69,10 @@ func fetchRoster(ctx context.Context, cluster *manifest.Manifest, endpoints []st
 			roster.RestoreHeight != newest.RestoreHeight || !slices.Equal(roster.Changes, newest.Changes[:len(roster.Changes)]) {
 			return nil, fmt.Errorf("the replicas disagree about the members; compare their %s", api.MembersPath)
 		}
+	}
+	// A new replica takes the first voters in its roster on trust, and verifies all state by them.
+	if trusted := r.Manifest; trusted.Epoch == 0 && (newest.Genesis.Quorum != trusted.Quorum || !slices.Equal(newest.Genesis.ListSigners(), trusted.Voters)) {
+		return nil, fmt.Errorf("the first voters in %s differ from those of cluster.json", api.MembersPath)
 	}
 	_, err := newest.ListMembers()
 	return newest, err
@@ -163,7 +165,7 @@ func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role,
 
 func (a *Admin) checkServing(ctx context.Context, next membership.Configuration, changed membership.Member) error {
 	var serving []uint32
-	for _, entry := range fetchStatuses(ctx, a.cluster, listEndpoints(next)) {
+	for _, entry := range a.remote.fetchStatuses(ctx, listEndpoints(next)) {
 		if entry.Status != nil && entry.State == api.Serving && entry.RootAgeSeconds < maxServingRootAge.Seconds() {
 			serving = append(serving, entry.Replica)
 		}
@@ -194,7 +196,7 @@ func (a *Admin) applyChange(ctx context.Context, change membership.Change) error
 	if err != nil {
 		return err
 	}
-	client, err := proofjoin.NewClient(a.cluster.Marshal(), proofjoin.Options{})
+	client, err := proofjoin.NewClient(a.remote.Manifest.Marshal(), proofjoin.Options{TLSConfig: a.remote.tlsConfig})
 	if err != nil {
 		return err
 	}
@@ -203,9 +205,9 @@ func (a *Admin) applyChange(ctx context.Context, change membership.Change) error
 		return fmt.Errorf("record the change: %w", err)
 	}
 	a.roster.Changes = append(a.roster.Changes, change)
-	endpoints := append(listEndpoints(a.Current), a.cluster.Endpoints...)
+	endpoints := append(listEndpoints(a.Current), a.remote.Manifest.Endpoints...)
 	for deadline, attempt := time.Now().Add(changeTimeout), 0; ctx.Err() == nil && time.Now().Before(deadline); attempt++ {
-		entry := fetchStatuses(ctx, a.cluster, endpoints[attempt%len(endpoints):][:1])[0]
+		entry := a.remote.fetchStatuses(ctx, endpoints[attempt%len(endpoints):][:1])[0]
 		if entry.Status != nil && entry.MembershipChanges >= uint64(len(a.roster.Changes)) {
 			return nil
 		}

@@ -2,27 +2,21 @@ package cluster
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/manifest"
 	"github.com/proofjoin/proofjoin/internal/terminal"
 )
 
-const (
-	statusTimeout = 3 * time.Second
-	// maxStatusRequestCount limits the concurrent requests of one poll.
-	maxStatusRequestCount = 256
-)
+// maxStatusRequestCount limits the concurrent requests of one poll.
+const maxStatusRequestCount = 256
 
 // EndpointStatus is the status of the replica at one endpoint, or the reason why there is none.
 type EndpointStatus struct {
@@ -31,31 +25,31 @@ type EndpointStatus struct {
 	*api.Status
 }
 
-// FetchStatuses asks every replica of a cluster for its status, those added later included.
-func FetchStatuses(ctx context.Context, cluster *manifest.Manifest) []EndpointStatus {
-	statuses := fetchStatuses(ctx, cluster, cluster.Endpoints)
+// FetchStatuses asks every replica for its status, those added later included.
+func (r *Remote) FetchStatuses(ctx context.Context) []EndpointStatus {
+	statuses := r.fetchStatuses(ctx, r.Manifest.Endpoints)
 	changed := slices.IndexFunc(statuses, func(s EndpointStatus) bool { return s.Status != nil && s.MembershipChanges > 0 })
 	if changed < 0 {
 		return statuses
 	}
-	roster, err := fetchRoster(ctx, cluster, []string{statuses[changed].Endpoint})
+	roster, err := r.fetchRoster(ctx, []string{statuses[changed].Endpoint})
 	if err != nil {
 		return statuses
 	}
-	added, removed := listChangedEndpoints(roster, cluster.Endpoints)
+	added, removed := listChangedEndpoints(roster, r.Manifest.Endpoints)
 	statuses = slices.DeleteFunc(statuses, func(s EndpointStatus) bool { return slices.Contains(removed, s.Endpoint) })
-	return append(statuses, fetchStatuses(ctx, cluster, added)...)
+	return append(statuses, r.fetchStatuses(ctx, added)...)
 }
 
-func fetchStatuses(ctx context.Context, cluster *manifest.Manifest, endpoints []string) []EndpointStatus {
+func (r *Remote) fetchStatuses(ctx context.Context, endpoints []string) []EndpointStatus {
 	statuses := make([]EndpointStatus, len(endpoints))
 	var group errgroup.Group
 	group.SetLimit(maxStatusRequestCount)
 	for index, endpoint := range endpoints {
 		group.Go(func() error {
-			status, err := FetchStatus(ctx, http.DefaultClient, endpoint)
-			if err == nil && status.ClusterID != cluster.ClusterID.String() {
-				err = fmt.Errorf("the replica belongs to cluster %q, expected %s", status.ClusterID, cluster.ClusterID)
+			status, err := FetchStatus(ctx, r.client, endpoint)
+			if err == nil && status.ClusterID != r.Manifest.ClusterID.String() {
+				err = fmt.Errorf("the replica belongs to cluster %q, expected %s", status.ClusterID, r.Manifest.ClusterID)
 			}
 			statuses[index] = EndpointStatus{Endpoint: endpoint, Status: &status}
 			if err != nil {
@@ -72,37 +66,6 @@ func fetchStatuses(ctx context.Context, cluster *manifest.Manifest, endpoints []
 func FetchStatus(ctx context.Context, client *http.Client, endpoint string) (status api.Status, err error) {
 	err = fetchJSON(ctx, client, strings.TrimSuffix(endpoint, "/")+api.StatusPath, &status)
 	return status, err
-}
-
-// fetchJSON decodes the body at url into destination.
-func fetchJSON(ctx context.Context, client *http.Client, url string, destination any) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	body, err := openURL(ctx, client, url)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	return json.NewDecoder(io.LimitReader(body, api.MaxResponseBytes)).Decode(destination)
-}
-
-// openURL returns the body of a GET whose status is 200. For another status, the error quotes the body.
-func openURL(ctx context.Context, client *http.Client, url string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Close = true
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(io.LimitReader(response.Body, api.MaxMessageBytes)) // A part is better than nothing.
-	return nil, fmt.Errorf("%s answered with status %d: %q", url, response.StatusCode, strings.TrimSpace(string(text)))
 }
 
 // PrintStatuses writes statuses as a table, followed by the causes of the replicas' problems.

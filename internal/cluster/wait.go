@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/manifest"
 )
 
 const (
@@ -16,13 +15,13 @@ const (
 
 // WaitForHeight waits briefly until each replica that serves reads reports that it has certified
 // height. It is a convenience for scripts; only a session guarantees a minimum height.
-func WaitForHeight(ctx context.Context, cluster *manifest.Manifest, height uint64) {
+func (r *Remote) WaitForHeight(ctx context.Context, height uint64) {
 	ctx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
 	defer cancel()
 	isBehind := func(replica EndpointStatus) bool {
 		return replica.Status != nil && replica.State == api.Serving && replica.CertifiedHeight < height
 	}
-	for ctx.Err() == nil && slices.ContainsFunc(FetchStatuses(ctx, cluster), isBehind) {
+	for ctx.Err() == nil && slices.ContainsFunc(r.FetchStatuses(ctx), isBehind) {
 		time.Sleep(heightPollInterval)
 	}
 }

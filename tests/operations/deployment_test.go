@@ -21,6 +21,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/certificate/certificatetest"
 	"github.com/proofjoin/proofjoin/internal/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/cluster"
 	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
@@ -110,6 +111,19 @@ func TestClientTLS(t *testing.T) {
 	f := newFixture(t, created, proofjoin.Options{TLSConfig: &tls.Config{RootCAs: roots}})
 	requireContains(t, f.loadManifest().Endpoints[0], "https://")
 	f.mustWriteProfiles(1000)
+	caPath := filepath.Join(directory, "tls.crt")
+	requireCommandError(t, "no replica answered", "status", "--cluster", f.ManifestPath())
+	requireContains(t, mustRunCommand(t, "status", "--cluster", f.ManifestPath(), "--ca-file", caPath), "serving")
+	requireContains(t, mustRunCommand(t, "member", "add", "--dir", t.TempDir(), "--cluster", f.ManifestPath(), "--key", f.AdminKeyPath(), "--ca-file", caPath), "Added replica 1")
+}
+
+func TestMemberAddRefusesARosterWithOtherVoters(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	trusted, path := f.loadManifest(), filepath.Join(t.TempDir(), "cluster.json")
+	trusted.Voters = certificatetest.NewVoters(t, 0, 1).Set.Signers()
+	requireNoError(t, trusted.Save(path))
+	requireCommandError(t, "differ from those of cluster.json", "member", "add", "--dir", t.TempDir(), "--cluster", path, "--key", f.AdminKeyPath())
 }
 
 func TestDrainingReplicaAnswersWhileItIsNotReady(t *testing.T) {
