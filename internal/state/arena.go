@@ -8,7 +8,7 @@ import (
 )
 
 // slabChunkLength is the number of elements that a slab allocates at once.
-const slabChunkLength = 4096
+const slabChunkLength = 8192
 
 // slab allocates small slices from chunks that each block reuses.
 type slab[T any] struct {
@@ -35,13 +35,15 @@ func (s *slab[T]) allocate(length int) []T {
 	return allocated
 }
 
-// reset invalidates all allocations, and keeps only the chunks that they used.
+// reset invalidates all allocations, and frees one of the chunks that they did not use. Block sizes
+// vary, so the next block may need the others.
 func (s *slab[T]) reset() {
 	for _, chunk := range s.chunks[:s.usedCount] {
 		clear(chunk)
 	}
-	clear(s.chunks[s.usedCount:])
-	*s = slab[T]{chunks: s.chunks[:s.usedCount]}
+	keptCount := max(s.usedCount, len(s.chunks)-1)
+	clear(s.chunks[keptCount:])
+	*s = slab[T]{chunks: s.chunks[:keptCount]}
 }
 
 // clone returns a copy of elements.
@@ -54,6 +56,9 @@ type arena struct {
 	valueSlab     slab[schema.Value]
 	byteSlab      slab[byte]
 	referrersSlab slab[referrers]
+	referrerSlab  slab[referrer]
+	rangeSlab     slab[trie.Range]
+	keySlab       slab[[]byte]
 	// scratch is valid until the next call of a method of execution.
 	scratch []byte
 }
@@ -64,6 +69,9 @@ func (a *arena) reset() {
 	a.valueSlab.reset()
 	a.byteSlab.reset()
 	a.referrersSlab.reset()
+	a.referrerSlab.reset()
+	a.rangeSlab.reset()
+	a.keySlab.reset()
 }
 
 // toMapKey returns key as a string without copying it. key must not change while a map holds it.

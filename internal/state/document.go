@@ -71,14 +71,14 @@ func (e *execution) loadRequested() {
 	var group errgroup.Group
 	for _, c := range e.collections {
 		requested := slices.DeleteFunc(c.requested, func(d *document) bool { return d.isLoaded })
-		e.startLookups(&group, c.Primary().Tree, listKeys(requested), func(index int, value trie.Value) { requested[index].setPrimaryValue(value) })
+		e.startLookups(&group, c.Primary().Tree, e.listKeys(requested), func(index int, value trie.Value) { requested[index].setPrimaryValue(value) })
 		c.requested = requested[:0]
 	}
 	e.recordError(group.Wait())
 }
 
-func listKeys(documents []*document) [][]byte {
-	keys := make([][]byte, len(documents))
+func (a *arena) listKeys(documents []*document) [][]byte {
+	keys := a.keySlab.allocate(len(documents))
 	for index, d := range documents {
 		keys[index] = d.key
 	}
@@ -148,18 +148,19 @@ func (e *execution) loadDirtyParts(c *collection) {
 	documents := c.dirty[c.partsLoadedCount:]
 	c.partsLoadedCount = len(c.dirty)
 	var absent, present []*document
+	needsPins := c.PinIndex != nil && c.PinIndex.Number != 0
 	for _, d := range documents {
 		d.stored.parts, d.current.parts = e.partSlab.allocate(c.partCount), e.partSlab.allocate(c.partCount)
-		if d.primaryValue.AppendParts(d.stored.parts[:0]); d.stored.body == nil {
+		if d.primaryValue.AppendParts(d.stored.parts[:0]); d.stored.body == nil && len(c.Embedded) > 0 {
 			absent = append(absent, d)
-		} else {
+		} else if d.stored.body != nil && needsPins {
 			present = append(present, d)
 		}
 	}
 	if len(c.Embedded) > 0 {
 		e.loadEmbeddedOfAbsent(c, absent)
 	}
-	if c.PinIndex != nil && c.PinIndex.Number != 0 {
+	if needsPins {
 		e.loadStoredPins(c, present)
 	}
 	for _, d := range documents {

@@ -24,12 +24,12 @@ type embeddedChange struct {
 
 // updateEmbedded applies the net change of each document to the documents that embed it or count it.
 func (e *execution) updateEmbedded() {
-	changes := e.listEmbeddedChanges()
+	e.listEmbeddedChanges()
 	e.loadRequested()
 	for _, c := range e.collections {
 		e.loadDirtyParts(c)
 	}
-	for _, change := range changes {
+	for _, change := range e.embeddedChanges {
 		target, partIndex := change.target, change.embedded.Part
 		if change.embedded.IsCount {
 			count := schema.DecodeCount(target.current.parts[partIndex].Data) + uint64(change.delta)
@@ -47,13 +47,13 @@ func (e *execution) updateEmbedded() {
 	}
 }
 
-// listEmbeddedChanges requests the target of each change, and marks it dirty.
-func (e *execution) listEmbeddedChanges() (changes []embeddedChange) {
+// listEmbeddedChanges fills embeddedChanges. It requests the target of each change, and marks it dirty.
+func (e *execution) listEmbeddedChanges() {
 	addChange := func(embedded *schema.Embedded, source *document, targetKey []byte, delta int64) {
 		if targetKey != nil {
 			target := e.requestDocument(e.getCollection(embedded.Collection), targetKey)
 			target.markDirty()
-			changes = append(changes, embeddedChange{embedded, source, target, delta})
+			e.embeddedChanges = append(e.embeddedChanges, embeddedChange{embedded, source, target, delta})
 		}
 	}
 	for _, c := range e.collections {
@@ -71,12 +71,11 @@ func (e *execution) listEmbeddedChanges() (changes []embeddedChange) {
 			}
 		}
 	}
-	return changes
 }
 
 // loadEmbeddedOfAbsent sets the stored embedded parts of documents, which were absent from c before the block.
 func (e *execution) loadEmbeddedOfAbsent(c *collection, documents []*document) {
-	keys := listKeys(documents)
+	keys := e.listKeys(documents)
 	var group errgroup.Group
 	for number, embedded := range c.Embedded {
 		treeName := c.countsTrees[number]

@@ -23,7 +23,8 @@ func startChunks(group *errgroup.Group, count int, read func(start, end int) err
 func (e *execution) startLookups(group *errgroup.Group, treeName string, keys [][]byte, visit func(index int, value trie.Value)) {
 	tree := e.snapshot.Tree(treeName)
 	startChunks(group, len(keys), func(start, end int) error {
-		values, err := tree.GetAll(make([]trie.Value, 0, end-start), keys[start:end])
+		var buffer [readChunkLength]trie.Value
+		values, err := tree.GetAll(buffer[:0], keys[start:end])
 		for offset, value := range values {
 			visit(start+offset, value)
 		}
@@ -35,7 +36,7 @@ func (e *execution) startLookups(group *errgroup.Group, treeName string, keys []
 // It has no effect on the outcome, so it need not validate or authorize anything.
 func (e *execution) prefetchWrites(writes []*write.Signed) {
 	// changed lists the documents whose body or embedded values may change.
-	var changed []*document
+	changed := make([]*document, 0, len(writes))
 	for _, signed := range writes {
 		if signed == nil {
 			continue
@@ -94,7 +95,7 @@ func (e *execution) prefetchOperation(changed []*document, operation *write.Oper
 
 // prefetchReferrers requests the documents that pin one of targets along p.
 func (e *execution) prefetchReferrers(p *pin, targets []*document) {
-	var groups []*referrers
+	groups := make([]*referrers, 0, len(targets))
 	for _, target := range targets {
 		if target.collection == p.target && isValidKey(target) {
 			groups = append(groups, e.getReferrers(p, target.key))

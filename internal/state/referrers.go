@@ -1,6 +1,8 @@
 package state
 
 import (
+	"sync"
+
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
@@ -75,8 +77,7 @@ func (e *execution) getChangedReferrers(p *pin, targetKey []byte) *referrers {
 // scanReferrers reads, for each of groups, the stored referrers that pin the target and as many more
 // as the block has removed. Those are all that can pin it after the block, however many there are.
 func (e *execution) scanReferrers(p *pin, groups []*referrers) {
-	var scanned []*referrers
-	var ranges []trie.Range
+	scanned, ranges := make([]*referrers, 0, len(groups)), e.rangeSlab.allocate(len(groups))[:0]
 	for _, r := range groups {
 		if !r.isScanned || !r.isComplete && len(r.stored) < p.Limit+len(r.removed) {
 			// These values describe a target without referrers, and keep a repeated group from a second scan.
@@ -90,17 +91,23 @@ func (e *execution) scanReferrers(p *pin, groups []*referrers) {
 	}
 	tree := e.snapshot.Tree(p.ReverseTree)
 	var group errgroup.Group
+	var slabMutex sync.Mutex
 	startChunks(&group, len(ranges), func(start, end int) error {
 		err := tree.PrefetchScans(ranges[start:end], true, p.Limit)
-		var buffer []referrer
+		buffer := make([]referrer, 0, p.Limit)
 		for index := start; index < end && err == nil; index++ {
-			r, first := scanned[index], len(buffer)
+			r := scanned[index]
+			buffer = buffer[:0]
 			err = tree.Scan(ranges[index], true, func(key []byte, _ trie.Value) bool {
 				buffer = append(buffer, referrer{reverseKey: key})
-				r.isComplete = len(buffer)-first < p.Limit+len(r.removed)
+				r.isComplete = len(buffer) < p.Limit+len(r.removed)
 				return r.isComplete
 			})
-			r.stored = buffer[first:]
+			if len(buffer) > 0 {
+				slabMutex.Lock()
+				r.stored = e.referrerSlab.clone(buffer)
+				slabMutex.Unlock()
+			}
 		}
 		return err
 	})

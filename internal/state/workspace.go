@@ -12,7 +12,8 @@ type workspace struct {
 	collections       []*collection
 	collectionsByName map[string]*collection
 	// results holds the results that the block stores.
-	results map[write.ResultKey]write.Result
+	results         map[write.ResultKey]write.Result
+	embeddedChanges []embeddedChange
 	arena
 }
 
@@ -36,6 +37,7 @@ func (w *workspace) reset() {
 		c.reset()
 	}
 	clear(w.results)
+	w.embeddedChanges = w.embeddedChanges[:0]
 	w.arena.reset()
 }
 

@@ -22,6 +22,8 @@ const RenewalInterval = 15 * time.Second
 
 const (
 	maxSourceCount = 4
+	// maxWorkersPerSource bounds the load on a source, where a chunk costs a quarter of what it costs here.
+	maxWorkersPerSource = 16
 	// candidateCount is the number of peers, chosen at random, that one attempt asks.
 	candidateCount = 8
 	heightTimeout  = time.Second
@@ -213,7 +215,7 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 		}
 	}
 	var workers sync.WaitGroup
-	workersPerSource := min(max(2, 2*runtime.GOMAXPROCS(0)/len(sources)), 6)
+	workersPerSource := min(max(2, 2*runtime.GOMAXPROCS(0)/len(sources)), maxWorkersPerSource)
 	for _, source := range sources {
 		for range workersPerSource {
 			workers.Go(func() { runWorker(source) })
