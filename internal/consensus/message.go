@@ -82,7 +82,8 @@ func (m *message) encode(self uint32) relay.Message {
 	}
 	return relay.Message{
 		From: self, To: m.peer, Channel: relay.ChannelConsensus,
-		Bulk: m.kind == kindAppend || m.kind == kindEntries, Payload: payload, Bodies: bodies,
+		Urgent: m.kind >= kindPreVote && m.kind <= kindTimeoutNow,
+		Bulk:   m.kind == kindAppend || m.kind == kindEntries, Payload: payload, Bodies: bodies,
 	}
 }
 

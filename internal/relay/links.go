@@ -55,6 +55,8 @@ type link struct {
 	neededUntil, requestedUntil time.Time
 	// usedUntil is usageLifetime after the last message in either direction.
 	usedUntil time.Time
+	// suspectedUntil is suspicionTimeout after a neighbor last reported the peer as silent.
+	suspectedUntil time.Time
 	// isMonitored means that this replica has asked for frequent statuses, since monitoredAt.
 	isMonitored bool
 	monitoredAt time.Time
@@ -105,8 +107,11 @@ type topology struct {
 	firstProbeAt time.Time
 	// messageAt is when a message last arrived on any link. All links are monitored until alertUntil.
 	messageAt, alertUntil time.Time
-	// suspectsOutage means that several links in use are silent.
-	suspectsOutage bool
+	// silentPeers lists the links in use that have been silent for suspicionTimeout, in ascending order.
+	silentPeers []uint32
+	// reportedPeer is the last replica that a neighbor reported as silent, at reportedAt.
+	reportedPeer uint32
+	reportedAt   time.Time
 	// announceAt, unless zero, is when all links get a status, because its content has changed.
 	announceAt time.Time
 	// No timer of any link is due before nextCheck.
@@ -172,12 +177,24 @@ func (t *topology) recordPacket(now time.Time, peer uint32, packet *wirePacket) 
 		if status.width != l.status.width || !slices.Equal(status.upPeers, l.status.upPeers) || !bytes.Equal(status.rowDistances, l.status.rowDistances) {
 			t.stale = true
 		}
-		if status.suspectsOutage {
-			t.alertUntil, t.nextCheck = getLater(t.alertUntil, now.Add(suspicionTimeout)), now
-		}
+		t.recordSilentPeers(now, status.silentPeers)
 		l.status = *status
 	}
 	t.updateLink(now, l)
+}
+
+// recordSilentPeers tests the links to the peers that a neighbor reports as silent. Several in a short time
+// suggest an outage, which may have taken any link.
+func (t *topology) recordSilentPeers(now time.Time, peers []uint32) {
+	for _, peer := range peers {
+		if l := t.findLink(peer); l != nil {
+			l.suspectedUntil = now.Add(suspicionTimeout)
+		}
+		if peer != t.reportedPeer && now.Sub(t.reportedAt) < suspicionTimeout {
+			t.alertUntil = getLater(t.alertUntil, now.Add(suspicionTimeout))
+		}
+		t.reportedPeer, t.reportedAt, t.nextCheck = peer, now, now
+	}
 }
 
 // recordUsage notes a message on l, in either direction.
@@ -233,23 +250,23 @@ func (t *topology) checkLinks(now time.Time) (disconnect []uint32) {
 
 // updateMonitoring selects the links with frequent statuses and a short timeout. In a large grid
 // most links carry no message, and frequent statuses on them would be most of all packets. So a
-// replica monitors those only while it suspects a failure, or a neighbor suspects several.
+// replica monitors those only while it or a neighbor suspects a failure.
 func (t *topology) updateMonitoring(now time.Time) {
-	silentCount := 0
+	var silentPeers []uint32
 	for _, l := range t.links {
 		if l.isInUse(now) && l.isMonitored && !now.Before(l.getSuspicionTime()) {
-			silentCount++
+			silentPeers = append(silentPeers, l.peer)
 		}
 	}
-	if silentCount > 0 || now.Sub(t.messageAt) >= suspicionTimeout {
+	if len(silentPeers) > 0 || now.Sub(t.messageAt) >= suspicionTimeout {
 		t.alertUntil = getLater(t.alertUntil, now.Add(suspicionTimeout))
 	}
-	if silentCount > 1 && !t.suspectsOutage {
+	if min(len(silentPeers), 2) > len(t.silentPeers) {
 		t.announceAt = now
 	}
-	t.suspectsOutage = silentCount > 1
+	t.silentPeers = silentPeers
 	for _, l := range t.links {
-		isMonitored := len(t.grid.rows) == 1 || !l.inGrid || l.isInUse(now) || now.Before(t.alertUntil)
+		isMonitored := len(t.grid.rows) == 1 || !l.inGrid || l.isInUse(now) || now.Before(t.alertUntil) || now.Before(l.suspectedUntil)
 		if isMonitored && !l.isMonitored {
 			l.monitoredAt, l.statusDue = now, true
 		}
@@ -276,7 +293,7 @@ func (t *topology) takeStatus(now time.Time, l *link, advance time.Duration) *li
 	}
 	l.statusDue, l.statusSentAt = false, now
 	return &linkStatus{
-		hearsReceiver: l.heard, needsLink: l.inGrid || now.Before(l.neededUntil), isMonitored: l.isMonitored, suspectsOutage: t.suspectsOutage,
+		hearsReceiver: l.heard, needsLink: l.inGrid || now.Before(l.neededUntil), isMonitored: l.isMonitored, silentPeers: t.silentPeers,
 		width: t.grid.width, upPeers: t.upPeers, rowDistances: t.rowDistances,
 	}
 }

@@ -2,7 +2,7 @@
 //
 // A Router, which does no I/O, arranges the replicas in a square grid and keeps a link to each
 // replica in its row and column. A message to many replicas travels down the sender's column and
-// then along each row, so every replica is the root of a relay tree of depth two, and all those
+// then along each row, so every replica is the root of a relay tree, and all those
 // trees use the same links. A Network runs a Router over mutual TLS.
 //
 // Delivery is best effort: a message may be lost, and messages may be reordered when a route
@@ -41,6 +41,8 @@ type Message struct {
 	// Bulk selects the connection for large data, which other messages overtake. Messages with equal
 	// From, To and Bulk keep their order while their route is stable. Bodies imply Bulk.
 	Bulk bool
+	// Urgent selects the path with the fewest hops, which costs a large cluster more packets.
+	Urgent bool
 	// Payload crosses a link once for all the messages that are queued together, have equal content,
 	// and share a sender or a receiver.
 	Payload []byte

@@ -14,6 +14,7 @@ const targetPacketBytes = 1 << 20
 type content struct {
 	channel  Channel
 	bulk     bool
+	urgent   bool
 	hopCount uint8
 	payload  []byte
 	bodies   []*body
@@ -28,7 +29,7 @@ func (c *content) computeChecksum() {
 }
 
 func (c *content) equals(other *content) bool {
-	return c.channel == other.channel && bytes.Equal(c.payload, other.payload) && slices.Equal(c.bodies, other.bodies)
+	return c.channel == other.channel && c.urgent == other.urgent && bytes.Equal(c.payload, other.payload) && slices.Equal(c.bodies, other.bodies)
 }
 
 // group is an envelope under construction.
@@ -106,7 +107,7 @@ func (o *outbox) emitPackets(emit func(*wirePacket)) {
 		splitIfFull()
 		slices.Sort(g.from)
 		slices.Sort(g.to)
-		encoded := envelope{channel: g.channel, hopCount: g.hopCount, from: g.from, to: g.to, payload: g.payload}
+		encoded := envelope{channel: g.channel, urgent: g.urgent, hopCount: g.hopCount, from: g.from, to: g.to, payload: g.payload}
 		for _, b := range g.bodies {
 			encoded.hashes = append(encoded.hashes, b.hash)
 			// A peer whose link is down gets only the hash. It fetches the body if it is alive.

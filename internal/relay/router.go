@@ -77,7 +77,7 @@ func (r *Router) Send(now time.Time, messages ...Message) error {
 			failures = append(failures, fmt.Errorf("message to replica %d has %d bytes, expected at most %d", message.To, size, MaxMessageBytes))
 			continue
 		}
-		outgoing := content{channel: message.Channel, bulk: message.Bulk || len(message.Bodies) > 0, payload: message.Payload}
+		outgoing := content{channel: message.Channel, bulk: message.Bulk || len(message.Bodies) > 0, urgent: message.Urgent, payload: message.Payload}
 		for _, data := range message.Bodies {
 			outgoing.bodies = append(outgoing.bodies, r.cache.intern(now, data))
 		}
@@ -136,7 +136,7 @@ func (r *Router) ReportDisconnect(now time.Time, peer uint32) {
 // replica's parent in the tree rooted at destination. Without a route it returns destination.
 func (r *Router) FindNextHop(now time.Time, destination uint32) uint32 {
 	if destination != r.topology.self {
-		if route := r.topology.findRoute(now, destination); route != nil {
+		if route := r.topology.findTreeRoute(now, destination); route != nil {
 			return route.peer
 		}
 	}
@@ -186,7 +186,7 @@ func (r *Router) Flush(now time.Time) Output {
 
 // routeArrival delivers or forwards each message of an envelope whose bodies are all present.
 func (r *Router) routeArrival(now time.Time, a *arrival) {
-	relayed := content{channel: a.channel, bulk: a.bulk, hopCount: min(a.hopCount, maxHops) + 1, payload: a.payload, bodies: a.bodies}
+	relayed := content{channel: a.channel, bulk: a.bulk, urgent: a.urgent, hopCount: min(a.hopCount, maxHops) + 1, payload: a.payload, bodies: a.bodies}
 	relayed.computeChecksum()
 	deadline := now
 	if len(a.to) == 1 && len(a.bodies) == 0 {
@@ -205,7 +205,11 @@ func (r *Router) getWriteDelay(channel Channel) time.Duration {
 	if channel != ChannelWrites || len(r.topology.grid.rows) == 1 {
 		return 0
 	}
-	return writeDelayPerColumn * time.Duration(r.topology.grid.width)
+	delay := writeDelayPerColumn * time.Duration(r.topology.grid.width)
+	if r.topology.grid.sectionLength < r.topology.grid.width {
+		return delay / 2 // There are twice as many hops.
+	}
+	return delay
 }
 
 func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, deadline time.Time) {
@@ -220,8 +224,11 @@ func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, 
 		return
 	case message.hopCount == 0 && message.bulk:
 		route = r.topology.findBulkRoute(now, to)
-	case message.hopCount < maxHops:
+	case message.hopCount >= maxHops:
+	case message.urgent:
 		route = r.topology.findRoute(now, to)
+	default:
+		route = r.topology.findTreeRoute(now, to)
 	}
 	if route == nil {
 		r.counters.DroppedMessages++

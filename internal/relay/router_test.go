@@ -126,6 +126,26 @@ func TestLeaderTrafficGrowsWithSquareRoot(t *testing.T) {
 	})
 }
 
+// Replicas 31 and 999 are in the short last section of a row, and in the incomplete last row.
+func TestWideGridHasNarrowTrees(t *testing.T) {
+	t.Parallel()
+	const count, blockBytes, maxCopies = 1000, 20_000, 16
+	r := newReplication(t, count, 11)
+	for _, leader := range []uint32{31, 530, 999} {
+		for _, replica := range r.Replicas {
+			replica.Traffic = relaytest.Traffic{}
+		}
+		if acknowledged, _ := r.replicateBlock(leader, blockBytes); len(acknowledged) != count-1 {
+			t.Fatalf("leader %d has %d acknowledgements, expected %d", leader, len(acknowledged), count-1)
+		}
+		for id, replica := range r.Replicas {
+			if copyCount := replica.Traffic.SentBytes / blockBytes; copyCount > maxCopies {
+				t.Errorf("replica %d sent %d copies of a block of leader %d, expected at most %d", id, copyCount, leader, maxCopies)
+			}
+		}
+	}
+}
+
 // Replica 0 and the last one lead in turn, because the last row of the grid is incomplete.
 func TestFailedRelaysAreBypassed(t *testing.T) {
 	runAtSizes(t, []int{4, 60, 1000}, func(t *testing.T, count int) {

@@ -10,7 +10,7 @@ const (
 	// unreachable is the distance to a row that has no path of fewer hops.
 	unreachable = 4
 	// maxHops ends a routing loop, which can form while link states propagate.
-	maxHops = unreachable + 2
+	maxHops = unreachable + 4
 	// probesPerInterval is the number of extra links opened to an unreachable row per statusInterval.
 	probesPerInterval = 4
 	// maxProbedLinks is about the most extra links that a replica opens at one time. Without it, each
@@ -136,15 +136,35 @@ func (t *topology) selectLink(row int, matches func(*link) bool) *link {
 	return best
 }
 
-// findBulkRoute is findRoute for the bulk messages that this replica originates. One member of its
+// findTreeRoute is findRoute, except that in a wide grid a hop into another section of a row or
+// column passes through one member of that section. That makes the tree deeper and narrower: at
+// 1,000 replicas a relay has 5 or 10 children in place of 31.
+func (t *topology) findTreeRoute(now time.Time, destination uint32) *link {
+	route := t.findRoute(now, destination)
+	// On a detour, the entry of the section might choose another path, and so form a loop.
+	if route == nil || t.grid.sectionLength == t.grid.width || !route.inGrid || t.grid.getRow(route.peer) != t.grid.getRow(destination) ||
+		(route.peer != destination && (t.grid.areNeighbors(t.self, destination) || !containsReplica(route.status.upPeers, destination))) {
+		return route
+	}
+	entry := t.findLink(t.grid.findSectionEntry(t.self, route.peer))
+	if entry != nil && entry.up && entry.status.width == t.grid.width && containsReplica(entry.status.upPeers, route.peer) {
+		return entry
+	}
+	return route
+}
+
+// findBulkRoute is findTreeRoute for the bulk messages that this replica originates. One member of its
 // own row relays them to the others, which halves the copies of a body that a leader sends.
 func (t *topology) findBulkRoute(now time.Time, destination uint32) *link {
-	route := t.findRoute(now, destination)
+	route := t.findTreeRoute(now, destination)
 	row := t.grid.getRow(t.self)
 	if route == nil || len(t.grid.rows) == 1 || t.grid.getRow(destination) != row {
 		return route
 	}
-	rowRelay := t.findRowEntry(row)
+	// A relay in another section would pass this section's messages back through this replica.
+	rowRelay := t.selectLink(row, func(l *link) bool {
+		return l.up && t.grid.getRow(l.peer) == row && t.grid.getSection(l.peer) == t.grid.getSection(t.self)
+	})
 	if rowRelay != nil && containsReplica(rowRelay.status.upPeers, destination) {
 		return rowRelay
 	}

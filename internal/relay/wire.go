@@ -10,15 +10,14 @@ import (
 // A packet has this layout. Counts and lengths are uvarints, and ProtocolVersion covers the format.
 //
 //	packet   = flags [status] count hash* count envelope* count length* body*
-//	status   = width replicas(up) length distance*
-//	envelope = channel hops replicas(from) replicas(to) length payload count hash*
+//	status   = width replicas(up) replicas(silent) length distance*
+//	envelope = channel urgent hops replicas(from) replicas(to) length payload count hash*
 //	replicas = count (gap, length - 1)*      ascending runs of consecutive indexes
 const (
 	flagStatus = 1 << iota
 	flagHearsReceiver
 	flagNeedsLink
 	flagIsMonitored
-	flagSuspectsOutage
 )
 
 // maxPacketReplicas bounds the replica indexes in one packet, because a short run encodes many.
@@ -43,12 +42,12 @@ type linkStatus struct {
 	needsLink bool
 	// isMonitored asks the receiver for its status at once, and then every statusInterval.
 	isMonitored bool
-	// suspectsOutage asks the receiver to monitor all its links.
-	suspectsOutage bool
 	// width is the sender's grid width, without which rowDistances has no meaning.
 	width uint32
 	// upPeers lists the sender's working links in ascending order.
 	upPeers []uint32
+	// silentPeers lists those of them that the sender uses and suspects to have failed.
+	silentPeers []uint32
 	// rowDistances holds the number of hops from the sender to each row.
 	rowDistances []byte
 }
@@ -57,6 +56,7 @@ type linkStatus struct {
 // the two lists has a single element.
 type envelope struct {
 	channel  Channel
+	urgent   bool
 	hopCount uint8
 	from, to []uint32
 	payload  []byte
@@ -76,16 +76,17 @@ func (p *wirePacket) encode() [][]byte {
 		if status.isMonitored {
 			head[0] |= flagIsMonitored
 		}
-		if status.suspectsOutage {
-			head[0] |= flagSuspectsOutage
-		}
 		head = appendReplicas(binary.AppendUvarint(head, uint64(status.width)), status.upPeers)
-		head = codec.AppendPrefixed(head, status.rowDistances)
+		head = codec.AppendPrefixed(appendReplicas(head, status.silentPeers), status.rowDistances)
 	}
 	head = appendHashes(head, p.fetches)
 	head = binary.AppendUvarint(head, uint64(len(p.envelopes)))
 	for _, envelope := range p.envelopes {
-		head = append(head, byte(envelope.channel), envelope.hopCount)
+		var urgent byte
+		if envelope.urgent {
+			urgent = 1
+		}
+		head = append(head, byte(envelope.channel), urgent, envelope.hopCount)
 		head = appendReplicas(appendReplicas(head, envelope.from), envelope.to)
 		head = appendHashes(codec.AppendPrefixed(head, envelope.payload), envelope.hashes)
 	}
@@ -136,17 +137,17 @@ func decodePacket(data []byte) (*wirePacket, error) {
 	packet := new(wirePacket)
 	switch flags := reader.ReadUint8(); {
 	case flags == 0:
-	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink|flagIsMonitored|flagSuspectsOutage:
+	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink|flagIsMonitored:
 		reader.Failf("packet has unknown flags %#x", flags)
 	default:
 		packet.status = &linkStatus{
-			hearsReceiver:  flags&flagHearsReceiver != 0,
-			needsLink:      flags&flagNeedsLink != 0,
-			isMonitored:    flags&flagIsMonitored != 0,
-			suspectsOutage: flags&flagSuspectsOutage != 0,
-			width:          uint32(reader.ReadCount("grid width", MaxPeerID)),
-			upPeers:        reader.readReplicas(),
-			rowDistances:   reader.ReadPrefixed("row distances", MaxPeerID),
+			hearsReceiver: flags&flagHearsReceiver != 0,
+			needsLink:     flags&flagNeedsLink != 0,
+			isMonitored:   flags&flagIsMonitored != 0,
+			width:         uint32(reader.ReadCount("grid width", MaxPeerID)),
+			upPeers:       reader.readReplicas(),
+			silentPeers:   reader.readReplicas(),
+			rowDistances:  reader.ReadPrefixed("row distances", MaxPeerID),
 		}
 	}
 	packet.fetches = reader.readHashes()
@@ -166,6 +167,7 @@ func decodePacket(data []byte) (*wirePacket, error) {
 func (r *packetReader) readEnvelope() envelope {
 	result := envelope{
 		channel:  Channel(r.ReadUint8()),
+		urgent:   r.ReadCount("urgent flag", 1) == 1,
 		hopCount: r.ReadUint8(),
 		from:     r.readReplicas(),
 		to:       r.readReplicas(),

@@ -79,6 +79,8 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"peer_connections", "Open connections to other replicas.", gauge, float64(network.Connections)},
 		{"peer_sent_bytes_total", "Bytes sent to other replicas.", counter, float64(network.SentBytes)},
 		{"peer_received_bytes_total", "Bytes received from other replicas.", counter, float64(network.ReceivedBytes)},
+		{"peer_sent_packets_total", "Packets sent to other replicas.", counter, float64(network.SentPackets)},
+		{"peer_received_packets_total", "Packets received from other replicas.", counter, float64(network.ReceivedPackets)},
 		{"peer_dropped_packets_total", "Packets that met a full queue or a failed connection.", counter, float64(network.DroppedPackets)},
 	} {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.kind, metric.value)
