@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"path/filepath"
 	"sync/atomic"
@@ -14,14 +15,29 @@ import (
 	"github.com/proofjoin/proofjoin/internal/config"
 )
 
-// acceptPause is how often a listener at its limit checks whether a connection has closed.
-const acceptPause = 5 * time.Millisecond
+const (
+	// acceptPause is how often a listener at its limit checks whether a connection has closed.
+	acceptPause = 5 * time.Millisecond
+	// refusalDelay is how long new connections wait for that before the kernel refuses them.
+	refusalDelay = 100 * time.Millisecond
+)
 
-func listenForClients(directory string, replicaConfig *config.Replica) (net.Listener, error) {
+// clientListener is a TCP or TLS listener with its socket.
+type clientListener struct {
+	net.Listener
+	socket syscall.RawConn
+}
+
+func listenForClients(directory string, replicaConfig *config.Replica) (clientListener, error) {
 	// The idle timeout finds dead clients, so TCP keep-alive would only add system calls.
 	listenConfig := net.ListenConfig{KeepAlive: -1}
-	listener, err := listenConfig.Listen(context.Background(), "tcp", replicaConfig.ClientListen)
-	if err != nil || replicaConfig.TLSCertificateFile == "" {
+	listenConfig.SetMultipathTCP(false)
+	plain, err := listenConfig.Listen(context.Background(), "tcp", replicaConfig.ClientListen)
+	if err != nil {
+		return clientListener{}, err
+	}
+	listener := clientListener{Listener: plain}
+	if listener.socket, err = plain.(*net.TCPListener).SyscallConn(); err != nil || replicaConfig.TLSCertificateFile == "" {
 		return listener, err
 	}
 	resolve := func(path string) string {
@@ -35,38 +51,58 @@ func listenForClients(directory string, replicaConfig *config.Replica) (net.List
 		return listener, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
 	}
 	// A client needs the whole response to verify it, so small records would only add system calls.
-	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true}), nil
+	listener.Listener = tls.NewListener(plain, &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true})
+	return listener, nil
 }
 
-// limitedListener leaves connections beyond a limit in the kernel's queue, because accepting and
-// refusing one costs as much as a feed. It does not wrap the connections, for which fasthttp would
-// no longer use writev.
+// limitedListener has the kernel refuse connections beyond a limit. Accepting and refusing one costs as
+// much as a feed, and one that is left in the kernel's queue keeps its client from trying another replica.
+// It does not wrap the connections, for which fasthttp would no longer use writev.
 type limitedListener struct {
-	net.Listener
+	clientListener
 	limit        int
 	getOpenCount func() int32
 	isClosed     atomic.Bool
 }
 
 // newLimitedListener leaves half of the process's file descriptors to the store and the peers.
-func newLimitedListener(listener net.Listener, limit int, getOpenCount func() int32) *limitedListener {
+func newLimitedListener(listener clientListener, limit int, getOpenCount func() int32) *limitedListener {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		limit = int(min(uint64(limit), files.Cur/2))
 	}
-	return &limitedListener{Listener: listener, limit: limit, getOpenCount: getOpenCount}
+	return &limitedListener{clientListener: listener, limit: limit, getOpenCount: getOpenCount}
 }
 
 // Accept also waits while no file descriptor is free, an error on which fasthttp would stop serving.
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for ; ; time.Sleep(acceptPause) {
-		if int(l.getOpenCount()) >= l.limit && !l.isClosed.Load() {
-			continue
-		}
+		l.waitForRoom()
 		if connection, err := l.Listener.Accept(); !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 			return connection, err
 		}
 	}
+}
+
+// waitForRoom returns once the listener is below its limit or closed.
+func (l *limitedListener) waitForRoom() {
+	isSuspended := false
+	for start := time.Now(); int(l.getOpenCount()) >= l.limit && !l.isClosed.Load(); time.Sleep(acceptPause) {
+		if !isSuspended && time.Since(start) >= refusalDelay {
+			// Linux stops listening and keeps the port. Other systems return an error and keep queueing.
+			isSuspended = l.controlSocket(func(descriptor int) error { return syscall.Shutdown(descriptor, syscall.SHUT_RD) }) == nil
+		}
+	}
+	// The kernel reduces the backlog to its own limit.
+	for isSuspended && !l.isClosed.Load() && l.controlSocket(func(descriptor int) error { return syscall.Listen(descriptor, math.MaxUint16) }) != nil {
+		time.Sleep(acceptPause)
+	}
+}
+
+func (l *limitedListener) controlSocket(call func(descriptor int) error) error {
+	var callErr error
+	err := l.socket.Control(func(descriptor uintptr) { callErr = call(int(descriptor)) })
+	return errors.Join(err, callErr)
 }
 
 func (l *limitedListener) Close() error {

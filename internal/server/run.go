@@ -50,10 +50,10 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 	}
 	configureGarbageCollector(ctx, replicaConfig.Memory)
 
-	clientListener, clientErr := listenForClients(directory, replicaConfig)
+	clients, clientErr := listenForClients(directory, replicaConfig)
 	peerListener, peerErr := net.Listen("tcp", replicaConfig.PeerListen)
 	adminListener, adminErr := net.Listen("tcp", replicaConfig.AdminListen)
-	for _, listener := range []net.Listener{clientListener, peerListener, adminListener} {
+	for _, listener := range []net.Listener{clients.Listener, peerListener, adminListener} {
 		if listener != nil {
 			defer listener.Close()
 		}
@@ -67,7 +67,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 		return err
 	}
 	logger.Info("listening", "client", replicaConfig.ClientListen, "peer", replicaConfig.PeerListen, "admin", replicaConfig.AdminListen, "memory", replicaConfig.Memory.String())
-	return newServer(served, replicaConfig.Settings, logger, metrics).run(ctx, clientListener, adminListener)
+	return newServer(served, replicaConfig.Settings, logger, metrics).run(ctx, clients, adminListener)
 }
 
 // configureGarbageCollector leaves alone what the environment sets.
@@ -81,15 +81,15 @@ func configureGarbageCollector(ctx context.Context, memory config.ByteSize) {
 }
 
 // run keeps the replica running until the open requests, which may wait for a block, have ended.
-func (s *server) run(ctx context.Context, clientListener, adminListener net.Listener) error {
+func (s *server) run(ctx context.Context, clients clientListener, adminListener net.Listener) error {
 	clientServer, adminServer := s.newHTTPServer(), s.newAdminServer()
-	clientListener = newLimitedListener(clientListener, s.settings.MaxConnections, clientServer.GetOpenConnectionsCount)
+	limited := newLimitedListener(clients, s.settings.MaxConnections, clientServer.GetOpenConnectionsCount)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.replica.Run(running) })
 	group.Go(func() error { return s.admission.run(running) })
-	group.Go(func() error { return clientServer.Serve(clientListener) })
+	group.Go(func() error { return clientServer.Serve(limited) })
 	group.Go(func() error {
 		if err := adminServer.Serve(adminListener); !errors.Is(err, http.ErrServerClosed) {
 			return err
@@ -102,7 +102,7 @@ func (s *server) run(ctx context.Context, clientListener, adminListener net.List
 	case <-running.Done():
 	}
 	stop()
-	clientListener.Close()
+	limited.Close()
 	adminServer.Close()
 	if err := group.Wait(); err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -117,28 +117,37 @@ func TestRequestBodyLimits(t *testing.T) {
 	f.mustWriteProfiles(1000)
 }
 
-func TestConnectionsBeyondTheLimitWait(t *testing.T) {
+func TestConnectionsBeyondTheLimitAreRefusedUntilOneCloses(t *testing.T) {
 	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("other systems leave such connections in the kernel's queue")
+	}
 	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{MaxConnections: 2}})
-	var connections [3]net.Conn
-	for index := range connections {
+	openConnection := func() (net.Conn, error) {
 		connection, err := net.Dial("tcp", loadConfig(t, f.Replicas[0]).ClientListen)
-		requireNoError(t, err)
-		defer connection.Close()
-		_, err = fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: test\r\n\r\n", api.ReadyPath)
-		requireNoError(t, err)
-		connections[index] = connection
+		if err != nil {
+			return nil, err
+		}
+		t.Cleanup(func() { connection.Close() })
+		_, writeErr := fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: test\r\n\r\n", api.ReadyPath)
+		deadlineErr := connection.SetReadDeadline(time.Now().Add(clustertest.ReadyTimeout))
+		_, readErr := connection.Read(make([]byte, 1))
+		return connection, errors.Join(writeErr, deadlineErr, readErr)
 	}
-	readByte := func(index int, timeout time.Duration) error {
-		requireNoError(t, connections[index].SetReadDeadline(time.Now().Add(timeout)))
-		_, err := connections[index].Read(make([]byte, 1))
+	first, firstErr := openConnection()
+	_, secondErr := openConnection()
+	requireNoError(t, errors.Join(firstErr, secondErr))
+	for range 2 { // The first may have been queued, and the second finds the port closed.
+		if _, err := openConnection(); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Fatalf("a third connection ended with %v, expected a reset or a refusal", err)
+		}
+	}
+	requireNoError(t, first.Close())
+	waitUntil(t, "a new connection is answered", func() error {
+		_, err := openConnection()
 		return err
-	}
-	requireNoError(t, errors.Join(readByte(0, clustertest.ReadyTimeout), readByte(1, clustertest.ReadyTimeout)))
-	if err := readByte(2, 300*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatalf("read from the third connection returned %v, expected a timeout", err)
-	}
-	requireNoError(t, errors.Join(connections[0].Close(), readByte(2, clustertest.ReadyTimeout), f.Stop()))
+	})
+	requireNoError(t, f.Stop())
 }
 
 func TestLeaseOutlivesTheWindow(t *testing.T) {

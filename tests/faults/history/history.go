@@ -120,6 +120,9 @@ type Overload struct {
 	// Sent is below the arrival rate of three times Capacity while the replica holds every connection.
 	Sent    float64 `json:"sent"`
 	Goodput float64 `json:"goodput"`
+	// Refused is the rate of typed refusals, and Failed that of requests without a response, such as refused connections.
+	Refused float64 `json:"refused"`
+	Failed  float64 `json:"failed"`
 	// CapacityCores and OverloadCores are the CPU time per second that the replica got in each phase.
 	CapacityCores float64 `json:"capacity_cores"`
 	OverloadCores float64 `json:"overload_cores"`

@@ -23,7 +23,7 @@ const (
 	capacityConcurrency = 16
 	capacityTime        = 3 * time.Second
 	overloadTime        = 8 * time.Second
-	// maxOverloadConnections is below a replica's default limit.
+	// maxOverloadConnections bounds the requests in flight. It is above the limit of a replica with less than 4 GiB.
 	maxOverloadConnections = 15_000
 	// goodputLatency is the longest time of a response that counts as served.
 	goodputLatency       = time.Second
@@ -33,10 +33,11 @@ const (
 // feedSender sends feed requests to one replica, without retries and without verifying the responses.
 // The recorded clients verify that replica's answers meanwhile.
 type feedSender struct {
-	client                 *fasthttp.HostClient
-	url                    string
-	bodies                 [][]byte
-	sentCount, servedCount atomic.Int64
+	client *fasthttp.HostClient
+	url    string
+	bodies [][]byte
+	// refusedCount counts typed refusals, and failedCount the requests without a response.
+	sentCount, servedCount, refusedCount, failedCount atomic.Int64
 }
 
 // injectOverload offers one replica three times the rate that it served just before.
@@ -57,7 +58,7 @@ func injectOverload(r *round) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	overload.Sent, overload.Goodput = sender.sendAtRate(overloadFactor * overload.Capacity)
+	sender.sendAtRate(overloadFactor*overload.Capacity, overload)
 	after, err := r.fetchStatus(r.ctx, replica)
 	if err != nil {
 		return nil, err
@@ -99,7 +100,12 @@ func (s *feedSender) sendFeed() {
 	request.SetRequestURI(s.url)
 	request.SetBodyRaw(s.bodies[s.sentCount.Add(1)%overloadRequestCount])
 	start := time.Now()
-	if s.client.Do(request, response) == nil && response.StatusCode() == http.StatusOK && time.Since(start) <= goodputLatency {
+	switch err := s.client.Do(request, response); {
+	case err != nil:
+		s.failedCount.Add(1)
+	case response.StatusCode() != http.StatusOK:
+		s.refusedCount.Add(1)
+	case time.Since(start) <= goodputLatency:
 		s.servedCount.Add(1)
 	}
 }
@@ -119,13 +125,15 @@ func (s *feedSender) measureCapacity() float64 {
 	return float64(s.servedCount.Load()) / time.Since(start).Seconds()
 }
 
-// sendAtRate runs an open loop. A request for which no connection is free does not count as sent.
-func (s *feedSender) sendAtRate(rate float64) (sent, goodput float64) {
+// sendAtRate runs an open loop and sets the rates of result. A request for which no connection is free does not count as sent.
+func (s *feedSender) sendAtRate(rate float64, result *history.Overload) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	connections := make(chan struct{}, maxOverloadConnections)
 	s.sentCount.Store(0)
 	s.servedCount.Store(0)
+	s.refusedCount.Store(0)
+	s.failedCount.Store(0)
 	start := time.Now()
 	for arrivalCount := 0; time.Since(start) < overloadTime; time.Sleep(time.Millisecond) {
 		for dueCount := int(time.Since(start).Seconds() * rate); arrivalCount < dueCount; arrivalCount++ {
@@ -137,5 +145,6 @@ func (s *feedSender) sendAtRate(rate float64) (sent, goodput float64) {
 		}
 	}
 	seconds := time.Since(start).Seconds()
-	return float64(s.sentCount.Load()) / seconds, float64(s.servedCount.Load()) / seconds
+	result.Sent, result.Goodput = float64(s.sentCount.Load())/seconds, float64(s.servedCount.Load())/seconds
+	result.Refused, result.Failed = float64(s.refusedCount.Load())/seconds, float64(s.failedCount.Load())/seconds
 }
