@@ -30,7 +30,8 @@ type CoreConfig struct {
 	Checkpoint Position
 	// BuildPayload returns the next block's payload, or nil if nothing is
 	// waiting. The payload should exceed targetBytes by at most one
-	// item. Only a leader calls it. It must not block.
+	// item. If targetBytes is 0, it has only small items that must not wait.
+	// Only a leader calls it. It must not block.
 	BuildPayload func(targetBytes int) []byte
 	// BlockInterval is the time between blocks with payloads, from TickInterval
 	// to MaxBlockInterval. Zero selects it by the number of replicas. It must be

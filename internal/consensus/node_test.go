@@ -72,7 +72,10 @@ func (c *testCluster) startNode(index uint32, checkpoint Position) *Node {
 			}
 			return nil
 		})),
-		BuildPayload: func(int) []byte {
+		BuildPayload: func(targetBytes int) []byte {
+			if targetBytes == 0 {
+				return nil
+			}
 			return fmt.Appendf(make([]byte, c.paddingBytes.Load()), "payload %d;", c.payloadCount.Add(1))
 		},
 		Send: func(messages ...relay.Message) {

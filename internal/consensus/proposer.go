@@ -80,9 +80,7 @@ func (c *Core) tickLeader() {
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
-	if targetBytes := p.pacer.getTargetBytes(c.now.Monotonic, interval); targetBytes > 0 {
-		block.payload = c.config.BuildPayload(targetBytes)
-	}
+	block.payload = c.config.BuildPayload(max(p.pacer.getTargetBytes(c.now.Monotonic, interval), 0))
 	if len(block.payload) > MaxPayloadBytes {
 		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.payload), MaxPayloadBytes))
 		return

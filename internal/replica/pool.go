@@ -65,7 +65,7 @@ type poolContent struct {
 	// proposed holds the hashes of the writes in proposals.
 	proposed  map[uint64]struct{}
 	proposals []proposal // oldest first
-	// clock is the value of readClock at lastTake, the time of the last takeBlock.
+	// clock is the value of readClock at lastTake, the time of the last block with room for writes.
 	clock    time.Duration
 	lastTake time.Time
 	// overloadEnd is the value of readClock until which overloadDelay applies.
@@ -171,10 +171,14 @@ func (p *pool) isProposed(pooled *pooledWrite) bool {
 }
 
 // takeBlock removes and returns the content of the next block, which exceeds targetBytes by at most one
-// write, and the writes that have waited too long for one.
+// write, and the writes that have waited too long for one. Nonce roots never wait for writes.
 func (p *pool) takeBlock(now time.Time, targetBytes int) (*state.Block, []refusedWrite) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	block := &state.Block{NonceRoots: p.heldNonceRoots}
+	if p.heldNonceRoots, p.nonceRoots = p.nonceRoots, nil; targetBytes == 0 {
+		return block, nil
+	}
 	p.clock, p.lastTake = p.readClock(now), now
 	for ; len(p.proposals) > 0 && now.Sub(p.proposals[0].time) > duplicateWindow; p.proposals = p.proposals[1:] {
 		for _, hash := range p.proposals[0].hashes {
@@ -183,8 +187,6 @@ func (p *pool) takeBlock(now time.Time, targetBytes int) (*state.Block, []refuse
 	}
 	p.dropAbandonedWrites(now)
 
-	block := &state.Block{NonceRoots: p.heldNonceRoots}
-	p.heldNonceRoots, p.nonceRoots = p.nonceRoots, nil
 	var hashes []uint64
 	blockBytes := 0
 	for _, next := range p.orderWrites(targetBytes) {

@@ -205,11 +205,11 @@ func TestPoolAndItsBlocksAreBounded(t *testing.T) {
 	}
 }
 
-func TestNonceRootWaitsForATimestampReadAfterItsArrival(t *testing.T) {
+func TestNonceRootWaitsOnlyForATimestampReadAfterItsArrival(t *testing.T) {
 	p := newPool()
 	p.add(time.Now(), origin{}, &state.Block{NonceRoots: []trie.Hash{{1}}})
 	for call, expectedCount := range []int{0, 1, 0} {
-		if block, _ := p.takeBlock(time.Now(), maxBlockWriteBytes); len(block.NonceRoots) != expectedCount {
+		if block, _ := p.takeBlock(time.Now(), 0); len(block.NonceRoots) != expectedCount {
 			t.Errorf("call %d took %d nonce roots, expected %d", call, len(block.NonceRoots), expectedCount)
 		}
 	}

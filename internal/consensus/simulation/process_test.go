@@ -98,6 +98,9 @@ func (c *cluster) startProcess(m *machine) {
 }
 
 func (c *cluster) buildPayload(targetBytes int) []byte {
+	if targetBytes == 0 {
+		return nil
+	}
 	size := c.random.IntN(200)
 	switch {
 	case c.isOverloaded:
