@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -37,7 +38,7 @@ func (f *fixture) createAccounts(count int) []*proofjoin.Key {
 }
 
 // offerWrites starts count writes at a fixed rate, from each of keys in turn, and waits for them.
-func (f *fixture) offerWrites(client *proofjoin.Client, keys []*proofjoin.Key, count, rate int) *writeOutcomes {
+func (f *fixture) offerWrites(client *proofjoin.Client, keys []*proofjoin.Key, count, rate int, bio string) *writeOutcomes {
 	outcomes, start := &writeOutcomes{}, time.Now()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -45,7 +46,7 @@ func (f *fixture) offerWrites(client *proofjoin.Client, keys []*proofjoin.Key, c
 		time.Sleep(time.Until(start.Add(time.Duration(number) * time.Second / time.Duration(rate))))
 		calls.Go(func() {
 			key := keys[number%len(keys)]
-			switch _, err := client.NewSession().Write(f.t.Context(), key, social.PutProfile(key.Account, fmt.Sprint(number), "")); {
+			switch _, err := client.NewSession().Write(f.t.Context(), key, social.PutProfile(key.Account, fmt.Sprint(number), bio)); {
 			case err == nil:
 				outcomes.acknowledgedCount.Add(1)
 			case errors.Is(err, proofjoin.ErrOverloaded):
@@ -85,17 +86,17 @@ func TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers(t *testing.T) {
 	// With one attempt, each write that is executed must be acknowledged by the request that forwarded it.
 	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{MaxAttempts: 1})
 	// The first seconds fill the window that suited the earlier, much higher capacity.
-	f.offerWrites(client, keys, offeredCount/2, 3*capacity)
+	f.offerWrites(client, keys, offeredCount/2, 3*capacity, "")
 	f.waitUntilExecuted(0)
 	executedBefore := f.fetchCounter(0, "writes_executed_total")
-	overload := f.offerWrites(client, keys, offeredCount, 3*capacity)
+	overload := f.offerWrites(client, keys, offeredCount, 3*capacity, "")
 	f.waitUntilExecuted(0)
 	executedCount, acknowledgedCount := f.fetchCounter(0, "writes_executed_total")-executedBefore, overload.acknowledgedCount.Load()
 	t.Logf("%d executed, %d acknowledged, %d refused, %d other failures", executedCount, acknowledgedCount, overload.overloadedCount.Load(), overload.otherCount.Load())
 	if acknowledgedCount < executedCount*8/10 || overload.overloadedCount.Load() < (offeredCount-acknowledgedCount)*8/10 || acknowledgedCount == offeredCount {
 		t.Error("expected 80% of the executed writes to be acknowledged, and 80% of the others to be refused as overloaded")
 	}
-	if count := f.offerWrites(f.client, keys, capacity, capacity/2).acknowledgedCount.Load(); count != capacity {
+	if count := f.offerWrites(f.client, keys, capacity, capacity/2, "").acknowledgedCount.Load(); count != capacity {
 		t.Errorf("%d writes were acknowledged after the overload, expected all %d", count, capacity)
 	}
 }
@@ -117,7 +118,7 @@ func TestSlowWritesAreForwardedOnce(t *testing.T) {
 	for _, process := range f.Replicas {
 		requireNoError(t, process.SetFaults(config.Faults{ExecutionDelay: 1300 * time.Millisecond}))
 	}
-	f.offerWrites(client, keys, writeCount, writeCount)
+	f.offerWrites(client, keys, writeCount, writeCount, "")
 	forwardedCount := int64(-1) // The write that created the accounts.
 	for index := range f.Replicas {
 		forwardedCount += f.fetchCounter(index, "writes_forwarded_total")
@@ -129,15 +130,14 @@ func TestSlowWritesAreForwardedOnce(t *testing.T) {
 }
 
 func TestLaggingLeaderFailsNoWrite(t *testing.T) {
-	for _, delay := range []time.Duration{2500 * time.Millisecond, time.Hour} {
+	for _, delay := range []time.Duration{2800 * time.Millisecond, time.Hour} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
-			// A leader that paces by its own execution carries about 100 KB/s at the first delay.
-			const writeCount, rate = 2000, 250
+			const writeCount, rate = 2500, 250
 			f := startFixture(t, cluster.InitOptions{})
 			keys := f.createAccounts(500)
 			requireNoError(t, f.Replicas[f.findLeader()].SetFaults(config.Faults{ExecutionDelay: delay}))
-			if count := f.offerWrites(f.client, keys, writeCount, rate).acknowledgedCount.Load(); count != writeCount {
+			if count := f.offerWrites(f.client, keys, writeCount, rate, strings.Repeat("b", 4000)).acknowledgedCount.Load(); count != writeCount {
 				t.Errorf("%d writes were acknowledged, expected all %d", count, writeCount)
 			}
 		})

@@ -12,13 +12,14 @@ import (
 
 func getProcessFaults() map[string]injectFunc {
 	return map[string]injectFunc{
-		"kill":      applyToMinority(killReplica),
-		"terminate": applyToMinority(terminateReplica),
-		"pause":     applyToMinority(pauseReplica),
-		"slow":      applyToMinority(throttleReplica),
-		"lag":       applyToMinority(delayExecution),
-		"mixed":     applyToMinority(injectAnyFault),
-		"kill-all":  killAll,
+		"kill":       applyToMinority(killReplica),
+		"terminate":  applyToMinority(terminateReplica),
+		"pause":      applyToMinority(pauseReplica),
+		"slow":       applyToMinority(throttleReplica),
+		"lag":        applyToMinority(delayExecution),
+		"lag-leader": delayLeader,
+		"mixed":      applyToMinority(injectAnyFault),
+		"kill-all":   killAll,
 		"pause-all": func(r *round) (func() error, error) {
 			r.fault.IsQuorumLost, r.minority = true, r.order
 			return applyToMinority(pauseReplica)(r)
@@ -69,6 +70,14 @@ func delayExecution(r *round, replica int) (func() error, error) {
 	delay := r.drawDuration(500*time.Millisecond, 7*time.Second)
 	r.addDetail("execution delayed by %v", delay.Round(time.Millisecond))
 	return setFaults(r, replica, config.Faults{ExecutionDelay: delay})
+}
+
+// delayLeader keeps the leader just short of the lag at which it hands over, for longer than a call's timeout.
+func delayLeader(r *round) (func() error, error) {
+	delay := r.drawDuration(2*time.Second, 3*time.Second)
+	r.duration += 10 * time.Second
+	r.addDetail("the leader's execution delayed by %v", delay.Round(time.Millisecond))
+	return setFaults(r, r.leader, config.Faults{ExecutionDelay: delay})
 }
 
 // injectAnyFault gives the replicas of a minority different faults.
