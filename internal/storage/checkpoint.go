@@ -7,6 +7,8 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
 // maxDirtyDivisor makes a checkpoint due when dirty pages take a quarter of the page cache.
@@ -99,8 +101,11 @@ func (s *Store) writeChanges(trees map[string]treeState, obsolete []obsoleteKeys
 	writer.writesParentsWhole = (loadCount-s.checkpointLoadCount)*maxWritesPerLoad > int64(dirtyCount)
 	s.checkpointLoadCount = loadCount
 	for index, tree := range sortedTrees {
-		for _, p := range dirtyPages[index] {
-			writer.writePage(tree.name, p)
+		for group := range slices.Chunk(dirtyPages[index], lookaheadCount) {
+			prefetchChanges(group, savedVersion)
+			for _, p := range group {
+				writer.writePage(tree.name, p)
+			}
 		}
 	}
 	for _, key := range writer.obsolete {
@@ -109,11 +114,33 @@ func (s *Store) writeChanges(trees map[string]treeState, obsolete []obsoleteKeys
 	return writer.tables.finish()
 }
 
+// prefetchChanges loads the ids and the changed items of pages into the CPU cache, with overlapping misses.
+func prefetchChanges(pages []*page, savedVersion uint32) {
+	for _, p := range pages {
+		p.prefetch(0, searchBytes)
+	}
+	for _, p := range pages {
+		for index := range int(p.count) {
+			if slot := p.getSlot(index); index == 0 || slot.version > savedVersion {
+				start := int(slot.offset)
+				if p.prefetch(start, min(int(p.getSlot(index+1).offset), start+maxPrefetchedItemBytes)); p.height > 0 {
+					prefetchLines(uintptr(getAddress(p.getItemHash(index))), trie.HashBytes)
+				}
+			}
+		}
+	}
+}
+
 // collectDirtyPages appends the pages below parent that are newer than savedVersion, and parent
 // unless it is a top page, to the list of their section. Each list is in key order.
 func collectDirtyPages(sections [][]*page, parent *page, savedVersion uint32) [][]*page {
 	for len(sections) <= int(getSection(parent.height)) {
 		sections = append(sections, nil)
+	}
+	for index := range int(parent.count) {
+		if slot := parent.getSlot(index); slot.version > savedVersion && slot.childHeight > 0 {
+			parent.getChildren()[index].Load().prefetch(-childPointerBytes, searchBytes)
+		}
 	}
 	for index := range int(parent.count) {
 		if slot, child := parent.getSlot(index), parent.getChildren()[index].Load(); slot.version > savedVersion && slot.childHeight > 0 {
