@@ -77,6 +77,7 @@ func (e *exchange) respond(request *fasthttp.RequestCtx, root *replica.Root, kno
 	e.response = response
 	e.pool.sendingBytes.Add(int64(len(response)))
 	request.Response.SetBodyRaw(response)
+	announceResponse(request.Conn(), len(response))
 	return nil
 }
 

@@ -36,7 +36,7 @@ func listenForClients(directory string, replicaConfig *config.Replica) (clientLi
 	if err != nil {
 		return clientListener{}, err
 	}
-	listener := clientListener{Listener: plain}
+	listener := clientListener{Listener: wrappingListener{plain}}
 	if listener.socket, err = plain.(*net.TCPListener).SyscallConn(); err != nil || replicaConfig.TLSCertificateFile == "" {
 		return listener, err
 	}
@@ -51,13 +51,23 @@ func listenForClients(directory string, replicaConfig *config.Replica) (clientLi
 		return listener, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
 	}
 	// A client needs the whole response to verify it, so small records would only add system calls.
-	listener.Listener = tls.NewListener(plain, &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true})
+	listener.Listener = tls.NewListener(listener.Listener, &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true})
 	return listener, nil
+}
+
+// wrappingListener applies wrapConnection to the connections of a TCP listener.
+type wrappingListener struct{ net.Listener }
+
+func (l wrappingListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return wrapConnection(accepted.(*net.TCPConn)), nil
 }
 
 // limitedListener has the kernel refuse connections beyond a limit. Accepting and refusing one costs as
 // much as a feed, and one that is left in the kernel's queue keeps its client from trying another replica.
-// It does not wrap the connections, for which fasthttp would no longer use writev.
 type limitedListener struct {
 	clientListener
 	limit        int
