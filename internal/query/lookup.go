@@ -13,11 +13,12 @@ import (
 // donor, or the primary tree, which it reads in one batch.
 func (e *Executor) runLookup(n *node, state *nodeState, parents []row) (err error) {
 	e.indexes = e.indexes[:0] // of the unresolved rows
-	if n.list != nil {
+	switch {
+	case n.list != nil:
 		e.addListRows(n, state, parents)
-	} else if !e.needsRows(n) && n.isIndependent {
+	case !e.needsRows(n) && n.isIndependent:
 		return e.includeKeys(n, parents)
-	} else {
+	default:
 		e.addSingleRows(n, state, parents)
 	}
 	if len(n.donors) > 0 && len(e.indexes) > 0 {

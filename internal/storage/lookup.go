@@ -179,8 +179,7 @@ func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, err
 		return destination, err
 	}
 	for keyIndex, leaf := range leaves {
-		_, value := leaf.findEntry(keys[keyIndex])
-		destination = append(destination, value)
+		destination = append(destination, leaf.findValue(keys[keyIndex]))
 	}
 	return destination, nil
 }

@@ -42,7 +42,7 @@ func (s *scanner) getIndex(items *span, step int) int {
 func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value trie.Value) bool) (more bool, err error) {
 	items := p.findSpan(r)
 	var window leafWindow
-	for step := 0; step < items.end-items.start; step++ {
+	for step := range items.end - items.start {
 		index := s.getIndex(&items, step)
 		if p.height == 0 {
 			if s.expectedCount--; !visit(p.getKey(index), p.getValue(index)) {

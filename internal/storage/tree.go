@@ -21,18 +21,18 @@ type Tree struct {
 // Get returns the value of key.
 func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
 	leaf, err := t.findLeafPage(t.top, key)
-	_, value = leaf.findEntry(key)
+	value = leaf.findValue(key)
 	return value, value != nil, err
 }
 
-// findEntry returns the entry of the leaf page p with this key, or nil twice. p may be nil.
-func (p *page) findEntry(key []byte) (storedKey []byte, value trie.Value) {
+// findValue returns the value of key in the leaf page p, or nil. p may be nil.
+func (p *page) findValue(key []byte) trie.Value {
 	if p != nil {
 		if index := p.findItem(key); bytes.Equal(p.getKey(index), key) {
-			return p.getKey(index), p.getValue(index)
+			return p.getValue(index)
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // findLeafPage returns the leaf page below p that can hold key, or nil if an id shows that none can.
