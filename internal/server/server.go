@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,7 +74,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	}
 	s.smallBodies.New = func() any { return new([]byte) }
 	for path, handle := range map[string]func(*fasthttp.RequestCtx, []byte) error{
-		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.ResultsPath: s.handleResults,
+		api.QueryPath: refusePanics(logger, s.handleQuery), api.WritePath: s.handleWrite, api.ResultsPath: s.handleResults,
 		api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
 	} {
 		s.routes[path] = &route{handle, metrics.newRouteMetrics(path)}
@@ -166,6 +167,20 @@ func (s *server) handleRoute(request *fasthttp.RequestCtx, target *route) api.Co
 	request.SetStatusCode(refusal.Code.HTTPStatus())
 	request.Response.SetBodyRaw(refusal.Append(nil))
 	return refusal.Code
+}
+
+// refusePanics turns a panic of handle into a refusal. Unlike net/http, fasthttp lets it end the process,
+// and a client's retries would carry the same request to every replica. handle must change no state.
+func refusePanics(logger *slog.Logger, handle func(*fasthttp.RequestCtx, []byte) error) func(*fasthttp.RequestCtx, []byte) error {
+	return func(request *fasthttp.RequestCtx, body []byte) (err error) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				logger.Error("request panicked", "cause", cause, "stack", string(debug.Stack()))
+				err = api.Refusef(api.Unavailable, "the replica failed on this request")
+			}
+		}()
+		return handle(request, body)
+	}
 }
 
 // readBody returns the body, in buffer if it is small, and the bytes that it has reserved in the request

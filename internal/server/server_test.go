@@ -14,9 +14,12 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"github.com/proofjoin/proofjoin/internal/api"
 	"github.com/proofjoin/proofjoin/internal/bulkload"
@@ -32,6 +35,14 @@ func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestPanicOfAQueryIsLoggedAndRefused(t *testing.T) {
+	var log strings.Builder
+	handle := refusePanics(slog.New(slog.NewTextHandler(&log, nil)), func(_ *fasthttp.RequestCtx, body []byte) error { return fmt.Errorf("byte %d", body[0]) })
+	if refusal, isRefusal := errors.AsType[*api.Refusal](handle(nil, nil)); !isRefusal || refusal.Code != api.Unavailable || !strings.Contains(log.String(), "out of range") {
+		t.Errorf("the refusal is %v and the log %q, expected unavailable and the cause", refusal, log.String())
 	}
 }
 
