@@ -10,8 +10,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/write"
 )
 
-// writeRecord is what a session remembers of a write until it knows that the write cannot execute
-// any more. Its JSON form is part of a saved session.
+// writeRecord is what a session remembers of a write until it knows the outcome, or the result is no
+// longer retained. Its JSON form is part of a saved session.
 type writeRecord struct {
 	Account     string `json:"account"`
 	Expiry      int64  `json:"expiry"`
@@ -82,13 +82,13 @@ func (u *unresolvedWrites) remove(id WriteID) {
 	}
 }
 
-// removeExpired drops, in amortized constant time, records that expired by a certified timestamp.
-func (u *unresolvedWrites) removeExpired(certifiedTimestamp int64) {
+// removeExpired drops, in amortized constant time, records that expired by timestamp.
+func (u *unresolvedWrites) removeExpired(timestamp int64) {
 	if len(u.byID) < u.sweepCount {
 		return
 	}
 	for id, record := range u.byID {
-		if record.Expiry <= certifiedTimestamp {
+		if record.Expiry < timestamp {
 			u.remove(id)
 		}
 	}

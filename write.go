@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/codec"
 	"github.com/proofjoin/proofjoin/internal/failover"
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/trie"
@@ -29,13 +30,7 @@ func (id WriteID) String() string { return hex.EncodeToString(id[:]) }
 func (id WriteID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (id *WriteID) UnmarshalText(text []byte) error {
-	if len(text) != 2*len(id) {
-		return fmt.Errorf("write id has %d characters, expected %d hexadecimal digits", len(text), 2*len(id))
-	}
-	_, err := hex.Decode(id[:], text)
-	return err
-}
+func (id *WriteID) UnmarshalText(text []byte) error { return codec.DecodeHex("write id", id[:], text) }
 
 // Receipt is the verified result of a write that was applied.
 type Receipt struct {
@@ -146,7 +141,7 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	certifiedTimestamp := s.client.time.GetNewestTimestamp()
-	s.unresolved.removeExpired(certifiedTimestamp)
+	s.unresolved.removeExpired(certifiedTimestamp - write.ResultRetention.Microseconds())
 	var blocker *writeRecord
 	if unsigned.Supersedes, blocker = s.unresolved.findPredecessors(key.Account, targets, certifiedTimestamp); blocker != nil {
 		return nil, blocker, nil

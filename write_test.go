@@ -181,6 +181,25 @@ func TestResolveFindsTheFinalOutcome(t *testing.T) {
 	})
 }
 
+func TestUnknownOutcomeIsListedForAsLongAsItCanBeResolved(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		withholdWrite(t, cluster, session, putProfile("ada", "Ada"))
+		for round, expectedCount := range []int{1, 0} {
+			time.Sleep(write.ResultRetention)
+			// The session sweeps its records when their number has doubled.
+			for index := range 2 << round {
+				_, err := session.Submit(t.Context(), cluster.admin, putProfile(fmt.Sprint(index), ""))
+				requireSuccess(t, err)
+			}
+			time.Sleep(time.Second)
+			if unresolved := session.ListUnresolved(); len(unresolved) != expectedCount {
+				t.Errorf("unresolved writes are %v, expected %d", unresolved, expectedCount)
+			}
+		}
+	})
+}
+
 func TestDelayedWriteNeverOverridesALaterOneOfARestoredSession(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{})

@@ -207,7 +207,7 @@ func TestSpecificationExample(t *testing.T) {
 		if err := key.UnmarshalText(fmt.Appendf(nil, "%064x", replica+1)); err != nil {
 			t.Fatal(err)
 		}
-		voters.Keys, signers = append(voters.Keys, key), append(signers, certificate.NewSigner(replica, key))
+		voters.Keys, signers = append(voters.Keys, key), append(signers, certificatetest.NewSigner(replica, key))
 	}
 	set, err := certificate.NewSignerSet(0, 3, signers)
 	if err != nil {

@@ -45,7 +45,9 @@ func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
 func (id ClusterID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (id *ClusterID) UnmarshalText(text []byte) error { return decodeHex("cluster id", id[:], text) }
+func (id *ClusterID) UnmarshalText(text []byte) error {
+	return codec.DecodeHex("cluster id", id[:], text)
+}
 
 // Header describes the state after one block. Voters sign its Hash.
 type Header struct {
@@ -116,14 +118,4 @@ func decodeExactly[T any](data []byte, read func(*codec.Reader) T) (T, error) {
 		return zero, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return value, nil
-}
-
-func decodeHex(name string, destination, text []byte) error {
-	if len(text) != 2*len(destination) {
-		return fmt.Errorf("%s has %d characters, expected %d hexadecimal digits", name, len(text), 2*len(destination))
-	}
-	if _, err := hex.Decode(destination, text); err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	return nil
 }

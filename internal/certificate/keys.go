@@ -8,6 +8,8 @@ import (
 
 	circl "github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/proofjoin/proofjoin/internal/codec"
 )
 
 // Domain separation tags of the standard proof-of-possession ciphersuite with signatures in G1.
@@ -24,7 +26,9 @@ type PublicKey [bls.SizeOfG2AffineUncompressed]byte
 func (key PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, key[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler. NewSignerSet validates the point.
-func (key *PublicKey) UnmarshalText(text []byte) error { return decodeHex("public key", key[:], text) }
+func (key *PublicKey) UnmarshalText(text []byte) error {
+	return codec.DecodeHex("public key", key[:], text)
+}
 
 // decodePoint accepts only the uncompressed encoding of a subgroup element other than the identity.
 func (key *PublicKey) decodePoint() (bls.G2Affine, error) {
@@ -49,7 +53,7 @@ type Signature [bls.SizeOfG1AffineCompressed]byte
 func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Signature) UnmarshalText(text []byte) error { return decodeHex("signature", s[:], text) }
+func (s *Signature) UnmarshalText(text []byte) error { return codec.DecodeHex("signature", s[:], text) }
 
 // decodePoint accepts only the compressed encoding of a subgroup element other than the identity.
 func (s *Signature) decodePoint() (bls.G1Affine, error) {
@@ -90,7 +94,7 @@ func (key *SecretKey) MarshalText() ([]byte, error) {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (key *SecretKey) UnmarshalText(text []byte) error {
 	var data [circl.ScalarSize]byte
-	if err := decodeHex("signing key", data[:], text); err != nil {
+	if err := codec.DecodeHex("signing key", data[:], text); err != nil {
 		return err
 	}
 	if err := key.scalar.UnmarshalBinary(data[:]); err != nil {

@@ -34,11 +34,6 @@ type Signer struct {
 	Proof Signature `json:"proof_of_possession"`
 }
 
-// NewSigner returns the public identity of the replica that holds key.
-func NewSigner(replica uint32, key *SecretKey) Signer {
-	return Signer{Replica: replica, PublicKey: key.PublicKey(), Proof: key.ProvePossession()}
-}
-
 // SignerSet is the validated set of voters of one epoch. It is immutable.
 type SignerSet struct {
 	epoch  uint64

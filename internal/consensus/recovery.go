@@ -110,7 +110,7 @@ func (c *Core) setIncarnation(incarnation uint32) {
 	c.disk.setState(state)
 }
 
-// abandonIncarnation stops using the Raft id for good. The log stays valid.
+// abandonIncarnation stops using the Raft id permanently. The log stays valid.
 func (c *Core) abandonIncarnation() {
 	c.config.Logger.Warn("rejoining under a new raft id", "incarnation", c.disk.state.Incarnation)
 	c.setIncarnation(0)

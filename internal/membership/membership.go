@@ -21,7 +21,7 @@ const Version = 1
 // Role says what a member does.
 type Role string
 
-// The roles. A member is added as a NonVoter, and stays Removed for good.
+// The roles. A member is added as a NonVoter, and stays Removed permanently.
 const (
 	Voter    Role = "voter"
 	NonVoter Role = "non-voter"

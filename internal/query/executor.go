@@ -9,7 +9,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// maxRetainedArenaBytes keeps one large query from inflating a pooled Executor for good.
+// maxRetainedArenaBytes keeps one large query from inflating a pooled Executor permanently.
 const maxRetainedArenaBytes = 4 << 20
 
 // source tells how a row is proven.

@@ -238,7 +238,7 @@ func TestSetPeersAddsAndRemoves(t *testing.T) {
 	}
 }
 
-// startProxy forwards connections to target. A connection stops for good, without being closed, when
+// startProxy forwards connections to target. A connection stops permanently, without being closed, when
 // isStalled matches its sequence number and the number of bytes that it has carried toward target.
 func startProxy(t *testing.T, target string, isStalled func(sequence, byteCount int64) bool) (address string, accepted *atomic.Int64) {
 	listener := listen(t, "127.0.0.1:0")

@@ -29,7 +29,7 @@ func TestBundledFilesLoad(t *testing.T) {
 func TestParseAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 	spec, err := Parse([]byte("\ufeff" + strings.ReplaceAll(workloads.Social, "\n", "\r\n")))
 	if err != nil || !reflect.DeepEqual(spec, Default()) {
-		t.Fatalf("got %+v, %v, expected the default workload", spec, err)
+		t.Fatalf("the workload is %+v and the error %v, expected the default workload", spec, err)
 	}
 }
 

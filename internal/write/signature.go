@@ -7,6 +7,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/proofjoin/proofjoin/internal/codec"
 )
 
 // PublicKey is an Ed25519 public key. Its text form is lowercase hexadecimal.
@@ -25,13 +27,7 @@ func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *PublicKey) UnmarshalText(text []byte) error {
-	if len(text) != 2*len(k) {
-		return fmt.Errorf("public key has %d characters, expected %d hexadecimal digits", len(text), 2*len(k))
-	}
-	if _, err := hex.Decode(k[:], text); err != nil {
-		return fmt.Errorf("public key %q: %w", text, err)
-	}
-	return nil
+	return codec.DecodeHex("public key", k[:], text)
 }
 
 // Validate fails unless k is a curve point of large order. Under ZIP-215, anyone can sign for a key

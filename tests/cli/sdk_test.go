@@ -77,19 +77,11 @@ func TestWriteWithoutAQuorumHasOneFinalOutcome(t *testing.T) {
 	}
 }
 
-type offsetClock struct {
-	origin time.Time
-	offset time.Duration
-}
-
-func (c offsetClock) Now() time.Time         { return time.Now().Add(c.offset) }
-func (c offsetClock) Elapsed() time.Duration { return time.Since(c.origin) }
-
 func TestClientsWithWrongClocksAndLyingReplicas(t *testing.T) {
 	t.Parallel()
 	running := clustertest.Start(t, cluster.InitOptions{})
 	for index, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
-		client, key := clustertest.OpenClient(t, running, proofjoin.Options{Clock: offsetClock{time.Now(), offset}})
+		client, key := clustertest.OpenClient(t, running, proofjoin.Options{Clock: clustertest.NewOffsetClock(offset)})
 		postAndRead(t, client.NewSession(), key, fmt.Sprint("skewed", index))
 	}
 

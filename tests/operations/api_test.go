@@ -100,7 +100,7 @@ func TestRequestBodyLimits(t *testing.T) {
 
 	// Two stalled uploads fill the budget, which does not affect small requests and ends with their timeout.
 	stalled := []net.Conn{startUpload(api.MaxRequestBytes), startUpload(api.MaxRequestBytes)}
-	waitUntil(t, "a large body is refused", func() error {
+	clustertest.WaitUntil(t, "a large body is refused", func() error {
 		if response := sendRequest(t, http.MethodPost, url, bytes.NewReader(make([]byte, 10<<10))); response.statusCode != http.StatusTooManyRequests {
 			// This request may have held a part of the budget, so that an upload was refused.
 			stalled = append(stalled, startUpload(api.MaxRequestBytes))
@@ -173,21 +173,12 @@ func TestLeaseOutlivesTheWindow(t *testing.T) {
 	}
 }
 
-// offsetClock is a client's clock that is wrong by offset.
-type offsetClock struct {
-	start  time.Time
-	offset time.Duration
-}
-
-func (c offsetClock) Now() time.Time         { return time.Now().Add(c.offset) }
-func (c offsetClock) Elapsed() time.Duration { return time.Since(c.start) }
-
 func TestClientsWithWrongClocksUseTheNonceExchange(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{})
 	var group sync.WaitGroup
 	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
-		client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Clock: offsetClock{time.Now(), offset}})
+		client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Clock: clustertest.NewOffsetClock(offset)})
 		group.Go(func() {
 			session := client.NewSession()
 			_, err := listOwners(t.Context(), session)

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/api"
@@ -166,7 +165,7 @@ func (f *fixture) loadManifest() *manifest.Manifest {
 // waitForStatus returns the first status of a replica that satisfies condition.
 func (f *fixture) waitForStatus(index int, description string, condition func(api.Status) bool) (status api.Status) {
 	f.t.Helper()
-	waitUntil(f.t, fmt.Sprintf("replica %d %s", index, description), func() (err error) {
+	clustertest.WaitUntil(f.t, fmt.Sprintf("replica %d %s", index, description), func() (err error) {
 		if status, err = f.Replicas[index].FetchStatus(f.t.Context()); err == nil && !condition(status) {
 			err = fmt.Errorf("status is %+v", status)
 		}
@@ -181,19 +180,6 @@ func (f *fixture) waitUntilVoting(index int) {
 	f.waitForStatus(index, "votes", func(status api.Status) bool {
 		return status.State == api.Serving && (status.Role == "follower" || status.Role == "leader")
 	})
-}
-
-func waitUntil(t testing.TB, description string, check func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(clustertest.ReadyTimeout); ; time.Sleep(25 * time.Millisecond) {
-		err := check()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s: %v", description, err)
-		}
-	}
 }
 
 func loadConfig(t testing.TB, process *cluster.Process) *config.Replica {

@@ -92,7 +92,7 @@ func TestRemovedReplicaErasesItsKeys(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 2})
 	mustRunCommand(t, f.getMemberArguments("remove", "1")...)
-	waitUntil(t, "the key file is erased", func() error {
+	clustertest.WaitUntil(t, "the key file is erased", func() error {
 		if _, err := os.Stat(filepath.Join(f.Replicas[1].Directory, membership.KeyFileName)); !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(errors.New("the file exists"), err)
 		}
@@ -101,7 +101,7 @@ func TestRemovedReplicaErasesItsKeys(t *testing.T) {
 	f.waitForStatus(1, "has stopped", func(status api.Status) bool { return status.State == api.Stopped })
 	adminURL, err := f.Replicas[0].AdminURL()
 	requireNoError(t, err)
-	waitUntil(t, "the removed replica is disconnected", func() error {
+	clustertest.WaitUntil(t, "the removed replica is disconnected", func() error {
 		if metrics := sendRequest(t, http.MethodGet, adminURL+"/metrics", nil); !strings.Contains(string(metrics.body), "\nproofjoin_peer_connections 0\n") {
 			return errors.New("a connection is open")
 		}

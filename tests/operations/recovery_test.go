@@ -89,7 +89,7 @@ func TestLaggingReplicaSyncsOnceTheLogIsTruncated(t *testing.T) {
 	requireNoError(t, err)
 	const blocksInMemory = 16
 	f.waitForStatus(0, "is beyond the leader's window", func(status api.Status) bool { return status.CertifiedHeight > f.session.Height()+blocksInMemory })
-	waitUntil(t, "the peers have truncated their logs", func() error {
+	clustertest.WaitUntil(t, "the peers have truncated their logs", func() error {
 		for _, path := range oldSegments {
 			if _, err := os.Stat(path); err == nil {
 				return fmt.Errorf("%s exists", path)

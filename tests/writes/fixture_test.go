@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os/exec"
 	"testing"
-	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/cluster"
@@ -63,19 +62,6 @@ func (f *fixture) checkReplica(index int) {
 	requireNoError(f.t, f.Replicas[index].Stop())
 	if output, err := exec.Command(clustertest.GetExecutable(f.t), "check", "--dir", f.Replicas[index].Directory).CombinedOutput(); err != nil {
 		f.t.Fatalf("check of replica %d: %v\n%s", index, err, output)
-	}
-}
-
-func waitUntil(t *testing.T, description string, check func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(clustertest.ReadyTimeout); ; time.Sleep(50 * time.Millisecond) {
-		err := check()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s: %v", description, err)
-		}
 	}
 }
 

@@ -72,7 +72,7 @@ func TestIndexIsBackfilledUnderWritesAndAcrossACrash(t *testing.T) {
 	f.Replicas[1].Kill()
 	clustertest.StartAll(t, f.Cluster)
 	byTime := proofjoin.From("posts").UseIndex("by_time").Count().Build()
-	waitUntil(t, "the new index serves queries", func() error {
+	clustertest.WaitUntil(t, "the new index serves queries", func() error {
 		_, err := f.session.Query(t.Context(), byTime)
 		return err
 	})

@@ -37,7 +37,7 @@ func listFilesWithText(directory, text string) (paths []string, err error) {
 // waitForFiles waits until some file in directory holds text, or until none does.
 func (f *fixture) waitForFiles(directory, text string, isExpected bool) {
 	f.t.Helper()
-	waitUntil(f.t, fmt.Sprintf("the presence of %q in %s is %t", text, directory, isExpected), func() error {
+	clustertest.WaitUntil(f.t, fmt.Sprintf("the presence of %q in %s is %t", text, directory, isExpected), func() error {
 		paths, err := listFilesWithText(directory, text)
 		if len(paths) > 0 != isExpected {
 			err = errors.Join(err, fmt.Errorf("it is in %v", paths))

@@ -26,7 +26,7 @@ func NewVoters(t testing.TB, epoch uint64, count int) *Voters {
 			t.Fatal(err)
 		}
 		voters.Keys = append(voters.Keys, key)
-		signers = append(signers, certificate.NewSigner(replica, key))
+		signers = append(signers, NewSigner(replica, key))
 	}
 	var err error
 	if voters.Set, err = certificate.NewSignerSet(epoch, count/2+1, signers); err != nil {
@@ -49,4 +49,9 @@ func (v *Voters) Certify(header certificate.Header, positions ...int) *certifica
 	}
 	sum := certificate.Combine(shares)
 	return sum.Certify(header)
+}
+
+// NewSigner returns the public identity of the replica that holds key.
+func NewSigner(replica uint32, key *certificate.SecretKey) certificate.Signer {
+	return certificate.Signer{Replica: replica, PublicKey: key.PublicKey(), Proof: key.ProvePossession()}
 }

@@ -5,7 +5,7 @@ import { decodeHex } from "../write/key.js";
 import { WRITE_ID_BYTES, type WriteReference } from "../write/write.js";
 import { normalizeManifest, type TrustStore } from "./trust.js";
 
-/** What a session remembers of a write until it knows that the write cannot execute any more. */
+/** What a session remembers of a write until it knows the outcome, or the result is no longer retained. */
 export interface WriteRecord extends WriteReference {
   readonly writeId: string;
   readonly account: string;

@@ -2,7 +2,7 @@ import { ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "../erro
 import { formatTimestamp } from "../verifier/value.js";
 import type { Key } from "../write/key.js";
 import { encodeOperations, type Operation } from "../write/operation.js";
-import { MAX_SUPERSEDED_COUNT, type SignedWrite, signWrite, type WriteResult } from "../write/write.js";
+import { MAX_SUPERSEDED_COUNT, RESULT_RETENTION_MICROSECONDS, type SignedWrite, signWrite, type WriteResult } from "../write/write.js";
 import type { WriteBatcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
@@ -98,14 +98,17 @@ export class SessionWriter {
     }
   }
 
-  /** Returns the writes to `targets` that can still execute, and forgets all that cannot. */
+  /** Returns the writes to `targets` that can still execute, and forgets all whose result is no longer retained. */
   private findPredecessors(targets: readonly string[]): WriteRecord[] {
     const { unresolved } = this.state;
+    const { newestTimestamp } = this.services.connection.time;
     const targetSet = new Set(targets);
-    for (const { writeId, expiry } of unresolved.values()) {
-      if (expiry <= this.services.connection.time.newestTimestamp) unresolved.delete(writeId);
+    const predecessors: WriteRecord[] = [];
+    for (const record of unresolved.values()) {
+      if (record.expiry + RESULT_RETENTION_MICROSECONDS < newestTimestamp) unresolved.delete(record.writeId);
+      else if (record.expiry > newestTimestamp && record.targets.some((target) => targetSet.has(target))) predecessors.push(record);
     }
-    return [...unresolved.values()].filter((record) => record.targets.some((target) => targetSet.has(target)));
+    return predecessors;
   }
 
   private recordResult(writeId: string, result: WriteResult): WriteResult {

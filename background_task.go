@@ -1,0 +1,41 @@
+package proofjoin
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// backgroundTask runs a function on behalf of all the calls that need it, one run at a time.
+type backgroundTask struct {
+	mutex     sync.Mutex
+	current   *taskRun
+	notBefore time.Time
+}
+
+type taskRun struct {
+	done chan struct{}
+	// err is valid once done is closed.
+	err error
+}
+
+// start returns the run in progress, or starts one that begins interval after the last one ended.
+func (t *backgroundTask) start(ctx context.Context, interval, timeout time.Duration, function func(context.Context) error) *taskRun {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.current != nil {
+		return t.current
+	}
+	run := &taskRun{done: make(chan struct{})}
+	t.current = run
+	time.AfterFunc(time.Until(t.notBefore), func() {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		run.err = function(ctx)
+		t.mutex.Lock()
+		t.current, t.notBefore = nil, time.Now().Add(interval)
+		t.mutex.Unlock()
+		close(run.done)
+	})
+	return run
+}
