@@ -56,8 +56,8 @@ JavaScript. The exchange starts 250 ms later, so a command that prints one feed 
 
 Every client now exchanges a nonce, so an exchange must not harm a right clock. One that a leader failure delays by 3 s leaves the
 estimate 3 s ahead, so an exchange that is consistent with the wall clock but too slow to confirm it is repeated. And the wall clock
-stays in use if the block is at most half a bound old by it. The first attempt compared the block with the time of sending; a clock
-that is 4.5 s fast then stayed in use on a cluster that takes 2 s to include a nonce, and no root was ever fresh.
+stays in use if the block is at most half a bound old by it. The first attempt compared the block with the time of sending; a random
+test showed that the lead then grows with the delay. A clock that is 4.5 s fast would stay in use on a cluster that takes 2 s to include a nonce.
 
 ## Switches that are off
 

@@ -1,0 +1,69 @@
+# The time of every command and SDK call
+
+## Problem
+
+The benchmarks cover feeds and writes. Any other call could be a hundred times slower than it needs to be without anyone
+noticing, so each was timed once on a small and a large input.
+
+## Method
+
+The client and two replicas shared 2 pinned vCPUs of a 32-vCPU AMD EPYC KVM guest, whose other vCPUs were busy. Small is
+`social.json` at scale 0.01, and large at scale 0.2: a million documents, whose export has 140 MB. Short calls show the median of
+3 to 101 runs, and the others one run. A write waits for a block, about 100 ms.
+
+| Command | Small | Large | Peak memory, large |
+|---|--:|--:|--:|
+| `--help`, `account keygen` | 12, 17 ms | | 26 MiB |
+| `status` | 14 ms | 41 ms | 27 MiB |
+| `feed --json` | 33 ms | 69 ms | 30 MiB |
+| `query` of 1 row; `account show`; `schema show`; `resolve` | 19 to 23 ms | 46 to 60 ms | 27 MiB |
+| `query` of 1,000 rows with a join | 60 ms | 169 ms | 31 MiB |
+| `put`, `delete`, `account create`, `account set-roles`, `schema set` | 93 to 109 ms | 61 to 158 ms | 28 MiB |
+| The backfill of a new index on posts | 1.3 s | 25 s | |
+| `export` | 0.37 s | 7.6 s | 39 MiB |
+| `import` into one replica | 2.8 s | 61 s | 92 MiB |
+| `cluster init --workload` | 0.49 s | 6.5 s | 378 MiB |
+| `cluster init --import` | 0.93 s | 12 s | 341 MiB |
+| `cluster init --skip-state`, 1,000 replicas | | 9.1 s | 35 MiB |
+| `cluster up` until `ready`; its stop | 0.64, 1.0 s | 0.63, 1.1 s | |
+| `member add`; `member remove` | 0.25, 0.19 s | 0.25, 0.31 s | 27 MiB |
+| `serve` of a new member until `member promote` has succeeded | 1.8 s | 7.7 s | |
+| `backup` | 0.40 s | 4.8 to 6.5 s | 104 MiB |
+| `restore` | 0.31 s | 3.8 s | 104 MiB |
+| `check` | 0.52 s | 11 s | 450 MiB |
+| `demo` | 1.5 s | | |
+
+The short commands of the large run directly followed the start of the replicas; `account keygen`, which contacts none, took 38 ms
+there. No command grows faster than its input. The other `account` commands take the path of `set-roles`, and were not timed.
+
+| SDK call, on the large state, in ms | Go | TypeScript, Node 20 |
+|---|--:|--:|
+| Open a client: 2 voters; 1,000 voters | 2.9; 469 | 0.1; 14 |
+| Open a client and read a feed | 8.4 | 40 |
+| Feed of 1 post; of 100 | 0.28; 0.53 | 1.8; 4.9 |
+| Query of 1,000 rows with a join | 6.8, and 3.0 to decode | 10 |
+| Merge of 10 authors; of 1,000 | 0.48; 7.6 | 2.0; 20 |
+| Fetch the schema; lease a snapshot; resolve a write | 0.23; 0.51; 0.27 | 0.96; 1.5; 1.5 |
+| Write of 1 operation; of 1,000 | 100; 127 | 100; 191 |
+| 500 concurrent writes; 5,000 | 76; 617 | 849; 8,059 |
+| 1,000 concurrent writes to one document, about half of them superseded | 1,101 | 2,966 |
+| Save or restore a session | under 0.01 | under 0.03 |
+
+## The worst gap
+
+A document is printed once for each row that it is joined to. `query` built all of that as one value, and then as one string. With
+one document of 130 KB joined twice to 1,000 rows, the output has 260 MB. Alternating runs:
+
+| `query` | Time | Peak memory |
+|---|---|---|
+| One value | 5.8, 6.1, 6.1 s | 1,094, 1,407, 1,104 MiB |
+| One row at a time (chosen) | 2.9, 3.2, 3.2 s | 33, 33, 33 MiB |
+
+The cost limit allows about nine times that output, so the old form could exhaust a machine with a response of a few hundred KB.
+
+## Left as they are
+
+- Go takes 0.5 s to open a client of 1,000 voters, because it checks every proof of possession. TypeScript trusts `cluster.json` for
+  that. The check is paid once by a process, and catches a file that was assembled by hand with a rogue key.
+- TypeScript signs about 600 writes a second, on the thread of the caller. The `crypto` option takes a native signer.
+- `import` runs at the replica's rate of execution. `cluster init --import` is the fast way into a new cluster.
