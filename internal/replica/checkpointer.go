@@ -61,13 +61,13 @@ func (c *checkpointer) addReplayTime(duration time.Duration) {
 	}
 }
 
-// waitForRoom pauses execution while unsaved pages, which cannot be evicted, fill half the cache.
+// waitForRoom pauses execution while unsaved pages, which cannot be evicted, fill the cache.
 // That happens only if the disk is full or slower than the writes.
 func (c *checkpointer) waitForRoom(ctx context.Context) {
-	store, limit := c.pipeline.store, c.pipeline.replica.memory.cacheBytes/2
+	store := c.pipeline.store
 	for store.NeedsCheckpoint() {
 		c.requestCheckpoint()
-		if store.GetStatistics().DirtyBytes <= limit || !sleep(ctx, roomPollInterval) {
+		if !store.IsFull() || !sleep(ctx, roomPollInterval) {
 			return
 		}
 	}

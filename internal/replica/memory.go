@@ -5,16 +5,16 @@ import "github.com/proofjoin/proofjoin/internal/config"
 // baseMemoryBytes is what a replica needs beside its shares: goroutine stacks, buffers and the runtime.
 const baseMemoryBytes = 56 << 20
 
-// memoryShares divides config.Settings.Memory. The rest is headroom for the garbage collector.
+// memoryShares divides config.Settings.Memory. The rest is for the block cache, pages that wait to be
+// freed, and garbage.
 type memoryShares struct {
-	// cacheBytes, recordCacheBytes and kernelCacheBytes are the fields of storage.Options.
-	cacheBytes, recordCacheBytes, kernelCacheBytes int64
+	// cacheBytes and kernelCacheBytes are the fields of storage.Options.
+	cacheBytes, kernelCacheBytes int64
 	// windowBytes bounds the pages that only old roots retain.
 	windowBytes int64
 }
 
 func divideMemory(setting config.ByteSize) memoryShares {
 	memory, total := int64(setting), int64(config.GetTotalMemory())
-	shared := memory - baseMemoryBytes
-	return memoryShares{cacheBytes: shared / 2, recordCacheBytes: shared / 3, kernelCacheBytes: min(total, max(1, total-memory)), windowBytes: memory / 16}
+	return memoryShares{cacheBytes: (memory - baseMemoryBytes) * 2 / 3, kernelCacheBytes: min(total, max(1, total-memory)), windowBytes: memory / 16}
 }

@@ -10,8 +10,6 @@ const (
 	epochsPerLimit = 32
 	// maxAge is the age in epochs from which pages count as equally old.
 	maxAge = 255
-	// evictionDivisor makes one eviction free an eighth of the limit, which amortizes its traversal.
-	evictionDivisor = 8
 	// entryOverheadBytes is about what pages add to the key and value of each entry.
 	entryOverheadBytes = 64
 )
@@ -19,11 +17,10 @@ const (
 // cache approximates LRU without a list or a lock. A visit stamps a page with the current epoch,
 // and eviction clears the pointers to the oldest saved pages of the latest snapshot.
 type cache struct {
-	// limitBytes bounds the pages. It falls when the record cache starts.
-	limitBytes atomic.Int64
+	// limitBytes bounds the pages. One eviction frees evictionBytes, which amortizes its traversal.
+	limitBytes, evictionBytes int64
 	// maxDirtyBytes is the size of the unsaved pages that makes a checkpoint due.
-	maxDirtyBytes    int64
-	recordCacheBytes int64
+	maxDirtyBytes int64
 	// residentBytes is exact after an eviction, and estimated from loads and commits in between.
 	residentBytes atomic.Int64
 	addedBytes    atomic.Int64
@@ -38,7 +35,7 @@ type cache struct {
 
 func (c *cache) addBytes(byteCount int64) {
 	if byteCount > 0 {
-		epochBytes := c.limitBytes.Load()/epochsPerLimit + 1
+		epochBytes := c.limitBytes/epochsPerLimit + 1
 		if total := c.addedBytes.Add(byteCount); total/epochBytes != (total-byteCount)/epochBytes {
 			c.epoch.Add(1)
 		}
@@ -56,25 +53,33 @@ func (c *cache) requestEviction() {
 }
 
 // getTargetBytes returns the size to which an eviction reduces the pages.
-func (c *cache) getTargetBytes() int64 {
-	limitBytes := c.limitBytes.Load()
-	return limitBytes - limitBytes/evictionDivisor
+func (c *cache) getTargetBytes() int64 { return c.limitBytes - c.evictionBytes }
+
+// divideCache sets the limits of the cache. A state whose pages would take one and a half times
+// cacheBytes gets a record cache. That is decided once, because the pool could not return its slabs.
+func (s *Store) divideCache(cacheBytes int64) {
+	var stateBytes int64
+	for _, size := range s.Latest().ListTrees() {
+		stateBytes += int64(size.ByteCount + size.EntryCount*entryOverheadBytes)
+	}
+	c := &s.cache
+	c.limitBytes, c.maxDirtyBytes, c.evictionBytes = cacheBytes, cacheBytes/4, cacheBytes/16
+	if stateBytes > cacheBytes+cacheBytes/2 {
+		c.limitBytes, c.maxDirtyBytes, c.evictionBytes = cacheBytes*3/8, cacheBytes*3/16, cacheBytes*3/64
+		s.disk.records = newRecordCache(cacheBytes - c.limitBytes)
+	}
+	c.thresholdBytes.Store(c.limitBytes)
 }
 
-func (s *Store) startEviction(options Options) {
-	c, limitBytes := &s.cache, options.CacheBytes-options.CacheBytes/smallBlockCacheDivisor
-	c.maxDirtyBytes, c.recordCacheBytes = limitBytes/maxDirtyDivisor, options.RecordCacheBytes
+func (s *Store) startEviction() {
+	c := &s.cache
 	c.wake, c.stop, c.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
-	c.limitBytes.Store(limitBytes)
-	c.thresholdBytes.Store(limitBytes)
-	s.startRecordCache()
 	go func() {
 		defer close(c.stopped)
 		for {
 			select {
 			case <-c.wake:
-				if c.residentBytes.Load() > c.limitBytes.Load() {
-					s.startRecordCache()
+				if c.residentBytes.Load() > c.limitBytes {
 					s.evictPages(c.getTargetBytes())
 				}
 			case <-c.stop:
@@ -82,25 +87,6 @@ func (s *Store) startEviction(options Options) {
 			}
 		}
 	}()
-}
-
-// startRecordCache halves the page cache and allocates the record cache, once the pages of the state
-// would take one and a half times the page cache.
-func (s *Store) startRecordCache() {
-	c := &s.cache
-	if c.recordCacheBytes == 0 || s.disk.records.Load() != nil {
-		return
-	}
-	var stateBytes int64
-	for _, size := range s.Latest().ListTrees() {
-		stateBytes += int64(size.ByteCount + size.EntryCount*entryOverheadBytes)
-	}
-	if limitBytes := c.limitBytes.Load(); stateBytes > limitBytes+limitBytes/2 {
-		c.limitBytes.Store(limitBytes / 2)
-		s.evictPages(c.getTargetBytes())
-		s.disk.records.Store(newRecordCache(c.recordCacheBytes))
-		s.disk.growBlockCache()
-	}
 }
 
 func (s *Store) stopEviction() {
@@ -134,7 +120,7 @@ func (s *Store) evictPages(targetBytes int64) {
 	latest, pin := s.pinLatest()
 	defer pin.Release()
 	trees := latest.trees
-	pass := eviction{recycler: &s.recycler, epoch: s.cache.epoch.Load(), savedVersion: s.savedVersion, records: s.disk.records.Load()}
+	pass := eviction{recycler: &s.recycler, epoch: s.cache.epoch.Load(), savedVersion: s.savedVersion, records: s.disk.records}
 	estimatedBytes := s.cache.residentBytes.Load()
 	s.mutex.Unlock()
 	for _, tree := range trees {
@@ -152,8 +138,7 @@ func (s *Store) evictPages(targetBytes int64) {
 		}
 	}
 	s.cache.residentBytes.Add(pass.totalBytes - estimatedBytes)
-	limitBytes := s.cache.limitBytes.Load()
-	s.cache.thresholdBytes.Store(max(limitBytes, pass.totalBytes+limitBytes/evictionDivisor))
+	s.cache.thresholdBytes.Store(max(s.cache.limitBytes, pass.totalBytes+s.cache.evictionBytes))
 }
 
 // getAge returns the age of p, which is at least that of its parent. It halves with each height,
@@ -197,18 +182,24 @@ func (e *eviction) measure(parent *page, parentAge uint32) {
 func (e *eviction) evict(parent *page, parentAge uint32) (hasResidentChild bool) {
 	e.visitResident(parent, parentAge, func(index int, child *page, age uint32, saved bool) {
 		isNeeded := child.height > 0 && e.evict(child, age)
-		if isNeeded || !saved || age < e.cutoffAge || age == e.cutoffAge && e.cutoffBytes <= 0 || !parent.detachChild(index, child) {
+		if isNeeded || !saved || age < e.cutoffAge || age == e.cutoffAge && e.cutoffBytes <= 0 || !e.detachPage(parent, index, child) {
 			e.totalBytes, hasResidentChild = e.totalBytes+int64(child.allocatedBytes), true
 			return
-		}
-		if e.records != nil {
-			child.prefetch(0, int(min(child.allocatedBytes, maxReadAheadBytes)))
-			e.key = appendPageKey(e.key[:0], e.treeName, child.height, parent.getKey(index))
-			e.records.setRecord(e.key, e.writer.encodePage(child))
 		}
 		if e.recycler.addEvicted(child); age == e.cutoffAge {
 			e.cutoffBytes -= int64(child.allocatedBytes)
 		}
 	})
 	return hasResidentChild
+}
+
+// detachPage is detachChild for a page that goes to the record cache. The record is replaced first,
+// because a load may follow at once.
+func (e *eviction) detachPage(parent *page, index int, child *page) bool {
+	if e.records != nil {
+		child.prefetch(0, int(min(child.allocatedBytes, maxReadAheadBytes)))
+		e.key = appendPageKey(e.key[:0], e.treeName, child.height, parent.getKey(index))
+		e.records.setRecord(e.key, e.writer.encodePage(child))
+	}
+	return parent.detachChild(index, child)
 }

@@ -11,14 +11,14 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// maxDirtyDivisor makes a checkpoint due when dirty pages take a quarter of the page cache.
-const maxDirtyDivisor = 4
-
 // NeedsCheckpoint reports whether unsaved pages, which cannot be evicted, fill their share of the cache,
 // or whether a file is damaged, which Checkpoint then reports.
 func (s *Store) NeedsCheckpoint() bool {
 	return s.getDirtyBytes() > s.cache.maxDirtyBytes || s.disk.corruption.Load() != nil
 }
+
+// IsFull reports whether unsaved pages take twice their share. Commits should then wait for a checkpoint.
+func (s *Store) IsFull() bool { return s.getDirtyBytes() > 2*s.cache.maxDirtyBytes }
 
 // Checkpoint stores snapshot and metadata atomically and durably. It may run beside later batches.
 // snapshot must not be older than the last checkpoint. After an error that checkpoint is intact,

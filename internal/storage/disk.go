@@ -25,22 +25,19 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// Pebble's block cache is for indexes and filters, which take about 0.3% of the files. It has the small
-// share of Options.CacheBytes until the record cache starts.
-const (
-	smallBlockCacheDivisor, largeBlockCacheDivisor = 64, 8
-	minBlockCacheBytes                             = 2 << 20
-)
+// getBlockCacheBytes sizes Pebble's block cache for the indexes and filters, which take about 0.3% of
+// the files, with room for the store to grow. Data blocks are seldom read twice.
+func getBlockCacheBytes(cacheBytes, storeBytes int64) int64 {
+	return max(min(storeBytes/128, cacheBytes/8), cacheBytes/128, min(cacheBytes/32, 32<<20), 2<<20)
+}
 
 // disk is the Pebble database of a store. Every write is an ingestion of sorted tables, which is
 // atomic and durable without a write-ahead log, and which reports a full disk to its caller.
 type disk struct {
 	options *pebble.Options
 	tables  *tableFS
-	// growBlockCache gives the block cache its large size. It may be called once.
-	growBlockCache func()
-	// records is nil while the state is small enough for the page cache.
-	records atomic.Pointer[recordCache]
+	// records is nil if the state was small enough for the page cache when it was opened.
+	records *recordCache
 	// stagingDirectory holds the tables that wait for ingestion.
 	stagingDirectory              string
 	tableCount                    atomic.Int64
@@ -109,14 +106,12 @@ func newPebbleOptions(options Options, corruption *atomic.Pointer[error]) *pebbl
 func openDisk(directory string, options Options) (*disk, error) {
 	d := &disk{stagingDirectory: options.FS.PathJoin(directory, "staging"), views: map[*diskView]struct{}{}}
 	d.tables = &tableFS{FS: options.FS, logger: options.Logger, kernelCacheBytes: options.KernelCacheBytes}
-	d.tables.measureDirectory(directory)
+	storeBytes := measureDirectory(options.FS, directory)
+	d.tables.setStoreBytes(storeBytes)
 	options.FS = d.tables
 	d.options = newPebbleOptions(options, &d.corruption)
 	d.decoders.New = func() any { return new(itemDecoder) }
-	smallBytes := max(options.CacheBytes/smallBlockCacheDivisor, minBlockCacheBytes)
-	d.options.Cache = pebble.NewCache(max(options.CacheBytes/largeBlockCacheDivisor, smallBytes))
-	defer d.options.Cache.Unref()
-	d.growBlockCache = d.options.Cache.Reserve(int(d.options.Cache.MaxSize() - smallBytes))
+	d.options.CacheSize = getBlockCacheBytes(options.CacheBytes, storeBytes)
 	var err error
 	if d.database, err = pebble.Open(directory, d.options); err != nil {
 		// Pebble does not mark a missing manifest, or a missing or truncated table, as corruption.
@@ -294,11 +289,11 @@ func (d *disk) readPage(allocator pageAllocator, view *diskView, tree treeState,
 
 // readLatestPage is readPage of the latest version, which the record cache may answer.
 func (d *disk) readLatestPage(allocator pageAllocator, tree treeState, parent *page, index int) (*page, error) {
-	if records := d.records.Load(); records != nil {
+	if d.records != nil {
 		decoder := d.decoders.Get().(*itemDecoder)
 		defer d.decoders.Put(decoder)
 		decoder.pageKey = appendPageKey(decoder.pageKey[:0], tree.name, parent.getSlot(index).childHeight, parent.getKey(index))
-		if decoder.record = records.appendRecord(decoder.record[:0], decoder.pageKey); len(decoder.record) > 0 {
+		if decoder.record = d.records.appendRecord(decoder.record[:0], decoder.pageKey); len(decoder.record) > 0 {
 			if child, err := decoder.decodePage(allocator, tree.kind, parent, index, decoder.record); err == nil {
 				d.recordHitCount.Add(1)
 				return child, nil

@@ -61,11 +61,15 @@ func TestDeltaOmitsUnchangedLongParts(t *testing.T) {
 }
 
 func TestRecordCacheReplacesDiskReads(t *testing.T) {
-	options := Options{FS: vfs.NewMem(), CacheBytes: 64 << 10, RecordCacheBytes: 64 << 20}
+	options := Options{FS: vfs.NewMem(), CacheBytes: 64 << 10}
 	store := openStore(t, options)
 	saveCounts(t, store, 0)
 	requireNoError(t, store.Close())
 	store = openStore(t, options)
+	if store.disk.records == nil {
+		t.Fatal("store has no record cache, expected one for a state larger than its cache")
+	}
+	store.disk.records = newRecordCache(64 << 20) // The whole state fits.
 	for count := range byte(3) {
 		requireCounts(t, store, count)
 		saveCounts(t, store, count+1)

@@ -31,7 +31,7 @@ func (t *Tree) loadChild(parent *page, index int) (*page, error) {
 		return t.loadSealedChild(parent, index)
 	}
 	// Evicted pages are freed by commits. While there is none, the cache must stop turning over.
-	if store.recycler.evictedBytes.Load() > store.cache.limitBytes.Load()/2 && !parent.guard.has(guardVisited) {
+	if store.recycler.evictedBytes.Load() > store.cache.limitBytes/2 && !parent.guard.has(guardVisited) {
 		return t.loadUncachedChild(parent, index)
 	}
 	child, err := t.readChild(store.recycler.pool, parent, index)

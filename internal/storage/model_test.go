@@ -63,12 +63,11 @@ func newGenerator(seed uint64) generator { return generator{rand.New(rand.NewPCG
 
 func (g generator) drawOptions() Options {
 	return Options{
-		FS:               vfs.NewCrashableMem(),
-		CacheBytes:       []int64{1, 30 << 10, 1 << 30}[g.IntN(3)],
-		RecordCacheBytes: int64(g.IntN(2)),
-		forkChangeCount:  []int{2, 16, 0}[g.IntN(3)],
-		limits:           []pageLimits{{1, 1, 2}, {3, 200, 3}, {8, 1000, 5}, {}}[g.IntN(4)],
-		chunkBytes:       []uint64{1, 500, 5000, 0}[g.IntN(4)],
+		FS:              vfs.NewCrashableMem(),
+		CacheBytes:      []int64{1, 30 << 10, 1 << 30}[g.IntN(3)],
+		forkChangeCount: []int{2, 16, 0}[g.IntN(3)],
+		limits:          []pageLimits{{1, 1, 2}, {3, 200, 3}, {8, 1000, 5}, {}}[g.IntN(4)],
+		chunkBytes:      []uint64{1, 500, 5000, 0}[g.IntN(4)],
 	}
 }
 

@@ -23,12 +23,10 @@ const DefaultCacheBytes = 1 << 30
 
 // Options configures a store. The zero value is valid.
 type Options struct {
-	// CacheBytes bounds the memory of cached pages and disk blocks. 0 selects DefaultCacheBytes.
+	// CacheBytes bounds the memory of cached pages and records. 0 selects DefaultCacheBytes. The cache of
+	// disk blocks takes up to an eighth as much in addition.
 	// Pages that no checkpoint holds yet stay in memory even beyond it; see NeedsCheckpoint.
 	CacheBytes int64
-	// RecordCacheBytes is the memory for evicted pages in their compact form. The store allocates it once
-	// the state is much larger than CacheBytes, and then frees half of that. 0 disables it.
-	RecordCacheBytes int64
 	// KernelCacheBytes is the memory that is left for the kernel's page cache, or 0 if it is unknown.
 	// The store bypasses a cache that is too small for its files.
 	KernelCacheBytes int64
@@ -108,7 +106,8 @@ func Open(directory string, options Options) (*Store, error) {
 	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, forkChangeCount: options.forkChangeCount, metadata: metadata}
 	store.recycler.pool = newBlockPool(options.CacheBytes)
 	store.latest.Store(newSnapshot(store, trees))
-	store.startEviction(options)
+	store.divideCache(options.CacheBytes)
+	store.startEviction()
 	return store, nil
 }
 

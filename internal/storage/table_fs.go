@@ -31,16 +31,15 @@ func (f *tableFS) setStoreBytes(byteCount int64) {
 	f.isDirect.Store(f.kernelCacheBytes > 0 && byteCount/maxKernelCacheDivisor > f.kernelCacheBytes)
 }
 
-// measureDirectory calls setStoreBytes with the size of the files in directory, which may not exist.
-func (f *tableFS) measureDirectory(directory string) {
-	var byteCount int64
+// measureDirectory returns the size of the files in directory, which may not exist.
+func measureDirectory(f vfs.FS, directory string) (byteCount int64) {
 	names, _ := f.List(directory)
 	for _, name := range names {
 		if info, err := f.Stat(f.PathJoin(directory, name)); err == nil {
 			byteCount += info.Size()
 		}
 	}
-	f.setStoreBytes(byteCount)
+	return byteCount
 }
 
 // Open implements vfs.FS.
