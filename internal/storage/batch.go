@@ -162,6 +162,8 @@ func (b *Batch) Commit() (*Snapshot, error) {
 			base: tree.base, limits: store.limits, version: b.base.version + 1, epoch: store.cache.epoch.Load(), forkChangeCount: store.forkChangeCount,
 		})
 		group.Go(func() (err error) {
+			store.commitSlots.acquire()
+			defer store.commitSlots.release()
 			if tops[index], err = tree.applyChanges(updates[index]); err != nil {
 				return fmt.Errorf("tree %q: %w", tree.base.name, err)
 			}

@@ -62,6 +62,7 @@ type Store struct {
 	cache                        cache
 	// commitMutex is held for the whole of a commit.
 	commitMutex sync.Mutex
+	commitSlots workerSlots
 	recycler    recycler
 	// updates holds idle *treeUpdate values, and changeBuffers the idle *changeBuffers by tree name.
 	updates         sync.Pool
@@ -104,7 +105,7 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), disk.close())
 	}
 	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, forkChangeCount: options.forkChangeCount, metadata: metadata}
-	store.recycler.pool = newBlockPool(options.CacheBytes)
+	store.recycler.pool, store.commitSlots = newBlockPool(options.CacheBytes), newWorkerSlots()
 	store.latest.Store(newSnapshot(store, trees))
 	store.divideCache(options.CacheBytes)
 	store.startEviction()
