@@ -15,6 +15,8 @@
 #   kill            like spread, and a follower is killed halfway; it must come last
 #
 # DURATION and WARM_UP set the seconds of each scenario, and REPLICA_PROCESSORS each replica's GOMAXPROCS.
+# RESULTS_DIRECTORY receives each scenario's JSON summary, as 1.json, 2.json and so on. With PROFILE_DELAY, it also receives
+# CPU profiles: the generator's, and the first replica's from that second of the scenario on, with its metrics before and after.
 # It needs Go, curl and jq.
 set -euo pipefail
 workload=$(realpath "$1") scale=$2 memory=$3
@@ -22,6 +24,7 @@ shift 3
 duration=${DURATION:-20} warm_up=${WARM_UP:-5}
 directory=$(mktemp -d)
 cluster=$directory/cluster proofjoin=$directory/proofjoin
+results_directory=${RESULTS_DIRECTORY:-$directory}
 process_ids=()
 trap 'kill -9 "${process_ids[@]}" 2>/dev/null || true; rm -rf "$directory"' EXIT
 
@@ -48,6 +51,16 @@ kill_follower() {
 	kill -9 "${process_ids[$(find_follower)]}"
 }
 
+profile_replica() {
+	local admin_address prefix=$results_directory/$run
+	admin_address=$(jq -r .admin_listen "$cluster/replica-0/replica.json")
+	until grep -qE 'warming up|sending' "$directory/log"; do sleep 0.2; done
+	sleep "$PROFILE_DELAY"
+	curl --silent --output "$prefix.before.txt" "$admin_address/metrics"
+	curl --silent --output "$prefix.replica.pprof" "$admin_address/debug/pprof/profile?seconds=10"
+	curl --silent --output "$prefix.after.txt" "$admin_address/metrics"
+}
+
 run=0
 for scenario in "$@"; do
 	IFS=: read -r name read_rate write_rate <<<"$scenario"
@@ -66,14 +79,21 @@ for scenario in "$@"; do
 	*) echo "scenario name is $name, expected one of those listed in $0" >&2 && exit 2 ;;
 	esac
 	jq "$filter" "$workload" >"$directory/workload.json"
+	((run += 1))
+	if [[ ${PROFILE_DELAY:-} ]]; then
+		flags+=(--cpu-profile "$results_directory/$run.generator.pprof")
+		: >"$directory/log"
+		profile_replica &
+		process_ids+=($!)
+	fi
 	# This run's own check lacks the earlier runs' writes, so the merge below repeats it with them.
 	"$proofjoin" bench --cluster "$cluster/cluster.json" --key "$cluster/admin.key" --workload "$directory/workload.json" \
 		--scale "$scale" --read-rate "$read_rate" --write-rate "$write_rate" --warm-up "${warm_up}s" --duration "${duration}s" \
-		--run $((run += 1)) --report "$directory/latest" "${flags[@]}" >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
+		--run "$run" --report "$directory/latest" "${flags[@]}" >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
 	echo '{}' | tee "$cluster"/replica-{0,1,2,3}/faults.json >/dev/null
 	earlier=()
 	((run == 1)) || earlier=(--earlier "$directory/*.report")
-	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/latest" 2>"$directory/log" | jq -r --arg scenario "$scenario" '
+	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/latest" 2>"$directory/log" | tee "$results_directory/$run.json" | jq -r --arg scenario "$scenario" '
 		def join_rounded(digits): map(. * digits | round / digits) | join("/");
 		"\($scenario) feeds,writes \([.feeds_per_second, .writes_per_second] | join_rounded(1))" +
 		" per-cpu \(.feeds_per_server_cpu_second | round) cores \([.replicas[].cores, .generator_cores] | join_rounded(100))" +
