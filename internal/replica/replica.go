@@ -62,13 +62,14 @@ type Replica struct {
 	metrics   *metrics
 	faults    *faultInjector
 
-	roster    atomic.Pointer[membership.Roster]
-	network   *relay.Network
-	window    *window
-	intake    *intake
-	pool      *pool
-	nonces    nonceBatcher
-	forwarded forwardedRequests
+	roster      atomic.Pointer[membership.Roster]
+	network     *relay.Network
+	window      *window
+	intake      *intake
+	pool        *pool
+	leaderReads leaderReadLimit
+	nonces      nonceBatcher
+	forwarded   forwardedRequests
 	// quorumTimestamp is that of the newest certificate, which may be ahead of this replica's execution.
 	quorumTimestamp atomic.Int64
 
@@ -107,7 +108,7 @@ func New(options Options) (*Replica, error) {
 	memory := divideMemory(settings.Memory)
 	r := &Replica{
 		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings, memory: memory,
-		logger: options.Logger, faults: newFaultInjector(options.Directory), pool: newPool(),
+		logger: options.Logger, faults: newFaultInjector(options.Directory), pool: newPool(), leaderReads: newLeaderReadLimit(),
 		window: newWindow(time.Duration(settings.SnapshotRetention), memory.windowBytes),
 		intake: newIntake(roster.ClusterID), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}

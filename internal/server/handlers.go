@@ -15,6 +15,9 @@ import (
 // admitRead returns the root under which a read is answered, once the read may execute. The caller
 // then calls s.admission.leave. A read that waits for a root is not counted as executing.
 func (s *server) admitRead(selector *api.RootSelector) (*replica.Root, error) {
+	if err := s.replica.CheckReadLimit(); err != nil {
+		return nil, err
+	}
 	root, err := s.replica.SelectRoot(selector)
 	if err != nil || s.admission.tryEnter() {
 		return root, err
