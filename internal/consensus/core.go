@@ -155,6 +155,7 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 	case m.kind == kindAppend || m.kind == kindHeartbeat:
 		c.handleLeaderMessage(&m)
 	case !c.isAddressee(&m):
+	case c.isUnneededAcknowledgement(&m):
 	case m.kind == kindPreVote || m.kind == kindVote:
 		c.handleVoteRequest(&m)
 	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.isFit() || !c.checkClock(&m)):
@@ -231,7 +232,10 @@ func (c *Core) cacheMembership() {
 }
 
 func (c *Core) send(m *message) {
-	c.output.Messages = append(c.output.Messages, m.encode(c.config.Self))
+	encoded := m.encode(c.config.Self)
+	// A failover waits for the votes and for the first commit of the new term.
+	encoded.Urgent = m.kind < kindQuery && m.term > c.position.Term
+	c.output.Messages = append(c.output.Messages, encoded)
 }
 
 // fail records err, if it is the first error.

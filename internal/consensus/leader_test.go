@@ -18,6 +18,7 @@ type scriptedFollowers struct {
 	t            testing.TB
 	core         *Core
 	now          Time
+	filters      []responseFilter
 	messageCount int
 }
 
@@ -31,7 +32,7 @@ func electLeader(t testing.TB, voterCount int) *scriptedFollowers {
 	log, err := raftlog.Open(vfs.NewMem(), testDirectory)
 	requireNoError(t, err)
 	requireNoError(t, BootstrapLog(log, genesis))
-	s := &scriptedFollowers{t: t}
+	s := &scriptedFollowers{t: t, filters: make([]responseFilter, voterCount)}
 	s.core, err = NewCore(CoreConfig{
 		BuildPayload: func(int) []byte { return make([]byte, 1000) }, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	}, log, s.now)
@@ -78,6 +79,9 @@ func (s *scriptedFollowers) respond(sent relay.Message) {
 	response := message{kind: request.kind + 1, fromIncarnation: 1, toIncarnation: 1, term: request.term, token: request.token, entry: request.entry}
 	if request.kind == kindAppend {
 		response.entry = entryID{index: request.entry.index + uint64(len(request.entries))}
+	}
+	if s.filters[sent.To].isRedundant(s.now.Monotonic, &response, s.core.getAcknowledgementLifetime()) {
+		return
 	}
 	if err := s.core.Receive(s.now, response.encode(sent.To)); err != nil {
 		s.t.Fatal(err)

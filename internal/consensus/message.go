@@ -82,8 +82,7 @@ func (m *message) encode(self uint32) relay.Message {
 	}
 	return relay.Message{
 		From: self, To: m.peer, Channel: relay.ChannelConsensus,
-		Urgent: m.kind >= kindPreVote && m.kind <= kindTimeoutNow,
-		Bulk:   m.kind == kindAppend || m.kind == kindEntries, Payload: payload, Bodies: bodies,
+		Bulk: m.kind == kindAppend || m.kind == kindEntries, Payload: payload, Bodies: bodies,
 	}
 }
 

@@ -17,6 +17,7 @@ const maxUncommittedEntries = 16
 type proposer struct {
 	nextHeartbeat, nextBlock, lastBlock time.Duration
 	pacer                               pacer
+	sampler                             acknowledgementSampler
 	// barrier is the index that must be applied before the next configuration
 	// change: that of the previous change, or of the term's first entry.
 	barrier uint64
@@ -48,7 +49,7 @@ func (c *Core) setLeading(isLeader bool) {
 	}
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
-	p.barrier, p.joins = c.disk.last.index+1, map[uint32]join{}
+	p.barrier, p.joins, p.sampler = c.disk.last.index+1, map[uint32]join{}, acknowledgementSampler{}
 	p.pacer = pacer{windowBytes: initialWindowBytes}
 }
 

@@ -214,7 +214,7 @@ func (c *Core) deliver(m *raftpb.Message) {
 		term: m.GetTerm(), entry: entryID{term: m.GetLogTerm(), index: m.GetIndex()}, commit: m.GetCommit(),
 		reject: m.GetReject(), rejectHint: m.GetRejectHint(), entries: m.GetEntries(),
 	}
-	if c.filter.isRedundant(c.now.Monotonic, &outgoing, c.getBlockInterval()*5/4) {
+	if c.filter.isRedundant(c.now.Monotonic, &outgoing, c.getAcknowledgementLifetime()) {
 		return
 	}
 	switch outgoing.kind {

@@ -17,8 +17,7 @@ type responseFilter struct {
 }
 
 // isRedundant reports whether to drop the outgoing message m. An
-// acknowledgement suppresses others for lifetime, which must be well below
-// quorumTimeout.
+// acknowledgement suppresses others for lifetime.
 func (f *responseFilter) isRedundant(now time.Duration, m *message, lifetime time.Duration) bool {
 	isRecent := m.term == f.term && now < f.expiry
 	switch {

@@ -27,6 +27,8 @@ type Status struct {
 	Leader      uint32
 	Term        uint64
 	Incarnation uint32
+	// ReplicaCount includes the non-voters.
+	ReplicaCount int
 	// CommitIndex, Height and Timestamp describe the last entry that is
 	// committed and durable on this replica.
 	CommitIndex uint64
@@ -42,7 +44,7 @@ func (c *Core) GetStatus() Status {
 	member := c.position.Membership.GetMember(c.config.Self)
 	status := Status{
 		Phase: PhaseActive, Voter: member.Role == RoleVoter, Term: c.disk.state.Term, Incarnation: c.disk.state.Incarnation,
-		CommitIndex: c.position.Index, Height: c.position.Height, Timestamp: c.position.Timestamp,
+		CommitIndex: c.position.Index, Height: c.position.Height, Timestamp: c.position.Timestamp, ReplicaCount: c.replicaCount,
 	}
 	switch {
 	case member.Role == RoleNone && member.Incarnation > 0:

@@ -61,6 +61,12 @@ func (c *Core) getHeartbeatInterval() time.Duration {
 	return min(c.getDefaultBlockInterval(), 250*time.Millisecond)
 }
 
+// getAcknowledgementLifetime outlasts the time to the next block, and is well
+// below quorumTimeout.
+func (c *Core) getAcknowledgementLifetime() time.Duration {
+	return c.getBlockInterval() * 5 / 4
+}
+
 // getClockOffset returns how far the wall clock reading is ahead of t.
 func (t Time) getClockOffset(reading int64) time.Duration {
 	const limit = 1 << 52 // Saturates instead of overflowing a Duration.

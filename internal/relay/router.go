@@ -222,11 +222,11 @@ func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, 
 		}
 		r.delivered = append(r.delivered, delivered)
 		return
-	case message.hopCount == 0 && message.bulk:
-		route = r.topology.findBulkRoute(now, to)
 	case message.hopCount >= maxHops:
 	case message.urgent:
 		route = r.topology.findRoute(now, to)
+	case message.hopCount == 0 && message.bulk:
+		route = r.topology.findBulkRoute(now, to)
 	default:
 		route = r.topology.findTreeRoute(now, to)
 	}
