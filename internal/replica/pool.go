@@ -31,7 +31,8 @@ const (
 	// maxClockStep is the most that the time between two blocks adds to a write's wait, so that a stall
 	// is not taken for an overload.
 	maxClockStep = consensus.MaxBlockInterval
-	// roundBytes is what each account may put in a full block before any account puts in more.
+	// An account with more than roundBytes in the pool has a backlog. A full block takes the writes of all
+	// other accounts first, and then roundBytes of each backlog in turn.
 	roundBytes = 8 << 10
 	// duplicateWindow is how long after its proposal a write is ignored if it is forwarded again. It
 	// covers the retries of a call.
@@ -80,7 +81,7 @@ type pooledWrite struct {
 	// arrivalClock is the value of readClock at arrival.
 	arrival      time.Time
 	arrivalClock time.Duration
-	// round is the account's bytes in the pool up to the end of this write, divided by roundBytes.
+	// round is 0 if the account has no backlog, and otherwise counts from 1.
 	round int
 }
 
@@ -229,14 +230,19 @@ func (p *pool) orderWrites(targetBytes int) []*pooledWrite {
 	accountBytes := make(map[uint64]int, len(p.writes))
 	for _, pooled := range ordered {
 		accountBytes[pooled.accountHash] += len(pooled.data)
-		pooled.round = accountBytes[pooled.accountHash] / roundBytes
+		pooled.round = 1 + accountBytes[pooled.accountHash]/roundBytes
+	}
+	for _, pooled := range ordered {
+		if accountBytes[pooled.accountHash] <= roundBytes {
+			pooled.round = 0
+		}
 	}
 	slices.SortStableFunc(ordered, func(first, second *pooledWrite) int { return cmp.Compare(first.round, second.round) })
 	return ordered
 }
 
-// refuseLateWrites declares an overload only for a write of the first round. The later rounds hold the
-// backlog of single accounts, such as the window of an import, which delays no other account.
+// refuseLateWrites declares an overload only for a write of round 0. The backlog of one account, such as
+// the window of an import, delays no other account.
 func (p *pool) refuseLateWrites() (refused []refusedWrite) {
 	p.removeWrites(func(pooled *pooledWrite) bool {
 		maxDelay := burstDelay

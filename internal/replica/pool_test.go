@@ -142,7 +142,7 @@ func TestPoolRefusesNothingAfterAStall(t *testing.T) {
 }
 
 func TestOneAccountGetsOnlyTheCapacityThatOthersLeave(t *testing.T) {
-	const blockWriteCount = 100
+	const blockWriteCount = roundBytes / testWriteBytes / 2
 	d, refusedCount := newPoolDriver(), 0
 	lastFlooded := ""
 	for number := range 50 {
@@ -173,8 +173,8 @@ func TestDeferredWritesOfOneAccountFollowTheWritesOfOthers(t *testing.T) {
 	}
 	d.addRequest("user")
 	d.addDeferred(d.now, deferred)
-	if proposed, _ := d.takeAfter(testInterval, 1000); len(proposed) != len(deferred)+1 || slices.Index(proposed, "user") >= len(deferred)/2 {
-		t.Errorf("block has the writes %q, expected all, and the user's in the first round", proposed)
+	if proposed, _ := d.takeAfter(testInterval, 1000); len(proposed) != len(deferred)+1 || proposed[0] != "user" {
+		t.Errorf("block has the writes %q, expected all, and the user's first", proposed)
 	}
 }
 

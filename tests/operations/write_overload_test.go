@@ -101,6 +101,24 @@ func TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers(t *testing.T) {
 	}
 }
 
+func TestOneAccountCannotStarveTheOthers(t *testing.T) {
+	t.Parallel()
+	const capacity, seconds = 400, 8
+	f := startFixture(t, cluster.InitOptions{})
+	keys := f.createAccounts(100)
+	for _, process := range f.Replicas {
+		requireNoError(t, process.SetFaults(config.Faults{WriteCost: time.Second / capacity}))
+	}
+	flooder, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{MaxAttempts: 1})
+	flood := make(chan *writeOutcomes)
+	go func() { flood <- f.offerWrites(flooder, keys[:1], 3*capacity*seconds, 3*capacity, "") }()
+	others, flooded := f.offerWrites(f.client, keys[1:], capacity/4*seconds, capacity/4, ""), <-flood
+	if count := others.acknowledgedCount.Load(); count != capacity/4*seconds || flooded.acknowledgedCount.Load() == 0 || flooded.overloadedCount.Load() == 0 {
+		t.Errorf("the other accounts have %d receipts, and the flooder %d and %d refusals, expected %d and some of each",
+			count, flooded.acknowledgedCount.Load(), flooded.overloadedCount.Load(), capacity/4*seconds)
+	}
+}
+
 // waitUntilExecuted waits until a replica has executed every write that was sent before the call.
 func (f *fixture) waitUntilExecuted(index int) {
 	receipt, err := f.session.Write(f.t.Context(), f.key, social.PutProfile("barrier", "", ""))
