@@ -8,6 +8,8 @@ const (
 	// to one interval in each of transfer, signature checks and execution.
 	minQueueDelay = 200 * time.Millisecond
 	pipelineDepth = 3
+	// maxTargetLatency keeps roots fresh even if a pause has spoiled the base latency.
+	maxTargetLatency = 2500 * time.Millisecond
 	// The window of each leader starts at initialWindowBytes.
 	initialWindowBytes = 512 << 10
 	minWindowBytes     = 16 << 10
@@ -18,8 +20,8 @@ const (
 	ratePeriod = 1500 * time.Millisecond
 	// A probe follows 1/probeDivisor of the bytes that a late block followed.
 	probeDivisor = 3
-	// probePeriod is the usual least time between probes, in target latencies.
-	probePeriod = 12
+	// probePeriod is the usual least time between probes.
+	probePeriod = 8 * time.Second
 )
 
 // pacer limits the payload bytes that are proposed but not certified to a window:
@@ -47,6 +49,9 @@ type pacer struct {
 	// that caused the running probe. lateLatency is 0 if there is none.
 	lateLatency time.Duration
 	lateBytes   int
+	// backlogBytes were uncertified at lateTime, when that block was certified.
+	lateTime     time.Duration
+	backlogBytes int
 	// isDraining means that the probe has not been proposed yet.
 	isDraining bool
 	lastProbe  time.Duration
@@ -64,7 +69,7 @@ type proposal struct {
 
 // getTargetLatency allows for the variation of a long base latency.
 func (p *pacer) getTargetLatency(interval time.Duration) time.Duration {
-	return p.baseLatency + minQueueDelay + max(pipelineDepth*interval, p.baseLatency/2)
+	return min(p.baseLatency+minQueueDelay+max(pipelineDepth*interval, p.baseLatency/2), maxTargetLatency)
 }
 
 // getTargetBytes returns the size of the next payload, which is not positive if
@@ -106,14 +111,16 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 		newest, p.proposals = p.proposals[0], p.proposals[1:]
 		p.uncertifiedBytes -= newest.payloadBytes
 		if newest.isProbe {
-			p.finishProbe(now, newest)
+			p.finishProbe(now, interval, newest)
 		}
 	}
 	latency := max(now-newest.time, TickInterval)
 	isLight := newest.queuedBytes <= minWindowBytes
 	// The base is an average, because one fast certificate would make all others look late.
-	if isLight || latency < p.baseLatency {
+	if isLight {
 		p.baseLatency += (latency - p.baseLatency) / 4
+	} else if latency < p.baseLatency {
+		p.baseLatency += (latency - p.baseLatency) / 16
 	}
 	target := p.getTargetLatency(interval)
 	if now >= p.periodEnd {
@@ -124,8 +131,9 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 	isLate := latency > target && !isLight
 	// A probe can leave the replicas idle, so a steady overload, which is always a little late, gets few.
 	sinceProbe := now - p.lastProbe
-	if isLate && p.lateLatency == 0 && (sinceProbe > probePeriod*target || latency > 2*target && sinceProbe > latency) {
+	if isLate && p.lateLatency == 0 && (sinceProbe > probePeriod || latency > 2*target && sinceProbe > latency) {
 		p.lateLatency, p.isDraining, p.lateBytes = latency, true, newest.queuedBytes
+		p.lateTime, p.backlogBytes = now, p.uncertifiedBytes
 	}
 	// A prompt certificate gives only a lower bound of the rate.
 	if estimate := int(max(p.rate, p.previousRate) * target.Seconds()); estimate > p.windowBytes || isLate && p.lateLatency == 0 {
@@ -134,8 +142,13 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 }
 
 // finishProbe extrapolates the latencies of the late block and of probe to an empty queue.
-func (p *pacer) finishProbe(now time.Duration, probe proposal) {
+// It also discards rates from before a slowdown, which the backlog would have reached
+// after a mere pause.
+func (p *pacer) finishProbe(now, interval time.Duration, probe proposal) {
 	share, latency := min(float64(probe.queuedBytes)/float64(p.lateBytes), 0.5), min(now-probe.time, p.lateLatency)
 	base := max(time.Duration((float64(latency)-share*float64(p.lateLatency))/(1-share)), 0)
-	p.baseLatency, p.lastProbe, p.lateLatency = max(base, (base+p.baseLatency)/2), now, 0
+	maxRate := 2 * max(float64(p.lateBytes)/p.lateLatency.Seconds(), float64(p.backlogBytes)/max(now-p.lateTime, TickInterval).Seconds())
+	p.rate, p.previousRate = min(p.rate, maxRate), min(p.previousRate, maxRate)
+	p.baseLatency, p.lastProbe, p.lateLatency = max(base, (base+3*p.baseLatency)/4), now, 0
+	p.windowBytes = min(p.windowBytes, max(int(maxRate*p.getTargetLatency(interval).Seconds()), minWindowBytes))
 }

@@ -65,6 +65,36 @@ func TestPacerDoesNotMistakeSlowCertificatesForOverload(t *testing.T) {
 	}
 }
 
+// The pool holds up to 3 s of three times the capacity, so one block of the old size is 9 s of work.
+func TestPacerShrinksItsWindowAfterOneBacklog(t *testing.T) {
+	const interval, capacity, slowdownTime = 100 * time.Millisecond, 100e3, 5 * time.Second
+	p := pacer{windowBytes: initialWindowBytes}
+	var proposed, certified []time.Duration
+	var busyUntil time.Duration
+	waiting := 0
+	for now := interval; now < time.Minute; now += TickInterval {
+		for ; len(certified) > 0 && certified[0] <= now; proposed, certified = proposed[1:], certified[1:] {
+			p.addCertificate(now, interval, proposed[0].Microseconds())
+			if latency := now - proposed[0]; proposed[0] > slowdownTime+time.Second && latency > 2*time.Second {
+				t.Fatalf("the block of %v has a latency of %v, expected at most 2s", proposed[0], latency)
+			}
+		}
+		if now%interval != 0 {
+			continue
+		}
+		waiting = min(waiting+int(3*capacity*interval.Seconds()), 9*capacity)
+		if size := min(waiting, p.getTargetBytes(now, interval)); size > 0 {
+			execution := time.Duration(float64(size) / capacity * float64(time.Second))
+			if now < slowdownTime {
+				execution /= 100
+			}
+			waiting, busyUntil = waiting-size, max(busyUntil, now)+execution
+			p.addProposal(Time{Monotonic: now, Wall: now.Microseconds()}, size)
+			proposed, certified = append(proposed, now), append(certified, busyUntil+TickInterval)
+		}
+	}
+}
+
 func TestPacerStopsWhileACertificateIsOverdue(t *testing.T) {
 	const interval, smallBytes = 100 * time.Millisecond, 1000
 	p, proposedCount := pacer{windowBytes: maxWindowBytes}, 0
