@@ -52,6 +52,7 @@ func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
 	paths, err := s.writeChanges(trees, obsolete, savedVersion)
 	s.recycler.holdVersions(0, 0)
 	if err == nil {
+		s.disk.waitForCompaction()
 		err = s.disk.ingest(paths, trees, metadata)
 	}
 	if err != nil {

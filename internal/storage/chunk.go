@@ -142,13 +142,18 @@ func (v *View) AppendChunk(destination, request []byte) ([]byte, error) {
 	writer := recordWriter{record: append(slices.Grow(destination, int(v.snapshot.store.chunkBytes)), formatVersion)}
 	var items recordReader
 	err = tree.snapshot.store.disk.scanRecords(v.snapshot.view, firstKey, trie.AppendSuccessor(nil, lastKey), func(key, record []byte) error {
-		for items.reset(record); isLeafPageKey(key) && items.readItem(); {
-			if r.Contains(items.key) {
-				writer.appendItem(items.key, items.payload)
+		if bytes.Equal(key, firstKey) || bytes.Equal(key, lastKey) {
+			for items.reset(record); items.readItem(); {
+				if r.Contains(items.key) {
+					writer.appendItem(items.key, items.payload)
+				}
 			}
-		}
-		if items.Err() != nil {
-			return fmt.Errorf("%w: page record: %w", ErrCorrupt, items.Err())
+			if items.Err() != nil {
+				return fmt.Errorf("%w: page record: %w", ErrCorrupt, items.Err())
+			}
+		} else if isLeafPageKey(key) {
+			// The first key of a record shares no prefix, so records can be concatenated.
+			writer.record, writer.previousKey = append(writer.record, record...), writer.previousKey[:0]
 		}
 		if len(writer.record)-len(destination) > maxChunkBytes {
 			return fmt.Errorf("chunk exceeds the limit of %d bytes", maxChunkBytes)

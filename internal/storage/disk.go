@@ -328,6 +328,24 @@ func checkChild(parent *page, index int, child item) error {
 	return nil
 }
 
+// waitForCompaction delays a checkpoint while many earlier ones are not compacted, which slows every
+// read and takes disk space. Later checkpoints are then larger and fewer, or commits wait for them.
+// The delay is bounded, because compaction makes no progress on a full disk.
+func (d *disk) waitForCompaction() {
+	const maxOverlapCount, pollInterval, maxPollCount = 16, 50 * time.Millisecond, 40
+	for range maxPollCount {
+		isBehind := false
+		_ = d.use(func() error {
+			isBehind = d.database.Metrics().Levels[0].Sublevels > maxOverlapCount
+			return nil
+		})
+		if !isBehind {
+			return
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
 // ingest adds the staged tables at paths, which do not overlap, and the state record atomically.
 func (d *disk) ingest(paths []string, trees map[string]treeState, metadata []byte) error {
 	writer := tableWriter{disk: d}
