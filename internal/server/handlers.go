@@ -45,27 +45,20 @@ func (s *server) handleQuery(request *fasthttp.RequestCtx, body []byte) error {
 		return err
 	}
 	defer s.admission.leave()
-	current, err := s.exchanges.acquire(request, root)
-	if err != nil {
-		return err
-	}
-	var schemaParts trie.PartMask
-	if decoded.SchemaHash != root.Schema.Hash {
-		schemaParts = trie.AllParts
-	}
-	if err := current.prover.Include(schema.Tree, s.schemaKeys, schemaParts); err != nil {
-		return err
-	}
-	if len(decoded.Template) > 0 {
+	return s.exchanges.respond(request, root, decoded.Root.KnownHeight, func(current *exchange) error {
+		var schemaParts trie.PartMask
+		if decoded.SchemaHash != root.Schema.Hash {
+			schemaParts = trie.AllParts
+		}
+		if err := current.prover.Include(schema.Tree, s.schemaKeys, schemaParts); err != nil || len(decoded.Template) == 0 {
+			return err
+		}
 		plan, err := s.plans.GetPlan(root.Schema, decoded.Template)
 		if err != nil {
 			return err
 		}
-		if err := current.executor.Prove(plan, decoded.Arguments, decoded.Cursor, &current.prover); err != nil {
-			return err
-		}
-	}
-	return current.respond(request, root, decoded.Root.KnownHeight)
+		return current.executor.Prove(plan, decoded.Arguments, decoded.Cursor, &current.prover)
+	})
 }
 
 func (s *server) handleWrite(request *fasthttp.RequestCtx, body []byte) error {
@@ -104,14 +97,10 @@ func (s *server) handleResults(request *fasthttp.RequestCtx, body []byte) error 
 }
 
 func (s *server) respondWithResults(request *fasthttp.RequestCtx, root *replica.Root, keys []write.ResultKey, knownHeight uint64) error {
-	current, err := s.exchanges.acquire(request, root)
-	if err != nil {
+	return s.exchanges.respond(request, root, knownHeight, func(current *exchange) error {
+		_, err := write.ReadResults(&current.prover, keys, root.Header.Timestamp)
 		return err
-	}
-	if _, err := write.ReadResults(&current.prover, keys, root.Header.Timestamp); err != nil {
-		return err
-	}
-	return current.respond(request, root, knownHeight)
+	})
 }
 
 func (s *server) handleNonce(request *fasthttp.RequestCtx, body []byte) error {

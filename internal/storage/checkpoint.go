@@ -144,10 +144,11 @@ func collectDirtyPages(sections [][]*page, parent *page, savedVersion uint32) []
 		}
 	}
 	for index := range int(parent.count) {
-		if slot, child := parent.getSlot(index), parent.getChildren()[index].Load(); slot.version > savedVersion && slot.childHeight > 0 {
-			sections = collectDirtyPages(sections, child, savedVersion)
+		// Only dirty pages are held, so the pointer to any other child may dangle and must not be loaded.
+		if slot := parent.getSlot(index); slot.version > savedVersion && slot.childHeight > 0 {
+			sections = collectDirtyPages(sections, parent.getChildren()[index].Load(), savedVersion)
 		} else if slot.version > savedVersion {
-			sections[0] = append(sections[0], child)
+			sections[0] = append(sections[0], parent.getChildren()[index].Load())
 		}
 		// A page's id follows those on the left of its root node.
 		if section := getSection(parent.height); parent.root == reference(index) {
