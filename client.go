@@ -64,9 +64,9 @@ type Options struct {
 	// can stay unknown. It is at most 40 seconds.
 	WriteLifetime time.Duration
 	// DistrustWallClock makes the first call wait for a nonce exchange. Without it, a client whose
-	// clock is slow can be given older roots during its first freshness bound, if no current replica
-	// answers its survey. It is off because it delays the first answer by two blocks and needs a quorum.
-	// Turn it on where one party controls all endpoints. See journal/client-clock.md.
+	// clock is slow can be given older roots for as long as no current replica answers its survey or its
+	// nonce. It is off because it delays the first answer by two blocks and needs a quorum. Turn it on
+	// where one party controls all endpoints. See journal/client-clock.md.
 	DistrustWallClock bool
 	// PreferVerifiedRoot asks for the newest root that the client has verified for as long as it
 	// is within the freshness bound, which saves the pairing of each new block, about 1 ms. It is off
@@ -102,9 +102,10 @@ type Client struct {
 	batcher        writeBatcher
 	clockTask      backgroundTask
 	epochTask      backgroundTask
-	// clockCheck starts the survey, which closes surveyDone.
-	clockCheck sync.Once
-	surveyDone chan struct{}
+	// clockCheck starts the survey, which closes surveyDone. isExchangeDue is set shortly after that.
+	clockCheck    sync.Once
+	surveyDone    chan struct{}
+	isExchangeDue atomic.Bool
 	// background is the context of all HTTP requests. Close cancels it.
 	background       context.Context
 	cancelBackground context.CancelFunc

@@ -46,32 +46,33 @@ func (c *Client) readClock() freshness.Reading {
 // the age of a root.
 func (c *Client) EstimateTime() time.Time { return time.UnixMicro(c.time.Estimate(c.readClock())) }
 
-// startClockCheck begins to check the wall clock beside the client's first read: by a survey,
-// which the first answer waits for, and then by a nonce exchange, which it does not.
-func (c *Client) startClockCheck(maxAge time.Duration) {
-	c.time.Start(c.readClock())
-	go func() {
-		if !c.options.DistrustWallClock {
-			c.surveyEndpoints()
-		}
-		close(c.surveyDone)
-		time.AfterFunc(firstExchangeDelay, func() {
-			if !c.time.IsSynchronized() {
-				c.startNonceExchange(maxAge)
-			}
-		})
-	}()
+// checkClock checks the wall clock beside the client's first read: by a survey, which the first
+// answer waits for, and then by a nonce exchange, which no answer waits for.
+func (c *Client) checkClock(maxAge time.Duration) {
+	if !c.options.DistrustWallClock {
+		c.surveyEndpoints()
+	}
+	close(c.surveyDone)
+	time.AfterFunc(firstExchangeDelay, func() {
+		c.isExchangeDue.Store(true)
+		c.startDueExchange(maxAge)
+	})
+}
+
+// startDueExchange starts the first nonce exchange, or repeats it if it has failed.
+func (c *Client) startDueExchange(maxAge time.Duration) {
+	if c.isExchangeDue.Load() && !c.time.IsSynchronized() {
+		c.startNonceExchange(maxAge)
+	}
 }
 
 // prepareClock starts the checks of the clock that a read with the bound maxAge needs.
 func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) error {
-	c.clockCheck.Do(func() { c.startClockCheck(maxAge) })
-	switch need := c.time.GetNeed(c.readClock(), maxAge); {
-	case need == freshness.Required && c.options.DistrustWallClock:
+	c.clockCheck.Do(func() { go c.checkClock(maxAge) })
+	if c.options.DistrustWallClock && c.time.IsDistrusted() {
 		return c.synchronizeClock(ctx, maxAge)
-	case need != freshness.NotNeeded:
-		c.startNonceExchange(maxAge)
 	}
+	c.startDueExchange(maxAge)
 	return nil
 }
 
@@ -85,7 +86,7 @@ func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Heade
 		return fmt.Errorf("%w: the survey of the endpoints' time did not finish: %w", ErrUnavailable, ctx.Err())
 	case <-c.surveyDone:
 	}
-	if c.time.GetNeed(c.readClock(), maxAge) == freshness.Required {
+	if c.time.IsDistrusted() {
 		if err := c.synchronizeClock(ctx, maxAge); err != nil {
 			return err
 		}

@@ -128,17 +128,40 @@ func TestOneLiarCannotGiveOldRootsToANewClientWithASlowClock(t *testing.T) {
 	})
 }
 
-func TestOldRootsFromEveryEndpointPassForOneBoundAtMost(t *testing.T) {
+func TestOnlyDistrustWallClockRefusesOldRootsFromEveryEndpoint(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		time.Sleep(time.Minute + time.Second)
 		cluster.intercept(cluster.replayPast(time.Minute))
 		options := proofjoin.Options{Clock: newSkewedClock(-time.Minute)}
 		session := cluster.openSession(options)
 		requireName(t, session, "")
-		time.Sleep(proofjoin.DefaultMaxAge + time.Microsecond)
-		requireReadError(t, session, proofjoin.ErrClockSkew)
 		options.DistrustWallClock = true
 		requireReadError(t, cluster.openSession(options), proofjoin.ErrClockSkew)
+		// A read repeats the exchange that has failed, and one honest answer to it ends the deception.
+		time.Sleep(time.Minute)
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			if request.path == api.NoncePath {
+				return cluster.serve(request)
+			}
+			return cluster.replayPast(time.Minute)(request)
+		})
+		requireName(t, session, "")
+		time.Sleep(time.Second)
+		requireReadError(t, session, proofjoin.ErrStaleRoot)
+	})
+}
+
+func TestReadsWithARightClockNeverDependOnAnExchange(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.interceptPath(api.NoncePath, hang)
+		session := cluster.openSession(proofjoin.Options{})
+		for range 10 {
+			start := time.Now()
+			if requireName(t, session, ""); time.Since(start) != 0 {
+				t.Errorf("a read waited for %v of simulated time, expected 0", time.Since(start))
+			}
+			time.Sleep(3 * time.Second)
+		}
 	})
 }
 
@@ -153,18 +176,19 @@ func TestRootFromTheFutureAgesOldRootsEvenIfNoExchangeSucceeds(t *testing.T) {
 	})
 }
 
-func TestRightClockCostsNoReadABlock(t *testing.T) {
+func TestSlowExchangeLeavesARightClockAlone(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		session := cluster.openSession(proofjoin.Options{})
+		cluster.interceptPath(api.NoncePath, func(request exchange) ([]byte, error) {
+			time.Sleep(3 * time.Second)
+			return cluster.serve(request)
+		})
+		client := cluster.openClient(proofjoin.Options{MaxAttempts: 1})
 		for range 3 {
-			start := time.Now()
-			if requireName(t, session, ""); time.Since(start) != 0 {
-				t.Errorf("a read waited for %v of simulated time, expected 0", time.Since(start))
-			}
+			requireName(t, client.NewSession(), "")
 			time.Sleep(time.Minute)
 		}
-		if count := cluster.countRequests(api.NoncePath); count != 1 {
-			t.Errorf("the client sent %d nonces, expected 1", count)
+		if lead, count := time.Until(client.EstimateTime()), cluster.countRequests(api.NoncePath); lead != 0 || count != 1 {
+			t.Errorf("the estimate leads by %v after %d exchanges, expected 0 after 1", lead, count)
 		}
 	})
 }
@@ -185,9 +209,11 @@ func TestLoneReplicaServesANewClientWithinItsBound(t *testing.T) {
 func TestReadOutlastsTheTimeoutOfAnEarlierExchange(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.interceptPath(api.NoncePath, hang)
-		session := cluster.openSession(proofjoin.Options{})
+		clock := newSkewedClock(0)
+		session := cluster.openSession(proofjoin.Options{Clock: clock})
 		requireName(t, session, "")
 		time.Sleep(proofjoin.DefaultTimeout)
+		clock.wallOffset.Store(-int64(time.Hour))
 		time.AfterFunc(time.Second, func() { cluster.intercept(nil) })
 		requireName(t, session, "")
 	})

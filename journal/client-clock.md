@@ -47,17 +47,23 @@ member of a minority, which promise 5 lets it read from, as from a liar when its
 |---|---|---|
 | Exchange a nonce before the first answer (`DistrustWallClock`) | Closes it | Two blocks for each cold start, and no read without a quorum |
 | Voters sign the nonce and their own clock | Closes it against fewer liars than signatures | A new signed message, a signature for each cold start on several replicas, a pairing, and no read from a lone replica |
-| Exchange a nonce beside the first read | Ends the deception after two blocks | The first answers are exposed, and a liar that is the only endpoint withholds the exchange |
-| The same, and require it after one bound (chosen) | No deception outlasts one bound, whoever controls the network | Nothing under promises 5 and 6: a root that is still fresh by then was certified after the first read began, so a quorum exists |
+| Exchange a nonce beside the first read (chosen) | Ends the deception after two blocks, if any honest replica is reachable | The first answers are exposed, and a liar that is the only endpoint withholds the exchange |
+| The same, and require it after one bound (commit e052cf6, removed) | No deception outlasts one bound, whoever controls the network | Reads depend on the write path; see below |
 | Survey the newest root of other endpoints (chosen) | One liar cannot deceive even the first answer | Three requests of 7 bytes beside the first read; 1 s if fewer than two endpoints answer or fail |
 
 The survey verifies nothing. A false date can only cause an exchange, and a pairing would add a quarter to a cold start in
 JavaScript. The exchange starts 250 ms later, so a command that prints one feed never sends it.
 
-Every client now exchanges a nonce, so an exchange must not harm a right clock. One that a leader failure delays by 3 s leaves the
-estimate 3 s ahead, so an exchange that is consistent with the wall clock but too slow to confirm it is repeated. And the wall clock
-stays in use if the block is at most half a bound old by it. The first attempt compared the block with the time of sending; a random
-test showed that the lead then grows with the delay. A clock that is 4.5 s fast would stay in use on a cluster that takes 2 s to include a nonce.
+Requiring the exchange looked free: a root that is fresh after one bound implies a quorum, which can certify a nonce. That guess was
+wrong. At 1,000 voters an exchange takes 1.7 to 3 s, and a replica held a nonce for only 3 s. In a run whose writes were overloaded,
+with roots 2 to 3 s old, a new client completed none of 6,005 reads in 24 s. Its errors were not recorded, but those times explain it.
+Promise 6 outweighs the narrow case that the rule closed, so it was removed. A replica now holds a nonce for 8 s, for the clients whose
+clocks really are wrong.
+
+Every client now exchanges a nonce, so an exchange must not harm a right clock. At 1,000 voters a nonce takes 0.5 to 1.2 s to reach a
+block, and the upper bound moved every client's estimate that far ahead. So the bound now replaces only a wall clock that is refuted or
+distrusted. Against a slow leader, the wall clock stays in use if the block is at most half a bound old by it. The first attempt
+compared the block with the time of sending, and a random test showed that the lead then grows with the delay.
 
 ## Switches that are off
 

@@ -3,6 +3,7 @@
 package freshness
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -15,21 +16,6 @@ const (
 	driftDivisor = 1000
 	// maxRetainedLead exceeds the lag that followers tolerate in a leader's clock.
 	maxRetainedLead = 2500 * time.Millisecond
-	// repeatInterval is the time after which an exchange that was too slow to decide is repeated.
-	repeatInterval = 5 * time.Second
-)
-
-// Need says how urgently an Estimator needs a nonce exchange.
-type Need uint8
-
-// The needs, in ascending order of urgency.
-const (
-	// NotNeeded means that the estimate is usable, and that no exchange is due.
-	NotNeeded Need = iota
-	// Useful means that the estimate is usable, and that an exchange may make it less strict.
-	Useful
-	// Required means that no root may be accepted before an exchange.
-	Required
 )
 
 // Reading is the value of both of the client's clocks at one instant.
@@ -53,49 +39,35 @@ type Estimator struct {
 	isSynchronized              bool
 	// isDistrusted means that the wall clock is unusable until the next exchange.
 	isDistrusted bool
-	// isInconclusive means that the last exchange neither confirmed nor refuted the wall clock.
-	isInconclusive bool
-	// checkMonotonic is the time of the last exchange, or of Start before the first one.
-	checkMonotonic int64
 }
 
-// Start records that the client begins to rely on the estimate.
-func (e *Estimator) Start(now Reading) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.checkMonotonic = now.Monotonic
-}
-
-// DistrustWallClock makes a nonce exchange Required.
+// DistrustWallClock makes the estimate unusable until the next nonce exchange.
 func (e *Estimator) DistrustWallClock() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isDistrusted = true
 }
 
-// GetNeed returns the need of a read with the freshness bound maxAge. A wall clock that no exchange
-// has checked is usable for one bound after Start. A fresh root after that implies a quorum, which
-// can also certify a nonce.
-func (e *Estimator) GetNeed(now Reading, maxAge time.Duration) Need {
+// IsDistrusted reports whether no root may be accepted before a nonce exchange.
+func (e *Estimator) IsDistrusted() bool {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
-	switch elapsed := now.Monotonic - e.checkMonotonic; {
-	case e.isDistrusted || !e.isSynchronized && elapsed > maxAge.Microseconds():
-		return Required
-	case e.isInconclusive && elapsed > repeatInterval.Microseconds():
-		return Useful
-	}
-	return NotNeeded
+	return e.isDistrusted
 }
 
 // Estimate returns the cluster time at now. The age of a root is that minus its timestamp.
 func (e *Estimator) Estimate(now Reading) int64 {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
+	return max(now.Wall+e.wallOffset, e.getAnchorEstimate(now))
+}
+
+// getAnchorEstimate requires the mutex.
+func (e *Estimator) getAnchorEstimate(now Reading) int64 {
 	if e.anchorTime == 0 {
-		return now.Wall + e.wallOffset
+		return math.MinInt64
 	}
-	return max(now.Wall+e.wallOffset, e.anchorTime+now.Monotonic-e.anchorMonotonic)
+	return e.anchorTime + now.Monotonic - e.anchorMonotonic
 }
 
 // GetNewestTimestamp returns the timestamp of the newest root, or 0.
@@ -145,23 +117,30 @@ func (e *Estimator) advanceAnchor(timestamp, monotonic int64) {
 }
 
 // Synchronize records a nonce exchange: the block with this timestamp was created after sent and
-// before received. So cluster time at sent was at most timestamp, and the estimate takes that
-// upper bound. A replica that delays the exchange can only make roots look older.
-//
-// A wall clock that is behind the bound by at most Tolerance is more precise, and stays in use. So
-// does one by which the block is at most half of maxAge old, because the leader's clock may be the
-// slow one.
+// before received. Unless the wall clock may stay in use, the estimate takes timestamp as the time at
+// sent. That is an upper bound, so a replica that delays the exchange can only make roots look older.
 func (e *Estimator) Synchronize(timestamp int64, sent, received Reading, maxAge time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	offset := timestamp - sent.Wall
-	if offset <= Tolerance.Microseconds() && (offset >= 0 || received.Wall-timestamp <= min(maxAge/2, maxRetainedLead).Microseconds()) {
-		offset = 0
-	}
-	e.wallOffset, e.anchorTime, e.anchorMonotonic = offset, sent.Wall+offset, sent.Monotonic
-	if e.newestTimestamp = max(e.newestTimestamp, timestamp); offset == 0 {
+	if e.acceptsWallClock(timestamp, sent, received, maxAge) {
+		e.wallOffset, e.anchorTime, e.anchorMonotonic = 0, sent.Wall, sent.Monotonic
 		e.advanceAnchor(timestamp, received.Monotonic)
+	} else {
+		e.wallOffset, e.anchorTime, e.anchorMonotonic = timestamp-sent.Wall, timestamp, sent.Monotonic
 	}
-	e.isSynchronized, e.isDistrusted, e.checkMonotonic = true, false, received.Monotonic
-	e.isInconclusive = offset > 0 && timestamp <= received.Wall
+	e.isSynchronized, e.isDistrusted, e.newestTimestamp = true, false, max(e.newestTimestamp, timestamp)
+}
+
+// acceptsWallClock prefers a plausible wall clock to the bound, which is late by the time that a
+// nonce takes to reach a block: over a second in a large or overloaded cluster.
+func (e *Estimator) acceptsWallClock(timestamp int64, sent, received Reading, maxAge time.Duration) bool {
+	switch tolerance := Tolerance.Microseconds(); {
+	case timestamp < sent.Wall:
+		// The leader's clock may be the slow one.
+		return received.Wall-timestamp <= min(maxAge/2, maxRetainedLead).Microseconds()
+	case timestamp <= sent.Wall+tolerance:
+		return true
+	default:
+		return !e.isDistrusted && max(timestamp, e.getAnchorEstimate(received)) <= received.Wall+tolerance
+	}
 }

@@ -28,19 +28,25 @@ func TestSlowLeaderDoesNotSetARightClockBack(t *testing.T) {
 	}
 }
 
-func TestSlowExchangeIsRepeatedUntilItConfirmsTheWallClock(t *testing.T) {
-	var estimator freshness.Estimator
-	estimator.Synchronize(origin+3*second, readTrueClock(0), readTrueClock(3*second), bound)
-	if now := readTrueClock(9 * second); estimator.Estimate(now) != now.Wall+3*second || estimator.GetNeed(now, bound) != freshness.Useful {
-		t.Errorf("the estimate leads by %d µs and the need is %d, expected 3 s and Useful", estimator.Estimate(now)-now.Wall, estimator.GetNeed(now, bound))
-	}
-	estimator.Synchronize(origin+10*second, readTrueClock(9*second), readTrueClock(10*second), bound)
-	if now := readTrueClock(99 * second); estimator.Estimate(now) != now.Wall || estimator.GetNeed(now, bound) != freshness.NotNeeded {
-		t.Errorf("the estimate leads by %d µs and the need is %d, expected 0 and NotNeeded", estimator.Estimate(now)-now.Wall, estimator.GetNeed(now, bound))
+func TestSlowExchangeReplacesOnlyAWallClockThatIsInDoubt(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare      func(*freshness.Estimator)
+		expectedLead int64
+	}{
+		"plausible":  {func(*freshness.Estimator) {}, 0},
+		"distrusted": {(*freshness.Estimator).DistrustWallClock, 3 * second},
+		"refuted":    {func(e *freshness.Estimator) { e.Observe(origin+2*second, readTrueClock(0)) }, 3 * second},
+	} {
+		var estimator freshness.Estimator
+		test.prepare(&estimator)
+		estimator.Synchronize(origin+3*second, readTrueClock(0), readTrueClock(4*second), bound)
+		if now := readTrueClock(9 * second); estimator.Estimate(now)-now.Wall != test.expectedLead {
+			t.Errorf("%s: the estimate leads by %d µs, expected %d", name, estimator.Estimate(now)-now.Wall, test.expectedLead)
+		}
 	}
 }
 
-func TestEstimateAfterAnExchangeIsNeverEarly(t *testing.T) {
+func TestEstimateOfADistrustedClockIsNeverEarlyAfterAnExchange(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10_000 {
 		skew := (random.Int64N(2*second) - second) << random.IntN(13)
@@ -48,6 +54,7 @@ func TestEstimateAfterAnExchangeIsNeverEarly(t *testing.T) {
 		blockTime := origin + random.Int64N(3*second)
 		received := blockTime + random.Int64N(3*second)
 		var estimator freshness.Estimator
+		estimator.DistrustWallClock()
 		estimator.Synchronize(blockTime, read(origin), read(received), bound)
 		now := received + random.Int64N(100*second)
 		if lead := estimator.Estimate(read(now)) - now; lead < -freshness.Tolerance.Microseconds() || lead > max(received-origin, bound.Microseconds()/2) {

@@ -18,6 +18,8 @@ const (
 	leaderTimeout = time.Second
 	// maxSubmitLag is how far the newest root may be behind the quorum's while a request waits for a result.
 	maxSubmitLag = 1500 * time.Millisecond
+	// nonceTimeout lets an exchange succeed for as long as roots are within the default freshness bound.
+	nonceTimeout = 8 * time.Second
 	// nonceInterval is how long a batch of nonces stays open. It limits a replica to one nonce root
 	// for each block, whatever its clients send.
 	nonceInterval = 100 * time.Millisecond
@@ -33,10 +35,10 @@ type submission interface {
 	markRefused(indexes []int)
 }
 
-// forwardUntilFinished forwards submitted once to each leader, until it is finished or submitTimeout has
+// forwardUntilFinished forwards submitted once to each leader, until it is finished or timeout has
 // passed, and returns the newest root. A message that is lost without a leader change is left to the
 // client's hedge: a resend here would add to the load exactly when the cluster is slow.
-func (r *Replica) forwardUntilFinished(submitted submission) (*Root, error) {
+func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Duration) (*Root, error) {
 	start := time.Now()
 	ticker := time.NewTicker(leaderTimeout)
 	defer ticker.Stop()
@@ -49,7 +51,7 @@ func (r *Replica) forwardUntilFinished(submitted submission) (*Root, error) {
 		if newest == nil {
 			return nil, r.refuseAsUnavailable()
 		}
-		if isFinished, err := submitted.isFinished(current); err != nil || isFinished || time.Since(start) >= submitTimeout {
+		if isFinished, err := submitted.isFinished(current); err != nil || isFinished || time.Since(start) >= timeout {
 			return newest, err
 		}
 		if !leader.HasLeader && time.Since(start) >= leaderTimeout {
@@ -100,7 +102,7 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 			submitted.pending = append(submitted.pending, &pendingWrite{key: &keys[index], data: signed.Bytes})
 		}
 	}
-	root, err := r.forwardUntilFinished(submitted)
+	root, err := r.forwardUntilFinished(submitted, submitTimeout)
 	if err == nil && submitted.refusedCount > 0 && submitted.refusedCount == len(writes) {
 		err = refuseAsOverloaded()
 	}
@@ -210,12 +212,12 @@ func (r *Replica) ProveNonce(nonce [32]byte) (*api.NonceResponse, error) {
 
 func (r *Replica) submitNonces(batch *nonceBatch) error {
 	batch.set = api.NewNonceSet(batch.nonces)
-	_, err := r.forwardUntilFinished(batch)
+	_, err := r.forwardUntilFinished(batch, nonceTimeout)
 	if err != nil {
 		return err
 	}
 	if batch.root == nil {
-		return api.Refusef(api.Unavailable, "no certified block included the nonce within %s", submitTimeout)
+		return api.Refusef(api.Unavailable, "no certified block included the nonce within %s", nonceTimeout)
 	}
 	batch.blockProof, err = api.NewNonceSet(batch.root.nonceRoots).Prove(batch.set.Root())
 	return err

@@ -143,7 +143,7 @@ func TestConnectionsBeyondTheLimitAreRefusedUntilOneCloses(t *testing.T) {
 		}
 	}
 	requireNoError(t, first.Close())
-	waitUntil(t, "a new connection is answered", func() error {
+	clustertest.WaitUntil(t, "a new connection is answered", func() error {
 		_, err := openConnection()
 		return err
 	})

@@ -171,26 +171,18 @@ test("a wall clock that is set back does not make an old root look fresh", () =>
   assert.equal(time.estimateTime(), 1e9 + 0.999 * 60e6);
 });
 
-test("a slow leader does not set a right clock back, and a slow exchange is repeated", () => {
+test("neither a slow leader nor a slow exchange moves a right clock, unless it is distrusted", () => {
   let nowMs = 0;
   const time = new TimeEstimator({ getWallTime: () => 1_000_000 + nowMs, getMonotonicTime: () => nowMs });
   time.synchronize(1e9 - 2e6, time.readClock(), 5000);
   assert.equal(time.estimateTime(), 1e9);
   const sent = time.readClock();
-  nowMs = 3000;
+  nowMs = 4000;
   time.synchronize(1e9 + 3e6, sent, 5000);
-  nowMs = 9000;
-  assert.deepEqual([time.estimateTime(), time.getNeed(5000)], [1e9 + 12e6, "useful"]);
-});
-
-test("a clock that no nonce exchange has checked serves for one freshness bound", async () => {
-  let monotonicMs = 0;
-  const clock = { getWallTime: () => honest.now / 1000, getMonotonicTime: () => monotonicMs };
-  const { session } = createMockClient([answerHonestly], { clock, maxAttempts: 1, timeoutMs: 5000 });
-  // The first read fails, so no root anchors the estimate, and the replayed root stays fresh by the wall clock.
-  await assert.rejects(readFeed(session, FEED, { signal: AbortSignal.abort() }), { code: "unavailable" });
-  monotonicMs += 5001;
-  await assert.rejects(readFeed(session, FEED), { code: "clock_skew" });
+  assert.equal(time.estimateTime(), 1e9 + 4e6);
+  time.isDistrusted = true;
+  time.synchronize(1e9 + 3e6, sent, 5000);
+  assert.equal(time.estimateTime(), 1e9 + 7e6);
 });
 
 test("the signed write equals the example of the specification", async () => {

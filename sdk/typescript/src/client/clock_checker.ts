@@ -22,6 +22,7 @@ const SURVEY_TIMEOUT_MS = 1000;
 export class ClockChecker {
   private readonly exchangeTask: SharedTask;
   private survey: Promise<void> | undefined;
+  private isExchangeDue = false;
 
   constructor(private readonly connection: Connection) {
     this.exchangeTask = connection.createTask(EXCHANGE_INTERVAL_MS);
@@ -32,13 +33,11 @@ export class ClockChecker {
   async prepareRead(maxAgeMs: number, deadline: Deadline): Promise<void> {
     const { time, options } = this.connection;
     this.survey ??= this.startChecks(maxAgeMs);
-    const need = time.getNeed(maxAgeMs);
-    if (need === "required" && options.distrustWallClock) {
+    if (options.distrustWallClock && time.isDistrusted) {
       const error = await this.synchronize(maxAgeMs, deadline);
       if (error) throw error;
-    } else if (need) {
-      void this.startExchange(maxAgeMs);
     }
+    this.startDueExchange(maxAgeMs);
   }
 
   /** `checkFreshness` by a clock that has passed the checks that `prepareRead` started. */
@@ -47,7 +46,7 @@ export class ClockChecker {
     if (!(await deadline.race(this.survey?.then(() => true)))) {
       throw new FinalError(new ProofjoinError("unavailable", "the survey of the endpoints' time did not finish"));
     }
-    const error = this.connection.time.getNeed(maxAgeMs) === "required" ? await this.synchronize(maxAgeMs, deadline) : undefined;
+    const error = this.connection.time.isDistrusted ? await this.synchronize(maxAgeMs, deadline) : undefined;
     if (error) throw new FinalError(error);
     await this.checkFreshness(header, maxAgeMs, deadline);
   }
@@ -80,12 +79,17 @@ export class ClockChecker {
   /** Returns the survey, which the first answer waits for. A nonce exchange follows it in the background. */
   private async startChecks(maxAgeMs: number): Promise<void> {
     const { connection } = this;
-    connection.time.start();
     if (!connection.options.distrustWallClock) await connection.runWithDeadline({}, (deadline) => this.surveyEndpoints(deadline));
     void connection.runWithDeadline({}, async (deadline) => {
       await deadline.race(undefined, FIRST_EXCHANGE_DELAY_MS);
-      if (!deadline.isExpired && !connection.time.isSynchronized) void this.startExchange(maxAgeMs);
+      this.isExchangeDue = true;
+      this.startDueExchange(maxAgeMs);
     });
+  }
+
+  /** Starts the first nonce exchange, or repeats it if it has failed. */
+  private startDueExchange(maxAgeMs: number): void {
+    if (this.isExchangeDue && !this.connection.time.isSynchronized) void this.startExchange(maxAgeMs);
   }
 
   private async surveyEndpoints(deadline: Deadline): Promise<void> {

@@ -15,8 +15,6 @@ const TOLERANCE = 1_000_000;
 const DRIFT_FACTOR = 0.999;
 /** Exceeds the lag that followers tolerate in a leader's clock. */
 const MAX_RETAINED_LEAD = 2_500_000;
-/** The time after which an exchange that was too slow to decide is repeated. */
-const REPEAT_INTERVAL = 5_000_000;
 
 export interface ClockReading {
   readonly wall: number;
@@ -30,10 +28,6 @@ export class TimeEstimator {
   isSynchronized = false;
   /** True if the wall clock is unusable until the next exchange. */
   isDistrusted = false;
-  /** True if the last exchange neither confirmed nor refuted the wall clock. */
-  private isInconclusive = false;
-  /** The monotonic time of the last exchange, or of `start` before the first one. */
-  private checkMonotonic = 0;
   private wallOffset = 0;
   /** Cluster time was at least `time` when the monotonic clock read `monotonic`. */
   private anchor: { readonly time: number; readonly monotonic: number } | undefined;
@@ -45,20 +39,8 @@ export class TimeEstimator {
   }
 
   estimateTime(): number {
-    const { wall, monotonic } = this.readClock();
-    return Math.max(wall + this.wallOffset, this.anchor ? this.anchor.time + monotonic - this.anchor.monotonic : -Infinity);
-  }
-
-  /** Records that the client begins to rely on the estimate. */
-  start(): void {
-    this.checkMonotonic = this.readClock().monotonic;
-  }
-
-  /** Returns how urgently a read with the bound `maxAgeMs` needs a nonce exchange. */
-  getNeed(maxAgeMs: number): "required" | "useful" | undefined {
-    const elapsed = this.readClock().monotonic - this.checkMonotonic;
-    if (this.isDistrusted || (!this.isSynchronized && elapsed > 1000 * maxAgeMs)) return "required";
-    return this.isInconclusive && elapsed > REPEAT_INTERVAL ? "useful" : undefined;
+    const now = this.readClock();
+    return Math.max(now.wall + this.wallOffset, this.getAnchorEstimate(now));
   }
 
   isInFuture(timestamp: number): boolean {
@@ -72,17 +54,25 @@ export class TimeEstimator {
 
   /** Records that the block with `timestamp` was created after `sent` and before now. */
   synchronize(timestamp: number, sent: ClockReading, maxAgeMs: number): void {
-    const received = this.readClock();
-    const offset = timestamp - sent.wall;
-    const isBlockFresh = received.wall - timestamp <= Math.min((1000 * maxAgeMs) / 2, MAX_RETAINED_LEAD);
-    this.wallOffset = offset <= TOLERANCE && (offset >= 0 || isBlockFresh) ? 0 : offset;
+    const keepsWallClock = this.acceptsWallClock(timestamp, sent, maxAgeMs);
+    this.wallOffset = keepsWallClock ? 0 : timestamp - sent.wall;
     this.anchor = { time: sent.wall + this.wallOffset, monotonic: sent.monotonic };
     this.newestTimestamp = Math.max(this.newestTimestamp, timestamp);
-    if (this.wallOffset === 0) this.advanceAnchor(timestamp);
+    if (keepsWallClock) this.advanceAnchor(timestamp);
     this.isSynchronized = true;
     this.isDistrusted = false;
-    this.isInconclusive = this.wallOffset > 0 && timestamp <= received.wall;
-    this.checkMonotonic = received.monotonic;
+  }
+
+  private acceptsWallClock(timestamp: number, sent: ClockReading, maxAgeMs: number): boolean {
+    const received = this.readClock();
+    // The leader's clock may be the slow one.
+    if (timestamp < sent.wall) return received.wall - timestamp <= Math.min((1000 * maxAgeMs) / 2, MAX_RETAINED_LEAD);
+    if (timestamp <= sent.wall + TOLERANCE) return true;
+    return !this.isDistrusted && Math.max(timestamp, this.getAnchorEstimate(received)) <= received.wall + TOLERANCE;
+  }
+
+  private getAnchorEstimate({ monotonic }: ClockReading): number {
+    return this.anchor ? this.anchor.time + monotonic - this.anchor.monotonic : -Infinity;
   }
 
   private advanceAnchor(timestamp: number): void {

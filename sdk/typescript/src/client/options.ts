@@ -18,8 +18,8 @@ export interface ClientOptions {
   readonly writeLifetimeMs?: number;
   /**
    * Makes the first answer wait for a nonce exchange. Without it, a client whose clock is slow can be given older
-   * roots during its first freshness bound, if no current replica answers its survey. It is off because it costs two
-   * blocks and needs a quorum. Turn it on where one party controls all endpoints. See journal/client-clock.md.
+   * roots for as long as no current replica answers its survey or its nonce. It is off because it costs two blocks
+   * and needs a quorum. Turn it on where one party controls all endpoints. See journal/client-clock.md.
    */
   readonly distrustWallClock?: boolean;
   /**
