@@ -41,10 +41,13 @@ func (c *Collection) AppendBody(destination []byte, values []Value) []byte {
 func (f *Field) ReadBodyValue(body []byte) Value {
 	for offset, remaining := 1, f.BodyIndex; offset < len(body); remaining-- {
 		// A branch between headers of 1 and 2 bytes would be mispredicted for half of all texts.
-		hasSecond := uint64(body[offset] >> 7)
-		last := uint64(body[min(offset+int(hasSecond), len(body)-1)])
-		header, size := uint64(body[offset]&0x7f)|last<<7&-hasSecond, 1+int(hasSecond)
-		if last >= 0x80 {
+		first, second := uint64(body[offset]), uint64(0x80)
+		if offset+1 < len(body) {
+			second = uint64(body[offset+1])
+		}
+		hasSecond := first >> 7
+		header, size := first&0x7f|second<<7&-hasSecond, 1+int(hasSecond)
+		if first&second >= 0x80 {
 			header, size = binary.Uvarint(body[offset:])
 		}
 		start := offset + size

@@ -134,7 +134,7 @@ func (p *page) getChildren() *childPointers {
 
 func (p *page) getBytes(start, end int) []byte {
 	// Slicing from the header never forms a pointer past the end of the allocation.
-	return unsafe.Slice((*byte)(unsafe.Pointer(p)), end)[start:]
+	return (*[1 << 30]byte)(unsafe.Pointer(p))[start:end:end]
 }
 
 func (p *page) getNode(index int) *node {

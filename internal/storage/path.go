@@ -25,22 +25,24 @@ func getRunSet(start, end int) positionSet {
 }
 
 // followKey follows the crit bits of key from the root, as far as the labels have at most
-// maxLabelBits bits. It returns the last position and all that it visited. It compares no prefix.
-func (p *page) followKey(key []byte, maxLabelBits int) (position reference, path positionSet) {
+// maxLabelBits bits. It returns the last position, all that it visited, and the length of the last
+// one's label, or 0 for the root. It compares no prefix.
+func (p *page) followKey(key []byte, maxLabelBits int) (position reference, path positionSet, labelBits int) {
 	for position = p.root; ; {
 		if path |= position.getSet(); position.isItem() {
-			return position, path
+			return position, path, labelBits
 		}
 		node := p.getNode(int(position))
 		if int(node.bit) >= maxLabelBits {
-			return position, path
+			return position, path, labelBits
 		}
-		position = node.children[getBranch(key, node.bit)]
+		left, right := node.children[0], node.children[1]
+		position, labelBits = left^(left^right)&-reference(getBranch(key, node.bit)), int(node.bit)+1
 	}
 }
 
-// prefetchPath is followKey without a limit, and also returns the length of the item's label, or 0
-// for the root. It queues the hashes beside the path. A word can be read from key's end.
+// prefetchPath is followKey without a limit that also queues the item's key and the hashes beside the
+// path. It requires that a word can be read from the end of key.
 func (p *page) prefetchPath(key []byte, queue *prefetchQueue) (position reference, path positionSet, labelBits int) {
 	addresses, count, hashes := queue.reserve(), uint(0), uintptr(unsafe.Pointer(p.getNodeHash(0)))
 	// Each step waits for the one before it, so the key's bits are kept in a register.
@@ -82,7 +84,7 @@ func getMaxLabelBits(bound []byte) int {
 // hold keys below bound, and the positions whose labels bound lies inside. It requires that bound
 // lies inside the label of the root.
 func (p *page) locate(bound []byte) (index int, inside bool, path positionSet) {
-	position, path := p.followKey(bound, math.MaxInt)
+	position, path, labelBits := p.followKey(bound, math.MaxInt)
 	index = position.index()
 	key := p.getKey(index)
 	keyBits := 8 * len(key)
@@ -90,13 +92,15 @@ func (p *page) locate(bound []byte) (index int, inside bool, path positionSet) {
 		keyBits = getIDLabel(key).Bits
 	}
 	sharedBits, maxLabelBits := countSharedBits(bound, key), getMaxLabelBits(bound)
-	if labelBits := min(sharedBits, maxLabelBits); labelBits < keyBits {
-		_, path = p.followKey(bound, labelBits)
+	if sharedBits < labelBits {
+		position, path, labelBits = p.followKey(bound, sharedBits)
+	}
+	if maxLabelBits < labelBits {
+		_, path, _ = p.followKey(bound, maxLabelBits)
 	}
 	switch {
 	case sharedBits < keyBits:
 		// All keys below the position at which the bound leaves the tree are on one side of it.
-		position, _ = p.followKey(bound, sharedBits)
 		start, end := p.getItemRange(position)
 		if sharedBits < 8*len(bound) && trie.GetBit(bound, sharedBits) == 1 {
 			return end, false, path

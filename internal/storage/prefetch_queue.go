@@ -14,6 +14,15 @@ func (q *prefetchQueue) reserve() *[maxItemCount]uintptr {
 	return (*[maxItemCount]uintptr)(q.addresses[q.count:])
 }
 
+// addHeader queues what a search reads first in a page: its nodes, slots and child pointers.
+func (q *prefetchQueue) addHeader(p *page, height uint16) {
+	// Each address lies just before the end of a cache line, so it loads two.
+	const lineBytes = 64
+	addresses, first := q.reserve(), uintptr(getAddress(p))+lineBytes-1
+	addresses[0], addresses[1], addresses[2] = first, first+2*lineBytes, first-uintptr(childPointerBytes*int(min(height, 1)))
+	q.count += 3
+}
+
 func (q *prefetchQueue) flush() {
 	prefetchHashes(q.addresses[:q.count])
 	q.count = 0

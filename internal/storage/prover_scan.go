@@ -67,7 +67,9 @@ func (s *provenScan) scanChildren(current pageIndex, items *span, stepCount *int
 	for step := range *stepCount {
 		index := s.getIndex(items, step)
 		if p.getSlot(index).childHeight > 0 {
-			s.prefetchInnerChild(p, index)
+			if s.prefetchInnerChild(p, index); p.getSlot(index).childHeight == 1 && s.expectedCount > 1 && step+1 < *stepCount {
+				s.prefetchInnerChild(p, s.getIndex(items, step+1))
+			}
 		} else if err := s.readAhead(p, items, step, &window); err != nil {
 			return err
 		}

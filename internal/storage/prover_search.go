@@ -150,7 +150,7 @@ func (p *Prover) advanceDescent(d *descent, results []trie.Entry) {
 	}
 	if labelBits := min(sharedBits, int(b.searches[d.start].maxLabelBits)); labelBits < int(d.labelBits) {
 		// All searches of the run leave the tree at the same node.
-		_, path := current.followKey(key, labelBits)
+		_, path, _ := current.followKey(key, labelBits)
 		opened.positions, opened.comparedItems = opened.positions|path, opened.comparedItems|1<<index
 		return
 	}
@@ -175,7 +175,7 @@ func (p *Prover) splitDescent(index pageIndex, start, end int32) {
 		item := position.index()
 		if current.height > 0 {
 			if child := current.getChildren()[item].Load(); child != nil {
-				child.prefetch(-childPointerBytes*min(int(current.getSlot(item).childHeight), 1), searchBytes)
+				b.prefetches.addHeader(child, current.getSlot(item).childHeight)
 			}
 		} else if b.searches[start].parts != 0 {
 			offset := int(current.getSlot(item).offset)

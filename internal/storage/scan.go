@@ -82,31 +82,37 @@ func (s *scanner) readAhead(parent *page, items *span, step int, window *leafWin
 	for ; window.bodyEnd < min(window.headerEnd, step+1+leafLookaheadCount); window.bodyEnd++ {
 		index := s.getIndex(items, window.bodyEnd)
 		if child := parent.getChildren()[index].Load(); child != nil {
-			size := decodeSummary(parent.getValue(index))
-			child.prefetch(0, getDataOffset(int(size.Count), true)+int(min(size.byteCount, maxReadAheadBytes)))
+			child.prefetch(0, getPrefetchedLeafBytes(decodeSummary(parent.getValue(index))))
 		}
 	}
 	return err
+}
+
+func getPrefetchedLeafBytes(size summary) int {
+	return getDataOffset(int(size.Count), true) + int(min(size.byteCount, maxReadAheadBytes))
 }
 
 // loadHeaders brings the adjacent leaf pages that the scan will visit from step on into memory and
 // their headers into the CPU cache, and returns the step after them.
 func (s *scanner) loadHeaders(parent *page, items *span, step int) (int, error) {
 	var buffer [maxChildCount]uint8
-	missing := buffer[:0]
+	missing, addresses := buffer[:0], make([]uintptr, 0, 2*maxChildCount)
 	for total := (summary{}); step < items.end-items.start && total.Count < uint64(s.expectedCount) && total.byteCount < maxReadAheadBytes; step++ {
 		index := s.getIndex(items, step)
 		if parent.getSlot(index).childHeight > 0 {
 			break
 		}
+		size := decodeSummary(parent.getValue(index))
 		if child := parent.getChildren()[index].Load(); child != nil {
-			child.prefetch(0, 1)
+			// The end is often in the next page of virtual memory, whose translation takes as long as a miss.
+			start := uintptr(getAddress(child))
+			addresses = append(addresses, start, start+uintptr(getPrefetchedLeafBytes(size)-trie.HashBytes))
 		} else {
 			missing = append(missing, uint8(index))
 		}
-		total = total.add(decodeSummary(parent.getValue(index)))
+		total = total.add(size)
 	}
-	if len(missing) < 2 || s.tree.snapshot.view != nil {
+	if prefetchHashes(addresses); len(missing) < 2 || s.tree.snapshot.view != nil {
 		return step, nil
 	}
 	return step, s.tree.loadChildren(parent, buffer, len(missing))

@@ -71,7 +71,9 @@ func (p *page) findSpan(r trie.Range) span {
 			result.first = r.Start
 		}
 	}
-	if r.End != nil {
+	if inside && r.End != nil && countSharedBits(r.Start, r.End) >= getIDLabel(p.getKey(result.start)).Bits {
+		result.end, result.last, result.endPath = result.start+1, r.End, result.startPath
+	} else if r.End != nil {
 		if result.end, inside, result.endPath = p.locate(r.End); inside {
 			result.end, result.last = result.end+1, r.End
 		}

@@ -49,7 +49,7 @@ type writtenPart struct {
 
 // Each collision costs a mispredicted branch, which is as much as clearing 200 slots.
 const (
-	initialSlotCount = 4096
+	initialSlotCount = 2048
 	slotsPerPart     = 4
 )
 
