@@ -12,7 +12,9 @@
 #   spread          reads go to all replicas; in the scenarios above they go to the first
 #   lag             like spread, and a follower executes each block 3 s late
 #   lag-leader      the same for the leader
-#   kill            like spread, and a follower is killed halfway; it must come last
+#   kill            like spread, and a follower is killed halfway; it must come last, like the next two
+#   kill-leader     the same for the leader
+#   pause           the same with SIGSTOP, which, like a power loss, closes no connection
 #
 # DURATION and WARM_UP set the seconds of each scenario, and REPLICA_PROCESSORS each replica's GOMAXPROCS.
 # RESULTS_DIRECTORY receives each scenario's JSON summary, as 1.json, 2.json and so on. With PROFILE_DELAY, it also receives
@@ -46,9 +48,9 @@ find_leader() { curl --silent "${endpoints[0]}/v1/status" | jq .leader; }
 find_follower() { echo $((($(find_leader) + 3) % 4)); }
 delay_replica() { echo '{"execution_delay": 3000000000}' >"$cluster/replica-$1/faults.json"; }
 
-kill_follower() {
+signal_replica() {
 	sleep $((warm_up + duration / 2))
-	kill -9 "${process_ids[$(find_follower)]}"
+	kill "-$1" "${process_ids[$2]}"
 }
 
 profile_replica() {
@@ -75,7 +77,9 @@ for scenario in "$@"; do
 	spread) flags=() ;;
 	lag) flags=() && delay_replica "$(find_follower)" ;;
 	lag-leader) flags=() && delay_replica "$(find_leader)" ;;
-	kill) flags=() && { kill_follower & } ;;
+	kill) flags=() && { signal_replica KILL "$(find_follower)" & } ;;
+	kill-leader) flags=() && { signal_replica KILL "$(find_leader)" & } ;;
+	pause) flags=() && { signal_replica STOP "$(find_follower)" & } ;;
 	*) echo "scenario name is $name, expected one of those listed in $0" >&2 && exit 2 ;;
 	esac
 	jq "$filter" "$workload" >"$directory/workload.json"
