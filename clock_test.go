@@ -94,11 +94,11 @@ func TestRootFromTheFutureNeedsAnExchangeOfThisNonce(t *testing.T) {
 	})
 }
 
-// replayPast returns the interceptor of a replica that pretends to be delay behind the present, and
+// replayLastMinute returns the interceptor of a replica that pretends to be a minute behind, and
 // never answers a nonce.
-func (c *fakeCluster) replayPast(delay time.Duration) interceptor {
+func (c *fakeCluster) replayLastMinute() interceptor {
 	return func(request exchange) ([]byte, error) {
-		block := c.getBlock(c.getBlock(0).header.Height - uint64(delay/blockInterval))
+		block := c.getBlock(c.getBlock(0).header.Height - uint64(time.Minute/blockInterval))
 		switch request.path {
 		case api.QueryPath:
 			return proveQuery(block, decode[api.QueryRequest](c.t, request.body))
@@ -115,7 +115,7 @@ func TestOneLiarCannotGiveOldRootsToANewClientWithASlowClock(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		time.Sleep(time.Minute + time.Second)
 		cluster.apply(putProfile("ada", "Ada"))
-		cluster.intercept(cluster.replayPast(time.Minute), "r0")
+		cluster.intercept(cluster.replayLastMinute(), "r0")
 		// The honest replicas are slower than the liar, and one of them hangs.
 		cluster.intercept(func(request exchange) ([]byte, error) {
 			time.Sleep(50 * time.Millisecond)
@@ -131,7 +131,7 @@ func TestOneLiarCannotGiveOldRootsToANewClientWithASlowClock(t *testing.T) {
 func TestOnlyDistrustWallClockRefusesOldRootsFromEveryEndpoint(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		time.Sleep(time.Minute + time.Second)
-		cluster.intercept(cluster.replayPast(time.Minute))
+		cluster.intercept(cluster.replayLastMinute())
 		options := proofjoin.Options{Clock: newSkewedClock(-time.Minute)}
 		session := cluster.openSession(options)
 		requireName(t, session, "")
@@ -143,7 +143,7 @@ func TestOnlyDistrustWallClockRefusesOldRootsFromEveryEndpoint(t *testing.T) {
 			if request.path == api.NoncePath {
 				return cluster.serve(request)
 			}
-			return cluster.replayPast(time.Minute)(request)
+			return cluster.replayLastMinute()(request)
 		})
 		requireName(t, session, "")
 		time.Sleep(time.Second)
@@ -171,7 +171,7 @@ func TestRootFromTheFutureAgesOldRootsEvenIfNoExchangeSucceeds(t *testing.T) {
 		cluster.interceptPath(api.NoncePath, hang)
 		session := cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-time.Minute), Endpoints: []string{"http://r0"}, Timeout: time.Second})
 		requireReadError(t, session, proofjoin.ErrClockSkew)
-		cluster.intercept(cluster.replayPast(time.Minute))
+		cluster.intercept(cluster.replayLastMinute())
 		requireReadError(t, session, proofjoin.ErrStaleRoot)
 	})
 }
