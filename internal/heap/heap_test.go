@@ -22,3 +22,21 @@ func TestLimitHeadroomSetsTheGoal(t *testing.T) {
 		t.Errorf("headroom is %d bytes, expected %d to %d", headroom, headroomBytes, 2*headroomBytes)
 	}
 }
+
+func TestLimitMemoryStaysAboveTheLiveData(t *testing.T) {
+	const liveBytes = 64 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	live := make([]byte, liveBytes)
+	runtime.GC()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	LimitMemory(ctx, 16*liveBytes)
+	if limit := debug.SetMemoryLimit(-1); limit != 16*liveBytes {
+		t.Errorf("limit is %d bytes, expected the requested %d", limit, 16*liveBytes)
+	}
+	LimitMemory(ctx, liveBytes/2)
+	if limit := debug.SetMemoryLimit(-1); limit <= liveBytes || limit > 2*liveBytes {
+		t.Errorf("limit is %d bytes, expected a little more than the live %d", limit, liveBytes)
+	}
+	runtime.KeepAlive(live)
+}

@@ -18,12 +18,27 @@ const (
 // GOGC alone would allow garbage in proportion to the live data. That is mostly slabs, which cost a
 // collection almost nothing, so the memory would be wasted, and each allocation would miss the caches.
 func LimitHeadroom(ctx context.Context, headroomBytes int64) {
-	samples, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
+	pollLiveBytes(ctx, func(liveBytes int64) int { return getGarbagePercent(liveBytes, headroomBytes) }, debug.SetGCPercent)
+}
+
+// LimitMemory sets the runtime's memory limit to limitBytes, until ctx ends. It raises the limit while
+// the live data leaves less than minFreeBytes of it, because collections would then run without pause
+// and free nothing.
+func LimitMemory(ctx context.Context, limitBytes int64) {
+	// The runtime counts its stacks and metadata too, which take about half of this.
+	const minFreeBytes = 40 << 20
+	pollLiveBytes(ctx, func(liveBytes int64) int64 { return max(limitBytes, liveBytes+minFreeBytes) }, debug.SetMemoryLimit)
+}
+
+// pollLiveBytes calls set with each new result of compute, which receives the size of the live data.
+func pollLiveBytes[T comparable](ctx context.Context, compute func(liveBytes int64) T, set func(T) T) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var current T
 	for ticks := time.Tick(pollInterval); ; {
 		metrics.Read(samples)
-		if next := getGarbagePercent(int64(samples[0].Value.Uint64()), headroomBytes); next != percent {
-			percent = next
-			debug.SetGCPercent(percent)
+		if next := compute(int64(samples[0].Value.Uint64())); next != current {
+			current = next
+			set(next)
 		}
 		select {
 		case <-ticks:

@@ -2,8 +2,9 @@ package replica
 
 import "github.com/proofjoin/proofjoin/internal/config"
 
-// baseMemoryBytes is what a replica needs beside its shares: goroutine stacks, buffers and the runtime.
-const baseMemoryBytes = 56 << 20
+// maxBaseBytes is what a replica needs whatever its cache: the pages and buffers of a few blocks,
+// goroutine stacks and the runtime. A small setting reserves half of itself instead.
+const maxBaseBytes = 256 << 20
 
 // memoryShares divides config.Settings.Memory. The rest is for the block cache, pages that wait to be
 // freed, and garbage.
@@ -16,5 +17,5 @@ type memoryShares struct {
 
 func divideMemory(setting config.ByteSize) memoryShares {
 	memory, total := int64(setting), int64(config.GetTotalMemory())
-	return memoryShares{cacheBytes: (memory - baseMemoryBytes) * 2 / 3, kernelCacheBytes: min(total, max(1, total-memory)), windowBytes: memory / 16}
+	return memoryShares{cacheBytes: (memory - min(memory/2, maxBaseBytes)) * 2 / 3, kernelCacheBytes: min(total, max(1, total-memory)), windowBytes: memory / 16}
 }

@@ -45,6 +45,7 @@ type pipeline struct {
 	headerHash certificate.Hash
 	chain      *checkpoint.Chain
 	changes    []membership.Change
+	coldReplay coldReplay
 }
 
 // checkedBlock is a committed block whose signatures have been checked.
@@ -122,17 +123,6 @@ func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeli
 		},
 	})
 	return p, err
-}
-
-// preload fills the cache in the background.
-func (p *pipeline) preload(ctx context.Context) error {
-	defer p.isPreloaded.Store(true)
-	start := time.Now()
-	if err := p.store.Preload(ctx); err != nil {
-		return err
-	}
-	p.replica.logger.Info("cache preloaded", "bytes", p.store.GetStatistics().ResidentBytes, "duration", time.Since(start))
-	return nil
 }
 
 // fail stops the pipeline with err.
@@ -220,6 +210,9 @@ func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock)
 				return fmt.Errorf("block %d: %w", block.Height, err)
 			}
 			p.checkpointer.waitForRoom(ctx)
+			if err := p.preloadIfBehind(ctx, time.UnixMicro(block.Timestamp)); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return nil
 		}

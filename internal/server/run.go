@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -73,7 +72,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 // configureGarbageCollector leaves alone what the environment sets.
 func configureGarbageCollector(ctx context.Context, memory config.ByteSize) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(memory - memory/unmanagedMemoryDivisor))
+		go heap.LimitMemory(ctx, int64(memory-memory/unmanagedMemoryDivisor))
 	}
 	if os.Getenv("GOGC") == "" {
 		go heap.LimitHeadroom(ctx, max(int64(memory/headroomMemoryDivisor), minHeadroomBytes))

@@ -8,7 +8,7 @@ import (
 )
 
 // slabChunkLength is the number of elements that a slab allocates at once.
-const slabChunkLength = 8192
+const slabChunkLength = 4096
 
 // slab allocates small slices from chunks that each block reuses.
 type slab[T any] struct {

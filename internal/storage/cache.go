@@ -55,16 +55,20 @@ func (c *cache) requestEviction() {
 // getTargetBytes returns the size to which an eviction reduces the pages.
 func (c *cache) getTargetBytes() int64 { return c.limitBytes - c.evictionBytes }
 
+// estimateStateBytes returns about the size of all pages of the latest snapshot.
+func (s *Store) estimateStateBytes() (byteCount int64) {
+	for _, size := range s.Latest().ListTrees() {
+		byteCount += int64(size.ByteCount + size.EntryCount*entryOverheadBytes)
+	}
+	return byteCount
+}
+
 // divideCache sets the limits of the cache. A state whose pages would take one and a half times
 // cacheBytes gets a record cache. That is decided once, because the pool could not return its slabs.
 func (s *Store) divideCache(cacheBytes int64) {
-	var stateBytes int64
-	for _, size := range s.Latest().ListTrees() {
-		stateBytes += int64(size.ByteCount + size.EntryCount*entryOverheadBytes)
-	}
 	c := &s.cache
 	c.limitBytes, c.maxDirtyBytes, c.evictionBytes = cacheBytes, cacheBytes/4, cacheBytes/16
-	if stateBytes > cacheBytes+cacheBytes/2 {
+	if s.estimateStateBytes() > cacheBytes+cacheBytes/2 {
 		c.limitBytes, c.maxDirtyBytes, c.evictionBytes = cacheBytes*3/8, cacheBytes*3/16, cacheBytes*3/64
 		s.disk.records = newRecordCache(cacheBytes - c.limitBytes)
 	}

@@ -99,3 +99,24 @@ func TestDirectReads(t *testing.T) {
 		requireNoError(t, store.Close())
 	}
 }
+
+func TestPreloadNowReadsOnlyAStateThatFits(t *testing.T) {
+	fs := vfs.NewMem()
+	store := openStore(t, Options{FS: fs})
+	saveCounts(t, store, 0)
+	requireNoError(t, store.Close())
+	for _, cacheBytes := range []int64{64 << 10, 64 << 20} {
+		store = openStore(t, Options{FS: fs, CacheBytes: cacheBytes})
+		requireNoError(t, store.PreloadNow(t.Context()))
+		preloadedCount := store.GetStatistics().PageLoadCount
+		requireCounts(t, store, 0)
+		expectedCount := store.GetStatistics().PageLoadCount
+		if cacheBytes < 1<<20 {
+			expectedCount = 0
+		}
+		if preloadedCount != expectedCount {
+			t.Errorf("a cache of %d bytes preloaded %d pages, expected %d", cacheBytes, preloadedCount, expectedCount)
+		}
+		requireNoError(t, store.Close())
+	}
+}

@@ -70,6 +70,8 @@ type Store struct {
 	limits          pageLimits
 	chunkBytes      uint64
 	forkChangeCount int
+	// preloadMutex is held for reading by each task of Preload, and for writing by PreloadNow.
+	preloadMutex sync.RWMutex
 	// checkpointMutex is held for the whole of a checkpoint, and guards the next two fields.
 	checkpointMutex sync.Mutex
 	isClosed        bool
