@@ -1,6 +1,10 @@
 package query
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/trie"
+)
 
 // head is an entry that is among the best found so far in a merge.
 type head struct {
@@ -17,7 +21,14 @@ type head struct {
 // lies beyond a full list of heads, or follows a head of that stream that is yet to be advanced.
 func (s scan) mergeStreams(limit int) error {
 	s.heads = s.heads[:0]
+	prefetcher, canPrefetch := s.reader.(trie.Prefetcher)
 	for streamIndex := range s.state.streams {
+		if canPrefetch && prefetcher.HasReadDisk() {
+			if err := s.prefetchHeads(prefetcher, s.state.streams[streamIndex:]); err != nil {
+				return err
+			}
+			canPrefetch = false
+		}
 		if err := s.addHead(s.state.streams[streamIndex], streamIndex, limit); err != nil {
 			return err
 		}
@@ -33,6 +44,14 @@ func (s scan) mergeStreams(limit int) error {
 		s.keys = append(s.keys, current.key)
 	}
 	return nil
+}
+
+func (s scan) prefetchHeads(prefetcher trie.Prefetcher, streams []stream) error {
+	s.ranges = s.ranges[:0]
+	for index := range streams {
+		s.ranges = append(s.ranges, streams[index].keys)
+	}
+	return prefetcher.PrefetchScans(s.index.Tree, s.ranges, s.direction, 1)
 }
 
 // addHead inserts the first entry of rest that is not a head yet, if it is among the best limit.

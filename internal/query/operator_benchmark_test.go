@@ -1,7 +1,9 @@
 package query_test
 
 import (
+	"bytes"
 	"flag"
+	"slices"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/bulkload"
@@ -22,21 +24,44 @@ func loadSnapshot(t testing.TB, s *schema.Schema, shards []bulkload.Shard) *stor
 	return store.Latest()
 }
 
-// BenchmarkOperators measures the server's and the client's work for each operator, with warm caches.
-func BenchmarkOperators(b *testing.B) {
+func (c community) listShards(s *schema.Schema) []bulkload.Shard {
 	const shardCount = 16
-	data, s := community{*documentCount, query.MaxLimit}, loadCommunitySchema()
 	shards := make([]bulkload.Shard, shardCount)
 	for shard := range shards {
 		shards[shard] = func(yield func(schema.Document, error) bool) {
-			for record := range data.generateShard(shard, shardCount) {
+			for record := range c.generateShard(shard, shardCount) {
 				if !yield(s.Encode(record)) {
 					return
 				}
 			}
 		}
 	}
-	snapshot := loadSnapshot(b, s, shards)
+	return shards
+}
+
+// A merge prefetches its streams only while pages are on disk, which must not change its proof.
+func TestMergeOnDiskHasTheSameProof(t *testing.T) {
+	data, s := community{10_000, query.MaxLimit}, loadCommunitySchema()
+	snapshot, operators := loadSnapshot(t, s, data.listShards(s)), data.listOperators()
+	merge := operators[slices.IndexFunc(operators, func(operator namedRequest) bool { return operator.name == "following" })]
+	plan, arguments := must(query.NewPlan(s, []byte(merge.template))), must(merge.encodeArguments())
+	prove := func() (proof []byte, hasReadDisk bool) {
+		var prover storage.Prover
+		prover.Reset(snapshot)
+		err := new(query.Executor).Prove(plan, arguments, nil, &prover)
+		return must(prover.AppendProof(must([]byte(nil), err))), prover.HasReadDisk()
+	}
+	first, isFirstOnDisk := prove()
+	second, isSecondOnDisk := prove()
+	if !isFirstOnDisk || isSecondOnDisk || !bytes.Equal(first, second) {
+		t.Fatalf("the proofs have %d and %d bytes and HasReadDisk is %t and %t, expected equal proofs, true and false", len(first), len(second), isFirstOnDisk, isSecondOnDisk)
+	}
+}
+
+// BenchmarkOperators measures the server's and the client's work for each operator, with warm caches.
+func BenchmarkOperators(b *testing.B) {
+	data, s := community{*documentCount, query.MaxLimit}, loadCommunitySchema()
+	snapshot := loadSnapshot(b, s, data.listShards(s))
 	for _, operator := range data.listOperators() {
 		plan, arguments := must(query.NewPlan(s, []byte(operator.template))), must(operator.encodeArguments())
 		var (

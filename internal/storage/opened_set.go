@@ -14,6 +14,8 @@ type openedSet struct {
 	tops  []pageIndex
 	// pages[noPage] is unused.
 	pages []openedPage
+	// hasReadDisk means that openChild has found a page missing from memory.
+	hasReadDisk bool
 }
 
 // pageIndex is an index into openedSet.pages.
@@ -41,6 +43,7 @@ func (s *openedSet) reset() {
 		s.pages[index].page = nil
 	}
 	clear(s.trees)
+	s.hasReadDisk = false
 	s.names, s.trees, s.tops, s.pages = s.names[:0], s.trees[:0], s.tops[:0], append(s.pages[:0], openedPage{})
 }
 
@@ -87,6 +90,9 @@ func (s *openedSet) linkChild(parent pageIndex, index int, child *page) pageInde
 func (s *openedSet) openChild(parent pageIndex, index int) (pageIndex, error) {
 	if link := s.pages[parent].links[index]; link != 0 {
 		return pageIndex(link), nil
+	}
+	if s.pages[parent].page.getChildren()[index].Load() == nil {
+		s.hasReadDisk = true
 	}
 	child, err := s.getTree(parent).getChild(s.pages[parent].page, index)
 	if err != nil {

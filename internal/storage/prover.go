@@ -25,7 +25,10 @@ type Prover struct {
 	encoder  proofEncoder
 }
 
-var _ trie.Reader = (*Prover)(nil)
+var (
+	_ trie.Reader     = (*Prover)(nil)
+	_ trie.Prefetcher = (*Prover)(nil)
+)
 
 // Reset starts a new proof. Call Reset(nil) before a prover is pooled, so that it retains no pages.
 func (p *Prover) Reset(snapshot *Snapshot) {
@@ -53,6 +56,14 @@ func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, desce
 	scan := provenScan{scanner{*p.opened.getTree(top), descending, limit}, p, parts, destination}
 	err := scan.scanPage(top, r)
 	return scan.entries, err
+}
+
+// HasReadDisk implements trie.Prefetcher.
+func (p *Prover) HasReadDisk() bool { return p.opened.hasReadDisk }
+
+// PrefetchScans implements trie.Prefetcher.
+func (p *Prover) PrefetchScans(tree string, ranges []trie.Range, descending bool, limit int) error {
+	return p.snapshot.getProverTree(tree).PrefetchScans(ranges, descending, limit)
 }
 
 // Lookup implements trie.Reader.

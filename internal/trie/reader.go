@@ -50,6 +50,14 @@ type Reader interface {
 	Select(tree string, r Range, descending bool, offset uint64) ([]byte, error)
 }
 
+// Prefetcher is a Reader whose disk reads overlap if it learns of several scans at once.
+type Prefetcher interface {
+	// HasReadDisk reports whether a scan has waited for the disk. Until then, prefetching is a loss.
+	HasReadDisk() bool
+	// PrefetchScans announces a Scan of each range. It selects nothing.
+	PrefetchScans(tree string, ranges []Range, descending bool, limit int) error
+}
+
 // Selection is a non-empty range that a proof must cover.
 //
 // A proof opens exactly the nodes whose label some selection opens, and the leaves for which
