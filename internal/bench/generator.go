@@ -57,6 +57,7 @@ func Generate(ctx context.Context, options Options) (*Report, error) {
 	}
 	ballast := make([]byte, ballastBytes)
 	g.sendTraffic(ctx)
+	g.recorder.collectWrites()
 	g.auditWrites(ctx)
 	runtime.KeepAlive(ballast)
 	if g.Process.Index == 0 {
@@ -137,8 +138,6 @@ func (g *generator) prepare(ctx context.Context) error {
 	if g.Process.Index == 0 {
 		g.report.DocumentsBefore = g.monitor.countDocuments(ctx)
 	}
-	expectedWrites := g.WriteRate / float64(g.Process.Count) * (g.WarmUp + g.Duration).Seconds()
-	g.recorder.reserveWrites(expectedWrites)
 	g.start = time.Now()
 	if !g.Start.IsZero() {
 		// Adding to time.Now keeps its monotonic reading.

@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/workload"
 )
 
-const maxReservedWrites = 1 << 26
+// writeChunkLength is the number of write records that are allocated at once.
+const writeChunkLength = 4096
 
 // history is what one process observed during a whole run, warm-up and rate search included.
 type history struct {
@@ -68,6 +70,8 @@ type recorder struct {
 	history     history
 	roots       map[observedRoot]bool
 	answerCount int
+	// writeChunks holds the writes until collectWrites. Growing one slice would copy it while every call waits for mutex.
+	writeChunks [][]writeRecord
 }
 
 func newRecorder(sampleLimit int) *recorder {
@@ -78,11 +82,9 @@ func newRecorder(sampleLimit int) *recorder {
 	}
 }
 
-// reserveWrites allocates the write history in advance, since copying it as it grows would delay the calls.
-func (r *recorder) reserveWrites(expectedCount float64) {
-	if r.sampleLimit > 0 {
-		r.history.Writes = make([]writeRecord, 0, int(min(1.1*expectedCount, maxReservedWrites)))
-	}
+// collectWrites moves the recorded writes to history.Writes. Call it once every outcome is recorded.
+func (r *recorder) collectWrites() {
+	r.history.Writes, r.writeChunks = slices.Concat(r.writeChunks...), nil
 }
 
 // recordAnswer notes a verified answer. previousHeight is that of its session's previous answer, or 0.
@@ -121,7 +123,11 @@ func (r *recorder) recordWrite(record writeRecord, blockTime int64) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.history.Writes = append(r.history.Writes, record)
+	if count := len(r.writeChunks); count == 0 || len(r.writeChunks[count-1]) == writeChunkLength {
+		r.writeChunks = append(r.writeChunks, make([]writeRecord, 0, writeChunkLength))
+	}
+	chunk := &r.writeChunks[len(r.writeChunks)-1]
+	*chunk = append(*chunk, record)
 	if !record.Unknown {
 		r.history.BlockTimes[record.Height] = blockTime
 	}

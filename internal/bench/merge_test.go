@@ -161,6 +161,7 @@ func simulateRun(t *testing.T) []*Report {
 	var reports []*Report
 	for index, recorder := range recorders {
 		reports = append(reports, newTestReport(index, processCount, 31*testBlockInterval))
+		recorder.collectWrites()
 		reports[index].History, reports[index].Run.ReadRate = recorder.history, 6
 		for position := range recorder.history.Writes {
 			record := &recorder.history.Writes[position]
@@ -330,6 +331,7 @@ func TestReportOfLargeRunIsCompact(t *testing.T) {
 		}
 	}
 	report := newTestReport(process.Index, process.Count, duration)
+	recorder.collectWrites()
 	report.Measurement, report.History = window.measurement, recorder.history
 	size := len(encodeReport(t, report))
 	t.Logf("the report has %d bytes", size)
