@@ -63,14 +63,14 @@ type feedRequest struct {
 	arguments, cursor []byte
 }
 
-func drawFeedRequests(b *testing.B, dataset *workload.Dataset, store *storage.Store, count int) []feedRequest {
+func drawFeedRequests(b *testing.B, dataset *workload.Dataset, store *storage.Store, count int, bypassJoinIndex bool) []feedRequest {
 	social := mustSucceed(b, func() (*schema.Schema, error) { return state.LoadSchema(store.Latest()) })
 	plans := map[reference.PageKind]*query.Plan{}
 	for kind, timeline := range map[reference.PageKind]socialschema.Timeline{
 		reference.TopicTimeline: socialschema.TopicTimeline, reference.AuthorTimeline: socialschema.AuthorTimeline, reference.LikedPosts: socialschema.LikedTimeline,
 	} {
 		plans[kind] = mustSucceed(b, func() (*query.Plan, error) {
-			return query.NewPlan(social, socialschema.GetFeedTemplate(timeline, false))
+			return query.NewPlan(social, socialschema.GetFeedTemplate(timeline, bypassJoinIndex))
 		})
 	}
 	reads, requests := dataset.NewReads(workload.Process{Count: 1}), make([]feedRequest, count)
@@ -85,36 +85,53 @@ func drawFeedRequests(b *testing.B, dataset *workload.Dataset, store *storage.St
 	return requests
 }
 
-// BenchmarkProveFeed executes and proves the first requests of a workload's sessions, none of them twice.
+// BenchmarkProveFeed executes and proves the first requests of a workload's sessions, none of them twice,
+// and those of its variants.
 func BenchmarkProveFeed(b *testing.B) {
 	dataset, store := openDataset(b)
 	if err := store.Preload(b.Context()); err != nil {
 		b.Fatal(err)
 	}
-	b.Run("sessions", func(b *testing.B) {
-		requests, before := drawFeedRequests(b, dataset, store, b.N), store.GetStatistics()
-		var executor query.Executor
-		var prover storage.Prover
-		var response []byte
-		responseBytes := 0
-		b.ReportAllocs()
-		b.ResetTimer()
-		for _, request := range requests {
-			prover.Reset(store.Latest())
-			err := executor.Prove(request.plan, request.arguments, request.cursor, &prover)
-			if err == nil {
-				response, err = prover.AppendProof(response[:0])
-			}
-			if err != nil {
-				b.Fatal(err)
-			}
-			responseBytes += len(response)
+	sessions := dataset.Spec.Reads
+	evenTopics, smallPages, likedPosts := sessions, sessions, sessions
+	evenTopics.Mix, evenTopics.TopicSkew = workload.ReadMix{TopicTimeline: 1}, workload.Skew{}
+	smallPages.PageSizes, likedPosts.Mix = []int{20}, workload.ReadMix{LikedPosts: 1}
+	for _, variant := range []struct {
+		name            string
+		reads           workload.ReadSpec
+		bypassJoinIndex bool
+	}{
+		{"sessions", sessions, false}, {"even_topics", evenTopics, false}, {"pages_of_20", smallPages, false},
+		{"liked_posts", likedPosts, false}, {"bypassed", sessions, true},
+	} {
+		dataset.Spec.Reads = variant.reads
+		b.Run(variant.name, func(b *testing.B) { measureFeeds(b, dataset, store, variant.bypassJoinIndex) })
+	}
+}
+
+func measureFeeds(b *testing.B, dataset *workload.Dataset, store *storage.Store, bypassJoinIndex bool) {
+	requests, before := drawFeedRequests(b, dataset, store, b.N, bypassJoinIndex), store.GetStatistics()
+	var executor query.Executor
+	var prover storage.Prover
+	var response []byte
+	responseBytes := 0
+	b.ReportAllocs()
+	b.ResetTimer()
+	for _, request := range requests {
+		prover.Reset(store.Latest())
+		err := executor.Prove(request.plan, request.arguments, request.cursor, &prover)
+		if err == nil {
+			response, err = prover.AppendProof(response[:0])
 		}
-		b.ReportMetric(float64(responseBytes)/float64(b.N), "response-B/op")
-		b.ReportMetric(float64(store.GetStatistics().PageLoadCount-before.PageLoadCount)/float64(b.N), "page-loads/op")
-		b.ReportMetric(float64(store.GetStatistics().BlockReadCount-before.BlockReadCount)/float64(b.N), "block-reads/op")
-		b.ReportMetric(float64(before.ResidentBytes)/1e6, "resident-MB")
-	})
+		if err != nil {
+			b.Fatal(err)
+		}
+		responseBytes += len(response)
+	}
+	b.ReportMetric(float64(responseBytes)/float64(b.N), "response-B/op")
+	b.ReportMetric(float64(store.GetStatistics().PageLoadCount-before.PageLoadCount)/float64(b.N), "page-loads/op")
+	b.ReportMetric(float64(store.GetStatistics().BlockReadCount-before.BlockReadCount)/float64(b.N), "block-reads/op")
+	b.ReportMetric(float64(before.ResidentBytes)/1e6, "resident-MB")
 }
 
 // BenchmarkTransfer copies a store through chunks, eight at a time.
