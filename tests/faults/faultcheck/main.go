@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -75,9 +76,9 @@ func newRunCommand() *cobra.Command {
 	processorCount := flags.Int("processors", 2, "GOMAXPROCS of each replica")
 	logRetention := flags.Duration("log-retention", 0, "log retention of each replica; a short one forces state syncs")
 	flags.StringVar(&options.Start.Executable, "binary", "", "proofjoin built with -tags faultinjection (default: build it in this checkout)")
-	// An overload needs idle cores for its generator, so it runs only on request.
-	defaultKinds := slices.DeleteFunc(injector.ListKinds(), func(kind string) bool { return kind == "overload" })
-	flags.StringSliceVar(&options.Kinds, "kinds", defaultKinds, "kinds of fault; also \"overload\"")
+	// The overloads exceed the capacity that the promises assume, and one needs idle cores for its generator.
+	defaultKinds := slices.DeleteFunc(injector.ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") })
+	flags.StringSliceVar(&options.Kinds, "kinds", defaultKinds, "kinds of fault; also \"overload\" and \"write-overload\"")
 	flags.IntVar(&options.FaultCount, "faults", 0, "number of faults (default: one of each kind)")
 	_ = command.MarkFlagRequired("dir") // The flag exists.
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -19,6 +19,7 @@ const (
 	RuleVisibility   Rule = "1 visibility"
 	RuleAnswer       Rule = "2 answer"
 	RuleOneHistory   Rule = "2 one history"
+	RuleHonestProof  Rule = "2 honest proof"
 	RuleReceipt      Rule = "2 receipt"
 	RuleFreshness    Rule = "3 freshness"
 	RuleSessionRead  Rule = "4 session height"
@@ -69,6 +70,7 @@ func Check(recorded *History) (*Report, error) {
 	c.checkOneHistory()
 	c.checkReceipts()
 	c.checkAnswers()
+	c.checkHonestProofs()
 	c.checkDurability()
 	c.checkFreshness()
 	c.checkSessionHeights()
@@ -129,6 +131,14 @@ func (c *checker) checkCompleteness() {
 // isQuorumLost reports whether a quorum may have been lost at any time from start to end.
 func (c *checker) isQuorumLost(start, end Time) bool {
 	return slices.ContainsFunc(c.Faults, func(fault Fault) bool { return fault.IsQuorumLost && fault.Start <= end && start <= fault.End })
+}
+
+// isOverCapacity reports whether the writes may have exceeded the capacity at any time from start to end.
+// Blocks that began to execute during the fault keep the capacity low until the recovery.
+func (c *checker) isOverCapacity(start, end Time) bool {
+	return slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		return fault.IsOverCapacity && fault.Start <= end && start <= max(fault.End, fault.Recovered)
+	})
 }
 
 // heightLog holds the calls that returned a greater height than every call that ended before them.

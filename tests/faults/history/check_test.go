@@ -87,6 +87,12 @@ func newFault(firstHeight, lastHeight int, isQuorumLost bool, isolated ...int) F
 	return Fault{Kind: "partition", Start: start, Injected: start, Healing: end, End: end, IsQuorumLost: isQuorumLost, Isolated: isolated}
 }
 
+// addInvalidResponse adds a lie of the endpoint "liar" from height 100 to 110, and a response of endpoint at height.
+func addInvalidResponse(h *History, endpoint string, height int) {
+	h.Faults = []Fault{{Start: getBlockTime(100), End: getBlockTime(110), LyingEndpoint: "liar"}}
+	h.InvalidResponses = []InvalidResponse{{Time: getBlockTime(height), Endpoint: endpoint}}
+}
+
 // Each case alters a valid history, and names exactly the rules that it then violates. A case without
 // rules is the nearest history that is still valid.
 func TestCheckFindsEachSeededViolation(t *testing.T) {
@@ -107,6 +113,13 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"answer hides a like", []Rule{RuleAnswer}, func(h *History) { h.Reads[100].Digest = h.Reads[99].Digest }},
 		{"answer is another viewer's", []Rule{RuleAnswer}, func(h *History) { h.Reads[100].Request.Viewer = 1 }},
 		{"answer ends the timeline early", []Rule{RuleAnswer}, func(h *History) { h.Reads[100].HasMore = false }},
+		{"answer continues an ended timeline", []Rule{RuleAnswer}, func(h *History) {
+			read := repeatRead(h, 100, 100)
+			read.Request.Before, read.Digest = workload.Position{Time: 1, Post: 1}, reference.ComputeDigest(nil)
+		}},
+		{"liar's proof is invalid", nil, func(h *History) { addInvalidResponse(h, "liar", 105) }},
+		{"proof is invalid beside a liar", []Rule{RuleHonestProof}, func(h *History) { addInvalidResponse(h, "honest", 105) }},
+		{"proof is invalid long after a lie", []Rule{RuleHonestProof}, func(h *History) { addInvalidResponse(h, "liar", 300) }},
 		{"two roots at one height", []Rule{RuleOneHistory}, func(h *History) { repeatRead(h, 100, 100).StateRoot++ }},
 		{"two timestamps at one height", []Rule{RuleOneHistory}, func(h *History) { h.Reads[99].BlockTime++ }},
 		{"timestamp does not increase", []Rule{RuleOneHistory}, func(h *History) {
@@ -140,6 +153,14 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"calls fail without a quorum", nil, func(h *History) {
 			failReads(h, 2)
 			h.Faults = []Fault{newFault(100, 101, true)}
+		}},
+		{"writes fail beyond the capacity", nil, func(h *History) {
+			h.Writes[100].Error, h.Writes[101].Error = "overloaded", "overloaded"
+			h.Faults = []Fault{{Start: getBlockTime(99), End: getBlockTime(110), IsOverCapacity: true}}
+		}},
+		{"reads fail while writes exceed the capacity", []Rule{RuleAvailability}, func(h *History) {
+			failReads(h, 2)
+			h.Faults = []Fault{{Start: getBlockTime(99), End: getBlockTime(110), IsOverCapacity: true}}
 		}},
 		{"calls take 11 s", []Rule{RuleAvailability}, func(h *History) { h.Reads[200].Start, h.Writes[200].Start = getBlockTime(90), getBlockTime(90) }},
 		{"failover takes 2.9 s", nil, func(h *History) { delayCalls(h, 100, 2800*time.Millisecond) }},
@@ -187,12 +208,14 @@ func TestLoadReturnsWhatWasRecorded(t *testing.T) {
 	valid, path := newValidHistory(t), filepath.Join(t.TempDir(), "history.jsonl")
 	valid.Reads, valid.Writes = valid.Reads[:1], valid.Writes[:1]
 	valid.Faults, valid.Stalls, valid.Failures = []Fault{newFault(1, 2, true, 3)}, []Stall{{"disk", 1, 2}}, []Failure{{3, "exited"}}
+	valid.InvalidResponses = []InvalidResponse{{4, "client", "endpoint", "invalid proof"}}
 	recorder, err := Create(path, valid.Header)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, event := range []Event{
 		{Read: &valid.Reads[0]}, {Write: &valid.Writes[0]}, {Fault: &valid.Faults[0]}, {Stall: &valid.Stalls[0]}, {Failure: &valid.Failures[0]}, {Audit: valid.Audit},
+		{InvalidResponse: &valid.InvalidResponses[0]},
 	} {
 		recorder.Record(event)
 	}

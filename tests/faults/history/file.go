@@ -16,13 +16,14 @@ import (
 
 // Event is one line of a history file. Exactly one field is set, and the first line has the header.
 type Event struct {
-	Header  *Header  `json:"header,omitempty"`
-	Read    *Read    `json:"read,omitempty"`
-	Write   *Write   `json:"write,omitempty"`
-	Fault   *Fault   `json:"fault,omitempty"`
-	Stall   *Stall   `json:"stall,omitempty"`
-	Failure *Failure `json:"failure,omitempty"`
-	Audit   *Audit   `json:"audit,omitempty"`
+	Header          *Header          `json:"header,omitempty"`
+	Read            *Read            `json:"read,omitempty"`
+	Write           *Write           `json:"write,omitempty"`
+	Fault           *Fault           `json:"fault,omitempty"`
+	Stall           *Stall           `json:"stall,omitempty"`
+	Failure         *Failure         `json:"failure,omitempty"`
+	Audit           *Audit           `json:"audit,omitempty"`
+	InvalidResponse *InvalidResponse `json:"invalid_response,omitempty"`
 }
 
 // Recorder writes a history file. It is safe for concurrent use.
@@ -108,6 +109,8 @@ func (h *History) addEvent(event Event) {
 		h.Stalls = append(h.Stalls, *event.Stall)
 	case event.Failure != nil:
 		h.Failures = append(h.Failures, *event.Failure)
+	case event.InvalidResponse != nil:
+		h.InvalidResponses = append(h.InvalidResponses, *event.InvalidResponse)
 	case event.Audit != nil:
 		h.Audit = event.Audit
 	}

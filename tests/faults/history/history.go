@@ -26,12 +26,13 @@ func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format("15
 
 // History is everything that one run recorded. The lists are in no particular order.
 type History struct {
-	Header   Header
-	Reads    []Read
-	Writes   []Write
-	Faults   []Fault
-	Stalls   []Stall
-	Failures []Failure
+	Header           Header
+	Reads            []Read
+	Writes           []Write
+	Faults           []Fault
+	Stalls           []Stall
+	Failures         []Failure
+	InvalidResponses []InvalidResponse
 	// Audit is nil if the run ended early.
 	Audit *Audit
 }
@@ -108,8 +109,11 @@ type Fault struct {
 	IsQuorumLost bool `json:"quorum_lost,omitempty"`
 	// Isolated lists the replicas that were cut off from the quorum.
 	Isolated []int `json:"isolated,omitempty"`
-	// AlteredCount is the number of responses that a lying replica altered.
-	AlteredCount int `json:"altered_count,omitempty"`
+	// IsOverCapacity means that the replicas could not execute all writes that the clients offered.
+	IsOverCapacity bool `json:"over_capacity,omitempty"`
+	// LyingEndpoint is the endpoint that altered responses, and AlteredCount their number.
+	LyingEndpoint string `json:"lying_endpoint,omitempty"`
+	AlteredCount  int    `json:"altered_count,omitempty"`
 	// Overload is set if the fault was an overload.
 	Overload *Overload `json:"overload,omitempty"`
 }
@@ -128,6 +132,14 @@ type Overload struct {
 	OverloadCores float64 `json:"overload_cores"`
 	// ElectionCount is the number of terms that began during the overload.
 	ElectionCount int `json:"election_count"`
+}
+
+// InvalidResponse is a response that failed verification, whether or not a retry hid that from the call.
+type InvalidResponse struct {
+	Time     Time   `json:"time"`
+	Client   string `json:"client"`
+	Endpoint string `json:"endpoint"`
+	Error    string `json:"error"`
 }
 
 // Stall is a period in which the recording machine did not run a timer or finish an fsync. It is

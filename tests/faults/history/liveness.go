@@ -34,6 +34,7 @@ func (c *checker) checkVisibility() {
 }
 
 // checkAvailability counts the calls of clients that know every replica, made while a quorum was connected.
+// It omits the writes beside which the capacity was exceeded, and none of the reads.
 func (c *checker) checkAvailability() {
 	var failed []*Call
 	countCall := func(call *Call, isExpired bool, durations *Distribution) {
@@ -50,7 +51,9 @@ func (c *checker) checkAvailability() {
 		countCall(&c.Reads[index].Call, false, &c.report.ReadDuration)
 	}
 	for index := range c.Writes {
-		countCall(&c.Writes[index].Call, c.Writes[index].Outcome == "expired", &c.report.WriteDuration)
+		if write := &c.Writes[index]; !c.isOverCapacity(write.Start, write.End) {
+			countCall(&write.Call, write.Outcome == "expired", &c.report.WriteDuration)
+		}
 	}
 	c.report.FailedCallCount = len(failed)
 	if float64(c.report.CoveredCallCount-len(failed)) >= minSuccessRatio*float64(c.report.CoveredCallCount) {

@@ -68,11 +68,22 @@ func (c *checker) checkAnswers() {
 		entries := model.ReadFeed(read.Height, query).Entries
 		hasMore := len(entries) > read.Request.PageSize
 		differences := read.Digest.ListDifferences(reference.ComputeDigest(entries[:min(len(entries), read.Request.PageSize)]))
-		if hasMore && !read.HasMore {
+		if hasMore != read.HasMore {
 			differences = append(differences, "the end of the timeline")
 		}
 		if len(differences) > 0 {
 			c.addViolation(RuleAnswer, read.Start, read.End, "client %s accepted an answer to %+v at height %d that differs from the model in %q", read.Client, read.Request, read.Height, differences)
+		}
+	}
+}
+
+// checkHonestProofs requires that only a lying endpoint sends a response that fails verification.
+func (c *checker) checkHonestProofs() {
+	for _, invalid := range c.InvalidResponses {
+		if !slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+			return fault.LyingEndpoint == invalid.Endpoint && fault.Start <= invalid.Time && invalid.Time <= fault.End.Add(maxCallDuration)
+		}) {
+			c.addViolation(RuleHonestProof, invalid.Time, invalid.Time, "client %s refused a response of the honest endpoint %s: %s", invalid.Client, invalid.Endpoint, invalid.Error)
 		}
 	}
 }

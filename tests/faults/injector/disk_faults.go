@@ -101,7 +101,7 @@ func corruptFile(getPath func(checkpoint.Paths) string) replicaFault {
 		if err != nil || len(paths) == 0 {
 			return process.Start, errors.Join(fmt.Errorf("replica %d has no file to damage", replica), err)
 		}
-		r.mayHaveUnreadDamage[replica] = true
+		r.mayHaveUnreadDamage[replica], r.expectsErrors = true, true
 		return process.Start, r.damageFile(paths[r.random.IntN(len(paths))])
 	}
 }
@@ -148,6 +148,7 @@ func (r *round) removeUnreadDamage() error {
 // The replica must recover without a restart once there is space.
 func fillDisk(r *round) (func() error, error) {
 	process := r.cluster.Replicas[r.order[0]]
+	r.expectsErrors = true
 	data, saved := process.DataDirectory(), process.DataDirectory()+".saved"
 	if err := errors.Join(process.Stop(), os.Rename(data, saved), os.Mkdir(data, 0o700)); err != nil {
 		return nil, err

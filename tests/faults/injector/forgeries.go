@@ -223,6 +223,7 @@ func proposeUnsignedWrite(r *round) (func() error, error) {
 func proposeTwoBlocks(r *round) (func() error, error) {
 	followers := slices.DeleteFunc(slices.Clone(r.order), func(replica int) bool { return replica == r.leader })[:len(r.minority)]
 	r.fault.Detail, r.duration = fmt.Sprintf("leader %d, deceived followers %v", r.leader, followers), r.duration/4
+	r.expectsErrors = true
 	var faults config.Faults
 	for _, follower := range followers {
 		faults.DeceivedPeers = append(faults.DeceivedPeers, uint32(follower))

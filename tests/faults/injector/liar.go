@@ -87,7 +87,7 @@ func tellLie(minDuration time.Duration, newLie func(*round) (lie, error)) inject
 		proxy := r.liars[replica]
 		proxy.alteredCount.Store(0)
 		proxy.current.Store(&told)
-		r.duration, r.fault.Detail = 0, fmt.Sprintf("replica %d", replica)
+		r.duration, r.fault.Detail, r.fault.LyingEndpoint = 0, fmt.Sprintf("replica %d", replica), proxy.server.URL
 		heal := func() error {
 			proxy.current.Store(nil)
 			r.fault.AlteredCount = int(proxy.alteredCount.Load())

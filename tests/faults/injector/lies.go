@@ -34,17 +34,18 @@ func getLies() map[string]injectFunc {
 		"lie-old-profile": tellLie(0, func(r *round) (lie, error) {
 			return alterAnswers(editPart(pinnedAuthorPart, r.findInitialProfile)), nil
 		}),
-		"lie-old-root":        tellLie(replayTime, func(*round) (lie, error) { return alterAnswers(answerAtFirstHeight()), nil }),
-		"lie-too-few-signers": tellLie(0, forgeAnswers(false)),
-		"lie-false-signers":   tellLie(0, forgeAnswers(true)),
-		"lie-receipt":         tellLie(0, forgeReceipts),
-		"lie-refused-write":   tellLie(0, refuseSubmittedWrites),
-		"lie-overloaded":      tellLie(time.Second, refuseQueries(api.Overloaded)),
-		"lie-bad-request":     tellLie(time.Second, refuseQueries(api.BadRequest)),
-		"lie-replayed-write":  tellLie(time.Second, replayWrites),
-		"lie-old-nonce":       tellLie(0, replayNonceResponse),
-		"lie-unsigned-write":  proposeUnsignedWrite,
-		"lie-two-blocks":      proposeTwoBlocks,
+		"lie-old-root":            tellLie(replayTime, func(*round) (lie, error) { return alterAnswers(answerAtFirstHeight()), nil }),
+		"lie-old-root-slow-clock": giveOldRootToSlowClock,
+		"lie-too-few-signers":     tellLie(0, forgeAnswers(false)),
+		"lie-false-signers":       tellLie(0, forgeAnswers(true)),
+		"lie-receipt":             tellLie(0, forgeReceipts),
+		"lie-refused-write":       tellLie(0, refuseSubmittedWrites),
+		"lie-overloaded":          tellLie(time.Second, refuseQueries(api.Overloaded)),
+		"lie-bad-request":         tellLie(time.Second, refuseQueries(api.BadRequest)),
+		"lie-replayed-write":      tellLie(time.Second, replayWrites),
+		"lie-old-nonce":           tellLie(0, replayNonceResponse),
+		"lie-unsigned-write":      proposeUnsignedWrite,
+		"lie-two-blocks":          proposeTwoBlocks,
 	}
 	for name, attack := range map[string]tamper.Attack{
 		"omit-row":          tamper.Omit("posts"),
@@ -64,6 +65,17 @@ func getLies() map[string]injectFunc {
 		lies["lie-"+name] = tellLie(0, func(*round) (lie, error) { return alterAnswers(attack), nil })
 	}
 	return lies
+}
+
+// giveOldRootToSlowClock starts clients by whose clocks a replayed root is new. Each also knows an honest replica.
+func giveOldRootToSlowClock(r *round) (func() error, error) {
+	const minRootAge, clientCount = 2500 * time.Millisecond, 8
+	start := time.Now()
+	heal, err := tellLie(minRootAge, func(*round) (lie, error) { return alterAnswers(answerAtFirstHeight()), nil })(r)
+	for index := 0; index < clientCount && err == nil; index++ {
+		err = r.traffic.ReadWithSlowClock(r.order[0], r.order[1], time.Since(start))
+	}
+	return heal, err
 }
 
 // alterAnswers returns the lie that applies attack to each query whose answer it changes.
@@ -229,13 +241,14 @@ func fetchWithHeight(request api.QueryRequest, upstream tamper.Upstream) (api.Pr
 }
 
 // answerAtFirstHeight answers every query under the root of its first answer, whatever the request's bounds.
+// It leases that root, which under writes would leave the replica's window before it is stale.
 func answerAtFirstHeight() tamper.Attack {
 	var mutex sync.Mutex
 	var height uint64
 	return func(request api.QueryRequest, upstream tamper.Upstream) (api.ProofResponse, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		request.Root = api.RootSelector{Height: height}
+		request.Root = api.RootSelector{Height: height, Lease: true}
 		response, answeredHeight, err := fetchWithHeight(request, upstream)
 		height = answeredHeight
 		return response, err

@@ -12,14 +12,15 @@ import (
 
 func getProcessFaults() map[string]injectFunc {
 	return map[string]injectFunc{
-		"kill":       applyToMinority(killReplica),
-		"terminate":  applyToMinority(terminateReplica),
-		"pause":      applyToMinority(pauseReplica),
-		"slow":       applyToMinority(throttleReplica),
-		"lag":        applyToMinority(delayExecution),
-		"lag-leader": delayLeader,
-		"mixed":      applyToMinority(injectAnyFault),
-		"kill-all":   killAll,
+		"kill":           applyToMinority(killReplica),
+		"terminate":      applyToMinority(terminateReplica),
+		"pause":          applyToMinority(pauseReplica),
+		"slow":           applyToMinority(throttleReplica),
+		"lag":            applyToMinority(delayExecution),
+		"lag-leader":     delayLeader,
+		"write-overload": lowerWriteCapacity,
+		"mixed":          applyToMinority(injectAnyFault),
+		"kill-all":       killAll,
 		"pause-all": func(r *round) (func() error, error) {
 			r.fault.IsQuorumLost, r.minority = true, r.order
 			return applyToMinority(pauseReplica)(r)
@@ -78,6 +79,17 @@ func delayLeader(r *round) (func() error, error) {
 	r.duration += 10 * time.Second
 	r.addDetail("the leader's execution delayed by %v", delay.Round(time.Millisecond))
 	return setFaults(r, r.leader, config.Faults{ExecutionDelay: delay})
+}
+
+// lowerWriteCapacity makes each write so expensive that the clients offer at least overloadFactor times the capacity,
+// for longer than a call's timeout.
+func lowerWriteCapacity(r *round) (func() error, error) {
+	cost := time.Duration(overloadFactor / r.WriteRate * float64(time.Second))
+	r.fault.IsOverCapacity, r.minority, r.duration = true, r.order, r.duration+10*time.Second
+	r.fault.Detail = fmt.Sprintf("each write takes %v", cost)
+	return applyToMinority(func(r *round, replica int) (func() error, error) {
+		return setFaults(r, replica, config.Faults{WriteCost: cost})
+	})(r)
 }
 
 // injectAnyFault gives the replicas of a minority different faults.

@@ -71,7 +71,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			return fmt.Errorf("fault kind is %q, expected one of %s", kind, strings.Join(ListKinds(), ", "))
 		}
 	}
-	b := &testbed{Options: options, network: newNetwork()}
+	b := &testbed{Options: options, network: newNetwork(), checkedLogBytes: make([]int, options.ReplicaCount)}
 	defer b.close()
 	b.recorder, err = history.Create(filepath.Join(b.Directory, HistoryFileName), history.Header{Workload: b.Dataset.Spec, Scale: b.Dataset.Scale})
 	if err != nil {
@@ -99,6 +99,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := b.checkStoredState(ctx); err != nil {
 		b.recorder.RecordFailure(err)
 	}
+	b.checkLogs(false)
 	return nil
 }
 
@@ -116,6 +117,7 @@ func (b *testbed) injectFaults(ctx context.Context) error {
 		if leader, err = r.run(); err != nil {
 			err = fmt.Errorf("fault %s (%s): %w", r.fault.Kind, r.fault.Detail, err)
 		}
+		b.checkLogs(r.expectsErrors)
 		fmt.Fprintf(b.Progress, "%v %d/%d %s (%s): held %v, recovered in %v\n", r.fault.Start, index+1, b.FaultCount, r.fault.Kind, r.fault.Detail,
 			r.fault.End.Sub(r.fault.Start).Round(time.Millisecond), r.fault.Recovered.Sub(r.fault.End).Round(time.Millisecond))
 	}
@@ -152,6 +154,8 @@ type round struct {
 	duration time.Duration
 	// mayHaveUnreadDamage holds the replicas whose files the fault damaged.
 	mayHaveUnreadDamage map[int]bool
+	// expectsErrors means that the fault gives a replica a reason to log an error.
+	expectsErrors bool
 }
 
 // newRound aims even passes at the leader. Every third pass has brief faults, which end during an

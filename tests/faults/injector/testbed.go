@@ -40,6 +40,8 @@ type testbed struct {
 	liars    []*liar
 	recorder *history.Recorder
 	traffic  *traffic.Traffic
+	// checkedLogBytes is the length of each replica's log at the last call of checkLogs.
+	checkedLogBytes []int
 }
 
 // start creates and starts the cluster. The caller calls close, also after an error.

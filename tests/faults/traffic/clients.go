@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -59,11 +60,17 @@ func (c *client) addSession(t *Traffic, maxAge time.Duration) *session {
 
 func (c *client) getSession(user int) *session { return c.sessions[user%len(c.sessions)] }
 
+// newClient adds the endpoint of replica to those of options, unless it is history.AnyReplica.
 func (t *Traffic) newClient(name string, replica int, options proofjoin.Options) (*client, error) {
 	timeout := proofjoin.DefaultTimeout
 	if replica != history.AnyReplica {
 		timeout = singleReplicaTimeout
-		options.Endpoints, options.Timeout, options.WriteLifetime = t.getProxyEndpoints()[replica:replica+1], timeout, singleReplicaLifetime
+		options.Endpoints, options.Timeout, options.WriteLifetime = append(options.Endpoints, t.getProxyEndpoints()[replica]), timeout, singleReplicaLifetime
+	}
+	options.OnFailure = func(endpoint string, err error) {
+		if errors.Is(err, proofjoin.ErrInvalidProof) {
+			t.Recorder.Record(history.Event{InvalidResponse: &history.InvalidResponse{Time: t.Recorder.Now(), Client: name, Endpoint: endpoint, Error: err.Error()}})
+		}
 	}
 	opened, err := proofjoin.NewClient(t.Manifest.Marshal(), options)
 	if err != nil {
@@ -126,6 +133,17 @@ func (t *Traffic) closeClients() {
 
 // SetClockOffset steps the wall clock of one general client and of every client of one replica.
 func (t *Traffic) SetClockOffset(offset time.Duration) { t.steppedClock.offset.Store(int64(offset)) }
+
+// ReadWithSlowClock records the first read of a new client that knows two replicas, and whose clock is slow by lag.
+func (t *Traffic) ReadWithSlowClock(replica, otherReplica int, lag time.Duration) error {
+	created, err := t.newClient("new-slow-client", replica, proofjoin.Options{Endpoints: []string{t.getProxyEndpoints()[otherReplica]}, Clock: newClock(-lag)})
+	if err != nil {
+		return err
+	}
+	defer created.Close()
+	t.readFeed(created.addSession(t, strictMaxAge), t.drawRequest())
+	return nil
+}
 
 // CallFromNewClient records some reads and a write of a new client that knows only replica, so that
 // no earlier failure makes it avoid that replica. With a clockOffset, it distrusts its wall clock.
