@@ -93,19 +93,25 @@ func (d *document) setPrimaryValue(value trie.Value) {
 
 // getValues returns the fields of v, which is a version of d, or nil if the document is absent.
 func (e *execution) getValues(d *document, v *version) []schema.Value {
+	e.recordError(d.splitVersion(v, &e.valueSlab))
+	return v.values
+}
+
+// splitVersion sets the values of v, which is a version of d, unless they are set or the document is absent.
+func (d *document) splitVersion(v *version, memory *slab[schema.Value]) error {
 	if v.values != nil || v.body == nil {
-		return v.values
+		return nil
 	}
 	if v == &d.current && !d.hasBodyChanged() {
-		v.values = e.getValues(d, &d.stored)
-		return v.values
+		err := d.splitVersion(&d.stored, memory)
+		v.values = d.stored.values
+		return err
 	}
-	buffer := e.valueSlab.allocate(len(d.collection.Fields))
-	if _, err := d.collection.Split(buffer, d.key, v.body); err != nil {
-		e.recordError(fmt.Errorf("stored document %x: %w", d.key, err))
+	v.values = memory.allocate(len(d.collection.Fields))
+	if _, err := d.collection.Split(v.values, d.key, v.body); err != nil {
+		return fmt.Errorf("stored document %x: %w", d.key, err)
 	}
-	v.values = buffer
-	return v.values
+	return nil
 }
 
 // getReference returns the primary key that field refers to in v, which is a version of d, or nil.

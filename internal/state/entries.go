@@ -2,26 +2,41 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/storage"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
+// startSplits starts to split both versions of each dirty document of c into its fields, in group.
+func (e *execution) startSplits(group *errgroup.Group, c *collection) {
+	for documents := range slices.Chunk(c.dirty, readChunkLength) {
+		memory := &slab[schema.Value]{free: e.valueSlab.allocate(2 * len(documents) * len(c.Fields))}
+		group.Go(func() error {
+			for _, d := range documents {
+				if err := cmp.Or(d.splitVersion(&d.stored, memory), d.splitVersion(&d.current, memory)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+}
+
 // writeIndexEntries writes the entries of each changed document to the batch, one goroutine for each index.
 func (e *execution) writeIndexEntries() {
+	var splits errgroup.Group
 	for _, c := range e.collections {
-		if len(c.Indexes) == 1 {
-			continue
-		}
-		for _, d := range c.dirty {
-			e.getValues(d, &d.stored)
-			e.getValues(d, &d.current)
+		if len(c.Indexes) > 1 {
+			e.startSplits(&splits, c)
 		}
 	}
-	if e.err != nil {
+	if e.recordError(splits.Wait()); e.err != nil {
 		return
 	}
 	var writers sync.WaitGroup

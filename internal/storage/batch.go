@@ -153,7 +153,6 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if latest := store.Latest(); latest != b.base {
 		return nil, fmt.Errorf("batch started at version %d, expected the latest version %d", b.base.version, latest.version)
 	}
-	store.recycler.recycleExpired()
 	trees := slices.Collect(maps.Values(b.trees))
 	updates, tops := make([]*treeUpdate, len(trees)), make([]*page, len(trees))
 	var group errgroup.Group
@@ -170,6 +169,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 			return nil
 		})
 	}
+	store.recycler.recycleExpired()
 	err := group.Wait()
 	for index := range trees {
 		updates = append(updates, updates[index].forks...)

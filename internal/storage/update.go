@@ -53,7 +53,9 @@ type treeUpdate struct {
 	keys [][]byte
 	// items is a stack. Each level of the recursion builds the items of its page at the top, and
 	// replaces them with the items that take that page's position in its parent.
-	items     []item
+	items []item
+	// edits is a stack too, with the edits that each level has applied so far.
+	edits     []edit
 	scratch   arena
 	lookahead lookahead
 	stock     blockStock
@@ -64,8 +66,6 @@ type treeUpdate struct {
 	allocatedBytes int64
 	// forks lists the updates of subtrees, at any depth. The three fields above do not include theirs.
 	forks []*treeUpdate
-	// changed is the result of a fork.
-	changed bool
 }
 
 // newUpdate returns an update whose buffers an earlier one may have grown.
@@ -83,7 +83,7 @@ func (s *Store) releaseUpdate(u *treeUpdate) {
 	clear(u.items[:cap(u.items)])
 	u.scratch.reset()
 	u.updateSettings, u.lookahead, u.keys = updateSettings{}, lookahead{}, nil
-	u.items, u.replaced, u.obsoleteKeys, u.allocatedBytes, u.forks = u.items[:0], u.replaced[:0], nil, 0, nil
+	u.items, u.edits, u.replaced, u.obsoleteKeys, u.allocatedBytes, u.forks = u.items[:0], u.edits[:0], u.replaced[:0], nil, 0, nil
 	s.updates.Put(u)
 }
 
@@ -216,33 +216,22 @@ type edit struct {
 }
 
 func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, error) {
-	var buffer [maxChildCount]edit
-	edits, start, outcome := buffer[:0], len(u.items), unchanged
-	old.guard.set(guardVisited)
-	forks, err := u.runForks(old, changes)
+	var err error
+	start, editStart, outcome := len(u.items), len(u.edits), unchanged
+	if old.guard.set(guardVisited); len(changes) < u.forkChangeCount {
+		err = u.applyEdits(old, changes)
+	} else {
+		err = u.applyEditsInParallel(old, changes)
+	}
 	if err != nil {
 		return unchanged, err
 	}
-	for len(changes) > 0 {
-		next, count, err := u.routeChanges(old, changes)
-		if err != nil {
-			return unchanged, err
-		}
-		changed := false
-		if next.start = len(u.items); len(forks) > 0 {
-			changed, forks = u.joinFork(forks[0]), forks[1:]
-		} else if changed, err = u.applyEdit(old, next, changes[:count]); err != nil {
-			return unchanged, err
-		}
-		if changes = changes[count:]; !changed {
-			u.items = u.items[:next.start]
-			continue
-		}
-		next.end, outcome = len(u.items), max(outcome, extended)
-		if next.replaces && (next.end != next.start+1 || !bytes.Equal(u.items[next.start].getKey(), old.getKey(next.index))) {
+	edits := u.edits[editStart:]
+	u.edits = u.edits[:editStart]
+	for _, next := range edits {
+		if outcome = max(outcome, extended); next.replaces && (next.end != next.start+1 || !bytes.Equal(u.items[next.start].getKey(), old.getKey(next.index))) {
 			outcome = restructured
 		}
-		edits = append(edits, next)
 	}
 	if outcome == unchanged {
 		old.guard.unset(guardVisited)
@@ -254,6 +243,27 @@ func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, e
 	}
 	u.spliceEdits(old, edits, start)
 	return outcome, nil
+}
+
+// applyEdits pushes the items of each target of changes in old, and the edits that change old.
+func (u *treeUpdate) applyEdits(old *page, changes []change) error {
+	for len(changes) > 0 {
+		next, count, err := u.routeChanges(old, changes)
+		if err != nil {
+			return err
+		}
+		next.start = len(u.items)
+		changed, err := u.applyEdit(old, next, changes[:count])
+		if err != nil {
+			return err
+		}
+		if changes, next.end = changes[count:], len(u.items); changed {
+			u.edits = append(u.edits, next)
+		} else {
+			u.items = u.items[:next.start]
+		}
+	}
+	return nil
 }
 
 // applyEdit pushes the items of a target that routeChanges found, and reports whether old changes.

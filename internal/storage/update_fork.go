@@ -7,59 +7,62 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// defaultForkChangeCount is about 3 ms of work, against a few µs to start a goroutine.
-const defaultForkChangeCount = 1024
+// defaultForkChangeCount is about 2 ms of work, against about 20 µs for each fork.
+const defaultForkChangeCount = 256
 
 // workerSlots limits the goroutines that update pages at once. The Go scheduler polls the network
 // only every 10 ms while all processors are busy, so a commit on all of them would delay each read.
 type workerSlots chan struct{}
 
 func newWorkerSlots() workerSlots {
-	const maxWorkerCount = 12
+	const maxWorkerCount = 16
 	return make(workerSlots, min(max(1, runtime.GOMAXPROCS(0)*3/4), maxWorkerCount))
 }
 
 func (s workerSlots) acquire() { s <- struct{}{} }
 func (s workerSlots) release() { <-s }
 
-// runForks returns one finished update for each target of changes in old, in order, or nil if there
-// are too few changes. Each has its own goroutine, or a block would take as long as its slowest tree.
-func (u *treeUpdate) runForks(old *page, changes []change) ([]*treeUpdate, error) {
-	if len(changes) < u.forkChangeCount {
-		return nil, nil
-	}
+// applyEditsInParallel is applyEdits with a fork, an update on its own goroutine, for each run of
+// targets that has half of forkChangeCount. Otherwise a block would take as long as its slowest tree.
+func (u *treeUpdate) applyEditsInParallel(old *page, changes []change) error {
 	var forks []*treeUpdate
 	var group errgroup.Group
-	store := u.base.snapshot.store
-	store.commitSlots.release()
-	defer func() {
-		store.commitSlots.acquire()
-		for _, fork := range forks {
-			u.forks = append(append(u.forks, fork), fork.forks...)
+	var err error
+	slots := u.base.snapshot.store.commitSlots
+	slots.release()
+	for len(changes) > 0 && err == nil {
+		var runLength int
+		if runLength, err = u.countRun(old, changes); err == nil {
+			own, fork := changes[:runLength:runLength], u.base.snapshot.store.newUpdate(u.updateSettings)
+			fork.keys = u.keys[len(u.keys)-cap(changes):][:runLength]
+			fork.lookahead.keys, fork.lookahead.isLoaded = fork.keys, u.lookahead.isLoaded
+			group.Go(func() error {
+				slots.acquire()
+				defer slots.release()
+				defer fork.stock.returnBlocks()
+				return fork.applyEdits(old, own)
+			})
+			forks, changes = append(forks, fork), changes[runLength:]
 		}
-	}()
-	for len(changes) > 0 {
-		target, count, err := u.routeChanges(old, changes)
-		if err != nil {
-			return nil, cmp.Or(group.Wait(), err)
-		}
-		own, fork := changes[:count:count], store.newUpdate(u.updateSettings)
-		fork.keys = u.keys[len(u.keys)-cap(changes):][:count]
-		fork.lookahead.keys, fork.lookahead.isLoaded = fork.keys, u.lookahead.isLoaded
-		group.Go(func() (err error) {
-			store.commitSlots.acquire()
-			defer store.commitSlots.release()
-			defer fork.stock.returnBlocks()
-			fork.changed, err = fork.applyEdit(old, target, own)
-			return err
-		})
-		forks, changes = append(forks, fork), changes[count:]
 	}
-	return forks, group.Wait()
+	err = cmp.Or(group.Wait(), err)
+	slots.acquire()
+	for _, fork := range forks {
+		for _, next := range fork.edits {
+			next.start, next.end = next.start+len(u.items), next.end+len(u.items)
+			u.edits = append(u.edits, next)
+		}
+		u.items, u.forks = append(u.items, fork.items...), append(append(u.forks, fork), fork.forks...)
+	}
+	return err
 }
 
-// joinFork pushes the items of finished, and reports whether it changed its target.
-func (u *treeUpdate) joinFork(finished *treeUpdate) bool {
-	u.items = append(u.items, finished.items...)
-	return finished.changed
+// countRun returns the number of leading changes that one fork takes. They end with a whole target.
+func (u *treeUpdate) countRun(old *page, changes []change) (runLength int, err error) {
+	for runLength < len(changes) && 2*runLength < u.forkChangeCount && err == nil {
+		var count int
+		_, count, err = u.routeChanges(old, changes[runLength:])
+		runLength += count
+	}
+	return runLength, err
 }

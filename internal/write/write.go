@@ -60,6 +60,8 @@ type Signed struct {
 	ContentHash [sha256.Size]byte
 	// Bytes is the wire form.
 	Bytes []byte
+	// resultKey is hashed by Parse, which runs in parallel where the state machine does not.
+	resultKey ResultKey
 }
 
 // Sign encodes and signs unsigned for the cluster with clusterID. It fails if unsigned exceeds a limit.
@@ -123,6 +125,7 @@ func Parse(data []byte) (*Signed, error) {
 		return nil, fmt.Errorf("write: %w", err)
 	}
 	signed.ContentHash = sha256.Sum256(content)
+	signed.resultKey = NewResultKey(signed.Account, signed.GetReference())
 	return signed, nil
 }
 
@@ -146,7 +149,7 @@ func readExpiry(reader *codec.Reader, limit int64) int64 {
 func (s *Signed) GetReference() Reference { return Reference{s.Expiry, s.ContentHash} }
 
 // GetResultKey returns the key of the result of s.
-func (s *Signed) GetResultKey() ResultKey { return NewResultKey(s.Account, s.GetReference()) }
+func (s *Signed) GetResultKey() ResultKey { return s.resultKey }
 
 // GetSignature returns the signature, which aliases s.Bytes.
 func (s *Signed) GetSignature() []byte { return s.Bytes[len(s.Bytes)-ed25519.SignatureSize:] }
