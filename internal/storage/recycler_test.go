@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
@@ -132,6 +135,54 @@ func TestSnapshotExpiresOnlyWithoutPins(t *testing.T) {
 			t.Errorf("error is %v, expected %v", err, ErrExpired)
 		}
 	}
+}
+
+func TestCheckpointOutlivesItsSnapshot(t *testing.T) {
+	g, options := newGenerator(1), newSmallOptions()
+	var beforeCreate atomic.Pointer[func()]
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "staging") {
+			if interrupt := beforeCreate.Swap(nil); interrupt != nil {
+				(*interrupt)()
+			}
+		}
+		return nil
+	}))
+	store, expected := openStore(t, options), newModel()
+	commitBatches := func() {
+		for range 20 {
+			store.ExpireBefore(g.commitBatch(t, store, expected))
+		}
+		store.recycler.recycleExpired()
+		overwriteFreePages(store)
+	}
+	commitBatches()
+	saved := store.Latest()
+	beforeCreate.Store(&commitBatches)
+	requireNoError(t, store.Checkpoint(saved, nil))
+	_, err := saved.Pin()
+	requireErrorIs(t, err, ErrExpired)
+	checkDisk(t, store)
+	checkBlocks(t, store)
+}
+
+func TestFailedCommitLeavesThePagesEvictable(t *testing.T) {
+	g := newGenerator(1)
+	expected := g.drawModel(200)
+	store := loadStore(t, newSmallOptions(), expected)
+	batch := store.NewBatch()
+	for range 100 {
+		batch.Tree(getTreeName(0), trie.Plain).Put(g.drawKey(), g.drawValue())
+	}
+	batch.Tree("invalid", trie.Plain).Put(nil, nil)
+	if _, err := batch.Commit(); err == nil {
+		t.Fatal("a batch with an empty key was committed, expected an error")
+	}
+	store.evictPages(0)
+	if residentBytes := store.GetStatistics().ResidentBytes; residentBytes != 0 {
+		t.Errorf("%d bytes of pages are resident after an eviction, expected 0", residentBytes)
+	}
+	g.checkWritable(t, store, expected)
 }
 
 // putEntries sets the entries from start to end, exclusive, to values of valueBytes, and saves them.
