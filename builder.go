@@ -1,8 +1,12 @@
 package proofjoin
 
 import (
+	"cmp"
+	"fmt"
+	"reflect"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/proofjoin/proofjoin/internal/query"
 )
@@ -34,11 +38,15 @@ type SiblingField struct{ Name, Field string }
 
 // Builder describes the rows of one collection, and what is joined to each. It is immutable: each
 // method returns a changed copy. Mistakes surface as ErrInvalidRequest when the query runs.
-type Builder struct{ template query.Template }
+type Builder struct {
+	template query.Template
+	// err is the first literal that a template cannot hold.
+	err error
+}
 
 // From selects the documents of collection.
 func From(collection string) Builder {
-	return Builder{query.Template{Node: query.Node{Collection: collection}}}
+	return Builder{template: query.Template{Node: query.Node{Collection: collection}}}
 }
 
 // Where adds a condition. operand is a Parameter, a Parent, a SiblingField or a literal value.
@@ -54,10 +62,20 @@ func (b Builder) Where(field string, operator Operator, operand any) Builder {
 	case time.Time:
 		condition.Value = operand.Truncate(time.Microsecond)
 	default:
-		condition.Value = operand
+		condition.Value, b.err = operand, cmp.Or(b.err, checkLiteral(field, operand))
 	}
 	b.template.Where = append(slices.Clip(b.template.Where), condition)
 	return b
+}
+
+// checkLiteral refuses invalid UTF-8, which encoding/json would turn into another string.
+func checkLiteral(field string, literal any) error {
+	for _, value := range query.ListValues(literal) {
+		if text := reflect.ValueOf(value); text.Kind() == reflect.String && !utf8.ValidString(text.String()) {
+			return fmt.Errorf("the operand of field %q is %.64q, expected valid UTF-8", field, value)
+		}
+	}
+	return nil
 }
 
 // OrderBy sorts in ascending order by fields or embedded counts. An index must have that order.
@@ -126,9 +144,13 @@ func (b Builder) Sibling(name string, sibling Builder) Builder {
 // adoptNode returns the node of child, and moves its siblings to b: they exist only at the top level.
 func (b *Builder) adoptNode(name string, child Builder) query.Node {
 	b.template.Siblings = slices.Concat(b.template.Siblings, child.template.Siblings)
-	child.template.Name = name
+	child.template.Name, b.err = name, cmp.Or(b.err, child.err)
 	return child.template.Node
 }
 
 // Build returns the query whose page is b.
-func (b Builder) Build() Query { return newQuery(&b.template) }
+func (b Builder) Build() Query {
+	built := newQuery(&b.template)
+	built.err = cmp.Or(b.err, built.err)
+	return built
+}

@@ -80,7 +80,7 @@ func (q Query) BypassJoinIndex() Query {
 	}
 	template.BypassJoinIndex = true
 	bypassed := newQuery(&template)
-	q.template, q.err = bypassed.template, bypassed.err
+	q.template, q.err = bypassed.template, cmp.Or(q.err, bypassed.err)
 	return q
 }
 

@@ -388,3 +388,17 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestLiteralWithInvalidUTF8DoesNotMatchTheReplacementCharacter(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("\ufffd", "Ada"))
+		session, profiles := cluster.openSession(proofjoin.Options{}), proofjoin.From("profiles")
+		for _, built := range []proofjoin.Query{
+			profiles.Where("owner", proofjoin.Equal, "\xff").Build(),
+			profiles.Join("other", profiles.Where("owner", proofjoin.In, []string{"\xff"})).Build().BypassJoinIndex(),
+		} {
+			_, err := session.Query(t.Context(), built)
+			requireClass(t, err, proofjoin.ErrInvalidRequest)
+		}
+	})
+}

@@ -8,7 +8,7 @@ each library were compared with that library's source.
 
 ## Findings
 
-No way to pass a wrong or incomplete answer was found in either verifier. All findings are at the edges:
+No way for a replica to pass a wrong or incomplete answer was found in either verifier. All findings are at the edges:
 
 | Finding | Fix |
 |---|---|
@@ -17,6 +17,7 @@ No way to pass a wrong or incomplete answer was found in either verifier. All fi
 | `member add` gave a new replica the first voters that unauthenticated HTTP responses agreed on | They must equal those of `cluster.json` |
 | `status` and `member` had no `--ca-file`, so they failed on a cluster with a private authority | One set of flags for every command that takes `--cluster` |
 | fasthttp does not recover from a panic, and a client's retries take a query to every replica | A query that panics is logged and refused. No such query is known. |
+| The Go builder passed a literal with invalid UTF-8 to `encoding/json`, so the query matched U+FFFD | It is an invalid request |
 | JSON output left the C1 control characters as they were | They are escaped |
 
 ## The end of a timeline

@@ -38,7 +38,7 @@ func (a Arguments) Append(destination []byte) ([]byte, error) {
 	destination = binary.AppendUvarint(append(destination, Version), uint64(a.Limit))
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, a.Offset), uint64(len(a.Parameters)))
 	for _, parameter := range a.Parameters {
-		values := listValues(parameter.Value)
+		values := ListValues(parameter.Value)
 		destination = binary.AppendUvarint(codec.AppendPrefixed(destination, parameter.Name), uint64(len(values)))
 		for _, value := range values {
 			text, err := formatValue(value)
@@ -51,8 +51,8 @@ func (a Arguments) Append(destination []byte) ([]byte, error) {
 	return destination, nil
 }
 
-// listValues returns the elements of a slice, nothing for nil, and otherwise input alone.
-func listValues(input any) []any {
+// ListValues returns the elements of a slice, nothing for nil, and otherwise input alone.
+func ListValues(input any) []any {
 	list := reflect.ValueOf(input)
 	if input == nil {
 		return nil

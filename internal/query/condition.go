@@ -123,7 +123,7 @@ func (p planner) planFieldOperand(n *node, c *condition, where Condition) (err e
 func encodeLiteral(elementType schema.Type, isList bool, input any) ([][]byte, error) {
 	elements := []any{input}
 	if isList {
-		elements = listValues(input)
+		elements = ListValues(input)
 	}
 	if len(elements) > MaxLimit {
 		return nil, fmt.Errorf("list has %d elements, expected at most %d", len(elements), MaxLimit)
