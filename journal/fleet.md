@@ -46,3 +46,75 @@ at scale 0.001. All hosts printed the same root wherever that was compared.
 A client with a clock that was an hour slow accepted five roots 55 to 80 ms past its bound, after all replicas had been paused. One
 cause that fits: the leader read its clock and then took the pending nonces, so a pause between the two put a nonce into a block
 that was older than the nonce. A nonce root now waits for the next block, which adds one block interval to an exchange.
+
+## The stall "after" the partition of 60 replicas
+
+**Problem.** A run had no certificate for 12 s, two leaders stepped down with "quorum not active", and the report said that this
+began 12 s after a 29/31 partition had healed. The suspects were acknowledgements queued behind catch-up bodies, lagging relays,
+and a blocked Raft loop.
+
+**All wrong, and so was the date.** The fault times in the report were those of the plan, and a slow power-loss step had delayed
+every later one by 25 s. Sorting the 60 logs by time showed that the 12 s were the partition itself.
+
+| Second | From the logs |
+|---|---|
+| 56 | The ten replicas restart. Their logs are current within 10 s. |
+| 91 to 108 | They report `serving`, at heights that are 31 to 45 s old. With a cold cache they execute about as fast as writes arrive. |
+| 110 | The partition leaves exactly a quorum of 31, six of them among those ten. The first leader was on the small side. |
+| 113 to 122 | Blocks commit, but six signatures are 45 s late. One of the six freezes for 2.3 s at the end of its heap prefault, which ends the second leader. |
+
+So 35 of 60 replicas were unusable at once, and the status hid six of them. Three changes followed:
+
+- A replica that is more than 4 s behind its log reports `catching-up`.
+- The prefault is gone, with the pages in the Go heap (`performance.md`).
+- A cold replay was 2,400 to 6,000 writes/s, against 35,000 with a warm cache, and it slowed the preload from 24 to 54 s. A replica
+  that falls behind now preloads first, on all cores.
+
+Not built: a leader that throttles writes until a returning voter has caught up. It would refuse writes for certain, to shorten a
+window in which a second large fault might come.
+
+The two full disks were restarted replicas too. Their replay wrote checkpoints back to back, and several compactions ran at once
+on a store of 5.3 GB. Checkpoints are now half as large, and compactions fewer at a time.
+
+## What grew on the leader of 1,000
+
+**Problem.** 1,000 one-core voters held 200 writes/s and not 2,000, with the median machine 42% busy and three leaders in 25 s. No
+profile of that leader existed. Counting packets in the simulation, with blocks that take time to send, gave the answer: 4,401 a
+second, at about 0.2 ms each. Each row adds one change (`-run PacketRates`, packets sent and received per second):
+
+| Change | 100 voters: leader | median | 1,000 voters: leader | busiest relay | median |
+|---|--:|--:|--:|--:|--:|
+| None | 2,143 | 208 | 4,401 | 1,107 | 512 |
+| Frequent statuses only on links in use, and inside other packets | 1,928 | 84 | | | |
+| One response per block | 909 | 60 | 1,379 | 610 | 62 |
+| Rows and columns in sections of 6 | 913 | 60 | 630 | 336 | 65 |
+
+- **Statuses** on 62 links were the 21% of a core that an idle machine used. The first version tested idle links only on a replica's
+  own suspicion. Stale links then failed one after the other, 400 ms each, and five of the relay's tests missed their limits.
+  Telling the neighbors fixed that. In the deeper tree a relay has too few children to recognize an outage alone, so two reports
+  of different replicas now count as one.
+- **Heartbeat responses** were the surprise. The library answers one with an empty append while a block is in flight. Responses
+  are bundled by column and appends by row, so one packet in cost up to 32 out. Larger blocks are in flight for longer, which is
+  why this grew with the write rate.
+- **Sections** came from a real leader. `relay-tree.md` had dismissed a deeper tree because 2,000 writes/s are an eighth of the
+  bandwidth, but the tunnel's CPU time is the limit, and it shares the core with execution. The deeper tree took a failover with
+  80 ms on every link from 2.6 to 3.2 s, so messages keep the short path until a term's first commit: 2.8 s.
+
+**A real leader without 1,000 machines.** The leader and two relays ran on one-core guests, and 997 replicas on 20 or 31 guests of
+8 cores, in a build in which those skip signature checks and never campaign. A run costs 9 to 12 core-hours in place of 300.
+The shared guests were 85 to 90% busy, so the root ages of these runs mean nothing, and the first run also had fewer of them.
+
+| Leader, at 2,000 writes/s offered | Acknowledged | Sent, MB/s | `maybeCommit`, cores | Reads answered per second |
+|---|--:|--:|--:|--:|
+| Two levels, no reads offered | 869 | 6.1 | 0.135 | |
+| Sections | 1,651 | 4.3 | 0.130 | 88 |
+| Also late acknowledgements sampled, a limit on its reads, and the generator at `nice 10` | 2,018 | 4.1 | 0.092 | 10 |
+
+The leader's core was full in all three. A guest loses 15 to 20% to its host once it is, so the usable core is 0.8. What remains
+of `maybeCommit` is a sort of 1,000 positions for each of the 501 acknowledgements before the commit, inside the library.
+
+## The history check of a large run
+
+`faultcheck record` needs to be the only writer, and scans all documents from one process. So the missing checks went into
+`bench`: each generator reads back what it wrote, and the merge compares those documents with the model at the height of each
+read. A write then takes 16 bytes of a report, and 2.8 million fit what can be fetched from the machines.
