@@ -94,13 +94,18 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 }
 
-// waitForRoom returns once the listener is below its limit or closed.
+// waitForRoom returns once the listener is below its limit or closed. It also resets the connections in
+// the kernel's queue before that overflows, after which each new client would wait a second to resend its SYN.
 func (l *limitedListener) waitForRoom() {
 	isSuspended := false
-	for start := time.Now(); int(l.getOpenCount()) >= l.limit && !l.isClosed.Load(); time.Sleep(acceptPause) {
-		if !isSuspended && time.Since(start) >= refusalDelay {
+	for start := time.Now(); !l.isClosed.Load(); time.Sleep(acceptPause) {
+		isAtLimit := int(l.getOpenCount()) >= l.limit
+		if !isSuspended && (isAtLimit && time.Since(start) >= refusalDelay || isBacklogHalfFull(l.socket)) {
 			// Linux stops listening and keeps the port. Other systems return an error and keep queueing.
 			isSuspended = l.controlSocket(func(descriptor int) error { return syscall.Shutdown(descriptor, syscall.SHUT_RD) }) == nil
+		}
+		if !isAtLimit {
+			break
 		}
 	}
 	// The kernel reduces the backlog to its own limit.

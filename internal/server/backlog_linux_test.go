@@ -1,0 +1,57 @@
+package server
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/config"
+)
+
+func TestListenerResetsAQueueThatIsAboutToOverflow(t *testing.T) {
+	const backlog = 8
+	// The kernel keeps only a port that was named in bind.
+	reserved, reserveErr := net.Listen("tcp", "127.0.0.1:0")
+	if reserveErr != nil {
+		t.Fatal(reserveErr)
+	}
+	address := reserved.Addr().String()
+	closeErr := reserved.Close()
+	clients, listenErr := listenForClients("", &config.Replica{ClientListen: address})
+	if err := errors.Join(closeErr, listenErr); err != nil {
+		t.Fatal(err)
+	}
+	limited := newLimitedListener(clients, 100, func() int32 { return 0 })
+	defer limited.Close()
+	if err := limited.controlSocket(func(descriptor int) error { return syscall.Listen(descriptor, backlog) }); err != nil {
+		t.Fatal(err)
+	}
+	dial := func() net.Conn {
+		connection, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}
+	first := dial()
+	for range backlog - 1 {
+		dial()
+	}
+	limited.waitForRoom()
+	deadlineErr := first.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := first.Read(make([]byte, 1)); deadlineErr != nil || !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("a queued connection ended with %v, expected a reset", errors.Join(deadlineErr, err))
+	}
+	later := dial()
+	accepted, err := limited.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	if accepted.RemoteAddr().String() != later.LocalAddr().String() {
+		t.Errorf("accepted a connection from %s, expected the one after the reset, from %s", accepted.RemoteAddr(), later.LocalAddr())
+	}
+}
