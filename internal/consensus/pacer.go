@@ -14,6 +14,9 @@ const (
 	initialWindowBytes = 512 << 10
 	minWindowBytes     = 16 << 10
 	maxWindowBytes     = 4 * MaxPayloadBytes
+	// A block behind at most lightBytes measures the base latency. More could be a
+	// queue of expensive writes.
+	lightBytes = 2 << 10
 	// ratePeriod outlasts the pauses of a checkpoint or a garbage collection. A
 	// smaller window does not shorten those, and would leave the replicas idle
 	// between them. A period also lasts at least two target latencies.
@@ -84,7 +87,7 @@ func (p *pacer) getTargetBytes(now, interval time.Duration) int {
 	case p.isDraining && p.uncertifiedBytes > p.lateBytes/probeDivisor:
 		return 0
 	case p.isDraining:
-		return minWindowBytes / 4
+		return lightBytes
 	}
 	share := 1.5 * float64(interval) / float64(target)
 	return min(int(share*float64(p.windowBytes)), p.windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
@@ -115,7 +118,7 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 		}
 	}
 	latency := max(now-newest.time, TickInterval)
-	isLight := newest.queuedBytes <= minWindowBytes
+	isLight := newest.queuedBytes <= lightBytes
 	// The base is an average, because one fast certificate would make all others look late.
 	if isLight {
 		p.baseLatency += (latency - p.baseLatency) / 4

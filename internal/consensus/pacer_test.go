@@ -95,6 +95,28 @@ func TestPacerShrinksItsWindowAfterOneBacklog(t *testing.T) {
 	}
 }
 
+func TestPacerDoesNotTakeAQueueOfSmallBlocksForTheBaseLatency(t *testing.T) {
+	const interval, blockBytes, executionTime = 100 * time.Millisecond, 7000, 350 * time.Millisecond
+	p, certifiedCount, proposedCount := pacer{windowBytes: initialWindowBytes}, 0, 0
+	for now := time.Duration(0); ; now += 10 * time.Millisecond {
+		if now == time.Duration(certifiedCount+1)*executionTime {
+			p.addCertificate(probePeriod+now, interval, (time.Duration(certifiedCount) * interval).Microseconds())
+			certifiedCount++
+		}
+		if now%interval != 0 {
+			continue
+		}
+		if p.getTargetBytes(probePeriod+now, interval) < blockBytes {
+			break
+		}
+		p.addProposal(Time{Monotonic: probePeriod + now, Wall: now.Microseconds()}, blockBytes)
+		proposedCount++
+	}
+	if latency := time.Duration(proposedCount)*(executionTime-interval) + interval; latency > 2*time.Second {
+		t.Errorf("%d blocks were proposed and the last has a latency of %v, expected at most 2s", proposedCount, latency)
+	}
+}
+
 func TestPacerStopsWhileACertificateIsOverdue(t *testing.T) {
 	const interval, smallBytes = 100 * time.Millisecond, 1000
 	p, proposedCount := pacer{windowBytes: maxWindowBytes}, 0

@@ -80,8 +80,8 @@ func (f *fixture) findLeader() int {
 	return int(*f.waitForStatus(0, "knows a leader", func(status api.Status) bool { return status.Leader != nil }).Leader)
 }
 
+// It is not parallel: on starved cores, the client sends seconds of writes in one request, which cannot finish.
 func TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers(t *testing.T) {
-	t.Parallel()
 	const capacity, offeredCount, onsetTime = 400, 14_400, 6 * time.Second
 	f := startFixture(t, cluster.InitOptions{})
 	keys := f.createAccounts(500)
