@@ -1,0 +1,114 @@
+# The read path
+
+## Problem
+
+A feed of 52 KB cost a replica 237 µs, against an estimated limit of 45. Building it was 15 times as fast as the best verified
+peer and 4.6 times as fast as unverified Pebble, where the targets are 20 and 8.
+
+All times are from 4 pinned vCPUs of a 32-vCPU AMD EPYC KVM guest whose other vCPUs were busy. The same code varies by a factor of
+1.8 from one minute to the next there, so separate processes could not show a gain of 10%. Instead, a scratch program linked the old
+and the new packages, ran them on one store in turns of 50 requests, three passes over 3,000 requests, and compared their proofs
+byte for byte. No proof differed. The data is Kuroshio at scale 0.005, with huge pages, unless a row says otherwise.
+
+## A wrong guess: cache misses
+
+The roofline treated a feed as 600 cache misses and one copy. But a feed that had just been proven, and so was in the CPU's caches,
+still took 75% to 90% of the time. The prover is bound by instructions and mispredicted branches. Unit costs that I measured:
+
+| | |
+|---|---|
+| Clock, and instructions per cycle for a row of no-ops | 3.05 GHz, 4.4 |
+| A random branch, half of them mispredicted | 6.7 ns |
+| A dependent cache miss, with huge pages in the guest | 342 ns |
+| A prefetch of a random line, in a batch of 4, 16 and 64 | 65, 34 and 22 ns |
+| Reading 2 KB after prefetching it, in a batch of 16 | 314 ns, where cache hits would take half that or less |
+
+So a prefetch that misses the TLB stalls, and the CPU seems to drop prefetches that come faster than memory answers. The guest has no
+performance counters, so the second is an inference.
+
+## The prover
+
+Each cell is the old time divided by the new, against the row above it.
+
+| Change | Sessions | Even topics | Pages of 20 | Liked posts | Join index bypassed |
+|---|--:|--:|--:|--:|--:|
+| Reads mark the nodes that they open | 1.21 | 1.29 | 1.26 | 1.25 | 1.52 |
+| Word-wise decoding, and a leaner lookup in the executor | 1.12 | 1.12 | 1.08 | 1.08 | |
+| A scan prefetches two leaf pages ahead, not 16 at once | 1.12 | 1.08 | 1.04 | | |
+| Page headers are prefetched in batches; one search for both bounds of a range | 1.03 | 1.01 | 1.02 | | 1.10 |
+| **All, measured directly at scale 0.002** | **1.53** | **1.57** | **1.43** | **1.52** | **1.71** |
+
+| The last row, µs | Sessions | Even topics | Pages of 20 | Liked posts | Join index bypassed |
+|---|---|---|---|---|---|
+| Old | 113, 124, 115 | 160, 143, 184 | 35, 35, 35 | 272, 252, 202 | 691, 681, 883 |
+| New | 74, 81, 75 | 102, 92, 116 | 24, 24, 24 | 179, 165, 133 | 408, 408, 504 |
+
+**Marking.** The prover recorded each key and range, sorted them, and searched every tree a second time while it encoded. Now a read
+sets bits in one word for each page that it passes, and the encoder compares no key. Adjacent keys with a long common prefix, such as
+a viewer's likes, travel as one search until a crit bit separates them. A lookup whose result nothing reads waits for the others, so
+searches of different trees overlap their misses. The randomized test against the reference prover passed unchanged.
+
+**Word-wise decoding** is several changes that were measured only together: lengths without a branch on their number of bytes, crit
+bits and string escapes by the word, a fixed-length copy of short parts, constants of a key encoded once, and no rows for a lookup
+that nothing reads.
+
+The batched headers gain more without huge pages: 1.09 for sessions.
+
+## What failed
+
+| Attempt | Sessions | Even topics |
+|---|--:|--:|
+| Profile-guided optimization | 1.00 | 0.97 |
+| Prefetching leaf pages into the second-level cache only (`PREFETCHT1`) | 0.86 | 0.88 |
+| Prefetching only the part headers in the scan, and the bodies in the encoder | 0.93 | 0.96 |
+| An encoder that does not branch on which child is pruned, and defers right siblings to one copy | 0.98 | 0.99 |
+| An encoder with the node format inlined, on raw pointers | 1.01 | 1.02 |
+| A separate small loop for chains of nodes with one pruned child | 1.00 | 1.02 |
+| Slicing the primary key at a fixed offset, and a tighter loop over runs of searches | 1.01 | 1.01 |
+| Prefetching the next opened page in the encoder | 1.02 with the join index bypassed | 1.02 to 1.06 for 1,000 authors |
+
+The first and fourth rows compare ratios from two runs. The encoder is still a fifth of the prover, and I expected a third of that from
+each of its three rewrites. Each one traded branches for instructions or the reverse: the Go compiler keeps few of the loop's variables
+in registers, and entering a page costs a chain of dependent loads in any form. None was kept. Assembly for the encoder and the search
+might gain 15% to 20% of the prover, or 10% of a served feed, for a second copy of both; it was not built. Nor was a proof format
+whose inner nodes take their prefix from a leaf below, for an estimated 7%.
+
+## Serving
+
+One replica on 2 vCPUs at 2,000 feeds/s and scale 0.001, without writes, and the generator on 2 others. The figure is the CPU time of
+all the replica's threads for each feed.
+
+A request caused 2.5 context switches. Each system call of package `net` wakes the runtime's monitor thread if that sleeps. The monitor
+then polls every 20 µs, finds the send still running, and starts another thread for its processor. A client's socket never blocks, so
+the connection now makes raw system calls. `fasthttp` uses `writev` only on an unwrapped connection, so `MSG_MORE` joins the writes of
+a response instead, which also joins its four TLS records.
+
+| Connection | Plain, µs | TLS, µs | Context switches |
+|---|---|---|---|
+| Package `net` | 281, 267, 276 | 316, 347, 343 | 2.4 to 2.7 |
+| **Raw system calls** | 216, 224, 225 | 257, 239, 245 | 0.9 to 1.0 |
+| The same, and a deadline is set only before a wait | 184, 210, 233 | | 1.0 |
+
+I expected the three deadlines of each request to wake threads too. The count of switches shows that they do not, and the difference is
+within the noise, so the last row was dropped. A replica that also takes writes has fewer idle threads, so its gain is smaller; that was
+not measured separately.
+
+With the prover's changes, at scale 0.002 and 2,500 feeds/s, a feed went from 293, 290 and 291 µs to 223, 174 and 176.
+
+## A timeline of 1,000 authors
+
+Marking took it from 4.3 to 2.5 ms at one million documents, in one pair of runs. From disk it was far worse, because its scans read
+3,000 pages in turn. At three million documents:
+
+| Scans are prefetched together | From disk, ms | In memory, ms |
+|---|---|---|
+| Never | 362, 322, 289 | 1.86, 1.59, 1.57 |
+| Always, 64 at a time (another run: 288, 342, 383 without) | 89, 133, 111 | 2.21, 1.96, 1.92 |
+| **Once one of them has missed the cache** | 110, 103, 104 | within 2% of never |
+
+The scans of a join, one for each parent row, still read the disk in turn.
+
+## Verification
+
+Over half of it is SHA-256 in the standard library, and no other function has more than 8%. The changes above gained 1% to 3%. It is
+about half of a load generator's 460 µs for each feed, and `net/http` most of the rest; neither was changed.
