@@ -32,6 +32,7 @@ const (
 // Times are monotonic.
 type handover struct {
 	isRetiring        bool
+	awaitsCertificate bool
 	executedTimestamp int64
 	lastFit           time.Duration
 	// lastUpdate is the time of the last updateFitness, and pausedUntil ends the last pauseMemory.
@@ -53,12 +54,20 @@ func (c *Core) ReportExecuted(timestamp int64) {
 	c.handover.executedTimestamp = timestamp
 }
 
+// SetAwaitsCertificate tells whether execution waits for the certificate of
+// the last block of an epoch. Such a replica is fit however far its log is
+// ahead: a leader without a state could otherwise hand over to no voter, and
+// nobody would collect that certificate.
+func (c *Core) SetAwaitsCertificate(isWaiting bool) {
+	c.handover.awaitsCertificate = isWaiting
+}
+
 func (c *Core) updateFitness() {
 	if h, now := &c.handover, c.now.Monotonic; h.lastUpdate != 0 && now-h.lastUpdate > minPause {
 		h.pausedUntil = now + pauseMemory
 	}
 	c.handover.lastUpdate = c.now.Monotonic
-	if c.position.Timestamp-c.handover.executedTimestamp <= maxExecutionLag.Microseconds() {
+	if c.handover.awaitsCertificate || c.position.Timestamp-c.handover.executedTimestamp <= maxExecutionLag.Microseconds() {
 		c.handover.lastFit = c.now.Monotonic
 	}
 }

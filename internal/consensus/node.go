@@ -194,6 +194,13 @@ func (n *Node) ReportCertified(timestamp int64) {
 	n.queueCall(func(core *Core) { core.ReportCertified(timestamp) })
 }
 
+// SetAwaitsCertificate is Core.SetAwaitsCertificate.
+func (n *Node) SetAwaitsCertificate(isWaiting bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.queueCall(func(core *Core) { core.SetAwaitsCertificate(isWaiting) })
+}
+
 // ProposeChange is Core.ProposeChange. Every replica calls it for a change that
 // its state has authorized. NextBlock returns the change once.
 func (n *Node) ProposeChange(change Change) {

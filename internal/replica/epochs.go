@@ -48,6 +48,8 @@ func (p *pipeline) getNextSigners(change *consensus.Change) (*certificate.Signer
 // could not sign this one again after a crash.
 func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *certificate.SignerSet) error {
 	p.certifier.Executed(root.Header, nextSigners)
+	p.node.SetAwaitsCertificate(true)
+	defer p.node.SetAwaitsCertificate(false)
 	for {
 		var transition *certificate.Transition
 		select {

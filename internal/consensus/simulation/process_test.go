@@ -91,6 +91,7 @@ func (c *cluster) startProcess(m *machine) {
 	p.repeat(consensus.TickInterval, func() {
 		p.core.ProposeChange(c.pendingChange)
 		p.core.ReportExecuted(p.state.position.Timestamp)
+		p.core.SetAwaitsCertificate(p.awaitsTransition)
 		p.core.Tick(p.readClocks())
 	})
 	p.repeat(checkpointInterval, p.writeCheckpoint)

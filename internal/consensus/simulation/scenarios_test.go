@@ -258,3 +258,20 @@ func TestSingleVoterGrowsAndShrinks(t *testing.T) {
 		t.Errorf("epoch is %d with %d certified transitions, expected 7 with 6", epoch, len(c.history.transitions))
 	}
 }
+
+func TestLeaderWithoutAStateHandsOverAtTheEndOfAnEpoch(t *testing.T) {
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: time.Millisecond, keys: newKeyring(t, 4)})
+	leader := c.findLeader()
+	// The leader's state sync never ends. Its timestamp delays the handover until the other voters lag too.
+	leader.process.certifier, leader.process.isSyncing = nil, true
+	leader.process.state.position.Timestamp += (2 * time.Second).Microseconds()
+	c.pendingChange = consensus.Change{Sequence: 1, Replica: (leader.index + 1) % 4, Role: consensus.RoleNonVoter}
+	c.runFor(4500 * time.Millisecond)
+	if c.findLeader() != leader || c.history.newest.signers.Epoch() != 2 || c.history.transitions[1] {
+		t.Fatal("expected the voters to wait for the last certificate of the epoch under the first leader")
+	}
+	if !c.runUntil(failoverLimit, func() bool { return c.history.transitions[1] }) {
+		t.Errorf("the last header of the epoch has no certificate after %v, expected another leader to collect it", failoverLimit)
+	}
+	requireNoViolation(t, c)
+}
