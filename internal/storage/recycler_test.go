@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -164,6 +165,27 @@ func TestCheckpointOutlivesItsSnapshot(t *testing.T) {
 	requireErrorIs(t, err, ErrExpired)
 	checkDisk(t, store)
 	checkBlocks(t, store)
+}
+
+func TestPreloadPinsItsSnapshot(t *testing.T) {
+	g := newGenerator(1)
+	expected := g.drawModel(200)
+	store := loadStore(t, newSmallOptions(), expected)
+	first, done := store.Latest(), make(chan error)
+	store.disk.viewsMutex.Lock() // The preload stops when it opens its view.
+	go func() { done <- store.preloadRange(getTreeName(0), trie.Range{}, 0) }()
+	for deadline := time.Now().Add(time.Minute); first.pin.readerCount.Load() == 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	for range 10 {
+		store.ExpireBefore(g.commitBatch(t, store, expected))
+	}
+	overwriteFreePages(store)
+	readerCount := first.pin.readerCount.Load()
+	store.disk.viewsMutex.Unlock()
+	if err := <-done; err != nil || readerCount != 1 {
+		t.Errorf("the preload returned %v and its snapshot had %d pins, expected nil and 1", err, readerCount)
+	}
 }
 
 func TestFailedCommitLeavesThePagesEvictable(t *testing.T) {
