@@ -63,6 +63,20 @@ profile_replica() {
 	curl --silent --output "$prefix.after.txt" "$admin_address/metrics"
 }
 
+print_figures() {
+	local run=$1 scenario=$2 index earlier=()
+	for ((index = 1; index < run; index++)); do earlier+=(--earlier "$directory/$index.report"); done
+	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/$run.report" 2> >(grep -v '^checking' >&2) |
+		tee "$results_directory/$run.json" | jq -r --arg scenario "$scenario" '
+		def join_rounded(digits): map(. * digits | round / digits) | join("/");
+		"\($scenario) feeds,writes \([.feeds_per_second, .writes_per_second] | join_rounded(1))" +
+		" per-cpu \(.feeds_per_server_cpu_second | round) cores \([.replicas[].cores, .generator_cores] | join_rounded(100))" +
+		" read \([.read_p50_ms, .read_p99_ms, .read_p999_ms, ([.timeline[].read_p99_ms] | max)] | join_rounded(10))" +
+		" write \([.write_p50_ms, .write_p99_ms] | join_rounded(1)) age \(.root_age_p99_ms | round)" +
+		" proof \([.proof_bytes_median, .proof_bytes_mean, .proof_bytes_p99] | join_rounded(1)) verify \(.verify_us_median | round)" +
+		" failed \(.read_failures)/\(.write_failures) wrong \(.wrong_answers)/\(.answers_compared)"'
+}
+
 run=0
 for scenario in "$@"; do
 	IFS=: read -r name read_rate write_rate <<<"$scenario"
@@ -90,20 +104,23 @@ for scenario in "$@"; do
 		profile_replica &
 		process_ids+=($!)
 	fi
-	# This run's own check lacks the earlier runs' writes, so the merge below repeats it with them.
+	# This run's own check lacks the earlier runs' writes, so print_figures repeats it with them.
 	"$proofjoin" bench --cluster "$cluster/cluster.json" --key "$cluster/admin.key" --workload "$directory/workload.json" \
 		--scale "$scale" --read-rate "$read_rate" --write-rate "$write_rate" --warm-up "${warm_up}s" --duration "${duration}s" \
-		--run "$run" --report "$directory/latest" "${flags[@]}" >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
+		--run "$run" --report "$directory/$run.report" "${flags[@]}" >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
 	echo '{}' | tee "$cluster"/replica-{0,1,2,3}/faults.json >/dev/null
-	earlier=()
-	((run == 1)) || earlier=(--earlier "$directory/*.report")
-	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/latest" 2>"$directory/log" | tee "$results_directory/$run.json" | jq -r --arg scenario "$scenario" '
-		def join_rounded(digits): map(. * digits | round / digits) | join("/");
-		"\($scenario) feeds,writes \([.feeds_per_second, .writes_per_second] | join_rounded(1))" +
-		" per-cpu \(.feeds_per_server_cpu_second | round) cores \([.replicas[].cores, .generator_cores] | join_rounded(100))" +
-		" read \([.read_p50_ms, .read_p99_ms, .read_p999_ms, ([.timeline[].read_p99_ms] | max)] | join_rounded(10))" +
-		" write \([.write_p50_ms, .write_p99_ms] | join_rounded(1)) age \(.root_age_p99_ms | round)" +
-		" proof \([.proof_bytes_median, .proof_bytes_mean, .proof_bytes_p99] | join_rounded(1)) verify \(.verify_us_median | round)" +
-		" failed \(.read_failures)/\(.write_failures) wrong \(.wrong_answers)/\(.answers_compared)"'
-	mv "$directory/latest" "$directory/$run.report"
 done
+
+# The checks come last, since a pause between scenarios would let compaction catch up.
+kill -9 "${process_ids[@]}" 2>/dev/null || true
+process_ids=()
+for ((run = 1; run <= $#; run++)); do
+	print_figures "$run" "${!run}" >"$directory/$run.line" &
+	process_ids+=($!)
+done
+exit_status=0
+for ((run = 1; run <= $#; run++)); do
+	wait "${process_ids[run - 1]}" || exit_status=1
+	cat "$directory/$run.line"
+done
+exit "$exit_status"
