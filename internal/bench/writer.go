@@ -2,9 +2,10 @@ package bench
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,22 +37,25 @@ type writer struct {
 	writes   *workload.Writes
 	adminKey *proofjoin.Key
 	// keys is a direct-mapped cache indexed by user.
-	keys []atomic.Pointer[userKey]
+	keys []userKey
 	// resolvers holds the calls of resolveGroup, and resolverSlots one element for each that is asking.
 	resolvers     sync.WaitGroup
 	resolverSlots chan struct{}
 }
 
+// userKey has no pointer, so the garbage collector does not scan the cache.
 type userKey struct {
-	user int
-	key  proofjoin.Key
+	mutex      sync.Mutex
+	isSet      bool
+	user       int
+	privateKey [ed25519.PrivateKeySize]byte
 }
 
 func newWriter(g *generator, client *proofjoin.Client, arrivals *workload.Arrivals, adminKey *proofjoin.Key) *writer {
 	return &writer{
 		generator: g, client: client, arrivals: arrivals, adminKey: adminKey,
 		writes:        g.Dataset.NewWrites(g.Process, g.WriteRate),
-		keys:          make([]atomic.Pointer[userKey], min(g.Dataset.UserCount, maxCachedKeys)),
+		keys:          make([]userKey, min(g.Dataset.UserCount, maxCachedKeys)),
 		resolverSlots: make(chan struct{}, maxResolvers),
 	}
 }
@@ -148,11 +152,11 @@ func (w *writer) getKey(write workload.Write) *proofjoin.Key {
 		return w.adminKey
 	}
 	slot := &w.keys[write.User%len(w.keys)]
-	cached := slot.Load()
-	if cached == nil || cached.user != write.User {
-		privateKey := workload.DeriveUserKey(w.adminKey.PrivateKey, write.User)
-		cached = &userKey{write.User, proofjoin.Key{Account: workload.UserID(write.User), PrivateKey: privateKey}}
-		slot.Store(cached)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if !slot.isSet || slot.user != write.User {
+		slot.isSet, slot.user = true, write.User
+		copy(slot.privateKey[:], workload.DeriveUserKey(w.adminKey.PrivateKey, write.User))
 	}
-	return &cached.key
+	return &proofjoin.Key{Account: workload.UserID(write.User), PrivateKey: slices.Clone(slot.privateKey[:])}
 }

@@ -3,7 +3,8 @@ package reference
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
+	"hash"
+	"strconv"
 )
 
 // The parts of a Digest.
@@ -23,31 +24,39 @@ type Digest [partCount]uint64
 // ComputeDigest hashes the entries of a page.
 func ComputeDigest(entries []Entry) Digest {
 	var parts [partCount][]byte
+	var hashes [partCount]hash.Hash
+	for index := range hashes {
+		hashes[index] = sha256.New()
+	}
 	for _, entry := range entries {
 		parts[entriesPart] = binary.AppendVarint(appendStrings(parts[entriesPart], entry.Position.PostID), entry.Position.Time)
 		for _, post := range []*JoinedPost{entry.Post, entry.Quoted} {
-			parts[postsPart] = fmt.Append(parts[postsPart], post != nil)
+			parts[postsPart] = strconv.AppendBool(parts[postsPart], post != nil)
 			if post == nil {
 				continue
 			}
 			parts[postsPart] = appendStrings(parts[postsPart], post.ID, post.Owner, post.Topic, post.Text, post.Quote)
 			parts[postsPart] = binary.AppendVarint(parts[postsPart], post.CreatedAt)
 			parts[likeCountsPart] = binary.AppendVarint(parts[likeCountsPart], post.LikeCount)
-			parts[viewerLikesPart] = fmt.Append(parts[viewerLikesPart], post.ViewerLiked)
-			parts[profilesPart] = fmt.Append(parts[profilesPart], post.Author != nil)
+			parts[viewerLikesPart] = strconv.AppendBool(parts[viewerLikesPart], post.ViewerLiked)
+			parts[profilesPart] = strconv.AppendBool(parts[profilesPart], post.Author != nil)
 			if post.Author != nil {
 				parts[profilesPart] = appendStrings(parts[profilesPart], post.Author.Name, post.Author.Bio)
 			}
-			parts[moderationPart] = fmt.Append(parts[moderationPart], post.ModerationLabel != nil)
+			parts[moderationPart] = strconv.AppendBool(parts[moderationPart], post.ModerationLabel != nil)
 			if post.ModerationLabel != nil {
 				parts[moderationPart] = binary.AppendVarint(parts[moderationPart], *post.ModerationLabel)
 			}
 		}
+		// Hashing entry by entry keeps the buffers small. The load generator computes digests while it measures.
+		for index, part := range parts {
+			hashes[index].Write(part)
+			parts[index] = part[:0]
+		}
 	}
 	var digest Digest
-	for index, part := range parts {
-		hash := sha256.Sum256(part)
-		digest[index] = binary.BigEndian.Uint64(hash[:])
+	for index := range hashes {
+		digest[index] = binary.BigEndian.Uint64(hashes[index].Sum(nil))
 	}
 	return digest
 }
