@@ -111,4 +111,4 @@ The scans of a join, one for each parent row, still read the disk in turn.
 ## Verification
 
 Over half of it is SHA-256 in the standard library, and no other function has more than 8%. The changes above gained 1% to 3%. It is
-about half of a load generator's 460 µs for each feed, and `net/http` most of the rest; neither was changed.
+about 60% of a load generator's 460 µs for each feed, and `net/http` is most of the rest; neither was changed.
