@@ -18,17 +18,15 @@ const (
 	// newestFirstDelay is the age of the oldest queued read above which the newest go first, so
 	// that the reads served during a lasting overload still have a low latency.
 	newestFirstDelay = 100 * time.Millisecond
-	// A refusal costs a fifth of a feed, so refusing the excess at once would use up the capacity. A
+	// A refusal costs a quarter of a feed, so refusing the excess at once would use up the capacity. A
 	// queued read occupies its connection instead, for as long as keeps each processor to one refusal
 	// in refusalInterval, within these bounds. See journal/overload-control.md.
-	refusalInterval = time.Millisecond
+	refusalInterval = 2 * time.Millisecond
 	minQueueTimeout = 500 * time.Millisecond
 	maxQueueTimeout = 8 * time.Second
-	// roundTime is the time that one batch of reads and one turn of all other work should take
-	// together. It is the delay that an overload adds to a peer's message.
-	roundTime = 40 * time.Millisecond
-	// minBatchPerProcessor is the size of the first and of the smallest batch.
-	minBatchPerProcessor = 8
+	// batchPerProcessor reads execute between two turns of all other work. Larger batches keep more
+	// connections busy than fit in a core's cache.
+	batchPerProcessor = 16
 	// activePerProcessor limits the reads that execute at once, most of them waiting for the disk.
 	activePerProcessor = 256
 	// Above mildLag of execution, one read for each processor executes at once, so that execution never
@@ -138,20 +136,13 @@ func (a *admission) run(ctx context.Context) error {
 	defer probe.close()
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
-	minBatchSize := a.processorCount * minBatchPerProcessor
-	batchSize, releasedCount, queuedCount := minBatchSize, 0, 0
 	for ctx.Err() == nil {
 		delay, err := probe.measure()
 		if err != nil {
 			return err
 		}
-		if delay > roundTime {
-			batchSize = max(batchSize*3/4, minBatchSize)
-		} else if releasedCount == batchSize {
-			batchSize = batchSize * 5 / 4
-		}
 		lag := a.getExecutionLag()
-		releasedCount, queuedCount = a.dispatch(time.Now(), min(batchSize, a.getActiveLimit(lag)-int(a.active.Load())))
+		releasedCount, queuedCount := a.dispatch(time.Now(), min(a.processorCount*batchPerProcessor, a.getActiveLimit(lag)-int(a.active.Load())))
 		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay || lag > mildLag)
 		if releasedCount == 0 {
 			select {
