@@ -78,6 +78,8 @@ func computeCores(first, last api.Status) float64 {
 func (r *round) newFeedSender(endpoint string) (*feedSender, error) {
 	sender := &feedSender{url: endpoint + api.QueryPath, client: &fasthttp.HostClient{
 		Addr: strings.TrimPrefix(endpoint, "http://"), MaxConns: maxOverloadConnections, ReadTimeout: 10 * time.Second, MaxIdemponentCallAttempts: 1,
+		// The default dialer runs 1,000 dials at once, so that many lost SYNs would stop the load for a second.
+		Dial: new(fasthttp.TCPDialer).Dial,
 	}}
 	reads := r.Dataset.NewReads(workload.Process{Count: 1, Run: r.Seed})
 	for range overloadRequestCount {
