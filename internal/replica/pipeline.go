@@ -119,6 +119,7 @@ func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeli
 		Send: r.network.Send, FindNextHop: r.network.FindNextHop, OnCertificate: p.publisher.addCertificate, OnFailure: p.fail, Logger: r.logger,
 		OnQuorum: func(timestamp int64) {
 			r.quorumTimestamp.Store(timestamp)
+			r.pool.recordCertificate(time.Now())
 			node.ReportCertified(timestamp)
 		},
 	})

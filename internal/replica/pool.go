@@ -28,7 +28,7 @@ const (
 	// queue would add latency and no throughput.
 	overloadDelay   = 200 * time.Millisecond
 	overloadTimeout = time.Second
-	// maxClockStep is the most that the time between two blocks adds to a write's wait, so that a stall
+	// maxClockStep is the most that a time without a block or a certificate adds to a write's wait, so that a stall
 	// is not taken for an overload.
 	maxClockStep = consensus.MaxBlockInterval
 	// An account with more than roundBytes in the pool has a backlog. A full block takes the writes of all
@@ -66,9 +66,9 @@ type poolContent struct {
 	// proposed holds the hashes of the writes in proposals.
 	proposed  map[uint64]struct{}
 	proposals []proposal // oldest first
-	// clock is the value of readClock at lastTake, the time of the last block with room for writes.
-	clock    time.Duration
-	lastTake time.Time
+	// clock is the value of readClock at lastProgress, the time of the last certificate or block with room for writes.
+	clock        time.Duration
+	lastProgress time.Time
 	// overloadEnd is the value of readClock until which overloadDelay applies.
 	overloadEnd time.Duration
 }
@@ -123,9 +123,18 @@ func (p *pool) clear() {
 	p.poolContent = poolContent{proposed: make(map[uint64]struct{})}
 }
 
-// readClock returns the time that the leader has spent proposing blocks.
+// readClock returns the time in which the cluster has made progress.
 func (p *pool) readClock(now time.Time) time.Duration {
-	return p.clock + min(now.Sub(p.lastTake), maxClockStep)
+	return p.clock + min(now.Sub(p.lastProgress), maxClockStep)
+}
+
+func (p *pool) advanceClock(now time.Time) { p.clock, p.lastProgress = p.readClock(now), now }
+
+// recordCertificate counts the time in which the cluster works off a backlog toward the waits of writes.
+func (p *pool) recordCertificate(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.advanceClock(now)
 }
 
 func (p *pool) newWrite(now time.Time, request *pooledRequest, index int, data []byte) pooledWrite {
@@ -180,7 +189,7 @@ func (p *pool) takeBlock(now time.Time, targetBytes int) (*state.Block, []refuse
 	if p.heldNonceRoots, p.nonceRoots = p.nonceRoots, nil; targetBytes == 0 {
 		return block, nil
 	}
-	p.clock, p.lastTake = p.readClock(now), now
+	p.advanceClock(now)
 	for ; len(p.proposals) > 0 && now.Sub(p.proposals[0].time) > duplicateWindow; p.proposals = p.proposals[1:] {
 		for _, hash := range p.proposals[0].hashes {
 			delete(p.proposed, hash)

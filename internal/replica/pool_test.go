@@ -227,3 +227,17 @@ func TestPoolDetectsAnOverloadWhileBlocksAreRare(t *testing.T) {
 		t.Error("the pool is not overloaded, expected an overload at three times the capacity")
 	}
 }
+
+func TestWaitBehindABacklogCountsInFull(t *testing.T) {
+	d := newPoolDriver()
+	d.recordCertificate(d.now)
+	d.addRequest("a")
+	d.addRequest("b")
+	for range burstDelay / testInterval {
+		d.now = d.now.Add(testInterval)
+		d.recordCertificate(d.now)
+	}
+	if _, refused := d.takeAfter(testInterval, 1); !slices.Equal(refused, []string{"b"}) {
+		t.Errorf("the refused writes are %q, expected b", refused)
+	}
+}

@@ -39,13 +39,7 @@ func (f *fixture) createAccounts(count int) []*proofjoin.Key {
 
 // offerWrites starts count writes at a fixed rate, from each of keys in turn, and waits for them.
 func (f *fixture) offerWrites(client *proofjoin.Client, keys []*proofjoin.Key, count, rate int, bio string) *writeOutcomes {
-	outcomes := &writeOutcomes{}
-	f.offerWritesInto(outcomes, client, keys, count, rate, bio)
-	return outcomes
-}
-
-func (f *fixture) offerWritesInto(outcomes *writeOutcomes, client *proofjoin.Client, keys []*proofjoin.Key, count, rate int, bio string) {
-	start := time.Now()
+	outcomes, start := &writeOutcomes{}, time.Now()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for number := range count {
@@ -62,6 +56,7 @@ func (f *fixture) offerWritesInto(outcomes *writeOutcomes, client *proofjoin.Cli
 			}
 		})
 	}
+	return outcomes
 }
 
 func (f *fixture) fetchCounter(index int, name string) int64 {
@@ -80,9 +75,9 @@ func (f *fixture) findLeader() int {
 	return int(*f.waitForStatus(0, "knows a leader", func(status api.Status) bool { return status.Leader != nil }).Leader)
 }
 
-// It is not parallel: on starved cores, the client sends seconds of writes in one request, which cannot finish.
 func TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers(t *testing.T) {
-	const capacity, offeredCount, onsetTime = 400, 14_400, 6 * time.Second
+	t.Parallel()
+	const capacity, offeredCount = 200, 3000
 	f := startFixture(t, cluster.InitOptions{})
 	keys := f.createAccounts(500)
 	for _, process := range f.Replicas {
@@ -90,22 +85,14 @@ func TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers(t *testing.T) {
 	}
 	// With one attempt, each write that is executed must be acknowledged by the request that forwarded it.
 	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{MaxAttempts: 1})
-	// The first seconds fill the window that suited the earlier, much higher capacity. They are not counted.
-	overload, finished := &writeOutcomes{}, make(chan struct{})
-	go func() {
-		defer close(finished)
-		f.offerWritesInto(overload, client, keys, offeredCount, 3*capacity, "")
-	}()
-	time.Sleep(onsetTime)
-	executedCount, acknowledgedCount := -f.fetchCounter(0, "writes_executed_total"), -overload.acknowledgedCount.Load()
-	refusedCount, otherCount := -overload.overloadedCount.Load(), -overload.otherCount.Load()
-	<-finished
+	f.offerWrites(client, keys, capacity, 3*capacity, "")
+	executedBefore := f.fetchCounter(0, "writes_executed_total")
+	overload := f.offerWrites(client, keys, offeredCount, 3*capacity, "")
 	f.waitUntilExecuted(0)
-	executedCount, acknowledgedCount = executedCount+f.fetchCounter(0, "writes_executed_total"), acknowledgedCount+overload.acknowledgedCount.Load()
-	refusedCount, otherCount = refusedCount+overload.overloadedCount.Load(), otherCount+overload.otherCount.Load()
-	t.Logf("%d executed, %d acknowledged, %d refused, %d other failures", executedCount, acknowledgedCount, refusedCount, otherCount)
-	if acknowledgedCount == 0 || acknowledgedCount < executedCount*8/10 || refusedCount <= 4*otherCount {
-		t.Error("expected 80% of the executed writes to be acknowledged, and 80% of the failures to be refusals")
+	executedCount, acknowledgedCount := f.fetchCounter(0, "writes_executed_total")-executedBefore, overload.acknowledgedCount.Load()
+	t.Logf("%d executed, %d acknowledged, %d refused, %d other failures", executedCount, acknowledgedCount, overload.overloadedCount.Load(), overload.otherCount.Load())
+	if acknowledgedCount < executedCount*8/10 || overload.overloadedCount.Load() < (offeredCount-acknowledgedCount)*8/10 || acknowledgedCount == offeredCount {
+		t.Error("expected 80% of the executed writes to be acknowledged, and 80% of the others to be refused as overloaded")
 	}
 	if count := f.offerWrites(f.client, keys, capacity, capacity/2, "").acknowledgedCount.Load(); count != capacity {
 		t.Errorf("%d writes were acknowledged after the overload, expected all %d", count, capacity)
