@@ -23,6 +23,7 @@ var (
 	workloadFile   = flag.String("workload", "", "workload file; the default is the bundled one")
 	benchmarkScale = flag.Float64("scale", 1, "scale of the workload")
 	storeDirectory = flag.String("store", "", "store that holds the workload's dataset; the default is a temporary one")
+	isWarm         = flag.Bool("warm", false, "run each feed once before it is measured, so that its pages are in the cache")
 	cacheBytes     = flag.Int64("cache", 16<<30, "bytes of page cache; pages are preloaded until it is full")
 )
 
@@ -110,24 +111,31 @@ func BenchmarkProveFeed(b *testing.B) {
 }
 
 func measureFeeds(b *testing.B, dataset *workload.Dataset, store *storage.Store, bypassJoinIndex bool) {
-	requests, before := drawFeedRequests(b, dataset, store, b.N, bypassJoinIndex), store.GetStatistics()
+	requests := drawFeedRequests(b, dataset, store, b.N, bypassJoinIndex)
 	var executor query.Executor
 	var prover storage.Prover
 	var response []byte
-	responseBytes := 0
+	proveFeeds := func() (responseBytes int) {
+		for _, request := range requests {
+			prover.Reset(store.Latest())
+			err := executor.Prove(request.plan, request.arguments, request.cursor, &prover)
+			if err == nil {
+				response, err = prover.AppendProof(response[:0])
+			}
+			if err != nil {
+				b.Fatal(err)
+			}
+			responseBytes += len(response)
+		}
+		return responseBytes
+	}
+	if *isWarm {
+		proveFeeds()
+	}
+	before := store.GetStatistics()
 	b.ReportAllocs()
 	b.ResetTimer()
-	for _, request := range requests {
-		prover.Reset(store.Latest())
-		err := executor.Prove(request.plan, request.arguments, request.cursor, &prover)
-		if err == nil {
-			response, err = prover.AppendProof(response[:0])
-		}
-		if err != nil {
-			b.Fatal(err)
-		}
-		responseBytes += len(response)
-	}
+	responseBytes := proveFeeds()
 	b.ReportMetric(float64(responseBytes)/float64(b.N), "response-B/op")
 	b.ReportMetric(float64(store.GetStatistics().PageLoadCount-before.PageLoadCount)/float64(b.N), "page-loads/op")
 	b.ReportMetric(float64(store.GetStatistics().BlockReadCount-before.BlockReadCount)/float64(b.N), "block-reads/op")
