@@ -12,6 +12,8 @@ A *load* decodes one page. A *block read* is a miss of Pebble's block cache. Unl
 under `proofjoin bench` at scale 0.005 (1.8 GB on disk), with 67 MB of pages and a block cache of 33 MB. That is the
 share that pages and the kernel's cache get when a process is capped at a tenth of its data.
 
+[disk-reads.md](disk-reads.md) and [write-amplification.md](write-amplification.md) have the later changes to the caches and the deltas.
+
 ## Whole pages or deltas
 
 A delta holds the changed items of a page, as a Pebble merge operand. 1,200 writes/s for two minutes, all three side by side.
@@ -29,7 +31,7 @@ reads them all.
 
 **Choice:** deltas while little is read back. A checkpoint writes inner pages whole if, since the last one, the store loaded more
 than one page for every eight that it must write. The first rule was to switch at the first eviction, which would have charged a
-state that almost fits. For the third row, make the first branch of `changeWriter.writePage` unconditional. It suits a disk that is short of
+state that almost fits. For the third row, remove the branch of `changeWriter.writePage` that writes a delta. It suits a disk that is short of
 read operations and has write bandwidth to spare.
 
 One record per entry was not built. A load would be a range scan, which seeks in every level without a Bloom filter, and the
@@ -129,7 +131,7 @@ nothing overlaps, although it may hold versions that a snapshot once retained, s
 Over 30 minutes the process grew by 90 MB while two heap profiles, eight minutes apart, showed no growth. About 250 MB lay outside
 the Go heap, for a block cache of 44 MB. Pebble allocates blocks with `malloc` from about 80 threads, each of which may get its own
 glibc arena. With `MALLOC_ARENA_MAX=2`, the process had 1,333 MB after 75 s instead of 1,495 MB, at about the same latency.
-Whether that also ends the growth was not measured.
+The fix that followed is in [disk-reads.md](disk-reads.md#memory).
 
 ## Faults with a small cache
 

@@ -67,3 +67,20 @@ The first choice left out the primary index. It had the fewest entries among the
 p99 had no margin: under 20,000 writes/s it was 101,887 to 102,911 bytes in five runs. Pins in the primary index cost 6% more
 entries for a p99 that is 31% smaller. An app whose users rarely open their liked posts can remove `"primary"` from
 `pins.indexes`. One that is short of bandwidth should use limit 64: 8% more entries for a mean proof that is 26% smaller.
+
+## With data on disk
+
+The choice again, at scale 0.005 with direct reads and a cache of 5 to 7% of the files: 1,200 writes/s and 150 feeds/s for 42 s, with the viral post scaled
+alike. One run each on 6 pinned vCPUs; the figures for each write include an eighth of a feed, and are from the last 15 s.
+
+| Option | Disk | Loads from Pebble | Disk reads | Bytes written | CPU, µs | Read p50 | Proof: median | mean | p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| No join index | 1.54 GB | 12.0 | 11.3 | 2.4 KB | 2,209 | 16.0 ms | 84,991 | 88,331 | 162,815 |
+| Embedded values | 1.55 GB | 9.5 | 10.3 | 11.7 KB | 2,307 | 9.8 ms | 53,503 | 45,857 | 93,695 |
+| + pins, limit 4 | 1.87 GB | 9.6 | 9.9 | 15.7 KB | 1,909 | 4.9 ms | 12,671 | 18,469 | 74,751 |
+| Limit 16, not in the primary index | 1.82 GB | 10.6 | 10.6 | 17.5 KB | 1,936 | 4.5 ms | 6,975 | 14,306 | 93,183 |
+| **Limit 16** | 2.00 GB | 10.8 | 11.1 | 18.2 KB | 1,916 | 4.4 ms | 6,975 | 13,451 | 67,583 |
+| Limit 64 | 2.15 GB | 14.4 | 14.1 | 26.3 KB | 2,405 | 4.8 ms | 4,543 | 9,400 | 59,647 |
+
+The default stays. Up to limit 16, pins save feeds about as many reads as they cost writes. Limit 4 saves 11% of the reads and misses both proof targets, and
+limit 64 costs 27% more. The run with embedded values had one stall of 3 s, whose cause I did not find; other work shared the disk.

@@ -1,0 +1,35 @@
+# State sync under load
+
+## Problem
+
+An empty replica must copy the state at half the disk's rate, and then catch up with 20,000 writes/s. It copied 63 to 166 MB/s, and had been
+checked at 5,000 writes/s. The disk of the test machine, a 32-vCPU AMD EPYC KVM guest, reads 1.4 GB/s and writes 1.6 GB/s in sequence.
+
+## The copy
+
+`BenchmarkTransfer` on 2.06 GB of chunks, in CPU seconds, one run each:
+
+| Side | Before | Change | After |
+|---|--:|---|--:|
+| Source | 7.9 | Leaf records are concatenated, not decoded and encoded again | 5.1 |
+| Receiver | 31.7 | Pages from a pool, not the heap; not kept | 32.4 |
+
+The receiver spends 12 s in SHA-256, 4.5 s in `write`, 3 s encoding records and 2.3 s compressing them. **So the limit is 65 MB/s for each of its cores, and half of this disk's
+rate would take eleven.** Hashing alone would allow 170 MB/s a core. Copying the source's tables unverified would reach the disk's rate, but a lying source
+could then plant pages that fail only when they are first read. A source now serves up to 16 chunks at once instead of 6, so the rate can grow with the receiver's cores.
+
+## Catching up
+
+The copy was the smaller part. The new replica replayed 2,000 to 7,000 writes/s for its first 12 s, against 30,000 with a warm cache, because each block read its
+pages one by one, at four times the cost of the preload that ran beside it on half of the processors. A replica restarted on a rented machine did the same.
+
+Now a replica whose lag is above 4 s and has grown for 2 s pauses execution, and preloads on all processors. It does so only if the state fits the cache and would load
+in about 15 s. Without the first condition, a restart under light load would wait for pages that it does not need.
+
+| Scale 0.005, 15,000 to 17,000 writes/s, 6 vCPUs | Preload | From the end of the copy until current |
+|---|--:|--:|
+| Replay beside the preload | 31 s | Not within 55 s |
+| Preload first | 16 s | 41 s |
+
+Each row is one run. In the first, a quarter of the receiver's time was the first touch of fresh memory, partly for a block cache of 375 MB that a state in memory does not need.
+The second also has a smaller block cache, and may have had a quieter host.
