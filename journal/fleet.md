@@ -100,6 +100,9 @@ second, at about 0.2 ms each. Each row adds one change (`-run PacketRates`, pack
   bandwidth, but the tunnel's CPU time is the limit, and it shares the core with execution. The deeper tree took a failover with
   80 ms on every link from 2.6 to 3.2 s, so messages keep the short path until a term's first commit: 2.8 s.
 
+The random schedules have at most 12 replicas, so they reach neither sections nor sampled acknowledgements. With both thresholds
+lowered, 1,500 schedules of 4 to 18 voters passed, and so did 30 schedules of 160 voters with the real ones.
+
 **A real leader without 1,000 machines.** The leader and two relays ran on one-core guests, and 997 replicas on 20 or 31 guests of
 8 cores, in a build in which those skip signature checks and never campaign. A run costs 9 to 12 core-hours in place of 300.
 The shared guests were 85 to 90% busy, so the root ages of these runs mean nothing, and the first run also had fewer of them.
