@@ -161,7 +161,9 @@ func (c *Core) handleVoteRequest(m *message) {
 		return
 	}
 	hasLease := c.hasLeader() && c.now.Monotonic < c.getLeaderDeadline()-leaseMargin
-	if m.kind == kindPreVote && (hasLease || !c.checkClock(m)) {
+	// A vote is checked too, because the candidate may have counted late responses
+	// to a pre-vote from before its clock stepped.
+	if m.kind == kindPreVote && hasLease || !c.checkClock(m) {
 		return
 	}
 	if m.kind == kindPreVote && m.term > c.disk.state.Term && !m.entry.precedes(c.disk.last) {

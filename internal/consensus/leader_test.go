@@ -88,6 +88,22 @@ func (s *scriptedFollowers) respond(sent relay.Message) {
 	}
 }
 
+func TestVoteIsGrantedOnlyToARightClock(t *testing.T) {
+	for offset, expectedVote := range map[time.Duration]uint64{0: makeRaftID(1, 1), time.Hour: 0, -time.Hour: 0} {
+		s := electLeader(t, 4)
+		term := s.core.disk.state.Term + 1
+		for _, m := range []message{
+			{kind: kindHeartbeat, fromIncarnation: 1, toIncarnation: 1, term: term, clock: s.now.Wall},
+			{kind: kindVote, fromIncarnation: 1, toIncarnation: 1, term: term + 1, entry: s.core.disk.last, clock: s.now.Wall + offset.Microseconds()},
+		} {
+			requireNoError(t, s.core.Receive(s.now, m.encode(1)))
+		}
+		if vote := s.core.raft.node.BasicStatus().GetVote(); vote != expectedVote {
+			t.Errorf("the vote for a candidate whose clock is off by %v is %x, expected %x", offset, vote, expectedVote)
+		}
+	}
+}
+
 func TestLeaderMemoryIsBounded(t *testing.T) {
 	s := electLeader(t, 4)
 	s.commitBlocks(10 * windowEntries)

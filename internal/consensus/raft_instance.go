@@ -225,7 +225,7 @@ func (c *Core) deliver(m *raftpb.Message) {
 			outgoing.commit = 0 // The follower is behind the in-memory window.
 		}
 		fallthrough
-	case kindAppend, kindPreVote, kindTimeoutNow:
+	case kindAppend, kindPreVote, kindVote, kindTimeoutNow:
 		outgoing.clock, outgoing.senderCommit = c.now.Wall, c.position.Index
 	}
 	c.send(&outgoing)
