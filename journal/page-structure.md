@@ -65,7 +65,7 @@ A checkpoint overwrites records that an older snapshot may still need.
 Instead a commit lists the saved pages that it replaced, and each snapshot points to the list of the next. A read that finds
 the wrong hash on disk searches forward for the right one. The garbage collector frees the lists, and the common path pays nothing.
 
-## Not tried
+## Not tried at first
 
-Allocating pages outside the Go heap, with reclamation by epoch. Marking took a tenth of a replica's CPU time and allocation
-another tenth, but results alias pages, so one mistake would be a wrong answer and not a crash.
+Allocating pages outside the collector's view, with reclamation by epoch. Marking took a tenth of a replica's CPU time and allocation
+another tenth, but results alias pages, so one mistake would be a wrong answer and not a crash. [page-memory.md](page-memory.md) later built it.

@@ -126,6 +126,7 @@ No function has more than 8% of a write's profile, and apart from system calls n
 
 - **Recycling pages outside the Go heap** would remove allocation, marking and sweeping, about a fifth of a write, and with them the
   stalls. But every key and value that a reader holds points into a page, so one missed reference would be a wrong answer.
+  [page-memory.md](page-memory.md) later built it, and removed the prefault and the early collections described above.
 - **Copying child pointers without write barriers** helps only during a mark phase, and relies on the collector's internals.
 - **Reusing encoded fragments** would help the first page of hot topics only until their next like, which is nearly every block.
 - **A block interval of 200 ms** would share more upper pages, but adds up to 100 ms to each write.
