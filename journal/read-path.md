@@ -93,7 +93,9 @@ I expected the three deadlines of each request to wake threads too. The count of
 within the noise, so the last row was dropped. A replica that also takes writes has fewer idle threads, so its gain is smaller; that was
 not measured separately.
 
-With the prover's changes, at scale 0.002 and 2,500 feeds/s, a feed went from 293, 290 and 291 µs to 223, 174 and 176.
+With the prover's changes, at scale 0.002 and 2,500 feeds/s, a feed went from 293, 290 and 291 µs to 223, 174 and 176. On a quiet
+machine it went from 119, 111 and 119 µs to 75, 73 and 76. A profile of that has 25% in the encoder, 28% in searches and scans, 11% in the
+executor, 19% in the send, 7% in the scheduler and 10% in the rest of HTTP.
 
 ## A timeline of 1,000 authors
 
