@@ -72,3 +72,27 @@ progress allowed 300 ms.
 - Response buffers are pooled and returned through a user value's `Close`, which fasthttp calls after the write. Its own
   buffers belong to connections, so thousands of them would be cold and would each keep the size of their largest response.
   This was chosen by reasoning, not measured.
+
+## Connections beyond the limit
+
+The fault run offers three times the capacity over up to 15,000 connections, and sent only 1.7 times. The replica accepts 2,048 at that
+memory setting. The other 13,000 waited in the kernel's queue, or resent their SYN, and got no answer at all. All runs here are on 8 pinned vCPUs.
+
+| Variant | Sent, times the capacity | Goodput |
+|---|---|---|
+| Hold the excess | 1.7 | 94% |
+| Refuse on arrival, three for each answer | 2.0, 2.1 | 76, 79% |
+| Four for each, and also from the head of the queue (948b106) | 2.6 | **43%** |
+| Hold, and stop listening at the limit | 3.0 in three faults, 2.7 in a later one | 84 to 100% |
+| Also reset a half-full kernel queue | 3.0 in six | 77 to 91%, mean 85 |
+| Batches of at most 64; of 16 | 3.0 | Mean 85; 91 |
+| Fixed batches of 16, half the refusals, a generator without a dial limit (**chosen**) | 3.0 in six | 84 to 102%, mean 97 |
+
+- A refusal cost 28 µs, 13 of them in the kernel's send path, and a feed 118. The formula above allows 11. No typed refusal of every request can meet
+  80%, and a cheaper feed makes that worse. A closed port costs the process nothing, and the SDK leaves it at once.
+- So about 0.5% of the excess gets a typed refusal and the rest a refused connection. That starts only at `max_connections`; below it, reads are held as before.
+  Starting it by the length of the queue would also fail a load balancer's health checks on every replica at once, so I did not.
+- The 2.7 came from the first half second: the kernel's queue overflowed, and 1,000 lost SYNs blocked the generator's dialer for a second.
+- Fixed batches had been a wrong guess while refusals were unbounded. Now a large batch only keeps some 600 connections in rotation. `BenchmarkOverload`
+  gives 94% and 91% with a mean latency of 10 and 18 ms. They were not measured beside a long compaction.
+- The capacity rose from 8,000 to 23,000 feeds/s during these runs, through other changes, so the last row is not the gain of its changes alone.

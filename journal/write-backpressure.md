@@ -53,7 +53,7 @@ out, so it served only writes whose 3 s requests had ended, and their retries we
 With execution slowed to 200 µs a write, so that the capacity is constant at about 4,200/s, 15,000/s offered gave 3,400 to
 4,900/s with a p99 of 1.0 to 1.6 s, after a first 7 s with a p99 of up to 7.8 s.
 
-## What is still weak
+## What was still weak then
 
 Without that artificial cost, the results on a shared machine (load average 50 to 110) were erratic. Four replicas of two
 cores, 40,000/s offered, 20 s (`proofjoin bench --write-rate 40000 --read-rate 20 --scale 0.0001`):
@@ -68,3 +68,70 @@ cores, 40,000/s offered, 20 s (`proofjoin bench --write-rate 40000 --read-rate 2
 In the last run, execution took between 22 and 450 µs a write in phases of seconds. These runs cannot separate the commits
 from that noise. When the capacity falls several times over, the window and the limit are too large for a few seconds,
 and admitted writes take up to 8 s, retries included.
+
+## One queue, at the leader
+
+**Problem.** On 60 machines the cluster executed about 14,000 writes/s and acknowledged 3,226. The limit above was for each replica,
+with a start of 2,048 writes and a burst of twice that, so 60 replicas admitted about 20 s of work. The leader dropped the excess in silence,
+each replica sent it again every second, and a write that was proposed 2.5 s earlier went into a second block. No local limit can be right,
+because a replica knows neither the capacity nor its share of it.
+
+**Method.** The figures below are from 8 pinned vCPUs of a 32-vCPU AMD EPYC KVM guest. The fault injection build adds 1 ms to each write
+(`write_cost`), so 16 replicas have a capacity of about 950 writes/s. Four generators offer 2,850/s for 15 s after 6 s, alternately:
+
+| Version | Acknowledged/s | Its last 5 s | Write p50 | Root age p99 | Calls that timed out |
+|---|---|---|---|---|---|
+| A limit on each replica (a72fedd) | 643, 723, 651 | 405, 593, 484 | 3.1, 3.8, 4.7 s | 1.7, 1.5, 1.7 s | 1,856, 3,395, 3,718 |
+| The leader refuses | 900, 902, 906 | 893, 886, 885 | 0.84, 0.85, 0.82 s | 0.73, 0.71, 0.71 s | 0 |
+
+At 800/s offered, 16,120 writes were forwarded and 16,120 executed. The steps, each in one run:
+
+| Step | Evidence | Result |
+|---|---|---|
+| The pool refuses by age and tells the origin; no resend | The table above | 924/s |
+| A throttle before the signature checks | Four one-core replicas with a real capacity near 8,000/s forwarded 65,000/s of 24,000/s offered, retries included, and acknowledged 2,008/s | 2,141/s: it ended during each pause, and the whole overload came in again |
+| The throttle lasts while it refuses anything itself | | 9,075/s. The dataset was also smaller, and the same cluster acknowledged 8,200 of 8,000/s offered just before. |
+
+- **Age, not length**, decides, because it needs no estimate of the rate. The short delay of an overload is the usual form of CoDel for servers.
+- **A stall is not an overload.** Its time counts for at most 500 ms, or each election would refuse its backlog. At first only proposals advanced
+  that clock. A backlog of execution then looked like a stall, and in the first seconds of an overload the pool proposed writes whose requests were
+  about to end. I first changed the test to skip those seconds, which was wrong. Certificates now advance the clock too, and the test in its
+  first form acknowledges all but one of about 1,270 executed writes, up from 818 of 2,321; the pacer's changes below are part of that gain.
+- **Not built:** an acknowledgement for each forward, since a lost one is rare and the client's hedge covers it; and a broadcast
+  admission probability, with which one flooding account would have lowered everyone's.
+
+### Fairness
+
+A default limit of operations a minute would either slow imports or be too high to protect anyone. An order costs neither. The first version
+served 8 KiB of each account in turn, oldest first. With expensive writes a block is smaller than that, and the flooder's oldest writes filled it.
+Accounts without a backlog now go first. An import of 200,000 posts took 7.3, 7.3 and 7.2 s before the new pool and pacer, and 8.1, 7.0 and 7.5 s with them, with no refusal.
+
+### The pacer
+
+It followed the leader's own certified roots, and 39916d4 added the leader's execution time. A leader that executed 2.8 s late then
+acknowledged 1,369 of 2,500 writes of 4 KB. It now follows the quorum's certificates, which the leader collects without executing, and all 2,500
+succeed. The handover stays at 3 s: a leader has more work than a follower, so a lower limit would replace it again and again in an overload.
+
+The execution-time rule also held the latency near 1.5 s whenever something else was the bottleneck, so it had to go. What it had fixed then came back.
+The model of `pacer_test.go` offers half the capacity, and certificates suddenly take 0.5 to 1.5 s:
+
+| Version | Share of the offered load, over 10 or 20 seeds |
+|---|---|
+| Base latency as an average of light blocks | 20 to 101%. One seed, the test's, had hidden this. The window learns a longer base only at its minimum, and needs 30 s to grow back. |
+| A probe behind a third of the bytes; a third less latency means a queue | 51 to 102%: jitter often passes for a queue |
+| The probe's latency extrapolated to an empty queue (chosen) | At least 95% on 20 seeds. With slower decay of the base, 1 of 300 seeds is below, at 94%. |
+
+Four further mistakes, each now a test:
+
+- The rate was bytes over a block's latency, although the oldest of those bytes were nearly done. That overestimated it up to tenfold for a
+  probe, and the worst latency was 1.8 s instead of 0.56 s. It now counts from when they reached the head of the queue.
+- A window is useless when execution becomes 30 times slower. The leader now stops while a certificate is overdue.
+- Each late certificate started a probe instead of shrinking the window, so each block took the whole pool: 3,359 writes executed, 210 acknowledged,
+  for as long as the load lasted. The end of a probe now caps the rate and the window.
+- Blocks of 10 KB counted as light and raised the base. From a proposal to a read took up to 4.2 s at the start of `write-overload`, and now 2.8 s.
+
+### Still weak
+
+The fastest quorum sets the rate. With costs spread from 1 to 2 ms over 16 replicas, 1,900/s offered gave 573/s of the quorum's nominal 667, and
+no read failed, but the slower replicas fell behind until clients refused their roots. Pacing by a larger share of the replicas would need each to
+report its progress, and was not tried.
