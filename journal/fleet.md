@@ -17,9 +17,8 @@ feeds/s. Nothing like it had shown on one machine, where a connection costs almo
 | The pacer also uses execution time, and the SDK backs off | | 1,026 of 2,000 writes/s at 1,000 voters |
 
 `write-backpressure.md` and `client-failover.md` describe those changes. The lesson is that each layer's retry was reasonable
-alone. The write path still has this fault: at 60 replicas it executed about 14,000 writes/s, repeats included, and acknowledged 3,226. The leader
-received 1.6 GB in that run and a follower 0.4 GB, so writes were forwarded about four times each. Not tried: answering a repeated
-write from its stored result before the overload check, and resending to the leader only after the pool's own delay.
+alone. The write path had this fault too: at 60 replicas it executed about 14,000 writes/s, repeats included, and acknowledged 3,226. The leader
+received 1.6 GB in that run and a follower 0.4 GB, so writes were forwarded about four times each. `write-backpressure.md` has the fix.
 
 ## Wrong guesses
 
