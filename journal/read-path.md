@@ -114,3 +114,9 @@ The scans of a join, one for each parent row, still read the disk in turn.
 
 Over half of it is SHA-256 in the standard library, and no other function has more than 8%. The changes above gained 1% to 3%. It is
 about 60% of a load generator's 460 µs for each feed, and `net/http` is most of the rest; neither was changed.
+
+## Result
+
+On a quiet machine, a feed is built 21 times as fast as by the best verified peer, and 5.1 times as fast as by unverified Pebble. The
+second target, 8, would need 22 µs in place of 35, and no function of the profile has more than a seventh. The earlier ratios, 15 and
+4.6, were measured under heavy load, so they do not show the gain; the alternating runs above do.
