@@ -26,9 +26,10 @@ const (
 	transferInterval = 500 * time.Millisecond
 )
 
-// handover moves the leadership away from a replica that is about to stop, or
-// that does not execute its log. The leader collects the signatures, which it
-// cannot do while it copies a state, and proposes deferred writes again.
+// handover moves the leadership away from a replica that is about to stop or to
+// lose its vote, or that does not execute its log. The leader collects the
+// signatures, which it cannot do while it copies a state, and proposes deferred
+// writes again.
 // Times are monotonic.
 type handover struct {
 	isRetiring        bool
@@ -76,6 +77,13 @@ func (c *Core) isFit() bool {
 	return c.now.Monotonic < c.handover.lastFit+unfitTimeout
 }
 
+// isLosingVote reports whether the next change removes or demotes this replica.
+// A leader that commits it steps down, which costs an election timeout.
+func (c *Core) isLosingVote() bool {
+	change := c.proposer.change
+	return change.Replica == c.config.Self && change.Role != RoleVoter && change.Sequence == c.position.Membership.ChangeCount+1
+}
+
 // tickHandover starts or ends a transfer of the leadership to a random voter
 // that is up to date. It reports whether one is running, which bars proposals.
 func (c *Core) tickHandover() bool {
@@ -86,7 +94,7 @@ func (c *Core) tickHandover() bool {
 		}
 		c.raft.node.TransferLeader(c.raft.id) // This cancels the transfer.
 	}
-	if !h.isRetiring && (c.isFit() || now < h.nextTransfer) {
+	if !h.isRetiring && (c.isFit() && !c.isLosingVote() || now < h.nextTransfer) {
 		return false
 	}
 	var candidates []uint64

@@ -275,3 +275,15 @@ func TestLeaderWithoutAStateHandsOverAtTheEndOfAnEpoch(t *testing.T) {
 	}
 	requireNoViolation(t, c)
 }
+
+func TestRemovingTheLeaderCostsNoElectionTimeout(t *testing.T) {
+	const limit = 700 * time.Millisecond
+	for _, role := range []consensus.Role{consensus.RoleNone, consensus.RoleNonVoter} {
+		c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: time.Millisecond, keys: newKeyring(t, 4)})
+		c.pendingChange = consensus.Change{Sequence: 1, Replica: c.findLeader().index, Role: role}
+		if !c.runUntil(limit, func() bool { return c.history.transitions[1] && c.findLeader() != nil }) {
+			t.Errorf("the change of the leader to role %d did not end the epoch under a new leader within %v", role, limit)
+		}
+		requireNoViolation(t, c)
+	}
+}
