@@ -2,9 +2,7 @@ package query_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,12 +53,12 @@ func TestJoinIndexNeverEnlargesAProofOfAWorkload(t *testing.T) {
 }
 
 func TestJoinIndexNeverEnlargesAProofOfRealData(t *testing.T) {
-	const path = "../../../shared/data/nostr.jsonl.gz"
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skipf("%s is not present", path)
+	path := os.Getenv("PROOFJOIN_TEST_RECORDS")
+	if path == "" {
+		t.Skip("PROOFJOIN_TEST_RECORDS is not set")
 	}
-	defer must(file, err).Close()
+	file := must(os.Open(path))
+	defer file.Close()
 	s, timelines := must(schema.Parse([]byte(socialschema.JSON))), map[reference.Timeline]bool{}
 	documents := must(jsonl.NewReader(file, s, nil)).All()
 	m := &feedBenchmark{snapshot: loadSnapshot(t, s, []bulkload.Shard{func(yield func(schema.Document, error) bool) {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"os"
 	"os/exec"
@@ -30,11 +29,12 @@ import (
 const replicaCount = 4
 
 func TestRealDataMatchesModelAcrossRestart(t *testing.T) {
-	const path = "../../../shared/data/nostr.jsonl.gz"
+	path := os.Getenv("PROOFJOIN_TEST_RECORDS")
+	if path == "" {
+		t.Skip("PROOFJOIN_TEST_RECORDS is not set")
+	}
 	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skipf("%s is not present", path)
-	} else if err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
 	records, err := gzip.NewReader(bytes.NewReader(data))
