@@ -20,12 +20,12 @@ import (
 
 // benchFlags holds the flags of `bench`. Those that need no conversion are stored in options and local.
 type benchFlags struct {
-	options                                  bench.Options
-	local                                    bench.LocalCluster
-	workloadFile, readRate, start, tlsCAFile string
-	reportFile, cpuProfileFile               string
-	scale                                    float64
-	printsJSON                               bool
+	options                               bench.Options
+	local                                 bench.LocalCluster
+	workloadFile, readRate, start, caFile string
+	reportFile, cpuProfileFile            string
+	scale                                 float64
+	printsJSON                            bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -45,7 +45,7 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range []string{"replicas", "schema", "memory", "tls"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
-	for _, name := range []string{"endpoints", "tls-ca", "generators", "start"} {
+	for _, name := range []string{"endpoints", "ca-file", "generators", "start"} {
 		command.MarkFlagsMutuallyExclusive("replicas", name)
 	}
 	command.AddCommand(newBenchMergeCommand())
@@ -73,7 +73,7 @@ func (f *benchFlags) define(flags *pflag.FlagSet) {
 	flags.IntVar(&o.MaxAttempts, "max-attempts", 0, "HTTP requests for one call; 1 disables retries and hedging (default: unlimited)")
 	flags.StringSliceVar(&o.Endpoints, "endpoints", nil, "URLs that replace those of cluster.json")
 	flags.IntVar(&o.ActiveEndpoints, "active-endpoints", 64, "endpoints among which this process spreads its calls")
-	flags.StringVar(&f.tlsCAFile, "tls-ca", "", "PEM certificates to verify HTTPS endpoints against (default: the system's)")
+	flags.StringVar(&f.caFile, "ca-file", "", "PEM certificates to verify HTTPS endpoints against (default: the system's)")
 	flags.StringVar(&f.local.SchemaFile, "schema", "", "with --replicas: a variant of the social schema")
 	flags.Var(&f.local.Memory, "memory", "with --replicas: each replica's memory setting, such as 8GiB")
 	flags.BoolVar(&f.local.UsesTLS, "tls", false, "with --replicas: serve clients over HTTPS")
@@ -106,8 +106,8 @@ func (f *benchFlags) completeOptions() (err error) {
 	} else if o.Start, err = time.Parse(time.RFC3339, f.start); err != nil && f.start != "" {
 		return fmt.Errorf("--start is %q, expected an RFC 3339 time or Unix seconds", f.start)
 	}
-	if f.tlsCAFile != "" {
-		if o.TLSConfig, err = configfile.LoadTLSConfig(f.tlsCAFile); err != nil {
+	if f.caFile != "" {
+		if o.TLSConfig, err = configfile.LoadTLSConfig(f.caFile); err != nil {
 			return err
 		}
 	}

@@ -54,7 +54,7 @@ type clientFlags struct {
 func (f *clientFlags) register(command *cobra.Command) {
 	f.clusterFlags.register(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&f.options.Endpoints, "endpoint", nil, "base URLs to use in place of those in cluster.json")
+	flags.StringSliceVar(&f.options.Endpoints, "endpoints", nil, "base URLs to use in place of those in cluster.json")
 	flags.DurationVar(&f.options.MaxAge, "max-age", proofjoin.DefaultMaxAge, "refuse a root that is older than this")
 	flags.DurationVar(&f.options.Timeout, "timeout", proofjoin.DefaultTimeout, "time limit of each request, retries included")
 }
