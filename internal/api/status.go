@@ -2,6 +2,10 @@ package api
 
 import "time"
 
+// MaxReadyRootAge is the root age above which a replica is not ready. It is below the clients'
+// default freshness bound, and above the time that an election takes.
+const MaxReadyRootAge = 4 * time.Second
+
 // State says whether a replica serves.
 type State string
 

@@ -25,8 +25,6 @@ const (
 	changePollInterval = 100 * time.Millisecond
 	// maxRosterSourceCount is the number of endpoints whose rosters are compared.
 	maxRosterSourceCount = 16
-	// maxServingRootAge is the root age up to which a replica counts as caught up.
-	maxServingRootAge = 4 * time.Second
 )
 
 // Admin changes the members of a running cluster, one change for each Admin.
@@ -166,7 +164,7 @@ func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role,
 func (a *Admin) checkServing(ctx context.Context, next membership.Configuration, changed membership.Member) error {
 	var serving []uint32
 	for _, entry := range a.remote.fetchStatuses(ctx, listEndpoints(next)) {
-		if entry.Status != nil && entry.State == api.Serving && entry.RootAgeSeconds < maxServingRootAge.Seconds() {
+		if entry.Status != nil && entry.State == api.Serving && entry.RootAgeSeconds < api.MaxReadyRootAge.Seconds() {
 			serving = append(serving, entry.Replica)
 		}
 	}

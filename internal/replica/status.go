@@ -11,10 +11,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/storage"
 )
 
-// maxReadyRootAge is the root age above which a replica is not ready. It is below the clients'
-// default freshness bound, and above the time that an election takes.
-const maxReadyRootAge = 4 * time.Second
-
 // CheckReady returns nil if the replica serves a root that clients will accept as fresh.
 func (r *Replica) CheckReady() error {
 	root := r.GetNewestRoot()
@@ -22,8 +18,8 @@ func (r *Replica) CheckReady() error {
 		current := r.condition.Load()
 		return fmt.Errorf("state is %s: %s", current.state, current.reason)
 	}
-	if age := r.faults.readClock().Sub(root.Header.Time()); age > maxReadyRootAge {
-		return fmt.Errorf("the newest root is %s old, expected at most %s", age.Round(time.Millisecond), maxReadyRootAge)
+	if age := r.faults.readClock().Sub(root.Header.Time()); age > api.MaxReadyRootAge {
+		return fmt.Errorf("the newest root is %s old, expected at most %s", age.Round(time.Millisecond), api.MaxReadyRootAge)
 	}
 	return nil
 }
@@ -52,7 +48,7 @@ func (r *Replica) GetStatus() api.Status {
 		MissingSigners: []uint32{}, Documents: map[string]uint64{},
 	}
 	// A replica that is this far behind answers no client at the default bound, and its signatures are too late.
-	if lag := r.GetExecutionLag(); status.State == api.Serving && lag > maxReadyRootAge {
+	if lag := r.GetExecutionLag(); status.State == api.Serving && lag > api.MaxReadyRootAge {
 		status.State, status.Reason = api.CatchingUp, fmt.Sprintf("execution is %s behind the log", lag.Round(time.Millisecond))
 	}
 	if node := r.node.Load(); node != nil {
