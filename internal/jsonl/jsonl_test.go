@@ -93,7 +93,7 @@ func TestFilesAsPeopleSaveThemGiveTheSameDocuments(t *testing.T) {
 func TestBadRecordIsNamedByLineAndField(t *testing.T) {
 	edit := func(old, replacement string) string { return strings.Replace(shortLine, old, replacement, 1) }
 	for line, expected := range map[string]string{
-		edit(`"a"`, `5`):                                   `"id"`,
+		edit(`"a"`, `5`):                                   `"id": value is the number 5, expected string`,
 		edit(`"a"`, `"aaaaaaaaaaaaaaaaa"`):                 `"id"`,
 		edit(`"a"`, "\"\xff\""):                            `"id": the text is not valid UTF-8`,
 		edit(`"a"`, `"\ud800x"`):                           `"id": the escape \ud800`,

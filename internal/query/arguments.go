@@ -78,7 +78,7 @@ func formatValue(input any) (string, error) {
 	}
 	number, err := schema.Int.Encode(input)
 	if number == nil || err != nil {
-		return "", fmt.Errorf("value is %T %.64q, expected a string, an integer, a bool or a time", input, fmt.Sprint(input))
+		return "", fmt.Errorf("value is %s, expected a string, an integer, a bool or a time", schema.DescribeInput(input))
 	}
 	return fmt.Sprint(number.Int()), nil
 }

@@ -59,7 +59,21 @@ func (t Type) Encode(input any) (Value, error) {
 			return value, nil
 		}
 	}
-	return nil, fmt.Errorf("value is %T %.64q, expected %v", input, fmt.Sprint(input), t)
+	return nil, fmt.Errorf("value is %s, expected %v", DescribeInput(input), t)
+}
+
+// DescribeInput returns the type and the start of input for an error message. A value from
+// encoding/json has the name of its JSON type.
+func DescribeInput(input any) string {
+	switch input := input.(type) {
+	case json.Number:
+		return fmt.Sprintf("the number %.64s", input)
+	case map[string]any:
+		return "an object"
+	case []any:
+		return fmt.Sprintf("the array %.64q", fmt.Sprint(input))
+	}
+	return fmt.Sprintf("the %T %.64q", input, fmt.Sprint(input))
 }
 
 // Decode returns a copy of a valid value as a string, an int64, a time.Time in UTC, a bool, a
