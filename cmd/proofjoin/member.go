@@ -14,8 +14,8 @@ import (
 func newMemberCommand() *cobra.Command {
 	return newCommandGroup("member", "Add, promote or remove a replica of a running cluster",
 		newMemberAddCommand(),
-		newMemberRoleCommand("promote", "Make a non-voting replica a voter", membership.Voter),
-		newMemberRoleCommand("remove", "Remove a replica permanently", membership.Removed),
+		newMemberRoleCommand("promote", "Make a non-voting replica a voter", "a voter", membership.Voter),
+		newMemberRoleCommand("remove", "Remove a replica permanently", "removed", membership.Removed),
 	)
 }
 
@@ -63,7 +63,7 @@ func newMemberAddCommand() *cobra.Command {
 	return command
 }
 
-func newMemberRoleCommand(name, description string, role membership.Role) *cobra.Command {
+func newMemberRoleCommand(name, description, outcome string, role membership.Role) *cobra.Command {
 	command := &cobra.Command{Use: name + " INDEX", Short: description, Args: cobra.ExactArgs(1)}
 	openAdmin := addAdminFlags(command)
 	quorum := command.Flags().Int("quorum", 0, "quorum after the change (default: the smallest of which any two share two voters)")
@@ -81,7 +81,7 @@ func newMemberRoleCommand(name, description string, role membership.Role) *cobra
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "The role of replica %d is %s, and the quorum is %d. Take a new backup: older ones cannot be restored.\n", index, role, newQuorum)
+		fmt.Fprintf(command.OutOrStdout(), "Replica %d is %s, and the quorum is %d. Take a new backup: older ones cannot be restored.\n", index, outcome, newQuorum)
 		return nil
 	}
 	return command
