@@ -17,13 +17,13 @@ const MinMemory = 128 << 20
 const connectionBytes = 32 << 10
 
 // Settings are the tunable values of a replica. A zero field selects the
-// default, and replicas of one cluster may differ in any of them.
+// default, and replicas of one cluster may differ in any but BlockInterval.
 type Settings struct {
 	// Memory is the target size of the process. It bounds the caches and sets
 	// the garbage collector's limit. Default: half of the machine's memory.
 	Memory ByteSize `json:"memory,omitzero"`
 	// BlockInterval is the time between the blocks that this replica proposes
-	// as leader. The default depends on the number of voters.
+	// as leader. The default depends on the number of replicas.
 	BlockInterval Duration `json:"block_interval,omitzero"`
 	// CheckpointInterval is the longest time between checkpoints. Heavy writes
 	// cause more, so that a restart replays only seconds of work. Default: 30 s.

@@ -39,7 +39,8 @@ type Config struct {
 	// MinHedgeDelay is the shortest time for which an attempt runs alone.
 	MinHedgeDelay time.Duration
 	// OverloadBackoff, unless 0, is the least delay after a call's first refusal as overloaded, and half
-	// of the greatest. It doubles with further ones. It suits requests that load the whole cluster, whichever endpoint takes them.
+	// of the greatest. It doubles with further ones. It suits requests that load the whole cluster,
+	// whichever endpoint takes them.
 	OverloadBackoff time.Duration
 	// MaxAttempts limits the attempts of one call, unless it is 0.
 	MaxAttempts int
