@@ -15,8 +15,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/storage"
 )
 
-// roomPollInterval is how often a paused execution checks whether a checkpoint has freed memory.
-const roomPollInterval = 10 * time.Millisecond
+// checkpointPollInterval is how often a paused execution checks whether a checkpoint has freed memory.
+const checkpointPollInterval = 10 * time.Millisecond
 
 // maxReplayTime is the time spent on blocks after which they are checkpointed, so it is about how
 // long a restart replays them. Each checkpoint costs a compaction however little it holds, so light
@@ -61,13 +61,13 @@ func (c *checkpointer) addReplayTime(duration time.Duration) {
 	}
 }
 
-// waitForRoom pauses execution while unsaved pages, which cannot be evicted, fill the cache.
+// waitForCacheSpace pauses execution while unsaved pages, which cannot be evicted, fill the cache.
 // That happens only if the disk is full or slower than the writes.
-func (c *checkpointer) waitForRoom(ctx context.Context) {
+func (c *checkpointer) waitForCacheSpace(ctx context.Context) {
 	store := c.pipeline.store
 	for store.NeedsCheckpoint() {
 		c.requestCheckpoint()
-		if !store.IsFull() || !sleep(ctx, roomPollInterval) {
+		if !store.IsFull() || !sleep(ctx, checkpointPollInterval) {
 			return
 		}
 	}

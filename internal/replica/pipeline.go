@@ -210,7 +210,7 @@ func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock)
 			if err := p.executeBlock(ctx, block); err != nil {
 				return fmt.Errorf("block %d: %w", block.Height, err)
 			}
-			p.checkpointer.waitForRoom(ctx)
+			p.checkpointer.waitForCacheSpace(ctx)
 			if err := p.preloadIfBehind(ctx, time.UnixMicro(block.Timestamp)); err != nil {
 				return err
 			}

@@ -71,7 +71,7 @@ func (p *pipeline) purgeTrees(ctx context.Context, last purgeRecord) (purgeRecor
 		return last, err
 	}
 	for p.checkpointer.height.Load() < next.Height {
-		if !sleep(ctx, roomPollInterval) {
+		if !sleep(ctx, checkpointPollInterval) {
 			return last, ctx.Err()
 		}
 	}

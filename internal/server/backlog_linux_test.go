@@ -40,7 +40,7 @@ func TestListenerResetsAQueueThatIsAboutToOverflow(t *testing.T) {
 	for range backlog - 1 {
 		dial()
 	}
-	limited.waitForRoom()
+	limited.waitUntilBelowLimit()
 	deadlineErr := first.SetReadDeadline(time.Now().Add(time.Minute))
 	if _, err := first.Read(make([]byte, 1)); deadlineErr != nil || !errors.Is(err, syscall.ECONNRESET) {
 		t.Fatalf("a queued connection ended with %v, expected a reset", errors.Join(deadlineErr, err))

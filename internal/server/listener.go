@@ -87,16 +87,16 @@ func newLimitedListener(listener clientListener, limit int, getOpenCount func() 
 // Accept also waits while no file descriptor is free, an error on which fasthttp would stop serving.
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for ; ; time.Sleep(acceptPause) {
-		l.waitForRoom()
+		l.waitUntilBelowLimit()
 		if connection, err := l.Listener.Accept(); !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 			return connection, err
 		}
 	}
 }
 
-// waitForRoom returns once the listener is below its limit or closed. It also resets the connections in
+// waitUntilBelowLimit returns once the listener is below its limit or closed. It also resets the connections in
 // the kernel's queue before that overflows, after which each new client would wait a second to resend its SYN.
-func (l *limitedListener) waitForRoom() {
+func (l *limitedListener) waitUntilBelowLimit() {
 	isSuspended := false
 	for start := time.Now(); !l.isClosed.Load(); time.Sleep(acceptPause) {
 		isAtLimit := int(l.getOpenCount()) >= l.limit
