@@ -102,6 +102,8 @@ type Client struct {
 	batcher        writeBatcher
 	clockTask      backgroundTask
 	epochTask      backgroundTask
+	// refreshLock is a mutex of capacity 1 whose wait can time out; see refreshIf.
+	refreshLock chan struct{}
 	// clockCheck starts the survey, which closes surveyDone. isExchangeDue is set shortly after that.
 	clockCheck    sync.Once
 	surveyDone    chan struct{}
@@ -139,7 +141,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 		return nil, fmt.Errorf("cluster.json: %w", err)
 	}
 	client := &Client{options: options, trust: newTrustStore(cluster.ClusterID, signers), surveyDone: make(chan struct{})}
-	client.batcher.client = client
+	client.batcher.client, client.refreshLock = client, make(chan struct{}, 1)
 	if options.DistrustWallClock {
 		client.time.DistrustWallClock()
 	}

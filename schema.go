@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
+
+// refreshLockTimeout is how long a write waits for the read of another one. After that it sends its
+// own, whose failure then gives it an informative error.
+const refreshLockTimeout = 2 * time.Second
 
 // schemaCache is a proven schema.
 type schemaCache struct {
@@ -59,6 +64,25 @@ func (c *Client) useSchema(ctx context.Context, scope readScope, function func(*
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	return nil
+}
+
+// refreshIf reads the schema under a root in scope if isNeeded returns true. Concurrent calls run one
+// at a time, so a burst of writes on a new or idle client sends one query, and not one for each write.
+func (c *Client) refreshIf(ctx context.Context, scope readScope, isNeeded func() bool) error {
+	if !isNeeded() {
+		return nil
+	}
+	select {
+	case c.refreshLock <- struct{}{}:
+		defer func() { <-c.refreshLock }()
+	case <-time.After(refreshLockTimeout):
+	case <-ctx.Done():
+	}
+	if !isNeeded() {
+		return nil
+	}
+	_, err := c.fetchSchema(ctx, scope)
+	return err
 }
 
 // FetchSchema returns the cluster's verified schema as JSON.

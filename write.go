@@ -97,6 +97,9 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 	if err := validateKey(key); err != nil {
 		return nil, err
 	}
+	if err := s.client.refreshIf(ctx, s.newReadScope(), func() bool { return s.client.schema.Load() == nil }); err != nil {
+		return nil, err
+	}
 	unsigned := write.Write{Account: key.Account}
 	_, _ = rand.Read(unsigned.ID[:]) // It never returns an error.
 	err := s.client.useSchema(ctx, s.newReadScope(), func(current *schema.Schema) (err error) {
@@ -125,15 +128,17 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 // chooseExpiry dates a write by an estimate of cluster time that a recent root confirms. A write
 // dated by a clock that is an hour fast could otherwise be withheld and executed an hour later.
 func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
-	for {
-		now := c.time.Estimate(c.readClock())
-		if now-c.time.GetNewestTimestamp() <= confirmationAge.Microseconds() {
-			return now + c.options.WriteLifetime.Microseconds(), nil
-		}
-		if _, err := c.fetchSchema(ctx, readScope{maxAge: DefaultMaxAge}); err != nil {
+	var now int64
+	isUnconfirmed := func() bool {
+		now = c.time.Estimate(c.readClock())
+		return now-c.time.GetNewestTimestamp() > confirmationAge.Microseconds()
+	}
+	for isUnconfirmed() {
+		if err := c.refreshIf(ctx, readScope{maxAge: DefaultMaxAge}, isUnconfirmed); err != nil {
 			return 0, err
 		}
 	}
+	return now + c.options.WriteLifetime.Microseconds(), nil
 }
 
 // signWrite enqueues the write, or returns the earlier write that it has to wait for.

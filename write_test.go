@@ -57,6 +57,31 @@ func TestReceiptGivesReadYourWrites(t *testing.T) {
 	})
 }
 
+func TestConcurrentWritesOfANewOrIdleClientSendOneQuery(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+			time.Sleep(10 * time.Millisecond)
+			return cluster.serve(request)
+		})
+		client := cluster.openClient(proofjoin.Options{})
+		for burstCount := 1; burstCount <= 2; burstCount++ {
+			var writers sync.WaitGroup
+			for index := range 100 {
+				writers.Go(func() {
+					if _, err := client.NewSession().Write(t.Context(), cluster.admin, putProfile(fmt.Sprint("u", index), "")); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			writers.Wait()
+			if count := cluster.countRequests(api.QueryPath); count != burstCount {
+				t.Fatalf("%d bursts of writes sent %d queries, expected one each", burstCount, count)
+			}
+			time.Sleep(15 * time.Second)
+		}
+	})
+}
+
 func TestConcurrentWritesShareOneRequestAndKeepTheirOrder(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		client := cluster.openClient(proofjoin.Options{})

@@ -61,6 +61,14 @@ one document of 130 KB joined twice to 1,000 rows, the output has 260 MB. Altern
 
 The cost limit allows about nine times that output, so the old form could exhaust a machine with a response of a few hundred KB.
 
+## A burst of writes on a new client
+
+A `bench` test failed on two busy cores, because replicas that were sent no feeds answered about 40 queries a second. Each concurrent
+write of a client without a schema, or without a root from the last 10 s, sent its own query. Each query opened a TLS connection,
+which delayed the first answer, so that more writes joined in. Those queries now run one at a time, and a write that has waited
+needs none: 100 concurrent writes send 1 query in place of 100. A shared background task was not chosen, because its timeout and
+its freshness bound would not be those of the caller.
+
 ## Left as they are
 
 - Go takes 0.5 s to open a client of 1,000 voters, because it checks every proof of possession. TypeScript trusts `cluster.json` for
