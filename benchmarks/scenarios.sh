@@ -19,7 +19,8 @@
 # DURATION and WARM_UP set the seconds of each scenario, and REPLICA_PROCESSORS each replica's GOMAXPROCS.
 # RESULTS_DIRECTORY receives each scenario's JSON summary, as 1.json, 2.json and so on. With PROFILE_DELAY, it also receives
 # CPU profiles: the generator's, and the first replica's from that second of the scenario on, with its metrics before and after.
-# It needs Go, curl and jq.
+# A line ends with the steal time, in cores: how long a virtual machine's vCPUs waited for their host during the scenario.
+# It needs Linux, Go, curl and jq.
 set -euo pipefail
 workload=$(realpath "$1") scale=$2 memory=$3
 shift 3
@@ -44,6 +45,7 @@ for endpoint in "${endpoints[@]}"; do
 	curl --silent --fail --retry 60 --retry-delay 1 --retry-all-errors --output /dev/null "$endpoint/ready"
 done
 
+read_steal_ticks() { awk '$1 == "cpu" { print $9 }' /proc/stat; }
 find_leader() { curl --silent "${endpoints[0]}/v1/status" | jq .leader; }
 find_follower() { echo $((($(find_leader) + 3) % 4)); }
 delay_replica() { echo '{"execution_delay": 3000000000}' >"$cluster/replica-$1/faults.json"; }
@@ -67,17 +69,17 @@ print_figures() {
 	local run=$1 scenario=$2 index earlier=()
 	for ((index = 1; index < run; index++)); do earlier+=(--earlier "$directory/$index.report"); done
 	"$proofjoin" bench merge --json "${earlier[@]}" "$directory/$run.report" 2> >(grep -v '^checking' >&2) |
-		tee "$results_directory/$run.json" | jq -r --arg scenario "$scenario" '
+		tee "$results_directory/$run.json" | jq -r --arg scenario "$scenario" --argjson steal_ticks "${steal_ticks_per_second[run]}" '
 		def join_rounded(digits): map(. * digits | round / digits) | join("/");
 		"\($scenario) feeds,writes \([.feeds_per_second, .writes_per_second] | join_rounded(1))" +
 		" per-cpu \(.feeds_per_server_cpu_second | round) cores \([.replicas[].cores, .generator_cores] | join_rounded(100))" +
 		" read \([.read_p50_ms, .read_p99_ms, .read_p999_ms, ([.timeline[].read_p99_ms] | max)] | join_rounded(10))" +
 		" write \([.write_p50_ms, .write_p99_ms] | join_rounded(1)) age \(.root_age_p99_ms | round)" +
 		" proof \([.proof_bytes_median, .proof_bytes_mean, .proof_bytes_p99] | join_rounded(1)) verify \(.verify_us_median | round)" +
-		" failed \(.read_failures)/\(.write_failures) wrong \(.wrong_answers)/\(.answers_compared)"'
+		" failed \(.read_failures)/\(.write_failures) wrong \(.wrong_answers)/\(.answers_compared) steal \($steal_ticks / 100)"'
 }
 
-run=0
+run=0 steal_ticks_per_second=()
 for scenario in "$@"; do
 	IFS=: read -r name read_rate write_rate <<<"$scenario"
 	filter=. flags=(--read-replicas 1)
@@ -104,10 +106,12 @@ for scenario in "$@"; do
 		profile_replica &
 		process_ids+=($!)
 	fi
+	start_ticks=$(read_steal_ticks) start_seconds=$SECONDS
 	# This run's own check lacks the earlier runs' writes, so print_figures repeats it with them.
 	"$proofjoin" bench --cluster "$cluster/cluster.json" --key "$cluster/admin.key" --workload "$directory/workload.json" \
 		--scale "$scale" --read-rate "$read_rate" --write-rate "$write_rate" --warm-up "${warm_up}s" --duration "${duration}s" \
 		--run "$run" --report "$directory/$run.report" "${flags[@]}" >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
+	steal_ticks_per_second[run]=$((($(read_steal_ticks) - start_ticks) / (SECONDS - start_seconds)))
 	echo '{}' | tee "$cluster"/replica-{0,1,2,3}/faults.json >/dev/null
 done
 
