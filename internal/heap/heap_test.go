@@ -40,3 +40,20 @@ func TestLimitMemoryStaysAboveTheLiveData(t *testing.T) {
 	}
 	runtime.KeepAlive(live)
 }
+
+func TestLimitMemoryLeavesHeadroomAboveALargeHeap(t *testing.T) {
+	const liveBytes, minHeadroomBytes = 2 << 30, 16 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	live := make([]byte, liveBytes) // It is never touched.
+	runtime.GC()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	LimitMemory(ctx, liveBytes/2)
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	runtime.KeepAlive(live)
+	if statistics.NextGC < liveBytes+minHeadroomBytes {
+		t.Errorf("the next collection is at %d bytes, expected at least %d above the live %d", statistics.NextGC, minHeadroomBytes, liveBytes)
+	}
+}

@@ -22,12 +22,17 @@ func LimitHeadroom(ctx context.Context, headroomBytes int64) {
 }
 
 // LimitMemory sets the runtime's memory limit to limitBytes, until ctx ends. It raises the limit while
-// the live data leaves less than minFreeBytes of it, because collections would then run without pause
+// the live data leaves too little of it, because collections would then run without pause
 // and free nothing.
 func LimitMemory(ctx context.Context, limitBytes int64) {
-	// The runtime counts its stacks and metadata too, which take about half of this.
+	pollLiveBytes(ctx, func(liveBytes int64) int64 { return max(limitBytes, getMinLimitBytes(liveBytes)) }, debug.SetMemoryLimit)
+}
+
+func getMinLimitBytes(liveBytes int64) int64 {
+	// The runtime counts its stacks and metadata too, which take about half of minFreeBytes, and it keeps
+	// the heap 3% below its limit.
 	const minFreeBytes = 40 << 20
-	pollLiveBytes(ctx, func(liveBytes int64) int64 { return max(limitBytes, liveBytes+minFreeBytes) }, debug.SetMemoryLimit)
+	return liveBytes + liveBytes/25 + minFreeBytes
 }
 
 // pollLiveBytes calls set with each new result of compute, which receives the size of the live data.
