@@ -22,13 +22,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/pointread"
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// getBlockCacheBytes sizes Pebble's block cache for the indexes and filters, which take about 0.3% of
-// the files, with room for the store to grow. Data blocks are seldom read twice.
-func getBlockCacheBytes(cacheBytes, storeBytes int64) int64 {
-	return max(min(storeBytes/128, cacheBytes/8), cacheBytes/128, min(cacheBytes/32, 32<<20), 2<<20)
+// getBlockCacheBytes sizes Pebble's block cache. It serves views, which mostly read in sequence, and
+// takes the memory of the pointread.Reader if the store is too large for that.
+func getBlockCacheBytes(cacheBytes int64, hasPointReads bool) int64 {
+	if hasPointReads {
+		return max(cacheBytes/128, min(cacheBytes/32, 32<<20), 2<<20)
+	}
+	return max(cacheBytes/8, 2<<20)
 }
 
 // disk is the Pebble database of a store. Every write is an ingestion of sorted tables, which is
@@ -36,6 +40,7 @@ func getBlockCacheBytes(cacheBytes, storeBytes int64) int64 {
 type disk struct {
 	options *pebble.Options
 	tables  *tableFS
+	points  *pointread.Reader
 	// records is nil if the state was small enough for the page cache when it was opened.
 	records *recordCache
 	// stagingDirectory holds the tables that wait for ingestion.
@@ -111,7 +116,8 @@ func openDisk(directory string, options Options) (*disk, error) {
 	options.FS = d.tables
 	d.options = newPebbleOptions(options, &d.corruption)
 	d.decoders.New = func() any { return new(itemDecoder) }
-	d.options.CacheSize = getBlockCacheBytes(options.CacheBytes, storeBytes)
+	d.points = pointread.NewReader(directory, d.options, options.CacheBytes/8)
+	d.options.CacheSize = getBlockCacheBytes(options.CacheBytes, d.points.CanIndex(storeBytes))
 	var err error
 	if d.database, err = pebble.Open(directory, d.options); err != nil {
 		// Pebble does not mark a missing manifest, or a missing or truncated table, as corruption.
@@ -121,6 +127,7 @@ func openDisk(directory string, options Options) (*disk, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, classifyError(err)), d.tables.close())
 	}
+	d.points.SetDatabase(d.database)
 	if err = options.FS.RemoveAll(d.stagingDirectory); err == nil {
 		err = options.FS.MkdirAll(d.stagingDirectory, 0o755)
 	}
@@ -137,6 +144,7 @@ func (d *disk) close() error {
 		return nil
 	}
 	d.closed = true
+	d.points.SetDatabase(nil)
 	var err error
 	for _, view := range d.listViews() {
 		err = errors.Join(err, d.closeView(view))
@@ -236,6 +244,11 @@ func classifyError(err error) error {
 
 // readRecord calls decode with the record of key.
 func (d *disk) readRecord(view *diskView, key []byte, decode func(record []byte) error) error {
+	if view == nil {
+		if err := d.points.ReadRecord(key, decode); err == nil || errors.Is(err, pointread.ErrReadFailed) {
+			return err
+		}
+	}
 	return d.useVersion(view, func(reader pebble.Reader) error {
 		if view != nil && view.iterator != nil {
 			if !view.iterator.SeekGE(key) || !bytes.Equal(view.iterator.Key(), key) {
@@ -361,6 +374,7 @@ func (d *disk) ingestTables(writer *tableWriter, paths []string) error {
 	}
 	if err = d.use(func() error {
 		d.tables.setStoreBytes(int64(d.database.Metrics().DiskSpaceUsage()))
+		defer d.points.RefreshTables() // Before the pages of these tables can be evicted.
 		return d.database.Ingest(context.Background(), append(writerPaths, paths...))
 	}); err != nil {
 		d.removeTables(writerPaths)

@@ -120,3 +120,16 @@ func TestPreloadNowReadsOnlyAStateThatFits(t *testing.T) {
 		requireNoError(t, store.Close())
 	}
 }
+
+func TestPagesAreReadWithoutPebble(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem()})
+	for count := range byte(3) { // Too few checkpoints for a compaction, which could make a point read fail.
+		saveCounts(t, store, count)
+		store.evictPages(0)
+		before := store.disk.database.Metrics().Filter
+		requireCounts(t, store, count)
+		if after := store.disk.database.Metrics().Filter; after != before || store.disk.points.GetBlockReadCount() == 0 {
+			t.Errorf("Pebble's filter counts went from %+v to %+v, expected all reads to be point reads", before, after)
+		}
+	}
+}

@@ -177,7 +177,7 @@ type Statistics struct {
 	// DiskBytes is the size of the files.
 	DiskBytes, CompactionDebtBytes int64
 	// PageLoadCount and RecordHitCount count the pages decoded since Open, from the database and from the
-	// record cache. BlockReadCount counts the block cache's misses.
+	// record cache. BlockReadCount counts the misses of the block caches.
 	PageLoadCount, RecordHitCount, BlockReadCount int64
 	// CheckpointedBytes and CompactedBytes count the bytes written since Open.
 	CheckpointedBytes, CompactedBytes int64
@@ -190,7 +190,7 @@ func (s *Store) GetStatistics() Statistics {
 	_ = s.disk.use(func() error {
 		metrics := s.disk.database.Metrics()
 		result.DiskBytes, result.CompactionDebtBytes = int64(metrics.DiskSpaceUsage()), int64(metrics.Compact.EstimatedDebt)
-		result.BlockReadCount = metrics.BlockCache.Misses
+		result.BlockReadCount = metrics.BlockCache.Misses + s.disk.points.GetBlockReadCount()
 		for _, level := range metrics.Levels {
 			result.CheckpointedBytes += int64(level.TableBytesIngested)
 			result.CompactedBytes += int64(level.TableBytesCompacted)
