@@ -160,6 +160,8 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 		c.handleVoteRequest(&m)
 	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.isFit() || !c.checkClock(&m)):
 	case m.kind == kindPreVoteResponse && !m.reject && c.election.hasYielded:
+	case m.kind == kindPreVoteResponse && c.hasLeader() && c.now.Monotonic >= c.election.ignoreUntil:
+		// This replica's links are slow too, so it would be no better a leader.
 	case m.kind == kindVoteResponse && !m.reject && m.entry != c.disk.last:
 		// The vote was granted to another log: this replica's before a rollback.
 	default:
@@ -175,10 +177,8 @@ func (c *Core) isAddressee(m *message) bool {
 
 // handleLeaderMessage handles an append or a heartbeat.
 func (c *Core) handleLeaderMessage(m *message) {
-	if m.term >= c.disk.state.Term {
-		c.observeLeader(m)
-	}
-	if !c.isAddressee(m) || c.isCampaigningAgainst(m.term) {
+	isDropped := m.term >= c.disk.state.Term && c.observeLeader(m)
+	if isDropped || !c.isAddressee(m) || c.isCampaigningAgainst(m.term) {
 		return
 	}
 	if m.kind == kindAppend {

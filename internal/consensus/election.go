@@ -20,8 +20,9 @@ type election struct {
 	leaderCommit uint64
 	// leaderClockOffset is how far its clock was ahead of the local one.
 	leaderClockOffset time.Duration
+	delays            delayDetector
 	// lastHeard is the time of that message, and lastContact the time of the
-	// last one with an acceptable clock, or of a new term or a granted vote.
+	// last prompt one with an acceptable clock, or of a new term or a granted vote.
 	lastHeard, lastContact time.Duration
 	// lastProgress is when leaderCommit or the leader last changed.
 	lastProgress time.Duration
@@ -58,24 +59,30 @@ func (c *Core) observeTerm() {
 	e.failedTerms++
 }
 
-// observeLeader records an append or heartbeat of the current or a later term.
-func (c *Core) observeLeader(m *message) {
+// observeLeader records an append or heartbeat of the current or a later term. It reports whether m
+// must be dropped: the appends of a late leader would put each candidate's log behind its voters'.
+func (c *Core) observeLeader(m *message) (isDropped bool) {
 	e := &c.election
 	if m.term < e.leaderTerm {
-		return
+		return false
 	}
 	if m.term > e.leaderTerm || m.senderCommit > e.leaderCommit {
 		e.leaderCommit, e.lastProgress = m.senderCommit, c.now.Monotonic
 	}
+	if e.leaderClockOffset = c.now.getClockOffset(m.clock); m.term > e.leaderTerm {
+		e.delays = delayDetector{usualOffset: e.leaderClockOffset}
+	}
 	e.leader, e.leaderTerm, e.lastHeard = makeRaftID(m.peer, m.fromIncarnation), m.term, c.now.Monotonic
-	e.leaderClockOffset = c.now.getClockOffset(m.clock)
-	if c.checkClock(m) {
+	hasValidClock := c.checkClock(m)
+	isLate := hasValidClock && !e.delays.addMessage(c.now.Monotonic, e.leaderClockOffset, c.getMaxMessageDelay())
+	if hasValidClock && !isLate {
 		e.lastContact = c.now.Monotonic
 	}
 	if c.now.Monotonic < c.getLeaderDeadline() {
 		e.seed = m.term
 	}
 	c.catchUp.target = max(c.catchUp.target, m.senderCommit)
+	return isLate && m.kind == kindAppend && c.now.Monotonic >= c.getLeaderDeadline()
 }
 
 // checkClock reports whether the clock of m's sender qualifies it to lead.
@@ -99,7 +106,7 @@ func (c *Core) hasLeader() bool {
 }
 
 // getLeaderDeadline returns when the leader counts as failed because it is
-// silent, has a wrong clock or commits nothing. It backs off when elections
+// silent or late, has a wrong clock or commits nothing. It backs off when elections
 // take longer than the timeout, as on slow disks.
 func (c *Core) getLeaderDeadline() time.Duration {
 	e := &c.election

@@ -61,6 +61,12 @@ func (c *Core) getHeartbeatInterval() time.Duration {
 	return min(c.getDefaultBlockInterval(), 250*time.Millisecond)
 }
 
+// getMaxMessageDelay is how much longer than usual a message of the leader may take and still count as
+// a contact. It grows with the cluster, whose relay tree is deeper and busier.
+func (c *Core) getMaxMessageDelay() time.Duration {
+	return c.getDefaultBlockInterval() * 5 / 2
+}
+
 // getAcknowledgementLifetime outlasts the time to the next block, and is well
 // below quorumTimeout.
 func (c *Core) getAcknowledgementLifetime() time.Duration {

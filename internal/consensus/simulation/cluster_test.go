@@ -64,6 +64,8 @@ func (q *eventQueue) Pop() any {
 type network struct {
 	// isBlocked, if not nil, selects the links that lose every packet.
 	isBlocked func(from, to uint32) bool
+	// getDelay, if not nil, gives the extra delay of a link.
+	getDelay func(from, to uint32) time.Duration
 	// loss and duplication are probabilities per packet.
 	loss, duplication float64
 	// reordering is the greatest extra delay of a packet, which others overtake.
@@ -221,6 +223,9 @@ func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	}
 	if c.isBlocked(sender.index, packet.To) || c.random.Float64() < c.network.loss {
 		return
+	}
+	if c.network.getDelay != nil {
+		departure += c.network.getDelay(sender.index, packet.To)
 	}
 	link := connection{from: sender.index, to: packet.To, bulk: packet.Bulk}
 	arrival := max(c.network.lastArrival[link], departure+c.drawDuration(c.latency, c.latency*5/4))

@@ -59,6 +59,32 @@ func (c *cluster) measureFailover(failed *machine) time.Duration {
 	return c.now - start
 }
 
+// measureLongestGap runs for duration, and returns the longest time without a new certificate.
+func (c *cluster) measureLongestGap(duration time.Duration) (longestGap time.Duration) {
+	var height uint64
+	lastProgress := c.now
+	c.runUntil(duration, func() bool {
+		longestGap = max(longestGap, c.now-lastProgress)
+		for _, m := range c.machines {
+			if p := m.process; p != nil && p.certified.Height > height {
+				height, lastProgress = p.certified.Height, c.now
+			}
+		}
+		return false
+	})
+	return longestGap
+}
+
+// delayLinks adds delay, each way, to the links between the given replicas and all others.
+func (c *cluster) delayLinks(delay time.Duration, replicas ...uint32) {
+	c.network.getDelay = func(from, to uint32) time.Duration {
+		if slices.Contains(replicas, from) == slices.Contains(replicas, to) {
+			return 0
+		}
+		return delay
+	}
+}
+
 type leaderFault struct {
 	name   string
 	inject func(c *cluster, leader *machine)
@@ -85,6 +111,9 @@ func listLeaderFaults() []leaderFault {
 				c.crashProcess(c.machines[index])
 			}
 		}},
+	}
+	for _, delay := range []time.Duration{300 * time.Millisecond, 650 * time.Millisecond} {
+		faults = append(faults, leaderFault{"links_" + delay.String(), func(c *cluster, leader *machine) { c.delayLinks(delay, leader.index) }})
 	}
 	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
 		faults = append(faults, leaderFault{"clock_" + offset.String(), func(_ *cluster, leader *machine) { leader.clockOffset = offset }})
@@ -131,7 +160,7 @@ func TestFaultyFollowerCausesNoElection(t *testing.T) {
 			if age := c.getTrueWall() - leader.process.certified.Timestamp; age > time.Second.Microseconds() {
 				t.Errorf("%s: the newest certified block is %d µs old", fault.name, age)
 			}
-			c.network.isBlocked, follower.clockOffset = nil, 0
+			c.network.isBlocked, c.network.getDelay, follower.clockOffset = nil, nil, 0
 			if fault.name == "lose_state" {
 				c.crashProcess(follower)
 			}
@@ -142,6 +171,23 @@ func TestFaultyFollowerCausesNoElection(t *testing.T) {
 			if actual := c.findLeader().process.status.Term; actual != term {
 				t.Errorf("%s: term is %d, expected %d", fault.name, actual, term)
 			}
+		}
+	}
+}
+
+// No election can help, so the followers must accept the delay.
+func TestDelayOfAllLinksKeepsRootsFresh(t *testing.T) {
+	keys := newKeyring(t, 4)
+	for delay := 200 * time.Millisecond; delay <= 500*time.Millisecond; delay += 50 * time.Millisecond {
+		var longestGap time.Duration
+		for seed := range 10 * *scenarioSeeds {
+			c := startSteadyCluster(t, options{seed: seed, voterCount: 4, latency: 2 * time.Millisecond, keys: keys})
+			c.network.getDelay = func(_, _ uint32) time.Duration { return delay }
+			longestGap = max(longestGap, c.measureLongestGap(10*time.Second))
+			requireNoViolation(t, c)
+		}
+		if t.Logf("delay %v: longest gap %v", delay, longestGap); longestGap > failoverLimit {
+			t.Errorf("expected at most %v", failoverLimit)
 		}
 	}
 }
