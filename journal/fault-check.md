@@ -111,3 +111,43 @@ faults had given that root and one gap of 4.3 s, on a loaded machine.
 - **The port in use** was in those guests' ephemeral range, 16384 to 32767, where a local cluster also picks its ports.
 - **The overload run had been loosened.** It accepted a sent rate below three times the capacity once all connections were in use. That
   check is restored, so the run fails until a replica refuses excess reads fast enough to free its connections. Its figures predate this.
+
+## The check after the new pacer and page memory
+
+Each run had an idle 8-vCPU AMD EPYC guest, at commit 5b5307e. Four runs of 156 faults, seeds 201 to 204, found no wrong answer, and neither did the
+small cache, which now passes. So the manually freed pages and the direct reads showed no memory error. Three time limits failed.
+
+### A leader with slow links
+
+Seeds 201 and 204 failed 621 and 312 calls, 0.30% and 0.15%. Nearly all were writes, refused as `overloaded` at a hundredth of the capacity, after `slow-links`
+had put 685 or 648 ms between the leader and its followers. Such a leader is never silent and commits within the stall timeout, so it stayed. A certificate
+crosses its links four times and took 2.6 s. The pacer stopped for its overdue certificate, drained, probed and stopped again: 5.4 s without a payload. The
+pool took that wait for an overload, and the SDK's retry budget ran out. Above 700 ms the stall timeout replaces the leader, and before the pool refused writes they
+merely waited, which is why earlier seeds had passed.
+
+A run of eight such faults of 6.5 s, all at the leader, with delays of 200 to 750 ms, failed 6,556 of 30,705 calls. With the fix, and delays of 120 to 690 ms, it failed 0 of 26,371.
+
+| Option | Result |
+|---|---|
+| Teach the pacer to keep proposing | Not built. Its target latency ends at 2.5 s for the sake of freshness, and every write would still take over 3 s. |
+| Retry refused writes without a budget | Not built. It hides the symptom, and multiplies a real overload. |
+| The leader hands over when its commits are slow | Not built. Slow disks look the same, and the transfer itself needs a round trip on the slow links. |
+| Followers do not count a late message as contact | Simulated failover of 1.0 s at 4 ms round trips, but up to 4.3 s at 80 ms: appends kept putting each candidate's log behind its voters'. |
+| They also drop late appends, from 350 ms before the timeout | 1.6 s at 4 voters and 80 ms. But a delay of 500 ms on *all* links then stopped certificates for 4.2 s, up from 2.2 s. |
+| They drop them from the timeout on, and a candidate ignores late pre-vote responses (**chosen**) | At most 1.9 s at 4 voters and 2.3 s at 30. A delay of 500 ms on all links gives 2.3 s. One of 600 ms gives 3.2 s, up from 2.7 s, which is the price. |
+
+"Late" is a fall of the message's clock offset, so it needs no new field and no synchronized clocks. It sees only the direction from the leader.
+
+### Slow relays
+
+No earlier run had more than 8 replicas, so none used the relay tree. With 12, certificates stopped for 4.0 s while five had links of 1.1 s. The other seven, exactly a
+quorum, elected a leader at once, but one of them was reached through a slow relay. A link that delivers late is up. In the simulation, with an early form of the fix above, with 12 seeds for each of 400, 700 and 1,100 ms:
+
+| Slow replicas | Runs with a gap over 3 s |
+|---|---|
+| 1 of 4; 1 or 2 of 6 | 0 of 108 |
+| 1 of 12, 30 or 60 | 0 of 108 |
+| A sixth of 12, 30 or 60 | 1 of 108 |
+| All but a bare majority of 12, 30 or 60 | 83 of 108, some for the whole 10 s |
+
+This is not fixed. Routing needs each link's round trip, which changes the wire format, and a rule that a busy relay's links do not trip on 1,000 replicas.
