@@ -151,3 +151,23 @@ quorum, elected a leader at once, but one of them was reached through a slow rel
 | All but a bare majority of 12, 30 or 60 | 83 of 108, some for the whole 10 s |
 
 This is not fixed. Routing needs each link's round trip, which changes the wire format, and a rule that a busy relay's links do not trip on 1,000 replicas.
+
+### An abrupt loss of write capacity
+
+`write-overload` makes each write a hundred times more expensive at once, so that the clients offer 3.9 times the capacity. Four blocks at the start of two of six faults took 3.03 to 3.30 s
+from their proposal to a read. In one, the pacer proposed for 0.94 s, until a block was overdue. In the other, the retries of the previous fault put 374 writes, 3.7 s of work, into the 0.55 s before any feedback.
+
+| Attempt | Result |
+|---|---|
+| Stop after 260 ms without a certificate | The pool then goes out in larger blocks under the old window. `TestPacerShrinksItsWindowAfterOneBacklog` fails, with 2.5 s. |
+| Limit the bytes in flight by the last certificate's rate, until the next | The same, with 2.8 s |
+| Cut the window to that rate, and let each certificate at most double it | In the pacer's model, with certificates of 0.5 to 1.5 s and 90% load, the worst of 100 seeds carries 46% of the load, down from 83%. |
+| The same, only while the base latency is under 100 ms | No loss in the model. A real run on two shared vCPUs still had two blocks over 3 s, one of 4.0 s. |
+
+None is kept. The queue is whatever was proposed before the first feedback, divided by the new capacity, and a limit on that also limits the bursts of a healthy cluster.
+The promise assumes capacity for the load. The test is unchanged, and can fail.
+
+### Changes to the tests
+
+Commit f3d973a lets the overload generator dial without a limit. That is stricter: a request that waited for one of the 1,000 dial slots counted as sent, although the replica never saw it.
+The required rate, goodput and latency are unchanged. The other changes since 6d33456 add rules and faults. The one exemption, failed writes, applies only to the new `write-overload`.

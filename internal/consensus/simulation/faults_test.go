@@ -66,8 +66,8 @@ func (f *faultInjector) drawOutage() time.Duration {
 
 func (f *faultInjector) injectFault() {
 	faults := []func(){
-		f.crashOne, f.crashOne, f.crashAll, f.retireOne, f.pauseOne, f.partitionNetwork, f.partitionNetwork, f.degradeNetwork, f.skewClock,
-		f.slowDisk, f.fillDisk, f.backUpDisk, f.backUpDisk, f.rollBackDisk, f.rollBackDisk, f.eraseDisk, f.corruptLog, f.changeMembership,
+		f.crashOne, f.crashOne, f.crashAll, f.retireOne, f.pauseOne, f.partitionNetwork, f.partitionNetwork, f.degradeNetwork, f.slowLinks,
+		f.skewClock, f.slowDisk, f.fillDisk, f.backUpDisk, f.backUpDisk, f.rollBackDisk, f.rollBackDisk, f.eraseDisk, f.corruptLog, f.changeMembership,
 	}
 	faults[f.random.IntN(len(faults))]()
 }
@@ -137,6 +137,14 @@ func (f *faultInjector) degradeNetwork() {
 	n.loss, n.duplication, n.reordering = f.random.Float64()*0.3, f.random.Float64()*0.3, f.drawDuration(0, 500*time.Millisecond)
 	f.tracef("loss %.2f, duplication %.2f, reordering %v", n.loss, n.duplication, n.reordering)
 	f.schedule(f.drawOutage(), func() { n.loss, n.duplication, n.reordering = 0, 0, 0 })
+}
+
+func (f *faultInjector) slowLinks() {
+	delay, replicas := f.drawDuration(100*time.Millisecond, 1500*time.Millisecond), []uint32{f.drawMachine().index, f.drawMachine().index}
+	replicas = replicas[:1+f.random.IntN(2)]
+	f.tracef("delay the links of replicas %v by %v", replicas, delay)
+	f.delayLinks(delay, replicas...)
+	f.schedule(f.drawOutage(), func() { f.network.getDelay = nil })
 }
 
 func (f *faultInjector) skewClock() {
