@@ -130,26 +130,34 @@ func (p *blockPool) dropEmptySlabs() {
 		return
 	}
 	for class := range classCount {
-		p.free[class] = append(p.free[class], p.recent[class]...)
-		free := p.free[class]
-		blockBytes := (class + 1) * classStepBytes
-		slabBytes := p.getSlabBytes(blockBytes)
-		lastOffset, kept := slabBytes/blockBytes-1, free[:0]
+		free, recent := p.free[class], p.recent[class]
+		p.free[class], p.recent[class] = nil, nil
+		p.mutex.Unlock() // Sorting the blocks of a large cache would stall each load for 100 ms.
+		free = append(free, recent...)
 		slices.Sort(free)
-		for index := 0; index < len(free); index++ {
-			start := free[index]
-			if index+lastOffset < len(free) && free[index+lastOffset] == start+address(slabBytes-blockBytes) && p.slabs[start] != nil {
-				p.dropSlabLocked(start, slabBytes)
-				index, p.freeBytes = index+lastOffset, p.freeBytes-int64(slabBytes)
-			} else {
-				kept = append(kept, start)
-			}
-		}
+		p.mutex.Lock()
+		kept := p.dropClassSlabsLocked(free, (class+1)*classStepBytes)
 		// The lowest addresses are then used first, so the highest slabs empty over time.
 		slices.Reverse(kept)
-		p.free[class], p.recent[class] = kept, p.recent[class][:0]
+		p.free[class], p.recent[class] = append(kept, p.free[class]...), append(recent[:0], p.recent[class]...)
 	}
 	p.takenBytes = 0
+}
+
+// dropClassSlabsLocked drops the slabs of which free, in ascending order, has all blocks. It returns the other blocks.
+func (p *blockPool) dropClassSlabsLocked(free []address, blockBytes int) []address {
+	slabBytes := p.getSlabBytes(blockBytes)
+	lastOffset, kept := slabBytes/blockBytes-1, free[:0]
+	for index := 0; index < len(free); index++ {
+		start := free[index]
+		if index+lastOffset < len(free) && free[index+lastOffset] == start+address(slabBytes-blockBytes) && p.slabs[start] != nil {
+			p.dropSlabLocked(start, slabBytes)
+			index, p.freeBytes = index+lastOffset, p.freeBytes-int64(slabBytes)
+		} else {
+			kept = append(kept, start)
+		}
+	}
+	return kept
 }
 
 func (p *blockPool) getSizes() (totalBytes, freeBytes int64) {

@@ -96,6 +96,7 @@ func (r *recycler) holdVersions(after, upTo uint32) {
 
 // recycleExpired frees the pages of the oldest snapshots, up to the first that is still needed.
 func (r *recycler) recycleExpired() {
+	defer r.pool.dropEmptySlabs() // After the unlock, because it may be slow.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var buffer [256]block
@@ -118,5 +119,4 @@ func (r *recycler) recycleExpired() {
 		expiredCount++
 	}
 	r.retired = slices.Delete(r.retired, 0, expiredCount)
-	r.pool.dropEmptySlabs()
 }
