@@ -64,13 +64,14 @@ func (s *Store) estimateStateBytes() (byteCount int64) {
 }
 
 // divideCache sets the limits of the cache. A state whose pages would take one and a half times
-// cacheBytes gets a record cache. That is decided once, because the pool could not return its slabs.
+// cacheBytes gets a record cache, unless the kernel's cache already holds the records. That is decided
+// once, because the pool could not return its slabs.
 func (s *Store) divideCache(cacheBytes int64) {
 	c := &s.cache
 	c.limitBytes, c.maxDirtyBytes, c.evictionBytes = cacheBytes, cacheBytes/4, cacheBytes/16
-	if s.estimateStateBytes() > cacheBytes+cacheBytes/2 {
+	if stateBytes := s.estimateStateBytes(); stateBytes > cacheBytes+cacheBytes/2 && !s.disk.tables.usesKernelCache() {
 		c.limitBytes, c.maxDirtyBytes, c.evictionBytes = cacheBytes*3/8, cacheBytes*3/16, cacheBytes*3/64
-		s.disk.records = newRecordCache(cacheBytes - c.limitBytes)
+		s.disk.records = newRecordCache(cacheBytes-c.limitBytes, stateBytes)
 	}
 	c.thresholdBytes.Store(c.limitBytes)
 }

@@ -69,7 +69,7 @@ func TestRecordCacheReplacesDiskReads(t *testing.T) {
 	if store.disk.records == nil {
 		t.Fatal("store has no record cache, expected one for a state larger than its cache")
 	}
-	store.disk.records = newRecordCache(64 << 20) // The whole state fits.
+	store.disk.records = newRecordCache(64<<20, 1<<30) // The whole state fits.
 	for count := range byte(3) {
 		requireCounts(t, store, count)
 		saveCounts(t, store, count+1)
@@ -131,5 +131,20 @@ func TestPagesAreReadWithoutPebble(t *testing.T) {
 		if after := store.disk.database.Metrics().Filter; after != before || store.disk.points.GetBlockReadCount() == 0 {
 			t.Errorf("Pebble's filter counts went from %+v to %+v, expected all reads to be point reads", before, after)
 		}
+	}
+}
+
+func TestKernelCacheReplacesTheRecordCache(t *testing.T) {
+	fs := vfs.NewMem()
+	store := openStore(t, Options{FS: fs})
+	saveCounts(t, store, 0)
+	diskBytes := store.GetStatistics().DiskBytes
+	requireNoError(t, store.Close())
+	for kernelCacheBytes, expected := range map[int64]bool{diskBytes / 4: true, diskBytes: false} {
+		store = openStore(t, Options{FS: fs, CacheBytes: 64 << 10, KernelCacheBytes: kernelCacheBytes})
+		if actual := store.disk.records != nil; actual != expected {
+			t.Errorf("with %d of %d bytes in the kernel's cache, having a record cache is %v, expected %v", kernelCacheBytes, diskBytes, actual, expected)
+		}
+		requireNoError(t, store.Close())
 	}
 }

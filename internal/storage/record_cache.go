@@ -13,14 +13,19 @@ import (
 // A record is stale once its page changes. A load detects that by the hash. Two versions of a page may
 // have the same hash and different children, so each eviction must replace the page's record.
 type recordCache struct {
-	// Inner pages have their own half, because they are smaller than leaf pages and used more often.
+	// Inner pages have up to half to themselves, because they are smaller than leaf pages and used more often.
 	leaves, inner *freecache.Cache
 	seed          maphash.Seed
 }
 
-func newRecordCache(byteCount int64) *recordCache {
-	partBytes := int(byteCount-byteCount/8) / 2 // The eighth is for the library's index.
-	return &recordCache{leaves: freecache.NewCache(partBytes), inner: freecache.NewCache(partBytes), seed: maphash.MakeSeed()}
+// stateBytesPerInnerByte is about the ratio of the size of all pages to that of the inner pages' records.
+const stateBytesPerInnerByte = 32
+
+// newRecordCache returns a cache of byteCount for a state whose pages take stateBytes.
+func newRecordCache(byteCount, stateBytes int64) *recordCache {
+	byteCount -= byteCount / 8 // The eighth is for the library's index.
+	innerBytes := min(byteCount/2, stateBytes/stateBytesPerInnerByte)
+	return &recordCache{leaves: freecache.NewCache(int(byteCount - innerBytes)), inner: freecache.NewCache(int(innerBytes)), seed: maphash.MakeSeed()}
 }
 
 func (c *recordCache) locate(pageKey []byte) (part *freecache.Cache, key [8]byte) {

@@ -28,7 +28,7 @@ type Options struct {
 	// Pages that no checkpoint holds yet stay in memory even beyond it; see NeedsCheckpoint.
 	CacheBytes int64
 	// KernelCacheBytes is the memory that is left for the kernel's page cache, or 0 if it is unknown.
-	// The store bypasses a cache that is too small for its files.
+	// The store bypasses a cache that is too small for its files, and keeps no record cache beside one that is not.
 	KernelCacheBytes int64
 	// FS is the file system; nil selects the operating system's. Tests pass vfs.NewMem().
 	FS vfs.FS

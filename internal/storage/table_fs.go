@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxKernelCacheDivisor makes reads direct when the kernel can cache less than an eighth of the tables.
+// maxKernelCacheDivisor makes reads direct when the kernel can cache less than half of the tables.
 // A miss of that cache costs several times the CPU time of a direct read (journal/disk-reads.md).
-const maxKernelCacheDivisor = 8
+const maxKernelCacheDivisor = 2
 
 // tableFS opens tables for direct reads while they are too large for the kernel's page cache.
 type tableFS struct {
@@ -30,6 +30,9 @@ type tableFS struct {
 func (f *tableFS) setStoreBytes(byteCount int64) {
 	f.isDirect.Store(f.kernelCacheBytes > 0 && byteCount/maxKernelCacheDivisor > f.kernelCacheBytes)
 }
+
+// usesKernelCache reports whether the kernel is known to cache most of the tables.
+func (f *tableFS) usesKernelCache() bool { return f.kernelCacheBytes > 0 && !f.isDirect.Load() }
 
 // measureDirectory returns the size of the files in directory, which may not exist.
 func measureDirectory(f vfs.FS, directory string) (byteCount int64) {
