@@ -78,8 +78,49 @@ and its unlike restore a page's hash but not the cut of its children, so a load 
 | All leaf pages written whole (scale 0.005) | 10.5 disk reads, for 77 KB written, and no less CPU time |
 | Huge pages for `malloc` | Within the noise |
 
-A `Get` still costs about 110 µs on the busy host: the read 33, `calloc` of two blocks 15, inserting into and searching the block cache 19, and opening an
-iterator in each level 15. Pebble cannot read a block without caching it, and reading its tables directly would be an engine of our own.
+A `Get` still cost about 110 µs on the busy host: the read 33, `calloc` of two blocks 15, inserting into and searching the block cache 19, and opening an
+iterator in each level 15. I first ruled out reading the tables directly, as an engine of our own. The next section did it in 450 lines.
+
+## Reading Pebble's tables directly
+
+From here on, the runs are at 101 million documents, with the replica on 9 vCPUs of a quieter host, one run each unless stated.
+
+At 3,200 writes/s and 400 feeds/s under the cap, `Get` was half of all CPU time, and the system calls only a quarter of that half. Pebble exports its block
+formats and its list of tables, tables never change, and a load checks the result against the parent's hash. So `internal/pointread` keeps each table's
+index and filter in memory, reads a block into one of 1,024 reused buffers, and leaves every doubtful case to `Get`. Pebble still writes and compacts.
+
+| | Cores | CPU time in the database for each load | Disk reads/s | Process | Read p99 | Write p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| `Get`, two runs | 4.92, 4.81 | 92 µs | 22,000 to 23,600 | 1,850 MB | 72, 25 ms | 2,073, 647 ms |
+| Point reads | 3.46 | 38 µs | 19,000 to 22,100 | 1,720 MB | 20 ms | 258 ms |
+
+I expected more disk reads, since 16 MB of buffers replace a block cache of 139 MB. There were fewer, probably because data blocks had been evicting
+the indexes. Of the 38 µs, 20 are `io_submit` and `io_getevents`. What is left of the profile is flat: those calls 15%, decoding and hashing 11%, eviction 10%,
+commits 10%, the scheduler 8% and compaction 5%. Execution is busy all the time from 4,400 writes/s on, at 5 cores, because the phases of a block wait
+for the disk in turn. Prefetching the next block would overlap them. It was not built, because six cores end at about 5,300 writes/s.
+
+## Three faults that the larger runs showed
+
+**Collections without pause.** Offered 6,000 writes/s, the replica applied 920, with 41 collections a second. The memory limit stayed 40 MiB above the
+live data, but Go keeps its heap 3% below the limit, which is more than that from 1.3 GB on, and sooner with the runtime's own memory. With 4% added, the
+same load applied 3,500 to 4,400 writes/s, and read p99 fell from 1,081 to 34 ms.
+
+**Two caches of the same records.** With memory of twice the data, the kernel cached every file, and the record cache still took five eighths of the cache.
+
+| Cap, and `memory` | Offered writes/s | Reads | Record cache | Applied writes/s | Cores | Read p99 |
+|---|--:|---|---|--:|--:|--:|
+| 40.7 GB, 16 GiB | 20,000 | Kernel's cache | Yes | 16,796 | 7.45 | 313 ms |
+| | | Kernel's cache | **No** | 19,962 | 6.32 | 96 ms |
+| 10.2 GB, 7 GiB | 10,000 | Kernel's cache | Yes | 6,589 | 5.53 | 66 ms |
+| | | Kernel's cache | No | 6,497 | 5.52 | 92 ms |
+| | | **Direct** | **Yes** | 7,312 | 5.45 | 37 ms |
+
+So one threshold now decides both: direct reads and the record cache apply when the kernel can cache less than half of the files. It was an eighth, and
+only for the reads. Half is a guess between the two measured points, 13% and 116%. The last row also bounds the inner pages' share of the record cache by their size.
+
+**A sort under a lock.** The 96 ms were spikes about once a second. I blamed readers that keep their processor, and a `Gosched` after each read changed nothing
+(87 ms). An execution trace showed queries waiting for the block pool, whose search for empty slabs sorted all free blocks under its lock. With the sort outside it,
+read p99 fell from 71 to 16 ms, and p99.9 from 135 to 32 ms.
 
 ## Memory
 
