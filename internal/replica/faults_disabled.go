@@ -23,6 +23,8 @@ func (*faultInjector) delayBlock(context.Context, int64) {}
 
 func (*faultInjector) delayWrites(context.Context, int) {}
 
+func (*faultInjector) alterKernelCache(byteCount int64) int64 { return byteCount }
+
 func (*faultInjector) alterBlock(*state.Block) {}
 
 func (*faultInjector) wrapSend(send func(...relay.Message)) func(...relay.Message) { return send }

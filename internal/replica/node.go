@@ -37,7 +37,7 @@ func (r *Replica) openStore() (*openedStore, error) {
 	}
 	shares := r.memory
 	store, err := storage.Open(r.paths.State, storage.Options{
-		CacheBytes: shares.cacheBytes, KernelCacheBytes: shares.kernelCacheBytes, Logger: r.logger,
+		CacheBytes: shares.cacheBytes, KernelCacheBytes: r.faults.alterKernelCache(shares.kernelCacheBytes), Logger: r.logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)

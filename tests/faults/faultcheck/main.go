@@ -74,6 +74,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&options.ReplicaCount, "replicas", 4, "number of voters")
 	flags.Var(&options.Settings.Memory, "memory", "memory setting of each replica")
 	processorCount := flags.Int("processors", 2, "GOMAXPROCS of each replica")
+	usesDirectReads := flags.Bool("direct-reads", false, "bypass the kernel's page cache, as a replica does whose store exceeds the machine's memory")
 	logRetention := flags.Duration("log-retention", 0, "log retention of each replica; a short one forces state syncs")
 	flags.StringVar(&options.Start.Executable, "binary", "", "proofjoin built with -tags faultinjection (default: build it in this checkout)")
 	// The overloads exceed the capacity that the promises assume, and one needs idle cores for its generator.
@@ -87,6 +88,9 @@ func newRunCommand() *cobra.Command {
 		}
 		options.ReadRate, options.WriteRate, options.Seed = load.readRate, load.writeRate, load.seed
 		options.Settings.LogRetention, options.Start.Environment = config.Duration(*logRetention), []string{fmt.Sprint("GOMAXPROCS=", *processorCount)}
+		if *usesDirectReads {
+			options.Start.Environment = append(options.Start.Environment, config.DirectReadsVariable+"=1")
+		}
 		if options.FaultCount == 0 {
 			options.FaultCount = len(options.Kinds)
 		}
