@@ -35,16 +35,29 @@ func (i Isolation) mayAffect(report *Report, second int) bool {
 	return i.includes(report) && second >= i.StartSecond-i.MarginSeconds && second < i.EndSecond+i.MarginSeconds+int(maxCallDuration/time.Second)
 }
 
-// checkIsolation checks that no isolated generator got a receipt while it was certainly isolated.
+// checkIsolation checks that no isolated generator got a receipt while it was certainly isolated. A receipt from a
+// block that was proposed before then is valid: a replica that lags executes certified blocks without a quorum.
 func (c *Checks) checkIsolation(reports []*Report, isolation Isolation) {
 	start, end := isolation.StartSecond+isolation.MarginSeconds, isolation.EndSecond-isolation.MarginSeconds
 	for _, report := range reports {
 		for second := start; second < end && isolation.includes(report); second++ {
 			writes := &report.Measurement.Seconds[second].Writes
 			c.MinorityWrites += writes.countAll()
-			if writes[succeeded] > 0 {
+			if writes[succeeded] > 0 && report.mayHaveWriteProposedIn(start, second+1) {
 				c.describeViolation("generator %d got %d receipts in second %d from replicas without a quorum", report.ProcessIndex, writes[succeeded], second)
 			}
 		}
 	}
+}
+
+// mayHaveWriteProposedIn reports whether a block with a timestamp from startSecond up to endSecond holds one of the
+// generator's writes. It is true for a report without a write history.
+func (r *Report) mayHaveWriteProposedIn(startSecond, endSecond int) bool {
+	for _, timestamp := range r.History.BlockTimes {
+		offset := time.Duration(timestamp-r.Run.StartMicroseconds) * time.Microsecond
+		if offset >= time.Duration(startSecond)*time.Second && offset < time.Duration(endSecond)*time.Second {
+			return true
+		}
+	}
+	return !r.Run.SamplesAnswers
 }

@@ -259,6 +259,29 @@ func TestIsolatedGeneratorMayFailButGetsNoReceipt(t *testing.T) {
 	}
 }
 
+func TestIsolatedGeneratorMayGetReceiptFromEarlierBlock(t *testing.T) {
+	isolation := Isolation{EndGenerator: 1, StartSecond: 5, EndSecond: 20, MarginSeconds: 1}
+	for _, test := range []struct {
+		blockOffset                 time.Duration
+		samplesAnswers, isViolation bool
+	}{
+		{5999 * time.Millisecond, true, false},
+		{5999 * time.Millisecond, false, true},
+		{6 * time.Second, true, true},
+		{8999 * time.Millisecond, true, true},
+		{20 * time.Second, true, false},
+	} {
+		report := newTestReport(0, 1, 30*time.Second)
+		report.Run.SamplesAnswers = test.samplesAnswers
+		report.History.BlockTimes = map[uint64]int64{1: report.Run.StartMicroseconds + test.blockOffset.Microseconds()}
+		report.Measurement.Seconds[8].Writes[succeeded]++
+		var checks Checks
+		if checks.checkIsolation([]*Report{report}, isolation); (checks.Err() != nil) != test.isViolation {
+			t.Errorf("a receipt in second 8 with %+v gives the error %v", test, checks.Err())
+		}
+	}
+}
+
 func TestUnknownWritesMakeAnswersInconclusive(t *testing.T) {
 	reports := simulateRun(t)
 	for index := 0; index < len(reports[0].History.Writes); index += 50 {
