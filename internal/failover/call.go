@@ -294,7 +294,7 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 	}
 	hasHealthy, isAllowed := c.pool.hasHealthy(c.tried), c.hasAttemptsLeft()
 	if c.next = retry; failure.Kind == Overloaded && (!hasHealthy || len(c.attempts) > 2) {
-		c.next, isAllowed = approvedRetry, isAllowed && c.pool.spendBudget()
+		c.next, isAllowed = approvedRetry, isAllowed && c.pool.approveOverloadRetry()
 	}
 	if !isAllowed {
 		if c.next = hedge; c.pendingCount == 0 {

@@ -135,3 +135,28 @@ func TestSaturatedClientLeavesActiveEndpointsThatAllHang(t *testing.T) {
 		}
 	})
 }
+
+// Either overload refuses far more writes than the budget holds.
+func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas := new(fleet)
+		pool, err := failover.NewPool(t.Context(), failover.Config{
+			Endpoints: []string{"http://r0", "http://r1"}, ActiveCount: 2, MaxInFlight: maxInFlight, Transport: replicas,
+			MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			replicas.setFault(2, refuse(api.Overloaded))
+			time.AfterFunc(2*time.Second, func() { replicas.setFault(0, nil) })
+			if failureCount, _ := offerLoad(t.Context(), pool, 10_000); failureCount > 0 {
+				t.Errorf("%d calls failed in an overload of 2s, expected none", failureCount)
+			}
+		}
+		replicas.setFault(2, refuse(api.Overloaded))
+		if offerLoad(t.Context(), pool, 60_000); replicas.total > 72_000 {
+			t.Errorf("60,000 calls took %d requests, expected at most 20%% more", replicas.total)
+		}
+	})
+}

@@ -25,6 +25,14 @@ const (
 	maxBudget   = 200 * attemptCost
 )
 
+// The backlog of an outage is refused as overloaded for a moment, when the outage has emptied the budget.
+// So with Config.OverloadBackoff, retries are free for overloadGrace after the first refusal of an
+// overload, which ends after overloadTimeout without one. See journal/fault-check.md.
+const (
+	overloadGrace   = 3 * time.Second
+	overloadTimeout = 5 * time.Second
+)
+
 // Config configures a Pool.
 type Config struct {
 	// Endpoints holds the base URLs of replicas or load balancers.
@@ -63,6 +71,8 @@ type Pool struct {
 	// mutex guards queue, which holds each *waiter, oldest first, and the changes of endpoint.inFlight.
 	mutex sync.Mutex
 	queue list.List
+	// mutex also guards the times of the first and the last refusal of the current overload.
+	overloadStart, lastOverload time.Time
 }
 
 type endpoint struct {
@@ -221,6 +231,21 @@ func (p *Pool) earnBudget() {
 	if p.budget.Load() < maxBudget {
 		p.budget.Add(1)
 	}
+}
+
+// approveOverloadRetry records a refusal as overloaded, and reports whether the call may retry.
+func (p *Pool) approveOverloadRetry() bool {
+	if p.config.OverloadBackoff == 0 {
+		return p.spendBudget()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(p.lastOverload) > overloadTimeout {
+		p.overloadStart = now
+	}
+	p.lastOverload = now
+	return now.Sub(p.overloadStart) < overloadGrace || p.spendBudget()
 }
 
 func (p *Pool) spendBudget() bool {
