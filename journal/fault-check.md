@@ -167,6 +167,27 @@ from their proposal to a read. In one, the pacer proposed for 0.94 s, until a bl
 None is kept. The queue is whatever was proposed before the first feedback, divided by the new capacity, and a limit on that also limits the bursts of a healthy cluster.
 The promise assumes capacity for the load. The test is unchanged, and can fail.
 
+### The first refusal after an outage
+
+A run with direct reads on two saturated vCPUs failed 429 of 28,613 calls, nearly all in the two seconds after a restart of all replicas. The backlog was refused as `overloaded`, the outage had
+emptied the retry budget, and writes gave up with 9 s of their timeout left. The same had completed the failures under slow links. Retries of writes are now free for the first 3 s of an overload.
+In simulated time, an overload of 2 s then fails 0 of 10,000 calls, down from 1,920, and one of 60 s still takes under 20% more requests than calls.
+
+### A block of five seconds during a probe
+
+`TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers` failed in three of five runs on two vCPUs. A trace of the pacer showed why. It had drained its backlog and sent an empty probe. One interval
+later, just before the probe's certificate, it still had the window from before the slowdown, and proposed the whole pool: 177 KB, and 5.4 s without a certificate. The limit that the end of a probe sets now also applies during it.
+In the pacer's model that costs at most 0.7% of the mean throughput.
+
+The test then failed in 6 of 10 runs for a second reason: the first block after the drain took the oldest writes, whose requests ended before their certificate.
+
+| Order in a full block | That test | `TestOneAccountCannotStarveTheOthers` |
+|---|---|---|
+| Oldest first | 6 of 10 fail | 0 of 10 fail |
+| Writes older than 2 s last | 0 | 4 |
+| Writes older than 1.5 s last in their round | 0 | 8 |
+| Late writes last only if the block cannot take them all (**chosen**) | 0 | 0 |
+
 ### Changes to the tests
 
 Commit f3d973a lets the overload generator dial without a limit. That is stricter: a request that waited for one of the 1,000 dial slots counted as sent, although the replica never saw it.

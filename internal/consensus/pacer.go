@@ -89,8 +89,17 @@ func (p *pacer) getTargetBytes(now, interval time.Duration) int {
 	case p.isDraining:
 		return lightBytes
 	}
-	share := 1.5 * float64(interval) / float64(target)
-	return min(int(share*float64(p.windowBytes)), p.windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
+	windowBytes, share := p.windowBytes, 1.5*float64(interval)/float64(target)
+	if p.lateLatency != 0 {
+		// The pool has filled during the drain, and the window may be from before a slowdown.
+		windowBytes = min(windowBytes, max(int(p.getMaxRate(now)*target.Seconds()), minWindowBytes))
+	}
+	return min(int(share*float64(p.windowBytes)), windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
+}
+
+// getMaxRate returns twice the rate that the late block and the backlog behind it have shown, while a probe runs.
+func (p *pacer) getMaxRate(now time.Duration) float64 {
+	return 2 * max(float64(p.lateBytes)/p.lateLatency.Seconds(), float64(p.backlogBytes)/max(now-p.lateTime, TickInterval).Seconds())
 }
 
 func (p *pacer) addProposal(now Time, payloadBytes int) {
@@ -150,7 +159,7 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 func (p *pacer) finishProbe(now, interval time.Duration, probe proposal) {
 	share, latency := min(float64(probe.queuedBytes)/float64(p.lateBytes), 0.5), min(now-probe.time, p.lateLatency)
 	base := max(time.Duration((float64(latency)-share*float64(p.lateLatency))/(1-share)), 0)
-	maxRate := 2 * max(float64(p.lateBytes)/p.lateLatency.Seconds(), float64(p.backlogBytes)/max(now-p.lateTime, TickInterval).Seconds())
+	maxRate := p.getMaxRate(now)
 	p.rate, p.previousRate = min(p.rate, maxRate), min(p.previousRate, maxRate)
 	p.baseLatency, p.lastProbe, p.lateLatency = max(base, (base+3*p.baseLatency)/4), now, 0
 	p.windowBytes = min(p.windowBytes, max(int(maxRate*p.getTargetLatency(interval).Seconds()), minWindowBytes))

@@ -130,3 +130,24 @@ func TestPacerStopsWhileACertificateIsOverdue(t *testing.T) {
 		t.Errorf("%d payloads were proposed without a certificate, expected 4 to 10", proposedCount)
 	}
 }
+
+// The probe is empty if it is proposed while a certificate is overdue, and may be certified after the next block.
+func TestPacerDoesNotUseTheOldWindowDuringAProbe(t *testing.T) {
+	const interval, blockBytes, blockCount, executionTime = 100 * time.Millisecond, 10_000, 7, 600 * time.Millisecond
+	p, start := pacer{windowBytes: initialWindowBytes}, 2*probePeriod
+	propose := func(now time.Duration, byteCount int) {
+		p.addProposal(Time{Monotonic: now, Wall: now.Microseconds()}, byteCount)
+	}
+	for index := range time.Duration(blockCount) {
+		propose(start+index*interval, blockBytes)
+	}
+	now := start
+	for index := range time.Duration(blockCount) {
+		now += executionTime
+		p.addCertificate(now, interval, (start + index*interval).Microseconds())
+	}
+	propose(now, 0)
+	if targetBytes := p.getTargetBytes(now+interval, interval); p.lateLatency == 0 || targetBytes > 2*blockBytes {
+		t.Errorf("the next block may have %d bytes with a probe for a latency of %v, expected at most %d and a probe", targetBytes, p.lateLatency, 2*blockBytes)
+	}
+}

@@ -247,7 +247,23 @@ func (p *pool) orderWrites(targetBytes int) []*pooledWrite {
 		}
 	}
 	slices.SortStableFunc(ordered, func(first, second *pooledWrite) int { return cmp.Compare(first.round, second.round) })
-	return ordered
+	return p.postponeLateWrites(ordered, targetBytes)
+}
+
+// postponeLateWrites moves the late writes of round 0 to the end if one block cannot take them all. Some are
+// refused either way, and the requests of the oldest would end before their certificate.
+func (p *pool) postponeLateWrites(ordered []*pooledWrite, targetBytes int) []*pooledWrite {
+	lateCount, lateBytes := 0, 0
+	for _, pooled := range ordered {
+		if pooled.round > 0 || pooled.request.isDeferred || p.clock-pooled.arrivalClock <= burstDelay {
+			break
+		}
+		lateCount, lateBytes = lateCount+1, lateBytes+len(pooled.data)
+	}
+	if lateBytes <= targetBytes {
+		return ordered
+	}
+	return slices.Concat(ordered[lateCount:], ordered[:lateCount])
 }
 
 // refuseLateWrites declares an overload only for a write of round 0. The backlog of one account, such as

@@ -241,3 +241,18 @@ func TestWaitBehindABacklogCountsInFull(t *testing.T) {
 		t.Errorf("the refused writes are %q, expected b", refused)
 	}
 }
+
+func TestPoolPrefersRecentWritesOnlyIfItMustRefuseLateOnes(t *testing.T) {
+	for writeCount, expected := range map[int][]string{1: {"c"}, 2: {"a", "b"}} {
+		d := newPoolDriver()
+		d.addRequest("a", "b")
+		for range burstDelay/maxClockStep + 2 {
+			d.now = d.now.Add(maxClockStep)
+			d.recordCertificate(d.now)
+		}
+		d.addRequest("c")
+		if proposed, _ := d.takeAfter(0, writeCount); !slices.Equal(proposed, expected) {
+			t.Errorf("a block of %d has the writes %q, expected %q", writeCount, proposed, expected)
+		}
+	}
+}
