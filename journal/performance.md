@@ -132,3 +132,35 @@ No function has more than 8% of a write's profile, and apart from system calls n
 - **A block interval of 200 ms** would share more upper pages, but adds up to 100 ms to each write.
 - **Dropping the stored hashes of short entries' pages** would save an estimated 1.6 of 9.2 GB, and make each lookup of a viewer's
   like rehash a page.
+
+## The steady state on an idle guest
+
+Commits 5b5307e to 48b18f2, four replicas and the generator on 32 vCPUs, scale 0.01, 24 GiB each.
+
+**Steal time decides the tail.** One series of sixteen runs at 2,500 feeds/s and 20,000 writes/s had a read p99 of 35 to 1,720 ms in its first
+eight runs and 8.6 to 13.6 ms in the rest, and its vCPUs waited 2,056 s for the host. I first took that for a warm-up effect. A second series,
+with 49 s of waiting, had 8.3 to 10.9 ms from its first run on. `scenarios.sh` now prints each run's steal time.
+
+One profile of the reading replica at that load, 34.5 CPU seconds in 10 s:
+
+| Part | CPU seconds |
+|---|--:|
+| Commits: copying and hashing pages | 13.9 |
+| Of that, allocating pages, mostly the first store to one | 3.7 |
+| HTTP, with 25,000 feeds and the intake of writes | 5.1 |
+| Signatures | 4.9 |
+| Compaction; 9.0 and 7.4 in two other profiles, three quarters of it in `write` | 1.9 |
+| Execution's own goroutine, and its parallel chunks | 1.5, 1.3 |
+| Checkpoints | 1.2 |
+| The scheduler | 1.2 |
+
+The execution stage was busy 48% of the time. With 50,000 and 60,000 writes/s offered to that cluster in its fourth minute, it was busy 98% and 94% of
+the time and executed 43,000 and 22,000 writes/s, on under 6 cores. In the second case, clearing the headers of new pages took 7.6 of 58 CPU seconds,
+which suggests page faults on memory that the guest had never used.
+
+| Tried | Result |
+|---|---|
+| `GOMAXPROCS=6` for each replica, on a second cluster in the same guest | Worse in the one profile that the run left: 9,700 writes/s on 4.8 cores, 10.4 s of them clearing page headers. The run hit its time limit, and its steal time was eight times as high. |
+| `GOGC=800` for the generator, in case its collections limit the read rate | Inconclusive: steal time varied from 1.4 to 9 cores between the runs, and no run of either setting held 13,000 feeds/s beside the writes |
+
+In those overloaded runs the replica built 99.5% of its responses within 12.8 ms of reading the request, while the generator saw a p99 of seconds.
