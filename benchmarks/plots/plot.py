@@ -45,12 +45,13 @@ def style_axes(axes, label, scale="linear"):
     axes.set_ylabel(label)
     axes.yaxis.set_major_formatter(StrMethodFormatter(NUMBER_FORMAT))
     axes.yaxis.set_minor_formatter(NullFormatter())
+    axes.set_axisbelow(True)
     axes.grid(color="#e3e3e3", linewidth=0.6)
     axes.spines[["top", "right"]].set_visible(False)
 
 
 def draw_throughput(arguments):
-    """Plot verified feeds per second against replica count, with one line for each workload, scale and write rate."""
+    """Plot verified feeds per second against replica count, with one color for each workload, scale and write rate."""
     figure = Figure(figsize=(7.5, 4.5), layout="constrained")
     axes = figure.subplots()
     series = {}
@@ -58,7 +59,7 @@ def draw_throughput(arguments):
         series.setdefault(describe_workload(summary), []).append(summary)
     for label, summaries in series.items():
         points = [(summary["replica_count"], summary["feeds_per_second"]) for summary in summaries]
-        (line,) = axes.plot(*zip(*points), marker="o", label=label)
+        (line,) = axes.plot(*zip(*points), marker="o", linestyle="none", label=label)
         for point, summary in zip(points, summaries):
             if not summary["meets_target"]:
                 axes.plot(*point, marker="o", color=line.get_color(), markerfacecolor="white")
@@ -72,7 +73,7 @@ def draw_throughput(arguments):
     axes.margins(x=0.1, y=0.25)
     axes.set_ylim(bottom=0)
     style_axes(axes, "verified feeds/s")
-    axes.legend(frameon=False, fontsize=8, loc="lower right")
+    axes.legend(frameon=False, fontsize=8, loc="upper right")
     figure.suptitle(arguments.title or "Throughput by replica count")
     return figure
 
