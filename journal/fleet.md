@@ -1,6 +1,6 @@
 # Running on many machines
 
-`docs/fleet.md` has the final figures. Every step below is one run on rented guests, so differences of less than a factor of 2
+`docs/fleet.md` has the final figures, and the last two sections the runs behind them. Every step below is one run on rented guests, so differences of less than a factor of 2
 mean little.
 
 ## A brief overload became a permanent one
@@ -120,3 +120,53 @@ of `maybeCommit` is a sort of 1,000 positions for each of the 501 acknowledgemen
 `faultcheck record` needs to be the only writer, and scans all documents from one process. So the missing checks went into
 `bench`: each generator reads back what it wrote, and the merge compares those documents with the model at the height of each
 read. A write then takes 16 bytes of a report, and 2.8 million fit what can be fetched from the machines.
+
+## The second runs: 60 and 400 machines
+
+The reports of the first 60-replica runs are in commit 2ca5a02. These runs cost 297 core-hours: 2 for a rehearsal, 214 for 60 replicas and 81 for 400.
+Starting the machines was 18% of the second figure and 40% of the third, so the 400 were all that the rest paid for.
+
+| Question | Earlier | Now |
+|---|---|---|
+| 20,000 writes/s beside 150,000 feeds/s | 3,226 acknowledged | 19,997, with a p99 of 0.75 s |
+| The limit of reads | 220,000 feeds/s, from 45 generators of 8 cores | 300,000, from 96 of 4 cores |
+| 2,000 writes/s on one-core voters | 1,026 at 1,000 voters | 2,000 at 400 |
+
+Many changes lie between the two columns, and they were not measured one by one at this size. The read limit was the generators': each
+machine's tunnel carried about 255 MB/s then and 168 MB/s now. A rehearsal had shown a 4-core generator at its limit near 3,600 feeds/s.
+
+**Two runs were spoiled by a late start.** Distributing the command took longer than the 5 to 8 s that I had left before `--start`. `bench` accepts
+a start up to one warm-up late, and then sends the overdue calls at once. The network counters show 7 and 10 s of silence and then up to 2.8 times
+the rate. The cluster needed 35 s to settle after 140,000 overdue writes, so `60-first-run` missed the target. It stays in the table as the worse run. `60-target`
+differs in a punctual start, 5 s more of warm-up, a restart and another volume; there was no budget to repeat the three sites.
+
+**Wrong guess: "the disk grows by 4 MB/s."** That is the documents. The files grew by 30 MB/s in the first minute and 13 MB/s in the second, with a compaction debt of
+4.3 GB, and shrank again when the writes stopped. The next run would have filled the 8 GiB volumes.
+
+**A false alarm of the history check.** It reported 11 receipts from replicas without a quorum, up to 7 s into the partition. The two generators had no write in
+any block from second 106 to 120, so all 11 were from blocks before the partition. The check now also requires a block of that time (6d0908a), as
+`faultcheck` does.
+
+## Partitions that leave exactly a quorum
+
+Both sizes missed a time limit there, and neither is fixed: no budget was left to test a change on real machines.
+
+**60 replicas: the writes gave way to the reads.** The 31 acknowledged about 15,000 of 20,000 writes/s. Replica 3, the busiest, used 6.8 of 8 cores, served 4,100 to 5,000 feeds/s, and
+was 1 to 4 blocks behind. The leader used 3.7 cores. My reading of the code, not tested:
+
+- A replica cuts its reads sharply only at a lag of 1 s (`severeLag`). That works while a faster quorum exists: the slowest replica settled at 900 feeds/s in `60-target`.
+- When the quorum needs that replica, the pacer slows the writes first, and kept the root age below 0.9 s. So the replica never reaches that lag, and keeps its reads.
+- A replica could tell this case from its own signature being in every certificate, and then cut reads at `mildLag`. The other 30 would have to take them,
+  and they already served 1.9 times their share.
+
+**400 replicas: 3.9 s without a certificate.** The last block was at second 86.1. The larger side gave up on the leader at 87.2 to 87.9, had a new one at 89.4 and a certificate at 90.1. The
+partition was applied machine by machine, from 85.1 to 88.7. A temporary test in the simulation cut 199 of 400 voters off, the leader among them, with 9 seeds:
+
+| Each machine applies the change | Longest gap at the start | At the end |
+|---|---|---|
+| At once | 1.08 to 1.14 s | 0.26 to 0.31 s |
+| At a random time within 3.6 s | 0.9 to 3.05 s, median 1.4 s | 0.27 to 1.0 s |
+
+So the slow onset can explain most of the 3.9 s, though no seed reached it. My guess is that routes keep passing through machines that are cut off a moment later, and one lost
+vote fails a round. The 2.8 s at the end did not reproduce. The real leader then sent 8 to 9 MB/s in place of 0.7, and 109 warnings in those seconds name messages that were delayed. The simulation has
+no CPU cost, so relays that are busy catching up are the suspect: a slow relay is not bypassed.
