@@ -188,6 +188,14 @@ The test then failed in 6 of 10 runs for a second reason: the first block after 
 | Writes older than 1.5 s last in their round | 0 | 8 |
 | Late writes last only if the block cannot take them all (**chosen**) | 0 | 0 |
 
+### A leader that is heard just in time
+
+With those fixes (f777d61), seeds 201 and 204 failed no call, and `write-overload` passed with 2.83 s. But seed 204 now had a gap of 3.28 s. `slow` paused the leader for 1.004 s at a time. It woke for 20 ms just as
+the first voter campaigned, three times in a row, and committed a block each time without collecting its signatures. A replica that runs for under 250 ms between two pauses of over 500 ms now counts as unfit,
+and so hands over. A single pause, or shorter ones, may be the load of a large cluster, where an election costs more.
+
+One 8-vCPU guest cannot carry four replicas and a recorder at 20,000 writes/s: it applied 242,388 of 1.6 million writes, with every answer right. That run needs separate machines.
+
 ### Changes to the tests
 
 Commit f3d973a lets the overload generator dial without a limit. That is stricter: a request that waited for one of the 1,000 dial slots counted as sent, although the replica never saw it.

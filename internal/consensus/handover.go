@@ -21,6 +21,9 @@ const (
 	minPause            = 250 * time.Millisecond
 	pausedCampaignDelay = 500 * time.Millisecond
 	pauseMemory         = time.Second
+	// A replica that has run for less than minPause between two pauses of longPause is unfit for the
+	// next pauseMemory. As a leader, it would be heard just in time, and need several turns for a certificate.
+	longPause = electionTimeout / 2
 	// transferInterval is how long an unfit leader proposes blocks between
 	// two transfers, in case no voter is fit.
 	transferInterval = 500 * time.Millisecond
@@ -38,6 +41,8 @@ type handover struct {
 	lastFit           time.Duration
 	// lastUpdate is the time of the last updateFitness, and pausedUntil ends the last pauseMemory.
 	lastUpdate, pausedUntil time.Duration
+	// longPauseEnd is the end of the last longPause, and starvedUntil ends the unfitness after two.
+	longPauseEnd, starvedUntil time.Duration
 	// transferEnd is when the running transfer is given up, and nextTransfer
 	// the earliest time of the next one.
 	transferEnd, nextTransfer time.Duration
@@ -64,12 +69,19 @@ func (c *Core) SetAwaitsCertificate(isWaiting bool) {
 }
 
 func (c *Core) updateFitness() {
-	if h, now := &c.handover, c.now.Monotonic; h.lastUpdate != 0 && now-h.lastUpdate > minPause {
+	h, now := &c.handover, c.now.Monotonic
+	if h.lastUpdate != 0 && now-h.lastUpdate > minPause {
 		h.pausedUntil = now + pauseMemory
 	}
-	c.handover.lastUpdate = c.now.Monotonic
-	if c.handover.awaitsCertificate || c.position.Timestamp-c.handover.executedTimestamp <= maxExecutionLag.Microseconds() {
-		c.handover.lastFit = c.now.Monotonic
+	if h.lastUpdate != 0 && now-h.lastUpdate > longPause {
+		if h.longPauseEnd != 0 && h.lastUpdate-h.longPauseEnd < minPause {
+			h.starvedUntil = now + pauseMemory
+		}
+		h.longPauseEnd = now
+	}
+	h.lastUpdate = now
+	if now >= h.starvedUntil && (h.awaitsCertificate || c.position.Timestamp-h.executedTimestamp <= maxExecutionLag.Microseconds()) {
+		h.lastFit = now
 	}
 }
 

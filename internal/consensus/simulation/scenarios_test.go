@@ -175,6 +175,29 @@ func TestFaultyFollowerCausesNoElection(t *testing.T) {
 	}
 }
 
+// Such a leader is heard just in time, and needs several of its turns for one certificate.
+func TestLeaderThatKeepsPausingIsReplaced(t *testing.T) {
+	const runTime = 3 * time.Millisecond
+	keys := newKeyring(t, 4)
+	for pause := 600 * time.Millisecond; pause <= 1100*time.Millisecond; pause += 50 * time.Millisecond {
+		for seed := range 4 * *scenarioSeeds {
+			c := startSteadyCluster(t, options{seed: seed, voterCount: 4, latency: 2 * time.Millisecond, keys: keys})
+			leader := c.findLeader()
+			var startPause func()
+			startPause = func() {
+				leader.process.isPaused = true
+				c.schedule(pause, leader.process.resume)
+				c.schedule(pause+runTime, startPause)
+			}
+			startPause()
+			if duration := c.measureFailover(leader); duration > failoverLimit {
+				t.Errorf("seed %d: failover took %v with pauses of %v, expected at most %v", seed, duration, pause, failoverLimit)
+			}
+			requireNoViolation(t, c)
+		}
+	}
+}
+
 // No election can help, so the followers must accept the delay.
 func TestDelayOfAllLinksKeepsRootsFresh(t *testing.T) {
 	keys := newKeyring(t, 4)
