@@ -112,8 +112,12 @@ func listLeaderFaults() []leaderFault {
 			}
 		}},
 	}
-	for _, delay := range []time.Duration{300 * time.Millisecond, 650 * time.Millisecond} {
-		faults = append(faults, leaderFault{"links_" + delay.String(), func(c *cluster, leader *machine) { c.delayLinks(delay, leader.index) }})
+	// A leader is replaced for a delay of over 2.5 default block intervals, which grow from 50 voters on.
+	for _, intervalCount := range []float64{3, 6.5} {
+		faults = append(faults, leaderFault{fmt.Sprintf("links_%v_intervals", intervalCount), func(c *cluster, leader *machine) {
+			interval := min(100*time.Millisecond+time.Duration(c.voterCount/50)*consensus.TickInterval, consensus.MaxBlockInterval)
+			c.delayLinks(time.Duration(intervalCount*float64(interval)), leader.index)
+		}})
 	}
 	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
 		faults = append(faults, leaderFault{"clock_" + offset.String(), func(_ *cluster, leader *machine) { leader.clockOffset = offset }})
