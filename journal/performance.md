@@ -138,7 +138,7 @@ No function has more than 8% of a write's profile, and apart from system calls n
 Commits 5b5307e to 48b18f2, four replicas and the generator on 32 vCPUs, scale 0.01, 24 GiB each.
 
 **Steal time decides the tail.** One series of sixteen runs at 2,500 feeds/s and 20,000 writes/s had a read p99 of 35 to 1,720 ms in its first
-eight runs and 8.6 to 13.6 ms in the rest, and its vCPUs waited 2,056 s for the host. I first took that for a warm-up effect. A second series,
+eight runs and 8.6 to 13.6 ms in the rest, and its vCPUs waited 2,056 s for the host. A second series,
 with 49 s of waiting, had 8.3 to 10.9 ms from its first run on. `scenarios.sh` now prints each run's steal time.
 
 One profile of the reading replica at that load, 34.5 CPU seconds in 10 s:
