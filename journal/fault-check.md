@@ -196,7 +196,13 @@ and so hands over. A single pause, or shorter ones, may be the load of a large c
 
 One 8-vCPU guest cannot carry four replicas and a recorder at 20,000 writes/s: it applied 242,388 of 1.6 million writes, with every answer right. That run needs separate machines.
 
+### The repeat after these fixes
+
+At ff73aee, with the new seeds 301 to 304, all four runs pass; [the docs](../docs/promises.md#results) have the figures. Seed 204 was not repeated, so the evidence for the last fix is
+`TestLeaderThatKeepsPausingIsReplaced`. Both runs on 12 replicas still fail under `slow-links`. An earlier run with `--direct-reads`, at f777d61, had passed with 25 failed calls of 41,366, whose history was not kept.
+
 ### Changes to the tests
 
 Commit f3d973a lets the overload generator dial without a limit. That is stricter: a request that waited for one of the 1,000 dial slots counted as sent, although the replica never saw it.
 The required rate, goodput and latency are unchanged. The other changes since 6d33456 add rules and faults. The one exemption, failed writes, applies only to the new `write-overload`.
+Commit 6d0908a lets the benchmark accept a receipt from a block that predates a partition. A write that is sent during the partition cannot be in such a block, so that is the rule of this check.
