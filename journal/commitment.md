@@ -23,7 +23,7 @@ These were compared on paper, before any code. Only the last was built.
    its target changes, so the copy adds bytes but no operations. The tree code knows no schema: the encoder sends each
    distinct part once, by hash, and withholds the parts that a query does not read.
 
-The cost is space. `kuroshio.json` at scale 0.01 with all pins takes 3.4 GB on disk, about 170 bytes a document.
+The cost is space. `workloads/large-app.json` at scale 0.01 with all pins takes 3.4 GB on disk, about 170 bytes a document.
 
 ## What the proof encodes
 
