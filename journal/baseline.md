@@ -59,3 +59,10 @@ ended at its floor of 50 feeds/s. There read p99 was 185 ms, write p50 4.3 s, an
 
 Neither cause was profiled. Every replica ended every run with 16.4 to 16.9 GiB resident, a little above its memory
 setting, so garbage collection at the memory limit is one suspect. Loading pages from disk into an empty cache is the other.
+
+## The alternating comparison
+
+A first attempt gave no result, because a baseline run exceeded its limit of 92 s; a run with the search takes 150 to 170 s.
+[performance.md](../docs/performance.md#against-the-baseline) has the three pairs against a66604e, with 24 GiB and 30 s of warm-up. The baseline's 338 and 328
+feeds per CPU second agree with the figures above. In the run with 38, the cold replicas still refused writes when the search began, so
+every rate from 125 feeds/s up had already failed by the time they recovered.
