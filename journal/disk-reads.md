@@ -122,6 +122,13 @@ only for the reads. Half is a guess between the two measured points, 13% and 116
 (87 ms). An execution trace showed queries waiting for the block pool, whose search for empty slabs sorted all free blocks under its lock. With the sort outside it,
 read p99 fell from 71 to 16 ms, and p99.9 from 135 to 32 ms.
 
+## Thirty minutes under the cap
+
+The first minute is no guide. The replica applied 4,300 writes/s in it, but disk reads per write rose from 6 to 8.7 as deltas spread over the levels, and compaction from
+nothing to 27 KB. At 3,200 writes/s, execution was then busy 65 to 99% of the time, and write p99 was 1.4 s. I expected 2,600 to leave enough slack. It did for 28 minutes,
+until disk reads took nearly twice as long for a minute, and write p99 was 1.4 s again. A block's time follows the disk's latency, not its throughput: the disk was at a third
+of its limit. So prefetching the next block, which I had rejected by its gain in throughput, is the next thing to try for this tail.
+
 ## Memory
 
 **Growth.** The process grew by 2 MB a minute, with 250 MB outside the Go heap. Pebble calls `malloc` from whichever thread runs a read, glibc gives
