@@ -92,6 +92,10 @@ At 800/s offered, 16,120 writes were forwarded and 16,120 executed. The steps, e
 | A throttle before the signature checks | Four one-core replicas with a real capacity near 8,000/s forwarded 65,000/s of 24,000/s offered, retries included, and acknowledged 2,008/s | 2,141/s: it ended during each pause, and the whole overload came in again |
 | The throttle lasts while it refuses anything itself | | 9,075/s. The dataset was also smaller, and the same cluster acknowledged 8,200 of 8,000/s offered just before. |
 
+- **A refusal without an overload ends the throttle.** The throttle does not distinguish accounts, so after a short overload one flooding account kept
+  it active for all. `TestOneAccountCannotStarveTheOthers` failed in 1 of 14 runs on busy cores, and in 6 of 8 with the throttle forced on for 0.5 s;
+  now in 0 of those 8. Four replicas and the generator on 4 vCPUs, offered 24,000 writes/s, acknowledged 6,116, 4,607 and 2,360/s before and 7,843, 6,839
+  and 8,733/s after, in alternating runs. That is too noisy to show a gain, but shows no loss.
 - **Age, not length**, decides, because it needs no estimate of the rate. The short delay of an overload is the usual form of CoDel for servers.
 - **A stall is not an overload.** Its time counts for at most 500 ms, or each election would refuse its backlog. At first only proposals advanced
   that clock. A backlog of execution then looked like a stall, and in the first seconds of an overload the pool proposed writes whose requests were

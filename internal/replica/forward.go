@@ -85,11 +85,9 @@ func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, conte
 // receiveForwarded handles relay.ChannelWrites.
 func (r *Replica) receiveForwarded(message relay.Message) {
 	reader := codec.NewReader(message.Payload)
-	switch reader.ReadCount("message kind", kindOverload) {
-	case kindOverload:
-		r.intake.activateThrottle()
-		fallthrough
-	case kindRefusal:
+	switch kind := reader.ReadCount("message kind", kindOverload); kind {
+	case kindRefusal, kindOverload:
+		r.intake.recordRefusal(kind == kindOverload)
 		r.forwarded.addRefusals(&reader)
 	case kindRequest:
 		from := origin{message.From, reader.ReadUint64()}

@@ -124,10 +124,14 @@ func refuseAsOverloaded() error {
 	return &api.Refusal{Code: api.Overloaded, Message: "the cluster receives more writes than it can execute"}
 }
 
-func (i *intake) activateThrottle() {
+func (i *intake) recordRefusal(isLeaderOverloaded bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.throttle.activate(time.Now())
+	if isLeaderOverloaded {
+		i.throttle.activate(time.Now())
+	} else {
+		i.throttle.deactivate()
+	}
 }
 
 // release ends a request, of whose writes decidedCount have a result.

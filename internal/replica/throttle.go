@@ -25,6 +25,10 @@ func (t *throttle) activate(now time.Time) {
 	t.end = now.Add(overloadTimeout)
 }
 
+// deactivate records that the leader refuses only the backlogs of single accounts. The throttle does not
+// distinguish accounts, so one of those would otherwise keep it active for all the others.
+func (t *throttle) deactivate() { t.end = time.Time{} }
+
 func (t *throttle) addAcknowledged(writeCount int) {
 	t.credit = min(t.credit+throttleFactor*float64(writeCount), maxHeldWriteCount)
 }

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/relay"
 )
 
 // countAdmitted offers requestCount requests of one write at a replica that is not idle.
@@ -39,5 +41,15 @@ func TestThrottleFollowsAcknowledgementsAndEndsWithTheOverload(t *testing.T) {
 	}
 	if count := countAdmitted(limit, now.Add(overloadTimeout), 100*offeredCount); count != 100*offeredCount {
 		t.Errorf("the throttle admitted %d writes after the overload, expected all %d", count, 100*offeredCount)
+	}
+}
+
+func TestRefusalOfOneAccountsBacklogEndsTheThrottle(t *testing.T) {
+	r := &Replica{intake: &intake{heldCount: 1}}
+	for _, kind := range []byte{kindOverload, kindRefusal} {
+		r.receiveForwarded(relay.Message{Payload: []byte{kind}})
+		if err := r.intake.reserve(1); (err != nil) != (kind == kindOverload) {
+			t.Errorf("after a message of kind %d the error is %v, expected one only after kind %d", kind, err, kindOverload)
+		}
 	}
 }
