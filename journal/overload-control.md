@@ -96,3 +96,16 @@ memory setting. The other 13,000 waited in the kernel's queue, or resent their S
 - Fixed batches had been a wrong guess while refusals were unbounded. Now a large batch only keeps some 600 connections in rotation. `BenchmarkOverload`
   gives 94% and 91% with a mean latency of 10 and 18 ms. They were not measured beside a long compaction.
 - The capacity rose from 8,000 to 23,000 feeds/s during these runs, through other changes, so the last row is not the gain of its changes alone.
+
+## Reads during a write overload
+
+One replica on 4 vCPUs, offered 35,000 writes/s and 2,500 feeds/s, showed a read p99 near 1 s. My guess was admission: while execution lags, a few reads
+are released for each probe, and a probe is slow on busy processors. So I reserved a quarter of the processors for reads that follow each other without a probe.
+
+| Alternating runs of 30 s | Read p99 at the generator, ms |
+|---|---|
+| Unchanged | 971, 840, 819 |
+| Reserved reads | 1,188, 729, 1,057 |
+
+There was no gain, and the change was dropped. In the last run the queue was nearly always empty, and no handler took over 103 ms. So the delay is outside the
+handler: before it in the scheduler, or in the generator, which used 3.2 of its 4 vCPUs. The two were not separated.
