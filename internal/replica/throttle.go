@@ -8,8 +8,8 @@ const throttleFactor = 1.5
 
 // throttle refuses most of an overload before the signature checks, which would take the cores that
 // execution needs. It starts when the leader refuses a write, and ends when neither has refused one
-// for overloadTimeout. It needs no estimate of the capacity or of the number of replicas. It is not safe
-// for concurrent use.
+// for overloadTimeout, or on deactivate. It needs no estimate of the capacity or of the number of
+// replicas. It is not safe for concurrent use.
 type throttle struct {
 	end time.Time
 	// credit is the number of writes that may be admitted before end. A request is admitted whole while
