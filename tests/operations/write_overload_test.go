@@ -75,26 +75,41 @@ func (f *fixture) findLeader() int {
 	return int(*f.waitForStatus(0, "knows a leader", func(status api.Status) bool { return status.Leader != nil }).Leader)
 }
 
+// limitWriteCapacity makes each replica execute at most capacity writes a second.
+func (f *fixture) limitWriteCapacity(capacity int) {
+	for _, process := range f.Replicas {
+		requireNoError(f.t, process.SetFaults(config.Faults{WriteCost: time.Second / time.Duration(capacity)}))
+	}
+}
+
 func TestOverloadedClusterAcknowledgesWhatItExecutesAndRecovers(t *testing.T) {
 	t.Parallel()
-	const capacity, offeredCount = 200, 3000
+	t.Run("start", func(t *testing.T) { checkWriteOverload(t, 200, 3000, false) })
+	t.Run("steady state", func(t *testing.T) { checkWriteOverload(t, 400, 7200, true) })
+}
+
+func checkWriteOverload(t *testing.T, capacity, offeredCount int, isSteadyState bool) {
 	f := startFixture(t, cluster.InitOptions{})
 	keys := f.createAccounts(500)
-	for _, process := range f.Replicas {
-		requireNoError(t, process.SetFaults(config.Faults{WriteCost: time.Second / capacity}))
-	}
+	f.limitWriteCapacity(capacity)
 	// With one attempt, each write that is executed must be acknowledged by the request that forwarded it.
 	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{MaxAttempts: 1})
-	f.offerWrites(client, keys, capacity, 3*capacity, "")
+	if isSteadyState {
+		// The first seconds fill the window that suited the earlier, much higher capacity.
+		f.offerWrites(client, keys, offeredCount/2, 3*capacity, "")
+		f.waitUntilExecuted(0)
+	} else {
+		f.offerWrites(client, keys, capacity, 3*capacity, "")
+	}
 	executedBefore := f.fetchCounter(0, "writes_executed_total")
 	overload := f.offerWrites(client, keys, offeredCount, 3*capacity, "")
 	f.waitUntilExecuted(0)
 	executedCount, acknowledgedCount := f.fetchCounter(0, "writes_executed_total")-executedBefore, overload.acknowledgedCount.Load()
 	t.Logf("%d executed, %d acknowledged, %d refused, %d other failures", executedCount, acknowledgedCount, overload.overloadedCount.Load(), overload.otherCount.Load())
-	if acknowledgedCount < executedCount*8/10 || overload.overloadedCount.Load() < (offeredCount-acknowledgedCount)*8/10 || acknowledgedCount == offeredCount {
+	if acknowledgedCount < executedCount*8/10 || overload.overloadedCount.Load() < (int64(offeredCount)-acknowledgedCount)*8/10 || acknowledgedCount == int64(offeredCount) {
 		t.Error("expected 80% of the executed writes to be acknowledged, and 80% of the others to be refused as overloaded")
 	}
-	if count := f.offerWrites(f.client, keys, capacity, capacity/2, "").acknowledgedCount.Load(); count != capacity {
+	if count := f.offerWrites(f.client, keys, capacity, capacity/2, "").acknowledgedCount.Load(); count != int64(capacity) {
 		t.Errorf("%d writes were acknowledged after the overload, expected all %d", count, capacity)
 	}
 }
@@ -104,9 +119,7 @@ func TestOneAccountCannotStarveTheOthers(t *testing.T) {
 	const capacity, seconds = 400, 8
 	f := startFixture(t, cluster.InitOptions{})
 	keys := f.createAccounts(100)
-	for _, process := range f.Replicas {
-		requireNoError(t, process.SetFaults(config.Faults{WriteCost: time.Second / capacity}))
-	}
+	f.limitWriteCapacity(capacity)
 	flooder, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{MaxAttempts: 1})
 	flood := make(chan *writeOutcomes)
 	go func() { flood <- f.offerWrites(flooder, keys[:1], 3*capacity*seconds, 3*capacity, "") }()
