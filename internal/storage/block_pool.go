@@ -50,17 +50,23 @@ type blockPool struct {
 	free, recent [classCount][]address
 	// totalBytes is the size of the blocks of all slabs, and freeBytes that of the free ones.
 	totalBytes, freeBytes int64
-	// takenBytes counts the blocks taken since the last search for empty slabs.
-	takenBytes int64
+	// takenBytes and takenCounts count the blocks taken since the last search for empty slabs.
+	takenBytes  int64
+	takenCounts [classCount]int
+	// isSorting is set for the class of which that search has most free blocks. sorted signals their return.
+	isSorting [classCount]bool
+	sorted    sync.Cond
 }
 
 func newBlockPool(cacheBytes int64) *blockPool {
 	// Small slabs become empty sooner, and each slab costs every collection about a microsecond.
 	const minSlabBytes, maxSlabBytes, slabsPerCache, surplusDivisor = 64 << 10, 2 << 20, 16384, 8
-	return &blockPool{
+	pool := &blockPool{
 		slabBytes: int(min(max(cacheBytes/slabsPerCache, minSlabBytes), maxSlabBytes)), surplusBytes: cacheBytes / surplusDivisor,
 		slabs: map[address]*byte{},
 	}
+	pool.sorted.L = &pool.mutex
+	return pool
 }
 
 func (p *blockPool) getSlabBytes(blockBytes int) int {
@@ -76,7 +82,11 @@ func (p *blockPool) takeBlocks(destination []address, blockBytes int) int {
 	class := getClass(blockBytes)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if class >= classCount || len(p.free[class])+len(p.recent[class]) == 0 {
+	// A new slab would lengthen the next sort, and so each search would add more of them.
+	for class < classCount && p.isSorting[class] && p.countFreeLocked(class) == 0 {
+		p.sorted.Wait()
+	}
+	if class >= classCount || p.countFreeLocked(class) == 0 {
 		p.mutex.Unlock() // Zeroing new memory takes page faults.
 		slab := make([]byte, p.getSlabBytes(blockBytes))
 		p.mutex.Lock()
@@ -96,9 +106,11 @@ func (p *blockPool) takeBlocks(destination []address, blockBytes int) int {
 	free := p.free[class]
 	count := copy(destination, free[max(0, len(free)-len(destination)):])
 	p.free[class], p.freeBytes = free[:len(free)-count], p.freeBytes-int64(count*blockBytes)
-	p.takenBytes += int64(count * blockBytes)
+	p.takenBytes, p.takenCounts[class] = p.takenBytes+int64(count*blockBytes), p.takenCounts[class]+count
 	return count
 }
+
+func (p *blockPool) countFreeLocked(class int) int { return len(p.free[class]) + len(p.recent[class]) }
 
 // freeBlocks takes back blocks that no goroutine can reach.
 func (p *blockPool) freeBlocks(blocks ...block) {
@@ -130,16 +142,24 @@ func (p *blockPool) dropEmptySlabs() {
 		return
 	}
 	for class := range classCount {
-		free, recent := p.free[class], p.recent[class]
-		p.free[class], p.recent[class] = nil, nil
+		// A reserve stays available, so that takeBlocks rarely waits for the sort.
+		const takenPerReserved = 8
+		free, recent, reserveCount := p.free[class], p.recent[class], p.takenCounts[class]/takenPerReserved
+		if len(free) < min(reserveCount, len(recent)) {
+			free, recent = recent, free
+		}
+		reserveStart := max(0, len(free)-reserveCount)
+		p.free[class], p.recent[class], p.isSorting[class] = slices.Clone(free[reserveStart:]), nil, true
 		p.mutex.Unlock() // Sorting the blocks of a large cache would stall each load for 100 ms.
-		free = append(free, recent...)
+		free = append(free[:reserveStart], recent...)
 		slices.Sort(free)
 		p.mutex.Lock()
 		kept := p.dropClassSlabsLocked(free, (class+1)*classStepBytes)
 		// The lowest addresses are then used first, so the highest slabs empty over time.
 		slices.Reverse(kept)
 		p.free[class], p.recent[class] = append(kept, p.free[class]...), append(recent[:0], p.recent[class]...)
+		p.isSorting[class], p.takenCounts[class] = false, 0
+		p.sorted.Broadcast()
 	}
 	p.takenBytes = 0
 }
