@@ -178,7 +178,8 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 	if totalCount == 0 {
 		return nil
 	}
-	queue := make(chan int, totalCount)
+	// A failed chunk does not wait for the end of queue, because the importer holds memory for each later one.
+	queue, retries := make(chan int, totalCount), make(chan int, totalCount)
 	for index := range totalCount {
 		queue <- index
 	}
@@ -190,6 +191,7 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 			var index int
 			select {
 			case index = <-queue:
+			case index = <-retries:
 			case <-ctx.Done():
 				return
 			}
@@ -201,7 +203,7 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 			}
 			if err != nil {
 				f.Logger.Warn("state sync chunk failed", "source", source, "chunk", index, "error", err)
-				queue <- index
+				retries <- index
 				failureCount++
 				time.Sleep(retryDelay)
 				continue

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -66,6 +67,45 @@ func TestInvalidChunkIsRejected(t *testing.T) {
 	}
 	requireNoError(t, errors.Join(importer.Finish(nil), importer.Close()))
 	newGenerator(0).checkWritable(t, openStore(t, options), fixture.expected)
+}
+
+func measureLiveBytes() int64 {
+	runtime.GC()
+	runtime.GC() // The second collection empties each sync.Pool.
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func TestImportMemoryDoesNotGrowWithTheState(t *testing.T) {
+	const entryCount, maxGrowthBytes = 200_000, 1 << 20
+	options := Options{FS: vfs.NewMem(), limits: pageLimits{2, 1000, 3}, chunkBytes: 32 << 10}
+	store := openStore(t, options)
+	putEntries(t, store, 0, entryCount, 1)
+	view := openView(t, store)
+	manifest, err := view.Manifest()
+	requireNoError(t, err)
+	requests, err := ListChunkRequests(view.Root(), manifest)
+	requireNoError(t, err)
+	chunks := make([][]byte, len(requests))
+	for index, request := range requests {
+		chunks[index], err = view.AppendChunk(nil, request)
+		requireNoError(t, err)
+	}
+	importer, err := NewImporter(t.TempDir(), Options{limits: options.limits}, view.Root(), manifest)
+	requireNoError(t, err)
+	defer importer.Close()
+	var initialBytes int64
+	for index, chunk := range chunks {
+		if requireNoError(t, importer.AddChunk(index, chunk)); index == len(chunks)/4 {
+			initialBytes = measureLiveBytes()
+		}
+	}
+	if growthBytes := measureLiveBytes() - initialBytes; growthBytes > maxGrowthBytes {
+		t.Errorf("the heap grew by %d bytes during the last three quarters of %d chunks, expected at most %d", growthBytes, len(chunks), maxGrowthBytes)
+	}
+	runtime.KeepAlive(chunks)
+	requireNoError(t, importer.Finish(nil))
 }
 
 func TestLoaderRejectsUnsortedKeysAndExistingStore(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/trie"
 )
 
-// importHeight is the lowest height of the pages that Finish builds. Each chunk writes the pages
-// below it, and leaves about one item in memory for each 150 entries.
+// importHeight is the lowest height of the pages that span chunks. Each chunk writes the pages below
+// it, and yields about one item for each 150 entries.
 const importHeight = 2
 
 // Importer builds a new store from chunks. The store stays empty until Finish.
@@ -17,8 +17,14 @@ type Importer struct {
 	loader *Loader
 	root   trie.Hash
 	plans  []chunkPlan
-	mutex  sync.Mutex // Guards chunks.
-	chunks []importedChunk
+
+	// mutex guards the fields below, and the trees of loader.
+	mutex sync.Mutex
+	// loader has received the items of the first loadedCount chunks, whose tables are at paths.
+	loadedCount int
+	paths       []string
+	// waiting holds, by index, the later chunks that have been added.
+	waiting map[int]importedChunk
 }
 
 // importedChunk is the staged tables of a verified chunk, and the items of its highest pages.
@@ -39,11 +45,12 @@ func NewImporter(directory string, options Options, root trie.Hash, manifest []b
 	if err != nil {
 		return nil, err
 	}
-	return &Importer{loader: loader, root: root, plans: plans, chunks: make([]importedChunk, len(plans))}, nil
+	return &Importer{loader: loader, root: root, plans: plans, waiting: map[int]importedChunk{}}, nil
 }
 
 // AddChunk verifies and stores the chunk of the request with this index. Calls may be concurrent
-// and have any order. After an error, such as ErrInvalidChunk, the chunk can be added again.
+// and have any order, but a chunk's items stay in memory until all earlier chunks are added. After
+// ErrInvalidChunk, the chunk can be added again.
 func (i *Importer) AddChunk(index int, chunk []byte) error {
 	if index < 0 || index >= len(i.plans) {
 		return fmt.Errorf("chunk index is %d, expected it below %d", index, len(i.plans))
@@ -65,9 +72,35 @@ func (i *Importer) AddChunk(index int, chunk []byte) error {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.loader.disk.removeTables(i.chunks[index].paths)
-	i.chunks[index] = imported
-	return nil
+	if _, isWaiting := i.waiting[index]; isWaiting || index < i.loadedCount {
+		builder.abort()
+		return nil
+	}
+	i.waiting[index] = imported
+	return i.loadWaitingLocked()
+}
+
+// loadWaitingLocked passes to the loader the items of each chunk that no missing chunk precedes.
+func (i *Importer) loadWaitingLocked() error {
+	for {
+		chunk, isAdded := i.waiting[i.loadedCount]
+		if !isAdded {
+			return nil
+		}
+		plan := i.plans[i.loadedCount]
+		delete(i.waiting, i.loadedCount)
+		i.loadedCount, i.paths = i.loadedCount+1, append(i.paths, chunk.paths...)
+		tree := i.loader.Tree(plan.tree.name, plan.tree.kind)
+		tree.minHeight = importHeight
+		for _, next := range chunk.items {
+			if tree.err == nil {
+				tree.err = tree.builder.addItem(importHeight, next)
+			}
+		}
+		if err := tree.getError(); err != nil {
+			return err
+		}
+	}
 }
 
 // buildChunk writes the pages of each subtree of plan and checks its hash.
@@ -109,20 +142,8 @@ func buildChunk(builder *treeBuilder, plan chunkPlan, chunk []byte) ([]item, err
 
 // Finish writes the checkpoint. It fails if a chunk is missing.
 func (i *Importer) Finish(metadata []byte) error {
-	for index, chunk := range i.chunks {
-		if chunk.items == nil {
-			return fmt.Errorf("chunk %d of %d is missing", index, len(i.chunks))
-		}
-	}
-	var chunkPaths []string
-	for index, chunk := range i.chunks {
-		tree := i.loader.Tree(i.plans[index].tree.name, i.plans[index].tree.kind)
-		tree.minHeight, chunkPaths = importHeight, append(chunkPaths, chunk.paths...)
-		for _, next := range chunk.items {
-			if tree.err == nil {
-				tree.err = tree.builder.addItem(importHeight, next)
-			}
-		}
+	if i.loadedCount < len(i.plans) {
+		return fmt.Errorf("chunk %d of %d is missing", i.loadedCount, len(i.plans))
 	}
 	trees, paths, err := i.loader.finishTrees()
 	if err != nil {
@@ -131,7 +152,7 @@ func (i *Importer) Finish(metadata []byte) error {
 	if actual := newDirectory(trees).Root(); actual != i.root {
 		return fmt.Errorf("%w: imported state has root %x, expected %x", ErrInvalidChunk, actual, i.root)
 	}
-	return i.loader.disk.ingest(append(paths, chunkPaths...), trees, metadata)
+	return i.loader.disk.ingest(append(paths, i.paths...), trees, metadata)
 }
 
 // Close releases the importer. Call it in every case, and before Open.
