@@ -23,7 +23,11 @@ const Version = 1
 // that a browser can omit it and needs no CORS preflight.
 const ContentType = "application/octet-stream"
 
-// The paths that a replica serves. It ignores the query string, which is for load balancers.
+// DeclinableParameter in the query string allows a replica to refuse a request as Busy. It ignores
+// the rest of the query string, which is for load balancers.
+const DeclinableParameter = "declinable"
+
+// The paths that a replica serves.
 const (
 	// QueryPath answers the POST of a QueryRequest with a ProofResponse.
 	QueryPath = "/v1/query"

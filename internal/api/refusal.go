@@ -26,12 +26,15 @@ const (
 	Overloaded
 	// Unavailable means that the replica is starting, draining, stopped or cut off from a quorum.
 	Unavailable
+	// Busy means that the replica needs its processors for execution. Only a request with
+	// DeclinableParameter gets it, and the client repeats that at once without the parameter.
+	Busy
 )
 
 // String returns the name of the code, as used in metrics and error messages.
 func (c Code) String() string {
-	names := [...]string{"bad_request", "too_large", "upgrade_required", "lagging", "not_retained", "overloaded", "unavailable"}
-	if c < BadRequest || c > Unavailable {
+	names := [...]string{"bad_request", "too_large", "upgrade_required", "lagging", "not_retained", "overloaded", "unavailable", "busy"}
+	if c < BadRequest || c > Busy {
 		return fmt.Sprintf("code_%d", uint8(c))
 	}
 	return names[c-BadRequest]
@@ -46,7 +49,7 @@ func (c Code) HTTPStatus() int {
 		return http.StatusRequestEntityTooLarge
 	case NotRetained:
 		return http.StatusGone
-	case Overloaded:
+	case Overloaded, Busy:
 		return http.StatusTooManyRequests
 	default:
 		return http.StatusServiceUnavailable

@@ -3,6 +3,7 @@ package failover
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -52,6 +53,8 @@ type attempt struct {
 	failure    *Failure
 	latency    time.Duration
 	isPending  bool
+	// isDeclinable allows the replica to refuse the request as api.Busy.
+	isDeclinable bool
 }
 
 func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path string, route uint32, body []byte) {
@@ -61,6 +64,9 @@ func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path str
 	address := *a.target.baseURL
 	address.Path = strings.TrimSuffix(address.Path, "/") + path
 	address.RawQuery = "route=" + strconv.FormatUint(uint64(route), 16)
+	if a.isDeclinable {
+		address.RawQuery += "&" + api.DeclinableParameter
+	}
 	request := http.Request{
 		Method: http.MethodPost, URL: &address, ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
 		GetBody: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil },
@@ -98,6 +104,15 @@ func exchange(transport http.RoundTripper, request *http.Request) (*Response, *F
 	default:
 		return nil, &Failure{Kind: Unreachable, Err: fmt.Errorf("HTTP status %d", reply.StatusCode)}
 	}
+}
+
+// isDeclined reports whether the replica has used its permission to refuse the request.
+func (a *attempt) isDeclined() bool {
+	if !a.isDeclinable || a.failure == nil {
+		return false
+	}
+	refusal, isRefusal := errors.AsType[*api.Refusal](a.failure.Err)
+	return isRefusal && refusal.Code == api.Busy
 }
 
 // closeConnection makes a load balancer that assigns connections choose a replica anew.

@@ -166,6 +166,7 @@ func (c *call) startAttempt(target *endpoint) {
 	body, verify := c.request.Prepare()
 	ctx, cancel := context.WithCancel(c.pool.ctx)
 	started := &attempt{target: target, verify: verify, start: time.Now(), cancel: cancel, isPending: true}
+	started.isDeclinable = len(c.attempts) == 0 && c.preferred == nil && c.pool.hasAlternative(target)
 	c.attempts, c.tried, c.next = append(c.attempts, started), append(c.tried, target), hedge
 	c.pendingCount, c.successCount = c.pendingCount+1, c.pool.successCount.Load()
 	go func() {
@@ -237,6 +238,11 @@ func (c *call) handleFailure(failed *attempt, err error) (time.Duration, error) 
 	}
 	if c.pool.ctx.Err() != nil {
 		return 0, c.abandon(c.pool.ctx.Err())
+	}
+	if failed.isDeclined() {
+		c.pool.markBusy(failed.target)
+		c.next = approvedRetry
+		return 0, nil
 	}
 	c.recordFailure(failed, failure)
 	return c.scheduleRetry(failure)

@@ -250,8 +250,9 @@ func TestLiarBehindALoadBalancerIsLeft(t *testing.T) {
 	for name, isLiar := range map[string]func(*http.Request) bool{
 		"by connection": func(request *http.Request) bool { return request.Context().Value(connectionKey{}) == int32(1) },
 		"by route": func(request *http.Request) bool {
-			firstRoute.CompareAndSwap(nil, &request.URL.RawQuery)
-			return request.URL.RawQuery == *firstRoute.Load()
+			route := request.URL.Query().Get("route")
+			firstRoute.CompareAndSwap(nil, &route)
+			return route == *firstRoute.Load()
 		},
 	} {
 		var connectionCount, lieCount atomic.Int32

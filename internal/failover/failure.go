@@ -53,7 +53,7 @@ func classifyRefusal(code api.Code) Kind {
 		return Refused
 	case api.Lagging:
 		return Behind
-	case api.Overloaded:
+	case api.Overloaded, api.Busy:
 		return Overloaded
 	default:
 		return Unreachable

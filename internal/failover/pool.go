@@ -33,6 +33,9 @@ const (
 	overloadTimeout = 5 * time.Second
 )
 
+// busyPeriod is how long other endpoints are preferred to one that has declined a request.
+const busyPeriod = time.Second
+
 // Config configures a Pool.
 type Config struct {
 	// Endpoints holds the base URLs of replicas or load balancers.
@@ -86,6 +89,8 @@ type endpoint struct {
 	mutex        sync.Mutex
 	failureCount atomic.Int32
 	avoidUntil   atomic.Int64
+	// busyUntil is relative to Pool.origin. A busy endpoint is still healthy, because all may be busy.
+	busyUntil atomic.Int64
 }
 
 // NewPool returns a pool that works until ctx ends, or an error that names an invalid endpoint.
@@ -110,14 +115,14 @@ func NewPool(ctx context.Context, config Config) (*Pool, error) {
 }
 
 // choose returns an endpoint for the next attempt of a call that has used tried. It prefers the
-// less busy of two healthy, untried endpoints. It returns nil if all those are at their limit.
+// less loaded of two healthy, untried endpoints. It returns nil if all those are at their limit.
 func (p *Pool) choose(tried []*endpoint) *endpoint {
 	now := int64(time.Since(p.origin))
 	target := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now)
 	if target == nil {
 		return p.findFallback(tried, now)
 	}
-	if second := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now); second != nil && second.inFlight.Load() < target.inFlight.Load() {
+	if second := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now); second != nil && second.isLessLoaded(target, now) {
 		target = second
 	}
 	for index := 0; target == nil || !p.hasCapacity(target); index++ {
@@ -127,6 +132,12 @@ func (p *Pool) choose(tried []*endpoint) *endpoint {
 		target = p.findHealthy(index, tried, now)
 	}
 	return target
+}
+
+// hasAlternative reports whether a call loses little if target declines its first attempt. A single
+// endpoint may be a load balancer.
+func (p *Pool) hasAlternative(target *endpoint) bool {
+	return p.config.MaxAttempts == 0 && !target.isBusy(int64(time.Since(p.origin))) && (len(p.endpoints) == 1 || p.hasHealthy([]*endpoint{target}))
 }
 
 // hasHealthy reports whether a healthy endpoint exists outside tried.
@@ -186,6 +197,20 @@ func (p *Pool) findByName(name string) *endpoint {
 // isHealthy lets one request at a time probe an endpoint whose penalty has ended.
 func (e *endpoint) isHealthy(now int64) bool {
 	return e.failureCount.Load() == 0 || e.avoidUntil.Load() <= now && e.inFlight.Load() == 0
+}
+
+func (e *endpoint) isBusy(now int64) bool { return e.busyUntil.Load() > now }
+
+func (e *endpoint) isLessLoaded(other *endpoint, now int64) bool {
+	if isBusy := e.isBusy(now); isBusy != other.isBusy(now) {
+		return !isBusy
+	}
+	return e.inFlight.Load() < other.inFlight.Load()
+}
+
+func (p *Pool) markBusy(target *endpoint) {
+	target.route.Store(rand.Uint32())
+	target.busyUntil.Store(int64(time.Since(p.origin) + busyPeriod))
 }
 
 // penalize counts concurrent failures as one, so that a burst does not escalate the penalty.

@@ -29,6 +29,9 @@ const (
 	batchPerProcessor = 16
 	// activePerProcessor limits the reads that execute at once, most of them waiting for the disk.
 	activePerProcessor = 256
+	// Above busyLag of execution, the replica declines the requests that allow it. That is below the queue
+	// that the leader permits, so a voter that the quorum needs loses its clients before writes are refused.
+	busyLag = 150 * time.Millisecond
 	// Above mildLag of execution, one read for each processor executes at once, so that execution never
 	// queues behind reads. Above severeLag, a quarter of that does, and at least minActiveLimit.
 	mildLag        = 300 * time.Millisecond
@@ -50,6 +53,7 @@ type admission struct {
 	processorCount  int
 	getExecutionLag func() time.Duration
 
+	isBusy     atomic.Bool
 	isQueueing atomic.Bool
 	active     atomic.Int64
 	wake       chan struct{}
@@ -142,6 +146,7 @@ func (a *admission) run(ctx context.Context) error {
 			return err
 		}
 		lag := a.getExecutionLag()
+		a.isBusy.Store(lag > busyLag)
 		releasedCount, queuedCount := a.dispatch(time.Now(), min(a.processorCount*batchPerProcessor, a.getActiveLimit(lag)-int(a.active.Load())))
 		a.isQueueing.Store(queuedCount > 0 || delay > congestionDelay || lag > mildLag)
 		if releasedCount == 0 {

@@ -39,6 +39,8 @@ const (
 	budgetMemoryDivisor = 16
 )
 
+var errBusy = &api.Refusal{Code: api.Busy, Message: "execution is behind the log"}
+
 // server answers the client API.
 type server struct {
 	replica   *replica.Replica
@@ -155,6 +157,9 @@ func (s *server) handleRoute(request *fasthttp.RequestCtx, target *route) api.Co
 	defer s.smallBodies.Put(buffer)
 	body, reservedBytes, err := s.readBody(request, buffer)
 	if err == nil {
+		err = s.checkDeclinable(request)
+	}
+	if err == nil {
 		err = target.handle(request, body)
 	}
 	if reservedBytes > 0 {
@@ -167,6 +172,14 @@ func (s *server) handleRoute(request *fasthttp.RequestCtx, target *route) api.Co
 	request.SetStatusCode(refusal.Code.HTTPStatus())
 	request.Response.SetBodyRaw(refusal.Append(nil))
 	return refusal.Code
+}
+
+// checkDeclinable sends the clients that have a choice to other replicas while execution lags.
+func (s *server) checkDeclinable(request *fasthttp.RequestCtx) error {
+	if s.admission.isBusy.Load() && request.QueryArgs().Has(api.DeclinableParameter) {
+		return errBusy
+	}
+	return nil
 }
 
 // refusePanics turns a panic of handle into a refusal. Unlike net/http, fasthttp lets it end the process,

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -165,6 +166,30 @@ func TestLaggingReplicaFailsNoCall(t *testing.T) {
 		return status.CertifiedHeight > f.session.Height() && status.RootAgeSeconds >= 3
 	})
 	stopLoad()
+}
+
+func TestLaggingReplicaDeclinesOnlyRequestsThatAllowIt(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	leader := f.waitForStatus(0, "knows the leader", func(status api.Status) bool { return status.Leader != nil }).Leader
+	lagging := int(*leader+1) % len(f.Replicas)
+	sendQuery := func(queryString string) httpResult {
+		return sendRequest(t, http.MethodPost, f.getEndpoint(lagging)+api.QueryPath+queryString, bytes.NewReader(new(api.QueryRequest).Append(nil)))
+	}
+	waitForStatusCode := func(expected int) {
+		f.waitForStatus(lagging, fmt.Sprint("answers a declinable request with status ", expected), func(api.Status) bool {
+			return sendQuery("?route=1&declinable").statusCode == expected
+		})
+	}
+	waitForStatusCode(http.StatusOK)
+	requireNoError(t, f.Replicas[lagging].SetFaults(config.Faults{ExecutionDelay: 2 * time.Second}))
+	waitForStatusCode(api.Busy.HTTPStatus())
+	requireRefusalIn(t, sendQuery("?declinable"), api.Busy)
+	if response := sendQuery("?route=1"); response.statusCode != http.StatusOK {
+		t.Errorf("a request that is not declinable has status %d, expected 200", response.statusCode)
+	}
+	requireNoError(t, f.Replicas[lagging].SetFaults(config.Faults{}))
+	waitForStatusCode(http.StatusOK)
 }
 
 func TestReplicaThatIsFarBehindReportsCatchingUp(t *testing.T) {

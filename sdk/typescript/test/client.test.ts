@@ -76,6 +76,15 @@ for (const [name, behavior] of Object.entries({
   });
 }
 
+test("a busy replica loses its client, and a cluster of busy replicas declines one request", async () => {
+  const declineIfAllowed: Behavior = (url, signal) => (url.includes("&declinable") ? refuseWith(8, 429) : answerHonestly)(url, signal);
+  for (const other of [answerHonestly, declineIfAllowed]) {
+    const { session, requests } = createMockClient([declineIfAllowed, other]);
+    for (let call = 0; call < 3; call++) assert.equal((await readFeed(session, FEED)).posts.length, 3);
+    assert.deepEqual(requests, [0, 1, 1, 1]);
+  }
+});
+
 test("a slow download is not hedged, but one that stalls is", async () => {
   for (const [downloadMs, expectedRequests] of [
     [700, [0]],
@@ -96,7 +105,8 @@ test("behind one load balancer, a bad answer changes the route and a good one ke
   const urls: string[] = [];
   const { session } = createMockClient([(url, signal) => (urls.push(url) === 1 ? omitPost : answerHonestly)(url, signal)]);
   for (let call = 0; call < 2; call++) await readFeed(session, FEED);
-  assert.deepEqual([urls[0] === urls[1], urls[1] === urls[2]], [false, true]);
+  const routes = urls.map((url) => new URL(url).searchParams.get("route"));
+  assert.deepEqual([routes[0] === routes[1], routes[1] === routes[2]], [false, true]);
 });
 
 test("a failed call reports its most informative error and leaves the session as it was", async () => {

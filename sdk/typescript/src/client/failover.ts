@@ -40,6 +40,8 @@ const INITIAL_LATENCY_MS = 150;
 const MAX_HEDGE_DELAY_MS = 2000;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1000;
+/** If every replica is busy, a client pays for one declined request in this time. */
+const DECLINE_INTERVAL_MS = 10_000;
 const MAX_PENALTY_FACTOR = 16;
 const UNAVAILABLE_PENALTY_MS = 250;
 const PENALTIES_MS: Partial<Record<ErrorCode, number>> = { invalid_proof: 30_000, unavailable: UNAVAILABLE_PENALTY_MS };
@@ -76,6 +78,8 @@ type Reply<T> = { attempt: Attempt<T> } & ({ body: Uint8Array } | { error: Proof
 interface Attempt<T> {
   readonly endpoint: Endpoint;
   readonly route: string;
+  /** Allows a replica whose execution lags to refuse the request, with the status of an overload. */
+  readonly isDeclinable: boolean;
   readonly controller: AbortController;
   /** When the response's headers arrived, and its body began to. */
   headerTime?: number;
@@ -88,6 +92,8 @@ export class EndpointPool {
   /** The endpoint that gave the last verified answer. */
   current: Endpoint | undefined;
   latencyMs = INITIAL_LATENCY_MS;
+  /** No attempt is declinable before this time. */
+  nextDeclineTime = 0;
 
   constructor(readonly options: PoolOptions) {
     this.endpoints = options.endpoints.map((url) => new Endpoint(url));
@@ -107,7 +113,8 @@ export class EndpointPool {
     const startTime = performance.now();
     try {
       const init = { method: "POST", body: body as Uint8Array<ArrayBuffer>, signal: attempt.controller.signal, redirect: "error" } as const;
-      const response = await fetch(`${attempt.endpoint.url}${path}?route=${attempt.route}`, init);
+      const queryString = `route=${attempt.route}${attempt.isDeclinable ? "&declinable" : ""}`;
+      const response = await fetch(`${attempt.endpoint.url}${path}?${queryString}`, init);
       attempt.headerTime = performance.now();
       checkResponseLength(Number(response.headers.get("content-length")));
       const received = new Uint8Array(await response.arrayBuffer());
@@ -181,9 +188,17 @@ class Call<T> {
     const endpoint = this.chooseEndpoint();
     const { body, verify } = this.request.prepare();
     const route = this.inFlight.size > 0 ? drawRoute() : endpoint.route;
-    const attempt = { endpoint, route, verify, controller: new AbortController() };
+    const attempt = { endpoint, route, isDeclinable: this.hasAlternative(endpoint), verify, controller: new AbortController() };
     this.attemptCount++;
     this.inFlight.set(attempt, this.pool.send(attempt, this.request.path, body));
+  }
+
+  /** Returns whether the call loses little if `target` declines it. A single endpoint may be a load balancer. */
+  private hasAlternative(target: Endpoint): boolean {
+    const { endpoints, options, nextDeclineTime } = this.pool;
+    const now = performance.now();
+    if (this.attemptCount > 0 || options.maxAttempts < Infinity || this.request.preferredEndpoint || now < nextDeclineTime) return false;
+    return endpoints.length === 1 || endpoints.some((endpoint) => endpoint !== target && endpoint.avoidedUntil <= now);
   }
 
   /** Prefers an endpoint without an attempt of this call, then a healthy one, then the one in use. */
@@ -220,6 +235,7 @@ class Call<T> {
     this.pool.options.onFailure?.(endpoint.url, error);
     this.request.onFailure?.(error);
     const now = performance.now();
+    if (error instanceof OverloadedError) this.pool.nextDeclineTime = now + DECLINE_INTERVAL_MS;
     const isFirstRound = this.attemptCount < this.pool.endpoints.length;
     if (isFirstRound && this.pool.endpoints.some(({ avoidedUntil }) => avoidedUntil <= now)) return 0;
     const delayMs = this.backoffMs * (0.5 + Math.random() / 2);
