@@ -191,7 +191,10 @@ func (n *Node) Restore(position Position, sources ...uint32) {
 func (n *Node) ReportCertified(timestamp int64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.queueCall(func(core *Core) { core.ReportCertified(timestamp) })
+	n.queueCall(func(core *Core) {
+		core.setTime(n.readClocks()) // The last reading may be older than the latency that this measures.
+		core.ReportCertified(timestamp)
+	})
 }
 
 // SetAwaitsCertificate is Core.SetAwaitsCertificate.

@@ -30,13 +30,15 @@ const (
 // pacer limits the payload bytes that are proposed but not certified to a window:
 // the measured rate of certification times the target latency. That rate is the
 // slowest of the network, the disks and a quorum's execution, whatever the
-// offered load.
+// offered load. The window follows a slowdown only after a late certificate, so
+// limiter bounds what is proposed until then.
 //
 // A late certificate does not prove a queue: many voters, slow hops or busy cores
 // delay small blocks too. So the pacer then proposes a probe, a small block behind
 // fewer bytes, which shows how much of the latency a smaller window would remove.
 // Times are monotonic. See journal/write-backpressure.md.
 type pacer struct {
+	limiter                       loadLimiter
 	windowBytes, uncertifiedBytes int
 	// baseLatency is the time to certify a block when almost nothing is queued.
 	baseLatency time.Duration
@@ -67,8 +69,15 @@ type proposal struct {
 	queueStart time.Duration
 	// queuedBytes is the payload's size plus that of the uncertified ones before it.
 	payloadBytes, queuedBytes int
-	isProbe                   bool
+	isProbe, isCommitted      bool
 }
+
+// newPacer receives the size of the largest recent block.
+func newPacer(now time.Duration, blockBytes int) pacer {
+	return pacer{limiter: newLoadLimiter(now, blockBytes), windowBytes: initialWindowBytes}
+}
+
+func (p *pacer) isIdle() bool { return len(p.proposals) == 0 }
 
 // getTargetLatency allows for the variation of a long base latency.
 func (p *pacer) getTargetLatency(interval time.Duration) time.Duration {
@@ -94,6 +103,7 @@ func (p *pacer) getTargetBytes(now, interval time.Duration) int {
 		// The pool has filled during the drain, and the window may be from before a slowdown.
 		windowBytes = min(windowBytes, max(int(p.getMaxRate(now)*target.Seconds()), minWindowBytes))
 	}
+	windowBytes = min(windowBytes, p.limiter.getLimitBytes(now, interval, p.baseLatency, p.proposals))
 	return min(int(share*float64(p.windowBytes)), windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
 }
 
@@ -109,7 +119,16 @@ func (p *pacer) addProposal(now Time, payloadBytes int) {
 	}
 	if payloadBytes > 0 || len(p.proposals) == 0 || isProbe {
 		p.uncertifiedBytes, p.isDraining = p.uncertifiedBytes+payloadBytes, p.isDraining && !isProbe
-		p.proposals = append(p.proposals, proposal{now.Wall, now.Monotonic, p.queueStart, payloadBytes, p.uncertifiedBytes, isProbe})
+		p.proposals = append(p.proposals, proposal{now.Wall, now.Monotonic, p.queueStart, payloadBytes, p.uncertifiedBytes, isProbe, false})
+	}
+}
+
+// addCommit marks the proposals up to timestamp as committed.
+func (p *pacer) addCommit(now time.Duration, timestamp int64) {
+	for index := range p.proposals {
+		if pending := &p.proposals[index]; !pending.isCommitted && pending.timestamp <= timestamp {
+			pending.isCommitted, p.limiter.commitLatency = true, now-pending.time
+		}
 	}
 }
 
@@ -119,6 +138,7 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 		return
 	}
 	var newest proposal
+	previousBytes := p.uncertifiedBytes
 	for len(p.proposals) > 0 && p.proposals[0].timestamp <= timestamp {
 		newest, p.proposals = p.proposals[0], p.proposals[1:]
 		p.uncertifiedBytes -= newest.payloadBytes
@@ -126,6 +146,7 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 			p.finishProbe(now, interval, newest)
 		}
 	}
+	p.limiter.addCertificate(now, interval, newest, previousBytes-p.uncertifiedBytes)
 	latency := max(now-newest.time, TickInterval)
 	isLight := newest.queuedBytes <= lightBytes
 	// The base is an average, because one fast certificate would make all others look late.

@@ -15,7 +15,7 @@ func runPacer(offered, capacity float64, drawDelay func() time.Duration) (rate f
 		proposed, certified time.Duration
 		size                int
 	}
-	p := pacer{windowBytes: initialWindowBytes}
+	p := newPacer(0, int(min(offered, capacity)*interval.Seconds()))
 	var queue []pending
 	var busyUntil time.Duration
 	waiting := 0
@@ -68,7 +68,7 @@ func TestPacerDoesNotMistakeSlowCertificatesForOverload(t *testing.T) {
 // The pool holds up to 3 s of three times the capacity, so one block of the old size is 9 s of work.
 func TestPacerShrinksItsWindowAfterOneBacklog(t *testing.T) {
 	const interval, capacity, slowdownTime = 100 * time.Millisecond, 100e3, 5 * time.Second
-	p := pacer{windowBytes: initialWindowBytes}
+	p := newPacer(0, 0)
 	var proposed, certified []time.Duration
 	var busyUntil time.Duration
 	waiting := 0
@@ -97,7 +97,7 @@ func TestPacerShrinksItsWindowAfterOneBacklog(t *testing.T) {
 
 func TestPacerDoesNotTakeAQueueOfSmallBlocksForTheBaseLatency(t *testing.T) {
 	const interval, blockBytes, executionTime = 100 * time.Millisecond, 7000, 350 * time.Millisecond
-	p, certifiedCount, proposedCount := pacer{windowBytes: initialWindowBytes}, 0, 0
+	p, certifiedCount, proposedCount := newPacer(0, 0), 0, 0
 	for now := time.Duration(0); ; now += 10 * time.Millisecond {
 		if now == time.Duration(certifiedCount+1)*executionTime {
 			p.addCertificate(probePeriod+now, interval, (time.Duration(certifiedCount) * interval).Microseconds())
@@ -119,7 +119,7 @@ func TestPacerDoesNotTakeAQueueOfSmallBlocksForTheBaseLatency(t *testing.T) {
 
 func TestPacerStopsWhileACertificateIsOverdue(t *testing.T) {
 	const interval, smallBytes = 100 * time.Millisecond, 1000
-	p, proposedCount := pacer{windowBytes: maxWindowBytes}, 0
+	p, proposedCount := newPacer(0, maxWindowBytes), 0
 	for now := interval; now < 10*time.Second; now += interval {
 		if p.getTargetBytes(now, interval) > 0 {
 			p.addProposal(Time{Monotonic: now, Wall: now.Microseconds()}, smallBytes)
@@ -134,7 +134,7 @@ func TestPacerStopsWhileACertificateIsOverdue(t *testing.T) {
 // The probe is empty if it is proposed while a certificate is overdue, and may be certified after the next block.
 func TestPacerDoesNotUseTheOldWindowDuringAProbe(t *testing.T) {
 	const interval, blockBytes, blockCount, executionTime = 100 * time.Millisecond, 10_000, 7, 600 * time.Millisecond
-	p, start := pacer{windowBytes: initialWindowBytes}, 2*probePeriod
+	p, start := newPacer(0, 0), 2*probePeriod
 	propose := func(now time.Duration, byteCount int) {
 		p.addProposal(Time{Monotonic: now, Wall: now.Microseconds()}, byteCount)
 	}

@@ -18,6 +18,8 @@ type proposer struct {
 	nextHeartbeat, nextBlock, lastBlock time.Duration
 	pacer                               pacer
 	sampler                             acknowledgementSampler
+	// isBacklogged means that the pacer limited the last payload.
+	isBacklogged bool
 	// barrier is the index that must be applied before the next configuration
 	// change: that of the previous change, or of the term's first entry.
 	barrier uint64
@@ -50,7 +52,7 @@ func (c *Core) setLeading(isLeader bool) {
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins, p.sampler = c.disk.last.index+1, map[uint32]join{}, acknowledgementSampler{}
-	p.pacer = pacer{windowBytes: initialWindowBytes}
+	p.pacer = newPacer(c.now.Monotonic, slices.Max(append([]int{0}, c.raft.windowSizes...)))
 }
 
 // advanceDeadline returns the deadline one interval after deadline, skipping
@@ -66,6 +68,10 @@ func (c *Core) tickLeader() {
 		c.raft.node.Tick()
 	}
 	c.processReady()
+	if p.isBacklogged && p.pacer.isIdle() {
+		// A backlog passes in small blocks, so the replicas must not wait an interval for each.
+		p.nextBlock = min(p.nextBlock, now)
+	}
 	if !c.raft.isLeader || c.tickHandover() || now < p.nextBlock || c.disk.last.index >= c.position.Index+maxUncommittedEntries {
 		return
 	}
@@ -81,7 +87,9 @@ func (c *Core) tickLeader() {
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
-	block.payload = c.config.BuildPayload(max(p.pacer.getTargetBytes(c.now.Monotonic, interval), 0))
+	targetBytes := max(p.pacer.getTargetBytes(c.now.Monotonic, interval), 0)
+	block.payload = c.config.BuildPayload(targetBytes)
+	p.isBacklogged = len(block.payload) >= targetBytes
 	if len(block.payload) > MaxPayloadBytes {
 		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.payload), MaxPayloadBytes))
 		return
