@@ -29,7 +29,8 @@ type forwardedRequests struct {
 }
 
 type forwardedRequest struct {
-	id uint64
+	id     uint64
+	writes [][]byte
 	// hasRefusals is signaled when refusedIndexes, which forwardedRequests.mutex guards, has grown.
 	hasRefusals    chan struct{}
 	refusedIndexes []int
@@ -37,8 +38,8 @@ type forwardedRequest struct {
 
 // open returns a request that the caller must close. Its id is random, so that it differs from those
 // before a restart.
-func (f *forwardedRequests) open() *forwardedRequest {
-	request := &forwardedRequest{id: rand.Uint64(), hasRefusals: make(chan struct{}, 1)}
+func (f *forwardedRequests) open(writes [][]byte) *forwardedRequest {
+	request := &forwardedRequest{id: rand.Uint64(), writes: writes, hasRefusals: make(chan struct{}, 1)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.byID[request.id] = request
@@ -51,7 +52,7 @@ func (f *forwardedRequests) close(request *forwardedRequest) {
 	delete(f.byID, request.id)
 }
 
-// takeRefusals returns the indexes that have been refused since the last call. They are not validated.
+// takeRefusals returns the indexes that have been refused since the last call.
 func (f *forwardedRequests) takeRefusals(request *forwardedRequest) (indexes []int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -59,21 +60,22 @@ func (f *forwardedRequests) takeRefusals(request *forwardedRequest) (indexes []i
 	return indexes
 }
 
-// addRefusals reads the content of a message of kindRefusal.
-func (f *forwardedRequests) addRefusals(reader *codec.Reader) {
+// addRefusals reads the content of a message of kindRefusal, and returns the refused writes of open requests.
+func (f *forwardedRequests) addRefusals(reader *codec.Reader) (refused [][]byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for reader.Remaining() > 0 && reader.Err() == nil {
 		request, index := f.byID[reader.ReadUint64()], reader.ReadCount("write index", state.MaxBlockWriteCount)
-		if request == nil || reader.Err() != nil {
+		if request == nil || reader.Err() != nil || index >= len(request.writes) {
 			continue
 		}
-		request.refusedIndexes = append(request.refusedIndexes, index)
+		request.refusedIndexes, refused = append(request.refusedIndexes, index), append(refused, request.writes[index])
 		select {
 		case request.hasRefusals <- struct{}{}:
 		default:
 		}
 	}
+	return refused
 }
 
 func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, content *state.Block) {
@@ -87,8 +89,7 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 	reader := codec.NewReader(message.Payload)
 	switch kind := reader.ReadCount("message kind", kindOverload); kind {
 	case kindRefusal, kindOverload:
-		r.intake.recordRefusal(kind == kindOverload)
-		r.forwarded.addRefusals(&reader)
+		r.intake.recordRefusals(r.forwarded.addRefusals(&reader), kind == kindOverload)
 	case kindRequest:
 		from := origin{message.From, reader.ReadUint64()}
 		if content, err := state.ParseBlock(reader.ReadBytes(reader.Remaining())); err != nil {

@@ -91,7 +91,7 @@ func (i *intake) run(ctx context.Context) {
 // hold returns the parsed writes if all are well formed and validly signed. The caller passes them
 // to release when its request ends.
 func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
-	if err := i.reserve(len(encoded)); err != nil {
+	if err := i.reserve(encoded); err != nil {
 		return nil, err
 	}
 	writes, err := i.verifyRequest(encoded)
@@ -107,16 +107,16 @@ func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
 	return writes, nil
 }
 
-func (i *intake) reserve(count int) error {
+func (i *intake) reserve(encoded [][]byte) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.heldCount+count > maxHeldWriteCount {
+	if i.heldCount+len(encoded) > maxHeldWriteCount {
 		return api.Refusef(api.Overloaded, "the replica holds %d writes, and at most %d", i.heldCount, maxHeldWriteCount)
 	}
-	if !i.throttle.admit(time.Now(), count, i.heldCount == 0) {
+	if !i.throttle.admit(time.Now(), encoded, i.heldCount == 0) {
 		return refuseAsOverloaded()
 	}
-	i.heldCount += count
+	i.heldCount += len(encoded)
 	return nil
 }
 
@@ -124,13 +124,13 @@ func refuseAsOverloaded() error {
 	return &api.Refusal{Code: api.Overloaded, Message: "the cluster receives more writes than it can execute"}
 }
 
-func (i *intake) recordRefusal(isLeaderOverloaded bool) {
+func (i *intake) recordRefusals(refused [][]byte, isLeaderOverloaded bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if isLeaderOverloaded {
 		i.throttle.activate(time.Now())
 	} else {
-		i.throttle.deactivate()
+		i.throttle.excludeAccounts(time.Now(), refused)
 	}
 }
 

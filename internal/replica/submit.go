@@ -59,8 +59,9 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 		}
 		if leader.HasLeader && leader != forwardedUnder {
 			r.forwarded.close(request)
-			request, forwardedUnder = r.forwarded.open(), leader
-			r.forwardRequest(leader.Leader, request, submitted.getContent())
+			content := submitted.getContent()
+			request, forwardedUnder = r.forwarded.open(content.Writes), leader
+			r.forwardRequest(leader.Leader, request, content)
 		}
 		// The content has been forwarded, so a client that knows no other replica gets its result from a retry.
 		if lag := time.UnixMicro(r.quorumTimestamp.Load()).Sub(newest.Header.Time()); lag > maxSubmitLag {
@@ -148,7 +149,7 @@ func (s *writeSubmission) getContent() *state.Block {
 
 func (s *writeSubmission) markRefused(indexes []int) {
 	for _, index := range indexes {
-		if index < len(s.forwarded) && !s.forwarded[index].isRefused {
+		if !s.forwarded[index].isRefused {
 			s.forwarded[index].isRefused = true
 			s.refusedCount++
 		}
