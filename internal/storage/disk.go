@@ -110,7 +110,7 @@ func newPebbleOptions(options Options, corruption *atomic.Pointer[error]) *pebbl
 
 func openDisk(directory string, options Options) (*disk, error) {
 	d := &disk{stagingDirectory: options.FS.PathJoin(directory, "staging"), views: map[*diskView]struct{}{}}
-	d.tables = &tableFS{FS: options.FS, logger: options.Logger, kernelCacheBytes: options.KernelCacheBytes}
+	d.tables = &tableFS{FS: manifestFS{options.FS, options.Logger}, logger: options.Logger, kernelCacheBytes: options.KernelCacheBytes}
 	storeBytes := measureDirectory(options.FS, directory)
 	d.tables.setStoreBytes(storeBytes)
 	options.FS = d.tables

@@ -117,6 +117,31 @@ func TestDiskFull(t *testing.T) {
 	}
 }
 
+// TestImportReportsAFullDisk fills the disk before each of the two steps in which Pebble writes its manifest.
+func TestImportReportsAFullDisk(t *testing.T) {
+	fixture, options := newTransferFixture(t), newSmallOptions()
+	var isFull atomic.Bool
+	// The table of the state record still fits.
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpFileWrite && !strings.HasSuffix(op.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	isFull.Store(true)
+	_, err := NewImporter("store", options, fixture.view.Root(), fixture.manifest)
+	requireErrorIs(t, err, ErrDiskFull)
+
+	isFull.Store(false)
+	importer := fixture.newImporter(t, options)
+	for index, chunk := range fixture.chunks {
+		requireNoError(t, importer.AddChunk(index, chunk))
+	}
+	isFull.Store(true)
+	defer isFull.Store(false)
+	requireErrorIs(t, importer.Finish(nil), ErrDiskFull)
+}
+
 // TestManifestWaitsForSpace fails the first attempts to create and to write the manifest.
 func TestManifestWaitsForSpace(t *testing.T) {
 	g, options := newGenerator(2), newSmallOptions()

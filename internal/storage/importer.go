@@ -152,7 +152,7 @@ func (i *Importer) Finish(metadata []byte) error {
 	if actual := newDirectory(trees).Root(); actual != i.root {
 		return fmt.Errorf("%w: imported state has root %x, expected %x", ErrInvalidChunk, actual, i.root)
 	}
-	return i.loader.disk.ingest(append(paths, i.paths...), trees, metadata)
+	return i.loader.ingest(append(paths, i.paths...), trees, metadata)
 }
 
 // Close releases the importer. Call it in every case, and before Open.

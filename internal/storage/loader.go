@@ -19,6 +19,9 @@ type Loader struct {
 // NewLoader creates a store in directory, which holds none.
 func NewLoader(directory string, options Options) (*Loader, error) {
 	options = options.withDefaults()
+	if err := checkManifestSpace(options.FS, directory, 0); err != nil {
+		return nil, err
+	}
 	disk, err := openDisk(directory, options)
 	if err != nil {
 		return nil, err
@@ -95,7 +98,14 @@ func (l *Loader) Finish(metadata []byte) (trie.Hash, error) {
 	if err != nil {
 		return trie.Hash{}, err
 	}
-	return newDirectory(trees).Root(), l.disk.ingest(paths, trees, metadata)
+	return newDirectory(trees).Root(), l.ingest(paths, trees, metadata)
+}
+
+func (l *Loader) ingest(paths []string, trees map[string]treeState, metadata []byte) error {
+	if err := checkManifestSpace(l.disk.options.FS, l.disk.stagingDirectory, len(paths)); err != nil {
+		return err
+	}
+	return l.disk.ingest(paths, trees, metadata)
 }
 
 func (l *Loader) finishTrees() (trees map[string]treeState, paths []string, err error) {

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"time"
@@ -10,6 +12,22 @@ import (
 
 // diskFullDelay is the pause after a write that found no free space.
 const diskFullDelay = 200 * time.Millisecond
+
+// checkManifestSpace returns ErrDiskFull if there is no room beside directory for a manifest of tableCount
+// tables. A Loader must not wait for space, because its caller may be the one that can free it.
+func checkManifestSpace(f vfs.FS, directory string, tableCount int) error {
+	const baseBytes, bytesPerTable = 256 << 10, 512
+	path := directory + ".space-check"
+	file, err := f.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(make([]byte, baseBytes+tableCount*bytesPerTable))
+		err = errors.Join(err, file.Close(), f.Remove(path))
+	}
+	if isDiskFull(err) {
+		return fmt.Errorf("create store: %w", classifyError(err))
+	}
+	return nil // Pebble creates a missing parent directory, and reports any other cause.
+}
 
 // manifestFS makes the writes to Pebble's manifest, and to the marker file that names it, wait for
 // free space. Pebble treats their failure as fatal. Reads continue meanwhile, but a checkpoint and

@@ -97,7 +97,6 @@ type obsoleteKeys struct {
 // Open opens the store in directory at its last checkpoint, or creates an empty one.
 func Open(directory string, options Options) (*Store, error) {
 	options = options.withDefaults()
-	options.FS = manifestFS{options.FS, options.Logger}
 	disk, err := openDisk(directory, options)
 	if err != nil {
 		return nil, err
