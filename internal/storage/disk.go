@@ -47,7 +47,9 @@ type disk struct {
 	stagingDirectory              string
 	tableCount                    atomic.Int64
 	pageLoadCount, recordHitCount atomic.Int64
-	decoders                      sync.Pool
+	// ingestionCount is incremented before the pages of an ingestion can be evicted.
+	ingestionCount atomic.Int64
+	decoders       sync.Pool
 	// corruption is the first damage that Pebble reported, or nil. A compaction that finds damage fails
 	// no call, and is repeated without end.
 	corruption atomic.Pointer[error]
@@ -66,9 +68,10 @@ type diskView struct {
 	// mutex is held for reading during each use of snapshot, which is nil once it is closed.
 	mutex    sync.RWMutex
 	snapshot *pebble.Snapshot
-	// iterator is set in a sequential view.
-	iterator *pebble.Iterator
-	closed   chan struct{}
+	// iterator is set in a sequential view, which holds at least the first ingestionCount ingestions.
+	iterator       *pebble.Iterator
+	ingestionCount int64
+	closed         chan struct{}
 }
 
 func newPebbleOptions(options Options, corruption *atomic.Pointer[error]) *pebble.Options {
@@ -191,10 +194,12 @@ func (d *disk) openView() (view *diskView, err error) {
 // openSequentialView returns a view for one goroutine that reads mostly ascending keys. Its iterator
 // keeps its position in each level, so the next record costs a fraction of a point lookup.
 func (d *disk) openSequentialView() (*diskView, error) {
+	ingestionCount := d.ingestionCount.Load()
 	view, err := d.openView()
 	if err != nil {
 		return nil, err
 	}
+	view.ingestionCount = ingestionCount
 	return view, d.useVersion(view, func(reader pebble.Reader) (err error) {
 		view.iterator, err = reader.NewIter(nil)
 		return err
@@ -374,6 +379,7 @@ func (d *disk) ingestTables(writer *tableWriter, paths []string) error {
 	}
 	if err = d.use(func() error {
 		d.tables.setStoreBytes(int64(d.database.Metrics().DiskSpaceUsage()))
+		defer d.ingestionCount.Add(1)
 		defer d.points.RefreshTables() // Before the pages of these tables can be evicted.
 		return d.database.Ingest(context.Background(), append(writerPaths, paths...))
 	}); err != nil {

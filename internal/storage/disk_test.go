@@ -148,3 +148,32 @@ func TestKernelCacheReplacesTheRecordCache(t *testing.T) {
 		requireNoError(t, store.Close())
 	}
 }
+
+// An entry that is added and deleted restores the hash of a page, but not the cut of its children.
+func TestPreloadIgnoresAViewThatACheckpointHasPassed(t *testing.T) {
+	store := openStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{2, 1000, 8}})
+	commitChange := func(change func(tree *BatchTree)) {
+		batch := store.NewBatch()
+		change(batch.Tree("plain", trie.Plain))
+		snapshot, err := batch.Commit()
+		requireNoError(t, err)
+		requireNoError(t, store.Checkpoint(snapshot, nil))
+	}
+	commitChange(func(tree *BatchTree) {
+		for _, key := range []byte{0x00, 0x02, 0x80, 0x82} {
+			tree.Put([]byte{key}, nil)
+		}
+	})
+	view, err := store.disk.openSequentialView()
+	requireNoError(t, err)
+	commitChange(func(tree *BatchTree) { tree.Put([]byte{0x01}, nil) })
+	commitChange(func(tree *BatchTree) { tree.Delete([]byte{0x01}) })
+	store.evictPages(0)
+
+	tree := store.Latest().Tree("plain")
+	tree.sequentialView = view
+	requireNoError(t, tree.loadRange(tree.top, trie.Range{}, 1))
+	if _, found, err := store.Latest().CopyValue("plain", []byte{0x00}); !found {
+		t.Fatalf("the first entry is missing (%v), expected it", err)
+	}
+}

@@ -77,8 +77,8 @@ func (t *Tree) loadUncachedChild(parent *page, index int) (*page, error) {
 
 func (t *Tree) readChild(allocator pageAllocator, parent *page, index int) (*page, error) {
 	disk := t.snapshot.store.disk
-	if t.sequentialView != nil {
-		// The view may precede the checkpoint that holds the page.
+	// An outdated view may hold a version of the page with the same hash and other children.
+	if t.sequentialView != nil && t.sequentialView.ingestionCount == disk.ingestionCount.Load() {
 		if child, err := disk.readPage(allocator, t.sequentialView, t.treeState, parent, index); err == nil {
 			return child, nil
 		}

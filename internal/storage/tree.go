@@ -14,7 +14,7 @@ type Tree struct {
 	readers  *readerPool
 	// epoch is the cache epoch that visits record.
 	epoch uint32
-	// sequentialView, unless nil, is tried first for each page that is not in memory.
+	// sequentialView, unless nil, is tried first for each page that is not in memory, until the next checkpoint.
 	sequentialView *diskView
 }
 
