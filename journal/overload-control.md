@@ -109,3 +109,32 @@ are released for each probe, and a probe is slow on busy processors. So I reserv
 
 There was no gain, and the change was dropped. In the last run the queue was nearly always empty, and no handler took over 103 ms. So the delay is outside the
 handler: before it in the scheduler, or in the generator, which used 3.2 of its 4 vCPUs. The two were not separated.
+
+## A slow voter that the quorum needs
+
+**Problem.** In a partition of 60 replicas into 29 and 31, writes fell from 20,000 to 15,000/s (`fleet.md`). A certificate needed every one of the 31, so
+the slowest set the write rate, and it still served over 4,000 feeds/s. Its reads were fast, so no client left it. The leader slowed the writes before
+the replica's lag reached `severeLag`, so its admission did not cut them.
+
+| Option | Why not |
+|---|---|
+| Apply the limit of `severeLag` earlier on a voter that is no further than the quorum | In a write overload that is true of all voters, so a flood of writes would fail the reads. |
+| A response header that asks the client to move | It helps from the client's next call on. A generator makes that in a millisecond and a phone in seconds, so it would have fixed the benchmark only. |
+| Refuse as `overloaded` | If all replicas lag, calls fail. |
+| **The request allows a refusal, and its retry does not** (chosen) | If all replicas lag, a client pays one more round trip a second for each endpoint, and nothing fails. |
+
+**Reproduction.** Three of four voters run, on pinned vCPUs of a 32-vCPU AMD EPYC KVM guest: two have two each, and the third has one, `GOMAXPROCS=8`
+and a `write_cost` of 120 µs. A generator on five offers 9,000 feeds/s and 4,800 writes/s of `workloads/large-app.json` at scale 0.0002, for 20 s after 20 s.
+The same build runs with and without the refusal, alternately:
+
+| | Acknowledged/s | Write p99, s | Failed calls | The slow voter's feeds/s |
+|---|---|---|---|---|
+| Without | 4,530, 4,745, 4,867 | 8.4, 1.8, 0.49 | 1,796, 0, 0 | 1,809, 2,207, 2,134 |
+| With | 4,820, 4,836, 4,843 | 0.49, 0.34, 0.44 | 0, 0, 0 | 1,482, 1,801, 1,352 |
+
+- **Without `write_cost` the loss did not appear.** A full core slows the reads too, and the SDK then moves them by itself. It needs a replica whose
+  serial stage is full while its cores are not, as on the 8-core machines.
+- **The first version drew its two endpoints independently**, so one call in nine drew the busy one twice. At 5,000 writes/s it acknowledged 4,641, 4,690 and
+  5,035/s against 5,117, 4,714 and 4,169 without it: no clear gain. The two are now distinct.
+- The threshold of 150 ms is below the queue that the leader permits. No other was tried.
+- The partition of 60 machines was not repeated.

@@ -22,15 +22,15 @@ func declineIfAllowed(replicas *fleet, answerCount *int) behavior {
 	}
 }
 
-func TestBusyReplicaLosesMostCallsAndIsUsedAgain(t *testing.T) {
+func TestBusyReplicaLosesItsCallsAndIsUsedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const replicaCount, callCount = 8, 8000
 		replicas, pool := newFleet(t, replicaCount, replicaCount)
 		answerCount := 0
 		replicas.setFault(1, declineIfAllowed(replicas, &answerCount))
 		failureCount, maxLatency := offerLoad(t.Context(), pool, callCount)
-		if share := callCount / replicaCount; failureCount > 0 || maxLatency > 2*honestLatency || answerCount > share/5 {
-			t.Errorf("%d calls failed, the longest took %v and the busy replica answered %d, expected 0, two round trips and at most %d", failureCount, maxLatency, answerCount, share/5)
+		if failureCount > 0 || maxLatency > 2*honestLatency || answerCount > 0 {
+			t.Errorf("%d calls failed, the longest took %v and the busy replica answered %d, expected 0, two round trips and 0", failureCount, maxLatency, answerCount)
 		}
 		replicas.setFault(0, nil)
 		time.Sleep(time.Second)

@@ -118,11 +118,13 @@ func NewPool(ctx context.Context, config Config) (*Pool, error) {
 // less loaded of two healthy, untried endpoints. It returns nil if all those are at their limit.
 func (p *Pool) choose(tried []*endpoint) *endpoint {
 	now := int64(time.Since(p.origin))
-	target := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now)
+	firstIndex := rand.IntN(p.config.ActiveCount)
+	secondIndex := (firstIndex + 1 + rand.IntN(max(p.config.ActiveCount-1, 1))) % p.config.ActiveCount
+	target := p.findHealthy(firstIndex, tried, now)
 	if target == nil {
 		return p.findFallback(tried, now)
 	}
-	if second := p.findHealthy(rand.IntN(p.config.ActiveCount), tried, now); second != nil && second.isLessLoaded(target, now) {
+	if second := p.findHealthy(secondIndex, tried, now); second != nil && second.isLessLoaded(target, now) {
 		target = second
 	}
 	for index := 0; target == nil || !p.hasCapacity(target); index++ {
