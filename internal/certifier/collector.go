@@ -16,8 +16,11 @@ const (
 	// costs a pairing check, so the delay doubles with each one up to maxForwardDelay.
 	minForwardDelay = 15 * time.Millisecond
 	maxForwardDelay = 60 * time.Millisecond
-	// childLifetime is the time for which a relay expects more signatures from a sender.
-	childLifetime = 1500 * time.Millisecond
+	// childLifetime is the time for which a relay expects more signatures from a sender. It ends
+	// missingChildLifetime after a sum had to go without that sender, because each relay that waits for a
+	// failed child adds its delay to the last signatures of a quorum.
+	childLifetime        = 1500 * time.Millisecond
+	missingChildLifetime = 300 * time.Millisecond
 	// parentCheckInterval is the period at which an open round looks for a change of route.
 	parentCheckInterval = 100 * time.Millisecond
 	// reforwardAge is the greatest age of a sum that is repeated to a new parent.
@@ -31,7 +34,7 @@ const (
 type collector struct {
 	// rounds is in order of creation.
 	rounds []*round
-	// children holds the time of each replica's last message of kindSubtree, this replica's included.
+	// children holds the end of the lifetime of each sender of kindSubtree, this replica included.
 	children map[uint32]time.Time
 	// suspects sent an invalid signature last. Theirs are checked on arrival, so that a faulty
 	// replica costs one check per header and not a search.
@@ -62,14 +65,14 @@ type round struct {
 	// forwardAt is when the contributions that the parent lacks are due, or zero if there are none.
 	forwardAt    time.Time
 	forwardDelay time.Duration
-	// parent has been sent the signatures of forwardedCount signers.
-	parent         uint32
+	// parent, in the tree of leader, has been sent the signatures of forwardedCount signers.
+	leader, parent uint32
 	forwardedCount int
 }
 
 func (c *Core) receiveAggregate(now time.Time, from source, header *certificate.Header, aggregate certificate.Aggregate) {
 	if from.kind == kindSubtree {
-		c.collector.children[from.replica] = now
+		c.collector.children[from.replica] = now.Add(childLifetime)
 	}
 	set := c.findSet(header.Epoch)
 	if set == nil || header.ClusterID != c.config.ClusterID || header.Height <= c.certifiedHeight {
@@ -115,7 +118,7 @@ func (c *Core) flushRounds(now time.Time) {
 	if len(c.collector.rounds) == 0 || !c.hasLeader || c.leader == c.config.Self {
 		return
 	}
-	maps.DeleteFunc(c.collector.children, func(_ uint32, heardAt time.Time) bool { return now.Sub(heardAt) > childLifetime })
+	maps.DeleteFunc(c.collector.children, func(_ uint32, expiry time.Time) bool { return now.After(expiry) })
 	parent := c.config.FindNextHop(c.leader)
 	for _, r := range c.collector.rounds {
 		c.forwardRound(now, r, parent)
@@ -134,16 +137,26 @@ func (c *Core) certifyRound(r *round) {
 
 // forwardRound sends the round's sum to parent when all children have contributed, or at forwardAt.
 func (c *Core) forwardRound(now time.Time, r *round, parent uint32) {
+	// The old parent may have passed the signatures on. If a new one added them to others too, the leader
+	// could use only one of two large sums.
+	if r.forwardedCount > 0 && r.leader == c.leader && r.parent != parent {
+		parent = c.leader
+	}
 	if r.parent != parent && r.forwardedCount > 0 && now.Sub(r.updatedAt) <= reforwardAge {
 		r.forwardedCount, r.forwardAt = 0, now
 	}
-	r.parent = parent
+	r.leader, r.parent = c.leader, parent
 	if r.forwardAt.IsZero() {
 		return
 	}
 	if now.Before(r.forwardAt) && !c.hasAllChildren(r) {
 		c.scheduleFlush(r.forwardAt)
 		return
+	}
+	for child, expiry := range c.collector.children {
+		if shortened := now.Add(missingChildLifetime); r.contributions[source{child, kindSubtree}] == nil && shortened.Before(expiry) {
+			c.collector.children[child] = shortened
+		}
 	}
 	r.forwardAt, r.forwardDelay = time.Time{}, min(2*r.forwardDelay, maxForwardDelay)
 	if sum, ok := c.sumContributions(r, r.forwardedCount+1); ok {

@@ -83,7 +83,7 @@ func (r *Router) resolveBodies(now time.Time, a *arrival) (missing []bodyHash, s
 func (r *Router) fetchBodies(now time.Time, a *arrival, missing []bodyHash) {
 	source := r.topology.findLink(a.peer)
 	if source == nil || a.fetchAttempts%2 == 1 {
-		if other := r.topology.selectLink(a.fetchAttempts, func(l *link) bool { return l.up && l.peer != a.peer }); other != nil {
+		if other := r.topology.selectLink(a.fetchAttempts, func(l *link) bool { return l.isFast && l.peer != a.peer }); other != nil {
 			source = other
 		}
 	}

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -23,8 +22,9 @@ const (
 	idleLinkTimeout    = 7 * time.Second
 	// usageLifetime is the time after its last message for which a link is monitored.
 	usageLifetime = 2 * time.Second
-	// A replica monitors all its links once it has received no message at all, or no packet on a link
-	// in use, for suspicionTimeout. It also does so for failureAlertPeriod after any link has failed.
+	// A monitored link is slow after a silence of suspicionTimeout. A replica monitors all its links once it
+	// has received no message at all for as long, or when any link has become slow. It also does so
+	// for failureAlertPeriod after any link has failed.
 	suspicionTimeout   = 500 * time.Millisecond
 	failureAlertPeriod = 2 * time.Second
 	// answerTimeout is the least time in which a peer must answer when the monitoring of its link begins.
@@ -46,8 +46,12 @@ type link struct {
 	heardAt time.Time
 	// status is the peer's newest status.
 	status linkStatus
-	// up means that the link works in both directions.
-	up bool
+	// up means that the link works in both directions, since upAt.
+	up   bool
+	upAt time.Time
+	linkDelay
+	// unconfirmed is in order of sending.
+	unconfirmed []sentGroup
 	// generation counts the times that the link came up. The peer may have restarted in between.
 	generation  uint64
 	reconnectAt time.Time
@@ -55,11 +59,12 @@ type link struct {
 	neededUntil, requestedUntil time.Time
 	// usedUntil is usageLifetime after the last message in either direction.
 	usedUntil time.Time
-	// suspectedUntil is suspicionTimeout after a neighbor last reported the peer as silent.
+	// suspectedUntil is suspicionTimeout after a neighbor last reported the peer as slow.
 	suspectedUntil time.Time
-	// isMonitored means that this replica has asked for frequent statuses, since monitoredAt.
-	isMonitored bool
-	monitoredAt time.Time
+	// isMonitored means that this replica needs frequent statuses, since monitoredAt.
+	// hasRequestedStatuses means that its last status said so.
+	isMonitored, hasRequestedStatuses bool
+	monitoredAt                       time.Time
 	// The next status is sent an interval after statusSentAt, or at once if statusDue is set.
 	statusSentAt time.Time
 	statusDue    bool
@@ -67,15 +72,10 @@ type link struct {
 
 func (l *link) isInUse(now time.Time) bool { return l.up && now.Before(l.usedUntil) }
 
-// getSuspicionTime returns when a monitored link counts as silent unless a packet arrives.
-func (l *link) getSuspicionTime() time.Time {
-	return getLater(l.heardAt, l.monitoredAt).Add(suspicionTimeout)
-}
-
 // getExpiry returns when the link is down unless a packet arrives.
 func (l *link) getExpiry() time.Time {
 	if l.isMonitored {
-		return getLater(l.heardAt.Add(linkTimeout), l.monitoredAt.Add(answerTimeout))
+		return getLater(l.heardAt.Add(linkTimeout), l.monitoredAt.Add(max(answerTimeout, l.roundTrip+slowLinkMargin)))
 	}
 	return l.heardAt.Add(idleLinkTimeout)
 }
@@ -97,19 +97,21 @@ type topology struct {
 	grid grid
 	// links is in ascending order of peer.
 	links []*link
-	// The next three fields are derived from links by refreshRoutes, when stale is set.
-	stale        bool
-	upPeers      []uint32
-	rowDistances []byte
-	routes       map[uint32]*link
-	probes       map[int]*rowProbe
+	meter delayMeter
+	// reach and routes are derived from links by refreshRoutes, when stale is set.
+	stale  bool
+	reach  [tierCount]reach
+	routes map[routeKey]*link
+	probes map[int]*rowProbe
 	// firstProbeAt lets the links of a new grid come up before any extra link is opened.
 	firstProbeAt time.Time
 	// messageAt is when a message last arrived on any link. All links are monitored until alertUntil.
 	messageAt, alertUntil time.Time
-	// silentPeers lists the links in use that have been silent for suspicionTimeout, in ascending order.
-	silentPeers []uint32
-	// reportedPeer is the last replica that a neighbor reported as silent, at reportedAt.
+	// slowedPeers lists the links in use that have become slow within suspicionTimeout, in ascending order.
+	slowedPeers []uint32
+	// resendAt, unless zero, is when the unconfirmed messages of slow links look for another route.
+	resendAt time.Time
+	// reportedPeer is the last replica that a neighbor reported as slow, at reportedAt.
 	reportedPeer uint32
 	reportedAt   time.Time
 	// announceAt, unless zero, is when all links get a status, because its content has changed.
@@ -156,6 +158,7 @@ func (t *topology) ensureLink(now time.Time, peer uint32) *link {
 
 // recordPacket notes a packet from peer.
 func (t *topology) recordPacket(now time.Time, peer uint32, packet *wirePacket) {
+	t.meter.recordActivity(now)
 	status := packet.status
 	if status != nil && status.needsLink {
 		t.ensureLink(now, peer).requestedUntil = now.Add(2 * linkTimeout)
@@ -174,18 +177,21 @@ func (t *topology) recordPacket(now time.Time, peer uint32, packet *wirePacket) 
 	}
 	l.heard, l.heardAt = true, now
 	if status != nil {
-		if status.width != l.status.width || !slices.Equal(status.upPeers, l.status.upPeers) || !bytes.Equal(status.rowDistances, l.status.rowDistances) {
+		if status.width != l.status.width || !slices.EqualFunc(status.reach[:], l.status.reach[:], reach.equals) {
 			t.stale = true
 		}
-		t.recordSilentPeers(now, status.silentPeers)
+		t.recordSlowedPeers(now, status.slowedPeers)
 		l.status = *status
 	}
 	t.updateLink(now, l)
+	if status != nil {
+		t.recordRoundTrip(now, l, status)
+	}
 }
 
-// recordSilentPeers tests the links to the peers that a neighbor reports as silent. Several in a short time
+// recordSlowedPeers tests the links to the peers that a neighbor reports as slow. Several in a short time
 // suggest an outage, which may have taken any link.
-func (t *topology) recordSilentPeers(now time.Time, peers []uint32) {
+func (t *topology) recordSlowedPeers(now time.Time, peers []uint32) {
 	for _, peer := range peers {
 		if l := t.findLink(peer); l != nil {
 			l.suspectedUntil = now.Add(suspicionTimeout)
@@ -217,14 +223,16 @@ func (t *topology) updateLink(now time.Time, l *link) {
 	}
 	l.up, l.reconnectAt, t.stale, t.nextCheck = up, now.Add(reconnectTimeout), true, now
 	if up {
-		l.generation++
+		l.generation, l.upAt = l.generation+1, now
 	} else {
+		t.setFast(now, l, false)
 		t.alertUntil = now.Add(failureAlertPeriod)
 	}
 }
 
 // checkLinks applies the timeouts, and returns the peers whose connections should be closed.
 func (t *topology) checkLinks(now time.Time) (disconnect []uint32) {
+	t.meter.recordActivity(now)
 	if now.Before(t.nextCheck) {
 		return nil
 	}
@@ -236,6 +244,9 @@ func (t *topology) checkLinks(now time.Time) (disconnect []uint32) {
 		return unused
 	})
 	for _, l := range t.links {
+		if l.isMonitored && !now.Before(t.getOverdueTime(l)) {
+			t.setFast(now, l, false)
+		}
 		if !now.Before(l.getExpiry()) {
 			t.failLink(now, l)
 		}
@@ -252,21 +263,22 @@ func (t *topology) checkLinks(now time.Time) (disconnect []uint32) {
 // most links carry no message, and frequent statuses on them would be most of all packets. So a
 // replica monitors those only while it or a neighbor suspects a failure.
 func (t *topology) updateMonitoring(now time.Time) {
-	var silentPeers []uint32
+	var slowedPeers []uint32
 	for _, l := range t.links {
-		if l.isInUse(now) && l.isMonitored && !now.Before(l.getSuspicionTime()) {
-			silentPeers = append(silentPeers, l.peer)
+		if l.isInUse(now) && !l.isFast && now.Sub(l.slowedAt) < suspicionTimeout {
+			slowedPeers = append(slowedPeers, l.peer)
 		}
 	}
-	if len(silentPeers) > 0 || now.Sub(t.messageAt) >= suspicionTimeout {
+	if now.Sub(t.messageAt) >= suspicionTimeout {
 		t.alertUntil = getLater(t.alertUntil, now.Add(suspicionTimeout))
 	}
-	if min(len(silentPeers), 2) > len(t.silentPeers) {
+	if min(len(slowedPeers), 2) > len(t.slowedPeers) {
 		t.announceAt = now
 	}
-	t.silentPeers = silentPeers
+	t.slowedPeers = slowedPeers
 	for _, l := range t.links {
-		isMonitored := len(t.grid.rows) == 1 || !l.inGrid || l.isInUse(now) || now.Before(t.alertUntil) || now.Before(l.suspectedUntil)
+		isMonitored := len(t.grid.rows) == 1 || !l.inGrid || l.isInUse(now) || l.isUndecided() ||
+			now.Before(t.alertUntil) || now.Before(l.suspectedUntil)
 		if isMonitored && !l.isMonitored {
 			l.monitoredAt, l.statusDue = now, true
 		}
@@ -291,10 +303,15 @@ func (t *topology) takeStatus(now time.Time, l *link, advance time.Duration) *li
 	if now.Add(advance).Before(l.getNextStatusTime()) {
 		return nil
 	}
-	l.statusDue, l.statusSentAt = false, now
+	if l.isMonitored && !l.hasRequestedStatuses {
+		l.echoDueAt = now
+	} else if l.isMonitored && l.echoDueAt.IsZero() {
+		l.echoDueAt = now.Add(statusInterval)
+	}
+	l.statusDue, l.statusSentAt, l.hasRequestedStatuses = false, now, l.isMonitored
 	return &linkStatus{
-		hearsReceiver: l.heard, needsLink: l.inGrid || now.Before(l.neededUntil), isMonitored: l.isMonitored, silentPeers: t.silentPeers,
-		width: t.grid.width, upPeers: t.upPeers, rowDistances: t.rowDistances,
+		hearsReceiver: l.heard, needsLink: l.inGrid || now.Before(l.neededUntil), isMonitored: l.isMonitored, slowedPeers: t.slowedPeers,
+		width: t.grid.width, reach: t.reach, timestamp: t.meter.getTimestamp(now), echo: l.takeEcho(now),
 	}
 }
 
@@ -314,8 +331,8 @@ func (t *topology) emitStatuses(now time.Time, emit func(peer uint32, status *li
 			}
 			addTimer(l.getNextStatusTime())
 			addTimer(l.getExpiry())
-			if l.isInUse(now) {
-				addTimer(l.getSuspicionTime())
+			if l.isMonitored && l.isFast {
+				addTimer(t.getOverdueTime(l))
 			}
 		}
 	}

@@ -28,7 +28,8 @@ type Router struct {
 
 // RouterStats describes a Router. Counters start when it is created.
 type RouterStats struct {
-	Links, UpLinks int
+	// SlowLinks counts the working links that routes avoid.
+	Links, UpLinks, SlowLinks int
 	// DroppedMessages had no route, lacked a body or exceeded the hop limit.
 	DroppedMessages uint64
 	BodyFetches     uint64
@@ -49,7 +50,7 @@ type Output struct {
 // NewRouter returns the router of replica self among members, in any order.
 func NewRouter(now time.Time, self uint32, members []uint32) (*Router, error) {
 	router := &Router{
-		topology:    topology{self: self, routes: make(map[uint32]*link)},
+		topology:    topology{self: self, meter: newDelayMeter(now), routes: make(map[routeKey]*link)},
 		cache:       bodyCache{byHash: make(map[bodyHash]*body), byFingerprint: make(map[fingerprint]*body)},
 		fetcher:     fetcher{requestedAt: make(map[bodyHash]time.Time)},
 		outboxByKey: make(map[outboxKey]*outbox),
@@ -136,7 +137,7 @@ func (r *Router) ReportDisconnect(now time.Time, peer uint32) {
 // replica's parent in the tree rooted at destination. Without a route it returns destination.
 func (r *Router) FindNextHop(now time.Time, destination uint32) uint32 {
 	if destination != r.topology.self {
-		if route := r.topology.findTreeRoute(now, destination); route != nil {
+		if route, _ := r.topology.findTreeRoute(now, destination); route != nil {
 			return route.peer
 		}
 	}
@@ -146,13 +147,15 @@ func (r *Router) FindNextHop(now time.Time, destination uint32) uint32 {
 // GetStats returns the router's link counts and counters.
 func (r *Router) GetStats() RouterStats {
 	stats := r.counters
-	stats.Links, stats.UpLinks = len(r.topology.links), len(r.topology.upPeers)
+	stats.Links, stats.UpLinks = len(r.topology.links), len(r.topology.reach[tierUp].peers)
+	stats.SlowLinks = stats.UpLinks - len(r.topology.reach[tierFast].peers)
 	return stats
 }
 
 // Flush applies the timeouts and returns everything that is due.
 func (r *Router) Flush(now time.Time) Output {
-	output := Output{Disconnect: r.topology.checkLinks(now), Deadline: now.Add(statusInterval)}
+	output := Output{Disconnect: r.topology.checkLinks(now), Deadline: now.Add(runInterval)}
+	r.resendUnconfirmed(now)
 	r.releaseArrivals(now)
 	// Forwarding may have begun to use a link.
 	output.Disconnect = append(output.Disconnect, r.topology.checkLinks(now)...)
@@ -168,12 +171,16 @@ func (r *Router) Flush(now time.Time) Output {
 			}
 			output.Packets = append(output.Packets, Packet{To: box.link.peer, Bulk: box.bulk, Segments: packet.encode()})
 		})
+		r.topology.recordSent(now, box)
 		delete(r.outboxByKey, box.outboxKey)
 		return true
 	})
 	output.Deadline = getEarlier(output.Deadline, r.topology.emitStatuses(now, func(peer uint32, status *linkStatus) {
 		output.Packets = append(output.Packets, Packet{To: peer, Segments: (&wirePacket{status: status}).encode()})
 	}))
+	if resendAt := r.topology.resendAt; now.Before(resendAt) {
+		output.Deadline = getEarlier(output.Deadline, resendAt)
+	}
 	for _, a := range r.fetcher.waiting {
 		if now.Before(a.nextFetch) {
 			output.Deadline = getEarlier(output.Deadline, a.nextFetch)
@@ -213,27 +220,36 @@ func (r *Router) getWriteDelay(channel Channel) time.Duration {
 }
 
 func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, deadline time.Time) {
-	var route *link
-	switch {
-	case to == r.topology.self:
+	if to == r.topology.self {
 		delivered := Message{From: from, To: to, Channel: message.channel, Bulk: message.bulk, Payload: message.payload}
 		for _, b := range message.bodies {
 			delivered.Bodies = append(delivered.Bodies, b.data)
 		}
 		r.delivered = append(r.delivered, delivered)
-		return
+	} else if route := r.selectRoute(now, to, message); route != nil {
+		r.queueMessage(now, route, from, to, message, deadline)
+	} else {
+		r.counters.DroppedMessages++
+	}
+}
+
+// selectRoute returns nil if the message must be dropped.
+func (r *Router) selectRoute(now time.Time, to uint32, message *content) (route *link) {
+	switch {
 	case message.hopCount >= maxHops:
+	case message.hopCount >= maxFastHops:
+		route, _ = r.topology.findRoute(now, tierUp, to)
 	case message.urgent:
-		route = r.topology.findRoute(now, to)
+		route, _ = r.topology.findRoute(now, tierFast, to)
 	case message.hopCount == 0 && message.bulk:
 		route = r.topology.findBulkRoute(now, to)
 	default:
-		route = r.topology.findTreeRoute(now, to)
+		route, _ = r.topology.findTreeRoute(now, to)
 	}
-	if route == nil {
-		r.counters.DroppedMessages++
-		return
-	}
+	return route
+}
+
+func (r *Router) queueMessage(now time.Time, route *link, from, to uint32, message *content, deadline time.Time) {
 	r.topology.recordUsage(now, route)
 	r.ensureOutbox(route, message.bulk, deadline).addMessage(from, to, message)
 }

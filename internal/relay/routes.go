@@ -9,19 +9,61 @@ import (
 const (
 	// unreachable is the distance to a row that has no path of fewer hops.
 	unreachable = 4
-	// maxHops ends a routing loop, which can form while link states propagate.
-	maxHops = unreachable + 4
+	// A routing loop can form while link states propagate. After maxFastHops a message no longer avoids
+	// slow links, and after maxHops it is dropped.
+	maxFastHops = unreachable + 2
+	maxHops     = maxFastHops + 4
 	// probesPerInterval is the number of extra links opened to an unreachable row per statusInterval.
 	probesPerInterval = 4
 	// maxProbedLinks is about the most extra links that a replica opens at one time. Without it, each
 	// replica on the small side of a partition would dial the whole other side.
 	maxProbedLinks = 64
+	// The search for a faster path to a row that slow links reach waits 1/probeBackoffDivisor of its own
+	// age between attempts, up to maxProbeBackoff. The row may be at a distant site.
+	probeBackoffDivisor = 4
+	maxProbeBackoff     = 30 * time.Second
 )
 
-// rowProbe is the progress of the search for a member of an unreachable row.
+// tier is a set of links with its own routes. A message takes a route of the first tier that has one.
+type tier int
+
+const (
+	tierFast tier = iota
+	// tierUp has all working links, fast or slow.
+	tierUp
+	tierCount
+)
+
+// reach is what a replica reaches through the links of one tier.
+type reach struct {
+	// peers lists those links in ascending order.
+	peers []uint32
+	// rowDistances holds the number of hops to each row.
+	rowDistances []byte
+}
+
+func (r reach) equals(other reach) bool {
+	return slices.Equal(r.peers, other.peers) && bytes.Equal(r.rowDistances, other.rowDistances)
+}
+
+type routeKey struct {
+	tier        tier
+	destination uint32
+}
+
+// rowProbe is the progress of the search for a member of a distant row.
 type rowProbe struct {
-	nextMember int
-	nextAt     time.Time
+	nextMember       int
+	probedAt, nextAt time.Time
+	// startedAt is when the row last became distant, or zero.
+	startedAt time.Time
+}
+
+func (l *link) isIn(links tier) bool { return l.up && (l.isFast || links == tierUp) }
+
+// leadsTo reports whether l and the link from its peer to destination are both in the tier.
+func (l *link) leadsTo(links tier, destination uint32) bool {
+	return l.isIn(links) && containsReplica(l.status.reach[links].peers, destination)
 }
 
 // refreshRoutes recomputes the state that is derived from the links, and schedules a status if the
@@ -30,82 +72,112 @@ func (t *topology) refreshRoutes(now time.Time) {
 	if !t.stale {
 		return
 	}
-	var upPeers []uint32
-	distances := bytes.Repeat([]byte{unreachable}, len(t.grid.rows))
-	distances[t.grid.getRow(t.self)] = 0
-	for _, l := range t.links {
-		if l.up {
-			upPeers = append(upPeers, l.peer)
+	for links := range tierCount {
+		reached := t.computeReach(links)
+		if t.announceAt.IsZero() && !reached.equals(t.reach[links]) {
+			t.announceAt = now.Add(statusChangeDelay)
 		}
-		for row, distance := range t.getRowDistances(l) {
-			distances[row] = min(distances[row], min(distance, unreachable)+1)
+		t.reach[links] = reached
+	}
+	for row, probe := range t.probes {
+		if !t.isDistant(tierFast, row) || t.findRowEntry(tierFast, row) != nil {
+			probe.startedAt = time.Time{}
 		}
 	}
-	if t.announceAt.IsZero() && (!slices.Equal(upPeers, t.upPeers) || !bytes.Equal(distances, t.rowDistances)) {
-		t.announceAt = now.Add(statusChangeDelay)
-	}
-	t.stale, t.upPeers, t.rowDistances = false, upPeers, distances
+	t.stale = false
 	clear(t.routes)
 }
 
-// getRowDistances returns the distances from the peer of l, or nil unless l is a working link of
-// the grid and both sides have the same grid.
-func (t *topology) getRowDistances(l *link) []byte {
-	if !l.up || !l.inGrid || l.status.width != t.grid.width {
-		return nil
-	}
-	return l.status.rowDistances[:min(len(l.status.rowDistances), len(t.grid.rows))]
-}
-
-// findRoute returns the first link toward destination, or nil. A link that is down is returned
-// only if it leads to destination itself and nothing else does.
-func (t *topology) findRoute(now time.Time, destination uint32) *link {
-	if !t.grid.contains(destination) {
-		return nil
-	}
-	t.refreshRoutes(now)
-	route, found := t.routes[destination]
-	if !found {
-		route = t.computeRoute(destination)
-		t.routes[destination] = route
-	}
-	// At the longest distance, the extra link is a standby: the path may rest on outdated statuses.
-	if row := t.grid.getRow(destination); t.rowDistances[row] >= unreachable-1 {
-		if entry := t.findRowEntry(row); entry != nil {
-			entry.neededUntil = now.Add(extraLinkLifetime)
-		} else {
-			t.probeRow(now, row)
+func (t *topology) computeReach(links tier) reach {
+	reached := reach{rowDistances: bytes.Repeat([]byte{unreachable}, len(t.grid.rows))}
+	reached.rowDistances[t.grid.getRow(t.self)] = 0
+	for _, l := range t.links {
+		if l.isIn(links) {
+			reached.peers = append(reached.peers, l.peer)
+		}
+		for row, distance := range t.getRowDistances(links, l) {
+			reached.rowDistances[row] = min(reached.rowDistances[row], min(distance, unreachable)+1)
 		}
 	}
-	if route == nil {
-		return t.findLink(destination)
+	return reached
+}
+
+// getRowDistances returns the distances from the peer of l, or nil unless l is a link of the tier
+// and of the grid, and both sides have the same grid.
+func (t *topology) getRowDistances(links tier, l *link) []byte {
+	if !l.isIn(links) || !l.inGrid || l.status.width != t.grid.width {
+		return nil
 	}
-	return route
+	distances := l.status.reach[links].rowDistances
+	return distances[:min(len(distances), len(t.grid.rows))]
 }
 
-// findRowEntry returns a working link to a member of row, or nil.
-func (t *topology) findRowEntry(row int) *link {
-	return t.selectLink(row, func(l *link) bool { return l.up && t.grid.getRow(l.peer) == row })
+// isDistant reports whether row needs an extra link. At the longest distance that link is a standby,
+// because the path may rest on outdated statuses.
+func (t *topology) isDistant(links tier, row int) bool {
+	return t.reach[links].rowDistances[row] >= unreachable-1
 }
 
-func (t *topology) computeRoute(destination uint32) *link {
-	direct := t.findLink(destination)
-	if direct != nil && direct.inGrid && direct.up {
+// findRoute returns the first link toward destination, or nil, and the tier of that route, which is
+// firstTier or a later one. A link that is down is returned only if it leads to destination itself and
+// nothing else does.
+func (t *topology) findRoute(now time.Time, firstTier tier, destination uint32) (*link, tier) {
+	if !t.grid.contains(destination) {
+		return nil, tierUp
+	}
+	t.refreshRoutes(now)
+	t.maintainExtraLinks(now, t.grid.getRow(destination))
+	for links := firstTier; links < tierCount; links++ {
+		route, found := t.routes[routeKey{links, destination}]
+		if !found {
+			route = t.computeRoute(links, destination)
+			t.routes[routeKey{links, destination}] = route
+		}
+		if route != nil {
+			return route, links
+		}
+	}
+	return t.findLink(destination), tierUp
+}
+
+// maintainExtraLinks keeps an extra link to a distant row, and searches until it has a fast one.
+func (t *topology) maintainExtraLinks(now time.Time, row int) {
+	isReached := false
+	for links := range tierCount {
+		isReached = !t.isDistant(links, row)
+		if !isReached {
+			if entry := t.findRowEntry(links, row); entry != nil {
+				entry.neededUntil, isReached = now.Add(extraLinkLifetime), true
+			}
+		}
+		if isReached && links == tierFast {
+			return
+		}
+	}
+	t.probeRow(now, row, isReached)
+}
+
+// findRowEntry returns a link of the tier to a member of row, or nil.
+func (t *topology) findRowEntry(links tier, row int) *link {
+	return t.selectLink(row, func(l *link) bool { return l.isIn(links) && t.grid.getRow(l.peer) == row })
+}
+
+// computeRoute returns nil if the tier has no route. One that ends in the row of destination counts,
+// although its last hop may be slow.
+func (t *topology) computeRoute(links tier, destination uint32) *link {
+	if direct := t.findLink(destination); direct != nil && direct.inGrid && direct.isIn(links) {
 		return direct
 	}
 	row := t.grid.getRow(destination)
-	reaches := func(l *link) bool { return l.up && containsReplica(l.status.upPeers, destination) }
-	distance := t.rowDistances[row]
+	reaches := func(l *link) bool { return l.leadsTo(links, destination) }
+	distance := t.reach[links].rowDistances[row]
 	if distance == 0 {
-		if detour := t.selectLink(row, reaches); detour != nil {
-			return detour
-		}
-		return direct
+		return t.selectLink(row, reaches)
 	}
 	if distance < unreachable {
 		// All members of a row share one route, so that a body enters the row once.
 		shortest := t.selectLink(row, func(l *link) bool {
-			distances := t.getRowDistances(l)
+			distances := t.getRowDistances(links, l)
 			return row < len(distances) && distances[row] == distance-1
 		})
 		if distance == 1 && !reaches(shortest) {
@@ -115,7 +187,7 @@ func (t *topology) computeRoute(destination uint32) *link {
 		}
 		return shortest
 	}
-	if entry := t.findRowEntry(row); entry != nil {
+	if entry := t.findRowEntry(links, row); entry != nil {
 		return entry
 	}
 	return t.selectLink(row, reaches)
@@ -139,54 +211,60 @@ func (t *topology) selectLink(row int, matches func(*link) bool) *link {
 // findTreeRoute is findRoute, except that in a wide grid a hop into another section of a row or
 // column passes through one member of that section. That makes the tree deeper and narrower: at
 // 1,000 replicas a relay has 5 or 10 children in place of 31.
-func (t *topology) findTreeRoute(now time.Time, destination uint32) *link {
-	route := t.findRoute(now, destination)
+func (t *topology) findTreeRoute(now time.Time, destination uint32) (*link, tier) {
+	route, links := t.findRoute(now, tierFast, destination)
 	// On a detour, the entry of the section might choose another path, and so form a loop.
 	if route == nil || t.grid.sectionLength == t.grid.width || !route.inGrid || t.grid.getRow(route.peer) != t.grid.getRow(destination) ||
-		(route.peer != destination && (t.grid.areNeighbors(t.self, destination) || !containsReplica(route.status.upPeers, destination))) {
-		return route
+		(route.peer != destination && (t.grid.areNeighbors(t.self, destination) || !route.leadsTo(tierUp, destination))) {
+		return route, links
 	}
 	entry := t.findLink(t.grid.findSectionEntry(t.self, route.peer))
-	if entry != nil && entry.up && entry.status.width == t.grid.width && containsReplica(entry.status.upPeers, route.peer) {
-		return entry
+	if entry != nil && entry.status.width == t.grid.width && entry.leadsTo(links, route.peer) {
+		return entry, links
 	}
-	return route
+	return route, links
 }
 
 // findBulkRoute is findTreeRoute for the bulk messages that this replica originates. One member of its
 // own row relays them to the others, which halves the copies of a body that a leader sends.
 func (t *topology) findBulkRoute(now time.Time, destination uint32) *link {
-	route := t.findTreeRoute(now, destination)
+	route, links := t.findTreeRoute(now, destination)
 	row := t.grid.getRow(t.self)
 	if route == nil || len(t.grid.rows) == 1 || t.grid.getRow(destination) != row {
 		return route
 	}
 	// A relay in another section would pass this section's messages back through this replica.
-	rowRelay := t.selectLink(row, func(l *link) bool {
-		return l.up && t.grid.getRow(l.peer) == row && t.grid.getSection(l.peer) == t.grid.getSection(t.self)
-	})
-	if rowRelay != nil && containsReplica(rowRelay.status.upPeers, destination) {
-		return rowRelay
+	for relayTier := range links + 1 {
+		rowRelay := t.selectLink(row, func(l *link) bool {
+			return l.isIn(relayTier) && t.grid.getRow(l.peer) == row && t.grid.getSection(l.peer) == t.grid.getSection(t.self)
+		})
+		if rowRelay != nil && rowRelay.leadsTo(links, destination) {
+			return rowRelay
+		}
 	}
 	return route
 }
 
-// probeRow opens extra links to the next few members of a row that the grid does not reach.
-func (t *topology) probeRow(now time.Time, row int) {
+// probeRow opens extra links to the next few members of a row that fast links do not reach.
+func (t *topology) probeRow(now time.Time, row int, hasSlowRoute bool) {
 	probe := t.probes[row]
 	if probe == nil {
 		probe = &rowProbe{nextMember: int(t.self), nextAt: t.firstProbeAt}
 		t.probes[row] = probe
 	}
-	if now.Before(probe.nextAt) {
+	if probe.startedAt.IsZero() {
+		probe.startedAt = now
+	}
+	if now.Before(probe.nextAt) || hasSlowRoute && now.Sub(probe.probedAt) < min(probe.probedAt.Sub(probe.startedAt)/probeBackoffDivisor, maxProbeBackoff) {
 		return
 	}
-	distantRows := bytes.Count(t.rowDistances, []byte{unreachable - 1}) + bytes.Count(t.rowDistances, []byte{unreachable})
+	distances := t.reach[tierFast].rowDistances
+	distantRows := bytes.Count(distances, []byte{unreachable - 1}) + bytes.Count(distances, []byte{unreachable})
 	members, count, interval := t.grid.rows[row], probesPerInterval, statusInterval
 	if distantRows*int(t.grid.width) > maxProbedLinks {
 		count, interval = 1, extraLinkLifetime*time.Duration(distantRows)/maxProbedLinks
 	}
-	probe.nextAt = now.Add(interval)
+	probe.probedAt, probe.nextAt = now, now.Add(interval)
 	for range min(count, len(members)) {
 		t.ensureLink(now, members[probe.nextMember%len(members)]).neededUntil = now.Add(extraLinkLifetime)
 		probe.nextMember++

@@ -10,7 +10,8 @@ import (
 // A packet has this layout. Counts and lengths are uvarints, and ProtocolVersion covers the format.
 //
 //	packet   = flags [status] count hash* count envelope* count length* body*
-//	status   = width replicas(up) replicas(silent) length distance*
+//	status   = width timestamp echoed held replicas(slowed) reach(fast) reach(up)
+//	reach    = replicas length distance*
 //	envelope = channel urgent hops replicas(from) replicas(to) length payload count hash*
 //	replicas = count (gap, length - 1)*      ascending runs of consecutive indexes
 const (
@@ -42,14 +43,13 @@ type linkStatus struct {
 	needsLink bool
 	// isMonitored asks the receiver for its status at once, and then every statusInterval.
 	isMonitored bool
-	// width is the sender's grid width, without which rowDistances has no meaning.
+	// width is the sender's grid width, without which the row distances of reach have no meaning.
 	width uint32
-	// upPeers lists the sender's working links in ascending order.
-	upPeers []uint32
-	// silentPeers lists those of them that the sender uses and suspects to have failed.
-	silentPeers []uint32
-	// rowDistances holds the number of hops from the sender to each row.
-	rowDistances []byte
+	reach [tierCount]reach
+	// slowedPeers lists the links that the sender uses and that have just become slow or silent.
+	slowedPeers []uint32
+	timestamp   timestamp
+	echo        echo
 }
 
 // envelope stands for one message for each pair of a sender in from and a receiver in to. One of
@@ -76,8 +76,13 @@ func (p *wirePacket) encode() [][]byte {
 		if status.isMonitored {
 			head[0] |= flagIsMonitored
 		}
-		head = appendReplicas(binary.AppendUvarint(head, uint64(status.width)), status.upPeers)
-		head = codec.AppendPrefixed(appendReplicas(head, status.silentPeers), status.rowDistances)
+		for _, value := range []uint64{uint64(status.width), uint64(status.timestamp), uint64(status.echo.timestamp), status.echo.heldMilliseconds} {
+			head = binary.AppendUvarint(head, value)
+		}
+		head = appendReplicas(head, status.slowedPeers)
+		for _, reached := range status.reach {
+			head = codec.AppendPrefixed(appendReplicas(head, reached.peers), reached.rowDistances)
+		}
 	}
 	head = appendHashes(head, p.fetches)
 	head = binary.AppendUvarint(head, uint64(len(p.envelopes)))
@@ -145,9 +150,12 @@ func decodePacket(data []byte) (*wirePacket, error) {
 			needsLink:     flags&flagNeedsLink != 0,
 			isMonitored:   flags&flagIsMonitored != 0,
 			width:         uint32(reader.ReadCount("grid width", MaxPeerID)),
-			upPeers:       reader.readReplicas(),
-			silentPeers:   reader.readReplicas(),
-			rowDistances:  reader.ReadPrefixed("row distances", MaxPeerID),
+			timestamp:     timestamp(reader.ReadUvarint()),
+			echo:          echo{timestamp(reader.ReadUvarint()), reader.ReadUvarint()},
+			slowedPeers:   reader.readReplicas(),
+		}
+		for index := range packet.status.reach {
+			packet.status.reach[index] = reach{reader.readReplicas(), reader.ReadPrefixed("row distances", MaxPeerID)}
 		}
 	}
 	packet.fetches = reader.readHashes()

@@ -30,6 +30,8 @@ type Network struct {
 	Deliver func(relay.Message)
 	// IsLost, unless nil, selects the packets to drop. It models partitions and loss.
 	IsLost func(from uint32, packet *relay.Packet) bool
+	// GetDelay, unless nil, gives the extra delay of a packet.
+	GetDelay func(from, to uint32) time.Duration
 	// ColdDelay postpones the packets between two replicas that have not been in contact recently.
 	ColdDelay time.Duration
 	// Random is the source of all random choices.
@@ -167,6 +169,9 @@ func (n *Network) transmitPacket(from uint32, packet *relay.Packet) {
 	if packet.Bulk {
 		sender.busyUntil = getLater(sender.busyUntil, n.Now).Add(time.Duration(len(data)) * byteDuration)
 		departure = sender.busyUntil
+	}
+	if n.GetDelay != nil {
+		departure = departure.Add(n.GetDelay(from, packet.To))
 	}
 	n.Schedule(n.computeArrival(from, packet, departure), func() {
 		if receiver.Router == nil {
