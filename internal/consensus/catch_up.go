@@ -140,6 +140,10 @@ func (c *Core) chooseSources() []uint32 {
 
 func (c *Core) handleEntries(m *message) {
 	u := &c.catchUp
+	// An append would end the campaign, although the log already has these entries.
+	if count := len(m.entries); count > 0 && c.isCampaigning() && !c.disk.last.precedes(getEntryID(m.entries[count-1])) {
+		return
+	}
 	status := c.raft.node.BasicStatus()
 	isAwaited := u.isWaiting && m.peer == u.sources[0]
 	if !isAwaited && len(m.entries) > 0 {

@@ -72,6 +72,7 @@ type Core struct {
 	raft     raftInstance
 	disk     writeQueue
 	election election
+	campaign campaign
 	proposer proposer
 	handover handover
 	recovery recovery
@@ -127,6 +128,7 @@ func (c *Core) Tick(now Time) {
 		c.tickLeader()
 		return
 	}
+	c.tickCampaign()
 	c.tickElection()
 	c.tickCatchUp()
 	c.tickRecovery()
@@ -152,6 +154,8 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 		c.handleEntries(&m)
 	case m.kind == kindJoin:
 		c.handleJoin(&m)
+	case m.kind == kindNomination:
+		c.handleNomination(&m)
 	case m.kind == kindAppend || m.kind == kindHeartbeat:
 		c.handleLeaderMessage(&m)
 	case !c.isAddressee(&m):
@@ -164,6 +168,9 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 		// This replica's links are slow too, so it would be no better a leader.
 	case m.kind == kindVoteResponse && !m.reject && m.entry != c.disk.last:
 		// The vote was granted to another log: this replica's before a rollback.
+	case m.kind == kindPreVoteResponse || m.kind == kindVoteResponse:
+		c.recordResponse(&m)
+		fallthrough
 	default:
 		c.step(m.toRaft(c.raft.id))
 	}

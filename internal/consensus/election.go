@@ -26,8 +26,11 @@ type election struct {
 	lastHeard, lastContact time.Duration
 	// lastProgress is when leaderCommit or the leader last changed.
 	lastProgress time.Duration
-	// postponedUntil ends the window of the last pre-vote, granted or own.
-	postponedUntil time.Duration
+	// lastCertificate is when the newest certificate arrived, or when the leader changed.
+	lastCertificate time.Duration
+	// windowEnd ends the window of the last pre-vote, granted or own. postponedUntil is
+	// the earliest time of the next own one, except after a nomination.
+	windowEnd, postponedUntil time.Duration
 	// ignoreUntil ends the window of this replica's own pre-vote.
 	ignoreUntil time.Duration
 	// campaignClock is the wall clock at that pre-vote. hasYielded means that a
@@ -70,7 +73,7 @@ func (c *Core) observeLeader(m *message) (isDropped bool) {
 		e.leaderCommit, e.lastProgress = m.senderCommit, c.now.Monotonic
 	}
 	if e.leaderClockOffset = c.now.getClockOffset(m.clock); m.term > e.leaderTerm {
-		e.delays = delayDetector{usualOffset: e.leaderClockOffset}
+		e.delays, e.lastCertificate = delayDetector{usualOffset: e.leaderClockOffset}, c.now.Monotonic
 	}
 	e.leader, e.leaderTerm, e.lastHeard = makeRaftID(m.peer, m.fromIncarnation), m.term, c.now.Monotonic
 	hasValidClock := c.checkClock(m)
@@ -111,7 +114,7 @@ func (c *Core) hasLeader() bool {
 func (c *Core) getLeaderDeadline() time.Duration {
 	e := &c.election
 	backoff := time.Duration(min(max(e.failedTerms-1, 0), 8)) * campaignWindow
-	return min(e.lastContact+electionTimeout, e.lastProgress+stallTimeout+max(idleInterval, c.getBlockInterval())) + backoff
+	return min(e.lastContact+electionTimeout, e.lastProgress+c.getMaxStall()) + backoff
 }
 
 // getStagger returns this voter's delay. It is logarithmic in the voter's rank,
@@ -141,6 +144,12 @@ func (c *Core) tickElection() {
 	if c.now.Monotonic < start || !c.mayCampaign() || !c.disk.isIdle() || c.now.Monotonic < start+c.getStagger() {
 		return
 	}
+	c.startCampaign()
+}
+
+func (c *Core) startCampaign() {
+	e := &c.election
+	e.windowEnd = c.now.Monotonic + campaignWindow
 	e.ignoreUntil, e.seed = c.now.Monotonic+campaignWindow, uint64(c.now.Wall)
 	e.postponedUntil, e.campaignClock, e.hasYielded = e.ignoreUntil+staggerStep, c.now.Wall, false
 	if c.hasLeader() {
@@ -159,7 +168,22 @@ func (c *Core) mayCampaign() bool {
 // isCampaigningAgainst reports whether messages of the leader of term must be
 // dropped, because they would end a pre-vote against that leader.
 func (c *Core) isCampaigningAgainst(term uint64) bool {
-	return c.now.Monotonic < c.election.ignoreUntil && c.now.Monotonic >= c.getLeaderDeadline() && term == c.disk.state.Term
+	return c.now.Monotonic < c.election.ignoreUntil && (c.now.Monotonic >= c.getLeaderDeadline() || c.isCertificateOverdue()) && term == c.disk.state.Term
+}
+
+// hasLease reports whether this voter ignores pre-votes.
+func (c *Core) hasLease() bool {
+	return c.hasLeader() && c.now.Monotonic < c.getLeaderDeadline()-leaseMargin && !c.isCertificateOverdue()
+}
+
+// isCertificateOverdue starts no campaign, because slow execution would then cause elections. It lets the
+// voters that have lost the leader replace one that still commits now and then.
+func (c *Core) isCertificateOverdue() bool {
+	return c.now.Monotonic >= c.election.lastCertificate+c.getMaxStall()
+}
+
+func (c *Core) getMaxStall() time.Duration {
+	return stallTimeout + max(idleInterval, c.getBlockInterval())
 }
 
 // handleVoteRequest handles a pre-vote or vote request.
@@ -167,12 +191,12 @@ func (c *Core) handleVoteRequest(m *message) {
 	if m.entry.precedes(c.recovery.floor) {
 		return
 	}
-	hasLease := c.hasLeader() && c.now.Monotonic < c.getLeaderDeadline()-leaseMargin
 	// A vote is checked too, because the candidate may have counted late responses
 	// to a pre-vote from before its clock stepped.
-	if m.kind == kindPreVote && hasLease || !c.checkClock(m) {
+	if m.kind == kindPreVote && c.hasLease() || !c.checkClock(m) {
 		return
 	}
+	c.observeCandidate(m)
 	if m.kind == kindPreVote && m.term > c.disk.state.Term && !m.entry.precedes(c.disk.last) {
 		c.postponeCampaign(m)
 	}
@@ -181,6 +205,14 @@ func (c *Core) handleVoteRequest(m *message) {
 	c.step(m.toRaft(c.raft.id))
 	c.raft.voteRequest = m.entry
 	c.processReady()
+}
+
+// observeCandidate takes a message that carries a candidate's clock. If that clock is wrong, a late leader is
+// only accepted a little sooner or later.
+func (c *Core) observeCandidate(m *message) {
+	if delays := &c.election.delays; c.now.getClockOffset(m.clock) >= delays.usualOffset-c.getMaxMessageDelay() {
+		delays.addCampaign(c.now.Monotonic)
+	}
 }
 
 // postponeCampaign gives the sender of a pre-vote time to win. Windows do not
@@ -196,12 +228,17 @@ func (c *Core) postponeCampaign(m *message) {
 	if c.now.Monotonic >= e.postponedUntil+staggerStep/2 {
 		e.postponedUntil, e.seed = c.now.Monotonic+campaignWindow, uint64(m.clock)
 	}
+	e.windowEnd = max(e.windowEnd, c.now.Monotonic+voteResendInterval*3/2)
 }
 
-// observeResponse binds a granted vote to the log that it was granted to.
+// observeResponse binds a granted vote to the log that it was granted to, and adds this replica's last
+// entry to a rejection.
 func (c *Core) observeResponse(response *raftpb.Message) {
 	if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
 		response.LogTerm, response.Index = new(c.raft.voteRequest.term), new(c.raft.voteRequest.index)
 		c.election.lastContact = c.now.Monotonic
+	}
+	if (response.GetType() == raftpb.MsgPreVoteResp || response.GetType() == raftpb.MsgVoteResp) && response.GetReject() {
+		response.LogTerm, response.Index = new(c.disk.last.term), new(c.disk.last.index)
 	}
 }

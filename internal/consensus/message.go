@@ -15,8 +15,9 @@ type messageKind uint8
 
 const (
 	// The Raft messages. Their fields have the library's meaning, except that
-	// a heartbeat's entry.term is the term of the entry at commit, and that a
-	// vote response repeats the entry of its request.
+	// a heartbeat's entry.term is the term of the entry at commit, that a
+	// granted vote repeats the entry of its request, and that the rejection of a
+	// vote or pre-vote gives the voter's last entry.
 	kindAppend messageKind = iota
 	kindAppendResponse
 	kindHeartbeat
@@ -37,6 +38,8 @@ const (
 	kindEntries
 	// kindJoin asks the leader to replace fromIncarnation, and gives a token.
 	kindJoin
+	// kindNomination asks a voter whose log is longer than that of the sender, a candidate in term, to campaign.
+	kindNomination
 )
 
 // getRaftTypes returns the library's message types, indexed by messageKind.
@@ -92,7 +95,7 @@ func decodeMessage(input relay.Message) (message, error) {
 		reader.Failf("version is %d, expected %d", version, messageVersion)
 	}
 	m := message{
-		kind: messageKind(reader.ReadCount("kind", int(kindJoin))), peer: input.From,
+		kind: messageKind(reader.ReadCount("kind", int(kindNomination))), peer: input.From,
 		fromIncarnation: readIncarnation(&reader), toIncarnation: readIncarnation(&reader),
 		term: reader.ReadUvarint(), entry: entryID{term: reader.ReadUvarint(), index: reader.ReadUvarint()},
 		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),

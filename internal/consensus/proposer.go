@@ -30,7 +30,9 @@ type proposer struct {
 // ReportCertified gives the timestamp of the newest block that a quorum has
 // certified, whether or not this replica has executed it. A leader paces its
 // payloads by these reports, so its own execution does not limit the cluster.
+// A follower without them answers every pre-vote.
 func (c *Core) ReportCertified(timestamp int64) {
+	c.election.lastCertificate = c.now.Monotonic
 	c.proposer.pacer.addCertificate(c.now.Monotonic, c.getBlockInterval(), timestamp)
 }
 
@@ -49,6 +51,7 @@ func (c *Core) setLeading(isLeader bool) {
 		c.election.lastContact, c.election.lastProgress = c.now.Monotonic, c.now.Monotonic
 		return
 	}
+	c.campaign = campaign{}
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins, p.sampler = c.disk.last.index+1, map[uint32]join{}, acknowledgementSampler{}

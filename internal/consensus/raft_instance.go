@@ -228,6 +228,9 @@ func (c *Core) deliver(m *raftpb.Message) {
 	case kindAppend, kindPreVote, kindVote, kindTimeoutNow:
 		outgoing.clock, outgoing.senderCommit = c.now.Wall, c.position.Index
 	}
+	if outgoing.kind == kindPreVote || outgoing.kind == kindVote {
+		c.recordRequest(&outgoing)
+	}
 	c.send(&outgoing)
 }
 

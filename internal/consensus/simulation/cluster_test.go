@@ -112,8 +112,8 @@ type machine struct {
 	process *process
 	// busyUntil is when its queued bulk packets will have been sent.
 	busyUntil time.Duration
-	// packetCount counts the packets that it has sent and received.
-	packetCount int
+	// packetCount counts the packets that it has sent and received, and sentBytes the bytes of the former.
+	packetCount, sentBytes int
 }
 
 func newCluster(config options) *cluster {
@@ -215,6 +215,7 @@ func (c *cluster) isBlocked(from, to uint32) bool {
 func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	data := bytes.Join(packet.Segments, nil)
 	sender.packetCount++
+	sender.sentBytes += len(data)
 	c.machines[packet.To].packetCount++
 	departure := c.now
 	if packet.Bulk && c.bandwidth > 0 {

@@ -66,7 +66,7 @@ func (f *faultInjector) drawOutage() time.Duration {
 
 func (f *faultInjector) injectFault() {
 	faults := []func(){
-		f.crashOne, f.crashOne, f.crashAll, f.retireOne, f.pauseOne, f.partitionNetwork, f.partitionNetwork, f.degradeNetwork, f.slowLinks,
+		f.crashOne, f.crashOne, f.crashAll, f.retireOne, f.pauseOne, f.partitionNetwork, f.partitionNetwork, f.degradeNetwork, f.slowLinks, f.slowProcessor,
 		f.skewClock, f.slowDisk, f.fillDisk, f.backUpDisk, f.backUpDisk, f.rollBackDisk, f.rollBackDisk, f.eraseDisk, f.corruptLog, f.changeMembership,
 	}
 	faults[f.random.IntN(len(faults))]()
@@ -141,10 +141,32 @@ func (f *faultInjector) degradeNetwork() {
 
 func (f *faultInjector) slowLinks() {
 	delay, replicas := f.drawDuration(100*time.Millisecond, 1500*time.Millisecond), []uint32{f.drawMachine().index, f.drawMachine().index}
-	replicas = replicas[:1+f.random.IntN(2)]
+	if replicas = replicas[:1+f.random.IntN(2)]; f.random.IntN(2) == 0 {
+		replicas = f.drawMinority(f.random.IntN(2) == 0)
+	}
 	f.tracef("delay the links of replicas %v by %v", replicas, delay)
 	f.delayLinks(delay, replicas...)
 	f.schedule(f.drawOutage(), func() { f.network.getDelay = nil })
+}
+
+func (f *faultInjector) slowProcessor() {
+	if p := f.drawMachine().process; p != nil {
+		pause := f.drawDuration(50*time.Millisecond, time.Second)
+		f.tracef("pause replica %d for %v at a time", p.machine.index, pause)
+		f.pauseRepeatedly(p, pause, f.now+f.drawOutage())
+	}
+}
+
+// checkSlowMinority requires the time limits to hold for a quorum while all other voters have slow links.
+func (f *faultInjector) checkSlowMinority() {
+	delay, slow := f.drawDuration(50*time.Millisecond, 1500*time.Millisecond), f.drawMinority(f.random.IntN(2) == 0)
+	f.tracef("delay the links of replicas %v by %v, with time limits", slow, delay)
+	f.delayLinks(delay, slow...)
+	if times := f.measureService(6*time.Second, slow); times.gap > failoverLimit || times.firstRead > readLimit {
+		f.check(fmt.Errorf("%w: %v while the links of replicas %v have a delay of %v, at a latency of %v", errTimeLimit, times, slow, delay, f.latency))
+	}
+	f.network.getDelay = nil
+	f.requireProgress(25 * time.Second)
 }
 
 func (f *faultInjector) skewClock() {
@@ -298,7 +320,8 @@ func (f *faultInjector) changeMembership() {
 }
 
 // runSchedule injects faults, lets them end, and requires progress: first from
-// all members, and then with a minority that includes the leader down.
+// all members, then with a slow minority, and then with a minority that includes
+// the leader down.
 func (f *faultInjector) runSchedule() {
 	meanGap := f.drawDuration(150*time.Millisecond, 1500*time.Millisecond)
 	for f.now < 15*time.Second && f.violation == nil {
@@ -317,7 +340,8 @@ func (f *faultInjector) runSchedule() {
 			f.check(fmt.Errorf("%w: the last header of epoch %d has no certificate", errNoProgress, epoch))
 		}
 	}
-	voters := f.history.newest.position.Membership.ListReplicas(consensus.RoleVoter)
+	f.checkSlowMinority()
+	voters := f.listVoters()
 	for range (len(voters) - 1) / 2 {
 		victim := f.findLeader()
 		if victim == nil {

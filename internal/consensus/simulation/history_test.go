@@ -22,6 +22,7 @@ var (
 	errDuplicate    = errors.New("payload or change committed twice")
 	errReusedID     = errors.New("raft id assigned twice")
 	errAbandonedID  = errors.New("raft id abandoned without a data loss")
+	errTimeLimit    = errors.New("time limit exceeded")
 	errNoProgress   = errors.New("no progress")
 )
 

@@ -22,16 +22,16 @@ var (
 	firstSeed     = flag.Uint64("seed", 1, "seed of the first schedule; a single schedule prints its trace")
 )
 
-// maxRandomReplicas is the size of the largest random cluster, which is the
-// smallest size at which messages are relayed over several rows.
-const maxRandomReplicas = 12
+// maxRandomReplicas is the size of the largest random cluster. From 9 replicas on,
+// messages are relayed over several rows.
+const maxRandomReplicas = 18
 
 // runRandomSchedule derives a cluster and its faults from seed.
 func runRandomSchedule(seed uint64, keys *keyring, bug seededBug, trace io.Writer) (c *cluster) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	config := options{
 		seed: seed, keys: keys, bug: bug, trace: trace,
-		voterCount:    []int{4, 4, 4, 4, 4, 4, 2, 3, 3, 5, 6, 6, 10}[random.IntN(13)],
+		voterCount:    []int{4, 4, 4, 4, 4, 4, 2, 3, 3, 5, 6, 6, 10, 12, 16}[random.IntN(15)],
 		nonVoterCount: random.IntN(3) / 2,
 		latency:       []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 40 * time.Millisecond}[random.IntN(3)],
 	}

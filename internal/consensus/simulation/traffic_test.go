@@ -22,7 +22,7 @@ func TestPacketRatesOfLargeCluster(t *testing.T) {
 	leader := c.findLeader()
 	height := leader.process.certified.Height
 	for _, m := range c.machines {
-		m.packetCount = 0
+		m.packetCount, m.sentBytes = 0, 0
 	}
 	c.runFor(duration)
 	requireNoViolation(t, c)
@@ -33,8 +33,9 @@ func TestPacketRatesOfLargeCluster(t *testing.T) {
 	slices.Sort(counts)
 	width, blockCount := math.Ceil(math.Sqrt(float64(voterCount))), float64(leader.process.certified.Height-height)
 	leaderCount, medianCount := float64(leader.packetCount), float64(counts[len(counts)/2])
-	t.Logf("%.0f blocks; packets/s: leader %.0f, busiest relay %.0f, median replica %.0f",
-		blockCount, leaderCount/duration.Seconds(), float64(counts[len(counts)-2])/duration.Seconds(), medianCount/duration.Seconds())
+	t.Logf("%.0f blocks; packets/s: leader %.0f, busiest relay %.0f, median replica %.0f; the leader sends %.0f bytes/s",
+		blockCount, leaderCount/duration.Seconds(), float64(counts[len(counts)-2])/duration.Seconds(), medianCount/duration.Seconds(),
+		float64(leader.sentBytes)/duration.Seconds())
 	// Frequent statuses on all of a replica's links would alone be 13 packets per column and second.
 	if leaderCount > 24*width*blockCount || medianCount > 8*width*duration.Seconds() {
 		t.Errorf("the leader has %.0f packets per block and the median replica %.0f per second, expected at most %.0f and %.0f",

@@ -1,0 +1,48 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// Each machine applies the partition at its own time, so routes pass through machines that are cut off a
+// moment later. The larger side is exactly a quorum and is connected throughout, so every gap counts in
+// full, from the last certificate of the old leader.
+func TestGradualPartitionLeavesExactlyAQuorum(t *testing.T) {
+	const spread = 3600 * time.Millisecond
+	voterCount := max(*fleetVoters, 150)
+	keys := newKeyring(t, voterCount)
+	for name, isCut := range map[string]func(hasSenderApplied, hasReceiverApplied bool) bool{
+		"sender_drops":     func(sender, _ bool) bool { return sender },
+		"receiver_drops":   func(_, receiver bool) bool { return receiver },
+		"either_end_drops": func(sender, receiver bool) bool { return sender || receiver },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var gaps []time.Duration
+			var worst serviceTimes
+			for seed := *firstSeed; seed < *firstSeed+*scenarioSeeds; seed++ {
+				c := startSteadyCluster(t, options{seed: seed, voterCount: voterCount, latency: 2 * time.Millisecond, keys: keys})
+				c.runFor(2 * time.Second)
+				minority := c.drawMinority(true)
+				isInMinority, applyTimes := make([]bool, voterCount), make([]time.Duration, voterCount)
+				for index := range applyTimes {
+					isInMinority[index], applyTimes[index] = slices.Contains(minority, uint32(index)), c.now+c.drawDuration(0, spread)
+				}
+				c.tracef("partition %v, at the leader from %v", minority, applyTimes[minority[0]])
+				c.network.isBlocked = func(from, to uint32) bool {
+					return isInMinority[from] != isInMinority[to] && isCut(c.now >= applyTimes[from], c.now >= applyTimes[to])
+				}
+				times := c.measureService(spread+failoverLimit+time.Second, minority)
+				requireNoViolation(t, c)
+				if times.gap > failoverLimit || times.firstRead > readLimit {
+					t.Errorf("seed %d: %v, expected at most %v and %v", seed, times, failoverLimit, readLimit)
+				}
+				gaps, worst = append(gaps, times.gap), worst.getMaximum(times)
+			}
+			slices.Sort(gaps)
+			t.Logf("%s: median gap %v, worst %v", t.Name(), gaps[len(gaps)/2], worst)
+		})
+	}
+}
