@@ -146,12 +146,13 @@ func newRecordCommand() *cobra.Command {
 		if options.Recorder, err = history.Create(arguments[0], history.Header{Workload: options.Dataset.Spec, Scale: load.scale}); err != nil {
 			return err
 		}
-		running, err := traffic.Start(command.Context(), options)
+		// A signal ends only the duration, so that reads outlast the last write and the audit runs.
+		ctx := context.WithoutCancel(command.Context())
+		running, err := traffic.Start(ctx, options)
 		if err == nil {
 			fmt.Println("recording")
 			traffic.Sleep(command.Context(), *duration)
-			// A signal ends the load early, and leaves the audit to run.
-			running.Finish(context.WithoutCancel(command.Context()))
+			running.Finish(ctx)
 		}
 		return errors.Join(err, options.Recorder.Close())
 	}

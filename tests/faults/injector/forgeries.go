@@ -133,12 +133,14 @@ func insertReceipt(response *api.ProofResponse, key write.ResultKey) error {
 	return nil
 }
 
-// refuseSubmittedWrites submits each write, and then claims that it was invalid.
-func refuseSubmittedWrites(*round) (lie, error) {
-	return lie{path: api.WritePath, status: api.BadRequest.HTTPStatus(), respond: func(body []byte, forward forwardFunc) ([]byte, error) {
-		_, err := forward(api.WritePath, body)
-		return api.Refusef(api.BadRequest, "the write is invalid").Append(nil), err
-	}}, nil
+// refuseSubmittedWrites submits each write, and then refuses it with a code that claims that it had no effect.
+func refuseSubmittedWrites(code api.Code) func(*round) (lie, error) {
+	return func(*round) (lie, error) {
+		return lie{path: api.WritePath, status: code.HTTPStatus(), respond: func(body []byte, forward forwardFunc) ([]byte, error) {
+			_, err := forward(api.WritePath, body)
+			return api.Refusef(code, "false refusal").Append(nil), err
+		}}, nil
+	}
 }
 
 // replayWrites submits the writes of each request a second time: in reverse order, once

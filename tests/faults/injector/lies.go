@@ -29,6 +29,10 @@ const (
 // replayTime is how long an old response is replayed. It exceeds the default freshness bound.
 const replayTime = proofjoin.DefaultMaxAge + time.Second
 
+// busyLieTime exceeds the time for which a client remembers a busy endpoint, so that the lie meets both
+// the declinable requests of the running clients and the others of their retries and of new clients.
+const busyLieTime = 3 * time.Second
+
 func getLies() map[string]injectFunc {
 	lies := map[string]injectFunc{
 		"lie-old-profile": tellLie(0, func(r *round) (lie, error) {
@@ -39,7 +43,9 @@ func getLies() map[string]injectFunc {
 		"lie-too-few-signers":     tellLie(0, forgeAnswers(false)),
 		"lie-false-signers":       tellLie(0, forgeAnswers(true)),
 		"lie-receipt":             tellLie(0, forgeReceipts),
-		"lie-refused-write":       tellLie(0, refuseSubmittedWrites),
+		"lie-refused-write":       tellLie(0, refuseSubmittedWrites(api.BadRequest)),
+		"lie-busy-write":          tellLie(busyLieTime, refuseSubmittedWrites(api.Busy)),
+		"lie-busy":                tellLie(busyLieTime, refuseQueries(api.Busy)),
 		"lie-overloaded":          tellLie(time.Second, refuseQueries(api.Overloaded)),
 		"lie-bad-request":         tellLie(time.Second, refuseQueries(api.BadRequest)),
 		"lie-replayed-write":      tellLie(time.Second, replayWrites),

@@ -15,16 +15,25 @@ func getNetworkFaults() map[string]injectFunc {
 		},
 		"partition-inbound": func(r *round) (func() error, error) {
 			r.fault.Isolated = r.minority
-			return r.blockLinks(func(from, to int) bool { return r.leavesMinority(to, from) }), nil
+			return r.blockLinks(r.entersMinority), nil
 		},
-		"partition-partial": cutSomeLinks,
-		"slow-links":        delayLinks,
+		"partition-partial":   cutSomeLinks,
+		"slow-links":          delayLinks((*round).crossesMinority),
+		"slow-links-outbound": delayLinks((*round).leavesMinority),
+		"slow-links-inbound":  delayLinks((*round).entersMinority),
+		"slow-links-flapping": delayLinksIntermittently,
 	}
 }
 
 // leavesMinority reports whether a link leads from the minority to the majority.
 func (r *round) leavesMinority(from, to int) bool {
 	return slices.Contains(r.minority, from) && !slices.Contains(r.minority, to)
+}
+
+func (r *round) entersMinority(from, to int) bool { return r.leavesMinority(to, from) }
+
+func (r *round) crossesMinority(from, to int) bool {
+	return r.leavesMinority(from, to) || r.entersMinority(from, to)
 }
 
 // blockLinks returns a function that heals the links. At random, it first discards the data that they hold.
@@ -43,7 +52,7 @@ func (r *round) blockLinks(isBlocked func(from, to int) bool) func() error {
 
 func isolateMinority(r *round) (func() error, error) {
 	r.fault.Isolated = r.minority
-	return r.blockLinks(func(from, to int) bool { return r.leavesMinority(from, to) || r.leavesMinority(to, from) }), nil
+	return r.blockLinks(r.crossesMinority), nil
 }
 
 func splitEvenly(r *round) (func() error, error) {
@@ -62,14 +71,27 @@ func cutSomeLinks(r *round) (func() error, error) {
 	return r.blockLinks(func(from, to int) bool { return isCut(from, to) || isCut(to, from) }), nil
 }
 
-func delayLinks(r *round) (func() error, error) {
-	delay := r.drawDuration(50*time.Millisecond, 1500*time.Millisecond)
-	r.addDetail("%v each way", delay.Round(time.Millisecond))
-	r.network.setLinks(func(from, to int) linkState {
-		if r.leavesMinority(from, to) || r.leavesMinority(to, from) {
-			return linkState{delay: delay}
-		}
-		return linkState{}
-	})
-	return func() error { r.network.heal(); return nil }, nil
+// delayLinks returns the injectFunc that delays the links for which isSlow is true, which it calls for each chunk of data.
+func delayLinks(isSlow func(r *round, from, to int) bool) injectFunc {
+	return func(r *round) (func() error, error) {
+		delay := r.drawDuration(50*time.Millisecond, 1500*time.Millisecond)
+		r.addDetail("delay %v", delay.Round(time.Millisecond))
+		r.network.setLinks(func(from, to int) linkState {
+			if isSlow(r, from, to) {
+				return linkState{delay: delay}
+			}
+			return linkState{}
+		})
+		return func() error { r.network.heal(); return nil }, nil
+	}
+}
+
+// delayLinksIntermittently switches the delay of the minority's links on and off, so that a bypassed relay keeps looking healthy again.
+func delayLinksIntermittently(r *round) (func() error, error) {
+	start, interval := time.Now(), r.drawDuration(300*time.Millisecond, 2*time.Second)
+	r.addDetail("switched every %v", interval.Round(time.Millisecond))
+	r.duration *= 2
+	return delayLinks(func(r *round, from, to int) bool {
+		return time.Since(start)/interval%2 == 0 && r.crossesMinority(from, to)
+	})(r)
 }

@@ -18,6 +18,8 @@ func getProcessFaults() map[string]injectFunc {
 		"slow":           applyToMinority(throttleReplica),
 		"lag":            applyToMinority(delayExecution),
 		"lag-leader":     delayLeader,
+		"lag-all":        delayAll,
+		"lag-quorum":     delayRequiredVoter,
 		"write-overload": lowerWriteCapacity,
 		"mixed":          applyToMinority(injectAnyFault),
 		"kill-all":       killAll,
@@ -79,6 +81,31 @@ func delayLeader(r *round) (func() error, error) {
 	r.duration += 10 * time.Second
 	r.addDetail("the leader's execution delayed by %v", delay.Round(time.Millisecond))
 	return setFaults(r, r.leader, config.Faults{ExecutionDelay: delay})
+}
+
+// delayUntilBusy makes a replica decline requests, with a delay that leaves promise 1 attainable if a certificate waits for it.
+func delayUntilBusy(r *round, replica int) (func() error, error) {
+	delay := r.drawDuration(400*time.Millisecond, 900*time.Millisecond)
+	r.addDetail("execution on %d delayed by %v", replica, delay.Round(time.Millisecond))
+	return setFaults(r, replica, config.Faults{ExecutionDelay: delay})
+}
+
+// delayAll leaves the clients no replica that is not busy.
+func delayAll(r *round) (func() error, error) {
+	r.minority = r.order
+	return applyToMinority(delayUntilBusy)(r)
+}
+
+// delayRequiredVoter kills all voters but a quorum, and makes one of that quorum busy.
+func delayRequiredVoter(r *round) (func() error, error) {
+	killedCount := r.ReplicaCount - r.manifest.Quorum
+	r.minority, r.fault.Detail = r.order[:killedCount+1], fmt.Sprintf("leader %d, killed %v", r.leader, r.order[:killedCount])
+	return applyToMinority(func(r *round, replica int) (func() error, error) {
+		if replica == r.order[killedCount] {
+			return delayUntilBusy(r, replica)
+		}
+		return killReplica(r, replica)
+	})(r)
 }
 
 // lowerWriteCapacity makes each write so expensive that the clients offer at least overloadFactor times the capacity,
