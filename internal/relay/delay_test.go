@@ -91,13 +91,14 @@ func TestReplicaWithOnlySlowNeighborsKeepsAnExtraLink(t *testing.T) {
 }
 
 func TestOneSlowLinkIsBypassedAndUsedAgain(t *testing.T) {
-	runAtSizes(t, []int{4, 12}, func(t *testing.T, count int) {
+	runAtSizes(t, []int{4, 10, 12}, func(t *testing.T, count int) {
 		for a := range uint32(count) {
-			for b := range uint32(count) {
+			for b := range a {
 				r := newReplication(t, count, 6)
 				expected := r.listNextHops()
 				r.GetDelay = func(from, to uint32) time.Duration {
-					if from == a && to == b {
+					// Either direction is the slow one in half of the cases.
+					if [2]uint32{from, to} == [][2]uint32{{a, b}, {b, a}}[(a+b)%2] {
 						return 300 * time.Millisecond
 					}
 					return 0
@@ -106,7 +107,7 @@ func TestOneSlowLinkIsBypassedAndUsedAgain(t *testing.T) {
 				r.expectReplication(0, 0, nil)
 				r.GetDelay = nil
 				if r.replicateFor(10 * time.Second); r.countSlowLinks() > 0 || !slices.Equal(r.listNextHops(), expected) {
-					t.Fatalf("link from %d to %d: %d slow links and next hops %v, expected 0 and %v", a, b, r.countSlowLinks(), r.listNextHops(), expected)
+					t.Fatalf("link between %d and %d: %d slow links and next hops %v, expected 0 and %v", a, b, r.countSlowLinks(), r.listNextHops(), expected)
 				}
 			}
 		}

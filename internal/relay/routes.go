@@ -180,7 +180,8 @@ func (t *topology) computeRoute(links tier, destination uint32) *link {
 			distances := t.getRowDistances(links, l)
 			return row < len(distances) && distances[row] == distance-1
 		})
-		if distance == 1 && !reaches(shortest) {
+		// A third member of the row can bypass a slow last hop, which costs this replica no copy of a body.
+		if distance == 1 && !reaches(shortest) && (len(t.grid.rows[row]) < 3 || !shortest.leadsTo(tierUp, destination)) {
 			if detour := t.selectLink(row, reaches); detour != nil {
 				return detour
 			}
@@ -238,7 +239,7 @@ func (t *topology) findBulkRoute(now time.Time, destination uint32) *link {
 		rowRelay := t.selectLink(row, func(l *link) bool {
 			return l.isIn(relayTier) && t.grid.getRow(l.peer) == row && t.grid.getSection(l.peer) == t.grid.getSection(t.self)
 		})
-		if rowRelay != nil && rowRelay.leadsTo(links, destination) {
+		if rowRelay != nil && rowRelay.leadsTo(tierUp, destination) {
 			return rowRelay
 		}
 	}

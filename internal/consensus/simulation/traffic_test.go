@@ -42,3 +42,34 @@ func TestPacketRatesOfLargeCluster(t *testing.T) {
 			leaderCount/blockCount, medianCount/duration.Seconds(), 24*width, 8*width)
 	}
 }
+
+// On loaded machines every process pauses now and then, so links keep becoming slow and fast again.
+func TestShortPausesKeepTheLeadersTrafficLow(t *testing.T) {
+	t.Parallel()
+	const voterCount, duration, maxPause, maxRunTime = 60, 10 * time.Second, 300 * time.Millisecond, 2 * time.Second
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: voterCount, latency: 2 * time.Millisecond, keys: newKeyring(t, voterCount)})
+	c.payloadBytes = 20_000
+	leader := c.findLeader()
+	measureCopies := func() float64 {
+		sentBytes, payloadBytes := leader.sentBytes, c.history.payloadBytes
+		c.runFor(duration)
+		return float64(leader.sentBytes-sentBytes) / float64(c.history.payloadBytes-payloadBytes)
+	}
+	steadyCopies := measureCopies()
+	for _, m := range c.machines {
+		var startPause func()
+		startPause = func() {
+			pause := c.drawDuration(0, maxPause)
+			m.process.isPaused = true
+			c.schedule(pause, m.process.resume)
+			c.schedule(pause+c.drawDuration(0, maxRunTime), startPause)
+		}
+		c.schedule(c.drawDuration(0, maxRunTime), startPause)
+	}
+	copies := measureCopies()
+	requireNoViolation(t, c)
+	t.Logf("%d leaders; %.1f copies of each block without pauses, and %.1f with them", len(c.history.leaders), steadyCopies, copies)
+	if len(c.history.leaders) > 1 || copies > 1.5*steadyCopies {
+		t.Error("expected 1 leader and at most 50% more copies")
+	}
+}
