@@ -130,7 +130,12 @@ func (c *Core) getStagger() time.Duration {
 			rank++
 		}
 	}
-	return time.Duration(math.Log2(float64(rank+1)) * float64(staggerStep))
+	step := staggerStep
+	if c.election.lastHeard > c.election.lastContact {
+		// The voters near a late leader do not campaign, and the others soon accept its delay.
+		step /= 2
+	}
+	return time.Duration(math.Log2(float64(rank+1)) * float64(step))
 }
 
 func (c *Core) tickElection() {

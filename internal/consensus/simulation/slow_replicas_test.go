@@ -143,3 +143,23 @@ func TestSlowMinorityIsBypassed(t *testing.T) {
 		}
 	}
 }
+
+// With round trips of 80 ms, a campaign among exactly a quorum outlasts the time after which a delay counts as
+// usual. Its voters also fetch the entries that they have dropped.
+func TestSlowLeaderOfDistantVotersIsReplaced(t *testing.T) {
+	t.Parallel()
+	keys := newKeyring(t, 16)
+	var worst serviceTimes
+	for seed := *firstSeed; seed < *firstSeed+30**scenarioSeeds; seed++ {
+		c := startSteadyCluster(t, options{seed: seed, voterCount: 16, latency: 40 * time.Millisecond, keys: keys})
+		slow, delay := c.drawMinority(true), c.drawDuration(300*time.Millisecond, 1100*time.Millisecond)
+		c.tracef("inject a delay of %v at %v", delay, slow)
+		c.delayLinks(delay, slow...)
+		times := c.measureService(8*time.Second, slow)
+		requireNoViolation(t, c)
+		if worst = worst.getMaximum(times); times.gap > failoverLimit || times.firstRead > readLimit {
+			t.Errorf("seed %d: %v at a delay of %v, expected at most %v and %v", seed, times, delay, failoverLimit, readLimit)
+		}
+	}
+	t.Logf("worst %v", worst)
+}
