@@ -73,11 +73,11 @@ func (c *Core) observeLeader(m *message) (isDropped bool) {
 		e.leaderCommit, e.lastProgress = m.senderCommit, c.now.Monotonic
 	}
 	if e.leaderClockOffset = c.now.getClockOffset(m.clock); m.term > e.leaderTerm {
-		e.delays, e.lastCertificate = delayDetector{usualOffset: e.leaderClockOffset}, c.now.Monotonic
+		e.delays, e.lastCertificate = delayDetector{usualOffset: e.leaderClockOffset, usualRoundTrip: m.roundTrip}, c.now.Monotonic
 	}
 	e.leader, e.leaderTerm, e.lastHeard = makeRaftID(m.peer, m.fromIncarnation), m.term, c.now.Monotonic
 	hasValidClock := c.checkClock(m)
-	isLate := hasValidClock && !e.delays.addMessage(c.now.Monotonic, e.leaderClockOffset, c.getMaxMessageDelay())
+	isLate := hasValidClock && !e.delays.addMessage(c.now.Monotonic, e.leaderClockOffset, m.roundTrip, c.getMaxMessageDelay())
 	if hasValidClock && !isLate {
 		e.lastContact = c.now.Monotonic
 	}

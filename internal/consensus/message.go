@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -70,6 +71,8 @@ type message struct {
 	// clock is the wall clock of a leader or a candidate, in microseconds.
 	clock int64
 	token uint64
+	// roundTrip is that of an incoming relay.Message.
+	roundTrip time.Duration
 	// entries follow entry.
 	entries []*raftpb.Entry
 }
@@ -95,7 +98,7 @@ func decodeMessage(input relay.Message) (message, error) {
 		reader.Failf("version is %d, expected %d", version, messageVersion)
 	}
 	m := message{
-		kind: messageKind(reader.ReadCount("kind", int(kindNomination))), peer: input.From,
+		kind: messageKind(reader.ReadCount("kind", int(kindNomination))), peer: input.From, roundTrip: input.RoundTrip,
 		fromIncarnation: readIncarnation(&reader), toIncarnation: readIncarnation(&reader),
 		term: reader.ReadUvarint(), entry: entryID{term: reader.ReadUvarint(), index: reader.ReadUvarint()},
 		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),

@@ -36,7 +36,8 @@ type linkDelay struct {
 	// roundTrip is the newest measurement, and wasLate means that it exceeded the margin.
 	roundTrip time.Duration
 	wasLate   bool
-	// echoDueAt, unless zero, is when the peer of a monitored link should have sent a prompt echo.
+	// echoDueAt, unless zero, is when the peer of a monitored link should have sent an echo. A late
+	// one does not count while the link is fast.
 	echoDueAt time.Time
 	// recoveryAt is the earliest time at which a slow link becomes fast.
 	recoveryAt time.Time
@@ -108,8 +109,14 @@ func (t *topology) recordRoundTrip(now time.Time, l *link, status *linkStatus) {
 		margin = slowLinkMargin
 	}
 	isLate := roundTrip > t.meter.getBaseline()+margin
-	// Such a status may have waited for a connection or for this process, which says nothing about the peer.
-	if isLate && sentAt.Add(time.Millisecond).Before(getLater(l.upAt, t.meter.resumedAt)) {
+	if !isLate || !l.isFast {
+		l.echoDueAt = time.Time{}
+	}
+	// A late status may have waited for this process, or for a new connection.
+	if isLate && sentAt.Add(time.Millisecond).Before(t.meter.resumedAt) {
+		return
+	}
+	if l.roundTrip = roundTrip; isLate && sentAt.Add(time.Millisecond).Before(l.upAt) {
 		return
 	}
 	t.meter.updateBaseline(now, roundTrip)
@@ -123,9 +130,7 @@ func (t *topology) recordRoundTrip(now time.Time, l *link, status *linkStatus) {
 	case !isLate && !now.Before(l.recoveryAt):
 		t.setFast(now, l, true)
 	}
-	if l.roundTrip, l.wasLate = roundTrip, isLate; !isLate {
-		l.echoDueAt = time.Time{}
-	}
+	l.wasLate = isLate
 }
 
 func (t *topology) setFast(now time.Time, l *link, isFast bool) {
@@ -147,6 +152,14 @@ func (t *topology) getOverdueTime(l *link) time.Time {
 		overdueAt = getEarlier(overdueAt, l.echoDueAt.Add(allowance))
 	}
 	return getLater(overdueAt, getLater(l.monitoredAt, t.meter.resumedAt).Add(allowance))
+}
+
+// estimateRoundTrip returns the last measurement, or the time by which the next one is overdue.
+func (l *link) estimateRoundTrip(now time.Time) time.Duration {
+	if l.isMonitored && !l.echoDueAt.IsZero() {
+		return max(l.roundTrip, now.Sub(l.echoDueAt))
+	}
+	return l.roundTrip
 }
 
 // isUndecided reports whether a working link needs more measurements to become fast or to stay slow.

@@ -9,7 +9,10 @@
 // a route changes. docs/relay.md describes the design.
 package relay
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 const (
 	// MaxPeerID is the largest replica index.
@@ -43,6 +46,9 @@ type Message struct {
 	Bulk bool
 	// Urgent selects the path with the fewest hops, which costs a large cluster more packets.
 	Urgent bool
+	// RoundTrip is set on delivery. It is the longest round trip of any link that the message has crossed,
+	// which also shows a delay of the opposite direction.
+	RoundTrip time.Duration
 	// Payload crosses a link once for all the messages that are queued together, have equal content,
 	// and share a sender or a receiver.
 	Payload []byte

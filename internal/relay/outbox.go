@@ -12,13 +12,14 @@ const targetPacketBytes = 1 << 20
 
 // content is the part of a message that is the same for all its senders and receivers.
 type content struct {
-	channel  Channel
-	bulk     bool
-	urgent   bool
-	hopCount uint8
-	payload  []byte
-	bodies   []*body
-	checksum uint32
+	channel   Channel
+	bulk      bool
+	urgent    bool
+	hopCount  uint8
+	roundTrip time.Duration
+	payload   []byte
+	bodies    []*body
+	checksum  uint32
 }
 
 func (c *content) computeChecksum() {
@@ -81,7 +82,7 @@ func (g *group) merge(from, to uint32, message *content) bool {
 	default:
 		return false
 	}
-	g.hopCount = max(g.hopCount, message.hopCount)
+	g.hopCount, g.roundTrip = max(g.hopCount, message.hopCount), max(g.roundTrip, message.roundTrip)
 	return true
 }
 
@@ -107,7 +108,7 @@ func (o *outbox) emitPackets(emit func(*wirePacket)) {
 		splitIfFull()
 		slices.Sort(g.from)
 		slices.Sort(g.to)
-		encoded := envelope{channel: g.channel, urgent: g.urgent, hopCount: g.hopCount, from: g.from, to: g.to, payload: g.payload}
+		encoded := envelope{channel: g.channel, urgent: g.urgent, hopCount: g.hopCount, roundTrip: g.roundTrip, from: g.from, to: g.to, payload: g.payload}
 		for _, b := range g.bodies {
 			encoded.hashes = append(encoded.hashes, b.hash)
 			// A peer whose link is down gets only the hash. It fetches the body if it is alive.

@@ -116,6 +116,9 @@ func (r *Router) Receive(now time.Time, peer uint32, bulk bool, data []byte) err
 		r.answerFetches(now, l, packet.fetches)
 	}
 	for _, received := range packet.envelopes {
+		if l != nil {
+			received.roundTrip = max(received.roundTrip, min(l.estimateRoundTrip(now), maxRoundTrip))
+		}
 		a := &arrival{envelope: received, peer: peer, bulk: bulk || len(received.hashes) > 0, bodies: make([]*body, len(received.hashes))}
 		if a.bulk {
 			r.fetcher.waiting = append(r.fetcher.waiting, a)
@@ -193,7 +196,10 @@ func (r *Router) Flush(now time.Time) Output {
 
 // routeArrival delivers or forwards each message of an envelope whose bodies are all present.
 func (r *Router) routeArrival(now time.Time, a *arrival) {
-	relayed := content{channel: a.channel, bulk: a.bulk, urgent: a.urgent, hopCount: min(a.hopCount, maxHops) + 1, payload: a.payload, bodies: a.bodies}
+	relayed := content{
+		channel: a.channel, bulk: a.bulk, urgent: a.urgent, hopCount: min(a.hopCount, maxHops) + 1, roundTrip: a.roundTrip,
+		payload: a.payload, bodies: a.bodies,
+	}
 	relayed.computeChecksum()
 	deadline := now
 	if len(a.to) == 1 && len(a.bodies) == 0 {
@@ -221,7 +227,7 @@ func (r *Router) getWriteDelay(channel Channel) time.Duration {
 
 func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, deadline time.Time) {
 	if to == r.topology.self {
-		delivered := Message{From: from, To: to, Channel: message.channel, Bulk: message.bulk, Payload: message.payload}
+		delivered := Message{From: from, To: to, Channel: message.channel, Bulk: message.bulk, RoundTrip: message.roundTrip, Payload: message.payload}
 		for _, b := range message.bodies {
 			delivered.Bodies = append(delivered.Bodies, b.data)
 		}

@@ -3,6 +3,7 @@ package relay
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/codec"
 )
@@ -12,7 +13,7 @@ import (
 //	packet   = flags [status] count hash* count envelope* count length* body*
 //	status   = width timestamp echoed held replicas(slowed) reach(fast) reach(up)
 //	reach    = replicas length distance*
-//	envelope = channel urgent hops replicas(from) replicas(to) length payload count hash*
+//	envelope = channel urgent hops milliseconds replicas(from) replicas(to) length payload count hash*
 //	replicas = count (gap, length - 1)*      ascending runs of consecutive indexes
 const (
 	flagStatus = 1 << iota
@@ -23,6 +24,8 @@ const (
 
 // maxPacketReplicas bounds the replica indexes in one packet, because a short run encodes many.
 const maxPacketReplicas = 1 << 20
+
+const maxRoundTrip = time.Minute
 
 type bodyHash = [sha256.Size]byte
 
@@ -58,9 +61,11 @@ type envelope struct {
 	channel  Channel
 	urgent   bool
 	hopCount uint8
-	from, to []uint32
-	payload  []byte
-	hashes   []bodyHash
+	// roundTrip is the longest of the links so far, up to maxRoundTrip.
+	roundTrip time.Duration
+	from, to  []uint32
+	payload   []byte
+	hashes    []bodyHash
 }
 
 func (p *wirePacket) encode() [][]byte {
@@ -92,6 +97,7 @@ func (p *wirePacket) encode() [][]byte {
 			urgent = 1
 		}
 		head = append(head, byte(envelope.channel), urgent, envelope.hopCount)
+		head = binary.AppendUvarint(head, uint64(envelope.roundTrip.Milliseconds()))
 		head = appendReplicas(appendReplicas(head, envelope.from), envelope.to)
 		head = appendHashes(codec.AppendPrefixed(head, envelope.payload), envelope.hashes)
 	}
@@ -174,13 +180,14 @@ func decodePacket(data []byte) (*wirePacket, error) {
 
 func (r *packetReader) readEnvelope() envelope {
 	result := envelope{
-		channel:  Channel(r.ReadUint8()),
-		urgent:   r.ReadCount("urgent flag", 1) == 1,
-		hopCount: r.ReadUint8(),
-		from:     r.readReplicas(),
-		to:       r.readReplicas(),
-		payload:  r.ReadPrefixed("payload", MaxMessageBytes),
-		hashes:   r.readHashes(),
+		channel:   Channel(r.ReadUint8()),
+		urgent:    r.ReadCount("urgent flag", 1) == 1,
+		hopCount:  r.ReadUint8(),
+		roundTrip: time.Duration(r.ReadCount("round trip", int(maxRoundTrip.Milliseconds()))) * time.Millisecond,
+		from:      r.readReplicas(),
+		to:        r.readReplicas(),
+		payload:   r.ReadPrefixed("payload", MaxMessageBytes),
+		hashes:    r.readHashes(),
 	}
 	if min(len(result.from), len(result.to)) != 1 {
 		r.Failf("envelope has %d senders and %d receivers, expected the smaller count to be 1", len(result.from), len(result.to))

@@ -163,3 +163,34 @@ func TestSlowLeaderOfDistantVotersIsReplaced(t *testing.T) {
 	}
 	t.Logf("worst %v", worst)
 }
+
+// The leader's messages stay prompt, so only the round trips of their links show this delay.
+func TestLeaderWithSlowInboundLinksIsReplaced(t *testing.T) {
+	for _, voterCount := range []int{4, 30} {
+		keys := newKeyring(t, voterCount)
+		for _, roundTrip := range []time.Duration{4 * time.Millisecond, 80 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%d_voters/%v", voterCount, roundTrip), func(t *testing.T) {
+				t.Parallel()
+				var worst serviceTimes
+				for seed := *firstSeed; seed < *firstSeed+5**scenarioSeeds; seed++ {
+					c := startSteadyCluster(t, options{seed: seed, voterCount: voterCount, latency: roundTrip / 2, keys: keys})
+					leader, delay := c.findLeader(), c.drawDuration(550*time.Millisecond, 1500*time.Millisecond)
+					c.tracef("inject a delay of %v toward %d", delay, leader.index)
+					c.network.getDelay = func(_, to uint32) time.Duration {
+						if to != leader.index {
+							return 0
+						}
+						return delay
+					}
+					times := c.measureService(5*time.Second, []uint32{leader.index})
+					requireNoViolation(t, c)
+					if worst = worst.getMaximum(times); times.gap > failoverLimit || times.firstRead > readLimit || c.findLeader() == leader {
+						t.Errorf("seed %d: %v with %d leaders at a delay of %v, expected at most %v and %v, and a new leader",
+							seed, times, len(c.history.leaders), delay, failoverLimit, readLimit)
+					}
+				}
+				t.Logf("%s: worst %v", t.Name(), worst)
+			})
+		}
+	}
+}
