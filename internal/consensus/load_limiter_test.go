@@ -89,6 +89,9 @@ func TestLoadLimiterDelaysNoWriteForLong(t *testing.T) {
 			getDelay := func(time.Duration) time.Duration { return drawDuration(random, 50*ms, 150*ms) }
 			return pacerModel{interval: 120 * ms, getLoad: newPulse(changeTime, endTime, 20_000.0, 0), getDelay: getDelay, commitShare: 0.4}
 		}},
+		{"execution that becomes late", 1200 * ms, func(random *rand.Rand) pacerModel {
+			return pacerModel{getLoad: newConstant(350.0), getDelay: newPulse(changeTime, endTime, drawDuration(random, 400*ms, 900*ms), 4*ms)}
+		}},
 		{"links that become slow", 1200 * ms, func(*rand.Rand) pacerModel {
 			return pacerModel{getLoad: newConstant(5000.0), getDelay: newPulse(changeTime, endTime, 800*ms, 4*ms), commitShare: 0.4}
 		}},

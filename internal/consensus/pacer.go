@@ -60,6 +60,9 @@ type pacer struct {
 	// isDraining means that the probe has not been proposed yet.
 	isDraining bool
 	lastProbe  time.Duration
+	// previous is the newest certified proposal, and previousLatency its latency.
+	previous        proposal
+	previousLatency time.Duration
 }
 
 type proposal struct {
@@ -74,7 +77,7 @@ type proposal struct {
 
 // newPacer receives the size of the largest recent block.
 func newPacer(now time.Duration, blockBytes int) pacer {
-	return pacer{limiter: newLoadLimiter(now, blockBytes), windowBytes: initialWindowBytes}
+	return pacer{limiter: newLoadLimiter(now, blockBytes), windowBytes: initialWindowBytes, lastProbe: now - probePeriod}
 }
 
 func (p *pacer) isIdle() bool { return len(p.proposals) == 0 }
@@ -155,6 +158,7 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 	} else if latency < p.baseLatency {
 		p.baseLatency += (latency - p.baseLatency) / 16
 	}
+	p.detectConstantDelay(interval, newest, latency)
 	target := p.getTargetLatency(interval)
 	if now >= p.periodEnd {
 		p.periodEnd, p.previousRate, p.rate = now+max(ratePeriod, 2*target), p.rate, 0
@@ -172,6 +176,16 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 	if estimate := int(max(p.rate, p.previousRate) * target.Seconds()); estimate > p.windowBytes || isLate && p.lateLatency == 0 {
 		p.windowBytes = min(max(estimate, minWindowBytes), maxWindowBytes)
 	}
+}
+
+// detectConstantDelay replaces a probe if two late blocks had the same latency, although the second
+// followed many more bytes. Behind a queue it would have been later, and after a pause earlier.
+func (p *pacer) detectConstantDelay(interval time.Duration, newest proposal, latency time.Duration) {
+	if latency > p.getTargetLatency(interval) && newest.queueStart == p.previous.queueStart &&
+		newest.queuedBytes > p.previous.queuedBytes*4/3 && (latency-p.previousLatency).Abs() < (newest.time-p.previous.time)/4 {
+		p.baseLatency, p.lateLatency, p.isDraining = latency, 0, false
+	}
+	p.previous, p.previousLatency = newest, latency
 }
 
 // finishProbe extrapolates the latencies of the late block and of probe to an empty queue.

@@ -131,6 +131,20 @@ func TestPacerStopsWhileACertificateIsOverdue(t *testing.T) {
 	}
 }
 
+func TestPacerTakesOnlyEqualLatenciesForAConstantDelay(t *testing.T) {
+	const interval, blockBytes, firstLatency = 100 * time.Millisecond, 6000, 800 * time.Millisecond
+	for name, secondLatency := range map[string]time.Duration{"delay": firstLatency, "pause": firstLatency - interval, "queue": 2*firstLatency - interval} {
+		p := newPacer(0, 0)
+		p.addProposal(Time{}, blockBytes)
+		p.addProposal(Time{Monotonic: interval, Wall: interval.Microseconds()}, blockBytes)
+		p.addCertificate(firstLatency, interval, 0)
+		p.addCertificate(interval+secondLatency, interval, interval.Microseconds())
+		if isDelay := name == "delay"; (p.baseLatency == firstLatency) != isDelay || p.isDraining == isDelay {
+			t.Errorf("after a %s the base latency is %v and isDraining %v, expected %v without a probe only after a delay", name, p.baseLatency, p.isDraining, firstLatency)
+		}
+	}
+}
+
 // The probe is empty if it is proposed while a certificate is overdue, and may be certified after the next block.
 func TestPacerDoesNotUseTheOldWindowDuringAProbe(t *testing.T) {
 	const interval, blockBytes, blockCount, executionTime = 100 * time.Millisecond, 10_000, 7, 600 * time.Millisecond
