@@ -59,6 +59,25 @@ func TestNewLeaderOfAnOverloadedClusterDelaysNoCertificateForLong(t *testing.T) 
 	})
 }
 
+// A delay near the threshold of detectConstantDelay is not always recognized.
+func TestNewLeaderWithLateExecutionRarelyRefusesItsBacklog(t *testing.T) {
+	const load, seedCount = 350.0, 1000
+	refusingCount := 0
+	for seed := range uint64(seedCount) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		model := pacerModel{
+			end: changeTime, getLoad: newPulse(TickInterval, 6*TickInterval, 11*load, load), getCapacity: newConstant(modelCapacity),
+			getDelay: newConstant(drawDuration(random, 300*time.Millisecond, 900*time.Millisecond)),
+		}
+		if model.run(random).refusedCount > 0 {
+			refusingCount++
+		}
+	}
+	if refusingCount > seedCount/200 {
+		t.Errorf("%d of %d seeds refuse a write, expected at most %d", refusingCount, seedCount, seedCount/200)
+	}
+}
+
 func TestLoadLimiterDelaysNoWriteForLong(t *testing.T) {
 	const ms = time.Millisecond
 	newPauses := func(random *rand.Rand, minPause, maxPause time.Duration) func(time.Duration) time.Duration {

@@ -106,8 +106,10 @@ func (p *pacer) getTargetBytes(now, interval time.Duration) int {
 		// The pool has filled during the drain, and the window may be from before a slowdown.
 		windowBytes = min(windowBytes, max(int(p.getMaxRate(now)*target.Seconds()), minWindowBytes))
 	}
-	windowBytes = min(windowBytes, p.limiter.getLimitBytes(now, interval, p.baseLatency, p.proposals))
-	return min(int(share*float64(p.windowBytes)), windowBytes-p.uncertifiedBytes, MaxPayloadBytes)
+	limitBytes := p.limiter.getLimitBytes(now, interval, p.baseLatency, p.proposals)
+	// Two blocks in flight let detectConstantDelay compare their latencies.
+	maxBytes := min(limitBytes*2/3, MaxPayloadBytes)
+	return min(int(share*float64(p.windowBytes)), min(windowBytes, limitBytes)-p.uncertifiedBytes, maxBytes)
 }
 
 // getMaxRate returns twice the rate that the late block and the backlog behind it have shown, while a probe runs.
@@ -178,11 +180,13 @@ func (p *pacer) addCertificate(now, interval time.Duration, timestamp int64) {
 	}
 }
 
-// detectConstantDelay replaces a probe if two late blocks had the same latency, although the second
-// followed many more bytes. Behind a queue it would have been later, and after a pause earlier.
+// detectConstantDelay replaces a probe if a slow block without a queue and the block behind it had the same
+// latency. Slow execution would have made the second later, and a pause earlier. Within a longer queue,
+// execution that varies often gives equal latencies by chance.
 func (p *pacer) detectConstantDelay(interval time.Duration, newest proposal, latency time.Duration) {
-	if latency > p.getTargetLatency(interval) && newest.queueStart == p.previous.queueStart &&
-		newest.queuedBytes > p.previous.queuedBytes*4/3 && (latency-p.previousLatency).Abs() < (newest.time-p.previous.time)/4 {
+	first := p.previous
+	isPair := first.queuedBytes-first.payloadBytes <= lightBytes && newest.queueStart == first.queueStart && newest.queuedBytes > first.queuedBytes*4/3
+	if isPair && latency > p.getTargetLatency(interval)*3/4 && (latency-p.previousLatency).Abs() < (newest.time-first.time)/8 {
 		p.baseLatency, p.lateLatency, p.isDraining = latency, 0, false
 	}
 	p.previous, p.previousLatency = newest, latency

@@ -145,6 +145,21 @@ func TestPacerTakesOnlyEqualLatenciesForAConstantDelay(t *testing.T) {
 	}
 }
 
+func TestPacerDoesNotTakeEqualLatenciesWithinAQueueForAConstantDelay(t *testing.T) {
+	const interval, blockBytes = 100 * time.Millisecond, 400_000
+	p, latencies := newPacer(0, 0), []time.Duration{300 * time.Millisecond, 660 * time.Millisecond, 660 * time.Millisecond}
+	for index := range time.Duration(len(latencies)) {
+		p.addProposal(Time{Monotonic: index * interval, Wall: (index * interval).Microseconds()}, blockBytes)
+	}
+	for index, latency := range latencies {
+		proposed := time.Duration(index) * interval
+		p.addCertificate(proposed+latency, interval, proposed.Microseconds())
+	}
+	if p.baseLatency != 0 {
+		t.Errorf("the base latency is %v, expected 0", p.baseLatency)
+	}
+}
+
 // The probe is empty if it is proposed while a certificate is overdue, and may be certified after the next block.
 func TestPacerDoesNotUseTheOldWindowDuringAProbe(t *testing.T) {
 	const interval, blockBytes, blockCount, executionTime = 100 * time.Millisecond, 10_000, 7, 600 * time.Millisecond
