@@ -62,9 +62,10 @@ func (c *Core) getHeartbeatInterval() time.Duration {
 }
 
 // getMaxMessageDelay is how much longer than usual a message of the leader may take and still count as
-// a contact. It grows with the cluster, whose relay tree is deeper and busier.
+// a contact. It grows with the cluster, whose relay tree is deeper and busier. A block crosses the
+// leader's links five times on its way to a read, so the limit keeps that within 2.5 seconds.
 func (c *Core) getMaxMessageDelay() time.Duration {
-	return c.getDefaultBlockInterval() * 5 / 2
+	return min(c.getDefaultBlockInterval()*5/2, 500*time.Millisecond)
 }
 
 // getAcknowledgementLifetime outlasts the time to the next block, and is well

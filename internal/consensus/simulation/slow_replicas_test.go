@@ -124,7 +124,8 @@ func TestSlowMinorityIsBypassed(t *testing.T) {
 						kind.inject(c, slow)
 						onset, limit := c.measureService(onsetDuration, slow), settledLimit
 						// A slow leader stays if its delay is under 2.5 block intervals, and a busy one needs several turns to hand over.
-						if slices.Contains(slow, c.history.leaders[c.history.newest.position.Term]) {
+						fast := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return !slices.Contains(slow, m.index) })]
+						if slices.Contains(slow, c.history.leaders[c.history.blockTerms[fast.process.certified.Height]]) {
 							limit = readLimit
 						}
 						settled := c.measureService(settledDuration, slow)
