@@ -46,3 +46,28 @@ A full last page had a next cursor, which led to an empty page.
 - In TypeScript, a response without a `Content-Length` is read whole before its size is checked, because React Native's `fetch` has
   no streams. The call's timeout bounds it.
 - TypeScript returns a JSON field through `JSON.parse`, which rounds integers beyond 2^53. Int fields are exact.
+
+## A second reading: storage and state transfer
+
+The code that was written for speed was read once more: `storage`, `pointread`, `statesync`, `state`, `replica` except its pool and throttle,
+and the optimized parts of `trie`, `schema` and `query`. No wrong answer, lost write or use of a freed page was found. Each finding has a test that failed first.
+
+| Finding | Fix |
+|---|---|
+| A state sync that began or ended on a full disk panicked, because Pebble treats a failed write of its manifest as fatal. Only opened stores waited for space | A loader checks for space before both writes and returns `ErrDiskFull`, so the replica deletes its old state. Waiting alone would never free any |
+| A preload could cache an older version of a page with the same hash and other children, after which an intact store counted as corrupt. That takes a like, its unlike, a checkpoint and an eviction within one task | A task stops using its view after a checkpoint |
+| The search for empty slabs added slabs | See [page-memory.md](page-memory.md#growth-under-sustained-writes) |
+| The receiver of a state sync needed memory in proportion to the state | See [state-sync.md](state-sync.md#the-receivers-memory) |
+
+| `pointread` assumes of Pebble 2.1.7 | Where it was checked |
+|---|---|
+| `SSTables` lists one version, with level 0 in the order of its sequence numbers | `db.go` |
+| An ingestion splits no table unless `IngestSplit` is set. A virtual table or a range deletion would disable the read | `ingest.go` |
+| Only a set that follows a set of the same key goes to a value block | `colblk_writer.go` |
+| `TableDeleted` follows the removal of a table | `obsolete_files.go` |
+
+A suspicion that did not hold: a replica that syncs without a restart might keep its old store's slabs. Its heap was 171, 177 and 181 MB before and after two such syncs.
+
+**Not changed.** The count of unsaved pages subtracts a page that is replaced while its own checkpoint is pending. After two commits of the same 5,000 keys and a checkpoint
+of the first, it is 0 in place of 318 KB. The error is at most the size of that checkpoint's pages. An exact count would change when checkpoints start and when execution waits,
+which were tuned with this one, so it needs new measurements with a small cache.

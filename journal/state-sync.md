@@ -40,3 +40,23 @@ On a quieter host, with the receiver on 6 vCPUs, the copy ran at 250 MB/s for bo
 SHA-256 30%, the rest of building pages 13%, encoding and writing tables 20%, the network 7%. Removing all but the hashes would reach about 800 MB/s on those cores, so
 no single change reaches the target, and none was made. The catch-up again took longer than the copy. Under a cap of a tenth of the data, the new replica replayed
 3,400 to 4,800 writes/s against 2,400 arriving, and needed 99 s after a copy of 82 s.
+
+## The receiver's memory
+
+The receiver took 1.1 GB for 101 million documents, whatever its `memory`. It kept one item for each 150 entries, the children of the pages that span
+chunks, and built those pages after the last chunk. A running replica does not need them in memory.
+
+| Option | |
+|---|---|
+| Keep the items as records | Smaller, and still proportional; not built |
+| Write them to staging files | Bounded, with one more file for each chunk; not built |
+| Build the upper pages from each chunk that no missing one precedes (chosen) | Bounded while chunks arrive about in order. So a failed chunk is no longer retried last |
+
+One run each, of 41 million documents from one peer with `memory` of 768 MiB to a receiver with 128 MiB, both on the same 2 vCPUs:
+
+| Peak resident memory, MiB | After about 1.2 GB | After about 6 GB | At the end, 8 GB |
+|---|--:|--:|--:|
+| Before | 162 | 300 | 320 |
+| After | 141 | 142 | 173 |
+
+The last step comes near the end of the copy, and was not examined.
