@@ -77,6 +77,30 @@ free, and one retention: a refused query kept its pin until the client had read 
 With pages outside its view the collector needs little headroom: a thirty-second of `memory`, and at least 256 MiB. That removed
 the early collections and the growing of the heap in advance, whose last collection had frozen a restarted replica for 2.3 s.
 
+## Growth under sustained writes
+
+With a full cache of 14 GB, the slabs grew from 17 to 19.5 GB in three minutes. I first blamed a drift of page sizes. But in a small copy of that run, the free blocks
+piled up in the two classes with the most blocks. The search for empty slabs took a class's free blocks away while it sorted them, so a concurrent commit found none and
+added a slab. That made the next sort longer. Now an eighth of what the class took since the last search stays available, and an allocation that exhausts it waits.
+
+The copy is a state machine without a network, on 2 vCPUs: scale 0.0005, a cache of 128 MiB, slabs of 256 KiB, blocks of 40 writes, and 3,659 keys that are read in turn.
+From 600,000 writes on, the mix changes every 100,000: only likes, only posts, only profile edits, only likes. One run each:
+
+| Slabs in MiB, after this many writes | 25,000 | 250,000 | 500,000 | 750,000 | 975,000 |
+|---|--:|--:|--:|--:|--:|
+| Before | 170 | 188 | 250 | 267 | 297 |
+| After | 164 | 165 | 164 | 165 | 185 |
+
+A real replica with a cache of 171 MiB has slabs of 64 KiB, and gains less. One run each, with its generator on the same 2 vCPUs and 100 feeds/s:
+
+| Version | Writes/s | Slabs after the first and the last minute, MiB | Read p99, ms |
+|---|--:|---|--:|
+| Before, 10 minutes | 1,500 | 225, 244 | 21 |
+| After, 10 minutes | 1,500 | 226, 235 | 18 |
+| After, 24 minutes | 2,500 | 230, 245 | 38 |
+
+**So a slower growth remains**, probably the drift after all. The large run was not repeated. A real bound would have an eviction move the pages out of sparse slabs, which was not built.
+
 ## The rest of the write path
 
 | Change | Its own effect |
