@@ -59,3 +59,48 @@ it would interfere with the library's flow control to save 5% of one core in the
 `NewRawNode` restores 1,000 voters in 355 to 374 ms, because it adds them one at a time. Starting from one voter and
 adding the rest in one joint change takes 1.7 to 2.3 ms. That made it affordable to discard and rebuild the library's
 state whenever the id, the position or the clock changes, in place of special cases for each.
+
+## A gradual partition that leaves exactly a quorum
+
+**Problem.** 400 real machines had no certificate for 3.9 s (`fleet.md`). `TestGradualPartitionLeavesExactlyAQuorum` lets each machine apply the partition at a random time within
+3.6 s, by dropping what it sends, what it receives, or both. The 201 voters are connected throughout, so the 3 s start at the last certificate that any of them serves, not at the end of the spread. At 400 voters,
+50 of 96 runs exceeded 3 s, and the worst took 4.98 s. The earlier temporary test had been milder.
+
+**The guess was that one lost vote fails a round.** That is the smaller part. The traces showed up to 15 campaigns in a row, nearly all by voters that could not win. The voters that time out first are those that
+lost the leader first, so they have the shortest logs, and a bare quorum elects only the longest. Each such campaign also postponed the others.
+
+Longest gap at 150 voters. The first columns add one change at a time, on 72 to 288 runs. The last two remove only that change from the final code, on 72 runs, where all changes give 1.34 and 2.17 s.
+
+| Change | Median | Worst | Without it: median | Worst |
+|---|---|---|---|---|
+| Slow links are bypassed, which also finds a failed link after 0.5 s in place of 0.8 | about 2.8 s | 4.90 s | | |
+| A link resends its unconfirmed messages | 2.61 s | 4.51 s | 1.34 s | 2.23 s |
+| A candidate repeats its requests | | | 1.43 s | 2.47 s |
+| A rejected candidate nominates the longest log | 1.54 s | 3.32 s | 2.27 s | 3.17 s |
+| A sum goes to the leader when its parent changes | 1.41 s | 3.84 s | 1.34 s | 2.17 s |
+| A leader without certificates loses its leases | 1.39 s | 2.33 s, and 3.25 s after other changes | 1.33 s | 2.32 s |
+| A rejected real vote also nominates | 1.37 s | 2.53 s | | |
+
+Nomination is most of the gain. The last three rows each answer one trace in about a hundred, which 72 runs do not resolve:
+
+- The leader held the signatures of 105 voters and needed 76, but the sums overlapped, and the disjoint ones had 45.
+- The old leader committed a block about once a second for 3 s and collected no certificate. Each commit renewed the leases. Campaigning for that reason would make slow execution cause elections, so it only ends the lease.
+- Logs grew between the pre-vote and the vote, and the failed term cost 1.2 s.
+
+At 400 voters, the median of the same 96 runs is now 1.43 s and the worst 2.61 s. Real machines have not run it.
+
+## A slow leader within a slow minority
+
+The fast voters are then exactly a quorum, and have from 1.0 to 1.6 s after the onset to elect, before the delay counts as usual. With round trips of 80 ms, 8 of 2,000 random schedules took 3.2 to 5.7 s to a read.
+
+| Change | Result |
+|---|---|
+| A prompt campaign extends the 1.6 s to at most 2.6 s | 6 of 3,000 |
+| Fetched entries no longer end a campaign. A candidate with every vote had become a follower, because its catch-up stepped an append. | 0 of 6,000 |
+| Half the stagger against a late leader. Half of the ranks are its slow neighbors, which never campaign. | In 600 seeds of `-run DistantVoters`, from 12 over 3 s (worst 7.2 s) to 3 (3.03 s) |
+| A longer nomination delay on long links | No difference in 180 failovers. Not kept. |
+| Messages carry their links' round trip, so that a delay only toward the leader counts too | Such a leader was never replaced. Now 1 of 240 runs of `-run SlowInbound` exceeds 3 s, with 3.01 s. |
+| The tolerated delay is at most 500 ms | At 400 voters with links of 600 ms, the leader is replaced in 1.5 s. It had stayed, at 3.0 s for every block. |
+
+**Not solved.** With all of these, 3 of 8,000 schedules miss the limit. In seeds 5102 (3.5 s) and 6689 (3.9 s), the leader's links had 396 and 261 ms, the election failed, and the appends that the voters had dropped meanwhile
+had to be sent again over those links. In 3314 (3.1 s) the election succeeded, and the new leader took 1.5 s to its first own certificate over round trips of 80 ms. These times start at the proposal, which is earlier than promise 1 requires.

@@ -47,6 +47,40 @@ the target there is 2,000 writes/s, about an eighth of the bandwidth.
   unreachable. A test of one isolated replica among 1,000 then showed 999 links. With a shared budget it shows 155, and
   the connections of an expired link now close with it.
 
+## Slow relays
+
+**Problem.** A link that delivers late was up, so routes kept it. Two runs of `faultcheck` on 12 replicas took 3.1 and 4.1 s from a proposal to a
+read. `TestSlowMinorityIsBypassed` makes all voters but a bare quorum slow. Before the change it took up to 7.8 s at 12 voters, 5.7 s at 60 and 7.7 s at 150, which is about
+the length of the run: certificates had stopped.
+
+| Option | Result |
+|---|---|
+| Treat a slow link as down | Not built. A uniformly slow network would have no routes, and a slow replica would get nothing. |
+| Route by the sum of round trips | Not built. Every measurement would change routes, and "all members of a row share one route" would be lost, which keeps the leader's copies low. |
+| An absolute threshold | Not built. A network whose links are all near it would be split at random into slow and fast links, and detours would be slower than the direct path. |
+| Two tiers of the existing routing, fast links first, with a threshold above the replica's shortest round trip (**chosen**) | 1.1 s at the onset and 47 to 110 ms afterward, with slow links and a fast leader. |
+
+The status grew by two timestamps and a second list. At 100 and 1,000 voters the leader has 898 and 623 packets a second (before: 913 and 618), and sends 0.3% more bytes.
+
+The baseline rises only after 5 to 10 s. Otherwise a replica whose grid neighbors are all slow would take them for normal, and never search for an extra link. With 12
+replicas that needs only five slow ones.
+
+Wrong guesses, each found by a failed seed:
+
+- **"A slow link is silent first."** It is not if the peer already sends frequent statuses: they arrive as regularly as before. Two late round trips then took 1.5 s, and a vote
+  was lost on such a link. An overdue echo now counts.
+- **"A message that meets a failed link is lost, and Raft repairs it."** It does, a heartbeat and a probe later, and nothing repairs a vote or a forwarded write soon. Routing loops during a
+  change also use up a message's hops in 10 ms, before the statuses that end them are sent. So a link keeps its messages until an echo, and gives them a new route.
+- **"Any fast detour is better."** With each of 200 voters pausing for up to 300 ms every second, the leader sent 3.5 MB/s in place of 1.8: it sent another copy for each follower that a relay
+  had marked slow. Leaving the last hop to the row gives 2.1 MB/s. With pauses of up to 450 ms every 3 s it is 2.4 MB/s, up from 1.7, and the median replica has 341 packets a second, up from 224. That is the price.
+- **Faster recovery exposed a wait in the certifier.** A relay waited up to 60 ms for dead children for 1.5 s, at each of four levels. The direct signatures after a stall had hidden that.
+
+When all links of 60 replicas become slow (`TestUniformDelayKeepsTheTree`), the leader's bytes change by at most 4%, and routes are stable. It sends up to 3.7 times the packets in the first 15 s, for tests of links
+and searches for extra ones. Three sites with round trips of 80 or 150 ms change nothing. With 400 ms between sites the search goes on, with a backoff.
+
+With real processes on 12 vCPUs, `faultcheck run --faults 58 --replicas 12` with the kinds of fault of that time now gives 1.42 s for seed 206 and 1.38 s for seed 306, with no failed call. Sections and
+one-core machines have run this only in the simulation.
+
 ## Real processes
 
 With 60 processes on one overloaded machine (load average 70 to 140 on 32 vCPUs), 200 feeds/s and 1,000 writes/s, one
