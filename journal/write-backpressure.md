@@ -139,3 +139,90 @@ Four further mistakes, each now a test:
 The fastest quorum sets the rate. With costs spread from 1 to 2 ms over 16 replicas, 1,900/s offered gave 573/s of the quorum's nominal 667, and
 no read failed, but the slower replicas fell behind until clients refused their roots. Pacing by a larger share of the replicas would need each to
 report its progress, and was not tried.
+
+## A limit by the load
+
+**Problem.** `faultcheck run --kinds write-overload --faults 3 --seed 9305` took up to 3.5 s from a proposal to a read. A trace of each proposal,
+execution and certificate showed two causes. The load is about 6 KB in each interval, and executes in 350 ms during the fault.
+
+| Time after the first slow block | Event |
+|---|---|
+| 0 | The window is 524 KB, which is 9 s of the load. It follows the capacity, and nothing had ever lowered it. |
+| 0.28 s | The first certificate shows 18 KB/s. The highest rate of the last 3 s hides that. |
+| 0.64 s | The second is late, and the window falls to 293 KB. |
+| 1.1 s | The oldest block is overdue for the first time, because each certificate had replaced it with a younger one. 11 blocks are committed, and the last takes 2.84 s. |
+
+At the third fault, one prompt certificate after the previous overload raised the window from 16 to 300 KB. The pool's backlog went out as one block
+of 39 KB, which alone took 2.2 s.
+
+The backlog is the bytes in flight at the slowdown, divided by the new capacity. So those bytes must follow the load, and not the capacity.
+I had expected to replace the window with such a rule. Three designs that did so lost throughput, in the model that is now `pacer_model_test.go` (30 seeds).
+"Jitter" is its case of certificates that suddenly take 0.5 to 1.5 s, at 5,500 writes/s and half the capacity, over the first 20 s.
+
+| Design | Worst latency at 350 writes/s, 3.5 times the capacity | Cost |
+|---|---|---|
+| The window alone | 2.8 s | Jitter carries 4,800/s |
+| One window: the average load of the last second, capped by the last certificate's rate | 1.5 s | It grows too slowly. At 20,000/s with certificates of 0.1 to 0.4 s, 23,000 writes were refused in 20 s, up from 0. |
+| One window: slow start, capped likewise | 0.9 to 1.2 s | With headroom, latency reached 12 s in an overload under jitter. Without, jitter carries 3,600/s. |
+| One window that decays unless a certificate renews it | 0.9 s | Jitter carries 1,400 to 3,600/s |
+| The window, and a second limit that slow base latencies lift | 1.5 s | Jitter carries 4,100 to 4,300/s. Light blocks of expensive writes can also raise the base, and so lift the limit. |
+| The same, lifted by the commit latency (**chosen**) | 1.2 s | Jitter carries 4,800/s, or 4,300/s if the commits stay fast |
+
+The commit latency is the signal that the earlier attempts lacked. It includes the links and the disks and no execution, and it is known before the first certificate.
+Each further rule came from a trace of the model's worst seed, at 7 times the capacity just after an earlier overload:
+
+- After a burst, the limit still held 8 blocks of the steady load: 5.6 s. The time without a certificate is now limited too.
+- Certificates that arrived together each multiplied the limit: 7.6 s. Growth now follows the elapsed time, which gave 3.4 s.
+- Doubling in 100 ms instead of 65 ms took the worst burst at 6 times the capacity from 3.15 to 2.6 s, and the wait of a load that starts from 0.40 to 0.52 s.
+
+Small blocks would make a backlog slow, so the next one follows a certificate at the next tick. The limit cut 3 of about 590 blocks in three real runs at 18,000 writes/s.
+
+### A constant delay
+
+The limit made one case worse. With the leader killed and a required voter executing 565 ms late (`--kinds lag-quorum --faults 7 --seed 9401`), write p99 rose from 1.7 to
+4.1 s. The commits were fast, the new leader's first certificate was late, and its window fell to 17 KB. It did not probe, because the process was under 8 s old and so seemed to have just
+done that. The trace also showed the remedy: 5 KB in flight took 575 ms, and 18 KB took 570 ms. Two blocks of equal latency behind different queues now set the base latency without a probe.
+
+My first condition accepted any two such blocks. In a real overload it held by chance in two of four runs, whose root age p99 was 2.1 and 2.3 s against 1.5 and 1.6 s. The first block must now
+have no queue, and three more runs had no such case. In the model, a step to 1.3 s at 350 writes/s refuses 153 writes with the window alone, 742 with the limit, and 8 with both and this rule.
+
+### Results
+
+On 8 pinned vCPUs of a 32-vCPU AMD EPYC KVM guest at a load average of 13 to 52. "After" is aec7ae3, and "before" lacks the commits from 3a84d15 on.
+The fault runs after the change ran four at a time. The benchmarks alternated, and are `proofjoin bench --replicas 4 --scale 0.002 --read-rate 100 --duration 20s --samples 0`.
+
+| Run | Before | After |
+|---|---|---|
+| `--kinds write-overload --faults 3`, seeds 9305, 9311, 9312 and 9313: longest time to a read | 2.85, 2.95, **3.09**, 2.71 s | 1.48, 1.63, 1.71, 1.57 s |
+| Their applied writes | 5,207, 5,413, 5,101, 5,014 | 5,584, 5,629, 5,458, 5,593 |
+| The same with 20 ms for each write instead of 10, by `go build -overlay` | **5.5 s**, seed 9305 only | 2.01, 2.27, 2.42, 2.28 s |
+| `--kinds lag-quorum --faults 7`, seeds 9401 and 9403: write p99 | 1.7, 4.1 s | 2.1, 2.0 s |
+| `--kinds lag-all --faults 7 --seed 9401`: write p99 | 1.8 s | 1.4 s |
+| 13,000 writes/s, all acknowledged: write p99 | 204, 228, 191, 213, 216, 223 ms | 248, 226, 216, 195, 222, 217 ms |
+| 24,000 writes/s offered for 15 s, with the replicas on 4 vCPUs: acknowledged | 7,825, 9,214, 8,501/s | 9,424, 9,078, 8,171/s |
+| An import of 200,000 posts into those replicas, one commit earlier | 5.9, 4.1, 5.2 s | 3.7, 5.1, 5.3 s |
+
+Two benchmarks at 482b605 were too noisy to decide. At 18,000 writes/s, six runs each had a write p99 of 317 to 1,020 ms before (median 528) and 449 to 1,376 ms after (median 543).
+At 30,000/s offered, with the generator on the replicas' vCPUs, 6,550 to 13,749/s were acknowledged before (median 7,851) and 7,100 to 9,893/s after (median 8,035).
+
+Still weak, in the model unless a command is given. Nothing was repeated on many machines.
+
+- With certificates of 300 ms and commits of 120 ms, the limit is lifted, and 3.5 times the capacity still takes up to 4.0 s.
+- A load of 20,000 writes/s that starts on an idle cluster with certificates of 50 to 150 ms waits up to 0.96 s, up from 0.72 s.
+- Jitter with fast commits refuses 20,000 writes in its first 30 s, up from 14,000.
+- A leader that receives 1.3 s late still stops for its overdue certificate. `--kinds slow-links-inbound --faults 5 --seed 9402` had a write p99 of 3.6 s before, and at 153e8b7.
+
+### A flooding account in an overload
+
+Ending the throttle at a refusal without an overload was wrong when the other accounts alone exceeded the capacity. The throttle admitted mostly the flooder's writes, so the leader saw no overload,
+refused only the flooder, and ended the throttle. That repeated every 6 to 10 s. `runFlood` drives the real pool and throttle, with a capacity of 40 writes in each interval:
+
+| Offered by the others, and by the flooder | Admitted for each proposed write: before, after | The others' share of the blocks: before, after |
+|---|---|---|
+| 120, 120 | 3.4, 1.5 | 88%, 96% |
+| 120, 360 | 5.1, 1.5 | 61%, 84% |
+| 60, 400 | 6.8, 2.9 | 64%, 83% |
+
+The throttle now excludes the refused account for 10 s and continues for the others. Never ending it gave the others as little as 11% of the blocks, at three quarters of the capacity. Returning the credit of refused
+writes still admitted 2.6 to 5.5 for each proposed one. In the last row the credit meets the others' demand, so the throttle still ends at times; the test uses 80 instead of 60, which gives 1.5.
+A request that mixes the flooder's writes with others is admitted whole. None of this was measured on a real cluster.
