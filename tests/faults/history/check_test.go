@@ -96,6 +96,7 @@ func addInvalidResponse(h *History, endpoint string, height int) {
 // Each case alters a valid history, and names exactly the rules that it then violates. A case without
 // rules is the nearest history that is still valid.
 func TestCheckFindsEachSeededViolation(t *testing.T) {
+	steady, drifting := []float64{100, 100, 100}, []float64{100, 70, 100}
 	for _, test := range []struct {
 		name     string
 		expected []Rule
@@ -166,9 +167,18 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"failover takes 2.9 s", nil, func(h *History) { delayCalls(h, 100, 2800*time.Millisecond) }},
 		{"failover takes 3.1 s", []Rule{RuleFailover}, func(h *History) { delayCalls(h, 100, 3*time.Second) }},
 		{"certificates end", []Rule{RuleFailover}, func(h *History) { repeatRead(h, blockCount, blockCount+40) }},
-		{"goodput is 80%", nil, func(h *History) { h.Faults = []Fault{{Overload: &Overload{Capacity: 100, Goodput: 80}}} }},
-		{"goodput is 79%", []Rule{RuleOverload}, func(h *History) { h.Faults = []Fault{{Overload: &Overload{Capacity: 100, Goodput: 79}}} }},
-		{"overload causes an election", []Rule{RuleOverload}, func(h *History) { h.Faults = []Fault{{Overload: &Overload{ElectionCount: 1}}} }},
+		{"goodput is 80%", nil, addOverload(steady, steady, 80, 80)},
+		{"goodput is 79%", []Rule{RuleOverload}, addOverload(steady, steady, 79, 79)},
+		{"goodput is 79% in one phase", []Rule{RuleOverload}, addOverload(steady, steady, 100, 79)},
+		{"goodput follows a drifting capacity", nil, addOverload(drifting, drifting, 75, 90)},
+		{"goodput is 79% of a drifting capacity", []Rule{RuleOverload}, addOverload(drifting, drifting, 71, 71)},
+		{"overload lowers the capacity permanently", []Rule{RuleOverload}, addOverload([]float64{100, 79, 79}, steady, 79, 79)},
+		{"goodput is 79% beside a slower reference", []Rule{RuleOverload}, addOverload(steady, drifting, 79, 79)},
+		{"overload has no phase", []Rule{RuleOverload}, addOverload(steady, steady)},
+		{"overload causes an election", []Rule{RuleOverload}, func(h *History) {
+			addOverload(steady, steady, 100, 100)(h)
+			h.Faults[0].Overload.ElectionCount = 1
+		}},
 		{"replica does not recover", []Rule{RuleRun}, func(h *History) { h.Failures = []Failure{{Message: "no recovery"}} }},
 		{"audit is missing", []Rule{RuleRun}, func(h *History) { h.Audit = nil }},
 		{"history is empty", []Rule{RuleRun}, func(h *History) { *h = History{Header: h.Header, Audit: &Audit{}} }},
@@ -244,5 +254,15 @@ func TestLoadFaultsAppliesTheMargin(t *testing.T) {
 		if _, err := loadText(invalid); err == nil {
 			t.Errorf("%s was accepted, expected an error", invalid)
 		}
+	}
+}
+
+func addOverload(capacities, referenceCapacities []float64, goodputs ...float64) func(*History) {
+	return func(h *History) {
+		overload := &Overload{Capacities: capacities, ReferenceCapacities: referenceCapacities}
+		for _, goodput := range goodputs {
+			overload.Phases = append(overload.Phases, OverloadPhase{Goodput: goodput})
+		}
+		h.Faults = []Fault{{Overload: overload}}
 	}
 }

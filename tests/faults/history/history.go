@@ -118,22 +118,6 @@ type Fault struct {
 	Overload *Overload `json:"overload,omitempty"`
 }
 
-// Overload holds the rates of one replica, in feeds per second.
-type Overload struct {
-	Capacity float64 `json:"capacity"`
-	// Sent is below the arrival rate of three times Capacity while the replica holds every connection.
-	Sent    float64 `json:"sent"`
-	Goodput float64 `json:"goodput"`
-	// Refused is the rate of typed refusals, and Failed that of requests without a response, such as refused connections.
-	Refused float64 `json:"refused"`
-	Failed  float64 `json:"failed"`
-	// CapacityCores and OverloadCores are the CPU time per second that the replica got in each phase.
-	CapacityCores float64 `json:"capacity_cores"`
-	OverloadCores float64 `json:"overload_cores"`
-	// ElectionCount is the number of terms that began during the overload.
-	ElectionCount int `json:"election_count"`
-}
-
 // InvalidResponse is a response that failed verification, whether or not a retry hid that from the call.
 type InvalidResponse struct {
 	Time     Time   `json:"time"`

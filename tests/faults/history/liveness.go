@@ -107,17 +107,3 @@ func (c *checker) measureQuorumReturn(start, end Time) {
 		}
 	}
 }
-
-func (c *checker) checkOverload() {
-	for _, fault := range c.Faults {
-		overload := fault.Overload
-		if overload == nil {
-			continue
-		}
-		c.report.Overloads = append(c.report.Overloads, *overload)
-		if overload.Goodput < minGoodputRatio*overload.Capacity || overload.ElectionCount > 0 {
-			c.addViolation(RuleOverload, fault.Start, fault.End, "goodput was %.0f/s with %d elections, expected at least %.0f%% of %.0f/s and none",
-				overload.Goodput, overload.ElectionCount, 100*minGoodputRatio, overload.Capacity)
-		}
-	}
-}

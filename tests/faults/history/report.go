@@ -32,7 +32,7 @@ type Report struct {
 	// QuorumReturn is the time from the end of a fault without a quorum to the next certificate.
 	QuorumReturn Distribution
 	Stalls       map[string]Distribution
-	Overloads    []Overload
+	Overloads    []*Overload
 }
 
 // FaultSummary describes the faults of one kind.
@@ -131,8 +131,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(table, "6: read duration\t%v\n6: write duration\t%v\n", r.ReadDuration, r.WriteDuration)
 	fmt.Fprintf(table, "6: certificate gap\t%v\nQuorum's return to certificate\t%v\n", r.CertificateGap, r.QuorumReturn)
 	for _, overload := range r.Overloads {
-		fmt.Fprintf(table, "Overload, feeds/s\tcapacity %.0f on %.2f cores, sent %.0f, refused %.0f, no response %.0f, goodput %.0f (%.0f%%) on %.2f cores, %d elections\n",
-			overload.Capacity, overload.CapacityCores, overload.Sent, overload.Refused, overload.Failed, overload.Goodput, 100*overload.Goodput/overload.Capacity, overload.OverloadCores, overload.ElectionCount)
+		fmt.Fprintf(table, "Overload, feeds/s\t%v\n", overload)
 	}
 	for _, resource := range slices.Sorted(maps.Keys(r.Stalls)) {
 		fmt.Fprintf(table, "Stalls of the machine's %s\t%v\n", resource, r.Stalls[resource])

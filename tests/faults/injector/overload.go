@@ -1,6 +1,7 @@
 package injector
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -23,6 +24,7 @@ const (
 	capacityConcurrency = 16
 	capacityTime        = 3 * time.Second
 	overloadTime        = 8 * time.Second
+	overloadCount       = 4
 	// maxOverloadConnections bounds the requests in flight. It is above the limit of a replica with less than 4 GiB.
 	maxOverloadConnections = 15_000
 	// goodputLatency is the longest time of a response that counts as served.
@@ -40,42 +42,43 @@ type feedSender struct {
 	sentCount, servedCount, refusedCount, failedCount atomic.Int64
 }
 
-// injectOverload offers one replica three times the rate that it served just before.
+// injectOverload offers one replica three times the rate that it served just before, overloadCount times. It measures
+// the capacity before and after each overload, because a shared machine's speed drifts by more than the permitted loss.
+// A reference replica gets no overload, so that a lasting loss of capacity cannot pass for such a drift.
 func injectOverload(r *round) (func() error, error) {
-	replica := r.order[0]
 	r.duration = 0
-	sender, err := r.newFeedSender(r.manifest.Endpoints[replica])
+	target, targetErr := r.newFeedSender(r.order[0])
+	reference, referenceErr := r.newFeedSender(r.order[1])
+	if err := cmp.Or(targetErr, referenceErr); err != nil {
+		return nil, err
+	}
+	before, err := r.fetchStatus(r.ctx, r.order[0])
 	if err != nil {
 		return nil, err
 	}
-	defer sender.client.CloseIdleConnections()
-	before, err := r.fetchStatus(r.ctx, replica)
-	if err != nil {
-		return nil, err
+	overload := &history.Overload{}
+	for index := 0; ; index++ {
+		overload.ReferenceCapacities = append(overload.ReferenceCapacities, reference.measureCapacity())
+		capacity := target.measureCapacity()
+		if overload.Capacities = append(overload.Capacities, capacity); index == overloadCount {
+			break
+		}
+		phase := target.sendAtRate(overloadFactor * capacity)
+		if capacity == 0 || phase.Sent < 0.95*overloadFactor*capacity {
+			return nil, fmt.Errorf("sent %.0f feeds/s, expected %d times the capacity of %.0f; give the replicas fewer processors", phase.Sent, overloadFactor, capacity)
+		}
+		overload.Phases = append(overload.Phases, phase)
 	}
-	overload := &history.Overload{Capacity: sender.measureCapacity()}
-	between, err := r.fetchStatus(r.ctx, replica)
-	if err != nil {
-		return nil, err
-	}
-	sender.sendAtRate(overloadFactor*overload.Capacity, overload)
-	after, err := r.fetchStatus(r.ctx, replica)
+	after, err := r.fetchStatus(r.ctx, r.order[0])
 	if err != nil {
 		return nil, err
 	}
 	overload.ElectionCount, r.fault.Overload = int(after.Term-before.Term), overload
-	overload.CapacityCores, overload.OverloadCores = computeCores(before, between), computeCores(between, after)
-	if overload.Capacity == 0 || overload.Sent < 0.95*overloadFactor*overload.Capacity {
-		return nil, fmt.Errorf("sent %.0f feeds/s, expected %d times the capacity of %.0f; give the replicas fewer processors", overload.Sent, overloadFactor, overload.Capacity)
-	}
 	return nil, nil
 }
 
-func computeCores(first, last api.Status) float64 {
-	return (last.CPUSeconds - first.CPUSeconds) / last.Time.Sub(first.Time).Seconds()
-}
-
-func (r *round) newFeedSender(endpoint string) (*feedSender, error) {
+func (r *round) newFeedSender(replica int) (*feedSender, error) {
+	endpoint := r.manifest.Endpoints[replica]
 	sender := &feedSender{url: endpoint + api.QueryPath, client: &fasthttp.HostClient{
 		Addr: strings.TrimPrefix(endpoint, "http://"), MaxConns: maxOverloadConnections, ReadTimeout: 10 * time.Second, MaxIdemponentCallAttempts: 1,
 		// The default dialer runs 1,000 dials at once, so that many lost SYNs would stop the load for a second.
@@ -112,8 +115,17 @@ func (s *feedSender) sendFeed() {
 	}
 }
 
+// reset clears the counts and closes the connections, so that each measurement starts alike.
+func (s *feedSender) reset() {
+	s.client.CloseIdleConnections()
+	for _, count := range []*atomic.Int64{&s.sentCount, &s.servedCount, &s.refusedCount, &s.failedCount} {
+		count.Store(0)
+	}
+}
+
 // measureCapacity returns the feeds per second of a closed loop.
 func (s *feedSender) measureCapacity() float64 {
+	defer s.reset()
 	var group sync.WaitGroup
 	start := time.Now()
 	for range capacityConcurrency {
@@ -127,15 +139,12 @@ func (s *feedSender) measureCapacity() float64 {
 	return float64(s.servedCount.Load()) / time.Since(start).Seconds()
 }
 
-// sendAtRate runs an open loop and sets the rates of result. A request for which no connection is free does not count as sent.
-func (s *feedSender) sendAtRate(rate float64, result *history.Overload) {
+// sendAtRate runs an open loop. A request for which no connection is free does not count as sent.
+func (s *feedSender) sendAtRate(rate float64) history.OverloadPhase {
+	defer s.reset()
 	var group sync.WaitGroup
 	defer group.Wait()
 	connections := make(chan struct{}, maxOverloadConnections)
-	s.sentCount.Store(0)
-	s.servedCount.Store(0)
-	s.refusedCount.Store(0)
-	s.failedCount.Store(0)
 	start := time.Now()
 	for arrivalCount := 0; time.Since(start) < overloadTime; time.Sleep(time.Millisecond) {
 		for dueCount := int(time.Since(start).Seconds() * rate); arrivalCount < dueCount; arrivalCount++ {
@@ -147,6 +156,8 @@ func (s *feedSender) sendAtRate(rate float64, result *history.Overload) {
 		}
 	}
 	seconds := time.Since(start).Seconds()
-	result.Sent, result.Goodput = float64(s.sentCount.Load())/seconds, float64(s.servedCount.Load())/seconds
-	result.Refused, result.Failed = float64(s.refusedCount.Load())/seconds, float64(s.failedCount.Load())/seconds
+	return history.OverloadPhase{
+		Sent: float64(s.sentCount.Load()) / seconds, Goodput: float64(s.servedCount.Load()) / seconds,
+		Refused: float64(s.refusedCount.Load()) / seconds, Failed: float64(s.failedCount.Load()) / seconds,
+	}
 }
