@@ -206,3 +206,49 @@ At ff73aee, with the new seeds 301 to 304, all four runs pass; [the docs](../doc
 Commit f3d973a lets the overload generator dial without a limit. That is stricter: a request that waited for one of the 1,000 dial slots counted as sent, although the replica never saw it.
 The required rate, goodput and latency are unchanged. The other changes since 6d33456 add rules and faults. The one exemption, failed writes, applies only to the new `write-overload`.
 Commit 6d0908a lets the benchmark accept a receipt from a block that predates a partition. A write that is sent during the partition cannot be in such a block, so that is the rule of this check.
+
+## The overload test measured the machine
+
+`--kinds overload --faults 3 --processors 1 --seed 9306` failed once at 699259b, with a goodput of 76%. The test divided the goodput of 8 s by the capacity of the 3 s before.
+Either the replica lost that much, or the machine's speed had changed between the two. The control keeps the closed loop running in the second phase, so its true ratio is 1.
+Overloads and controls alternated in one run at 0fc2a67, on 8 pinned vCPUs, while the other 24 were busy:
+
+| Second phase | Faults | Ratios | Geometric mean, with its 95% confidence interval |
+|---|---|---|---|
+| No overload | 16 | 85 to 151% | 103% (95 to 111) |
+| Overload | 16 | 80 to 161% | 100% (91 to 110) |
+
+The control's standard deviation is 14%. By a log-normal fit, a replica that loses nothing would fail one fault in 17, and one that loses 25% would pass one in three.
+Within one closed loop, the rate of a second ranged from 5,300 to 11,100 feeds/s.
+
+| Replacement | Why not |
+|---|---|
+| Divide by CPU time | It would excuse a replica that idles in an overload, and a slower vCPU is still charged the same seconds. |
+| Alternate phases of a second | A queue timeout takes 4 s, and the overload would be shorter than before. |
+| A control replica on the same vCPU at the same time | Not built. It measures a replica with half a core and a shared cache, which is another test. |
+| The mean of four overloads alone | One collapse among four would pass, and so would a loss that outlasts the overload and lowers the later capacities. |
+| **The mean and the lowest of four, also against a replica without overload** (chosen) | At a constant speed it fails whenever the former test does. A fault takes 62 s instead of 12. |
+
+The new test, at 6a643e4 on the same vCPUs. The faulty builds spin for a share of the time while more than 200 reads are queued.
+
+| Build | Faults | Mean goodput by mean capacity, as the test reports it | Verdicts |
+|---|---|---|---|
+| Unaltered, no overload | 4 | 99 to 102% | All pass |
+| Unaltered | 8 | 87 to 96% | All pass |
+| Spins for 15% | 3 | 73 to 76% | All fail |
+| Spins for 20% | 3 | 65 to 68% | All fail |
+| Spins for 25%, and never stops | 1 | 67%; 85% without the reference replica | Fails |
+
+Against its own capacity alone, **the replica keeps 94%, with a 95% confidence interval of 91 to 97%**, and the standard deviation of a fault is 3%. So the loss is real, and
+the 76% was mostly drift. The mean of the first 16 overloads shows where much of it is: goodput falls by 45% in the first 250 ms, when the connections open, and by 30% for 250 ms after 4 s, which is the timeout of the reads that were queued then.
+
+## Faults for `busy` and for slow relays
+
+Seven kinds are new: `lie-busy`, `lie-busy-write`, `lag-all`, `lag-quorum`, and `slow-links-inbound`, `-outbound` and `-flapping`. They change each seed's order of faults, so
+seeds 206 and 306 need the former 58 kinds in `--kinds`. Three runs of 24 such faults at 6a643e4 passed, two of them narrowly, with 52 and 43 failed calls where 63 were allowed.
+
+- **A leader whose links were slow only toward it stayed.** Its followers heard it promptly, and it kept committing. With delays of 0.6 to 1.3 s, the median write took up to 5.9 s,
+  and certificates stopped for 2.7 s. All 95 failed calls were in such faults. The earlier `slow-links` delayed both directions, and so could not show it. Commit 1a532ad replaces that leader.
+- **A required voter that executed 0.9 s late** raised the write p99 to 7.4 s at 300 writes/s, although its capacity was unchanged.
+
+`faultcheck record` had a bug: a signal stopped the reads together with the writes, so that no read might reach the last write's height.
