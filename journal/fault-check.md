@@ -239,8 +239,11 @@ The new test, at 6a643e4 on the same vCPUs. The faulty builds spin for a share o
 | Spins for 20% | 3 | 65 to 68% | All fail |
 | Spins for 25%, and never stops | 1 | 67%; 85% without the reference replica | Fails |
 
-Against its own capacity alone, **the replica keeps 94%, with a 95% confidence interval of 91 to 97%**, and the standard deviation of a fault is 3%. So the loss is real, and
-the 76% was mostly drift. The mean of the first 16 overloads shows where much of it is: goodput falls by 45% in the first 250 ms, when the connections open, and by 30% for 250 ms after 4 s, which is the timeout of the reads that were queued then.
+Against its own capacity alone, **the replica keeps 94%, with a 95% confidence interval of 91 to 97%**, and the standard deviation of a fault is 3%. So a small loss is real.
+Drift on top of it can explain the 76%, but nothing proves that it did: no control fell below 85%. The new test is weaker in one way, as its review noted. Under drift, one overload is no longer
+held to the capacity just before it, and 2 of these 32 would have failed that rule, with 71 and 76%. The rule of the lowest alone passed one faulty build's fault, with 81%.
+
+The mean of the first 16 overloads shows where much of the loss is: goodput falls by 45% in the first 250 ms, when the connections open, and by 30% for 250 ms after 4 s, which is the timeout of the reads that were queued then.
 
 ## Faults for `busy` and for slow relays
 
@@ -250,5 +253,7 @@ seeds 206 and 306 need the former 58 kinds in `--kinds`. Three runs of 24 such f
 - **A leader whose links were slow only toward it stayed.** Its followers heard it promptly, and it kept committing. With delays of 0.6 to 1.3 s, the median write took up to 5.9 s,
   and certificates stopped for 2.7 s. All 95 failed calls were in such faults. The earlier `slow-links` delayed both directions, and so could not show it. Commit 1a532ad replaces that leader.
 - **A required voter that executed 0.9 s late** raised the write p99 to 7.4 s at 300 writes/s, although its capacity was unchanged.
+
+At 153e8b7, which has that fix and a change of the pacer, 24 `slow-links-inbound` and 12 `lag-quorum` faults failed 0 of 77,130 calls, with a longest gap of 2.0 s.
 
 `faultcheck record` had a bug: a signal stopped the reads together with the writes, so that no read might reach the last write's height.
