@@ -15,7 +15,7 @@ func runPacer(offered, capacity float64, drawDelay func() time.Duration) (rate f
 		proposed, certified time.Duration
 		size                int
 	}
-	p := newPacer(0, int(min(offered, capacity)*interval.Seconds()))
+	p := newPacer(0, 0)
 	var queue []pending
 	var busyUntil time.Duration
 	waiting := 0
