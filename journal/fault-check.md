@@ -198,8 +198,8 @@ One 8-vCPU guest cannot carry four replicas and a recorder at 20,000 writes/s: i
 
 ### The repeat after these fixes
 
-At ff73aee, with the new seeds 301 to 304, all four runs pass; [the docs](../docs/promises.md#results) have the figures. Seed 204 was not repeated, so the evidence for the last fix is
-`TestLeaderThatKeepsPausingIsReplaced`. Both runs on 12 replicas still fail under `slow-links`. An earlier run with `--direct-reads`, at f777d61, had passed with 25 failed calls of 41,366, whose history was not kept.
+At ff73aee, with the new seeds 301 to 304, all four runs pass; `docs/promises.md` at 1db3cf8 has the figures. Seed 204 was not repeated, so the evidence for the last fix is
+`TestLeaderThatKeepsPausingIsReplaced`. Both runs on 12 replicas still fail under `slow-links`, with 3.1 s (seed 206) and 4.1 s (seed 306) from a write to a read. An earlier run with `--direct-reads`, at f777d61, had passed with 25 failed calls of 41,366, whose history was not kept.
 
 ### Changes to the tests
 
@@ -257,3 +257,34 @@ seeds 206 and 306 need the former 58 kinds in `--kinds`. Three runs of 24 such f
 At 153e8b7, which has that fix and a change of the pacer, 24 `slow-links-inbound` and 12 `lag-quorum` faults failed 0 of 77,130 calls, with a longest gap of 2.0 s.
 
 `faultcheck record` had a bug: a signal stopped the reads together with the writes, so that no read might reach the last write's height.
+
+## The check at 5e0c62b
+
+Before it, at 699259b, seeds 9301 to 9304 had passed 520 faults on 4 and 6 voters, and both overload runs had failed: `write-overload` with seed 9305 took 3.2 to 3.5 s from three blocks to a read, and
+`overload` with seed 9306 as described above. At aec7ae3, seed 9405 passed 130 faults on 12 voters, with 0 of 248,497 calls failed and a longest gap of 1.5 s.
+
+All 15 runs at 5e0c62b passed, and none was repeated. [The docs](../docs/promises.md#results) have the figures. Up to five local runs shared the guest and its disk, on disjoint vCPUs. The two runs on separate machines took about 6.3 core-hours.
+
+| Run that had failed | Before | Now |
+|---|---|---|
+| Seed 206, whose `slow-links` delays five of 12 voters by 1,129 ms | 3.1 s to a read | 2.2 s in the whole run; a gap of 1.2 s in that fault |
+| Seed 306, with five and 552 ms | 4.1 s, and 79 failed calls | 1.5 s and none; a gap of 1.3 s in that fault |
+| `write-overload`, seed 9305 | 3.5 s | 1.3 s |
+| `overload`, seed 9306 | 76% in one fault | 94 to 99%, by the new test. By the former rule, its 12 overloads are 82 to 105%. |
+
+With 60 voters on separate machines, the replicas' logs show where the leader was in each fault:
+
+| Fault | Longest gap |
+|---|---|
+| 29 voters behind links of 0.6 and 1.1 s, with the leader | 1.3 and 1.4 s |
+| The same without the leader, which stayed although it needed every fast voter | 0.8 and 0.7 s |
+| A partition of 29, with the leader, from 31 | 1.4 s |
+| The leader's power loss | 1.2 s |
+
+What is closest to a limit, or has none:
+
+- **The 7 failed calls** are writes from the first second after `kill-all-old-disk` on 6 voters. `lag-all` began 1.9 s after the restart, and they were refused as `overloaded` until their timeout.
+  The likely cause, which was not traced, is that the backlog and the step in latency together looked like an overload.
+- **The longest gaps, 2.0 to 2.2 s, are in `partition-inbound` and `slow-links-inbound`.**
+- **After all 60 voters lost power**, the first new height was seen 3.8 s after the last of them was started, and all served within 6.2 s. No promise limits that time.
+- The old disk on separate machines belonged to the leader, and that replica logged no new Raft id. So that run did not exercise the rejoining after a detected rollback.
