@@ -150,7 +150,7 @@ quorum, elected a leader at once, but one of them was reached through a slow rel
 | A sixth of 12, 30 or 60 | 1 of 108 |
 | All but a bare majority of 12, 30 or 60 | 83 of 108, some for the whole 10 s |
 
-This is not fixed. Routing needs each link's round trip, which changes the wire format, and a rule that a busy relay's links do not trip on 1,000 replicas.
+The fix needed each link's round trip in the wire format, and is in `relay-tree.md`.
 
 ### An abrupt loss of write capacity
 

@@ -149,7 +149,7 @@ any block from second 106 to 120, so all 11 were from blocks before the partitio
 
 ## Partitions that leave exactly a quorum
 
-Both sizes missed a time limit there, and neither is fixed: no budget was left to test a change on real machines.
+Both sizes missed a time limit there. This section has the first analysis. `overload-control.md` and `elections.md` have the changes that followed, and neither run was repeated with them.
 
 **60 replicas: the writes gave way to the reads.** The 31 acknowledged about 15,000 of 20,000 writes/s. Replica 3, the busiest, used 6.8 of 8 cores, served 4,100 to 5,000 feeds/s, and
 was 1 to 4 blocks behind. The leader used 3.7 cores. My reading of the code, not tested:
@@ -169,4 +169,4 @@ partition was applied machine by machine, from 85.1 to 88.7. A temporary test in
 
 So the slow onset can explain most of the 3.9 s, though no seed reached it. My guess is that routes keep passing through machines that are cut off a moment later, and one lost
 vote fails a round. The 2.8 s at the end did not reproduce. The real leader then sent 8 to 9 MB/s in place of 0.7, and 109 warnings in those seconds name messages that were delayed. The simulation has
-no CPU cost, so relays that are busy catching up are the suspect: a slow relay is not bypassed.
+no CPU cost, so relays that are busy catching up are the suspect: that build did not bypass a slow relay.

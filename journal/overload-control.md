@@ -138,3 +138,14 @@ The same build runs with and without the refusal, alternately:
   5,035/s against 5,117, 4,714 and 4,169 without it: no clear gain. The two are now distinct.
 - The threshold of 150 ms is below the queue that the leader permits. No other was tried.
 - The partition of 60 machines was not repeated.
+
+**On separate machines, without `write_cost`, neither version lost writes.** Three of four voters had 8, 8 and 6 vCPUs, and six generators of 4 offered 14,000 feeds/s and
+20,000 writes/s at scale 0.002, for 20 s after 20 s. That is about the load of each of the 31, with a fifth of their documents or less. No call failed:
+
+| Alternating runs | Acknowledged/s | Write p99, ms | Read p99, ms | The small voter's feeds/s |
+|---|---|---|---|---|
+| e52bfc3 | 19,996, 19,838, 19,967 | 541, 362, 430 | 23, 41, 30 | 4,136, 3,968, 3,485 |
+| 5e0c62b, which also has a new pacer | 19,914, 19,909, 20,099 | 365, 395, 348 | 23, 35, 33 | 3,753, 3,398, 2,979 |
+
+So this shows that the change costs nothing at the target's write rate, and not that it fixes the run of 60. The small voter used 3.5 of its 6 cores, where the
+slowest of the 60 had used 6.8 of 8.
