@@ -164,3 +164,20 @@ which suggests page faults on memory that the guest had never used.
 | `GOGC=800` for the generator, in case its collections limit the read rate | Inconclusive: steal time varied from 1.4 to 9 cores between the runs, and no run of either setting held 13,000 feeds/s beside the writes |
 
 In those overloaded runs the replica built 99.5% of its responses within 12.8 ms of reading the request, while the generator saw a p99 of seconds.
+
+## The peer comparison, repeated
+
+The same command ran twice on the same guest, each time with nothing else running in it. The second run was slower for every system, although the peers'
+code had not changed. Other tenants of the host are the likely cause; that was not measured.
+
+| | aee9b82 | 5e0c62b |
+|---|--:|--:|
+| Build a feed, µs: proofjoin, go-ethereum trie, Pebble | 35, 743, 180 | 77, 1,925, 543 |
+| Ratio to those two | 21, 5.1 | 25, 7.1 |
+| Verify, µs: proofjoin, go-ethereum trie | 119, 976 | 216, 1,972 |
+| Ratio | 8.2 | 9.1 |
+| Likes/s with the peers' indexes: proofjoin, the best verified peer | 88,601, 44,707 | 38,863, 25,461 |
+| Ratio | 1.98 | 1.53 |
+
+So the higher ratios of the reads show no gain. The lower ratio of the likes may be the host or the storage changes between the two commits: Pebble's rate fell
+by a factor of 2.5, proofjoin's by 2.3 and the verified peers' by 1.6 to 2.0. The two commits were not alternated.
