@@ -191,7 +191,8 @@ func generateRequestVectors(t *testing.T) *vectorFile {
 	s.addQuery("response version 3", posts, response{http.StatusOK, flipBits(schemaOnly.Body, 0, 2)}, upgradeRequired)
 	s.addQuery("empty response", posts, response{http.StatusOK, []byte{}}, invalidProof)
 	s.addQuery("page of a load balancer", posts, response{http.StatusBadGateway, []byte("<h1>Bad gateway</h1>")}, "unavailable")
-	for index, class := range []string{invalidRequest, invalidRequest, upgradeRequired, staleRoot, "not_retained", "unavailable", "unavailable", "unavailable"} {
+	// The last code is unknown.
+	for index, class := range []string{invalidRequest, invalidRequest, upgradeRequired, staleRoot, "not_retained", "unavailable", "unavailable", "unavailable", "unavailable"} {
 		code := api.Code(index + 1)
 		s.addQuery(fmt.Sprint("refusal ", index+1), posts, response{code.HTTPStatus(), api.Refusef(code, "refused").Append(nil)}, class)
 	}
