@@ -179,5 +179,6 @@ code had not changed. Other tenants of the host are the likely cause; that was n
 | Likes/s with the peers' indexes: proofjoin, the best verified peer | 88,601, 44,707 | 38,863, 25,461 |
 | Ratio | 1.98 | 1.53 |
 
-So the higher ratios of the reads show no gain. The lower ratio of the likes may be the host or the storage changes between the two commits: Pebble's rate fell
-by a factor of 2.5, proofjoin's by 2.3 and the verified peers' by 1.6 to 2.0. The two commits were not alternated.
+So the higher ratios of the reads show no gain. The lower ratio of the likes could have been a regression, so the two commits alternated with
+`-systems proofjoin-peer-indexes -scale 0.25 -feeds 100 -blocks 10` on 2 pinned vCPUs of a busy guest. aee9b82 applied 43,208, 48,500 and 51,026 likes/s, and
+5e0c62b 46,065, 47,402 and 48,022, which shows none at that scale.
