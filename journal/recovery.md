@@ -71,3 +71,14 @@ The simulation found no safety violation in the unmodified code. What failed was
    once through the replica that it misled.
 4. **A joiner reported itself active before its new id was durable**, in one of about 24,000 schedules. Its disk was slow, it
    crashed, and the schedule, trusting the status, had meanwhile erased a second disk of four.
+
+## A joint configuration that came back
+
+One of 90,000 random schedules, seed 50220 at 5e0c62b, stopped for good with three of four voters intact. Replica 0 had lost its disk and rejoined. The entry that ended the joint
+configuration was committed and executed, but a commit index was stored only with the next write. Within 0.2 s, replica 2's log was corrupted and all replicas lost power.
+They restarted in the joint configuration, whose outgoing half had two lost ids of four, so no election could succeed. Nothing was lost, but only a `restore` would have ended it.
+
+My first guess was the new nominations, because the trace showed pre-votes that all three granted. Printing the library's configuration settled it.
+
+A replica now stores its commit index after each configuration entry. A rejoining replica also reported itself active while the configuration was still joint, which told an operator
+too early that another loss was tolerable. It now waits for the end of the change and for that write. The others fetch committed entries from it, so its copy suffices.

@@ -72,7 +72,7 @@ func (s *scriptedCore) advanceTime(duration time.Duration) {
 
 // receive delivers m from each sender. It adds the local clock to m.clock.
 func (s *scriptedCore) receive(m message, senders ...uint32) {
-	m.fromIncarnation, m.toIncarnation, m.clock = 1, 1, m.clock+s.now.Wall
+	m.fromIncarnation, m.toIncarnation, m.clock = 1, max(m.toIncarnation, 1), m.clock+s.now.Wall
 	for _, sender := range senders {
 		requireNoError(s.t, s.core.Receive(s.now, m.encode(sender)))
 		s.flush()
@@ -208,18 +208,36 @@ func TestFollowerTellsASilentLeaderWhatItFetched(t *testing.T) {
 	s.requireSent(kindAppendResponse, true)
 }
 
-func TestJoinerIsActiveOnlyOnceItsIDIsDurable(t *testing.T) {
+func TestJoinerIsActiveOnlyOnceItsIDAndTheRemovalOfItsOldIDAreDurable(t *testing.T) {
 	s := startScriptedCore(t)
 	s.core.abandonIncarnation()
 	s.flush()
 	s.isDiskBlocked = true
 	s.core.position.Membership, _ = s.core.position.Membership.applyJoins([]join{{replaces: 1}})
 	s.core.updateIncarnation([]join{{replaces: 1, token: s.core.recovery.token}})
-	for _, expected := range []Phase{PhaseJoining, PhaseActive} {
+	requirePhase := func(expected Phase) {
+		t.Helper()
 		if s.flush(); s.core.GetStatus().Phase != expected {
 			t.Fatalf("phase is %s, expected %s", s.core.GetStatus().Phase, expected)
 		}
-		s.isDiskBlocked = false
+	}
+	requirePhase(PhaseJoining)
+	s.isDiskBlocked = false
+	requirePhase(PhaseChecking)
+
+	removal := entryID{term: 2, index: 2}
+	entries := []*raftpb.Entry{{Term: &removal.term, Type: raftpb.EntryConfChangeV2.Enum()}}
+	s.receive(message{kind: kindAppend, toIncarnation: 2, term: 2, entry: genesisEntry, entries: entries}, 1)
+	s.isDiskBlocked = true
+	s.receive(message{kind: kindHeartbeat, toIncarnation: 2, term: 2, entry: removal, commit: removal.index}, 1)
+	if s.core.position.Membership.isJoint() {
+		t.Fatal("the configuration is still joint, expected the removal to be applied")
+	}
+	requirePhase(PhaseChecking)
+	s.isDiskBlocked = false
+	requirePhase(PhaseActive)
+	if commit := s.log.GetState().Commit; commit != removal.index {
+		t.Errorf("the stored commit index is %d, expected %d", commit, removal.index)
 	}
 }
 

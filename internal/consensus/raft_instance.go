@@ -248,6 +248,11 @@ func (c *Core) applyEntries(m *raftpb.Message) {
 			c.reconfigure(previous)
 			c.cacheMembership()
 			joins = append(joins, applied.joins...)
+			// A power loss of all replicas would otherwise restore the previous configuration, whose ids may be lost.
+			c.disk.storeCommit(entry.GetIndex())
+			if previous.GetMember(c.config.Self).Replacing {
+				c.recovery.replacementEnd = entry.GetIndex()
+			}
 		}
 		c.raft.windowSizes = append(c.raft.windowSizes, len(entry.GetData()))
 	}

@@ -36,6 +36,9 @@ type recovery struct {
 	// floor is the highest committed entry in any answer. The replica supports
 	// no candidate, itself included, whose log is behind it.
 	floor entryID
+	// replacementEnd is the index of the entry that removed this replica's previous id, or 0. The cluster
+	// tolerates the loss of another disk only once a commit index that includes it is durable.
+	replacementEnd uint64
 	// restore is the position that the running or next reset installs, and
 	// requestedRestore the argument of a Restore call that has not begun.
 	restore, requestedRestore Position

@@ -7,7 +7,8 @@ type Phase string
 
 const (
 	// PhaseChecking means that the replica is comparing its disk with its
-	// peers', or has not yet reached the commit position that they reported.
+	// peers', or has not yet reached the commit position that they reported,
+	// or its previous Raft id still counts toward a majority.
 	PhaseChecking Phase = "checking"
 	// PhaseJoining means that the replica has no Raft id, because it is new or
 	// has lost data.
@@ -52,7 +53,7 @@ func (c *Core) GetStatus() Status {
 	case c.recovery.isJoining || (!c.recovery.isChecking && c.raft.id != makeRaftID(c.config.Self, status.Incarnation)):
 		// The library starts with a new id once that is durable. A crash before then loses it.
 		status.Phase = PhaseJoining
-	case c.recovery.isChecking || c.position.Index < c.recovery.floor.index:
+	case c.recovery.isChecking || c.position.Index < c.recovery.floor.index || member.Replacing || c.disk.durableCommit < c.recovery.replacementEnd:
 		status.Phase = PhaseChecking
 	}
 	if c.raft.isLeader {

@@ -26,6 +26,8 @@ type writeQueue struct {
 	// state and last describe the log after all queued writes.
 	state raftlog.State
 	last  entryID
+	// durableCommit is the commit index of the last finished write.
+	durableCommit uint64
 	// active is being written if its required field is set.
 	active, next pendingWrite
 	// pendingBytes is the size of the entries in next.
@@ -42,6 +44,11 @@ func (q *writeQueue) setState(state raftlog.State) {
 		q.next.required = true
 	}
 	q.state = state
+}
+
+// storeCommit queues a write whose commit index is at least index.
+func (q *writeQueue) storeCommit(index uint64) {
+	q.state.Commit, q.next.required = max(q.state.Commit, index), true
 }
 
 // addEntries queues entries, which replace the queued ones from their index on.
@@ -68,9 +75,8 @@ func (q *writeQueue) takeBatch() *raftlog.Batch {
 		return nil
 	}
 	q.active, q.next, q.pendingBytes = q.next, pendingWrite{}, 0
-	batch := q.active.batch
-	batch.State = q.state
-	return &batch
+	q.active.batch.State = q.state
+	return new(q.active.batch)
 }
 
 // queueWrite handles the library's MsgStorageAppend. Its responses and
@@ -105,7 +111,7 @@ func (c *Core) queueWrite(m *raftpb.Message, voteRequests []*raftpb.Message) {
 func (c *Core) FinishWrite(now Time) {
 	c.setTime(now)
 	finished := c.disk.active
-	c.disk.active = pendingWrite{}
+	c.disk.active, c.disk.durableCommit = pendingWrite{}, finished.batch.State.Commit
 	if finished.batch.Reset != nil {
 		c.position = c.recovery.restore
 		c.resetStorage(nil)
