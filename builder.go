@@ -8,7 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
 )
 
 // Operator compares a field with an operand in Builder.Where.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/freshness"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/freshness"
 )
 
 // replayNewest makes every replica answer queries under the present root from now on.

@@ -3,7 +3,7 @@ package proofjoin
 import (
 	"errors"
 
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // The classes of error, for errors.Is. After several failed attempts, the error of a call wraps

@@ -16,16 +16,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/certificate/certificatetest"
-	"github.com/proofjoin/proofjoin/internal/manifest"
-	"github.com/proofjoin/proofjoin/internal/query"
-	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -54,7 +54,7 @@ type fakeCluster struct {
 
 type fakeBlock struct {
 	header   certificate.Header
-	snapshot *storage.Snapshot
+	snapshot *store.Snapshot
 	schema   *schema.Schema
 	nonces   *api.NonceSet
 	certify  func() []byte
@@ -81,7 +81,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 		interceptors: map[string]interceptor{}, requestCounts: map[string]int{},
 	}
 	c.manifest = manifest.New(certificate.ClusterID{7}, c.voters.Set, []string{"http://r0", "http://r1", "http://r2", "http://r3"})
-	store, err := storage.Open("store", storage.Options{FS: vfs.NewMem(), CacheBytes: 16 << 20})
+	store, err := store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 16 << 20})
 	requireSuccess(t, err)
 	social, err := schema.Parse([]byte(socialschema.JSON))
 	requireSuccess(t, err)
@@ -301,7 +301,7 @@ func proveQuery(block *fakeBlock, request *api.QueryRequest) ([]byte, error) {
 }
 
 func prove(block *fakeBlock, knownHeight uint64, read func(trie.Reader) error) ([]byte, error) {
-	var prover storage.Prover
+	var prover store.Prover
 	prover.Reset(block.snapshot)
 	if err := read(&prover); err != nil {
 		return nil, err

@@ -4,8 +4,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 
-	"github.com/proofjoin/proofjoin/internal/manifest"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
 // Key signs the writes of one account. It has the fields Account and PrivateKey, an

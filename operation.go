@@ -3,8 +3,8 @@ package proofjoin
 import (
 	"fmt"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // Fields maps names to values. A value is a string, an integer, a bool, a time.Time, a []string or,

@@ -5,12 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/failover"
-	"github.com/proofjoin/proofjoin/internal/query"
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/client/failover"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // Info describes how an answer was proven.

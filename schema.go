@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // refreshLockTimeout is how long a write waits for the read of another one. After that it sends its

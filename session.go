@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/manifest"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // Session is one user's sequence of reads and writes. The heights of its answers never decrease,

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/proofjoin/proofjoin/internal/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // Snapshot reads at one height, so that several queries see the same state. Its answers are

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
 // writeRecord is what a session remembers of a write until it knows the outcome, or the result is no

@@ -13,13 +13,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/bulkload"
-	"github.com/proofjoin/proofjoin/internal/query"
-	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/state/bulkload"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -57,7 +57,7 @@ func keepPeerIndexes(definition *schema.Definition) {
 // machine, with authorization, duplicate detection and stored results, but without signature checks.
 type proofjoinStore struct {
 	schema  *schema.Schema
-	store   *storage.Store
+	store   *store.Store
 	machine *state.Machine
 	key     ed25519.PrivateKey
 	// preparedBlockCount is the height of the last block from PrepareBlock.
@@ -98,7 +98,7 @@ func (s *proofjoinStore) loadDocuments(data *dataset) error {
 	if _, err := bulkload.Load(context.Background(), directory, s.schema, s.listShards(data), bulkload.Options{}); err != nil {
 		return err
 	}
-	if s.store, err = storage.Open(directory, storage.Options{CacheBytes: 64 << 30}); err != nil {
+	if s.store, err = store.Open(directory, store.Options{CacheBytes: 64 << 30}); err != nil {
 		return err
 	}
 	if err := s.store.Preload(context.Background()); err != nil {
@@ -197,7 +197,7 @@ type proofjoinReader struct {
 	template       []byte
 	plans          query.Cache
 	server, client query.Executor
-	prover         storage.Prover
+	prover         store.Prover
 	proof          trie.Proof
 	response       []byte
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/proofjoin/proofjoin/internal/bench"
-	"github.com/proofjoin/proofjoin/internal/configfile"
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 )
 
 // benchFlags holds the flags of `bench`. Those that need no conversion are stored in options and local.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/proofjoin/proofjoin/internal/demo"
+	"github.com/proofjoin/proofjoin/internal/tool/demo"
 )
 
 func newDemoCommand() *cobra.Command {

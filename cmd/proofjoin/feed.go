@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/terminal"
+	"github.com/proofjoin/proofjoin/internal/tool/terminal"
 	"github.com/proofjoin/proofjoin/social"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/terminal"
-	"github.com/proofjoin/proofjoin/internal/transfer"
+	"github.com/proofjoin/proofjoin/internal/tool/terminal"
+	"github.com/proofjoin/proofjoin/internal/tool/transfer"
 )
 
 func newImportCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/jsonl"
+	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 )
 
 // writeFlags are the flags of the commands that send one signed write.

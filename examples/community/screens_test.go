@@ -9,8 +9,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	pj "github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 func readFile(t *testing.T, path string) []byte {

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofjoin/proofjoin/internal/reference"
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 const maxViolationDescriptions = 10

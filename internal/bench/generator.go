@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/manifest"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 )
 
 // ballastBytes is the size of an unused allocation that raises the garbage collector's goal. A generator

@@ -6,7 +6,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	"github.com/proofjoin/proofjoin/internal/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
 const (

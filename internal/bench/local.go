@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"runtime/debug"
 
-	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/config"
-	"github.com/proofjoin/proofjoin/internal/configfile"
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
 // LocalCluster describes a temporary cluster of replica processes on this machine.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 // MergeOptions configures [Merge].

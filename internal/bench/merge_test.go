@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/reference"
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 const (

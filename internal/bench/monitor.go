@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
 // ReplicaUsage is what one replica's status says about the time of a measurement.

@@ -7,7 +7,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 const (

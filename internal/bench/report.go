@@ -11,7 +11,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 // reportHeader starts a report file and holds its format version. A gzip stream of one gob-encoded Report follows.

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/checkpoint"
-	"github.com/proofjoin/proofjoin/internal/consensus"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // checkpointPollInterval is how often a paused execution checks whether a checkpoint has freed memory.
@@ -84,11 +84,11 @@ func (c *checkpointer) run(ctx context.Context) error {
 		}
 		c.leases.removeExpired(time.Now())
 		err := c.saveNewest()
-		if errors.Is(err, storage.ErrExpired) {
+		if errors.Is(err, store.ErrExpired) {
 			c.requestCheckpoint() // A newer root has replaced it.
 			continue
 		}
-		if errors.Is(err, storage.ErrDiskFull) {
+		if errors.Is(err, store.ErrDiskFull) {
 			// The previous checkpoint and the log are intact, so the replica goes on from memory.
 			r.logger.Error("checkpoint failed", "error", err)
 			c.setReason(err.Error())

@@ -6,7 +6,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/relay"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 )
 

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/codec"
-	"github.com/proofjoin/proofjoin/internal/relay"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
 // The first byte of a message of relay.ChannelWrites.

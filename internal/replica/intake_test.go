@@ -8,13 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/manifest"
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -59,7 +59,7 @@ func TestIntakeRefusesWritesBeyondItsLimit(t *testing.T) {
 }
 
 func TestOnlyUnauthorizedWritesAreRateLimited(t *testing.T) {
-	store, openErr := storage.Open("", storage.Options{FS: vfs.NewMem()})
+	store, openErr := store.Open("", store.Options{FS: vfs.NewMem()})
 	dataSchema, parseErr := schema.Parse([]byte(socialschema.JSON))
 	if err := errors.Join(openErr, parseErr); err != nil {
 		t.Fatal(err)

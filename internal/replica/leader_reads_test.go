@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 )
 
 func TestOnlyTheLeaderOfManyReplicasLimitsReads(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/statesync"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 type lease struct {
 	// root has the snapshot of view.
 	root *Root
-	view *storage.View
+	view *store.View
 
 	// The leaseTable's mutex guards these. releaseLog is nil unless a state sync holds the log.
 	creation, lastUse time.Time
@@ -62,7 +62,7 @@ func (t *leaseTable) getCount() int {
 	return len(t.leases)
 }
 
-func (t *leaseTable) add(root *Root, view *storage.View) *lease {
+func (t *leaseTable) add(root *Root, view *store.View) *lease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	added := &lease{root: root, view: view, creation: time.Now(), lastUse: time.Now()}

@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/proofjoin/proofjoin/internal/config"
+import "github.com/proofjoin/proofjoin/internal/replica/config"
 
 // maxBaseBytes is what a replica needs whatever its cache: the pages and buffers of a few blocks,
 // goroutine stacks and the runtime. A small setting reserves half of itself instead.

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 type metrics struct {
@@ -43,7 +43,7 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 
 func (c collector) Collect(output chan<- prometheus.Metric) {
 	status, network := c.replica.GetStatus(), c.replica.network.GetStats()
-	var store storage.Statistics
+	var store store.Statistics
 	if p := c.replica.pipeline.Load(); p != nil {
 		store = p.store.GetStatistics()
 	}

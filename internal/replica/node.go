@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/checkpoint"
-	"github.com/proofjoin/proofjoin/internal/consensus"
-	"github.com/proofjoin/proofjoin/internal/relay"
-	"github.com/proofjoin/proofjoin/internal/statesync"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/replication/statesync"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 // syncRetryDelay is the pause after a state sync that no peer could serve.
@@ -26,7 +26,7 @@ const retireTimeout = time.Second
 
 // openedStore is a store with the metadata of the checkpoint at which it was opened.
 type openedStore struct {
-	*storage.Store
+	*store.Store
 	metadata *checkpoint.Metadata
 }
 
@@ -36,20 +36,20 @@ func (r *Replica) openStore() (*openedStore, error) {
 		return nil, nil
 	}
 	shares := r.memory
-	store, err := storage.Open(r.paths.State, storage.Options{
+	opened, err := store.Open(r.paths.State, store.Options{
 		CacheBytes: shares.cacheBytes, KernelCacheBytes: r.faults.alterKernelCache(shares.kernelCacheBytes), Logger: r.logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
-	metadata, err := checkpoint.DecodeMetadata(store.Metadata())
+	metadata, err := checkpoint.DecodeMetadata(opened.Metadata())
 	if err != nil {
 		if !isUnknownFormat(err) {
-			err = fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+			err = fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 		}
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(err, opened.Close())
 	}
-	return &openedStore{store, metadata}, nil
+	return &openedStore{opened, metadata}, nil
 }
 
 // runNode runs consensus and execution from what is on disk, until ctx ends or an error occurs.
@@ -146,7 +146,7 @@ func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher) (st
 			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))
 			r.metrics.stateSyncs.Inc()
 			return result, r.installIncomingStore()
-		case errors.Is(err, storage.ErrDiskFull):
+		case errors.Is(err, store.ErrDiskFull):
 			// Peers have offered a newer certified state, so the old ones are not needed.
 			return result, errors.Join(err, os.RemoveAll(r.paths.Incoming), r.removeOldStores())
 		case !errors.Is(err, statesync.ErrNoSource):

@@ -9,16 +9,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/certifier"
-	"github.com/proofjoin/proofjoin/internal/checkpoint"
-	"github.com/proofjoin/proofjoin/internal/consensus"
-	"github.com/proofjoin/proofjoin/internal/membership"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replication/certifier"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/statesync"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // pipeline executes the log on one store. The signatures of a block are checked while the block
@@ -26,7 +26,7 @@ import (
 type pipeline struct {
 	replica      *Replica
 	node         *consensus.Node
-	store        *storage.Store
+	store        *store.Store
 	certifier    *certifier.Certifier
 	publisher    *publisher
 	checkpointer *checkpointer
@@ -92,18 +92,18 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	return errors.Join(err, closeErr)
 }
 
-func (r *Replica) newPipeline(node *consensus.Node, store *openedStore) (*pipeline, error) {
-	p := &pipeline{replica: r, node: node, store: store.Store, position: store.metadata.Position, headerHash: store.metadata.HeaderHash}
+func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipeline, error) {
+	p := &pipeline{replica: r, node: node, store: opened.Store, position: opened.metadata.Position, headerHash: opened.metadata.HeaderHash}
 	p.failure = make(chan error, 1)
 	p.publisher = newPublisher(r, p.store)
 	p.checkpointer = newCheckpointer(p)
 	roster := r.roster.Load()
 	var err error
-	if p.chain, err = r.genesis.Extend(store.metadata.Transitions...); err != nil {
-		return nil, fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	if p.chain, err = r.genesis.Extend(opened.metadata.Transitions...); err != nil {
+		return nil, fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	}
 	p.initialChain = p.chain
-	p.checkpointer.setStored(store.metadata.Certificate, p.position, p.chain)
+	p.checkpointer.setStored(opened.metadata.Certificate, p.position, p.chain)
 	if p.machine, err = state.NewMachine(p.store, state.Options{ChangeMembership: roster.Genesis.AppendChange}); err != nil {
 		return nil, err
 	}

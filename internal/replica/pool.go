@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/consensus"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 const (

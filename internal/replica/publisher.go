@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // maxCertificateDelay is how long, in block time, an executed root waits for its certificate. It
@@ -19,7 +19,7 @@ const maxCertificateDelay = 4 * time.Second
 // replica has caught up.
 type publisher struct {
 	replica *Replica
-	store   *storage.Store
+	store   *store.Store
 	// lastCertificate holds the newest certificate that has not been received, for finishEpoch.
 	lastCertificate chan *certificate.Certificate
 
@@ -33,7 +33,7 @@ type publisher struct {
 	minHeight uint64
 }
 
-func newPublisher(replica *Replica, store *storage.Store) *publisher {
+func newPublisher(replica *Replica, store *store.Store) *publisher {
 	return &publisher{replica: replica, store: store, lastCertificate: make(chan *certificate.Certificate, 1)}
 }
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 func TestExecutionWithoutCertificatesExpiresTheServedRoot(t *testing.T) {
@@ -25,19 +25,19 @@ func TestExecutionWithoutCertificatesExpiresTheServedRoot(t *testing.T) {
 		"beyond both":       {1, 3 * delayHeights, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, err := storage.Open("store", storage.Options{FS: vfs.NewMem()})
+			s, err := store.Open("store", store.Options{FS: vfs.NewMem()})
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer store.Close()
+			defer s.Close()
 			r := newServingReplica()
 			r.logger, r.window.maxSupersededBytes = slog.New(slog.DiscardHandler), test.maxSupersededBytes
-			p := newPublisher(r, store)
-			served := newTestRoot(0, store.Latest())
+			p := newPublisher(r, s)
+			served := newTestRoot(0, s.Latest())
 			p.certified = served
 			r.window.publish(served)
 			for height := uint64(1); height <= test.lastHeight; height++ {
-				batch := store.NewBatch()
+				batch := s.NewBatch()
 				batch.Tree("tree", trie.Plain).Put([]byte("key"), trie.NewValue([]byte{byte(height)}))
 				snapshot, err := batch.Commit()
 				if err != nil {
@@ -46,7 +46,7 @@ func TestExecutionWithoutCertificatesExpiresTheServedRoot(t *testing.T) {
 				p.addExecuted(newTestRoot(height, snapshot))
 			}
 			_, err = served.Snapshot.Pin()
-			isExpired, state := errors.Is(err, storage.ErrExpired), r.condition.Load().state
+			isExpired, state := errors.Is(err, store.ErrExpired), r.condition.Load().state
 			if isExpired == test.isServed || (r.GetNewestRoot() != nil) != test.isServed || (state == api.Serving) != test.isServed {
 				t.Errorf("expired is %t, the newest root is %v and the state is %s, expected served to be %t", isExpired, r.GetNewestRoot(), state, test.isServed)
 			}

@@ -12,7 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 const (
@@ -44,7 +44,7 @@ func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 			continue
 		}
 		switch last, err = p.purgeTrees(ctx, last); {
-		case errors.Is(err, storage.ErrCorrupt):
+		case errors.Is(err, store.ErrCorrupt):
 			return fmt.Errorf("purge: %w", err)
 		case err != nil && ctx.Err() == nil:
 			r.logger.Error("purge failed", "error", err)

@@ -23,16 +23,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certifier"
-	"github.com/proofjoin/proofjoin/internal/checkpoint"
-	"github.com/proofjoin/proofjoin/internal/config"
-	"github.com/proofjoin/proofjoin/internal/consensus"
-	"github.com/proofjoin/proofjoin/internal/consensus/raftlog"
-	"github.com/proofjoin/proofjoin/internal/membership"
-	"github.com/proofjoin/proofjoin/internal/relay"
-	"github.com/proofjoin/proofjoin/internal/statesync"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/certifier"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/replication/statesync"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 // recoveryDelay is the pause before the replica restarts after an error, such as a full disk.
@@ -184,7 +184,7 @@ func (r *Replica) Run(ctx context.Context) error {
 			r.setCondition(api.Stopped, err.Error())
 			<-ctx.Done()
 			return nil
-		case errors.Is(err, storage.ErrCorrupt):
+		case errors.Is(err, store.ErrCorrupt):
 			err = errors.Join(err, r.setAsideCorruptStore())
 		}
 		r.logger.Error("replica restarts after an error", "error", err)
@@ -197,7 +197,7 @@ func (r *Replica) Run(ctx context.Context) error {
 }
 
 func isUnknownFormat(err error) bool {
-	return errors.Is(err, checkpoint.ErrUnknownVersion) || errors.Is(err, storage.ErrUnknownVersion) || errors.Is(err, raftlog.ErrUnknownVersion)
+	return errors.Is(err, checkpoint.ErrUnknownVersion) || errors.Is(err, store.ErrUnknownVersion) || errors.Is(err, raftlog.ErrUnknownVersion)
 }
 
 // setAsideCorruptStore keeps the files until a state sync succeeds: they may be the only copy.

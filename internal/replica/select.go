@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 const (

@@ -8,17 +8,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/config"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // blockMicroseconds is the time between the roots of these tests.
 const blockMicroseconds = 100_000
 
-func newTestRoot(height uint64, snapshot *storage.Snapshot) *Root {
+func newTestRoot(height uint64, snapshot *store.Snapshot) *Root {
 	return &Root{Header: certificate.Header{Height: height, Timestamp: int64(height) * blockMicroseconds}, Snapshot: snapshot}
 }
 
@@ -28,7 +28,7 @@ func newServingReplica(heights ...uint64) *Replica {
 	r.setCondition(api.Serving, "")
 	r.pipeline.Store(&pipeline{checkpointer: &checkpointer{}})
 	for _, height := range heights {
-		r.window.publish(newTestRoot(height, &storage.Snapshot{}))
+		r.window.publish(newTestRoot(height, &store.Snapshot{}))
 	}
 	return r
 }
@@ -58,7 +58,7 @@ func TestSelectRoot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r, start := newServingReplica(10, 11, 13), time.Now()
-				defer time.AfterFunc(maxRootWait/2, func() { r.window.publish(newTestRoot(14, &storage.Snapshot{})) }).Stop()
+				defer time.AfterFunc(maxRootWait/2, func() { r.window.publish(newTestRoot(14, &store.Snapshot{})) }).Stop()
 				var height uint64
 				var code api.Code
 				root, err := r.SelectRoot(&test.selector)
@@ -84,7 +84,7 @@ func TestSelectRootAllocatesNothing(t *testing.T) {
 }
 
 func TestWindowIsBoundedByTimeAndByMemory(t *testing.T) {
-	store, err := storage.Open("", storage.Options{FS: vfs.NewMem()})
+	store, err := store.Open("", store.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/consensus"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 // CheckReady returns nil if the replica serves a root that clients will accept as fresh.
@@ -117,7 +117,7 @@ func addWindowStatus(status *api.Status, current *windowState) {
 // ReportReadError tells the replica that a read of its state failed. If the store is corrupt, the
 // replica replaces it.
 func (r *Replica) ReportReadError(err error) {
-	if p := r.pipeline.Load(); p != nil && errors.Is(err, storage.ErrCorrupt) {
+	if p := r.pipeline.Load(); p != nil && errors.Is(err, store.ErrCorrupt) {
 		p.fail(err)
 	}
 }

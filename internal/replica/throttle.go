@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/relay"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
 )
 
 func encodeTestWrites(names ...string) (writes [][]byte) {

@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/checkpoint"
-	"github.com/proofjoin/proofjoin/internal/consensus"
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // minWindowLength is the number of roots that the window retains whatever their size.
@@ -21,7 +21,7 @@ const minWindowLength = 2
 // Root is the state after one block. It is immutable.
 type Root struct {
 	Header   certificate.Header
-	Snapshot *storage.Snapshot
+	Snapshot *store.Snapshot
 	Schema   *schema.Schema
 	// EncodedCertificate is set in every Root that leaves this package.
 	EncodedCertificate []byte

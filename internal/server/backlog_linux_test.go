@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
 func TestListenerResetsAQueueThatIsAboutToOverflow(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
 )
 
 // maxPooledResponseBytes is the size above which a response's memory is not reused.
@@ -20,7 +20,7 @@ const maxPooledResponseBytes = 1 << 20
 // pooled by processor, not kept by connection, so the few in use stay in the processor's cache.
 type exchange struct {
 	pool     *exchangePool
-	prover   storage.Prover
+	prover   store.Prover
 	executor query.Executor
 	response []byte
 }
@@ -69,7 +69,7 @@ func (e *exchange) setResponse(request *fasthttp.RequestCtx, root *replica.Root,
 	}
 	e.prover.MaxProofBytes = api.MaxResponseBytes
 	response, err := e.prover.AppendProof(prefix.Append(e.response))
-	if errors.Is(err, storage.ErrProofTooLarge) || len(response) > api.MaxResponseBytes {
+	if errors.Is(err, store.ErrProofTooLarge) || len(response) > api.MaxResponseBytes {
 		return api.Refusef(api.TooLarge, "the response has at least %d bytes, expected at most %d", len(response), api.MaxResponseBytes)
 	}
 	if err != nil {

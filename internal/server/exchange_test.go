@@ -7,30 +7,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/valyala/fasthttp"
 
-	"github.com/proofjoin/proofjoin/internal/query"
 	"github.com/proofjoin/proofjoin/internal/replica"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
 )
 
 // A pin keeps every page that later blocks replace, and a client can delay its refusal by writeTimeout.
 func TestUnsentRefusalPinsNoSnapshot(t *testing.T) {
-	store, err := storage.Open("store", storage.Options{FS: vfs.NewMem()})
+	s, err := store.Open("store", store.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer store.Close()
-	root, pool := &replica.Root{Snapshot: store.Latest()}, &exchangePool{}
+	defer s.Close()
+	root, pool := &replica.Root{Snapshot: s.Latest()}, &exchangePool{}
 	if err := pool.respond(&fasthttp.RequestCtx{}, root, 0, func(*exchange) error { return query.ErrInvalidQuery }); !errors.Is(err, query.ErrInvalidQuery) {
 		t.Fatalf("error is %v, expected %v", err, query.ErrInvalidQuery)
 	}
 	for range 2 {
-		latest, err := store.NewBatch().Commit()
+		latest, err := s.NewBatch().Commit()
 		if err != nil {
 			t.Fatal(err)
 		}
-		store.ExpireBefore(latest)
+		s.ExpireBefore(latest)
 	}
-	if _, err := root.Snapshot.Pin(); !errors.Is(err, storage.ErrExpired) {
-		t.Errorf("pinning the refused request's snapshot returned %v, expected %v", err, storage.ErrExpired)
+	if _, err := root.Snapshot.Pin(); !errors.Is(err, store.ErrExpired) {
+		t.Errorf("pinning the refused request's snapshot returned %v, expected %v", err, store.ErrExpired)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
 const (

@@ -17,12 +17,12 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/config"
-	"github.com/proofjoin/proofjoin/internal/query"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica"
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
@@ -253,9 +253,9 @@ func (s *server) toRefusal(err error) *api.Refusal {
 		return api.Refusef(api.TooLarge, "%v", err)
 	case errors.Is(err, query.ErrInvalidQuery):
 		return api.Refusef(api.BadRequest, "%v", err)
-	case errors.Is(err, storage.ErrExpired):
+	case errors.Is(err, store.ErrExpired):
 		return api.Refusef(api.Overloaded, "the selected root left the window before the request read it")
-	case !errors.Is(err, storage.ErrClosed):
+	case !errors.Is(err, store.ErrClosed):
 		s.logger.Error("request failed", "error", err)
 		s.replica.ReportReadError(err)
 	}

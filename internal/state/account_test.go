@@ -3,7 +3,7 @@ package state_test
 import (
 	"testing"
 
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
 func newAccountOperation(kind write.Kind, account write.Account) write.Operation {

@@ -3,8 +3,8 @@ package state
 import (
 	"unsafe"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // slabChunkLength is the number of elements that a slab allocates at once.

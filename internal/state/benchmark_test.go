@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/bulkload"
-	"github.com/proofjoin/proofjoin/internal/heap"
-	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replica/heap"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/workload"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/state/bulkload"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -69,7 +69,7 @@ func openDataset(b *testing.B, name string, listShards func(*schema.Schema) ([]b
 		b.Log(err)
 	}
 	go heap.LimitHeadroom(b.Context(), 512<<20)
-	store, err := storage.Open(directory, storage.Options{CacheBytes: *benchmarkCache})
+	store, err := store.Open(directory, store.Options{CacheBytes: *benchmarkCache})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/proofjoin/proofjoin/internal/codec"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // BlockVersion is the first byte of an encoded block.

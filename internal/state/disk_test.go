@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // failingDisk is a file system on which one chosen read of a table fails.
@@ -41,8 +41,8 @@ func isCollectingTableStats() bool {
 	return strings.Contains(string(debug.Stack()), "collectTableStats")
 }
 
-func openStore(t *testing.T, disk vfs.FS) *storage.Store {
-	store, err := storage.Open("", storage.Options{FS: disk})
+func openStore(t *testing.T, disk vfs.FS) *store.Store {
+	store, err := store.Open("", store.Options{FS: disk})
 	if err != nil {
 		t.Fatal(err)
 	}

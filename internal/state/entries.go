@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // startSplits starts to split both versions of each dirty document of c into its fields, in group.
@@ -59,14 +59,14 @@ func (e *execution) writeIndexEntries() {
 // entryWriter writes the changes of one index. It only reads the documents.
 type entryWriter struct {
 	index *schema.Index
-	tree  *storage.BatchTree
+	tree  *store.BatchTree
 	// keyParts is the set of parts on which the keys depend.
 	keyParts                trie.PartMask
 	storedKeys, currentKeys keyBuilder
 	value                   trie.Value
 }
 
-func newEntryWriter(index *schema.Index, batch *storage.Batch) *entryWriter {
+func newEntryWriter(index *schema.Index, batch *store.Batch) *entryWriter {
 	w := &entryWriter{index: index, tree: batch.Tree(index.Tree, index.Kind), keyParts: 1 << schema.BodyPart}
 	for _, column := range index.Columns {
 		if column.Count != nil {

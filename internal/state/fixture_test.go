@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // testSchemaJSON has every kind of index, embedded value and pin path.
@@ -31,7 +31,7 @@ type fields = map[string]any
 // fixture is a machine on an in-memory store, with the accounts admin, moderator, registrar, ann, bob and cat.
 type fixture struct {
 	testing.TB
-	store      *storage.Store
+	store      *store.Store
 	machine    *state.Machine
 	height     uint64
 	timestamp  int64
@@ -188,7 +188,7 @@ func (f *fixture) readFields(collection string, keyComponents ...string) fields 
 // readResult returns what a receipt under the latest block proves about signed.
 func (f *fixture) readResult(signed *write.Signed) write.Result {
 	f.Helper()
-	var prover storage.Prover
+	var prover store.Prover
 	prover.Reset(f.store.Latest())
 	results, err := write.ReadResults(&prover, []write.ResultKey{signed.GetResultKey()}, f.timestamp)
 	if err != nil {

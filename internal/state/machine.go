@@ -11,10 +11,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // Options configures a Machine. All replicas of a cluster must have equal options.
@@ -29,7 +29,7 @@ type Options struct {
 
 // Machine executes blocks on a store, of which it is the only writer. It is not safe for concurrent use.
 type Machine struct {
-	store   *storage.Store
+	store   *store.Store
 	options Options
 	// schema is the schema of the store's latest snapshot.
 	schema    *schema.Schema
@@ -65,7 +65,7 @@ var (
 )
 
 // NewMachine returns a machine that continues from the latest snapshot of store, which has a schema.
-func NewMachine(store *storage.Store, options Options) (*Machine, error) {
+func NewMachine(store *store.Store, options Options) (*Machine, error) {
 	current, err := LoadSchema(store.Latest())
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func NewMachine(store *storage.Store, options Options) (*Machine, error) {
 }
 
 // LoadSchema parses the schema that snapshot holds.
-func LoadSchema(snapshot *storage.Snapshot) (*schema.Schema, error) {
+func LoadSchema(snapshot *store.Snapshot) (*schema.Schema, error) {
 	value, found, err := snapshot.Tree(schema.Tree).Get([]byte(schema.TreeKey))
 	if err != nil {
 		return nil, fmt.Errorf("read the schema: %w", err)
@@ -100,7 +100,7 @@ func (m *Machine) GetSchema() *schema.Schema { return m.schema }
 // Execute executes a block, whose writes come from VerifyWrites, and commits its snapshot. Heights and
 // timestamps strictly increase. An invalid write is never an error: an error means that storage
 // failed, and the replica must stop.
-func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed) (*storage.Snapshot, *Effects, error) {
+func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed) (*store.Snapshot, *Effects, error) {
 	e := newExecution(m, height, timestamp, len(writes))
 	defer m.workspace.reset()
 	e.prefetchWrites(writes)
@@ -126,8 +126,8 @@ type execution struct {
 	height    uint64
 	timestamp int64
 	// snapshot is the state before the block, and the only source of reads. batch is never read.
-	snapshot *storage.Snapshot
-	batch    *storage.Batch
+	snapshot *store.Snapshot
+	batch    *store.Batch
 	// schema governs the whole block. nextSchema is the schema of the resulting state.
 	schema, nextSchema *schema.Schema
 	*workspace
@@ -186,7 +186,7 @@ func (e *execution) pruneBefore(treeName string, timestamp int64) {
 	e.recordError(e.batch.Tree(treeName, trie.Plain).DeleteRange(trie.Range{End: end}))
 }
 
-func (e *execution) commit() (*storage.Snapshot, error) {
+func (e *execution) commit() (*store.Snapshot, error) {
 	if e.nextSchema != e.schema {
 		e.writeLeaf(schema.Tree, []byte(schema.TreeKey), e.nextSchema.JSON)
 	}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 // The Plain tree, and the key of its one leaf, that holds the membership document.
@@ -15,7 +15,7 @@ const (
 )
 
 // LoadMembership returns the membership document of snapshot, or nil if it has none.
-func LoadMembership(snapshot *storage.Snapshot) ([]byte, error) {
+func LoadMembership(snapshot *store.Snapshot) ([]byte, error) {
 	value, _, err := snapshot.Tree(membershipTree).Get([]byte(membershipKey))
 	if err != nil {
 		return nil, fmt.Errorf("read the membership: %w", err)

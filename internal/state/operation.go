@@ -6,9 +6,9 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // applyOperation applies one operation. After a rejection, the caller rolls the write back.

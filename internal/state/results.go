@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // rejection is the reason for which a write stores a result other than Applied.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // takedownsTree maps the name of a collection, as a key component, to the height of its last
@@ -36,7 +36,7 @@ func (e *execution) writeTakedowns() {
 
 // ListTreesToPurge returns the trees that may have held bytes of a document that was taken down
 // after afterHeight, up to snapshot, whose schema is s.
-func ListTreesToPurge(snapshot *storage.Snapshot, s *schema.Schema, afterHeight uint64) ([]string, error) {
+func ListTreesToPurge(snapshot *store.Snapshot, s *schema.Schema, afterHeight uint64) ([]string, error) {
 	var trees []string
 	for _, c := range s.Collections {
 		value, _, err := snapshot.Tree(takedownsTree).Get(getTakedownKey(c))

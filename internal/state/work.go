@@ -3,7 +3,7 @@ package state
 import (
 	"bytes"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // DefaultMaxBlockWork bounds the time of a block. Work is a deterministic estimate of the number of

@@ -1,8 +1,8 @@
 package state
 
 import (
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // workspace is the memory that blocks under one schema reuse. It is empty between blocks, so that it

@@ -14,7 +14,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
 func requireNothingLeft(t *testing.T, s *shell, demoOutput string) {

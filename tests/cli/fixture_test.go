@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 // shell runs commands in a directory of its own, which is also their temporary and cache directory.

@@ -16,7 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/query/querytest"
+	"github.com/proofjoin/proofjoin/internal/verify/query/querytest"
 )
 
 // call is the input of one SDK call: a query or, if WriteID is set, the lookup of a write's result.

@@ -10,15 +10,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/bulkload"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/certificate/certificatetest"
-	"github.com/proofjoin/proofjoin/internal/manifest"
-	"github.com/proofjoin/proofjoin/internal/query"
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/state/bulkload"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -31,7 +31,7 @@ const (
 type certifiedState struct {
 	t        testing.TB
 	schema   *schema.Schema
-	snapshot *storage.Snapshot
+	snapshot *store.Snapshot
 	voters   *certificatetest.Voters
 	header   certificate.Header
 	file     *vectorFile
@@ -50,7 +50,7 @@ func encodeRecords(dataSchema *schema.Schema, records []schema.Record) []bulkloa
 func newCertifiedState(t testing.TB, dataSchema *schema.Schema, shards []bulkload.Shard, voterCount int) *certifiedState {
 	directory := t.TempDir()
 	loaded := must(bulkload.Load(t.Context(), directory, dataSchema, shards, bulkload.Options{SortBufferBytes: 1 << 20}))
-	store := must(storage.Open(directory, storage.Options{CacheBytes: 64 << 20}))
+	store := must(store.Open(directory, store.Options{CacheBytes: 64 << 20}))
 	t.Cleanup(func() {
 		if err := store.Close(); err != nil {
 			t.Error(err)
@@ -104,7 +104,7 @@ func newFeedCall(timeline socialschema.Timeline, subject string, limit int) call
 
 // prove returns the honest proof of input, with schemaParts of the schema's leaf.
 func (s *certifiedState) prove(input call, schemaParts trie.PartMask) ([]byte, error) {
-	var prover storage.Prover
+	var prover store.Prover
 	prover.Reset(s.snapshot)
 	if err := prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, schemaParts); err != nil {
 		return nil, err

@@ -19,10 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
-	"github.com/proofjoin/proofjoin/internal/feedcheck"
-	"github.com/proofjoin/proofjoin/internal/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/feedcheck"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/social"
 )
 

@@ -17,11 +17,11 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
-	"github.com/proofjoin/proofjoin/internal/config"
-	"github.com/proofjoin/proofjoin/internal/write"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 func requireRefusal(t *testing.T, url string, body []byte, expected api.Code) {

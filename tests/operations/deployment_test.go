@@ -20,14 +20,14 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate/certificatetest"
-	"github.com/proofjoin/proofjoin/internal/checkpoint"
-	"github.com/proofjoin/proofjoin/internal/cluster"
-	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
-	"github.com/proofjoin/proofjoin/internal/config"
-	"github.com/proofjoin/proofjoin/internal/membership"
-	"github.com/proofjoin/proofjoin/internal/storage"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
 )
 
 // startClusterUp runs `cluster up`, and returns once it has printed "ready".
@@ -189,7 +189,7 @@ func TestUnknownFormatVersionsAreRefused(t *testing.T) {
 	}
 
 	statePath := checkpoint.GetPaths(directory).State
-	store, err := storage.Open(statePath, storage.Options{})
+	store, err := store.Open(statePath, store.Options{})
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(store.Checkpoint(store.Latest(), []byte{checkpoint.Version + 1}), store.Close()))
 	requireCommandError(t, "unknown checkpoint format version 2", "serve", "--dir", directory)

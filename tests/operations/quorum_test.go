@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/checkpoint"
-	"github.com/proofjoin/proofjoin/internal/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 // startWithCheckpointedWrites returns a cluster whose checkpoints hold every acknowledged write.

@@ -8,21 +8,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/proofjoin/proofjoin/internal/schema"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/storage"
-	"github.com/proofjoin/proofjoin/internal/trie"
-	"github.com/proofjoin/proofjoin/internal/trie/trietest"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
 )
 
 // NewStore returns an in-memory store whose latest snapshot is the genesis state of documents.
-func NewStore(t testing.TB, s *schema.Schema, documents []schema.Document) *storage.Store {
+func NewStore(t testing.TB, s *schema.Schema, documents []schema.Document) *store.Store {
 	t.Helper()
 	trees, err := BuildTrees(s, documents)
 	if err != nil {
 		t.Fatal(err)
 	}
-	store, err := storage.Open("", storage.Options{FS: vfs.NewMem()})
+	store, err := store.Open("", store.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func NewStore(t testing.TB, s *schema.Schema, documents []schema.Document) *stor
 	return store
 }
 
-func readLeaves(snapshot *storage.Snapshot, treeName string) (leaves []trie.Leaf, err error) {
+func readLeaves(snapshot *store.Snapshot, treeName string) (leaves []trie.Leaf, err error) {
 	err = snapshot.Tree(treeName).Scan(trie.Range{}, false, func(key []byte, value trie.Value) bool {
 		leaves = append(leaves, trie.Leaf{Key: key, Value: value})
 		return true
@@ -53,7 +53,7 @@ func readLeaves(snapshot *storage.Snapshot, treeName string) (leaves []trie.Leaf
 }
 
 // ReadDocuments returns the documents in the primary indexes of snapshot, in collection and key order.
-func ReadDocuments(snapshot *storage.Snapshot, s *schema.Schema) ([]schema.Document, error) {
+func ReadDocuments(snapshot *store.Snapshot, s *schema.Schema) ([]schema.Document, error) {
 	var documents []schema.Document
 	for _, collection := range s.Collections {
 		leaves, err := readLeaves(snapshot, collection.Primary().Tree)
@@ -69,7 +69,7 @@ func ReadDocuments(snapshot *storage.Snapshot, s *schema.Schema) ([]schema.Docum
 
 // CheckRoot fails unless the root of snapshot equals that of a rebuild from its schema, its documents
 // and state.ListUnderivedTrees. No index may be Backfilling.
-func CheckRoot(snapshot *storage.Snapshot) error {
+func CheckRoot(snapshot *store.Snapshot) error {
 	s, err := state.LoadSchema(snapshot)
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func CheckRoot(snapshot *storage.Snapshot) error {
 }
 
 // compareTree names the first difference between a tree of snapshot and its expected, sorted content.
-func compareTree(snapshot *storage.Snapshot, expected trie.TreeContent) error {
+func compareTree(snapshot *store.Snapshot, expected trie.TreeContent) error {
 	leaves, err := readLeaves(snapshot, expected.Name)
 	if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 // Rule names one condition that every history must meet. The number is that of its promise.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/reference"
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"hash/fnv"
 
-	"github.com/proofjoin/proofjoin/internal/reference"
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 // Documents maps a document's key to a hash of its content. Both come from [DescribeDocument].

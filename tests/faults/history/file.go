@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/strictjson"
+	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
 
 // Event is one line of a history file. Exactly one field is set, and the first line has the header.

@@ -5,8 +5,8 @@ package history
 import (
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/reference"
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 )
 
 // Version is the format version of a history file.

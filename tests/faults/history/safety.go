@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/proofjoin/proofjoin/internal/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
 )
 
 // checkOneHistory requires one state root and one timestamp at each height, timestamps that increase

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/api"
-	"github.com/proofjoin/proofjoin/internal/certificate"
-	"github.com/proofjoin/proofjoin/internal/schema"
-	"github.com/proofjoin/proofjoin/internal/tamper"
-	"github.com/proofjoin/proofjoin/internal/trie"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/tool/tamper"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // The parts of an index entry of a post in the bundled schema. A lie that alters nothing fails the

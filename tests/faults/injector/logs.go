@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/proofjoin/proofjoin/internal/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
 // checkLogs records a failure for each replica that has logged a panic since the last call, or, unless

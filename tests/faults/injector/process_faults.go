@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/config"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/tests/faults/traffic"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/feedcheck"
-	"github.com/proofjoin/proofjoin/internal/reference"
-	"github.com/proofjoin/proofjoin/internal/workload"
+	"github.com/proofjoin/proofjoin/internal/bench/feedcheck"
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 	"github.com/proofjoin/proofjoin/social"
 	"github.com/proofjoin/proofjoin/tests/faults/history"
 )

@@ -1,0 +1,178 @@
+package workload
+
+import (
+	"iter"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/proofjoin/proofjoin/internal/bench/reference"
+)
+
+// Index presents a dataset to the reference model. It stores the post indexes of every timeline, which takes
+// 8 bytes for each post and 4 for each like, and computes the documents on demand.
+type Index struct {
+	dataset                             *Dataset
+	topicPosts, authorPosts, likedPosts postLists
+}
+
+// NewIndex enumerates the dataset on all cores.
+func (d *Dataset) NewIndex() *Index {
+	return &Index{
+		dataset: d,
+		topicPosts: d.buildPostLists(d.TopicCount, func(_ *LikerGenerator, post int, add func(int)) {
+			add(d.Post(post).Topic)
+		}),
+		authorPosts: d.buildPostLists(d.UserCount, func(_ *LikerGenerator, post int, add func(int)) {
+			add(d.Post(post).Author)
+		}),
+		likedPosts: d.buildPostLists(d.UserCount, func(generator *LikerGenerator, post int, add func(int)) {
+			for _, user := range generator.ListLikers(post) {
+				add(user)
+			}
+		}),
+	}
+}
+
+// postLists holds one ascending list of post indexes for each user or topic, in compressed sparse row form.
+type postLists struct {
+	starts []int64
+	posts  []int32
+}
+
+func (l *postLists) get(list int) []int32 { return l.posts[l.starts[list]:l.starts[list+1]] }
+
+// buildPostLists calls assign twice for each post. assign calls add with each list that holds the post.
+func (d *Dataset) buildPostLists(listCount int, assign func(generator *LikerGenerator, post int, add func(list int))) postLists {
+	visitAll := func(visit func(list, post int)) {
+		runInParallel(d.PostCount, func(start, end int) {
+			generator := d.NewLikerGenerator()
+			var post int
+			add := func(list int) { visit(list, post) }
+			for post = start; post < end; post++ {
+				assign(generator, post, add)
+			}
+		})
+	}
+	// starts holds each list's length, then its end, and then, once the list is filled backward, its start.
+	lists := postLists{starts: make([]int64, listCount+1)}
+	visitAll(func(list, _ int) { atomic.AddInt64(&lists.starts[list], 1) })
+	for list := range listCount {
+		lists.starts[list+1] += lists.starts[list]
+	}
+	lists.posts = make([]int32, lists.starts[listCount])
+	visitAll(func(list, post int) { lists.posts[atomic.AddInt64(&lists.starts[list], -1)] = int32(post) })
+	runInParallel(listCount, func(start, end int) {
+		for list := start; list < end; list++ {
+			slices.Sort(lists.get(list))
+		}
+	})
+	return lists
+}
+
+// runInParallel splits 0..count-1 into one range for each core.
+func runInParallel(count int, run func(start, end int)) {
+	var group sync.WaitGroup
+	workers := runtime.GOMAXPROCS(0)
+	for worker := range workers {
+		group.Go(func() { run(count*worker/workers, count*(worker+1)/workers) })
+	}
+	group.Wait()
+}
+
+// CountAllLikes returns the number of likes in the dataset.
+func (x *Index) CountAllLikes() int { return len(x.likedPosts.posts) }
+
+// FindProfile implements [reference.Base].
+func (x *Index) FindProfile(owner string) (profile reference.Profile, found bool) {
+	user, found := x.dataset.FindUser(owner)
+	if found {
+		profile.Name, profile.Bio = x.dataset.Profile(user)
+	}
+	return profile, found
+}
+
+// FindPost implements [reference.Base].
+func (x *Index) FindPost(id string) (reference.Post, bool) {
+	post, found := x.dataset.FindPost(ParsePostID(id))
+	if !found {
+		return reference.Post{}, false
+	}
+	fields := x.dataset.Post(post)
+	return reference.Post{
+		ID: id, Owner: UserID(fields.Author), Topic: TopicID(fields.Topic), Quote: fields.Quote.ID(),
+		Text: x.dataset.PostText(post), CreatedAt: x.dataset.PostTime(post),
+	}, true
+}
+
+// FindLike implements [reference.Base].
+func (x *Index) FindLike(like reference.Like) (createdAt int64, found bool) {
+	user, userFound := x.dataset.FindUser(like.Owner)
+	post, postFound := x.dataset.FindPost(ParsePostID(like.Post))
+	if !userFound || !postFound {
+		return 0, false
+	}
+	if _, found := slices.BinarySearch(x.likedPosts.get(user), int32(post)); !found {
+		return 0, false
+	}
+	return x.dataset.LikeTime(user, post), true
+}
+
+// FindModeration implements [reference.Base].
+func (x *Index) FindModeration(id string) (int64, bool) {
+	post, found := x.dataset.FindPost(ParsePostID(id))
+	if !found {
+		return 0, false
+	}
+	label, found := x.dataset.Moderation(post)
+	return int64(label), found
+}
+
+// CountLikes implements [reference.Base].
+func (x *Index) CountLikes(id string) int64 {
+	post, found := x.dataset.FindPost(ParsePostID(id))
+	if !found {
+		return 0
+	}
+	return int64(x.dataset.LikeCount(post))
+}
+
+// ListTimeline implements [reference.Base].
+func (x *Index) ListTimeline(timeline reference.Timeline, before reference.Position) iter.Seq[reference.Position] {
+	length, getPosition := x.openTimeline(timeline)
+	return func(yield func(reference.Position) bool) {
+		count := sort.Search(length, func(index int) bool { return getPosition(index).Compare(before) >= 0 })
+		for index := count - 1; index >= 0; index-- {
+			if !yield(getPosition(index)) {
+				return
+			}
+		}
+	}
+}
+
+// openTimeline gives random access to a timeline's positions, oldest first.
+func (x *Index) openTimeline(timeline reference.Timeline) (length int, getPosition func(int) reference.Position) {
+	d := x.dataset
+	var posts []int32
+	user, isUser := d.FindUser(timeline.Subject)
+	topic, isTopic := d.FindTopic(timeline.Subject)
+	switch {
+	case timeline.Kind == reference.TopicTimeline && isTopic:
+		posts = x.topicPosts.get(topic)
+	case timeline.Kind == reference.AuthorTimeline && isUser:
+		posts = x.authorPosts.get(user)
+	case timeline.Kind == reference.LikedPosts && isUser:
+		var positions []reference.Position
+		for _, post := range x.likedPosts.get(user) {
+			positions = append(positions, reference.Position{Time: d.LikeTime(user, int(post)), PostID: d.PostNumber(int(post)).ID()})
+		}
+		slices.SortFunc(positions, reference.Position.Compare)
+		return len(positions), func(index int) reference.Position { return positions[index] }
+	}
+	return len(posts), func(index int) reference.Position {
+		post := int(posts[index])
+		return reference.Position{Time: d.PostTime(post), PostID: d.PostNumber(post).ID()}
+	}
+}

@@ -1,0 +1,123 @@
+package failover
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// maxPooledBytes limits both the buffers that are reused and what a Content-Length allocates.
+const maxPooledBytes = 1 << 20
+
+var responsePool = sync.Pool{New: func() any { return new(Response) }}
+
+// Response is the body of a response with status 200.
+type Response struct {
+	// Endpoint is the base URL that answered.
+	Endpoint string
+	body     bytes.Buffer
+}
+
+// Body returns the bytes of the response, which are valid until Release.
+func (r *Response) Body() []byte { return r.body.Bytes() }
+
+// Release lets a later attempt reuse the response's memory. Calling it is optional.
+func (r *Response) Release() {
+	if r.body.Cap() <= maxPooledBytes {
+		r.body.Reset()
+		responsePool.Put(r)
+	}
+}
+
+// attempt is one HTTP request. Its goroutine sets response or failure, and latency, and then hands
+// the attempt to the call. Only the call uses isPending.
+type attempt struct {
+	target     *endpoint
+	verify     Verifier
+	start      time.Time
+	cancel     context.CancelFunc
+	connection atomic.Pointer[net.Conn]
+	response   *Response
+	failure    *Failure
+	latency    time.Duration
+	isPending  bool
+	// isDeclinable allows the replica to refuse the request as api.Busy.
+	isDeclinable bool
+}
+
+func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path string, route uint32, body []byte) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { a.connection.Store(&info.Conn) },
+	})
+	address := *a.target.baseURL
+	address.Path = strings.TrimSuffix(address.Path, "/") + path
+	address.RawQuery = "route=" + strconv.FormatUint(uint64(route), 16)
+	if a.isDeclinable {
+		address.RawQuery += "&" + api.DeclinableParameter
+	}
+	request := http.Request{
+		Method: http.MethodPost, URL: &address, ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
+		GetBody: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil },
+		// Empty values send neither header. The key lets net/http resend on a stale idle connection.
+		Header: http.Header{"User-Agent": nil, "Idempotency-Key": nil},
+	}
+	a.response, a.failure = exchange(transport, request.WithContext(ctx))
+	a.latency = time.Since(a.start)
+}
+
+func exchange(transport http.RoundTripper, request *http.Request) (*Response, *Failure) {
+	reply, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, &Failure{Kind: Unreachable, Err: err}
+	}
+	defer reply.Body.Close()
+	response := responsePool.Get().(*Response)
+	response.body.Grow(int(min(max(reply.ContentLength, 0), maxPooledBytes)) + bytes.MinRead)
+	length, err := response.body.ReadFrom(io.LimitReader(reply.Body, api.MaxResponseBytes+1))
+	if err == nil && length > api.MaxResponseBytes {
+		err = fmt.Errorf("response exceeds %d bytes", api.MaxResponseBytes)
+	}
+	if err == nil && reply.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	defer response.Release()
+	var refusal api.Refusal
+	switch {
+	case err != nil:
+		return nil, &Failure{Kind: Unreachable, Err: err}
+	case refusal.Decode(response.Body()) == nil:
+		return nil, &Failure{Kind: classifyRefusal(refusal.Code), Err: &refusal}
+	case reply.StatusCode == http.StatusTooManyRequests:
+		return nil, &Failure{Kind: Overloaded, Err: fmt.Errorf("HTTP status %d", reply.StatusCode)}
+	default:
+		return nil, &Failure{Kind: Unreachable, Err: fmt.Errorf("HTTP status %d", reply.StatusCode)}
+	}
+}
+
+// isDeclined reports whether the replica has used its permission to refuse the request.
+func (a *attempt) isDeclined() bool {
+	if !a.isDeclinable || a.failure == nil {
+		return false
+	}
+	refusal, isRefusal := errors.AsType[*api.Refusal](a.failure.Err)
+	return isRefusal && refusal.Code == api.Busy
+}
+
+// closeConnection makes a load balancer that assigns connections choose a replica anew.
+func (a *attempt) closeConnection() {
+	if connection := a.connection.Load(); connection != nil {
+		_ = (*connection).Close() // An error means that it is closed already.
+	}
+}

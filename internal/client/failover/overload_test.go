@@ -1,0 +1,162 @@
+package failover_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/client/failover"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// limitedFleet is four replicas that each serve one request at a time, in order of arrival. As on a
+// real server, a canceled request still takes its turn, and costs the client its connection.
+type limitedFleet struct {
+	// maxDelay is the queueing delay above which a replica sheds a request.
+	maxDelay time.Duration
+	mutex    sync.Mutex
+	freeAt   map[string]time.Time
+	// inFlight is the number of connections in use, and peakInFlight the number ever opened at once.
+	inFlight, peakInFlight, canceledCount int
+}
+
+const (
+	serviceTime = 4 * time.Millisecond
+	// capacity is the requests per second of a limitedFleet.
+	capacity = int(4 * time.Second / serviceTime)
+)
+
+func (f *limitedFleet) answer(request *http.Request) (string, error) {
+	f.mutex.Lock()
+	delay := max(time.Until(f.freeAt[request.URL.Host]), 0) + serviceTime
+	answer := refuse(api.Overloaded)
+	if delay <= f.maxDelay {
+		answer, f.freeAt[request.URL.Host] = answerAfter(delay, "valid", nil), time.Now().Add(delay)
+	}
+	f.inFlight++
+	f.peakInFlight = max(f.peakInFlight, f.inFlight)
+	f.mutex.Unlock()
+	body, err := answer(request)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.inFlight--; errors.Is(err, context.Canceled) {
+		f.canceledCount++
+	}
+	return body, err
+}
+
+func TestGoodputHoldsAtThreeTimesCapacityAndLatencyRecovers(t *testing.T) {
+	for name, maxDelay := range map[string]time.Duration{"replicas queue": time.Hour, "replicas shed": 100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				replicas, pool := newFleet(t, 4, 4)
+				limited := &limitedFleet{maxDelay: maxDelay, freeAt: map[string]time.Time{}}
+				replicas.setFault(4, limited.answer)
+				var calls sync.WaitGroup
+				// offer returns, while its calls continue, their running counts of successes and of those within 400 ms.
+				offer := func(rate, seconds int) (*atomic.Int64, *atomic.Int64) {
+					successCount, promptCount := new(atomic.Int64), new(atomic.Int64)
+					for range rate * seconds {
+						calls.Go(func() {
+							if start := time.Now(); call(t.Context(), pool, "") == nil {
+								if successCount.Add(1); time.Since(start) <= 400*time.Millisecond {
+									promptCount.Add(1)
+								}
+							}
+						})
+						time.Sleep(time.Second / time.Duration(rate))
+					}
+					return successCount, promptCount
+				}
+				offer(capacity/2, 1)
+				successCount, _ := offer(3*capacity, 15)
+				goodput := int(successCount.Load()) / 15
+				offer(capacity/2, 2)
+				_, promptCount := offer(capacity/2, 10)
+				calls.Wait()
+				limited.mutex.Lock()
+				defer limited.mutex.Unlock()
+				t.Logf("goodput %d/s of %d/s; from 2 s after the overload, %d of %d calls within 400 ms; %d connections, %d canceled",
+					goodput, capacity, promptCount.Load(), 5*capacity, limited.peakInFlight, limited.canceledCount)
+				if goodput < capacity*8/10 || int(promptCount.Load()) < 5*capacity*999/1000 || limited.peakInFlight > 4*maxInFlight || limited.canceledCount > 0 {
+					t.Error("expected 80% of the capacity, 99.9% of the later calls in time, bounded connections and no canceled request")
+				}
+			})
+		})
+	}
+}
+
+func TestFullQueueFailsItsOldestCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queueLength = 16_384
+		replicas, pool := newFleet(t, 1, 1)
+		replicas.setFault(1, answerAfter(100*time.Millisecond, "valid", nil))
+		errs := make([]error, maxInFlight+queueLength+1)
+		var calls sync.WaitGroup
+		for index := range errs {
+			calls.Go(func() { errs[index] = call(t.Context(), pool, "") })
+			time.Sleep(time.Microsecond)
+		}
+		synctest.Wait()
+		if failure, ok := errors.AsType[*failover.Failure](errs[maxInFlight]); !ok || failure.Kind != failover.Overloaded {
+			t.Errorf("the oldest queued call has error %v, expected an overload at once", errs[maxInFlight])
+		}
+		calls.Wait()
+		if errs[len(errs)-1] != nil {
+			t.Errorf("the newest call failed: %v", errs[len(errs)-1])
+		}
+		// The calls that timed out in the queue have left all capacity behind.
+		time.Sleep(time.Minute)
+		start := time.Now()
+		for range maxInFlight {
+			calls.Go(func() { _ = call(t.Context(), pool, "") })
+		}
+		if calls.Wait(); time.Since(start) != 100*time.Millisecond {
+			t.Errorf("%d concurrent calls took %v, expected one round trip", maxInFlight, time.Since(start))
+		}
+	})
+}
+
+func TestSaturatedClientLeavesActiveEndpointsThatAllHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 60, 4)
+		offerLoad(t.Context(), pool, 100)
+		for host := range replicas.requestCounts {
+			replicas.faults[host] = answerAfter(time.Hour, "", nil)
+		}
+		if failureCount, maxLatency := offerLoad(t.Context(), pool, 3000); failureCount > 0 || maxLatency > 2*time.Second {
+			t.Errorf("%d calls failed and the longest took %v, expected none and at most 2 s", failureCount, maxLatency)
+		}
+	})
+}
+
+// Either overload refuses far more writes than the budget holds.
+func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas := new(fleet)
+		pool, err := failover.NewPool(t.Context(), failover.Config{
+			Endpoints: []string{"http://r0", "http://r1"}, ActiveCount: 2, MaxInFlight: maxInFlight, Transport: replicas,
+			MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			replicas.setFault(2, refuse(api.Overloaded))
+			time.AfterFunc(2*time.Second, func() { replicas.setFault(0, nil) })
+			if failureCount, _ := offerLoad(t.Context(), pool, 10_000); failureCount > 0 {
+				t.Errorf("%d calls failed in an overload of 2s, expected none", failureCount)
+			}
+		}
+		replicas.setFault(2, refuse(api.Overloaded))
+		if offerLoad(t.Context(), pool, 60_000); replicas.total > 72_000 {
+			t.Errorf("60,000 calls took %d requests, expected at most 20%% more", replicas.total)
+		}
+	})
+}

@@ -1,0 +1,59 @@
+package write
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// PublicKey is an Ed25519 public key. Its text form is lowercase hexadecimal.
+type PublicKey [ed25519.PublicKeySize]byte
+
+// GetPublicKey returns the public half of privateKey, which has ed25519.PrivateKeySize bytes.
+func GetPublicKey(privateKey ed25519.PrivateKey) PublicKey {
+	return PublicKey(privateKey[ed25519.SeedSize:])
+}
+
+// String returns the text form of k.
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *PublicKey) UnmarshalText(text []byte) error {
+	return codec.DecodeHex("public key", k[:], text)
+}
+
+// Validate fails unless k is a curve point of large order. Under ZIP-215, anyone can sign for a key
+// of small order, so no account may hold one.
+func (k PublicKey) Validate() error {
+	var point curve.EdwardsPoint
+	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&k)); err != nil {
+		return fmt.Errorf("public key %s is not a curve point: %w", k, err)
+	}
+	if point.IsSmallOrder() {
+		return fmt.Errorf("public key %s has small order", k)
+	}
+	return nil
+}
+
+// VerifySignatures reports for each write whether its own public key signed it for clusterID, by the
+// rules of ZIP-215. The answer for a write does not depend on the others. Batches of a thousand
+// writes take about 40% of the time of single verifications.
+func VerifySignatures(writes []*Signed, clusterID []byte) []bool {
+	options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+	verifier := voi.NewBatchVerifierWithCapacity(len(writes)).ForceNoPublicKeyExpansion()
+	var message []byte
+	for _, signed := range writes {
+		message = signed.AppendMessage(message[:0], clusterID)
+		verifier.AddWithOptions(signed.PublicKey[:], message, signed.GetSignature(), options)
+	}
+	_, valid := verifier.Verify(nil)
+	return valid
+}

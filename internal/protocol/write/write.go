@@ -1,0 +1,160 @@
+// Package write defines the client-side formats of the write path: signed writes, their results and
+// receipts, and account documents. docs/spec/write.md is the specification.
+//
+// All times are microseconds since the Unix epoch.
+package write
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// Version is the first byte of a signed write.
+const Version = 1
+
+// Limits of a write.
+const (
+	MaxBytes           = 1 << 20
+	MaxOperationCount  = 1000
+	MaxSupersedesCount = 256
+	// MaxLifetime is how far a write's expiry may lie ahead of the block that executes it.
+	MaxLifetime = 60 * time.Second
+)
+
+// signatureDomain starts every signed message.
+const signatureDomain = "proofjoin write\x00"
+
+// Write is an atomic batch of operations by one account.
+type Write struct {
+	Account string
+	// ID is random. It makes two writes with equal content distinct.
+	ID [16]byte
+	// Expiry is the latest timestamp of a block that executes the write.
+	Expiry int64
+	// Supersedes names earlier writes of the same account. Those that have no result when this write
+	// gets one never execute. None expires more than MaxLifetime after this write.
+	Supersedes []Reference
+	Operations []Operation
+}
+
+// Reference names a signed write among those of one account.
+type Reference struct {
+	Expiry      int64
+	ContentHash [sha256.Size]byte
+}
+
+// Signed is a well-formed write with its encoding. Its signature is not necessarily valid.
+// It is read-only, and its byte slices alias Bytes.
+type Signed struct {
+	Write
+	PublicKey PublicKey
+	// ContentHash is the SHA-256 of Bytes without the signature.
+	ContentHash [sha256.Size]byte
+	// Bytes is the wire form.
+	Bytes []byte
+	// resultKey is hashed by Parse, which runs in parallel where the state machine does not.
+	resultKey ResultKey
+}
+
+// Sign encodes and signs unsigned for the cluster with clusterID. It fails if unsigned exceeds a limit.
+func Sign(unsigned *Write, clusterID []byte, privateKey ed25519.PrivateKey) (*Signed, error) {
+	if len(privateKey) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(privateKey), ed25519.PrivateKeySize)
+	}
+	data := codec.AppendPrefixed(append(make([]byte, 0, 256), Version), unsigned.Account)
+	data = append(append(data, privateKey[ed25519.SeedSize:]...), unsigned.ID[:]...)
+	data = binary.BigEndian.AppendUint64(data, uint64(unsigned.Expiry))
+	data = binary.AppendUvarint(data, uint64(len(unsigned.Supersedes)))
+	for _, reference := range unsigned.Supersedes {
+		data = append(binary.BigEndian.AppendUint64(data, uint64(reference.Expiry)), reference.ContentHash[:]...)
+	}
+	data = binary.AppendUvarint(data, uint64(len(unsigned.Operations)))
+	for index := range unsigned.Operations {
+		data = appendOperation(data, &unsigned.Operations[index])
+	}
+	// Parsing applies the limits, so that they have one implementation.
+	signed, err := Parse(append(data, make([]byte, ed25519.SignatureSize)...))
+	if err != nil {
+		return nil, err
+	}
+	copy(signed.GetSignature(), voi.Sign(voi.PrivateKey(privateKey), signed.AppendMessage(nil, clusterID)))
+	return signed, nil
+}
+
+// Parse decodes a signed write without verifying its signature. The result aliases data.
+func Parse(data []byte) (*Signed, error) {
+	if len(data) > MaxBytes {
+		return nil, fmt.Errorf("write: %w: it has %d bytes, expected at most %d", codec.ErrMalformed, len(data), MaxBytes)
+	}
+	reader := codec.NewReader(data)
+	if version := reader.ReadUint8(); version != Version {
+		reader.Failf("version is %d, expected %d", version, Version)
+	}
+	signed := &Signed{Bytes: data}
+	signed.Account = readName(&reader, "account", MaxOwnerBytes)
+	reader.ReadInto(signed.PublicKey[:])
+	reader.ReadInto(signed.ID[:])
+	signed.Expiry = readExpiry(&reader, math.MaxInt64/2)
+	for range reader.ReadCount("number of superseded writes", MaxSupersedesCount) {
+		reference := Reference{Expiry: readExpiry(&reader, signed.Expiry+MaxLifetime.Microseconds())}
+		reader.ReadInto(reference.ContentHash[:])
+		signed.Supersedes = append(signed.Supersedes, reference)
+	}
+	operationCount := reader.ReadCount("number of operations", MaxOperationCount)
+	if operationCount == 0 {
+		reader.Failf("number of operations is 0, expected at least 1")
+	}
+	for len(signed.Operations) < operationCount && reader.Err() == nil {
+		operation := readOperation(&reader)
+		if operation.Kind >= SetSchema && operationCount > 1 {
+			reader.Failf("%v is one of %d operations, expected it to be the only one", operation.Kind, operationCount)
+		}
+		signed.Operations = append(signed.Operations, operation)
+	}
+	content := data[:reader.Offset()]
+	reader.ReadBytes(ed25519.SignatureSize)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("write: %w", err)
+	}
+	signed.ContentHash = sha256.Sum256(content)
+	signed.resultKey = NewResultKey(signed.Account, signed.GetReference())
+	return signed, nil
+}
+
+// PeekAccount returns the account of the write in data without validating the write, or nil if it has none.
+func PeekAccount(data []byte) []byte {
+	reader := codec.NewReader(data)
+	reader.ReadUint8()
+	return reader.ReadPrefixed("account", MaxOwnerBytes)
+}
+
+func readExpiry(reader *codec.Reader, limit int64) int64 {
+	expiry := reader.ReadUint64()
+	if expiry > uint64(limit) {
+		reader.Failf("expiry is %d, expected 0 to %d", int64(expiry), limit)
+		return 0
+	}
+	return int64(expiry)
+}
+
+// GetReference returns the name by which a later write supersedes s.
+func (s *Signed) GetReference() Reference { return Reference{s.Expiry, s.ContentHash} }
+
+// GetResultKey returns the key of the result of s.
+func (s *Signed) GetResultKey() ResultKey { return s.resultKey }
+
+// GetSignature returns the signature, which aliases s.Bytes.
+func (s *Signed) GetSignature() []byte { return s.Bytes[len(s.Bytes)-ed25519.SignatureSize:] }
+
+// AppendMessage appends the message that the signature covers.
+func (s *Signed) AppendMessage(destination, clusterID []byte) []byte {
+	return append(append(append(destination, signatureDomain...), s.ContentHash[:]...), clusterID...)
+}

@@ -1,0 +1,127 @@
+// Package checkpoint defines the layout of a replica's data directory, and the metadata that is
+// stored atomically with each checkpoint of the state.
+package checkpoint
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// Version is the first byte of encoded Metadata.
+const Version = 1
+
+// ErrUnknownVersion is wrapped by the error for metadata whose first byte is not Version.
+var ErrUnknownVersion = errors.New("unknown checkpoint format version")
+
+// Paths locates the entries of a replica's data directory.
+type Paths struct {
+	Data string
+	// State holds the store, Log the Raft log, and Signed the record of signed headers.
+	State, Log, Signed string
+	// Incoming holds the store that a state sync is building.
+	Incoming string
+	// Corrupt holds a store that failed verification, until a state sync has replaced it.
+	Corrupt string
+	// Purged holds the height up to which taken-down documents have been erased from State.
+	Purged string
+}
+
+// GetPaths returns the paths under a replica's directory.
+func GetPaths(replicaDirectory string) Paths {
+	data := filepath.Join(replicaDirectory, config.DataDirectoryName)
+	return Paths{
+		Data: data, State: filepath.Join(data, "state"), Log: filepath.Join(data, "log"), Signed: filepath.Join(data, "signed"),
+		Incoming: filepath.Join(data, "state.incoming"), Corrupt: filepath.Join(data, "state.corrupt"), Purged: filepath.Join(data, "purged.json"),
+	}
+}
+
+// Metadata is what a replica needs, beside the state, to execute the next block.
+type Metadata struct {
+	Position consensus.Position
+	// HeaderHash is the hash of the header at Position.Height. It is zero at genesis and after a restore.
+	HeaderHash certificate.Hash
+	// Certificate certifies that header. It is nil if the replica had none at the time.
+	Certificate *certificate.Certificate
+	// Transitions leads from epoch 0 to the set that signs the next header.
+	Transitions []*certificate.Transition
+}
+
+// Encode returns the stored form of m.
+func (m *Metadata) Encode() []byte {
+	data := append(codec.AppendPrefixed([]byte{Version}, m.Position.Encode()), m.HeaderHash[:]...)
+	var encodedCertificate []byte
+	if m.Certificate != nil {
+		encodedCertificate = m.Certificate.Append(nil)
+	}
+	data = binary.AppendUvarint(codec.AppendPrefixed(data, encodedCertificate), uint64(len(m.Transitions)))
+	for _, transition := range m.Transitions {
+		data = codec.AppendPrefixed(data, transition.Append(nil))
+	}
+	return data
+}
+
+// DecodeMetadata is the inverse of Metadata.Encode. It verifies no signature.
+func DecodeMetadata(data []byte) (*Metadata, error) {
+	reader := codec.NewReader(data)
+	if version := reader.ReadUint8(); version != Version && reader.Err() == nil {
+		return nil, fmt.Errorf("%w %d; this binary reads version %d", ErrUnknownVersion, version, Version)
+	}
+	metadata := &Metadata{}
+	var err error
+	if metadata.Position, err = consensus.DecodePosition(reader.ReadPrefixed("position", len(data))); err != nil {
+		reader.Failf("position: %v", err)
+	}
+	reader.ReadInto(metadata.HeaderHash[:])
+	if encoded := reader.ReadPrefixed("certificate", certificate.MaxCertificateBytes); len(encoded) > 0 {
+		if metadata.Certificate, err = certificate.Decode(encoded); err != nil {
+			reader.Failf("certificate: %v", err)
+		}
+	}
+	for range reader.ReadCount("number of transitions", reader.Remaining()) {
+		transition, err := certificate.DecodeTransition(reader.ReadPrefixed("transition", certificate.MaxTransitionBytes))
+		if err != nil {
+			reader.Failf("transition: %v", err)
+			break
+		}
+		metadata.Transitions = append(metadata.Transitions, transition)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("checkpoint metadata: %w", err)
+	}
+	return metadata, nil
+}
+
+// Verify checks that a quorum, reached from the chain genesis, certified the height, timestamp and
+// header hash of m. After that, m.Certificate.Header.StateRoot can be trusted.
+func (m *Metadata) Verify(genesis *Chain) error {
+	if m.Certificate == nil {
+		return fmt.Errorf("%w: the checkpoint at height %d has no certificate", certificate.ErrInvalid, m.Position.Height)
+	}
+	header := &m.Certificate.Header
+	if header.Height != m.Position.Height || header.Timestamp != m.Position.Timestamp || header.Hash() != m.HeaderHash {
+		return fmt.Errorf("%w: the header at height %d is not that of the checkpoint at height %d", certificate.ErrInvalid, header.Height, m.Position.Height)
+	}
+	chain, err := genesis.Extend(m.Transitions...)
+	if err != nil {
+		return err
+	}
+	return chain.verifyTip(m.Certificate)
+}
+
+// SyncDirectory makes the creations and renames in directory durable.
+func SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}

@@ -1,0 +1,195 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+)
+
+const (
+	// fetchBytes is the size at which a response to a fetch ends.
+	fetchBytes = 2 << 20
+	// fetchTimeout is how long a replica waits before it asks another peer.
+	// Responses that arrive later extend it by up to maxFetchBackoff.
+	fetchTimeout    = 600 * time.Millisecond
+	maxFetchBackoff = 10 * time.Second
+	// lagTimeout is how long a follower waits for the leader to send a
+	// committed entry before it fetches that entry.
+	lagTimeout = 400 * time.Millisecond
+	// pollInterval separates the fetches of a replica that hears no leader,
+	// which may be because its configuration is out of date.
+	pollInterval = 2 * time.Second
+	// compactedLimit is the number of consecutive peers without the needed
+	// entries after which a replica needs a state sync.
+	compactedLimit = 3
+)
+
+// catchUp fetches committed entries from peers, so that replicas which lag or
+// restart cost the leader neither disk reads nor bandwidth. Times are monotonic.
+type catchUp struct {
+	// target is the highest index that is known to be committed anywhere.
+	target uint64
+	// sampledTarget was the target at sampleTime.
+	sampledTarget uint64
+	sampleTime    time.Duration
+	// lastAppend is when the library last got an append from the leader.
+	lastAppend time.Duration
+	// sources are the peers to ask, in order. The first is asked until it fails.
+	sources []uint32
+	// isWaiting means that a request to sources[0] was sent at lastRequest.
+	isWaiting   bool
+	lastRequest time.Duration
+	// backoff keeps repeated requests from filling a slow link with duplicates.
+	backoff time.Duration
+	// isBehind means that sources[0] has more entries than it sent.
+	isBehind       bool
+	compactedCount int
+}
+
+// Fetch is a peer's request for committed entries.
+type Fetch struct {
+	self     uint32
+	response message
+}
+
+// GetIndex returns the index after which the peer needs entries.
+func (f Fetch) GetIndex() uint64 {
+	return f.response.entry.index
+}
+
+// BuildResponse reads the requested entries. It may run on any goroutine.
+func (f Fetch) BuildResponse(log *raftlog.Log) (relay.Message, error) {
+	var err error
+	f.response.entries, err = log.Read(f.response.entry.index, f.response.senderCommit, fetchBytes)
+	if errors.Is(err, raftlog.ErrCompacted) {
+		f.response.reject, err = true, nil
+	}
+	return f.response.encode(f.self), err
+}
+
+func (c *Core) acceptFetch(m *message) {
+	c.output.Fetches = append(c.output.Fetches, Fetch{self: c.config.Self, response: message{
+		kind: kindEntries, peer: m.peer, term: c.position.CommitTerm, entry: m.entry, senderCommit: c.position.Index,
+	}})
+}
+
+// NeedsStateSync reports whether the log can continue only after a Restore.
+func (c *Core) NeedsStateSync() bool {
+	return (c.position.Index == 0 && c.recovery.requestedRestore.Index == 0) || c.catchUp.compactedCount >= compactedLimit
+}
+
+func (c *Core) tickCatchUp() {
+	u, now := &c.catchUp, c.now.Monotonic
+	if c.position.Index >= u.sampledTarget {
+		u.sampledTarget, u.sampleTime = u.target, now
+	}
+	if u.isWaiting && now >= u.lastRequest+fetchTimeout+u.backoff {
+		u.isWaiting, u.sources = false, u.sources[1:]
+	}
+	isLagging := c.position.Index < u.target &&
+		(c.recovery.isJoining || now >= u.sampleTime+lagTimeout || u.target > c.position.Index+windowEntries/2)
+	isPolling := now >= max(c.election.lastHeard, c.recovery.started, u.lastRequest)+pollInterval
+	if c.NeedsStateSync() {
+		isLagging = isLagging && now >= u.lastRequest+pollInterval
+	}
+	if isLagging || isPolling {
+		c.requestEntries()
+	}
+}
+
+// continueCatchUp requests more entries as soon as the last ones are durable.
+func (c *Core) continueCatchUp() {
+	if c.catchUp.isBehind && c.raft.node != nil && !c.raft.isLeader {
+		c.requestEntries()
+	}
+}
+
+func (c *Core) requestEntries() {
+	u := &c.catchUp
+	if u.isWaiting || c.disk.state.Commit > c.position.Index {
+		return
+	}
+	if len(u.sources) == 0 {
+		u.sources = c.chooseSources()
+	}
+	if len(u.sources) > 0 {
+		u.isWaiting, u.isBehind, u.lastRequest = true, false, c.now.Monotonic
+		c.send(&message{kind: kindFetch, peer: u.sources[0], entry: c.position.getEntryID()})
+	}
+}
+
+// chooseSources returns a few random followers, then the leader.
+func (c *Core) chooseSources() []uint32 {
+	leader, _ := splitRaftID(c.election.leader)
+	peers := slices.DeleteFunc(c.position.Membership.ListReplicas(RoleNonVoter), func(replica uint32) bool {
+		return replica == c.config.Self || (replica == leader && c.hasLeader())
+	})
+	c.config.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	peers = peers[:min(len(peers), 4)]
+	if c.hasLeader() {
+		peers = append(peers, leader)
+	}
+	return peers
+}
+
+func (c *Core) handleEntries(m *message) {
+	u := &c.catchUp
+	// An append would end the campaign, although the log already has these entries.
+	if count := len(m.entries); count > 0 && c.isCampaigning() && !c.disk.last.precedes(getEntryID(m.entries[count-1])) {
+		return
+	}
+	status := c.raft.node.BasicStatus()
+	isAwaited := u.isWaiting && m.peer == u.sources[0]
+	if !isAwaited && len(m.entries) > 0 {
+		u.backoff = min(u.backoff+fetchTimeout, maxFetchBackoff)
+	} else if isAwaited && c.now.Monotonic < u.lastRequest+u.backoff/2 {
+		u.backoff /= 2
+	}
+	for len(m.entries) > 0 && m.entry.index < status.GetCommit() {
+		m.entry, m.entries = getEntryID(m.entries[0]), m.entries[1:]
+	}
+	if isAwaited {
+		u.isWaiting = false
+		u.isBehind = len(m.entries) > 0 && m.senderCommit > m.entry.index+uint64(len(m.entries))
+		if m.reject && m.entry.index == c.position.Index {
+			u.compactedCount++
+		}
+		if m.reject || m.senderCommit <= m.entry.index {
+			u.sources = u.sources[1:]
+		}
+	}
+	u.target = max(u.target, m.senderCommit)
+	if len(m.entries) > 0 && status.RaftState != raft.StateLeader {
+		u.compactedCount = 0
+		c.appendCommitted(max(m.term, status.GetTerm()), m.entry, m.entries)
+	}
+}
+
+// appendCommitted gives committed entries to the library as an append. Term is
+// at least a term in which they were committed, so they are in the log of its
+// leader, and the library's acknowledgement to that leader is true.
+func (c *Core) appendCommitted(term uint64, previous entryID, entries []*raftpb.Entry) {
+	leader := raft.None
+	if c.election.leaderTerm == term {
+		leader = c.election.leader
+	}
+	c.step(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(leader), To: new(c.raft.id), Term: new(term),
+		LogTerm: new(previous.term), Index: new(previous.index), Entries: entries, Commit: new(previous.index + uint64(len(entries))),
+	})
+}
+
+// refreshAcknowledgement tells a leader that has stopped sending appends how far
+// this replica has caught up without it.
+func (c *Core) refreshAcknowledgement(heartbeat *message) {
+	if heartbeat.term == c.raft.node.BasicStatus().GetTerm() && heartbeat.commit < min(heartbeat.senderCommit, c.position.Index) &&
+		c.now.Monotonic >= c.catchUp.lastAppend+lagTimeout {
+		c.appendCommitted(heartbeat.term, entryID{}, nil)
+	}
+}

@@ -1,0 +1,264 @@
+// Package consensus orders blocks with etcd's Raft library.
+//
+// Core is the deterministic protocol: it takes time, randomness, messages and
+// write completions as inputs and returns its effects as values. Node drives a
+// Core with a real clock, a raftlog.Log and a transport. Around the library,
+// Core adds block timestamps, staggered elections, a start-up check, catch-up
+// from peers, and a new Raft id for a replica that has lost data.
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+)
+
+// CoreConfig configures a Core.
+type CoreConfig struct {
+	// Self is this replica's index.
+	Self uint32
+	// Checkpoint is the position of the application's state, or zero if it
+	// has none.
+	Checkpoint Position
+	// BuildPayload returns the next block's payload, or nil if nothing is
+	// waiting. The payload should exceed targetBytes by at most one
+	// item. If targetBytes is 0, it has only small items that must not wait.
+	// Only a leader calls it. It must not block.
+	BuildPayload func(targetBytes int) []byte
+	// BlockInterval is the time between blocks with payloads, from TickInterval
+	// to MaxBlockInterval. Zero selects it by the number of replicas. It must be
+	// equal on all replicas.
+	BlockInterval time.Duration
+	// Random must not repeat its output after a restart.
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Output is the work that a Core hands to its driver.
+type Output struct {
+	// Messages may be sent at once.
+	Messages []relay.Message
+	// Write, if not nil, must be made durable and then reported with
+	// Core.FinishWrite. At most one write is outstanding.
+	Write *raftlog.Batch
+	// Fetches are peers' requests for entries. They may be dropped.
+	Fetches []Fetch
+}
+
+// Core is one replica's consensus state machine. It is not safe for concurrent
+// use. After any inputs, the driver calls TakeOutput.
+type Core struct {
+	config CoreConfig
+	now    Time
+	output Output
+	// failure is the first fatal error.
+	failure error
+
+	// position is the last entry that is committed and durable here.
+	position Position
+	// voters and replicaCount cache position.Membership. The count includes
+	// the non-voters.
+	voters       []uint32
+	replicaCount int
+
+	raft     raftInstance
+	disk     writeQueue
+	election election
+	campaign campaign
+	proposer proposer
+	handover handover
+	recovery recovery
+	catchUp  catchUp
+	filter   responseFilter
+}
+
+// NewCore returns the Core for the content of log, which it does not retain.
+func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
+	if interval := config.BlockInterval; interval != 0 && (interval < TickInterval || interval > MaxBlockInterval) {
+		return nil, fmt.Errorf("block interval is %v, expected %v to %v", interval, TickInterval, MaxBlockInterval)
+	}
+	c := &Core{config: config, now: now}
+	c.disk.state, c.handover.executedTimestamp = log.GetState(), config.Checkpoint.Timestamp
+	if base := log.GetBase(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {
+		c.position = config.Checkpoint
+	} else if base.Index > 0 {
+		var err error
+		if c.position, err = DecodePosition(base.Data); err != nil {
+			return nil, fmt.Errorf("raft log base: %w", err)
+		}
+	}
+	for c.position.Index < c.disk.state.Commit {
+		entries, err := log.Read(c.position.Index, c.disk.state.Commit, fetchBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if _, err := c.position.advance(entry, c.disk.state.Term); err != nil {
+				return nil, err
+			}
+		}
+	}
+	uncommitted, err := log.Read(c.position.Index, math.MaxUint64, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	c.resetStorage(uncommitted)
+	c.cacheMembership()
+	c.startRecovery()
+	c.Restore(config.Checkpoint)
+	return c, c.failure
+}
+
+// Tick advances the timers.
+func (c *Core) Tick(now Time) {
+	c.setTime(now)
+	c.updateFitness()
+	if c.raft.node == nil {
+		return
+	}
+	if c.raft.isLeader {
+		c.tickLeader()
+		return
+	}
+	c.tickCampaign()
+	c.tickElection()
+	c.tickCatchUp()
+	c.tickRecovery()
+}
+
+// Receive handles a message of relay.ChannelConsensus. It returns an error,
+// and changes nothing, if the message is malformed.
+func (c *Core) Receive(now Time, input relay.Message) error {
+	m, err := decodeMessage(input)
+	if err != nil || m.peer == c.config.Self {
+		return err
+	}
+	c.setTime(now)
+	switch {
+	case m.kind == kindQuery:
+		c.answerQuery(&m)
+	case m.kind == kindFetch:
+		c.acceptFetch(&m)
+	case c.raft.node == nil:
+	case m.kind == kindAnswer:
+		c.handleAnswer(&m)
+	case m.kind == kindEntries:
+		c.handleEntries(&m)
+	case m.kind == kindJoin:
+		c.handleJoin(&m)
+	case m.kind == kindNomination:
+		c.handleNomination(&m)
+	case m.kind == kindAppend || m.kind == kindHeartbeat:
+		c.handleLeaderMessage(&m)
+	case !c.isAddressee(&m):
+	case c.isUnneededAcknowledgement(&m):
+	case m.kind == kindPreVote || m.kind == kindVote:
+		c.handleVoteRequest(&m)
+	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.isFit() || !c.checkClock(&m)):
+	case m.kind == kindPreVoteResponse && !m.reject && c.election.hasYielded:
+	case m.kind == kindPreVoteResponse && c.hasLeader() && c.now.Monotonic >= c.election.ignoreUntil:
+		// This replica's links are slow too, so it would be no better a leader.
+	case m.kind == kindVoteResponse && !m.reject && m.entry != c.disk.last:
+		// The vote was granted to another log: this replica's before a rollback.
+	case m.kind == kindPreVoteResponse || m.kind == kindVoteResponse:
+		c.recordResponse(&m)
+		fallthrough
+	default:
+		c.step(m.toRaft(c.raft.id))
+	}
+	return nil
+}
+
+// isAddressee reports whether this process may act on the Raft message m.
+func (c *Core) isAddressee(m *message) bool {
+	return c.recovery.isComplete() && m.toIncarnation == c.disk.state.Incarnation
+}
+
+// handleLeaderMessage handles an append or a heartbeat.
+func (c *Core) handleLeaderMessage(m *message) {
+	isDropped := m.term >= c.disk.state.Term && c.observeLeader(m)
+	if isDropped || !c.isAddressee(m) || c.isCampaigningAgainst(m.term) {
+		return
+	}
+	if m.kind == kindAppend {
+		if !c.hasFutureBlock(m) && c.disk.pendingBytes < maxPendingBytes {
+			c.catchUp.lastAppend = c.now.Monotonic
+			c.step(m.toRaft(c.raft.id))
+		}
+		return
+	}
+	if m.term >= c.disk.state.Term && m.commit > c.position.Index && !c.hasDurableEntry(entryID{term: m.entry.term, index: m.commit}) {
+		// The leader sends only a commit index that this id acknowledged.
+		c.config.Logger.Warn("raft log lacks an entry that this replica acknowledged", "index", m.commit, "term", m.entry.term)
+		c.abandonIncarnation()
+		return
+	}
+	c.step(m.toRaft(c.raft.id))
+	c.refreshAcknowledgement(m)
+}
+
+// hasFutureBlock reports whether m has an uncommitted entry that is stamped
+// later than the local clock plus ClockTolerance.
+func (c *Core) hasFutureBlock(m *message) bool {
+	return slices.ContainsFunc(m.entries, func(entry *raftpb.Entry) bool {
+		proposed, err := decodeCommand(entry)
+		return err != nil || (entry.GetIndex() > m.commit && c.now.getClockOffset(proposed.timestamp) > ClockTolerance)
+	})
+}
+
+// TakeOutput returns the effects of the inputs since the last call. After an
+// error the Core is unusable.
+func (c *Core) TakeOutput() (Output, error) {
+	c.processReady()
+	for c.raft.node == nil && c.disk.isIdle() && c.failure == nil && c.resume() {
+		c.processReady()
+	}
+	c.continueCatchUp()
+	output := c.output
+	output.Write = c.disk.takeBatch()
+	c.output = Output{}
+	return output, c.failure
+}
+
+// GetPosition returns the last entry that is committed and durable here.
+func (c *Core) GetPosition() Position {
+	return c.position
+}
+
+func (c *Core) cacheMembership() {
+	c.voters = c.position.Membership.ListReplicas(RoleVoter)
+	c.replicaCount = len(c.position.Membership.ListReplicas(RoleNonVoter))
+}
+
+func (c *Core) send(m *message) {
+	encoded := m.encode(c.config.Self)
+	// A failover waits for the votes and for the first commit of the new term.
+	encoded.Urgent = m.kind < kindQuery && m.term > c.position.Term
+	c.output.Messages = append(c.output.Messages, encoded)
+}
+
+// fail records err, if it is the first error.
+func (c *Core) fail(err error) {
+	if c.failure == nil {
+		c.failure = err
+	}
+}
+
+// setTime makes a leader or candidate resign when its wall clock steps, before
+// it can stamp a block with the new time. The next election checks its clock.
+func (c *Core) setTime(now Time) {
+	step := c.now.getClockOffset(now.Wall) - (now.Monotonic - c.now.Monotonic)
+	c.now = now
+	if step.Abs() > ClockTolerance/2 && c.raft.node != nil && !c.isFollower() {
+		c.config.Logger.Warn("resigning because the wall clock stepped", "step", step)
+		c.stopRaft()
+	}
+}

@@ -1,0 +1,271 @@
+package consensus
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+)
+
+// These tests script the rules whose schedules are too rare for the simulation
+// to draw. The Core under test is replica 0 of four voters.
+type scriptedCore struct {
+	t    *testing.T
+	log  *raftlog.Log
+	core *Core
+	now  Time
+	sent []message
+	// isDiskBlocked leaves writes in blockedWrite.
+	isDiskBlocked bool
+	blockedWrite  *raftlog.Batch
+}
+
+func startScriptedCore(t *testing.T) *scriptedCore {
+	genesis, err := NewGenesisPosition(Genesis{Voters: []uint32{0, 1, 2, 3}})
+	requireNoError(t, err)
+	s := &scriptedCore{t: t}
+	s.log, err = raftlog.Open(vfs.NewMem(), testDirectory)
+	requireNoError(t, err)
+	requireNoError(t, BootstrapLog(s.log, genesis))
+	s.core, err = NewCore(CoreConfig{
+		BuildPayload: func(int) []byte { return nil }, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+	}, s.log, s.now)
+	requireNoError(t, err)
+	s.advanceTime(2 * TickInterval)
+	return s
+}
+
+func (s *scriptedCore) flush() {
+	for {
+		output, err := s.core.TakeOutput()
+		requireNoError(s.t, err)
+		for _, encoded := range output.Messages {
+			decoded, err := decodeMessage(encoded)
+			requireNoError(s.t, err)
+			s.sent = append(s.sent, decoded)
+		}
+		if output.Write != nil {
+			s.blockedWrite = output.Write
+		}
+		if s.blockedWrite == nil || s.isDiskBlocked {
+			return
+		}
+		requireNoError(s.t, s.log.Write(*s.blockedWrite))
+		s.blockedWrite = nil
+		s.core.FinishWrite(s.now)
+	}
+}
+
+func (s *scriptedCore) advanceTime(duration time.Duration) {
+	for range duration / TickInterval {
+		s.now = Time{Monotonic: s.now.Monotonic + TickInterval, Wall: s.now.Wall + TickInterval.Microseconds()}
+		s.core.Tick(s.now)
+		s.flush()
+	}
+}
+
+// receive delivers m from each sender. It adds the local clock to m.clock.
+func (s *scriptedCore) receive(m message, senders ...uint32) {
+	m.fromIncarnation, m.toIncarnation, m.clock = 1, max(m.toIncarnation, 1), m.clock+s.now.Wall
+	for _, sender := range senders {
+		requireNoError(s.t, s.core.Receive(s.now, m.encode(sender)))
+		s.flush()
+	}
+}
+
+func (s *scriptedCore) finishCheck(term uint64, committed entryID) {
+	s.receive(message{kind: kindAnswer, token: s.core.recovery.token, term: term, entry: committed}, 1, 2)
+	s.advanceTime(TickInterval)
+}
+
+// takeSent reports whether a message of kind without the reject flag was sent
+// since the last call.
+func (s *scriptedCore) takeSent(kind messageKind) bool {
+	found := slices.ContainsFunc(s.sent, func(m message) bool { return m.kind == kind && !m.reject })
+	s.sent = nil
+	return found
+}
+
+func (s *scriptedCore) requireSent(kind messageKind, expected bool) {
+	s.t.Helper()
+	if actual := s.takeSent(kind); actual != expected {
+		s.t.Fatalf("message of kind %d sent: %t, expected %t", kind, actual, expected)
+	}
+}
+
+func (s *scriptedCore) waitForPreVote() {
+	for !s.takeSent(kindPreVote) {
+		if s.advanceTime(TickInterval); s.now.Monotonic > 5*time.Second {
+			s.t.Fatal("replica did not campaign")
+		}
+	}
+}
+
+// makeBlockEntry returns an entry of term 2.
+func makeBlockEntry(timestamp time.Duration) *raftpb.Entry {
+	return &raftpb.Entry{Term: new(uint64(2)), Data: command{kind: commandBlock, timestamp: timestamp.Microseconds()}.encode()}
+}
+
+var genesisEntry = entryID{term: 1, index: 1}
+
+func TestNoVoteBeforeAMajorityHasAnswered(t *testing.T) {
+	s := startScriptedCore(t)
+	s.receive(message{kind: kindAnswer, token: s.core.recovery.token, term: 1, entry: genesisEntry}, 1, 1)
+	s.receive(message{kind: kindAnswer, token: s.core.recovery.token + 1, term: 1, entry: genesisEntry}, 2)
+	s.advanceTime(3 * time.Second)
+	s.receive(message{kind: kindVote, term: 2, entry: genesisEntry}, 3)
+	s.requireSent(kindVoteResponse, false)
+	s.receive(message{kind: kindQuery}, 3)
+	s.requireSent(kindAnswer, true)
+}
+
+func TestNoSupportForALogBehindTheAnswers(t *testing.T) {
+	s := startScriptedCore(t)
+	committed := entryID{term: 2, index: 9}
+	s.finishCheck(2, committed)
+	s.advanceTime(3 * time.Second)
+	s.requireSent(kindPreVote, false)
+	s.receive(message{kind: kindVote, term: 3, entry: entryID{term: 2, index: 8}}, 3)
+	s.requireSent(kindVoteResponse, false)
+	s.receive(message{kind: kindVote, term: 3, entry: committed}, 2)
+	s.requireSent(kindVoteResponse, true)
+	if phase := s.core.GetStatus().Phase; phase != PhaseChecking {
+		t.Errorf("phase is %s, expected %s", phase, PhaseChecking)
+	}
+}
+
+func TestNoVoteInTheHighestAnsweredTerm(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(5, genesisEntry)
+	s.receive(message{kind: kindVote, term: 5, entry: genesisEntry}, 3)
+	s.requireSent(kindVoteResponse, false)
+}
+
+func TestCandidateNeedsADurableTermAndVotesForItsOwnLog(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.waitForPreVote()
+	s.isDiskBlocked = true
+	s.receive(message{kind: kindPreVoteResponse, term: 2}, 1, 2)
+	s.requireSent(kindVote, false)
+	s.isDiskBlocked = false
+	s.flush()
+	s.requireSent(kindVote, true)
+	s.receive(message{kind: kindVoteResponse, term: 2, entry: entryID{term: 1, index: 7}}, 1, 2)
+	s.requireSent(kindAppend, false)
+	s.receive(message{kind: kindVoteResponse, term: 2, entry: genesisEntry}, 1, 2)
+	s.requireSent(kindAppend, true)
+}
+
+func TestWrongClocksAreRefused(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 0, 10 * time.Second, time.Hour} {
+		s := startScriptedCore(t)
+		s.finishCheck(1, genesisEntry)
+		s.receive(message{kind: kindPreVote, term: 2, entry: genesisEntry, clock: offset.Microseconds()}, 1)
+		s.requireSent(kindPreVoteResponse, offset == 0)
+		s.receive(message{kind: kindAppend, term: 2, entry: genesisEntry, entries: []*raftpb.Entry{makeBlockEntry(offset)}}, 1)
+		s.requireSent(kindAppendResponse, offset <= 0)
+	}
+}
+
+func TestFetchedEntriesAreNotAcknowledgedToAnEarlierLeader(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.receive(message{kind: kindHeartbeat, term: 3}, 1)
+	// The entry of term 2 was committed in term 4, so the leader of term 3 may lack it.
+	s.receive(message{kind: kindEntries, term: 4, entry: genesisEntry, entries: []*raftpb.Entry{makeBlockEntry(0)}}, 2)
+	s.requireSent(kindAppendResponse, false)
+	if status := s.core.GetStatus(); status.Height != 1 || status.Term != 4 {
+		t.Errorf("status is %+v, expected height 1 in term 4", status)
+	}
+}
+
+func TestRestoreKeepsAcknowledgedEntriesAndAdoptsTheCommitTerm(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.receive(message{kind: kindAppend, term: 2, entry: genesisEntry, entries: []*raftpb.Entry{makeBlockEntry(0), makeBlockEntry(0)}}, 1)
+	s.requireSent(kindAppendResponse, true)
+	s.core.Restore(Position{Index: 2, Term: 2, CommitTerm: 4, Height: 1, Membership: s.core.position.Membership})
+	s.flush()
+	if term := s.log.GetState().Term; !s.log.HasEntry(3, 2) || term != 4 {
+		t.Errorf("log has entry 3: %t, and term %d; expected the entry and term 4", s.log.HasEntry(3, 2), term)
+	}
+}
+
+func TestFollowerTellsASilentLeaderWhatItFetched(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, entries: []*raftpb.Entry{makeBlockEntry(0)}}, 2)
+	s.advanceTime(lagTimeout)
+	s.requireSent(kindAppendResponse, false)
+	s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 2}, 1)
+	s.requireSent(kindAppendResponse, true)
+}
+
+func TestJoinerIsActiveOnlyOnceItsIDAndTheRemovalOfItsOldIDAreDurable(t *testing.T) {
+	s := startScriptedCore(t)
+	s.core.abandonIncarnation()
+	s.flush()
+	s.isDiskBlocked = true
+	s.core.position.Membership, _ = s.core.position.Membership.applyJoins([]join{{replaces: 1}})
+	s.core.updateIncarnation([]join{{replaces: 1, token: s.core.recovery.token}})
+	requirePhase := func(expected Phase) {
+		t.Helper()
+		if s.flush(); s.core.GetStatus().Phase != expected {
+			t.Fatalf("phase is %s, expected %s", s.core.GetStatus().Phase, expected)
+		}
+	}
+	requirePhase(PhaseJoining)
+	s.isDiskBlocked = false
+	requirePhase(PhaseChecking)
+
+	removal := entryID{term: 2, index: 2}
+	entries := []*raftpb.Entry{{Term: &removal.term, Type: raftpb.EntryConfChangeV2.Enum()}}
+	s.receive(message{kind: kindAppend, toIncarnation: 2, term: 2, entry: genesisEntry, entries: entries}, 1)
+	s.isDiskBlocked = true
+	s.receive(message{kind: kindHeartbeat, toIncarnation: 2, term: 2, entry: removal, commit: removal.index}, 1)
+	if s.core.position.Membership.isJoint() {
+		t.Fatal("the configuration is still joint, expected the removal to be applied")
+	}
+	requirePhase(PhaseChecking)
+	s.isDiskBlocked = false
+	requirePhase(PhaseActive)
+	if commit := s.log.GetState().Commit; commit != removal.index {
+		t.Errorf("the stored commit index is %d, expected %d", commit, removal.index)
+	}
+}
+
+func TestLaggingReplicaAsksTheLeaderLast(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	var sources []uint32
+	for len(sources) < 3 && s.now.Monotonic < 5*time.Second {
+		s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100}, 1)
+		s.advanceTime(TickInterval)
+		if s.takeSent(kindFetch) {
+			sources = append(sources, s.core.catchUp.sources[0])
+		}
+	}
+	if slices.Index(sources, 1) != 2 {
+		t.Errorf("replica asked %v, expected leader 1 last", sources)
+	}
+}
+
+func TestReplicaThatWasPausedCampaignsLater(t *testing.T) {
+	measureCampaignTime := func(pause time.Duration) time.Duration {
+		s := startScriptedCore(t)
+		s.finishCheck(1, entryID{})
+		s.now = Time{Monotonic: s.now.Monotonic + pause, Wall: s.now.Wall + pause.Microseconds()}
+		s.waitForPreVote()
+		return s.now.Monotonic
+	}
+	if steady, paused := measureCampaignTime(0), measureCampaignTime(minPause); paused < steady+pausedCampaignDelay-2*TickInterval {
+		t.Errorf("a paused replica campaigned at %v, expected %v after the %v of a steady one", paused, pausedCampaignDelay, steady)
+	}
+}

@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+const messageVersion = 1
+
+type messageKind uint8
+
+const (
+	// The Raft messages. Their fields have the library's meaning, except that
+	// a heartbeat's entry.term is the term of the entry at commit, that a
+	// granted vote repeats the entry of its request, and that the rejection of a
+	// vote or pre-vote gives the voter's last entry.
+	kindAppend messageKind = iota
+	kindAppendResponse
+	kindHeartbeat
+	kindHeartbeatResponse
+	kindPreVote
+	kindPreVoteResponse
+	kindVote
+	kindVoteResponse
+	kindTimeoutNow
+	// kindQuery starts the start-up check. kindAnswer repeats its token, and
+	// gives the sender's term and the highest entry it knows to be committed.
+	kindQuery
+	kindAnswer
+	// kindFetch asks for the committed entries after entry. kindEntries
+	// repeats entry and gives them with the sender's term, or sets reject if
+	// they are compacted.
+	kindFetch
+	kindEntries
+	// kindJoin asks the leader to replace fromIncarnation, and gives a token.
+	kindJoin
+	// kindNomination asks a voter whose log is longer than that of the sender, a candidate in term, to campaign.
+	kindNomination
+)
+
+// getRaftTypes returns the library's message types, indexed by messageKind.
+func getRaftTypes() [kindQuery]raftpb.MessageType {
+	return [...]raftpb.MessageType{
+		raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
+	}
+}
+
+// message is everything that replicas send on relay.ChannelConsensus. The
+// payload omits the replica indexes and the entries' data, so that the relay
+// tree can merge equal payloads and send each entry once per link.
+type message struct {
+	kind messageKind
+	// peer is the receiver of an outgoing message and the sender of an
+	// incoming one.
+	peer                           uint32
+	fromIncarnation, toIncarnation uint32
+	term                           uint64
+	entry                          entryID
+	commit                         uint64
+	reject                         bool
+	rejectHint                     uint64
+	// senderCommit is the sender's Position.Index. Unlike commit, it does not
+	// depend on the receiver's log.
+	senderCommit uint64
+	// clock is the wall clock of a leader or a candidate, in microseconds.
+	clock int64
+	token uint64
+	// roundTrip is that of an incoming relay.Message.
+	roundTrip time.Duration
+	// entries follow entry.
+	entries []*raftpb.Entry
+}
+
+func (m *message) encode(self uint32) relay.Message {
+	payload := appendUvarints(append(make([]byte, 0, 40), messageVersion, byte(m.kind)),
+		uint64(m.fromIncarnation), uint64(m.toIncarnation), m.term, m.entry.term, m.entry.index, m.commit,
+		encodeBool(m.reject), m.rejectHint, m.senderCommit, uint64(m.clock), m.token)
+	var bodies [][]byte
+	for _, entry := range m.entries {
+		payload = appendUvarints(payload, entry.GetTerm(), uint64(entry.GetType()))
+		bodies = append(bodies, entry.GetData())
+	}
+	return relay.Message{
+		From: self, To: m.peer, Channel: relay.ChannelConsensus,
+		Bulk: m.kind == kindAppend || m.kind == kindEntries, Payload: payload, Bodies: bodies,
+	}
+}
+
+func decodeMessage(input relay.Message) (message, error) {
+	reader := codec.NewReader(input.Payload)
+	if version := reader.ReadUint8(); version != messageVersion {
+		reader.Failf("version is %d, expected %d", version, messageVersion)
+	}
+	m := message{
+		kind: messageKind(reader.ReadCount("kind", int(kindNomination))), peer: input.From, roundTrip: input.RoundTrip,
+		fromIncarnation: readIncarnation(&reader), toIncarnation: readIncarnation(&reader),
+		term: reader.ReadUvarint(), entry: entryID{term: reader.ReadUvarint(), index: reader.ReadUvarint()},
+		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),
+		senderCommit: reader.ReadUvarint(), clock: int64(reader.ReadUvarint()), token: reader.ReadUvarint(),
+	}
+	if m.kind < kindQuery && (m.term == 0 || m.fromIncarnation == 0) {
+		reader.Failf("raft message has term %d and incarnation %d, expected both above 0", m.term, m.fromIncarnation)
+	}
+	previous := m.entry
+	for _, body := range input.Bodies {
+		id := entryID{term: reader.ReadUvarint(), index: previous.index + 1}
+		kind := raftpb.EntryType(reader.ReadCount("entry type", int(raftpb.EntryConfChangeV2)))
+		if !previous.precedes(id) || id.term > m.term {
+			reader.Failf("entry %d has term %d, expected %d to %d", id.index, id.term, previous.term, m.term)
+		}
+		entry := &raftpb.Entry{Index: new(id.index), Term: new(id.term), Type: kind.Enum(), Data: body}
+		if _, err := decodeCommand(entry); err != nil {
+			reader.Failf("%v", err)
+		}
+		m.entries, previous = append(m.entries, entry), id
+	}
+	if err := reader.Finish(); err != nil {
+		return message{}, fmt.Errorf("decode consensus message from replica %d: %w", input.From, err)
+	}
+	return m, nil
+}
+
+// toRaft converts an incoming Raft message.
+func (m *message) toRaft(receiverID uint64) *raftpb.Message {
+	var context []byte
+	if m.kind == kindVote {
+		// Leases apply to pre-votes only, so no vote request waits for the library's.
+		context = []byte("CampaignTransfer")
+	}
+	return &raftpb.Message{
+		Type: getRaftTypes()[m.kind].Enum(), From: new(makeRaftID(m.peer, m.fromIncarnation)), To: new(receiverID),
+		Term: new(m.term), LogTerm: new(m.entry.term), Index: new(m.entry.index), Commit: new(m.commit),
+		Reject: new(m.reject), RejectHint: new(m.rejectHint), Entries: m.entries, Context: context,
+	}
+}

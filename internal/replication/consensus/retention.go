@@ -1,0 +1,86 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+)
+
+const (
+	// DefaultRetention is how much of the log before the newest checkpoint
+	// stays available to lagging peers, in block time.
+	DefaultRetention = time.Minute
+	// MaxRetention bounds what holds can retain, in block time, so that
+	// deleted content leaves the log within a known time.
+	MaxRetention = 6 * time.Hour
+	// fetchHoldTime is how long a peer's fetch retains the entries after it.
+	fetchHoldTime = 10 * time.Second
+)
+
+// Retention chooses where to compact the log. It is not safe for concurrent use.
+type Retention struct {
+	duration time.Duration
+	// nextCompaction is a block timestamp.
+	nextCompaction int64
+	// checkpoints are the candidates for the next base, oldest first.
+	checkpoints []Position
+	holds       map[*hold]struct{}
+	// fetches holds each peer's last fetch.
+	fetches map[uint32]hold
+}
+
+// hold retains the entries after index.
+type hold struct {
+	index uint64
+	// expiry is the block timestamp at which the hold of a fetch ends.
+	expiry int64
+}
+
+// NewRetention returns a Retention that keeps the given duration of blocks.
+func NewRetention(duration time.Duration) *Retention {
+	return &Retention{duration: duration, holds: map[*hold]struct{}{}, fetches: map[uint32]hold{}}
+}
+
+// AddHold retains the entries after position until release is called.
+func (r *Retention) AddHold(position Position) (release func()) {
+	added := &hold{index: position.Index}
+	r.holds[added] = struct{}{}
+	return func() { delete(r.holds, added) }
+}
+
+// AddFetch briefly retains the entries that a peer will fetch next.
+func (r *Retention) AddFetch(fetch Fetch, committed Position) {
+	r.fetches[fetch.response.peer] = hold{index: fetch.GetIndex(), expiry: committed.Timestamp + fetchHoldTime.Microseconds()}
+}
+
+// AddCheckpoint records a durable checkpoint. It returns the argument for
+// raftlog.Log.Compact, which is current if every entry must stay. It returns
+// false within a quarter of the retention after the last true, because each
+// compaction delays the log's writes by two syncs.
+func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlog.Base, bool) {
+	r.checkpoints = append(r.checkpoints, newest)
+	if newest.Timestamp < r.nextCompaction {
+		return current, false
+	}
+	r.nextCompaction = newest.Timestamp + r.duration.Microseconds()/4
+	held := newest.Index
+	for active := range r.holds {
+		held = min(held, active.index)
+	}
+	for peer, fetch := range r.fetches {
+		if fetch.expiry < newest.Timestamp || fetch.index < current.Index {
+			delete(r.fetches, peer)
+		} else {
+			held = min(held, fetch.index)
+		}
+	}
+	for index, checkpoint := range slices.Backward(r.checkpoints) {
+		age := newest.Timestamp - checkpoint.Timestamp
+		if age >= MaxRetention.Microseconds() || (age >= r.duration.Microseconds() && checkpoint.Index <= held) {
+			r.checkpoints = r.checkpoints[index+1:]
+			return checkpoint.toBase(), true
+		}
+	}
+	return current, true
+}

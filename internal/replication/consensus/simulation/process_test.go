@@ -1,0 +1,351 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replication/certifier"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+)
+
+const (
+	// Checkpoints and retention are short, so that most outages need a state sync.
+	checkpointInterval = time.Second
+	logRetention       = 3 * time.Second
+)
+
+// applicationState stands for the state machine: a hash chain of the payloads.
+type applicationState struct {
+	position consensus.Position
+	header   certificate.Header
+	// signers signs the next header.
+	signers *certificate.SignerSet
+}
+
+// process wires one run of a replica as the server does.
+type process struct {
+	cluster   *cluster
+	machine   *machine
+	log       *raftlog.Log
+	core      *consensus.Core
+	retention *consensus.Retention
+	router    *relay.Router
+	// certifier is nil while the application has no state.
+	certifier *certifier.Core
+
+	state  applicationState
+	status consensus.Status
+	// certified is the newest header that this process could serve.
+	certified certificate.Header
+	// uncertified holds the executed states above certifiedState, which is the
+	// next checkpoint.
+	uncertified    []applicationState
+	certifiedState applicationState
+	// activeWrite is the batch that the disk is writing.
+	activeWrite *raftlog.Batch
+	isSyncing   bool
+	// awaitsTransition stops execution at the last header of an epoch until that
+	// has a certificate, without which clients could not follow the epochs.
+	awaitsTransition bool
+	// deferred holds the events of a paused process.
+	isPaused bool
+	deferred []func()
+	wakeTime time.Duration
+}
+
+func (c *cluster) startProcess(m *machine) {
+	if m.process != nil {
+		return
+	}
+	p := &process{cluster: c, machine: m, state: m.disk.checkpoint, retention: consensus.NewRetention(logRetention)}
+	logger := c.newLogger(m.index)
+	var err error
+	if p.log, err = consensus.OpenLog(m.disk.files, logDirectory, logger); err != nil {
+		c.check(err)
+		return
+	}
+	p.core, err = consensus.NewCore(consensus.CoreConfig{
+		Self: m.index, Checkpoint: p.state.position, BuildPayload: c.buildPayload,
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)), Logger: logger,
+	}, p.log, p.readClocks())
+	if err != nil {
+		c.check(err)
+		return
+	}
+	members := make([]uint32, len(c.machines))
+	for index := range members {
+		members[index] = uint32(index)
+	}
+	p.router, err = relay.NewRouter(p.getMonotonicTime(), m.index, members)
+	c.check(err)
+	p.status.Incarnation = p.log.GetState().Incarnation
+	m.process = p
+	p.startCertifier()
+	p.repeat(consensus.TickInterval, func() {
+		p.core.ProposeChange(c.pendingChange)
+		p.core.ReportExecuted(p.state.position.Timestamp)
+		p.core.SetAwaitsCertificate(p.awaitsTransition)
+		p.core.Tick(p.readClocks())
+	})
+	p.repeat(checkpointInterval, p.writeCheckpoint)
+	p.repeat(200*time.Millisecond, p.fetchTransition)
+}
+
+func (c *cluster) buildPayload(targetBytes int) []byte {
+	if targetBytes == 0 {
+		return nil
+	}
+	size := c.random.IntN(200)
+	switch {
+	case c.isOverloaded:
+		size = max(targetBytes-8, 0)
+	case c.payloadBytes > 0:
+		size = min(c.payloadBytes, targetBytes)
+	case size < 50:
+		return nil
+	}
+	c.payloadCount++
+	return binary.BigEndian.AppendUint64(make([]byte, size, size+8), c.payloadCount)
+}
+
+func (p *process) readClocks() consensus.Time {
+	return consensus.Time{Monotonic: p.cluster.now, Wall: p.cluster.getTrueWall() + p.machine.clockOffset.Microseconds()}
+}
+
+func (p *process) getMonotonicTime() time.Time {
+	return time.UnixMicro(originMicroseconds).Add(p.cluster.now)
+}
+
+func (p *process) isLeader() bool {
+	return p.status.HasLeader && p.status.Leader == p.machine.index
+}
+
+func (p *process) isRunning() bool {
+	return p.machine.process == p
+}
+
+// handle runs an event of this process and then all resulting work.
+func (p *process) handle(run func()) {
+	switch {
+	case !p.isRunning():
+	case p.isPaused:
+		p.deferred = append(p.deferred, run)
+	default:
+		run()
+		for p.isRunning() && p.cluster.violation == nil && p.flush() {
+			continue
+		}
+	}
+}
+
+func (p *process) schedule(delay time.Duration, run func()) {
+	p.cluster.schedule(delay, func() { p.handle(run) })
+}
+
+func (p *process) repeat(interval time.Duration, run func()) {
+	p.schedule(interval, func() {
+		p.repeat(interval, run)
+		run()
+	})
+}
+
+// scheduleWake ensures a flush at deadline, unless a tick comes first.
+func (p *process) scheduleWake(deadline time.Time) {
+	delay, now := max(deadline.Sub(p.getMonotonicTime()), time.Microsecond), p.cluster.now
+	if !deadline.IsZero() && delay < consensus.TickInterval && (p.wakeTime <= now || now+delay < p.wakeTime) {
+		p.wakeTime = now + delay
+		p.schedule(delay, func() {})
+	}
+}
+
+// flush moves the outputs of the three cores, and reports whether it has given
+// them new input.
+func (p *process) flush() bool {
+	p.flushConsensus()
+	p.executeBlocks()
+	hasInput := p.flushCertifier()
+	output := p.router.Flush(p.getMonotonicTime())
+	for _, packet := range output.Packets {
+		p.cluster.sendPacket(p.machine, packet)
+	}
+	for _, message := range output.Messages {
+		if message.Channel == relay.ChannelConsensus {
+			p.cluster.check(p.core.Receive(p.readClocks(), message))
+		} else if p.certifier != nil {
+			p.certifier.Receive(p.getMonotonicTime(), message)
+		}
+	}
+	p.scheduleWake(output.Deadline)
+	return hasInput || len(output.Messages) > 0
+}
+
+func (p *process) flushConsensus() {
+	c := p.cluster
+	output, err := p.core.TakeOutput()
+	c.check(err)
+	for _, fetch := range output.Fetches {
+		p.retention.AddFetch(fetch, p.core.GetPosition())
+		response, err := fetch.BuildResponse(p.log)
+		c.check(err)
+		output.Messages = append(output.Messages, response)
+	}
+	c.check(p.router.Send(p.getMonotonicTime(), output.Messages...))
+	if output.Write != nil {
+		p.startWrite(output.Write)
+	}
+	previous := p.status
+	p.status = p.core.GetStatus()
+	c.checkStatus(p, previous)
+}
+
+func (p *process) executeBlocks() {
+	c := p.cluster
+	for !p.isSyncing && !p.awaitsTransition && c.violation == nil {
+		block, found, err := consensus.ReadBlock(p.log, &p.state.position, p.core.GetPosition())
+		if errors.Is(err, consensus.ErrStateSyncRequired) || (err == nil && !found && p.core.NeedsStateSync()) {
+			p.startStateSync()
+			return
+		}
+		if c.check(err); !found {
+			return
+		}
+		signers := p.state.signers
+		if block.Change != nil {
+			if voters := block.Membership.ListReplicas(consensus.RoleVoter); len(voters) != signers.Len() {
+				p.state.signers = c.keys.getSignerSet(signers.Epoch()+1, voters)
+				p.awaitsTransition = true
+			}
+		}
+		p.state.header = certificate.Header{
+			Epoch: signers.Epoch(), Height: block.Height, Timestamp: block.Timestamp, StateRoot: sha256.Sum256(block.Payload),
+			PreviousHash: p.state.header.Hash(), NextSignerSetHash: p.state.signers.Hash(),
+		}
+		c.checkBlock(p, block)
+		p.uncertified = append(p.uncertified, p.state)
+		p.certifier.Executed(p.state.header, p.state.signers)
+	}
+}
+
+func (p *process) startCertifier() {
+	if p.state.signers == nil {
+		return
+	}
+	p.certifier = certifier.NewCore(certifier.CoreConfig{
+		Self: p.machine.index, Scheme: p.cluster.keys.scheme, SignerSet: p.state.signers, Record: p.machine.disk.record,
+		FindNextHop: func(leader uint32) uint32 { return p.router.FindNextHop(p.getMonotonicTime(), leader) },
+	})
+}
+
+func (p *process) flushCertifier() (hasInput bool) {
+	c, core := p.cluster, p.certifier
+	if core == nil {
+		return false
+	}
+	if p.status.Phase == consensus.PhaseActive || p.status.Phase == consensus.PhaseRemoved {
+		core.EnableSigning()
+	}
+	if p.status.HasLeader {
+		core.SetLeader(p.status.Leader)
+	}
+	output, err := core.Flush(p.getMonotonicTime())
+	c.check(errors.Join(err, errors.Join(output.Warnings...)))
+	c.check(p.router.Send(p.getMonotonicTime(), output.Messages...))
+	if output.Record != nil {
+		p.schedule(p.drawDiskDelay(), func() {
+			if p.certifier == core {
+				p.machine.disk.record = *output.Record
+				core.Persisted()
+			}
+		})
+	}
+	for _, verified := range output.Certificates {
+		c.checkCertificate(verified)
+		p.certified = verified.Header
+		index := slices.IndexFunc(p.uncertified, func(state applicationState) bool { return state.header == p.certified })
+		p.certifiedState, p.uncertified = p.uncertified[index], p.uncertified[index+1:]
+		if p.awaitsTransition && p.certified == p.state.header {
+			p.finishEpoch()
+		}
+	}
+	if output.QuorumTimestamp != 0 {
+		p.core.ReportCertified(output.QuorumTimestamp)
+	}
+	p.scheduleWake(output.Deadline)
+	return len(output.Certificates) > 0
+}
+
+func (p *process) writeCheckpoint() {
+	if p.isSyncing || p.machine.isDiskFull || p.certifiedState.position.Index <= p.machine.disk.checkpoint.position.Index {
+		return
+	}
+	p.machine.disk.checkpoint = p.certifiedState
+	if base, isDue := p.retention.AddCheckpoint(p.certifiedState.position, p.log.GetBase()); isDue {
+		p.cluster.check(p.log.Compact(base))
+	}
+}
+
+func (p *process) canCall(peer *process) bool {
+	return peer != nil && peer.isRunning() && !peer.isPaused &&
+		!p.cluster.isBlocked(peer.machine.index, p.machine.index) && !p.cluster.isBlocked(p.machine.index, peer.machine.index)
+}
+
+// fetchTransition asks a random peer for a certificate that this process missed.
+func (p *process) fetchTransition() {
+	if !p.awaitsTransition {
+		return
+	}
+	peer := p.cluster.machines[p.cluster.random.IntN(len(p.cluster.machines))].process
+	if p.canCall(peer) && peer.machine.disk.checkpoint.signers != nil && peer.machine.disk.checkpoint.signers.Epoch() > p.state.header.Epoch {
+		p.finishEpoch()
+	}
+}
+
+// finishEpoch makes the transition durable before execution continues. A voter
+// that has signed a later header cannot sign this one again after a restart.
+func (p *process) finishEpoch() {
+	p.awaitsTransition, p.machine.disk.checkpoint = false, p.state
+}
+
+// startStateSync copies the checkpoint of a random peer, which takes longer than
+// the log's retention in about half of the cases.
+func (p *process) startStateSync() {
+	c := p.cluster
+	p.isSyncing = true
+	source := c.machines[c.random.IntN(len(c.machines))]
+	peer, checkpoint := source.process, source.disk.checkpoint
+	if !p.canCall(peer) || checkpoint.header.Height == 0 || checkpoint.position.Index <= p.state.position.Index {
+		p.schedule(50*time.Millisecond, func() { p.isSyncing = false })
+		return
+	}
+	duration := c.drawDuration(100*time.Millisecond, 2*logRetention)
+	c.schedule(duration+logRetention, peer.retention.AddHold(checkpoint.position))
+	p.schedule(duration, func() {
+		if p.isSyncing = false; !p.canCall(peer) {
+			return
+		}
+		c.tracef("replica %d installs height %d from replica %d", p.machine.index, checkpoint.header.Height, source.index)
+		c.history.stateSyncCount++
+		p.state, p.machine.disk.checkpoint = checkpoint, checkpoint
+		p.startCertifier()
+		p.core.Restore(checkpoint.position, source.index)
+	})
+}
+
+func (p *process) resume() {
+	deferred := p.deferred
+	p.isPaused, p.deferred = false, nil
+	// Timers and sockets wake in no particular order.
+	if p.cluster.random.IntN(2) == 0 {
+		deferred = slices.Insert(deferred, 0, func() { p.core.Tick(p.readClocks()) })
+	}
+	for _, run := range deferred {
+		p.handle(run)
+	}
+}

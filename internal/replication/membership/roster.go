@@ -1,0 +1,78 @@
+package membership
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+)
+
+// RosterFileName names the Roster in a replica's directory.
+const RosterFileName = "members.json"
+
+// Roster is the content of members.json, which is public. It lets a replica with an empty disk find
+// and authenticate its peers.
+type Roster struct {
+	Version   int                   `json:"version"`
+	ClusterID certificate.ClusterID `json:"cluster_id"`
+	// RestoreHeight is the height at which the last restore from a backup resumed, or 0. Replicas
+	// connect only if theirs are equal, so one that missed the restore cannot disturb the others.
+	RestoreHeight uint64 `json:"restore_height"`
+	// Genesis is the same on every replica, and never changes.
+	Genesis Configuration `json:"genesis"`
+	// Changes is the longest list of changes that the replica has seen. It is used only to connect to
+	// peers; the list in the replicated state decides who votes.
+	Changes []Change `json:"changes"`
+}
+
+// LoadRoster reads the members.json at path.
+func LoadRoster(path string) (*Roster, error) {
+	roster := &Roster{}
+	if err := loadFile(path, roster); err != nil {
+		return nil, err
+	}
+	for index, member := range roster.Genesis.Members {
+		if member.Index != uint32(index) {
+			return nil, fmt.Errorf("%s: member %d has index %d", path, index, member.Index)
+		}
+	}
+	if _, err := roster.Genesis.Apply(roster.Changes); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return roster, nil
+}
+
+// Save atomically replaces members.json in a replica's directory.
+func (r *Roster) Save(directory string) error {
+	return saveFile(filepath.Join(directory, RosterFileName), r, 0o644)
+}
+
+func saveFile(path string, value any, mode os.FileMode) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(content, '\n'), mode)
+}
+
+func loadFile(path string, destination any) error {
+	content, err := configfile.Read(path)
+	if err != nil {
+		return err
+	}
+	if err := configfile.DecodeVersioned(content, Version, destination); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// ListMembers returns the members after all changes of the roster.
+func (r *Roster) ListMembers() ([]Member, error) {
+	current, err := r.Genesis.Apply(r.Changes)
+	return current.Members, err
+}

@@ -1,0 +1,223 @@
+package relay
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// A packet has this layout. Counts and lengths are uvarints, and ProtocolVersion covers the format.
+//
+//	packet   = flags [status] count hash* count envelope* count length* body*
+//	status   = width timestamp echoed held replicas(slowed) reach(fast) reach(up)
+//	reach    = replicas length distance*
+//	envelope = channel urgent hops milliseconds replicas(from) replicas(to) length payload count hash*
+//	replicas = count (gap, length - 1)*      ascending runs of consecutive indexes
+const (
+	flagStatus = 1 << iota
+	flagHearsReceiver
+	flagNeedsLink
+	flagIsMonitored
+)
+
+// maxPacketReplicas bounds the replica indexes in one packet, because a short run encodes many.
+const maxPacketReplicas = 1 << 20
+
+const maxRoundTrip = time.Minute
+
+type bodyHash = [sha256.Size]byte
+
+// wirePacket is a decoded Packet.
+type wirePacket struct {
+	status *linkStatus
+	// fetches are the bodies that the sender lacks.
+	fetches   []bodyHash
+	envelopes []envelope
+	bodies    [][]byte
+}
+
+// linkStatus is the periodic message on a link.
+type linkStatus struct {
+	// hearsReceiver shows that the link also works toward the sender.
+	hearsReceiver bool
+	// needsLink asks a receiver that is not a grid neighbor to keep sending its status.
+	needsLink bool
+	// isMonitored asks the receiver for its status at once, and then every statusInterval.
+	isMonitored bool
+	// width is the sender's grid width, without which the row distances of reach have no meaning.
+	width uint32
+	reach [tierCount]reach
+	// slowedPeers lists the links that the sender uses and that have just become slow or silent.
+	slowedPeers []uint32
+	timestamp   timestamp
+	echo        echo
+}
+
+// envelope stands for one message for each pair of a sender in from and a receiver in to. One of
+// the two lists has a single element.
+type envelope struct {
+	channel  Channel
+	urgent   bool
+	hopCount uint8
+	// roundTrip is the longest of the links so far, up to maxRoundTrip.
+	roundTrip time.Duration
+	from, to  []uint32
+	payload   []byte
+	hashes    []bodyHash
+}
+
+func (p *wirePacket) encode() [][]byte {
+	head := []byte{0}
+	if status := p.status; status != nil {
+		head[0] = flagStatus
+		if status.hearsReceiver {
+			head[0] |= flagHearsReceiver
+		}
+		if status.needsLink {
+			head[0] |= flagNeedsLink
+		}
+		if status.isMonitored {
+			head[0] |= flagIsMonitored
+		}
+		for _, value := range []uint64{uint64(status.width), uint64(status.timestamp), uint64(status.echo.timestamp), status.echo.heldMilliseconds} {
+			head = binary.AppendUvarint(head, value)
+		}
+		head = appendReplicas(head, status.slowedPeers)
+		for _, reached := range status.reach {
+			head = codec.AppendPrefixed(appendReplicas(head, reached.peers), reached.rowDistances)
+		}
+	}
+	head = appendHashes(head, p.fetches)
+	head = binary.AppendUvarint(head, uint64(len(p.envelopes)))
+	for _, envelope := range p.envelopes {
+		var urgent byte
+		if envelope.urgent {
+			urgent = 1
+		}
+		head = append(head, byte(envelope.channel), urgent, envelope.hopCount)
+		head = binary.AppendUvarint(head, uint64(envelope.roundTrip.Milliseconds()))
+		head = appendReplicas(appendReplicas(head, envelope.from), envelope.to)
+		head = appendHashes(codec.AppendPrefixed(head, envelope.payload), envelope.hashes)
+	}
+	head = binary.AppendUvarint(head, uint64(len(p.bodies)))
+	for _, body := range p.bodies {
+		head = binary.AppendUvarint(head, uint64(len(body)))
+	}
+	return append([][]byte{head}, p.bodies...)
+}
+
+func appendHashes(destination []byte, hashes []bodyHash) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(hashes)))
+	for _, hash := range hashes {
+		destination = append(destination, hash[:]...)
+	}
+	return destination
+}
+
+// appendReplicas encodes a strictly ascending list.
+func appendReplicas(destination []byte, replicas []uint32) []byte {
+	runCount := 0
+	for index, replica := range replicas {
+		if index == 0 || replica != replicas[index-1]+1 {
+			runCount++
+		}
+	}
+	destination = binary.AppendUvarint(destination, uint64(runCount))
+	lowest := uint32(0)
+	for start, end := 0, 0; start < len(replicas); start = end {
+		for end = start + 1; end < len(replicas) && replicas[end] == replicas[end-1]+1; {
+			end++
+		}
+		destination = binary.AppendUvarint(destination, uint64(replicas[start]-lowest))
+		destination = binary.AppendUvarint(destination, uint64(end-start-1))
+		lowest = replicas[end-1] + 2
+	}
+	return destination
+}
+
+type packetReader struct {
+	codec.Reader
+	replicaCount int
+}
+
+// decodePacket returns a packet that aliases data.
+func decodePacket(data []byte) (*wirePacket, error) {
+	reader := packetReader{Reader: codec.NewReader(data)}
+	packet := new(wirePacket)
+	switch flags := reader.ReadUint8(); {
+	case flags == 0:
+	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink|flagIsMonitored:
+		reader.Failf("packet has unknown flags %#x", flags)
+	default:
+		packet.status = &linkStatus{
+			hearsReceiver: flags&flagHearsReceiver != 0,
+			needsLink:     flags&flagNeedsLink != 0,
+			isMonitored:   flags&flagIsMonitored != 0,
+			width:         uint32(reader.ReadCount("grid width", MaxPeerID)),
+			timestamp:     timestamp(reader.ReadUvarint()),
+			echo:          echo{timestamp(reader.ReadUvarint()), reader.ReadUvarint()},
+			slowedPeers:   reader.readReplicas(),
+		}
+		for index := range packet.status.reach {
+			packet.status.reach[index] = reach{reader.readReplicas(), reader.ReadPrefixed("row distances", MaxPeerID)}
+		}
+	}
+	packet.fetches = reader.readHashes()
+	for count := reader.ReadCount("envelope count", reader.Remaining()); count > 0 && reader.Err() == nil; count-- {
+		packet.envelopes = append(packet.envelopes, reader.readEnvelope())
+	}
+	lengths := make([]int, reader.ReadCount("body count", min(reader.Remaining(), maxFrameBytes/bodyOverheadBytes)))
+	for index := range lengths {
+		lengths[index] = reader.ReadCount("body length", MaxMessageBytes)
+	}
+	for _, length := range lengths {
+		packet.bodies = append(packet.bodies, reader.ReadBytes(length))
+	}
+	return packet, reader.Finish()
+}
+
+func (r *packetReader) readEnvelope() envelope {
+	result := envelope{
+		channel:   Channel(r.ReadUint8()),
+		urgent:    r.ReadCount("urgent flag", 1) == 1,
+		hopCount:  r.ReadUint8(),
+		roundTrip: time.Duration(r.ReadCount("round trip", int(maxRoundTrip.Milliseconds()))) * time.Millisecond,
+		from:      r.readReplicas(),
+		to:        r.readReplicas(),
+		payload:   r.ReadPrefixed("payload", MaxMessageBytes),
+		hashes:    r.readHashes(),
+	}
+	if min(len(result.from), len(result.to)) != 1 {
+		r.Failf("envelope has %d senders and %d receivers, expected the smaller count to be 1", len(result.from), len(result.to))
+	}
+	return result
+}
+
+func (r *packetReader) readHashes() []bodyHash {
+	hashes := make([]bodyHash, r.ReadCount("hash count", r.Remaining()/sha256.Size))
+	for index := range hashes {
+		r.ReadInto(hashes[index][:])
+	}
+	return hashes
+}
+
+func (r *packetReader) readReplicas() []uint32 {
+	var replicas []uint32
+	lowest := 0
+	for count := r.ReadCount("run count", r.Remaining()); count > 0 && r.Err() == nil; count-- {
+		first := lowest + r.ReadCount("run gap", MaxPeerID)
+		last := first + r.ReadCount("run length", MaxPeerID)
+		r.replicaCount += last - first + 1
+		if last > MaxPeerID || r.replicaCount > maxPacketReplicas {
+			r.Failf("replica %d is entry %d of the packet, expected at most %d and %d", last, r.replicaCount, MaxPeerID, maxPacketReplicas)
+			break
+		}
+		for replica := first; replica <= last; replica++ {
+			replicas = append(replicas, uint32(replica))
+		}
+		lowest = last + 2
+	}
+	return replicas
+}

@@ -1,0 +1,235 @@
+package statesync
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/store"
+)
+
+// RenewalInterval is how often a receiver renews the retention at its sources.
+const RenewalInterval = 15 * time.Second
+
+const (
+	maxSourceCount = 4
+	// maxWorkersPerSource bounds the load on a source, where a chunk costs a quarter of what it costs here.
+	maxWorkersPerSource = 16
+	// candidateCount is the number of peers, chosen at random, that one attempt asks.
+	candidateCount = 8
+	heightTimeout  = time.Second
+	// callTimeout limits the other calls, which write a checkpoint or carry megabytes.
+	callTimeout = 30 * time.Second
+	// stragglerDelay is how long the other sources have after the first has retained the state.
+	stragglerDelay = time.Second
+	// maxFailureCount is the number of consecutive failed calls after which a worker gives up its source.
+	maxFailureCount = 3
+	retryDelay      = 500 * time.Millisecond
+)
+
+// ErrNoSource is wrapped by the error of a sync that no peer could serve. It can be repeated.
+var ErrNoSource = errors.New("no peer can serve the state")
+
+// Fetcher copies the state from peers.
+type Fetcher struct {
+	// Call sends a request to the Serve function of a peer.
+	Call    func(ctx context.Context, peer uint32, request []byte) ([]byte, error)
+	Genesis *checkpoint.Chain
+	Logger  *slog.Logger
+	// OnProgress is called, from any goroutine, after each chunk.
+	OnProgress func(doneCount, totalCount int)
+}
+
+// Result describes a fetched state.
+type Result struct {
+	Metadata *checkpoint.Metadata
+	// Sources lists the peers that retain the log after the state.
+	Sources []uint32
+}
+
+// Fetch writes a recent certified state of some of peers to a new store in directory.
+func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (Result, error) {
+	height, candidates, err := f.chooseHeight(ctx, peers)
+	if err != nil {
+		return Result{}, err
+	}
+	sources, _, err := f.callAll(ctx, candidates, encodeRequest(requestRetain, height, nil), callTimeout, stragglerDelay)
+	if err != nil {
+		return Result{}, err
+	}
+	offered, err := f.fetchOffer(ctx, sources, height)
+	if err != nil {
+		return Result{}, err
+	}
+	f.Logger.Info("state sync started", "height", height, "sources", sources, "chunks", len(offered.chunkRequests))
+	importer, err := offered.newImporter(directory)
+	if err != nil {
+		return Result{}, err
+	}
+	defer importer.Close()
+	if err := f.fetchChunks(ctx, sources, offered, importer); err != nil {
+		return Result{}, err
+	}
+	if err := importer.Finish(offered.metadata.Encode()); err != nil {
+		return Result{}, err
+	}
+	return Result{offered.metadata, sources}, importer.Close()
+}
+
+// Renew asks the sources of result to retain the log for longer. A failure costs at most another sync.
+func (f *Fetcher) Renew(ctx context.Context, result Result) {
+	request := encodeRequest(requestRetain, result.Metadata.Position.Height, nil)
+	if _, _, err := f.callAll(ctx, result.Sources, request, RenewalInterval, RenewalInterval); err != nil && ctx.Err() == nil {
+		f.Logger.Warn("no source of the state sync retains the log", "error", err)
+	}
+}
+
+// chooseHeight returns the median of the peers' heights, which one lagging or lying peer of three
+// cannot distort, and the peers to ask for it.
+func (f *Fetcher) chooseHeight(ctx context.Context, peers []uint32) (uint64, []uint32, error) {
+	peers = slices.Clone(peers)
+	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
+	responders, responses, err := f.callAll(ctx, peers[:min(len(peers), candidateCount)], encodeRequest(requestHeight, 0, nil), heightTimeout, heightTimeout/10)
+	if err != nil {
+		return 0, nil, err
+	}
+	heights := make([]uint64, len(responses))
+	for index, response := range responses {
+		if len(response) == 8 {
+			heights[index] = binary.BigEndian.Uint64(response)
+		}
+	}
+	slices.Sort(heights)
+	return heights[(len(heights)-rand.IntN(2))/2], responders[:min(len(responders), maxSourceCount)], nil
+}
+
+// callAll sends request to all peers at once, and returns those that answered within timeout and
+// at most grace after the first, with their responses.
+func (f *Fetcher) callAll(ctx context.Context, peers []uint32, request []byte, timeout, grace time.Duration) ([]uint32, [][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var (
+		group      sync.WaitGroup
+		mutex      sync.Mutex
+		responders []uint32
+		responses  [][]byte
+		failures   = []error{ErrNoSource}
+	)
+	for _, peer := range peers {
+		group.Go(func() {
+			response, err := f.Call(ctx, peer, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failures = append(failures, fmt.Errorf("replica %d: %w", peer, err))
+				return
+			}
+			responders, responses = append(responders, peer), append(responses, response)
+			time.AfterFunc(grace, cancel)
+		})
+	}
+	group.Wait()
+	if len(responders) == 0 {
+		return nil, nil, errors.Join(failures...)
+	}
+	return responders, responses, nil
+}
+
+func (f *Fetcher) callOne(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return f.Call(ctx, peer, request)
+}
+
+// fetchOffer returns the first valid offer of the state at height.
+func (f *Fetcher) fetchOffer(ctx context.Context, sources []uint32, height uint64) (*offer, error) {
+	failures := []error{ErrNoSource}
+	for _, source := range sources {
+		response, err := f.callOne(ctx, source, encodeRequest(requestOffer, height, nil))
+		var offered *offer
+		if err == nil {
+			offered, err = verifyOffer(response, f.Genesis)
+		}
+		if err == nil && offered.metadata.Position.Height != height {
+			err = fmt.Errorf("offer has height %d, expected %d", offered.metadata.Position.Height, height)
+		}
+		if err == nil {
+			return offered, nil
+		}
+		// The cause is a peer's, so it must not be classified as a fault of this replica's disk.
+		failures = append(failures, fmt.Errorf("replica %d: %s", source, err.Error()))
+	}
+	return nil, errors.Join(failures...)
+}
+
+// fetchChunks runs several workers for each source. They share one queue, so a fast source serves
+// more chunks, and the chunk of a failed source goes to another.
+func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *offer, importer *store.Importer) error {
+	totalCount := len(offered.chunkRequests)
+	if totalCount == 0 {
+		return nil
+	}
+	// A failed chunk does not wait for the end of queue, because the importer holds memory for each later one.
+	queue, retries := make(chan int, totalCount), make(chan int, totalCount)
+	for index := range totalCount {
+		queue <- index
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var doneCount atomic.Int64
+	runWorker := func(source uint32) {
+		for failureCount := 0; failureCount < maxFailureCount && ctx.Err() == nil; {
+			var index int
+			select {
+			case index = <-queue:
+			case index = <-retries:
+			case <-ctx.Done():
+				return
+			}
+			chunk, err := f.callOne(ctx, source, encodeRequest(requestChunk, offered.metadata.Position.Height, offered.chunkRequests[index]))
+			if err == nil {
+				if err = importer.AddChunk(index, chunk); err != nil && !errors.Is(err, store.ErrInvalidChunk) {
+					cancel(err)
+				}
+			}
+			if err != nil {
+				f.Logger.Warn("state sync chunk failed", "source", source, "chunk", index, "error", err)
+				retries <- index
+				failureCount++
+				time.Sleep(retryDelay)
+				continue
+			}
+			failureCount = 0
+			done := int(doneCount.Add(1))
+			f.OnProgress(done, totalCount)
+			if done == totalCount {
+				cancel(nil)
+			}
+		}
+	}
+	var workers sync.WaitGroup
+	workersPerSource := min(max(2, 2*runtime.GOMAXPROCS(0)/len(sources)), maxWorkersPerSource)
+	for _, source := range sources {
+		for range workersPerSource {
+			workers.Go(func() { runWorker(source) })
+		}
+	}
+	workers.Wait()
+	switch {
+	case int(doneCount.Load()) == totalCount:
+		return nil
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	default:
+		return fmt.Errorf("%w: all of %v failed after %d of %d chunks", ErrNoSource, sources, doneCount.Load(), totalCount)
+	}
+}

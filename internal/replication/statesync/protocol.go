@@ -1,0 +1,56 @@
+package statesync
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// A request is its kind, a height as a uvarint, and for requestChunk the chunk's request. The
+// relay's protocol version covers this format.
+const (
+	// requestHeight asks for the peer's newest certified height, as 8 big-endian bytes.
+	requestHeight = iota
+	// requestRetain asks the peer to retain the state at a height and the log after it.
+	requestRetain
+	requestOffer
+	requestChunk
+)
+
+func encodeRequest(kind byte, height uint64, chunkRequest []byte) []byte {
+	return append(binary.AppendUvarint([]byte{kind}, height), chunkRequest...)
+}
+
+// Source is the replica that answers the requests of a state sync.
+type Source interface {
+	// GetCertifiedHeight returns the newest certified height.
+	GetCertifiedHeight() (uint64, error)
+	// RetainCheckpoint retains the state at height and the log after it, or extends their retention.
+	// They remain for at least three times RenewalInterval.
+	RetainCheckpoint(ctx context.Context, height uint64) (Checkpoint, error)
+}
+
+// Serve answers one request of a peer.
+func Serve(ctx context.Context, source Source, request []byte) ([]byte, error) {
+	reader := codec.NewReader(request)
+	kind, height := reader.ReadCount("request kind", requestChunk), reader.ReadUvarint()
+	chunkRequest := reader.ReadBytes(reader.Remaining())
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("state sync request: %w", err)
+	}
+	if kind == requestHeight {
+		height, err := source.GetCertifiedHeight()
+		return binary.BigEndian.AppendUint64(nil, height), err
+	}
+	retained, err := source.RetainCheckpoint(ctx, height)
+	switch {
+	case err != nil || kind == requestRetain:
+		return nil, err
+	case kind == requestOffer:
+		return retained.encodeOffer()
+	default:
+		return retained.View.AppendChunk(nil, chunkRequest)
+	}
+}

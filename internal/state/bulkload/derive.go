@@ -1,0 +1,169 @@
+package bulkload
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/state/extsort"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const (
+	defaultSortBufferBytes = 16 << 20
+	// progressInterval is the number of records between two progress reports and cancellation checks.
+	progressInterval = 1 << 14
+	// sequenceBytes is the length of the suffix that orders the versions of one document.
+	sequenceBytes = 8
+	// shardShift separates a shard's index from a document's position in a sequence number.
+	shardShift = 40
+)
+
+// derivedTree is one tree of the derived state.
+type derivedTree struct {
+	name string
+	kind trie.Kind
+	// isBackfilling means that a stored copy of the tree may lack entries.
+	isBackfilling bool
+	// visitEntries calls visit for each entry in key order. visit does not retain its arguments.
+	visitEntries func(visit func(key []byte, value trie.Value) error) error
+}
+
+// table holds the sorted intermediate data of one collection.
+type table struct {
+	*schema.Collection
+	// documents maps a primary key and a sequence number to a body.
+	documents *extsort.Sorter
+	// embedded and pins map a primary key and a part index to that part of the document's entries.
+	embedded, pins *extsort.Sorter
+	// awaitEmbedded and awaitPins fill those sorters on the first call, and wait for that on the others.
+	awaitEmbedded, awaitPins func() error
+}
+
+// derivation is one run of deriveTrees.
+type derivation struct {
+	ctx     context.Context
+	schema  *schema.Schema
+	pool    *extsort.Pool
+	tables  []*table
+	consume func(derivedTree) error
+
+	documentCount atomic.Int64
+	onProgress    func(Progress)
+	progressMutex sync.Mutex
+	progress      Progress
+}
+
+// deriveTrees calls consume, concurrently, for each index and reverse tree of dataSchema, and
+// returns the number of distinct documents.
+func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schema, shards []Shard, options Options, consume func(derivedTree) error) (int64, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	d := &derivation{
+		ctx: ctx, schema: dataSchema, consume: consume, onProgress: options.OnProgress,
+		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)),
+	}
+	for _, collection := range dataSchema.Collections {
+		t := &table{Collection: collection, documents: d.pool.NewSorter(), embedded: d.pool.NewSorter(), pins: d.pool.NewSorter()}
+		t.awaitEmbedded = sync.OnceValue(func() error { return runEach(t.Embedded, d.deriveEmbedded) })
+		t.awaitPins = sync.OnceValue(func() error { return d.derivePins(t) })
+		d.tables = append(d.tables, t)
+		defer t.documents.Close()
+		defer t.embedded.Close()
+		defer t.pins.Close()
+	}
+	// The first error cancels the other tasks, and is the one to report.
+	runTask := func(group *errgroup.Group, task func() error) {
+		group.Go(func() error {
+			if err := task(); err != nil {
+				cancel(err)
+			}
+			return context.Cause(ctx)
+		})
+	}
+	var readers, builders errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for shardIndex, shard := range shards {
+		runTask(&readers, func() error { return d.readShard(shardIndex, shard) })
+	}
+	if err := readers.Wait(); err != nil {
+		return 0, err
+	}
+	for _, t := range d.tables {
+		runTask(&builders, func() error { return d.derivePrimaryIndex(t) })
+		runTask(&builders, func() error { return d.deriveSecondaryIndexes(t) })
+		runTask(&builders, func() error { return d.deriveDanglingCounts(t) })
+	}
+	err := builders.Wait()
+	return d.documentCount.Load(), err
+}
+
+// runEach calls run for all items concurrently, and returns the first error.
+func runEach[T any](items []T, run func(T) error) error {
+	var group errgroup.Group
+	for _, item := range items {
+		group.Go(func() error { return run(item) })
+	}
+	return group.Wait()
+}
+
+// addProgress reports progress, and returns the cause if the derivation is canceled.
+func (d *derivation) addProgress(step Progress) error {
+	d.progressMutex.Lock()
+	defer d.progressMutex.Unlock()
+	d.progress.DocumentsRead += step.DocumentsRead
+	d.progress.EntriesDone += step.EntriesDone
+	d.progress.EntriesEstimated = max(d.progress.EntriesEstimated+step.EntriesEstimated, d.progress.EntriesDone)
+	if d.onProgress != nil {
+		d.onProgress(d.progress)
+	}
+	return context.Cause(d.ctx)
+}
+
+// readShard validates the documents of a shard and adds them to their tables.
+func (d *derivation) readShard(shardIndex int, shard Shard) error {
+	writers := make([]*extsort.Writer, len(d.tables))
+	for number, t := range d.tables {
+		writers[number] = t.documents.NewWriter()
+		defer writers[number].Close()
+	}
+	var (
+		step     Progress
+		values   []schema.Value
+		key      []byte
+		sequence = uint64(shardIndex) << shardShift
+	)
+	for document, err := range shard {
+		if err != nil {
+			return err
+		}
+		collection, err := d.schema.FindCollection(document.Collection)
+		if err != nil {
+			return err
+		}
+		if values, err = collection.Split(values, document.Key, document.Body); err == nil {
+			err = collection.CheckValues(values)
+		}
+		if err != nil {
+			return fmt.Errorf("document with key %q of collection %q: %w", document.Key, collection.Name, err)
+		}
+		key, sequence = binary.BigEndian.AppendUint64(append(key[:0], document.Key...), sequence), sequence+1
+		writers[collection.Number].Add(key, document.Body)
+		step.DocumentsRead++
+		step.EntriesEstimated += int64(len(collection.Indexes))
+		if step.DocumentsRead == progressInterval {
+			if err := d.addProgress(step); err != nil {
+				return err
+			}
+			step = Progress{}
+		}
+	}
+	return d.addProgress(step)
+}

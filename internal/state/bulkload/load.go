@@ -1,0 +1,71 @@
+// Package bulkload derives every tree of a state from its documents by external sorting, in
+// parallel and in bounded memory. It shares no join logic with the state machine, so it also serves
+// to check a stored state.
+package bulkload
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"os"
+
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// Shard is a sequence of documents. It may reuse a document's bytes for the next one. Shards are read
+// in parallel. A document replaces one with the same key from earlier in its shard or in an earlier shard.
+type Shard = iter.Seq2[schema.Document, error]
+
+// Progress counts the work of a load or a check.
+type Progress struct {
+	DocumentsRead int64
+	// EntriesDone approaches EntriesEstimated, which grows while documents are read.
+	EntriesDone, EntriesEstimated int64
+}
+
+// Options configures Load and Check.
+type Options struct {
+	// Metadata is stored with the checkpoint that Load writes.
+	Metadata []byte
+	// OnProgress, if not nil, is called repeatedly, from one goroutine at a time.
+	OnProgress func(Progress)
+	// SortBufferBytes is the size of one sort buffer, of which each core uses about three.
+	// 0 selects 16 MiB.
+	SortBufferBytes int
+}
+
+// Result describes a loaded state.
+type Result struct {
+	Root trie.Hash
+	// DocumentCount does not include replaced documents.
+	DocumentCount int64
+}
+
+// Load writes a new store in directory that holds dataSchema and the documents of shards. Its root
+// equals that of writing the documents one by one. Temporary files use the same directory.
+func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shards []Shard, options Options) (Result, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return Result{}, err
+	}
+	loader, err := store.NewLoader(directory, store.Options{})
+	if err != nil {
+		return Result{}, err
+	}
+	defer loader.Close()
+	if err := loader.Tree(schema.Tree, trie.Plain).Add([]byte(schema.TreeKey), trie.NewValue(dataSchema.JSON)); err != nil {
+		return Result{}, err
+	}
+	documentCount, err := deriveTrees(ctx, directory, dataSchema, shards, options, func(tree derivedTree) error {
+		return tree.visitEntries(loader.Tree(tree.name, tree.kind).Add)
+	})
+	if err != nil {
+		return Result{}, fmt.Errorf("bulk load: %w", err)
+	}
+	root, err := loader.Finish(options.Metadata)
+	if err != nil {
+		return Result{}, err
+	}
+	return Result{root, documentCount}, loader.Close()
+}

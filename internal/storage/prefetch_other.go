@@ -1,8 +1,0 @@
-//go:build !amd64
-
-package storage
-
-// prefetchLines is a hint to the CPU that only amd64 implements.
-func prefetchLines(uintptr, int) {}
-
-func prefetchHashes([]uintptr) {}

@@ -1,0 +1,22 @@
+package store
+
+import "errors"
+
+// The errors that callers distinguish with errors.Is.
+var (
+	// ErrCorrupt means that the data on disk fails a checksum or a hash. The store must be replaced.
+	ErrCorrupt = errors.New("store is corrupt")
+	// ErrUnknownVersion means that another version of the program wrote the store.
+	ErrUnknownVersion = errors.New("store has an unknown format")
+	// ErrDiskFull means that a write found no free space. The previous checkpoint is intact, and
+	// the operation can be repeated.
+	ErrDiskFull = errors.New("disk is full")
+	// ErrClosed means that an operation needed the disk after Close.
+	ErrClosed = errors.New("store is closed")
+	// ErrExpired means that Store.ExpireBefore has passed a snapshot, and that its pages may be reused.
+	ErrExpired = errors.New("snapshot has expired")
+	// ErrProofTooLarge means that a proof exceeds Prover.MaxProofBytes.
+	ErrProofTooLarge = errors.New("proof is too large")
+	// ErrInvalidChunk means that a manifest or a chunk does not match the expected root.
+	ErrInvalidChunk = errors.New("invalid state chunk")
+)

@@ -1,0 +1,232 @@
+package store
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// item is an entry or a child page on its way into a new page.
+type item struct {
+	// data is the key and the value, concatenated.
+	data []byte
+	// hash is nil for an entry whose hash is not known.
+	hash *trie.Hash
+	// nodeHash is the hash of the node between this item and the next in the page that held them.
+	nodeHash *trie.Hash
+	// child is nil for an entry and for a page that is not in memory.
+	child       *page
+	version     uint32
+	keyLength   uint16
+	childHeight uint16
+	// bit is the crit bit between this item and the next, or noBit for the last item.
+	bit int16
+	// changed means that the nodes above the item, and the crit bits beside it, must be recomputed.
+	changed bool
+}
+
+const noBit = -1
+
+func (i *item) getKey() []byte      { return i.data[:i.keyLength] }
+func (i *item) getValue() []byte    { return i.data[i.keyLength:] }
+func (i *item) getSummary() summary { return decodeSummary(i.getValue()) }
+
+// appendItems appends the page's items from start to end, exclusive.
+func (p *page) appendItems(items []item, start, end int) []item {
+	for index := start; index < end; index++ {
+		slot := p.getSlot(index)
+		items = append(items, item{data: p.getData(index), version: slot.version, keyLength: slot.keyLength, childHeight: slot.childHeight, bit: noBit})
+		next := &items[len(items)-1]
+		if index+1 < int(p.count) {
+			next.bit, next.nodeHash = int16(p.getNode(index).bit), p.getNodeHash(index)
+		}
+		if p.hasItemHashes {
+			next.hash = p.getItemHash(index)
+		}
+		if p.height > 0 {
+			next.child = p.getChildren()[index].Load()
+		}
+	}
+	return items
+}
+
+// findItemBit returns the crit bit between the keys of adjacent items of a page with this height.
+// It fails unless the items are in order and disjoint.
+func findItemBit(height uint16, left, right []byte) (int16, error) {
+	bit := trie.FindCritBit(left, right)
+	if bit < 0 || trie.GetBit(left, bit) != 0 || height > 0 && bit >= min(getIDLabel(left).Bits, getIDLabel(right).Bits) {
+		return 0, fmt.Errorf("key %x follows key %x, expected increasing keys of which none is a prefix of another", right, left)
+	}
+	return int16(bit), nil
+}
+
+// linkItems sets the crit bits beside the changed items.
+func linkItems(height uint16, items []item) (err error) {
+	for index := range len(items) - 1 {
+		if left, right := &items[index], &items[index+1]; left.changed || right.changed {
+			if left.bit, err = findItemBit(height, left.getKey(), right.getKey()); err != nil {
+				return err
+			}
+		}
+	}
+	items[len(items)-1].bit = noBit
+	return nil
+}
+
+// pageLimits bounds the size of a page. A leaf page with one entry may exceed leafBytes.
+type pageLimits struct {
+	leafItemCount, leafBytes, innerItemCount int
+}
+
+// countGroup returns the length of the longest prefix of items that is a whole subtree and fits in
+// one page. leftBit is the crit bit that precedes items.
+func (l pageLimits) countGroup(height uint16, items []item, leftBit int16) int {
+	maxCount, remainingBytes := l.innerItemCount, math.MaxInt
+	if height == 0 {
+		maxCount, remainingBytes = l.leafItemCount, l.leafBytes-len(items[0].data)
+	}
+	count, rootBit := 1, int16(math.MaxInt16)
+	for index := 1; index < min(len(items), maxCount); index++ {
+		rootBit = min(rootBit, items[index-1].bit)
+		if remainingBytes -= len(items[index].data); rootBit <= leftBit || remainingBytes < 0 {
+			break
+		}
+		if items[index].bit < rootBit {
+			count = index + 1
+		}
+	}
+	return count
+}
+
+// minHashedItemBytes is the mean entry length from which a leaf page stores its entries' hashes.
+// A shorter entry is hashed in at most two SHA-256 blocks, and its hash would nearly double its size.
+const minHashedItemBytes = 96
+
+// buildPage returns the page that holds items, which are linked and form a whole subtree, and its hash.
+func buildPage(allocator pageAllocator, kind trie.Kind, height uint16, items []item) (*page, trie.Hash) {
+	dataBytes := 0
+	for index := range items {
+		dataBytes += len(items[index].data)
+	}
+	hasItemHashes := height > 0 || dataBytes >= minHashedItemBytes*len(items)
+	offset := getDataOffset(len(items), hasItemHashes)
+	p := allocatePage(allocator, height, offset+dataBytes)
+	p.count, p.hasItemHashes = uint8(len(items)), hasItemHashes
+	content := p.getBytes(0, offset+dataBytes)
+	var changed uint64
+	for index := range items {
+		source := &items[index]
+		*p.getSlot(index) = slot{uint32(offset), source.version, source.keyLength, source.childHeight}
+		offset += copy(content[offset:], source.data)
+		if source.changed {
+			changed |= 1 << index
+		} else if source.nodeHash != nil && index+1 < len(items) {
+			*p.getNodeHash(index) = *source.nodeHash
+		}
+		if hasItemHashes && source.hash != nil {
+			*p.getItemHash(index) = *source.hash
+		} else if hasItemHashes {
+			*p.getItemHash(index) = trie.HashLeaf(source.getKey(), source.getValue())
+		}
+		if source.child != nil {
+			p.initializeChild(index, source.child)
+		}
+	}
+	p.getSlot(len(items)).offset = uint32(offset)
+	p.linkNodes(items)
+	var digest trie.Digest
+	p.rehash(&digest, kind, p.root, 0, len(items), changed)
+	return p, digest.Hash
+}
+
+// linkNodes builds the Cartesian tree of the items' crit bits. spine is the path to the last node.
+func (p *page) linkNodes(items []item) {
+	var spine [maxItemCount]reference
+	depth := 0
+	for index := range len(items) - 1 {
+		bit := uint16(items[index].bit)
+		left := p.newItemReference(&items[index], index, bit)
+		for depth > 0 && p.getNode(int(spine[depth-1])).bit > bit {
+			depth--
+			left = spine[depth]
+		}
+		if depth > 0 {
+			p.getNode(int(spine[depth-1])).children[1] = reference(index)
+		}
+		*p.getNode(index) = node{bit, [2]reference{left, p.newItemReference(&items[index+1], index+1, bit)}}
+		spine[depth] = reference(index)
+		depth++
+	}
+	if p.root = spine[0]; depth == 0 {
+		p.root = itemFlag
+	}
+}
+
+func (p *page) newItemReference(source *item, index int, parentBit uint16) reference {
+	leafBytes := len(source.data)
+	if p.height > 0 {
+		child := source.getSummary()
+		if child.Count > 1 {
+			return itemFlag | reference(index)
+		}
+		leafBytes = int(child.byteCount)
+	}
+	if trie.IsSmallLeafLength(int(parentBit)+1, leafBytes) {
+		return itemFlag | smallLeafFlag | reference(index)
+	}
+	return itemFlag | reference(index)
+}
+
+// arena allocates byte slices that share blocks. Its slices stay valid for as long as they are referenced.
+type arena struct {
+	block []byte
+	// fullBytes is the size of the blocks that were filled since the last reset.
+	fullBytes int
+}
+
+const (
+	minArenaBlockBytes = 1 << 10
+	maxArenaBlockBytes = 64 << 10
+	// maxReusedArenaBytes bounds the block that reset allocates.
+	maxReusedArenaBytes = 8 << 20
+)
+
+// allocate returns an empty slice with the given capacity.
+func (a *arena) allocate(capacity int) []byte {
+	if capacity > cap(a.block)-len(a.block) {
+		a.fullBytes += len(a.block)
+		a.block = make([]byte, 0, max(capacity, minArenaBlockBytes, min(2*cap(a.block), maxArenaBlockBytes)))
+	}
+	start := len(a.block)
+	a.block = a.block[:start+capacity]
+	return a.block[start:start:len(a.block)]
+}
+
+// reset invalidates the slices allocated so far, and keeps one block that would have held them all.
+func (a *arena) reset() {
+	if usedBytes := a.fullBytes + len(a.block); a.fullBytes > 0 && usedBytes <= maxReusedArenaBytes {
+		a.block = make([]byte, 0, usedBytes+usedBytes/4)
+	}
+	a.block, a.fullBytes = a.block[:0], 0
+}
+
+// newEntryItem returns the item of an entry, with a copy of key and value.
+func (a *arena) newEntryItem(key, value []byte) item {
+	data := append(append(a.allocate(len(key)+len(value)), key...), value...)
+	return item{data: data, keyLength: uint16(len(key)), bit: noBit, changed: true}
+}
+
+const maxSummaryBytes = 24
+
+// newChildItem returns the item of a page that is not in memory, with a copy of id and hash.
+func (a *arena) newChildItem(kind trie.Kind, id []byte, height uint16, hash *trie.Hash, total summary) item {
+	data := total.append(append(append(a.allocate(trie.HashBytes+len(id)+maxSummaryBytes), hash[:]...), id...), kind)
+	return item{data: data[trie.HashBytes:], hash: (*trie.Hash)(data), keyLength: uint16(len(id)), childHeight: height, bit: noBit, changed: true}
+}
+
+// newPageItem returns the item of child, without a pointer to it.
+func (a *arena) newPageItem(kind trie.Kind, child *page, hash *trie.Hash) item {
+	var buffer [128]byte
+	return a.newChildItem(kind, child.appendID(buffer[:0]), child.height, hash, child.summarize(kind, 0, int(child.count)))
+}

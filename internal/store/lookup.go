@@ -1,0 +1,185 @@
+package store
+
+import (
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// lookupGroupSize is the number of descents whose cache misses overlap.
+const lookupGroupSize = 128
+
+// prefetchMode selects what a descent loads into the CPU cache for the step that follows it.
+type prefetchMode int
+
+const (
+	// prefetchItem loads the entry.
+	prefetchItem prefetchMode = iota
+	// prefetchPages loads all pages of the path, which a commit will copy.
+	prefetchPages
+)
+
+// Prefetch loads the pages that hold keys, with concurrent disk reads.
+func (t Tree) Prefetch(keys [][]byte) error {
+	return t.findLeafPages(keys, make([]*page, len(keys)), prefetchItem)
+}
+
+// findLeafPages sets each element of leaves as findLeafPage would for the key with the same index.
+func (t *Tree) findLeafPages(keys [][]byte, leaves []*page, mode prefetchMode) error {
+	if t.top == nil {
+		clear(leaves)
+		return nil
+	}
+	if t.descendInMemory(keys, leaves, mode) {
+		return nil
+	}
+	return t.descendOnDisk(keys, leaves)
+}
+
+// descendInMemory sets each element of pages to the last page in memory on the path of its key, and
+// reports whether all are leaf pages.
+func (t *Tree) descendInMemory(keys [][]byte, pages []*page, mode prefetchMode) bool {
+	isComplete := true
+	for start := 0; start < len(keys); start += lookupGroupSize {
+		end := min(start+lookupGroupSize, len(keys))
+		isComplete = t.descendGroup(keys[start:end], pages[start:end], mode) && isComplete
+	}
+	return isComplete
+}
+
+// descendGroup advances all descents by one page in each round, so that their cache misses overlap.
+func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (isComplete bool) {
+	var buffer [lookupGroupSize]uint8
+	active, first := buffer[:len(keys)], t.descendSharedPath(keys)
+	for index := range keys {
+		active[index], pages[index] = uint8(index), first
+	}
+	for isComplete = true; len(active) > 0; {
+		remaining := active[:0]
+		var previous *page
+		previousIndex := 0
+		for _, keyIndex := range active {
+			p := pages[keyIndex]
+			index := p.findItem(keys[keyIndex])
+			isRepeated := p == previous && index == previousIndex
+			if p != previous {
+				if t.markUsed(p); mode == prefetchPages {
+					p.prefetch(searchBytes, min(int(p.getSlot(int(p.count)).offset), maxReadAheadBytes))
+				}
+			}
+			previous, previousIndex = p, index
+			if p.height == 0 {
+				if start := int(p.getSlot(index).offset); mode != prefetchPages && !isRepeated {
+					p.prefetch(start, min(int(p.getSlot(index+1).offset), start+maxPrefetchedItemBytes))
+				}
+				continue
+			}
+			child := p.getChildren()[index].Load()
+			if child == nil {
+				isComplete = false
+				continue
+			}
+			if pages[keyIndex], remaining = child, append(remaining, keyIndex); isRepeated {
+				continue
+			} else if p.getSlot(index).childHeight > 0 {
+				child.prefetch(-childPointerBytes, searchBytes)
+			} else {
+				child.prefetch(0, searchBytes)
+			}
+		}
+		active = remaining
+	}
+	return isComplete
+}
+
+const maxPrefetchedItemBytes = 1 << 10
+
+// descendSharedPath returns a page on the paths of all keys, such as the one above a user's likes.
+func (t *Tree) descendSharedPath(keys [][]byte) *page {
+	first, sharedBits := keys[0], 8*len(keys[0])
+	for _, key := range keys[1:] {
+		sharedBits = min(sharedBits, countSharedBits(first, key))
+	}
+	p := t.top
+	for p.height > 0 {
+		index := p.findItem(first)
+		child := p.getChildren()[index].Load()
+		if child == nil || p.getLabelBits(index) > sharedBits {
+			break
+		}
+		t.markUsed(p)
+		p = child
+	}
+	return p
+}
+
+// descendOnDisk finishes the descents of pages. Those that wait for the same page form one task.
+func (t Tree) descendOnDisk(keys [][]byte, pages []*page) error {
+	type childPosition struct {
+		parent *page
+		index  int
+	}
+	taskIndexes := map[childPosition]int{}
+	var tasks [][]int
+	for keyIndex, p := range pages {
+		if p.height == 0 {
+			continue
+		}
+		position := childPosition{p, p.findItem(keys[keyIndex])}
+		if !p.canChildHold(position.index, keys[keyIndex]) {
+			pages[keyIndex] = nil
+		} else if taskIndex, ok := taskIndexes[position]; ok {
+			tasks[taskIndex] = append(tasks[taskIndex], keyIndex)
+		} else {
+			taskIndexes[position], tasks = len(tasks), append(tasks, []int{keyIndex})
+		}
+	}
+	if len(tasks) == 0 {
+		return nil
+	}
+	return t.readers.run(len(tasks), func(index int) (err error) {
+		for _, keyIndex := range tasks[index] {
+			if pages[keyIndex], err = t.findLeafPage(pages[keyIndex], keys[keyIndex]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// lookaheadCount is the number of changes whose pages a commit loads into the CPU cache at once.
+const lookaheadCount = 24
+
+// lookahead prefetches the pages of a commit's sorted keys shortly before it copies them.
+type lookahead struct {
+	// keys holds the keys that are not prefetched yet.
+	keys     [][]byte
+	pages    [lookaheadCount]*page
+	isLoaded bool
+}
+
+// advance is called before the commit visits a page for the first of its last remainingCount keys.
+// At the first page that is not in memory, it reads the pages of all remaining keys concurrently.
+func (l *lookahead) advance(tree *Tree, remainingCount int) error {
+	if remainingCount > len(l.keys) {
+		return nil
+	}
+	keys := l.keys[len(l.keys)-remainingCount:]
+	count := min(len(keys), lookaheadCount)
+	if l.keys = keys[count:]; tree.descendGroup(keys[:count], l.pages[:count], prefetchPages) || l.isLoaded {
+		return nil
+	}
+	l.isLoaded = true
+	return tree.Prefetch(keys)
+}
+
+// GetAll appends the value of each of keys, or nil if it is absent. Unlike calls to Get, its cache
+// misses and disk reads overlap.
+func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, error) {
+	leaves := make([]*page, len(keys))
+	if err := t.findLeafPages(keys, leaves, prefetchItem); err != nil {
+		return destination, err
+	}
+	for keyIndex, leaf := range leaves {
+		destination = append(destination, leaf.findValue(keys[keyIndex]))
+	}
+	return destination, nil
+}

@@ -1,0 +1,318 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// The largest numbers of items that the layout of a page supports: of any page, and of an inner page.
+const (
+	maxItemCount  = 32
+	maxChildCount = 16
+)
+
+func getMaxItemCount(height uint16) int {
+	if height > 0 {
+		return maxChildCount
+	}
+	return maxItemCount
+}
+
+// page is a connected piece of a crit-bit tree: sorted items and the inner nodes between them.
+// Node i lies between items i and i+1. The items of a leaf page are entries. The items of an inner
+// page are child pages: the key is the child's id, and the value is its summary.
+//
+// A page is one block of bytes, so that a visit follows no pointer and the garbage collector never
+// scans it. This struct is its header, and only this file depends on the layout:
+//
+//	children (inner only) | header | nodes | slots | node hashes | item hashes | keys and values
+//
+// Once a page is published, only lastUse, guard and the child pointers change.
+type page struct {
+	// lastUse is the cache epoch of the last visit.
+	lastUse atomic.Uint32
+	guard   pageGuard
+	// baseVersion is the last version that created the page or removed one of its keys. A disk
+	// record from that version or later becomes current by adding the items that are newer.
+	baseVersion uint32
+	// allocatedBytes is the size of the page's block.
+	allocatedBytes uint32
+	// height is 0 for a leaf page. Every version of a page has the same height.
+	height uint16
+	count  uint8
+	root   reference
+	// hasItemHashes is false for a page of short entries, whose hashes are recomputed on demand.
+	hasItemHashes bool
+}
+
+// reference names a node or an item of a page.
+type reference uint8
+
+const (
+	itemFlag reference = maxItemCount
+	// smallLeafFlag marks an item that is a single entry for which trie.IsSmallLeaf holds.
+	smallLeafFlag reference = 2 * maxItemCount
+)
+
+func (r reference) isItem() bool { return r&itemFlag != 0 }
+func (r reference) index() int   { return int(r &^ (itemFlag | smallLeafFlag)) }
+
+// node is an inner node of the crit-bit tree.
+type node struct {
+	bit      uint16
+	children [2]reference
+}
+
+// slot locates an item. A page has one more slot than items, whose offset ends the last item.
+type slot struct {
+	// offset is the distance from the page header to the key, which the value follows.
+	offset uint32
+	// version is the commit that last changed the item, or 0 if the item was read from disk.
+	version   uint32
+	keyLength uint16
+	// childHeight is the height of a child. An entry uses the field for getLongPartVersion.
+	childHeight uint16
+}
+
+// getLongPartVersion returns a version of an entry after which it has received no new long part. The
+// slot holds its distance from the last change.
+func (s *slot) getLongPartVersion() uint32 { return s.version - uint32(s.childHeight) }
+
+// childPointers holds the children of an inner page. A nil child is on disk only.
+type childPointers [maxChildCount]atomic.Pointer[page]
+
+const (
+	headerBytes       = int(unsafe.Sizeof(page{}))
+	nodeBytes         = int(unsafe.Sizeof(node{}))
+	slotBytes         = int(unsafe.Sizeof(slot{}))
+	childPointerBytes = int(unsafe.Sizeof(childPointers{}))
+)
+
+func getHashOffset(count int) int { return headerBytes + count*nodeBytes + (count+1)*slotBytes }
+
+func getDataOffset(count int, hasItemHashes bool) int {
+	if hasItemHashes {
+		return getHashOffset(count) + (2*count-1)*trie.HashBytes
+	}
+	return getHashOffset(count) + (count-1)*trie.HashBytes
+}
+
+// getHeaderOffset returns the distance from the start of a page's block to its header.
+func getHeaderOffset(height uint16) int {
+	if height > 0 {
+		return childPointerBytes
+	}
+	return 0
+}
+
+func (p *page) getBlock() block {
+	return block{getAddress(p) - address(getHeaderOffset(p.height)), p.allocatedBytes}
+}
+
+// cloneInner returns an unpublished copy of a sealed inner page.
+func (p *page) cloneInner(allocator pageAllocator) *page {
+	end := int(p.getSlot(int(p.count)).offset)
+	clone := allocatePage(allocator, p.height, end)
+	clone.baseVersion, clone.count, clone.root, clone.hasItemHashes = p.baseVersion, p.count, p.root, true
+	copy(clone.getBytes(headerBytes, end), p.getBytes(headerBytes, end))
+	*(*[childPointerBytes]byte)(unsafe.Pointer(clone.getChildren())) = *(*[childPointerBytes]byte)(unsafe.Pointer(p.getChildren()))
+	return clone
+}
+
+// initializeChild sets a child of an unpublished page.
+func (p *page) initializeChild(index int, child *page) {
+	*(**page)(unsafe.Pointer(&p.getChildren()[index])) = child
+}
+
+func (p *page) getChildren() *childPointers {
+	return (*childPointers)(unsafe.Add(unsafe.Pointer(p), -childPointerBytes))
+}
+
+func (p *page) getBytes(start, end int) []byte {
+	// Slicing from the header never forms a pointer past the end of the allocation.
+	return (*[1 << 30]byte)(unsafe.Pointer(p))[start:end:end]
+}
+
+func (p *page) getNode(index int) *node {
+	return (*node)(unsafe.Add(unsafe.Pointer(p), headerBytes+index*nodeBytes))
+}
+
+func (p *page) getSlot(index int) *slot {
+	return (*slot)(unsafe.Add(unsafe.Pointer(p), headerBytes+int(p.count)*nodeBytes+index*slotBytes))
+}
+
+func (p *page) getNodeHash(index int) *trie.Hash {
+	return (*trie.Hash)(unsafe.Add(unsafe.Pointer(p), getHashOffset(int(p.count))+index*trie.HashBytes))
+}
+
+// getItemHash requires hasItemHashes.
+func (p *page) getItemHash(index int) *trie.Hash { return p.getNodeHash(int(p.count) - 1 + index) }
+
+// getData returns an item's key and value, concatenated.
+func (p *page) getData(index int) []byte {
+	return p.getBytes(int(p.getSlot(index).offset), int(p.getSlot(index+1).offset))
+}
+
+func (p *page) getKey(index int) []byte {
+	slot := p.getSlot(index)
+	return p.getBytes(int(slot.offset), int(slot.offset)+int(slot.keyLength))
+}
+
+func (p *page) getValue(index int) []byte {
+	slot := p.getSlot(index)
+	return p.getBytes(int(slot.offset)+int(slot.keyLength), int(p.getSlot(index+1).offset))
+}
+
+// searchBytes is the usual length of what findItem and getSlot read.
+const searchBytes = 256
+
+// prefetch starts to load the page's bytes from start to end, exclusive, into the CPU cache.
+func (p *page) prefetch(start, end int) {
+	prefetchLines(uintptr(unsafe.Pointer(p))+uintptr(start), end-start)
+}
+
+// getHashIndex returns the index of a position's hash in a page with item hashes, without a branch.
+func (p *page) getHashIndex(position reference) int {
+	return position.index() + (int(p.count)-1)&-int(position/itemFlag&1)
+}
+
+// getBranch returns a bit of key, or 0 past its end.
+func getBranch(key []byte, bit uint16) byte {
+	if offset := int(bit >> 3); offset < len(key) {
+		return key[offset] >> (7 - bit&7) & 1
+	}
+	return 0
+}
+
+// findItem returns the only item that can hold key. It tests crit bits and compares no prefix.
+func (p *page) findItem(key []byte) int {
+	position := p.root
+	for !position.isItem() {
+		node := p.getNode(int(position))
+		position = node.children[getBranch(key, node.bit)]
+	}
+	return position.index()
+}
+
+// getLabelBits returns the number of key bits that the nodes of p determine for the item at index.
+func (p *page) getLabelBits(index int) (labelBits int) {
+	if index > 0 {
+		labelBits = int(p.getNode(index-1).bit) + 1
+	}
+	if index+1 < int(p.count) {
+		labelBits = max(labelBits, int(p.getNode(index).bit)+1)
+	}
+	return labelBits
+}
+
+// getItemRange returns the items below position, from start to end, exclusive.
+func (p *page) getItemRange(position reference) (start, end int) {
+	first, last := position, position
+	for !first.isItem() {
+		first = p.getNode(int(first)).children[0]
+	}
+	for !last.isItem() {
+		last = p.getNode(int(last)).children[1]
+	}
+	return first.index(), last.index() + 1
+}
+
+// appendID appends the id of the page: the bits that all its keys share, a 1 bit, and zero padding.
+// An id names a node of the crit-bit tree, whatever happens above that node, and the ids of disjoint
+// subtrees sort like their keys.
+func (p *page) appendID(destination []byte) []byte {
+	key := p.getKey(0)
+	if p.root.isItem() {
+		return append(append(destination, key...), 0x80)
+	}
+	bit := int(p.getNode(int(p.root)).bit)
+	return append(append(destination, key[:bit>>3]...), key[bit>>3]&^(0xff>>(bit&7))|0x80>>(bit&7))
+}
+
+// getIDLabel returns the bits that the keys of the page with this id share.
+func getIDLabel(id []byte) trie.Label {
+	return trie.Label{Key: id, Bits: 8*len(id) - 1 - bits.TrailingZeros8(id[len(id)-1])}
+}
+
+func isValidID(id []byte) bool {
+	return len(id) > 0 && id[len(id)-1] != 0 && getIDLabel(id).Bits <= 8*trie.MaxKeyBytes
+}
+
+// summary describes the entries below a page. Hashes cover only what the tree's kind commits to.
+type summary struct {
+	trie.Aggregate
+	// byteCount is the total length of the keys and values.
+	byteCount uint64
+}
+
+func (s summary) add(other summary) summary {
+	return summary{s.Add(other.Aggregate), s.byteCount + other.byteCount}
+}
+
+func (s summary) append(destination []byte, kind trie.Kind) []byte {
+	destination = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, s.Count), s.byteCount)
+	if kind == trie.Summed {
+		return binary.LittleEndian.AppendUint64(destination, uint64(s.Sum))
+	}
+	return destination
+}
+
+func decodeSummary(value []byte) summary {
+	result := summary{trie.Aggregate{Count: binary.LittleEndian.Uint64(value)}, binary.LittleEndian.Uint64(value[8:])}
+	if len(value) > 16 {
+		result.Sum = int64(binary.LittleEndian.Uint64(value[16:]))
+	}
+	return result
+}
+
+// summarize returns the summary of the items from start to end, exclusive.
+func (p *page) summarize(kind trie.Kind, start, end int) summary {
+	var total summary
+	if p.height > 0 {
+		for index := start; index < end; index++ {
+			total = total.add(decodeSummary(p.getValue(index)))
+		}
+		return total
+	}
+	total.Count, total.byteCount = uint64(end-start), uint64(p.getSlot(end).offset-p.getSlot(start).offset)
+	for index := start; kind == trie.Summed && index < end; index++ {
+		total.Sum += trie.GetWeight(p.getKey(index))
+	}
+	return total
+}
+
+// readDigest sets digest to that of the subtree at position, which spans the items from start to
+// end, exclusive.
+func (p *page) readDigest(digest *trie.Digest, kind trie.Kind, position reference, start, end int) {
+	switch {
+	case !position.isItem():
+		digest.Hash = *p.getNodeHash(int(position))
+	case p.hasItemHashes:
+		digest.Hash = *p.getItemHash(start)
+	default:
+		digest.Hash = trie.HashLeaf(p.getKey(start), p.getValue(start))
+	}
+	if kind != trie.Plain {
+		digest.Aggregate = p.summarize(kind, start, end).Aggregate
+	}
+}
+
+// rehash is readDigest for an unpublished page. It first recomputes the hashes of the nodes above
+// the items whose bits are set in changed.
+func (p *page) rehash(digest *trie.Digest, kind trie.Kind, position reference, start, end int, changed uint64) {
+	if position.isItem() || changed>>start&(1<<(end-start)-1) == 0 {
+		p.readDigest(digest, kind, position, start, end)
+		return
+	}
+	index := int(position)
+	node := p.getNode(index)
+	var left, right trie.Digest
+	p.rehash(&left, kind, node.children[0], start, index+1, changed)
+	p.rehash(&right, kind, node.children[1], index+1, end, changed)
+	*digest = trie.HashInner(kind, p.getKey(index), int(node.bit), &left, &right)
+	*p.getNodeHash(index) = digest.Hash
+}

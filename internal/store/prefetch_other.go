@@ -1,0 +1,8 @@
+//go:build !amd64
+
+package store
+
+// prefetchLines is a hint to the CPU that only amd64 implements.
+func prefetchLines(uintptr, int) {}
+
+func prefetchHashes([]uintptr) {}

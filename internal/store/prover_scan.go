@@ -1,0 +1,93 @@
+package store
+
+import (
+	"math/bits"
+
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// provenScan is a scan that opens what it selects: the entries that it returns, their ancestors, and
+// the nodes that a bound lies inside. It ends when expectedCount is 0.
+type provenScan struct {
+	scanner
+	prover  *Prover
+	parts   trie.PartMask
+	entries []trie.Entry
+}
+
+// usualInnerBytes is the length of a full inner page with short keys, from its header on.
+const usualInnerBytes = 1792
+
+func (s *provenScan) scanPage(current pageIndex, r trie.Range) error {
+	set := &s.prover.opened
+	p := set.pages[current].page
+	items := p.findSpan(r)
+	firstPath, lastPath := items.startPath, items.endPath
+	if s.descending {
+		firstPath, lastPath = lastPath, firstPath
+	}
+	stepCount := items.end - items.start
+	if p.height == 0 {
+		stepCount = min(stepCount, s.expectedCount)
+		s.readEntries(&set.pages[current], &items, stepCount)
+	} else if err := s.scanChildren(current, &items, &stepCount); err != nil {
+		return err
+	}
+	if s.expectedCount == 0 {
+		// The scan selects the range only up to its last entry.
+		lastPath = p.getItemPath(s.getIndex(&items, stepCount-1))
+	}
+	visited := getRunSet(items.start, items.start+stepCount)
+	if s.descending {
+		visited = getRunSet(items.end-stepCount, items.end)
+	}
+	set.pages[current].positions |= firstPath | visited | lastPath
+	// A bound can lie inside the label of an item and outside the longer prefix that its keys share.
+	for unvisited := ((firstPath | lastPath) &^ visited).getItems(); unvisited != 0 && p.height > 0; unvisited &= unvisited - 1 {
+		if _, err := set.openChild(current, bits.TrailingZeros32(unvisited)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *provenScan) readEntries(leaf *openedPage, items *span, count int) {
+	for step := range count {
+		index := s.getIndex(items, step)
+		leaf.revealParts(index, s.parts)
+		s.entries = append(s.entries, s.prover.newEntry(leaf.page.getKey(index), leaf.page.getValue(index)))
+	}
+	s.expectedCount -= count
+}
+
+// scanChildren scans stepCount children, and lowers stepCount if the scan ends before the last.
+func (s *provenScan) scanChildren(current pageIndex, items *span, stepCount *int) error {
+	p := s.prover.opened.pages[current].page
+	var window leafWindow
+	for step := range *stepCount {
+		index := s.getIndex(items, step)
+		if p.getSlot(index).childHeight > 0 {
+			if s.prefetchInnerChild(p, index); p.getSlot(index).childHeight == 1 && s.expectedCount > 1 && step+1 < *stepCount {
+				s.prefetchInnerChild(p, s.getIndex(items, step+1))
+			}
+		} else if err := s.readAhead(p, items, step, &window); err != nil {
+			return err
+		}
+		child, err := s.prover.opened.openChild(current, index)
+		if err == nil {
+			err = s.scanPage(child, items.getChildRange(index))
+		}
+		if err != nil || s.expectedCount == 0 {
+			*stepCount = step + 1
+			return err
+		}
+	}
+	return nil
+}
+
+// prefetchInnerChild loads a whole page, because a search and a proof would miss the cache in turn.
+func (s *provenScan) prefetchInnerChild(parent *page, index int) {
+	if child := parent.getChildren()[index].Load(); child != nil {
+		child.prefetch(-childPointerBytes, usualInnerBytes)
+	}
+}

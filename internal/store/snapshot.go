@@ -1,0 +1,130 @@
+package store
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// treeState is one version of a tree.
+type treeState struct {
+	name string
+	kind trie.Kind
+	// top is nil for an empty tree. Otherwise it is an inner page whose only child is the root
+	// page, so that the root page is loaded and evicted like any other.
+	top *page
+}
+
+func buildTopPage(kind trie.Kind, root item) *page {
+	top, _ := buildPage(heapAllocator{}, kind, 1, []item{root})
+	return top
+}
+
+// Snapshot is an immutable state. It is safe for concurrent use. Until it expires, it retains
+// the pages that later commits replace or that are evicted. A View suits a reader that takes minutes.
+//
+// A reader whose snapshot Store.ExpireBefore may expire must hold a Pin for as long as it uses a Tree
+// or a Prover of it, or a key or value from one.
+type Snapshot struct {
+	store     *Store
+	trees     map[string]treeState
+	directory *trie.Directory
+	// version counts the commits since Open.
+	version uint32
+	// dirtyTotal is the sum, over those commits, of the growth of the pages that no checkpoint held.
+	dirtyTotal int64
+	// supersededBytes is the size of the pages that left the latest tree up to this commit.
+	supersededBytes int64
+	// undo lists what later commits replaced.
+	undo *undoLog
+	pin  Pin
+	// view is set for the snapshot of a View, which reads that and not the latest checkpoint.
+	view *diskView
+	// viewPages keeps alive the pages that the snapshot of a View caches. Its keys are of type *page.
+	viewPages sync.Map
+}
+
+// undoLog makes versioned disk reads unnecessary. A checkpoint overwrites pages that an older
+// snapshot may not have in memory. So a commit, which loads every page that it replaces, appends
+// them to this list. The links point forward in time, and the garbage collector
+// frees a link when no older snapshot is left.
+type undoLog struct {
+	pages []replacedPage
+	next  atomic.Pointer[undoLog]
+}
+
+// findPage returns a page with this hash that a later commit replaced, or nil.
+func (l *undoLog) findPage(hash *trie.Hash) *page {
+	for l = l.next.Load(); l != nil; l = l.next.Load() {
+		for _, replaced := range l.pages {
+			if replaced.hashPrefix != [4]byte(hash[:]) {
+				continue
+			}
+			var digest trie.Digest
+			p := replaced.getPage()
+			if p.readDigest(&digest, trie.Plain, p.root, 0, int(p.count)); digest.Hash == *hash {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+func newSnapshot(store *Store, trees map[string]treeState) *Snapshot {
+	return &Snapshot{store: store, trees: trees, directory: newDirectory(trees), undo: &undoLog{}}
+}
+
+func newDirectory(trees map[string]treeState) *trie.Directory {
+	roots := make([]trie.TreeRoot, 0, len(trees))
+	for _, tree := range trees {
+		root := trie.TreeRoot{Name: tree.name, Kind: tree.kind}
+		tree.top.readDigest(&root.Digest, tree.kind, tree.top.root, 0, 1)
+		roots = append(roots, root)
+	}
+	return trie.NewDirectory(roots)
+}
+
+// Root returns the state root.
+func (s *Snapshot) Root() trie.Hash { return s.directory.Root() }
+
+// GetSupersededBytes returns the size of the pages that were replaced or evicted up to this snapshot.
+// The difference between two snapshots bounds the memory that the older one retains.
+func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
+
+// Tree returns the tree with this name, which is empty if it does not exist.
+func (s *Snapshot) Tree(name string) Tree {
+	state := s.trees[name]
+	state.name = name
+	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders, epoch: s.store.cache.epoch.Load()}
+}
+
+// CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.
+func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found bool, err error) {
+	pin, err := s.Pin()
+	if err != nil {
+		return nil, false, err
+	}
+	defer pin.Release()
+	value, found, err = s.Tree(name).Get(key)
+	return bytes.Clone(value), found, err
+}
+
+// TreeSize describes a non-empty tree.
+type TreeSize struct {
+	Name string
+	Kind trie.Kind
+	// ByteCount is the total length of the keys and values.
+	EntryCount, ByteCount uint64
+}
+
+// ListTrees returns the non-empty trees in name order.
+func (s *Snapshot) ListTrees() []TreeSize {
+	var sizes []TreeSize
+	for _, tree := range sortTrees(s.trees) {
+		total := decodeSummary(tree.top.getValue(0))
+		sizes = append(sizes, TreeSize{tree.name, tree.kind, total.Count, total.byteCount})
+	}
+	return sizes
+}

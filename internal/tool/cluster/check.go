@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/state/bulkload"
+	"github.com/proofjoin/proofjoin/internal/store"
+)
+
+// Check recomputes every hash and index of a stopped replica's last checkpoint from its stored
+// bytes, and verifies its certificate. directory is that replica's, or a cluster's, of which every
+// replica is checked. It reports each step to output.
+func Check(ctx context.Context, directory string, output, progress io.Writer) error {
+	directories, err := listReplicaDirectories(directory)
+	if err != nil {
+		return err
+	}
+	for _, replicaDirectory := range directories {
+		fmt.Fprintln(output, "replica:     ", replicaDirectory)
+		if err := checkReplica(ctx, replicaDirectory, output, progress); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkReplica(ctx context.Context, replicaDirectory string, output, progress io.Writer) error {
+	_, genesis, err := loadTrust(replicaDirectory)
+	if err != nil {
+		return err
+	}
+	paths := checkpoint.GetPaths(replicaDirectory)
+	if _, err := os.Stat(paths.State); err != nil {
+		return fmt.Errorf("the replica has no state: %w", err)
+	}
+	store, err := store.Open(paths.State, store.Options{})
+	if err != nil {
+		return fmt.Errorf("open the state, which requires that the replica is stopped: %w", err)
+	}
+	defer store.Close()
+	view, err := store.OpenView()
+	if err != nil {
+		return err
+	}
+	if err := checkCertificate(view, genesis, output); err != nil {
+		return err
+	}
+	if err := view.Verify(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "hashes:       the stored entries lead to that root")
+
+	dataSchema, err := state.LoadSchema(view.Snapshot())
+	if err != nil {
+		return err
+	}
+	onProgress, finishProgress := newLoadProgress(progress, "checking")
+	documentCount, err := bulkload.Check(ctx, paths.Data, dataSchema, view, bulkload.Options{OnProgress: onProgress})
+	finishProgress()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "indexes:      every index, embedded value and pin follows from the %d documents\n", documentCount)
+	return nil
+}
+
+func checkCertificate(view *store.View, genesis *checkpoint.Chain, output io.Writer) error {
+	metadata, err := checkpoint.DecodeMetadata(view.Metadata())
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "checkpoint:   height %d, state root %x\n", metadata.Position.Height, view.Root())
+	if metadata.Certificate == nil {
+		fmt.Fprintln(output, "certificate:  none is stored with this checkpoint")
+		return nil
+	}
+	if err := metadata.Verify(genesis); err != nil {
+		return err
+	}
+	if certified := metadata.Certificate.Header.StateRoot; certified != view.Root() {
+		return fmt.Errorf("%w: the state root is %x, but the certificate has %x", store.ErrCorrupt, view.Root(), certified)
+	}
+	fmt.Fprintf(output, "certificate:  %d voters of epoch %d signed that root\n", metadata.Certificate.Signers.Count(), metadata.Certificate.Header.Epoch)
+	return nil
+}

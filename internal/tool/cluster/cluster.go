@@ -1,0 +1,166 @@
+// Package cluster creates the directories of a cluster and runs its replicas
+// as local processes. A cluster directory holds:
+//
+//	cluster.json   the manifest that clients trust
+//	admin.key      the admin account's signing key, mode 0600
+//	replica-N/     one directory per replica, as package config describes
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
+)
+
+// ManifestPath returns the path of cluster.json in a cluster directory.
+func ManifestPath(directory string) string { return filepath.Join(directory, "cluster.json") }
+
+// AdminKeyPath returns the path of admin.key in a cluster directory.
+func AdminKeyPath(directory string) string { return filepath.Join(directory, "admin.key") }
+
+// ReplicaDirectory returns the directory of the replica with the given index.
+func ReplicaDirectory(directory string, index int) string {
+	return filepath.Join(directory, "replica-"+strconv.Itoa(index))
+}
+
+// StartOptions configures how replica processes are launched.
+type StartOptions struct {
+	// Executable is the proofjoin binary. Default: the running executable.
+	Executable string
+	// Environment holds extra NAME=value entries, such as GOMAXPROCS=1.
+	Environment []string
+}
+
+// Cluster is a set of local replica processes.
+type Cluster struct {
+	// Directory is the cluster directory.
+	Directory string
+	// Replicas holds the processes by replica index.
+	Replicas []*Process
+}
+
+// Open returns the cluster in directory without starting any process.
+func Open(directory string, options StartOptions) (*Cluster, error) {
+	cluster := &Cluster{Directory: directory}
+	for index := 0; ; index++ {
+		replicaDirectory := ReplicaDirectory(directory, index)
+		if _, err := os.Stat(replicaDirectory); err != nil {
+			if index == 0 {
+				return nil, fmt.Errorf("%s is not a cluster directory; create one with `proofjoin cluster init`: %w", directory, err)
+			}
+			return cluster, nil
+		}
+		cluster.Replicas = append(cluster.Replicas, NewProcess(replicaDirectory, options))
+	}
+}
+
+// openMembers is Open without the replicas that the newest of their rosters lists as removed, so Replicas
+// is not indexed by replica index. A replica that was removed while it was down does not know that.
+func openMembers(directory string) (*Cluster, error) {
+	cluster, err := Open(directory, StartOptions{})
+	if err != nil {
+		return nil, err
+	}
+	roster, err := cluster.loadNewestRoster()
+	if err != nil {
+		return nil, err
+	}
+	isRemoved := map[string]bool{}
+	for _, change := range roster.Changes {
+		isRemoved[ReplicaDirectory(directory, int(change.Member.Index))] = change.Member.Role == membership.Removed
+	}
+	cluster.Replicas = slices.DeleteFunc(cluster.Replicas, func(process *Process) bool { return isRemoved[process.Directory] })
+	if len(cluster.Replicas) == 0 {
+		return nil, fmt.Errorf("every replica in %s was removed from the cluster", directory)
+	}
+	return cluster, nil
+}
+
+// loadNewestRoster reads the largest of the replicas' rosters, which only grow.
+func (c *Cluster) loadNewestRoster() (*membership.Roster, error) {
+	newestPath, newestSize := "", int64(-1)
+	for _, process := range c.Replicas {
+		path := filepath.Join(process.Directory, membership.RosterFileName)
+		information, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if information.Size() > newestSize {
+			newestPath, newestSize = path, information.Size()
+		}
+	}
+	return membership.LoadRoster(newestPath)
+}
+
+// Start launches every replica in directory and returns once all of them serve
+// a fresh root. ctx bounds only the wait; the processes run until Stop or Kill,
+// or until the calling process exits.
+func Start(ctx context.Context, directory string, options StartOptions) (*Cluster, error) {
+	cluster, err := Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.StartAll(ctx); err != nil {
+		cluster.Kill()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+// StartAll launches the replicas that are not running and waits until all are ready.
+func (c *Cluster) StartAll(ctx context.Context) error {
+	for _, process := range c.Replicas {
+		if process.IsRunning() {
+			continue
+		}
+		if err := process.Start(); err != nil {
+			return err
+		}
+	}
+	return c.WaitUntilReady(ctx)
+}
+
+// WaitUntilReady returns once every replica has served a fresh root, or as
+// soon as one has exited.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, process := range c.Replicas {
+		group.Go(func() error { return process.WaitUntilReady(ctx) })
+	}
+	return group.Wait()
+}
+
+// Stop stops all replicas concurrently with SIGTERM and waits for them.
+func (c *Cluster) Stop() error {
+	failures := make([]error, len(c.Replicas))
+	var group sync.WaitGroup
+	for index, process := range c.Replicas {
+		group.Go(func() { failures[index] = process.Stop() })
+	}
+	group.Wait()
+	return errors.Join(failures...)
+}
+
+// Kill sends SIGKILL to all replicas concurrently and waits for them.
+func (c *Cluster) Kill() {
+	var group sync.WaitGroup
+	for _, process := range c.Replicas {
+		group.Go(process.Kill)
+	}
+	group.Wait()
+}
+
+// ManifestPath returns the path of the cluster's cluster.json.
+func (c *Cluster) ManifestPath() string { return ManifestPath(c.Directory) }
+
+// AdminKeyPath returns the path of the cluster's admin.key.
+func (c *Cluster) AdminKeyPath() string { return AdminKeyPath(c.Directory) }

@@ -1,0 +1,215 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
+)
+
+const (
+	// changeTimeout limits the wait until a recorded change takes effect.
+	changeTimeout      = 30 * time.Second
+	changePollInterval = 100 * time.Millisecond
+	// maxRosterSourceCount is the number of endpoints whose rosters are compared.
+	maxRosterSourceCount = 16
+)
+
+// Admin changes the members of a running cluster, one change for each Admin.
+type Admin struct {
+	remote *Remote
+	key    *proofjoin.Key
+	roster *membership.Roster
+	// Current is the configuration before the change.
+	Current membership.Configuration
+}
+
+// NewAdmin reads the cluster's members from its replicas. key belongs to an account with the admin role.
+func (r *Remote) NewAdmin(ctx context.Context, key *proofjoin.Key) (*Admin, error) {
+	roster, err := r.fetchRoster(ctx, r.Manifest.Endpoints)
+	if err != nil {
+		return nil, err
+	}
+	current, err := roster.Genesis.Apply(roster.Changes)
+	return &Admin{r, key, roster, current}, err
+}
+
+// fetchRoster returns the newest roster of some of endpoints. Nothing proves a roster, so all that
+// answer must agree, also with the manifest; the state machine checks the resulting change in any case.
+func (r *Remote) fetchRoster(ctx context.Context, endpoints []string) (*membership.Roster, error) {
+	rosters := make([]*membership.Roster, min(len(endpoints), maxRosterSourceCount))
+	fetchErr := runForEach(len(rosters), func(index int) error {
+		roster := &membership.Roster{}
+		err := fetchJSON(ctx, r.client, strings.TrimSuffix(endpoints[index*len(endpoints)/len(rosters)], "/")+api.MembersPath, roster)
+		if err == nil && roster.ClusterID == r.Manifest.ClusterID {
+			rosters[index] = roster
+		}
+		return err
+	})
+	if rosters = slices.DeleteFunc(rosters, func(roster *membership.Roster) bool { return roster == nil }); len(rosters) == 0 {
+		return nil, errors.Join(fmt.Errorf("no replica of cluster %s answered", r.Manifest.ClusterID), fetchErr)
+	}
+	newest := slices.MaxFunc(rosters, func(a, b *membership.Roster) int { return cmp.Compare(len(a.Changes), len(b.Changes)) })
+	for _, roster := range rosters {
+		if !slices.Equal(roster.Genesis.Members, newest.Genesis.Members) || roster.Genesis.Quorum != newest.Genesis.Quorum ||
+			roster.RestoreHeight != newest.RestoreHeight || !slices.Equal(roster.Changes, newest.Changes[:len(roster.Changes)]) {
+			return nil, fmt.Errorf("the replicas disagree about the members; compare their %s", api.MembersPath)
+		}
+	}
+	// A new replica takes the first voters in its roster on trust, and verifies all state by them.
+	if trusted := r.Manifest; trusted.Epoch == 0 && (newest.Genesis.Quorum != trusted.Quorum || !slices.Equal(newest.Genesis.ListSigners(), trusted.Voters)) {
+		return nil, fmt.Errorf("the first voters in %s differ from those of cluster.json", api.MembersPath)
+	}
+	_, err := newest.ListMembers()
+	return newest, err
+}
+
+// listChangedEndpoints returns the endpoints of added members that known lacks, and those that only
+// removed members have.
+func listChangedEndpoints(roster *membership.Roster, known []string) (added, removed []string) {
+	members, _ := roster.ListMembers() // fetchRoster has validated the changes.
+	var inUse []string
+	for index, member := range members {
+		if member.Role == membership.Removed {
+			removed = append(removed, member.Endpoint)
+			continue
+		}
+		inUse = append(inUse, member.Endpoint)
+		if index >= len(roster.Genesis.Members) && !slices.Contains(known, member.Endpoint) {
+			added = append(added, member.Endpoint)
+		}
+	}
+	return added, slices.DeleteFunc(removed, func(endpoint string) bool { return slices.Contains(inUse, endpoint) })
+}
+
+// AddOptions describes a new replica.
+type AddOptions struct {
+	// Directory receives the replica's files. If it holds an identity.json, the replica has that
+	// identity; otherwise keys are generated there.
+	Directory string
+	// Host and BasePort are as in InitOptions.
+	Host     string
+	BasePort int
+	Settings config.Settings
+}
+
+// AddMember adds a non-voting replica and writes its directory. Once started, it copies the state.
+func (a *Admin) AddMember(ctx context.Context, options AddOptions) (membership.Member, error) {
+	if _, err := os.Stat(filepath.Join(options.Directory, config.FileName)); err == nil {
+		return membership.Member{}, fmt.Errorf("%s already has a %s", options.Directory, config.FileName)
+	}
+	placements, err := placeReplicas(1, strings.Fields(options.Host), options.BasePort)
+	if err = errors.Join(err, options.Settings.Validate()); err != nil {
+		return membership.Member{}, err
+	}
+	member := placements[0].newMember(uint32(len(a.Current.Members)), options.Settings)
+	if member.Identity, err = membership.LoadIdentity(filepath.Join(options.Directory, membership.IdentityFileName)); errors.Is(err, fs.ErrNotExist) {
+		member.Identity, err = membership.CreateKeys(options.Directory)
+	}
+	if err != nil {
+		return membership.Member{}, err
+	}
+	// An earlier attempt may have recorded the change and failed afterwards.
+	if index := slices.IndexFunc(a.Current.Members, func(m membership.Member) bool { return m.Identity == member.Identity && m.Role == membership.NonVoter }); index >= 0 {
+		member = a.Current.Members[index]
+		if placements[0], err = parsePlacement(member.PeerAddress); err != nil {
+			return member, err
+		}
+	} else if err := a.applyChange(ctx, membership.Change{Member: member, Quorum: a.Current.Quorum}); err != nil {
+		return member, err
+	}
+	if placements[0].isLoopback() {
+		placements[0].colocatedCount = len(a.Current.Members) + 1
+	}
+	return member, errors.Join(a.roster.Save(options.Directory), placements[0].newConfig(member.Index, options.Settings).Save(options.Directory))
+}
+
+// SetRole promotes or removes a member, and returns the new quorum. quorum may be 0 for the default.
+// Unless isForced, it refuses a change after which fewer voters than a quorum are serving.
+func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role, quorum int, isForced bool) (int, error) {
+	if int(index) >= len(a.Current.Members) {
+		return 0, fmt.Errorf("replica %d does not exist; the indexes are 0 to %d", index, len(a.Current.Members)-1)
+	}
+	change := membership.Change{Member: a.Current.Members[index], Quorum: cmp.Or(quorum, a.Current.Quorum)}
+	if voterCount := len(a.Current.ListIndexes(membership.Voter)); quorum == 0 && role == membership.Voter {
+		change.Quorum = membership.SuggestQuorum(voterCount + 1)
+	} else if quorum == 0 && change.Member.Role == membership.Voter {
+		change.Quorum = membership.SuggestQuorum(voterCount - 1)
+	}
+	change.Member.Role = role
+	next, err := a.roster.Genesis.Apply(append(slices.Clone(a.roster.Changes), change))
+	if err != nil {
+		return 0, err
+	}
+	if !isForced {
+		if err := a.checkServing(ctx, next, change.Member); err != nil {
+			return 0, err
+		}
+	}
+	return change.Quorum, a.applyChange(ctx, change)
+}
+
+func (a *Admin) checkServing(ctx context.Context, next membership.Configuration, changed membership.Member) error {
+	var serving []uint32
+	for _, entry := range a.remote.fetchStatuses(ctx, listEndpoints(next)) {
+		if entry.Status != nil && entry.State == api.Serving && entry.RootAgeSeconds < api.MaxReadyRootAge.Seconds() {
+			serving = append(serving, entry.Replica)
+		}
+	}
+	if changed.Role == membership.Voter && !slices.Contains(serving, changed.Index) {
+		return fmt.Errorf("replica %d is not serving at %s; start it and wait until it has caught up", changed.Index, changed.Endpoint)
+	}
+	voters := slices.DeleteFunc(next.ListIndexes(membership.Voter), func(index uint32) bool { return !slices.Contains(serving, index) })
+	if len(voters) < next.Quorum {
+		return fmt.Errorf("the change would stop the cluster: its quorum is %d, but only the voters %v are serving", next.Quorum, voters)
+	}
+	return nil
+}
+
+func listEndpoints(configuration membership.Configuration) []string {
+	var endpoints []string
+	for _, member := range configuration.Members {
+		if member.Role != membership.Removed {
+			endpoints = append(endpoints, member.Endpoint)
+		}
+	}
+	return endpoints
+}
+
+// applyChange records change in the replicated state, and waits until it has taken effect.
+func (a *Admin) applyChange(ctx context.Context, change membership.Change) error {
+	request, err := membership.EncodeChanges([]membership.Change{change})
+	if err != nil {
+		return err
+	}
+	client, err := proofjoin.NewClient(a.remote.Manifest.Marshal(), proofjoin.Options{TLSConfig: a.remote.tlsConfig})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if _, err := client.NewSession().Write(ctx, a.key, proofjoin.NewEncodedOperation(write.Operation{Kind: write.SetMembership, Body: request})); err != nil {
+		return fmt.Errorf("record the change: %w", err)
+	}
+	a.roster.Changes = append(a.roster.Changes, change)
+	endpoints := append(listEndpoints(a.Current), a.remote.Manifest.Endpoints...)
+	for deadline, attempt := time.Now().Add(changeTimeout), 0; ctx.Err() == nil && time.Now().Before(deadline); attempt++ {
+		entry := a.remote.fetchStatuses(ctx, endpoints[attempt%len(endpoints):][:1])[0]
+		if entry.Status != nil && entry.MembershipChanges >= uint64(len(a.roster.Changes)) {
+			return nil
+		}
+		time.Sleep(changePollInterval)
+	}
+	return errors.Join(errors.New("the change is recorded, but has not taken effect yet; see `proofjoin status`"), ctx.Err())
+}

@@ -1,0 +1,148 @@
+package jsonl
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// MaxLineBytes limits a line. It holds the largest document with every byte escaped.
+const MaxLineBytes = 1 << 20
+
+// Reader streams the documents of a plain or gzip-compressed file. It accepts a byte order mark,
+// CRLF and blank lines. Each error names its line.
+type Reader struct {
+	schema     *schema.Schema
+	importer   *manifest.Key
+	scanner    *bufio.Scanner
+	lineNumber int
+	digest     hash.Hash
+	isAmended  atomic.Bool
+}
+
+// NewReader returns a reader of input. If importer is not nil, a record of that key's own account
+// is amended so that the key remains an admin's: an export of another cluster would otherwise lock
+// out the operator who imports it.
+func NewReader(input io.Reader, current *schema.Schema, importer *manifest.Key) (*Reader, error) {
+	buffered := bufio.NewReaderSize(input, 1<<16)
+	magic, err := buffered.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	input = buffered
+	if string(magic) == "\x1f\x8b" {
+		if input, err = gzip.NewReader(buffered); err != nil {
+			return nil, err
+		}
+	}
+	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, MaxLineBytes+len("\r\n"))
+	return &Reader{schema: current, importer: importer, scanner: scanner, digest: sha256.New()}, nil
+}
+
+// LineNumber returns the number of the last line that was read, counted from 1.
+func (r *Reader) LineNumber() int { return r.lineNumber }
+
+// GetDigest returns a hash of the lines that were read, without their line endings.
+func (r *Reader) GetDigest() []byte { return r.digest.Sum(nil) }
+
+// HasAmendedImporter reports whether a record of the importer's account was changed; see NewReader.
+func (r *Reader) HasAmendedImporter() bool { return r.isAmended.Load() }
+
+// SkipLine reads one line without parsing it. It returns io.EOF at the end of the input.
+func (r *Reader) SkipLine() error {
+	if r.scanner.Scan() {
+		r.lineNumber++
+		r.digest.Write(r.scanner.Bytes())
+		r.digest.Write([]byte{'\n'})
+		return nil
+	}
+	switch err := r.scanner.Err(); {
+	case err == nil:
+		return io.EOF
+	case errors.Is(err, bufio.ErrTooLong):
+		return fmt.Errorf("line %d: it exceeds %d bytes; expected one JSON object on each line", r.lineNumber+1, MaxLineBytes)
+	default:
+		return fmt.Errorf("line %d: %w", r.lineNumber+1, err)
+	}
+}
+
+// Read returns the next document, or io.EOF at the end of the input.
+func (r *Reader) Read() (schema.Document, error) {
+	next, err := r.readLine()
+	if err != nil {
+		return schema.Document{}, err
+	}
+	return r.parseDocument(next)
+}
+
+// line is a line of the input that is not blank.
+type line struct {
+	text   []byte
+	number int
+	// readErr, such as that of a truncated gzip file, explains a partial last line.
+	readErr error
+}
+
+// readLine returns the next line, whose text is valid until the next call.
+func (r *Reader) readLine() (line, error) {
+	for {
+		if err := r.SkipLine(); err != nil {
+			return line{}, err
+		}
+		// Concatenated files have a byte order mark on later lines too.
+		if text := bytes.TrimSpace(bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff"))); len(text) > 0 {
+			return line{text, r.lineNumber, r.scanner.Err()}, nil
+		}
+	}
+}
+
+// parseDocument is safe for concurrent use.
+func (r *Reader) parseDocument(source line) (schema.Document, error) {
+	document, err := ParseLine(r.schema, source.text)
+	if err == nil && document.Collection == schema.AccountsName {
+		document, err = r.checkAccount(document)
+	}
+	if err != nil {
+		return schema.Document{}, fmt.Errorf("line %d: %w", source.number, cmp.Or(source.readErr, err))
+	}
+	return document, nil
+}
+
+func (r *Reader) checkAccount(document schema.Document) (schema.Document, error) {
+	account, err := write.DecodeAccount(r.schema, document.Key, document.Body)
+	if err == nil {
+		err = account.Validate()
+	}
+	if err != nil || r.importer == nil || account.Owner != r.importer.Account {
+		return document, err
+	}
+	key := r.importer.PublicKey()
+	if slices.Contains(account.Keys, key) && slices.Contains(account.Roles, write.RoleAdmin) && !account.Suspended {
+		return document, nil
+	}
+	if !slices.Contains(account.Keys, key) {
+		account.Keys = append(account.Keys, key)
+	}
+	if !slices.Contains(account.Roles, write.RoleAdmin) {
+		account.Roles = append(account.Roles, write.RoleAdmin)
+	}
+	account.Suspended = false
+	r.isAmended.Store(true)
+	return account.Encode(r.schema), account.Validate()
+}

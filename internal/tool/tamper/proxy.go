@@ -1,0 +1,100 @@
+package tamper
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// Proxy is an http.Handler that forwards everything to one replica, and applies its current attack
+// to queries. It is safe for concurrent use.
+type Proxy struct {
+	replicaURL *url.URL
+	forward    *httputil.ReverseProxy
+	attack     atomic.Pointer[Attack]
+}
+
+// NewProxy returns an honest proxy for the replica with this base URL.
+func NewProxy(endpoint string) (*Proxy, error) {
+	replicaURL, err := url.Parse(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	proxy := &Proxy{replicaURL: replicaURL, forward: httputil.NewSingleHostReverseProxy(replicaURL)}
+	proxy.forward.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, err error) { writeRefusal(writer, err) }
+	// A response that breaks off is the client's to report.
+	proxy.forward.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.SetAttack(nil)
+	return proxy, nil
+}
+
+// SetAttack applies attack to later queries. nil makes the proxy honest.
+func (p *Proxy) SetAttack(attack Attack) { p.attack.Store(&attack) }
+
+// ServeHTTP implements http.Handler.
+func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	attack := *p.attack.Load()
+	if attack == nil || request.URL.Path != api.QueryPath || request.Method != http.MethodPost {
+		p.forward.ServeHTTP(writer, request)
+		return
+	}
+	var query api.QueryRequest
+	var response api.ProofResponse
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, api.MaxRequestBytes))
+	if err == nil {
+		err = query.Decode(body)
+	}
+	if err == nil {
+		response, err = attack(query, func(query api.QueryRequest) (api.ProofResponse, error) { return p.sendQuery(request.Context(), query) })
+	}
+	if err != nil {
+		writeRefusal(writer, err)
+		return
+	}
+	writer.Header().Set("Content-Type", api.ContentType)
+	_, _ = writer.Write(response.Append(nil)) // An error means that the client has gone.
+}
+
+func (p *Proxy) sendQuery(ctx context.Context, query api.QueryRequest) (response api.ProofResponse, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.replicaURL.JoinPath(api.QueryPath).String(), bytes.NewReader(query.Append(nil)))
+	if err != nil {
+		return response, err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return response, err
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	if err != nil {
+		return response, err
+	}
+	if reply.StatusCode == http.StatusOK {
+		err = response.Decode(body)
+		return response, err
+	}
+	var refusal api.Refusal
+	if err := refusal.Decode(body); err != nil {
+		return response, fmt.Errorf("HTTP status %d: %w", reply.StatusCode, err)
+	}
+	return response, &refusal
+}
+
+func writeRefusal(writer http.ResponseWriter, err error) {
+	var refusal *api.Refusal
+	if !errors.As(err, &refusal) {
+		refusal = api.Refusef(api.Unavailable, "%v", err)
+	}
+	writer.Header().Set("Content-Type", api.ContentType)
+	writer.WriteHeader(refusal.Code.HTTPStatus())
+	_, _ = writer.Write(refusal.Append(nil)) // An error means that the client has gone.
+}

@@ -1,0 +1,115 @@
+// Package transfer imports and exports JSON Lines through the SDK, in bounded memory.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+const (
+	// targetPageBytes is the response size above which an export asks for smaller pages.
+	targetPageBytes = 4 << 20
+	renewalInterval = api.LeaseSeconds * time.Second / 4
+)
+
+// Export writes every document at the height of a leased snapshot to output, system collections
+// first, each collection in key order. It writes only verified pages, and calls onPage with the
+// number of documents in each.
+func Export(ctx context.Context, snapshot *proofjoin.Snapshot, output io.Writer, onPage func(documentCount int)) error {
+	schemaJSON, err := snapshot.FetchSchema(ctx)
+	if err != nil {
+		return err
+	}
+	current, err := schema.Parse(schemaJSON)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go renewLease(ctx, snapshot)
+	// One page is fetched and verified while the one before it is encoded and written.
+	pages := make(chan exportedPage, 1)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(pages)
+		for _, collection := range current.Collections {
+			if err := fetchPages(groupContext, snapshot, collection, pages); err != nil {
+				return fmt.Errorf("read collection %q at height %d: %w", collection.Name, snapshot.Height(), err)
+			}
+		}
+		return nil
+	})
+	group.Go(func() error { return writePages(output, pages, onPage) })
+	return group.Wait()
+}
+
+type exportedPage struct {
+	collection *schema.Collection
+	result     *proofjoin.Result
+}
+
+// renewLease keeps the snapshot while a slow reader blocks the output. A failure shows in the next page.
+func renewLease(ctx context.Context, snapshot *proofjoin.Snapshot) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(renewalInterval):
+			_, _ = snapshot.FetchSchema(ctx)
+		}
+	}
+}
+
+func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *schema.Collection, pages chan<- exportedPage) error {
+	scan := proofjoin.From(collection.Name).UseIndex(schema.PrimaryIndexName).Build()
+	for limit, cursor := query.MaxLimit, ""; ; {
+		result, err := snapshot.Query(ctx, scan.WithLimit(limit).WithCursor(cursor))
+		if errors.Is(err, proofjoin.ErrInvalidRequest) && limit > 1 {
+			// The page exceeds the replica's limit on a response.
+			limit = (limit + 3) / 4
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		cursor = result.NextCursor()
+		limit = min(max(limit*targetPageBytes/result.ResponseBytes, 1), 2*limit, query.MaxLimit)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case pages <- exportedPage{collection, result}:
+		}
+		if cursor == "" {
+			return nil
+		}
+	}
+}
+
+func writePages(output io.Writer, pages <-chan exportedPage, onPage func(documentCount int)) (err error) {
+	var lines []byte
+	for page := range pages {
+		lines = lines[:0]
+		for row := range page.result.Page().All() {
+			if lines, err = jsonl.AppendLine(lines, page.collection, row.Fields()); err != nil {
+				return err
+			}
+		}
+		if _, err := output.Write(lines); err != nil {
+			return err
+		}
+		onPage(page.result.Page().Len())
+		page.result.Release()
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/google/renameio/v2"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
+	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+const checkpointVersion = 1
+
+// checkpoint is the content of the file from which an interrupted import resumes.
+type checkpoint struct {
+	Version  int      `json:"version"`
+	Position Position `json:"position"`
+	// Session lets the next run supersede the batches that were in flight, so that none of them can
+	// execute after a later line with the same key.
+	Session json.RawMessage `json:"session"`
+}
+
+// GetCheckpointPath returns the default checkpoint of the import of inputPath into a cluster.
+func GetCheckpointPath(clusterID, inputPath string) (string, error) {
+	directory, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	absolutePath, err := filepath.Abs(inputPath)
+	if err != nil {
+		return "", err
+	}
+	hash := sha256.Sum256([]byte(clusterID + absolutePath))
+	directory = filepath.Join(directory, "proofjoin")
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
+	}
+	return filepath.Join(directory, fmt.Sprintf("import-%x.json", hash[:12])), nil
+}
+
+// FileImport is a resumable import.
+type FileImport struct {
+	Client *proofjoin.Client
+	Key    *proofjoin.Key
+	// Input is rewound only if it does not start with the lines of the checkpoint.
+	Input io.ReadSeeker
+	// CheckpointPath, unless empty, names the file that records the progress until the import succeeds.
+	CheckpointPath string
+	// Restart ignores the position of an existing checkpoint.
+	Restart bool
+	// Notify receives a sentence whenever the import does something that the user should know of.
+	Notify func(message string)
+	// OnProgress receives the number of documents that have been written.
+	OnProgress func(documentCount int)
+}
+
+// Run imports the input, less the lines that an interrupted run has written.
+func (f *FileImport) Run(ctx context.Context) (Report, error) {
+	session, position, err := f.loadCheckpoint()
+	if err != nil {
+		return Report{}, err
+	}
+	schemaJSON, err := session.FetchSchema(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	current, err := schema.Parse(schemaJSON)
+	if err != nil {
+		return Report{}, err
+	}
+	reader, err := f.openReader(current, position)
+	if err != nil {
+		return Report{}, err
+	}
+	importer := Importer{Session: session, Key: f.Key, Reader: reader, OnProgress: func(position Position, documentCount int) error {
+		f.OnProgress(documentCount)
+		return f.saveCheckpoint(session, position)
+	}}
+	report, err := importer.Run(ctx)
+	if reader.HasAmendedImporter() {
+		f.Notify(fmt.Sprintf("the input has a record of account %q; the importing key and the admin role were added to it", f.Key.Account))
+	}
+	if err == nil && f.CheckpointPath != "" {
+		if err = os.Remove(f.CheckpointPath); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	return report, err
+}
+
+func (f *FileImport) loadCheckpoint() (*proofjoin.Session, Position, error) {
+	data, err := configfile.Read(f.CheckpointPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.Client.NewSession(), Position{}, nil
+	}
+	var saved checkpoint
+	var session *proofjoin.Session
+	if err == nil {
+		err = configfile.DecodeVersioned(data, checkpointVersion, &saved)
+	}
+	if err == nil {
+		session, err = f.Client.RestoreSession(saved.Session)
+	}
+	if err != nil {
+		return nil, Position{}, fmt.Errorf("checkpoint %s: %w; delete it to import from the first line", f.CheckpointPath, err)
+	}
+	if f.Restart {
+		return session, Position{}, nil
+	}
+	return session, saved.Position, nil
+}
+
+func (f *FileImport) saveCheckpoint(session *proofjoin.Session, position Position) error {
+	if f.CheckpointPath == "" {
+		return nil
+	}
+	savedSession, err := session.Save()
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(checkpoint{checkpointVersion, position, savedSession})
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(f.CheckpointPath, data, 0o600)
+}
+
+// openReader returns a reader that is past position if the input starts with those lines.
+func (f *FileImport) openReader(current *schema.Schema, position Position) (*jsonl.Reader, error) {
+	reader, err := jsonl.NewReader(f.Input, current, f.Key)
+	if err != nil || position.LineCount == 0 {
+		return reader, err
+	}
+	for err == nil && reader.LineNumber() < position.LineCount {
+		err = reader.SkipLine()
+	}
+	if bytes.Equal(reader.GetDigest(), position.Digest) {
+		f.Notify(fmt.Sprintf("resuming after line %d, which an earlier run wrote", position.LineCount))
+		return reader, nil
+	}
+	f.Notify(fmt.Sprintf("the first %d lines differ from those that an earlier run wrote; importing from line 1", position.LineCount))
+	if _, err := f.Input.Seek(0, io.SeekStart); err != nil {
+		return nil, fmt.Errorf("rewind the input: %w", err)
+	}
+	return jsonl.NewReader(f.Input, current, f.Key)
+}
+
+// String describes the report in one sentence.
+func (r Report) String() string {
+	text := "wrote no document"
+	if r.DocumentCount > 0 {
+		text = fmt.Sprintf("wrote %d %s (lines %s) by height %d", r.DocumentCount, english.PluralWord(r.DocumentCount, "document", ""), formatRanges(r.Written), r.Height)
+	}
+	if len(r.Unknown) > 0 {
+		text += fmt.Sprintf("; lines %s were sent and may have been written", formatRanges(r.Unknown))
+	}
+	return text
+}
+
+func formatRanges(ranges []LineRange) string {
+	texts := make([]string, len(ranges))
+	for index, lines := range ranges {
+		texts[index] = fmt.Sprintf("%d-%d", lines.First, lines.Last)
+	}
+	return strings.Join(texts, ", ")
+}

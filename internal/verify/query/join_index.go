@@ -1,0 +1,98 @@
+package query
+
+import (
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// findEmbedded returns the embedded value of the parent row that is the result of n, or nil.
+// A row that is itself an embedded record has no embedded values.
+func (n *node) findEmbedded(conditions []*condition) *schema.Embedded {
+	if n.parent == nil || n.parent.embedded != nil || len(conditions) != 1 || n.hasSum {
+		return nil
+	}
+	for _, embedded := range n.parent.collection.Embedded {
+		c := conditions[0]
+		if embedded.IsCount == (n.operator == aggregateOperator) && c.op == Equal && c.target == embedded.By && c.field == embedded.Collection.PrimaryKey[0] {
+			return embedded
+		}
+	}
+	return nil
+}
+
+// planJoinIndex decides which pins each lookup tries, which parts each node requests, and whose
+// rows a lookup reuses. A part is requested only if it replaces a read of another tree, so a proof
+// never grows by the join index.
+func (p planner) planJoinIndex() {
+	for _, n := range p.nodes {
+		if !p.bypass {
+			n.planPins()
+		}
+	}
+	for _, n := range p.nodes {
+		n.parts, n.filterParts = collectParts(n.joins, ownOrigin, 0), collectParts(n.excludes, ownOrigin, 0)
+	}
+	for _, n := range p.nodes {
+		if n.operator != lookupOperator || n.embedded != nil || n.isExclusion {
+			continue
+		}
+		// The primary tree proves a key once however often it is read, so only rows that came from
+		// a pin or from a secondary index can save proof bytes.
+		embeddedParts := n.parts & (1<<(1+len(n.collection.Embedded)) - 1)
+		for _, donor := range p.nodes[:n.number+1] {
+			isIndirect := donor.hasPins() || donor.operator == scanOperator && donor.index.Number > 0
+			if donor.collection == n.collection && isIndirect && !donor.isExclusion && donor.parts&embeddedParts == embeddedParts {
+				n.donors = append(n.donors, donor)
+			}
+		}
+		n.isIndependent = len(n.donors) == 0 && !n.hasPins()
+	}
+}
+
+func (n *node) planPins() {
+	if n.parent == nil || n.operator != lookupOperator || n.embedded != nil || n.list != nil {
+		return
+	}
+	field := n.equalities[0].field
+	if field == nil || field.References != n.collection {
+		return
+	}
+	n.pins = make([]*schema.Pin, 1+len(n.parent.pins))
+	if n.parent.embedded == nil && n.parent.index.CarriesPins {
+		n.pins[ownOrigin] = n.parent.collection.FindPin(nil, field)
+	}
+	for origin, parentPin := range n.parent.pins {
+		if parentPin != nil {
+			n.pins[origin+1] = parentPin.Collection.FindPin(parentPin, field)
+		}
+	}
+}
+
+func (n *node) getPin(parentOrigin int) *schema.Pin {
+	if parentOrigin < len(n.pins) {
+		return n.pins[parentOrigin]
+	}
+	return nil
+}
+
+func (n *node) hasPins() bool {
+	for _, pin := range n.pins {
+		if pin != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// collectParts returns the parts that children need from a row with this origin whose body is bodyPart.
+func collectParts(children []*node, origin, bodyPart int) trie.PartMask {
+	parts := trie.PartMask(1) << bodyPart
+	for _, child := range children {
+		if child.embedded != nil {
+			parts |= 1 << (bodyPart + child.embedded.Part)
+		} else if pin := child.getPin(origin); pin != nil {
+			parts |= collectParts(child.joins, origin+1, pin.Part)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,225 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const maxNodeCount = 64
+
+// Plan is a template that is resolved against one schema. It is immutable.
+type Plan struct {
+	// nodes lists all nodes in execution order, which is preorder.
+	nodes []*node
+	// roots lists the siblings, then the page.
+	roots      []*node
+	parameters []*parameter
+}
+
+// operator is the way in which a node reads its index.
+type operator uint8
+
+const (
+	// lookupOperator reads primary keys, and has a row for each, even if the document is absent.
+	lookupOperator operator = iota
+	// scanOperator reads a range, or merges one range for each element of a list.
+	scanOperator
+	aggregateOperator
+)
+
+// node is a planned Node.
+type node struct {
+	number     int // in Plan.nodes
+	name, path string
+	parent     *node
+	collection *schema.Collection
+	operator   operator
+	// index is nil only for a count that is embedded and has no index.
+	index *schema.Index
+	// equalities holds the condition on each leading column of index. list is the one that is In.
+	equalities []*condition
+	list       *condition
+	// bounds holds the range conditions, which are all on the column after the equalities.
+	bounds           []*condition
+	descending       bool
+	limit, scanLimit int
+	offset           uint64
+	hasSum           bool
+	// isSingle means that the conditions match at most one document.
+	isSingle bool
+	// isExclusion means that the node is one of its parent's excludes.
+	isExclusion bool
+	// isListSource means that a condition takes its list from this node's rows.
+	isListSource    bool
+	joins, excludes []*node
+
+	// The following fields are set by planJoinIndex.
+
+	// embedded, if not nil, holds the node's result in each parent row.
+	embedded *schema.Embedded
+	// pins holds, for each row.origin of a parent row, the pin that may hold the target, or nil.
+	pins []*schema.Pin
+	// parts is what the joins need from an entry of index, and filterParts what the excludes need.
+	parts, filterParts trie.PartMask
+	// donors lists the nodes, up to and including this one, whose rows can replace a lookup.
+	donors []*node
+	// isIndependent means that a lookup has no pins and no donors, and so is no donor either.
+	isIndependent bool
+}
+
+// planner builds a Plan.
+type planner struct {
+	*Plan
+	file   *strictjson.File
+	schema *schema.Schema
+	bypass bool
+}
+
+// NewPlan parses template and plans it. An error names the line and the field.
+func NewPlan(s *schema.Schema, template []byte) (*Plan, error) {
+	var definition Template
+	file, err := strictjson.Decode(template, MaxTemplateBytes, &definition)
+	p := planner{&Plan{}, file, s, definition.BypassJoinIndex}
+	if err == nil {
+		err = p.planTemplate(&definition)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidQuery, err)
+	}
+	p.planJoinIndex()
+	return p.Plan, nil
+}
+
+func (p *Plan) getPage() *node { return p.roots[len(p.roots)-1] }
+
+func findNode(nodes []*node, name string) *node {
+	for _, n := range nodes {
+		if n.name == name {
+			return n
+		}
+	}
+	return nil
+}
+
+func (p planner) planTemplate(template *Template) error {
+	if template.Version != 0 && template.Version != Version {
+		return p.file.Errorf("version", "version is %d, expected %d", template.Version, Version)
+	}
+	if err := p.planNamedNodes(&p.roots, nil, template.Siblings, "", "siblings"); err != nil {
+		return err
+	}
+	page := &node{}
+	err := p.planNode(page, &template.Node, "")
+	p.roots = append(p.roots, page)
+	return err
+}
+
+func (p planner) planNamedNodes(nodes *[]*node, parent *node, definitions []Node, parentPath, key string) error {
+	for index := range definitions {
+		n, path := &node{name: definitions[index].Name, parent: parent}, strictjson.JoinIndex(parentPath, key, index)
+		err := schema.CheckName(n.name)
+		if findNode(*nodes, n.name) != nil {
+			err = fmt.Errorf("name %q is already in use", n.name)
+		}
+		if err != nil {
+			return p.file.Errorf(path+".name", "%w", err)
+		}
+		if err := p.planNode(n, &definitions[index], path); err != nil {
+			return err
+		}
+		*nodes = append(*nodes, n)
+	}
+	return nil
+}
+
+// planNode completes n, whose name, parent and isExclusion are set, and plans its descendants.
+func (p planner) planNode(n *node, definition *Node, path string) error {
+	if len(p.nodes) == maxNodeCount {
+		return p.file.Errorf(path, "the query has more than %d nodes", maxNodeCount)
+	}
+	n.number, n.path = len(p.nodes), cmp.Or(n.name, "page")
+	if n.parent != nil {
+		n.path = n.parent.path + "." + n.name
+	}
+	p.nodes = append(p.nodes, n)
+	var err error
+	if n.collection, err = p.schema.FindCollection(definition.Collection); err != nil {
+		return p.file.Errorf(strictjson.JoinPath(path, "collection"), "%w", err)
+	}
+	conditions := make([]*condition, len(definition.Where))
+	for index, where := range definition.Where {
+		if conditions[index], err = p.planCondition(n, where); err != nil {
+			return p.file.Errorf(strictjson.JoinIndex(path, "where", index), "%w", err)
+		}
+	}
+	if err := p.planAccess(n, definition, conditions); err != nil {
+		return p.file.Errorf(path, "%w", err)
+	}
+	for index := range definition.Exclude {
+		exclusion := &node{name: strictjson.JoinIndex("", "exclude", index), parent: n, isExclusion: true}
+		if err := p.planNode(exclusion, &definition.Exclude[index], strictjson.JoinPath(path, exclusion.name)); err != nil {
+			return err
+		}
+		n.excludes = append(n.excludes, exclusion)
+	}
+	return p.planNamedNodes(&n.joins, n, definition.Join, path, "join")
+}
+
+// planAccess chooses the operator, the index and the limits of n.
+func (p planner) planAccess(n *node, definition *Node, conditions []*condition) error {
+	n.descending, n.offset, n.hasSum = definition.Descending, definition.Offset, definition.Sum != ""
+	n.limit, n.scanLimit = cmp.Or(definition.Limit, DefaultLimit), definition.ScanLimit
+	if n.isExclusion {
+		n.limit = 1
+	}
+	hasExcludes := len(definition.Exclude) > 0
+	hasPaging := len(definition.OrderBy) > 0 || n.descending || definition.Limit != 0 || n.offset != 0
+	isAggregate, hasChildren := definition.Count || n.hasSum, hasExcludes || len(definition.Join) > 0
+	switch {
+	case n.limit < 0 || n.limit > MaxLimit:
+		return fmt.Errorf("limit is %d, expected 1 to %d", n.limit, MaxLimit)
+	case n.scanLimit < 0 || n.scanLimit > MaxCost || n.scanLimit != 0 && !hasExcludes:
+		return fmt.Errorf("scan_limit is %d, expected 1 to %d in a node with exclude", n.scanLimit, MaxCost)
+	case isAggregate && (hasPaging || hasChildren):
+		return errors.New("count and sum take no order_by, descending, limit, offset, exclude or join")
+	case n.isExclusion && (hasPaging || hasChildren || isAggregate):
+		return errors.New("an exclusion takes only collection, index and where")
+	}
+	if n.operator = scanOperator; isAggregate {
+		n.operator = aggregateOperator
+	}
+	err := n.selectIndex(definition, conditions)
+	// A count that has no index is read from the embedded value even if the join index is bypassed.
+	if embedded := n.findEmbedded(conditions); embedded != nil && (!p.bypass || err != nil) && definition.Index == "" && !hasPaging && !hasExcludes {
+		n.embedded, err = embedded, nil
+	}
+	if err != nil {
+		return err
+	}
+	if n.operator == scanOperator && n.index.Number == 0 && len(n.equalities) == len(n.index.Columns) {
+		if n.list != nil && (hasPaging || hasExcludes) {
+			return errors.New("a list of primary keys is returned whole and in its own order, so it takes no descending, limit, offset or exclude")
+		}
+		if !hasExcludes {
+			n.operator = lookupOperator
+		}
+	}
+	return n.checkOffset(n.offset, hasExcludes)
+}
+
+func (n *node) checkOffset(offset uint64, hasExcludes bool) error {
+	switch {
+	case offset == 0:
+		return nil
+	case n.operator != scanOperator || n.list != nil || hasExcludes:
+		return fmt.Errorf("offset is %d, but it applies only to a scan of one range without exclude", offset)
+	case n.index.Kind == trie.Plain:
+		return fmt.Errorf("offset is %d, which needs a countable index, but %q is not", offset, n.index.Tree)
+	}
+	return nil
+}

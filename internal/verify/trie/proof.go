@@ -1,0 +1,270 @@
+package trie
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// Limits of a decoded proof, which bound the verifier's memory whatever the input.
+const (
+	// MaxProofTerminals limits the number of leaves and pruned nodes.
+	MaxProofTerminals = 1 << 19
+	// MaxProofKeyBytes limits the total length of their keys and labels.
+	MaxProofKeyBytes = 1 << 25
+	// MaxProofParts limits the total number of parts.
+	MaxProofParts = 1 << 21
+)
+
+var (
+	// ErrInvalidProof is wrapped by every error that a wrong or incomplete proof causes.
+	ErrInvalidProof = errors.New("invalid proof")
+	// ErrUnknownVersion is wrapped, beside ErrInvalidProof, if the first byte is not ProofVersion.
+	ErrUnknownVersion = errors.New("unknown proof version")
+)
+
+// Proof is a pruned state whose root has been verified. It implements Reader, and is safe for
+// concurrent reads. The zero Proof is ready for Verify, and can be reused.
+type Proof struct {
+	verified bool
+	// directory has one terminal for each pruned node and leaf of the directory, in key order.
+	directory []terminal
+	trees     []provenTree
+	// terminals holds the terminals of each tree in key order. keys and parts hold their contents.
+	terminals []terminal
+	keys      []byte
+	parts     [][]byte
+	decoder   decoder
+}
+
+// terminal is a leaf or a pruned node. The terminals of a tree partition its keys.
+type terminal struct {
+	// keyStart and keyEnd delimit, in Proof.keys, a leaf's key or the minimum of a pruned node's label.
+	keyStart, keyEnd uint32
+	// partStart and partEnd delimit a leaf's parts in Proof.parts. For a leaf of the directory,
+	// partStart is an index into Proof.trees.
+	partStart, partEnd uint32
+	// withheld is the set of parts for which Proof.parts holds only the hash.
+	withheld  PartMask
+	labelBits uint16
+	pruned    bool
+	aggregate Aggregate
+}
+
+type provenTree struct {
+	kind                       Kind
+	terminalStart, terminalEnd int
+	encodedBytes               int
+}
+
+// decoder is the state of one call of Verify.
+type decoder struct {
+	reader codec.Reader
+	// path starts with the label of the node being decoded; its later bits are unspecified.
+	path []byte
+	// treePath and directoryPath back path, because a tree is decoded within the directory.
+	treePath, directoryPath [MaxKeyBytes]byte
+	inDirectory             bool
+	kind                    Kind
+	longParts               []decodedPart
+	hashInput               []byte
+}
+
+type decodedPart struct {
+	hash Hash
+	// data is the part, or its hash if it is withheld.
+	data     []byte
+	withheld bool
+}
+
+// Verify decodes data and checks that it is a pruned copy of the state with this root. The proof
+// aliases data, and invalidates the entries that it returned earlier. After an error, every read fails.
+func (p *Proof) Verify(data []byte, root Hash) error {
+	actualRoot, err := p.decode(data)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidProof, err)
+	}
+	if actualRoot != root {
+		return fmt.Errorf("%w: its root is %x, expected %x", ErrInvalidProof, actualRoot, root)
+	}
+	p.verified = true
+	return nil
+}
+
+// ComputeRoot returns the root of the proof data, for a caller that authenticates it by another proof.
+func ComputeRoot(data []byte) (Hash, error) {
+	root, err := new(Proof).decode(data)
+	if err != nil {
+		return Hash{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
+	}
+	return root, nil
+}
+
+func (p *Proof) decode(data []byte) (Hash, error) {
+	p.verified = false
+	p.directory, p.trees, p.terminals, p.keys, p.parts = p.directory[:0], p.trees[:0], p.terminals[:0], p.keys[:0], p.parts[:0]
+	d := &p.decoder
+	d.reader, d.longParts = codec.NewReader(data), d.longParts[:0]
+	d.path, d.inDirectory, d.kind = d.directoryPath[:], true, Plain
+	if version := d.reader.ReadUint8(); version != ProofVersion && d.reader.Err() == nil {
+		return Hash{}, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, version, ProofVersion)
+	}
+	var root Digest
+	if rootType := NodeType(d.reader.ReadUint8()); rootType == emptyNode {
+		root.Hash = hashEmptyState()
+	} else {
+		p.decodeNode(&root, rootType, 0)
+	}
+	return root.Hash, d.reader.Finish()
+}
+
+// decodeNode decodes one subtree into digest. Each level adds to knownBits, so the depth of the
+// recursion is at most the number of bits of a key, in the directory and again in a tree.
+func (p *Proof) decodeNode(digest *Digest, nodeType NodeType, knownBits int) {
+	d := &p.decoder
+	switch {
+	case d.reader.Err() != nil:
+	case nodeType == InnerNode:
+		p.decodeInner(digest, knownBits)
+	case nodeType == PrunedNode:
+		p.decodePruned(digest, knownBits)
+	case nodeType != LeafNode:
+		d.reader.Failf("node type is %d, expected at most %d", nodeType, LeafNode)
+	case d.inDirectory:
+		p.decodeDirectoryLeaf(digest, knownBits)
+	default:
+		p.decodeLeaf(digest, knownBits)
+	}
+}
+
+func (p *Proof) decodeInner(digest *Digest, knownBits int) {
+	const typePairCount = nodeTypeCount * nodeTypeCount
+	d := &p.decoder
+	header := d.reader.ReadCount("inner node header", 8*MaxKeyBytes*typePairCount)
+	bit := knownBits + header/typePairCount
+	if bit >= 8*MaxKeyBytes {
+		d.reader.Failf("crit bit is %d, expected less than %d", bit, 8*MaxKeyBytes)
+		return
+	}
+	if bit > knownBits {
+		prefix := d.extendPath(knownBits, (bit+7)>>3)
+		if bit&7 != 0 && prefix != nil && prefix[bit>>3]<<(bit&7) != 0 {
+			d.reader.Failf("prefix has nonzero padding after bit %d", bit)
+		}
+	}
+	var left, right Digest
+	branchBit := byte(0x80 >> (bit & 7))
+	d.path[bit>>3] &^= branchBit
+	p.decodeNode(&left, NodeType(header/nodeTypeCount%nodeTypeCount), bit+1)
+	d.path[bit>>3] |= branchBit
+	p.decodeNode(&right, NodeType(header%nodeTypeCount), bit+1)
+	*digest = HashInner(d.kind, d.path, bit, &left, &right)
+}
+
+// extendPath reads the bytes of the path from the first one that is not wholly known up to length.
+// It returns the first length bytes of the path, or nil after an error.
+func (d *decoder) extendPath(knownBits, length int) []byte {
+	start := knownBits >> 3
+	suffix := d.reader.ReadBytes(length - start)
+	if partialBits := knownBits & 7; partialBits != 0 && (len(suffix) == 0 || (suffix[0]^d.path[start])>>(8-partialBits) != 0) {
+		d.reader.Failf("key contradicts the %d bits of its label", knownBits)
+	}
+	if d.reader.Err() != nil {
+		return nil
+	}
+	copy(d.path[start:], suffix)
+	return d.path[:length]
+}
+
+func (d *decoder) decodeKey(knownBits int) []byte {
+	start := knownBits >> 3
+	key := d.extendPath(knownBits, start+d.reader.ReadCount("key suffix length", MaxKeyBytes-start))
+	if len(key) == 0 {
+		d.reader.Failf("key is empty")
+	}
+	return key
+}
+
+func (p *Proof) decodePruned(digest *Digest, knownBits int) {
+	d := &p.decoder
+	d.reader.ReadInto(digest.Hash[:])
+	if d.kind >= Counted {
+		digest.Count = d.reader.ReadUvarint()
+	}
+	if d.kind == Summed {
+		digest.Sum = d.reader.ReadVarint()
+	}
+	p.addTerminal(Label{d.path, knownBits}, terminal{pruned: true, aggregate: digest.Aggregate})
+}
+
+func (p *Proof) decodeDirectoryLeaf(digest *Digest, knownBits int) {
+	d := &p.decoder
+	startOffset := d.reader.Offset()
+	key := d.decodeKey(knownBits)
+	tree := provenTree{kind: Kind(d.reader.ReadCount("tree kind", int(Summed))), terminalStart: len(p.terminals)}
+	var root Digest
+	d.path, d.inDirectory, d.kind = d.treePath[:], false, tree.kind
+	p.decodeNode(&root, NodeType(d.reader.ReadUint8()), 0)
+	d.path, d.inDirectory, d.kind = d.directoryPath[:], true, Plain
+	tree.terminalEnd, tree.encodedBytes = len(p.terminals), d.reader.Offset()-startOffset
+	p.addTerminal(Label{key, 8 * len(key)}, terminal{partStart: uint32(len(p.trees))})
+	p.trees = append(p.trees, tree)
+	digest.Hash = hashDirectoryLeaf(key, tree.kind, &root)
+}
+
+func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
+	d := &p.decoder
+	key := d.decodeKey(knownBits)
+	leaf := terminal{partStart: uint32(len(p.parts)), aggregate: GetLeafAggregate(d.kind, key)}
+	input := appendKeyInput(d.hashInput[:0], tagLeaf, key)
+	for partIndex := range d.reader.ReadCount("part count", MaxPartCount) {
+		var part Part
+		if header := d.reader.ReadCount("part header", 2*max(MaxPartBytes, MaxProofParts)+1); header&1 == 0 && header <= 2*MaxInlinePartBytes {
+			part.Data = d.reader.ReadBytes(header / 2)
+		} else if longPart := d.decodeLongPart(header); longPart != nil {
+			part = Part{longPart.data, &longPart.hash}
+			if longPart.withheld {
+				leaf.withheld |= 1 << partIndex
+			}
+		}
+		input, p.parts = appendPartInput(input, part), append(p.parts, part.Data)
+	}
+	d.hashInput, leaf.partEnd = input, uint32(len(p.parts))
+	p.addTerminal(Label{key, 8 * len(key)}, leaf)
+	*digest = Digest{sha256.Sum256(input), leaf.aggregate}
+}
+
+// decodeLongPart returns nil after an error.
+func (d *decoder) decodeLongPart(header int) *decodedPart {
+	switch {
+	case header&1 == 0:
+		data := d.reader.ReadBytes(header / 2)
+		d.longParts = append(d.longParts, decodedPart{hash: HashPart(data), data: data})
+	case header == hashOnlyPartHeader:
+		part := decodedPart{data: d.reader.ReadBytes(HashBytes), withheld: true}
+		copy(part.hash[:], part.data)
+		d.longParts = append(d.longParts, part)
+	case header/2 > len(d.longParts):
+		d.reader.Failf("part refers to long part %d, expected less than %d", header/2-1, len(d.longParts))
+		return nil
+	default:
+		return &d.longParts[header/2-1]
+	}
+	return &d.longParts[len(d.longParts)-1]
+}
+
+func (p *Proof) addTerminal(label Label, node terminal) {
+	node.keyStart, node.labelBits = uint32(len(p.keys)), uint16(label.Bits)
+	p.keys = label.AppendMinimum(p.keys)
+	node.keyEnd = uint32(len(p.keys))
+	if p.decoder.inDirectory {
+		p.directory = append(p.directory, node)
+	} else {
+		p.terminals = append(p.terminals, node)
+	}
+	if len(p.terminals)+len(p.directory) > MaxProofTerminals || len(p.keys) > MaxProofKeyBytes || len(p.parts) > MaxProofParts {
+		p.decoder.reader.Failf("proof exceeds %d terminals, %d key bytes or %d parts", MaxProofTerminals, MaxProofKeyBytes, MaxProofParts)
+	}
+}
