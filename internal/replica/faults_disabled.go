@@ -27,4 +27,6 @@ func (*faultInjector) alterKernelCache(byteCount int64) int64 { return byteCount
 
 func (*faultInjector) alterBlock(*state.Block) {}
 
+func (*faultInjector) alterTimestamp(timestamp int64) int64 { return timestamp }
+
 func (*faultInjector) wrapSend(send func(...relay.Message)) func(...relay.Message) { return send }

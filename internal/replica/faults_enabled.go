@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 )
@@ -72,12 +73,24 @@ func (f *faultInjector) alterBlock(block *state.Block) {
 	block.Writes = append(block.Writes, f.faults.Load().ExtraWrites...)
 }
 
-// wrapSend cuts each block that goes to a deceived peer down to its command header: the version, the
-// kind and the timestamp.
+func (f *faultInjector) alterTimestamp(timestamp int64) int64 {
+	clock := f.faults.Load().FalseBlockTime
+	if clock == nil {
+		return timestamp
+	}
+	elapsed := time.UnixMicro(timestamp).Sub(clock.Start)
+	return clock.Start.Add(clock.Offset + time.Duration(clock.Rate*float64(elapsed))).UnixMicro()
+}
+
+// wrapSend applies ClaimsCommit. It also cuts each block that goes to a deceived peer down to its command
+// header: the version, the kind and the timestamp.
 func (f *faultInjector) wrapSend(send func(...relay.Message)) func(...relay.Message) {
 	const blockPrefix, commandHeaderBytes = "\x01\x01", 10
 	return func(messages ...relay.Message) {
 		for index, message := range messages {
+			if f.faults.Load().ClaimsCommit {
+				messages[index] = consensus.ClaimCommit(message)
+			}
 			if !slices.Contains(f.faults.Load().DeceivedPeers, message.To) {
 				continue
 			}

@@ -64,7 +64,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 	}
 	nodeConfig := consensus.Config{
 		Directory: r.paths.Log, Self: r.config.Index, Send: r.faults.wrapSend(r.network.Send),
-		BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
+		AlterTimestamp: r.faults.alterTimestamp, BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
 	}
 	if store != nil {

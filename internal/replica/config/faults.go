@@ -21,10 +21,23 @@ type Faults struct {
 	// DeceivedPeers are the followers to which the replica, while it leads, sends other blocks than
 	// to the rest: the same heights and timestamps, without their writes.
 	DeceivedPeers []uint32 `json:"deceived_peers"`
+	// FalseBlockTime, unless nil, gives the timestamps of the blocks that the replica proposes. Its
+	// messages still carry its true clock.
+	FalseBlockTime *FalseBlockTime `json:"false_block_time"`
+	// ClaimsCommit makes the replica, while it leads, declare each entry committed when it sends it.
+	ClaimsCommit bool `json:"claims_commit"`
 	// ExecutionDelay postpones the execution of each block, so that the replica
 	// lags by this much.
 	ExecutionDelay time.Duration `json:"execution_delay"`
 	// WriteCost is added to the execution time of each write in a block, so that the replica's
 	// capacity is low and does not depend on the machine.
 	WriteCost time.Duration `json:"write_cost"`
+}
+
+// FalseBlockTime is a clock that shows Start plus Offset at the true time Start, and advances by Rate
+// seconds in each true second.
+type FalseBlockTime struct {
+	Start  time.Time     `json:"start"`
+	Offset time.Duration `json:"offset"`
+	Rate   float64       `json:"rate"`
 }

@@ -37,6 +37,9 @@ type CoreConfig struct {
 	// to MaxBlockInterval. Zero selects it by the number of replicas. It must be
 	// equal on all replicas.
 	BlockInterval time.Duration
+	// AlterTimestamp, if not nil, replaces the timestamp of each block that this
+	// replica proposes. Only tests set it, to get a dishonest leader.
+	AlterTimestamp func(timestamp int64) int64
 	// Random must not repeat its output after a restart.
 	Random *rand.Rand
 	Logger *slog.Logger

@@ -53,6 +53,8 @@ type Config struct {
 	Retention time.Duration
 	// Now is the wall clock. It defaults to time.Now.
 	Now func() time.Time
+	// AlterTimestamp is CoreConfig.AlterTimestamp.
+	AlterTimestamp func(timestamp int64) int64
 	// FileSystem defaults to the operating system's.
 	FileSystem vfs.FS
 	// Logger defaults to slog.Default.
@@ -111,7 +113,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.core, err = NewCore(CoreConfig{
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
 	}, log, n.readClocks())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

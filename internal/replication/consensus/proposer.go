@@ -90,6 +90,9 @@ func (c *Core) tickLeader() {
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
+	if c.config.AlterTimestamp != nil {
+		block.timestamp = c.config.AlterTimestamp(block.timestamp)
+	}
 	targetBytes := max(p.pacer.getTargetBytes(c.now.Monotonic, interval), 0)
 	block.payload = c.config.BuildPayload(targetBytes)
 	p.isBacklogged = len(block.payload) >= targetBytes
