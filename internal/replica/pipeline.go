@@ -223,7 +223,7 @@ func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock)
 func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
 	r, start := p.replica, time.Now()
 	r.faults.delayWrites(ctx, len(block.writes))
-	snapshot, effects, err := p.machine.Execute(block.Height, block.Timestamp, block.writes)
+	snapshot, effects, err := p.machine.ExecuteBlock(state.Input{Height: block.Height, Timestamp: block.Timestamp, Rules: block.content.Rules, Writes: block.writes})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"runtime"
@@ -11,9 +12,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
-
-// BlockVersion is the first byte of an encoded block.
-const BlockVersion = 1
 
 // Limits of a block. The proposer also bounds its bytes.
 const (
@@ -27,6 +25,8 @@ const signatureBatchSize = 1024
 
 // Block is the payload of one consensus entry.
 type Block struct {
+	// Rules is the proposer's version. Append writes CurrentRulesVersion for 0.
+	Rules RulesVersion
 	// NonceRoots are the roots of replicas' client nonces. The state machine ignores them.
 	NonceRoots []trie.Hash
 	// Writes are signed writes in wire form, which need not be valid.
@@ -40,7 +40,7 @@ func (b *Block) Append(destination []byte) []byte {
 		maxBytes += len(data)
 	}
 	destination = slices.Grow(destination, maxBytes)
-	destination = binary.AppendUvarint(append(destination, BlockVersion), uint64(len(b.NonceRoots)))
+	destination = binary.AppendUvarint(append(destination, byte(cmp.Or(b.Rules, CurrentRulesVersion))), uint64(len(b.NonceRoots)))
 	for index := range b.NonceRoots {
 		destination = append(destination, b.NonceRoots[index][:]...)
 	}
@@ -54,10 +54,10 @@ func (b *Block) Append(destination []byte) []byte {
 // ParseBlock is the inverse of Block.Append. The result aliases data.
 func ParseBlock(data []byte) (*Block, error) {
 	reader := codec.NewReader(data)
-	if version := reader.ReadUint8(); version != BlockVersion {
-		reader.Failf("version is %d, expected %d", version, BlockVersion)
+	block := &Block{Rules: RulesVersion(reader.ReadUint8())}
+	if block.Rules < RulesVersion1 || block.Rules > CurrentRulesVersion {
+		reader.Failf("rules version is %d, expected %d to %d", block.Rules, RulesVersion1, CurrentRulesVersion)
 	}
-	block := &Block{}
 	block.NonceRoots = make([]trie.Hash, reader.ReadCount("number of nonce roots", min(MaxBlockNonceRootCount, reader.Remaining())))
 	for index := range block.NonceRoots {
 		reader.ReadInto(block.NonceRoots[index][:])

@@ -31,8 +31,9 @@ type Options struct {
 type Machine struct {
 	store   *store.Store
 	options Options
-	// schema is the schema of the store's latest snapshot.
+	// schema and rules are those of the store's latest snapshot.
 	schema    *schema.Schema
+	rules     RulesVersion
 	workspace *workspace
 }
 
@@ -70,10 +71,14 @@ func NewMachine(store *store.Store, options Options) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
+	rules, err := LoadRulesVersion(store.Latest())
+	if err != nil {
+		return nil, err
+	}
 	if options.MaxBlockWork == 0 {
 		options.MaxBlockWork = DefaultMaxBlockWork
 	}
-	return &Machine{store: store, options: options, schema: current, workspace: newWorkspace(current)}, nil
+	return &Machine{store: store, options: options, schema: current, rules: rules, workspace: newWorkspace(current)}, nil
 }
 
 // LoadSchema parses the schema that snapshot holds.
@@ -91,20 +96,37 @@ func LoadSchema(snapshot *store.Snapshot) (*schema.Schema, error) {
 // ListUnderivedTrees returns the names of the Plain trees that are neither the schema nor a function
 // of the documents. They are empty at genesis.
 func ListUnderivedTrees() []string {
-	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree}
+	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree}
 }
 
 // GetSchema returns the schema of the latest snapshot.
 func (m *Machine) GetSchema() *schema.Schema { return m.schema }
 
-// Execute executes a block, whose writes come from VerifyWrites, and commits its snapshot. Heights and
-// timestamps strictly increase. An invalid write is never an error: an error means that storage
-// failed, and the replica must stop.
+// Input is a block that is ready to execute. Heights and timestamps strictly increase.
+type Input struct {
+	Height    uint64
+	Timestamp int64
+	// Rules is Block.Rules, or 0 for a block without a payload.
+	Rules RulesVersion
+	// Writes come from VerifyWrites.
+	Writes []*write.Signed
+}
+
+// Execute is ExecuteBlock for a block of CurrentRulesVersion.
 func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed) (*store.Snapshot, *Effects, error) {
-	e := newExecution(m, height, timestamp, len(writes))
+	return m.ExecuteBlock(Input{Height: height, Timestamp: timestamp, Rules: CurrentRulesVersion, Writes: writes})
+}
+
+// ExecuteBlock executes a block and commits its snapshot. An invalid write is never an error: an error
+// means that storage failed, and the replica must stop.
+func (m *Machine) ExecuteBlock(input Input) (*store.Snapshot, *Effects, error) {
+	e := newExecution(m, &input)
 	defer m.workspace.reset()
-	e.prefetchWrites(writes)
-	for position, signed := range writes {
+	if e.rules != m.rules {
+		e.writeRulesVersion()
+	}
+	e.prefetchWrites(input.Writes)
+	for position, signed := range input.Writes {
 		e.effects.Outcomes[position] = e.executeWrite(position, signed)
 	}
 	e.backfillIndexes()
@@ -112,8 +134,9 @@ func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed
 	e.updatePins()
 	snapshot, err := e.commit()
 	if err != nil {
-		return nil, nil, fmt.Errorf("execute block %d: %w", height, err)
+		return nil, nil, fmt.Errorf("execute block %d: %w", input.Height, err)
 	}
+	m.rules = e.rules
 	if e.nextSchema != m.schema {
 		m.schema, m.workspace = e.nextSchema, newWorkspace(e.nextSchema)
 	}
@@ -125,6 +148,7 @@ type execution struct {
 	options   *Options
 	height    uint64
 	timestamp int64
+	rules     RulesVersion
 	// snapshot is the state before the block, and the only source of reads. batch is never read.
 	snapshot *store.Snapshot
 	batch    *store.Batch
@@ -144,11 +168,12 @@ type execution struct {
 	err error
 }
 
-func newExecution(m *Machine, height uint64, timestamp int64, writeCount int) *execution {
+func newExecution(m *Machine, input *Input) *execution {
 	return &execution{
-		options: &m.options, height: height, timestamp: timestamp, snapshot: m.store.Latest(), batch: m.store.NewBatch(),
+		options: &m.options, height: input.Height, timestamp: input.Timestamp, rules: max(m.rules, input.Rules),
+		snapshot: m.store.Latest(), batch: m.store.NewBatch(),
 		schema: m.schema, nextSchema: m.schema, workspace: m.workspace, usage: map[string]int{},
-		effects: &Effects{Outcomes: make([]Outcome, writeCount)},
+		effects: &Effects{Outcomes: make([]Outcome, len(input.Writes))},
 	}
 }
 

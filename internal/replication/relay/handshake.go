@@ -15,8 +15,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
-// ProtocolVersion identifies the formats of everything that replicas send each other.
-const ProtocolVersion = 1
+// ProtocolVersion identifies the formats of everything that replicas send each other. It also changes
+// with state.CurrentRulesVersion, so that no replica receives a block whose rules it lacks.
+const ProtocolVersion = 2
 
 const (
 	// dialTimeout is short because TCP doubles the wait between attempts, and a new dial resets it.
