@@ -32,8 +32,9 @@ type Info struct {
 // Sum its aggregates. IsTruncated reports that an exclusion reached its scan limit.
 type Rows = query.Rows
 
-// Row is a document or, unless Exists, its proven absence. GetString, GetInt, GetBool and GetTime
-// return a field, Fields all of them, and GetJoin a join. They panic on an undeclared name.
+// Row is a document or, unless Exists, its proven absence. GetString, GetInt, GetBool, GetTime,
+// GetStrings and GetJSON return a field, Fields all of them, and GetJoin a join. They panic on an
+// undeclared name, and on a field of another type.
 type Row = query.Row
 
 // Result is a verified answer. It is a view of the response, and copies a field only when it is read.

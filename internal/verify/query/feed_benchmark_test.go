@@ -139,7 +139,7 @@ func (m *feedBenchmark) drawFeeds(s *schema.Schema, reads *workload.Reads, feedC
 			}
 			var position workload.Position
 			if last := page.At(page.Len() - 1); last.Exists() {
-				position = workload.Position{Time: last.GetInt("created_at"), Post: workload.ParsePostID(last.GetString(idField))}
+				position = workload.Position{Time: last.GetTime("created_at").UnixMicro(), Post: workload.ParsePostID(last.GetString(idField))}
 			}
 			m.feeds = append(m.feeds, f)
 			next, continues = reads.DrawNextRequest(next, page.Len(), position)

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"iter"
 	"time"
@@ -12,7 +14,8 @@ import (
 // Result is a view of an executed query. It copies nothing until a field is read.
 //
 // A method of Result, Rows or Row that takes a name panics if the template or the schema does not
-// declare it, as an index out of range does: that is a mistake in the program, never in a response.
+// declare it, or if the field has another type than the method returns. Like an index out of range,
+// that is a mistake in the program, never in a response.
 type Result struct{ executor *Executor }
 
 // Rows is the result of one node for one parent row: a list of rows, or a count and a sum.
@@ -177,30 +180,53 @@ func (r Row) GetJoin(name string) Rows {
 	return Rows{r.executor, requireNode(r.node.joins, name), r.index}
 }
 
-// GetValue returns the encoded value of a field, or nil if it is absent. It aliases the result.
-func (r Row) GetValue(name string) schema.Value {
+func (r Row) requireField(name string) *schema.Field {
 	field, err := r.node.collection.FindField(name)
 	if err != nil {
 		panic(fmt.Sprintf("collection %q: %v", r.node.collection.Name, err))
+	}
+	return field
+}
+
+// GetValue returns the encoded value of a field, or nil if it is absent. It aliases the result.
+func (r Row) GetValue(name string) schema.Value {
+	return r.node.collection.ReadValue(r.requireField(name), r.Key(), r.Body())
+}
+
+func (r Row) getTypedValue(name string, expected schema.Type) schema.Value {
+	field := r.requireField(name)
+	if field.Type != expected {
+		panic(fmt.Sprintf("collection %q: field %q has type %v, expected %v", r.node.collection.Name, name, field.Type, expected))
 	}
 	return r.node.collection.ReadValue(field, r.Key(), r.Body())
 }
 
 // GetString returns a string field, or "" if it is absent.
-func (r Row) GetString(name string) string { return string(r.GetValue(name)) }
+func (r Row) GetString(name string) string { return string(r.getTypedValue(name, schema.String)) }
 
 // GetInt returns an int field, or 0 if it is absent.
-func (r Row) GetInt(name string) int64 { return r.GetValue(name).Int() }
+func (r Row) GetInt(name string) int64 { return r.getTypedValue(name, schema.Int).Int() }
 
 // GetBool returns a bool field, or false if it is absent.
-func (r Row) GetBool(name string) bool { return r.GetValue(name).Bool() }
+func (r Row) GetBool(name string) bool { return r.getTypedValue(name, schema.Bool).Bool() }
 
 // GetTime returns a timestamp field in UTC, or the zero time if it is absent.
 func (r Row) GetTime(name string) time.Time {
-	if value := r.GetValue(name); value != nil {
+	if value := r.getTypedValue(name, schema.Timestamp); value != nil {
 		return time.UnixMicro(value.Int()).UTC()
 	}
 	return time.Time{}
+}
+
+// GetStrings returns a copy of a string_array field, or nil if it is absent.
+func (r Row) GetStrings(name string) []string {
+	elements, _ := schema.StringArray.Decode(r.getTypedValue(name, schema.StringArray)).([]string)
+	return elements
+}
+
+// GetJSON returns a copy of the stored text of a json field, or nil if it is absent.
+func (r Row) GetJSON(name string) json.RawMessage {
+	return json.RawMessage(bytes.Clone(r.getTypedValue(name, schema.JSON)))
 }
 
 // Fields returns a copy of the present fields, as schema.Type.Decode returns them. For an absent
