@@ -18,11 +18,16 @@ import (
 // CollectionKey is the key of a line that names its collection.
 const CollectionKey = "collection"
 
+// textSuffix follows the name of a JSON field whose value is a string that holds its exact text. Export
+// uses it for a text with whitespace between its tokens, which could break the line and which import
+// otherwise removes.
+const textSuffix = ":text"
+
 // escapePattern matches each escape of a JSON string. Its group matches an unpaired surrogate.
 var escapePattern = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
 
-// ParseObject splits one JSON object into its values. It rejects what encoding/json would change
-// silently: a repeated key, invalid UTF-8 and an unpaired surrogate.
+// ParseObject splits one JSON object into its values. It rejects a repeated key, which
+// encoding/json would drop silently.
 func ParseObject(data []byte) (map[string]json.RawMessage, error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
@@ -36,10 +41,7 @@ func ParseObject(data []byte) (map[string]json.RawMessage, error) {
 		}
 		name, _ := token.(string)
 		var value json.RawMessage
-		if err = decoder.Decode(&value); err == nil {
-			err = checkText(value)
-		}
-		if err == nil && values[name] != nil {
+		if err = decoder.Decode(&value); err == nil && values[name] != nil {
 			err = errors.New("the key occurs twice")
 		}
 		if err != nil {
@@ -64,6 +66,7 @@ func replaceEOF(err error) error {
 	return err
 }
 
+// checkText rejects the JSON that encoding/json would decode to other characters.
 func checkText(value []byte) error {
 	if !utf8.Valid(value) {
 		return errors.New("the text is not valid UTF-8")
@@ -78,26 +81,57 @@ func checkText(value []byte) error {
 	return nil
 }
 
-// DecodeFields converts the values of ParseObject for collection.Encode. It keeps the text of a
+// DecodeFields converts the values of ParseObject for collection.Encode. It keeps the tokens of a
 // JSON field and the digits of a number.
 func DecodeFields(collection *schema.Collection, values map[string]json.RawMessage) (map[string]any, error) {
 	fields := make(map[string]any, len(values))
-	for name, value := range values {
-		if field, err := collection.FindField(name); err == nil && field.Type == schema.JSON {
-			fields[name] = value
-		} else if value[0] == '"' && !bytes.Contains(value, []byte(`\`)) {
-			fields[name] = string(value[1 : len(value)-1])
-		} else {
-			decoder := json.NewDecoder(bytes.NewReader(value))
-			decoder.UseNumber()
-			var decoded any
-			if err := decoder.Decode(&decoded); err != nil {
-				return nil, fmt.Errorf("field %.64q: %w", name, err)
-			}
-			fields[name] = decoded
+	for key, value := range values {
+		name, isText := strings.CutSuffix(key, textSuffix)
+		field, err := collection.FindField(name)
+		switch isJSON := err == nil && field.Type == schema.JSON; {
+		case !isJSON:
+			fields[key], err = decodeValue(value)
+		case !isText:
+			fields[name], err = compactJSON(value)
+		case values[name] != nil:
+			err = fmt.Errorf("the object also has the key %q", name)
+		default:
+			fields[name], err = decodeJSONText(value)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("field %.64q: %w", key, err)
 		}
 	}
 	return fields, nil
+}
+
+func decodeValue(value json.RawMessage) (decoded any, err error) {
+	if err := checkText(value); err != nil {
+		return nil, err
+	}
+	if value[0] == '"' && !bytes.Contains(value, []byte(`\`)) {
+		return string(value[1 : len(value)-1]), nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(value))
+	decoder.UseNumber()
+	err = decoder.Decode(&decoded)
+	return decoded, err
+}
+
+func compactJSON(value json.RawMessage) (json.RawMessage, error) {
+	var compacted bytes.Buffer
+	err := json.Compact(&compacted, value)
+	return compacted.Bytes(), err
+}
+
+// decodeJSONText returns the JSON text in the value of a key with textSuffix.
+func decodeJSONText(value json.RawMessage) (json.RawMessage, error) {
+	decoded, err := decodeValue(value)
+	text, _ := decoded.(string)
+	if err == nil && !json.Valid([]byte(text)) {
+		err = fmt.Errorf("value is %.64s, expected a string that holds JSON", value)
+	}
+	return json.RawMessage(text), err
 }
 
 // ParseLine returns the complete document of one line.
@@ -135,7 +169,13 @@ func AppendLine(destination []byte, collection *schema.Collection, fields map[st
 	fmt.Fprintf(buffer, "{%q:%q", CollectionKey, collection.Name)
 	for _, field := range collection.Fields {
 		if value := fields[field.Name]; value != nil {
-			buffer.WriteString(`,"` + field.Name + `":`)
+			key := field.Name
+			if text, isJSON := value.(json.RawMessage); isJSON {
+				if compacted, err := compactJSON(text); err == nil && len(compacted) < len(text) {
+					key, value = key+textSuffix, string(text)
+				}
+			}
+			buffer.WriteString(`,"` + key + `":`)
 			if err := encoder.Encode(value); err != nil {
 				return destination, fmt.Errorf("field %q of collection %q: %w", field.Name, collection.Name, err)
 			}
@@ -162,7 +202,7 @@ func ParseAssignments(collection *schema.Collection, assignments []string) (map[
 		if fields[name] = text; field.Type != schema.JSON && field.Type != schema.StringArray {
 			continue
 		}
-		if err := checkText([]byte(text)); err != nil || !json.Valid([]byte(text)) {
+		if !json.Valid([]byte(text)) {
 			return nil, fmt.Errorf("field %q: value is %.64q, expected JSON", name, text)
 		}
 		decoded, err := DecodeFields(collection, map[string]json.RawMessage{name: json.RawMessage(strings.TrimSpace(text))})

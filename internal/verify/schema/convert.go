@@ -23,7 +23,8 @@ const (
 
 // Encode converts a Go value, or a value from encoding/json, to this type. nil becomes the absent
 // value. An int or a bool may be given as a string, and a timestamp as an RFC 3339 string or as a
-// time.Time, which is truncated to microseconds. It does not check a field's limits.
+// time.Time, which is truncated to microseconds. A json.RawMessage keeps its exact text. It does not
+// check a field's limits.
 func (t Type) Encode(input any) (Value, error) {
 	if input == nil {
 		return nil, nil
@@ -142,6 +143,9 @@ func convertStrings(input any) (Value, bool) {
 }
 
 func encodeJSON(input any) (Value, error) {
+	if text, isRaw := input.(json.RawMessage); isRaw && json.Valid(text) && string(bytes.TrimSpace(text)) != "null" {
+		return Value(bytes.Clone(text)), nil
+	}
 	var buffer bytes.Buffer
 	encoder := json.NewEncoder(&buffer)
 	encoder.SetEscapeHTML(false)
