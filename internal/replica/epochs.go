@@ -47,7 +47,7 @@ func (p *pipeline) getNextSigners(change *consensus.Change) (*certificate.Signer
 // continues only once a checkpoint holds the transition: a voter that has signed a later header
 // could not sign this one again after a crash.
 func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *certificate.SignerSet) error {
-	p.certifier.Executed(root.Header, nextSigners)
+	p.certifier.Executed(root.Header, nextSigners, false) // The block of a change holds no nonces.
 	p.node.SetAwaitsCertificate(true)
 	defer p.node.SetAwaitsCertificate(false)
 	for {

@@ -257,6 +257,6 @@ func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
 	}
 	p.latest.Store(root)
 	p.publisher.addExecuted(root)
-	p.certifier.Executed(root.Header, signers)
+	p.certifier.Executed(root.Header, signers, block.IsLate)
 	return nil
 }

@@ -101,8 +101,8 @@ func (c *Certifier) EnableSigning() { c.submit(c.core.EnableSigning) }
 func (c *Certifier) SetLeader(leader uint32) { c.submit(func() { c.core.SetLeader(leader) }) }
 
 // Executed is Core.Executed.
-func (c *Certifier) Executed(header certificate.Header, next *certificate.SignerSet) {
-	c.submit(func() { c.core.Executed(header, next) })
+func (c *Certifier) Executed(header certificate.Header, next *certificate.SignerSet, isLate bool) {
+	c.submit(func() { c.core.Executed(header, next, isLate) })
 }
 
 // Receive is the handler of relay.ChannelCertifier.

@@ -93,7 +93,7 @@ func TestCertifierKeepsRecordAcrossRestart(t *testing.T) {
 	voters, path := certificatetest.NewVoters(t, 0, 1), filepath.Join(t.TempDir(), "signed")
 	first, waitForEvent := startSoleVoter(t, voters, path)
 	header := certificate.Header{Height: 1, NextSignerSetHash: voters.Set.Hash()}
-	first.Executed(header, voters.Set)
+	first.Executed(header, voters.Set, false)
 	first.EnableSigning()
 	if event := waitForEvent(); event != uint64(1) || readRecordFile(t, path).record.HeaderHash != header.Hash() {
 		t.Fatalf("event is %v, expected a certificate of the recorded header at height 1", event)
@@ -103,13 +103,13 @@ func TestCertifierKeepsRecordAcrossRestart(t *testing.T) {
 	second, waitForEvent := startSoleVoter(t, voters, path)
 	second.EnableSigning()
 	header.StateRoot[0]++
-	second.Executed(header, voters.Set)
+	second.Executed(header, voters.Set, false)
 	header.Height, header.PreviousHash = 2, header.Hash()
-	second.Executed(header, voters.Set)
+	second.Executed(header, voters.Set, false)
 	if event := waitForEvent(); event != uint64(2) {
 		t.Fatalf("event is %v, expected no second certificate at height 1, and one at height 2", event)
 	}
-	second.Executed(header, voters.Set)
+	second.Executed(header, voters.Set, false)
 	if err, ok := waitForEvent().(error); !ok || !strings.Contains(err.Error(), "does not extend") {
 		t.Errorf("error is %v, expected a failure for the repeated header", err)
 	}
@@ -120,7 +120,7 @@ func TestCertifierSignsNothingWhenRecordFails(t *testing.T) {
 	started, waitForEvent := startSoleVoter(t, voters, filepath.Join(t.TempDir(), "signed"))
 	started.record.file.Close()
 	started.EnableSigning()
-	started.Executed(certificate.Header{Height: 1, NextSignerSetHash: voters.Set.Hash()}, voters.Set)
+	started.Executed(certificate.Header{Height: 1, NextSignerSetHash: voters.Set.Hash()}, voters.Set, false)
 	if err, ok := waitForEvent().(error); !ok || !strings.Contains(err.Error(), "write the record") {
 		t.Errorf("error is %v, expected a failure to write the record", err)
 	}
@@ -129,12 +129,31 @@ func TestCertifierSignsNothingWhenRecordFails(t *testing.T) {
 func TestCoreSignsOnlyWhenEnabled(t *testing.T) {
 	voters := certificatetest.NewVoters(t, 0, 1)
 	core := NewCore(CoreConfig{Scheme: NewScheme(voters.Keys[0]), SignerSet: voters.Set})
-	core.Executed(certificate.Header{Height: 1, NextSignerSetHash: voters.Set.Hash()}, voters.Set)
+	core.Executed(certificate.Header{Height: 1, NextSignerSetHash: voters.Set.Hash()}, voters.Set, false)
 	for _, enabled := range []bool{false, true} {
 		if output, err := core.Flush(time.Now()); err != nil || (output.Record != nil) != enabled || len(output.Messages) > 0 {
 			t.Errorf("enabled is %v: output is %+v with error %v", enabled, output, err)
 		}
 		core.EnableSigning()
+	}
+}
+
+func TestLateHeaderIsSignedOnlyWithoutNonces(t *testing.T) {
+	voters := certificatetest.NewVoters(t, 0, 1)
+	for _, test := range []struct {
+		nonceRoot        certificate.Hash
+		isLate, expected bool
+	}{{emptyNonceRoot, true, true}, {certificate.Hash{1}, false, true}, {certificate.Hash{1}, true, false}} {
+		core := NewCore(CoreConfig{Scheme: NewScheme(voters.Keys[0]), SignerSet: voters.Set})
+		core.EnableSigning()
+		core.Executed(certificate.Header{Height: 1, NonceRoot: test.nonceRoot, NextSignerSetHash: voters.Set.Hash()}, voters.Set, test.isLate)
+		if output, err := core.Flush(time.Now()); err != nil || output.Record == nil {
+			t.Fatalf("output is %+v with error %v, expected a record", output, err)
+		}
+		core.Persisted()
+		if output, err := core.Flush(time.Now()); err != nil || (len(output.Certificates) == 1) != test.expected {
+			t.Errorf("%+v: output is %+v with error %v", test, output, err)
+		}
 	}
 }
 
@@ -151,7 +170,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		core := NewCore(CoreConfig{Scheme: NewScheme(voters.Keys[0]), SignerSet: voters.Set, FindNextHop: func(leader uint32) uint32 { return leader }})
 		core.SetLeader(2)
-		core.Executed(header, voters.Set)
+		core.Executed(header, voters.Set, false)
 		core.Receive(time.Now(), relay.Message{From: 1, Payload: payload})
 		if output, err := core.Flush(time.Now()); err != nil || len(output.Certificates) > 0 {
 			t.Fatalf("output is %+v with error %v", output, err)

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
@@ -29,6 +30,9 @@ const (
 // ErrDiverged is wrapped by the error of a replica whose header differs from a certified one. Its
 // state is wrong, and it must stop.
 var ErrDiverged = errors.New("state diverged from the certified state")
+
+// emptyNonceRoot is the NonceRoot of a block without nonces.
+var emptyNonceRoot = api.NewNonceSet(nil).Root()
 
 // CoreConfig configures a Core.
 type CoreConfig struct {
@@ -92,6 +96,8 @@ type Core struct {
 type executedHeader struct {
 	header certificate.Header
 	hash   certificate.Hash
+	// isSignable is false for a header that this voter only verifies and relays.
+	isSignable bool
 }
 
 // NewCore returns a core that relays and verifies, and signs only after EnableSigning.
@@ -113,12 +119,15 @@ func (c *Core) SetLeader(leader uint32) {
 
 // Executed reports the header of a committed block that this replica executed. Headers must be
 // consecutive. The next set is the one that header.NextSignerSetHash names.
-func (c *Core) Executed(header certificate.Header, next *certificate.SignerSet) {
+//
+// isLate is consensus.Block.IsLate. A client takes the timestamp of the header that holds its nonce as the
+// time at which it sent the nonce, so a voter signs no late header that holds nonces.
+func (c *Core) Executed(header certificate.Header, next *certificate.SignerSet, isLate bool) {
 	if err := c.checkSuccessor(&header, next); err != nil {
 		c.fail(err)
 		return
 	}
-	c.last = &executedHeader{header: header, hash: header.Hash()}
+	c.last = &executedHeader{header: header, hash: header.Hash(), isSignable: !isLate || header.NonceRoot == emptyNonceRoot}
 	c.executed = appendBounded(c.executed, c.last, maxUncertifiedHeights)
 	c.voter.compareWithRecord(c.last)
 	for len(c.early) > 0 && c.early[0].Header.Height <= header.Height {

@@ -109,7 +109,7 @@ func (r *simulatedReplica) executeUpTo(height uint64) {
 			header.PreviousHash = r.last.Hash()
 		}
 		r.last = header
-		r.update(func(core *certifier.Core) { core.Executed(header, r.simulation.findNextSet(&header)) })
+		r.update(func(core *certifier.Core) { core.Executed(header, r.simulation.findNextSet(&header), false) })
 	}
 }
 

@@ -62,7 +62,7 @@ func (c *Core) flushVoter(now time.Time) {
 	if v.extendsRecord && v.signedHeight < v.record.Height {
 		for _, executed := range c.executed {
 			height := executed.header.Height
-			if height > max(v.signedHeight, c.certifiedHeight) && height >= v.record.FirstHeight &&
+			if executed.isSignable && height > max(v.signedHeight, c.certifiedHeight) && height >= v.record.FirstHeight &&
 				height <= v.record.Height && v.record.Height-height < maxSignedPerRecord {
 				c.signHeader(now, &executed.header)
 			}

@@ -112,7 +112,7 @@ func (c *Core) continueCatchUp() {
 
 func (c *Core) requestEntries() {
 	u := &c.catchUp
-	if u.isWaiting || c.disk.state.Commit > c.position.Index {
+	if u.isWaiting || c.disk.state.Commit > c.position.Index || c.isWaitingForClock() {
 		return
 	}
 	if len(u.sources) == 0 {
@@ -144,6 +144,7 @@ func (c *Core) handleEntries(m *message) {
 	if count := len(m.entries); count > 0 && c.isCampaigning() && !c.disk.last.precedes(getEntryID(m.entries[count-1])) {
 		return
 	}
+	m.entries = c.cutFutureBlocks(m.entries)
 	status := c.raft.node.BasicStatus()
 	isAwaited := u.isWaiting && m.peer == u.sources[0]
 	if !isAwaited && len(m.entries) > 0 {

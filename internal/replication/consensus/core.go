@@ -12,10 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
@@ -72,15 +69,16 @@ type Core struct {
 	voters       []uint32
 	replicaCount int
 
-	raft     raftInstance
-	disk     writeQueue
-	election election
-	campaign campaign
-	proposer proposer
-	handover handover
-	recovery recovery
-	catchUp  catchUp
-	filter   responseFilter
+	raft      raftInstance
+	disk      writeQueue
+	election  election
+	campaign  campaign
+	proposer  proposer
+	handover  handover
+	recovery  recovery
+	catchUp   catchUp
+	filter    responseFilter
+	blockTime blockTime
 }
 
 // NewCore returns the Core for the content of log, which it does not retain.
@@ -114,6 +112,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 		return nil, err
 	}
 	c.resetStorage(uncommitted)
+	c.blockTime.lateIndex = c.disk.last.index // The log does not record when its entries arrived.
 	c.cacheMembership()
 	c.startRecovery()
 	c.Restore(config.Checkpoint)
@@ -187,12 +186,13 @@ func (c *Core) isAddressee(m *message) bool {
 
 // handleLeaderMessage handles an append or a heartbeat.
 func (c *Core) handleLeaderMessage(m *message) {
+	isStorable := c.checkStamps(m)
 	isDropped := m.term >= c.disk.state.Term && c.observeLeader(m)
-	if isDropped || !c.isAddressee(m) || c.isCampaigningAgainst(m.term) {
+	if isDropped || !isStorable || !c.isAddressee(m) || c.isCampaigningAgainst(m.term) {
 		return
 	}
 	if m.kind == kindAppend {
-		if !c.hasFutureBlock(m) && c.disk.pendingBytes < maxPendingBytes {
+		if c.disk.pendingBytes < maxPendingBytes {
 			c.catchUp.lastAppend = c.now.Monotonic
 			c.step(m.toRaft(c.raft.id))
 		}
@@ -206,15 +206,6 @@ func (c *Core) handleLeaderMessage(m *message) {
 	}
 	c.step(m.toRaft(c.raft.id))
 	c.refreshAcknowledgement(m)
-}
-
-// hasFutureBlock reports whether m has an uncommitted entry that is stamped
-// later than the local clock plus ClockTolerance.
-func (c *Core) hasFutureBlock(m *message) bool {
-	return slices.ContainsFunc(m.entries, func(entry *raftpb.Entry) bool {
-		proposed, err := decodeCommand(entry)
-		return err != nil || (entry.GetIndex() > m.commit && c.now.getClockOffset(proposed.timestamp) > ClockTolerance)
-	})
 }
 
 // TakeOutput returns the effects of the inputs since the last call. After an

@@ -174,6 +174,47 @@ func TestWrongClocksAreRefused(t *testing.T) {
 	}
 }
 
+func TestFutureBlockIsRefusedAlthoughDeclaredCommitted(t *testing.T) {
+	for _, kind := range []messageKind{kindAppend, kindEntries} {
+		s := startScriptedCore(t)
+		s.finishCheck(1, genesisEntry)
+		s.receive(message{kind: kind, term: 2, entry: genesisEntry, commit: 2, senderCommit: 2, entries: []*raftpb.Entry{makeBlockEntry(time.Hour)}}, 1)
+		if s.log.HasEntry(2, 2) {
+			t.Errorf("a message of kind %d put a block from the future into the log", kind)
+		}
+	}
+}
+
+func TestLeaderThatDeclaresFalseBlocksCommittedIsReplaced(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		s := startScriptedCore(t)
+		s.finishCheck(1, genesisEntry)
+		for last := genesisEntry; !s.takeSent(kindPreVote); last = (entryID{term: 2, index: last.index + 1}) {
+			s.receive(message{kind: kindAppend, term: 2, entry: last, commit: last.index + 1, senderCommit: last.index + 1, entries: []*raftpb.Entry{makeBlockEntry(offset)}}, 1)
+			if s.advanceTime(100 * time.Millisecond); s.now.Monotonic > 2*time.Second {
+				t.Fatalf("no campaign within 2s against a leader whose stamps are off by %v", offset)
+			}
+		}
+	}
+}
+
+func TestBlocksAreLateByTheirArrival(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	requireLateIndex := func(core *Core, expected uint64) {
+		t.Helper()
+		if actual := core.GetLateIndex(); actual != expected {
+			t.Fatalf("late index is %d, expected %d", actual, expected)
+		}
+	}
+	s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, entries: []*raftpb.Entry{makeBlockEntry(-3 * time.Second), makeBlockEntry(0)}}, 2)
+	s.advanceTime(3 * time.Second)
+	requireLateIndex(s.core, 2)
+	restarted, err := NewCore(s.core.config, s.log, s.now)
+	requireNoError(t, err)
+	requireLateIndex(restarted, 3)
+}
+
 func TestFetchedEntriesAreNotAcknowledgedToAnEarlierLeader(t *testing.T) {
 	s := startScriptedCore(t)
 	s.finishCheck(1, genesisEntry)

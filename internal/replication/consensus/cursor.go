@@ -12,8 +12,9 @@ import (
 var ErrStateSyncRequired = errors.New("state sync required")
 
 // ReadBlock returns the first block after cursor, up to the committed position,
-// and advances cursor. It returns false if there is none.
-func ReadBlock(log *raftlog.Log, cursor *Position, committed Position) (Block, bool, error) {
+// and advances cursor. It returns false if there is none. lateIndex is a result
+// of Core.GetLateIndex from the time of committed or later.
+func ReadBlock(log *raftlog.Log, cursor *Position, committed Position, lateIndex uint64) (Block, bool, error) {
 	for cursor.Index < committed.Index {
 		entries, err := log.Read(cursor.Index, committed.Index, 1)
 		if errors.Is(err, raftlog.ErrCompacted) {
@@ -27,7 +28,7 @@ func ReadBlock(log *raftlog.Log, cursor *Position, committed Position) (Block, b
 			return Block{}, false, err
 		}
 		if applied.isBlock() {
-			block := Block{Position: *cursor, Payload: applied.payload}
+			block := Block{Position: *cursor, Payload: applied.payload, IsLate: cursor.Index <= lateIndex}
 			if applied.kind == commandChange {
 				block.Change = &applied.change
 			}

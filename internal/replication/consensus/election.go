@@ -60,6 +60,7 @@ func (c *Core) observeTerm() {
 	e := &c.election
 	e.lastContact, e.lastProgress, e.seed = c.now.Monotonic, c.now.Monotonic, c.disk.state.Term
 	e.failedTerms++
+	c.blockTime.futureTimestamp = 0
 }
 
 // observeLeader records an append or heartbeat of the current or a later term. It reports whether m
@@ -76,7 +77,7 @@ func (c *Core) observeLeader(m *message) (isDropped bool) {
 		e.delays, e.lastCertificate = delayDetector{usualOffset: e.leaderClockOffset, usualRoundTrip: m.roundTrip}, c.now.Monotonic
 	}
 	e.leader, e.leaderTerm, e.lastHeard = makeRaftID(m.peer, m.fromIncarnation), m.term, c.now.Monotonic
-	hasValidClock := c.checkClock(m)
+	hasValidClock := c.checkClock(m) && c.blockTime.invalidTerm != m.term
 	isLate := hasValidClock && !e.delays.addMessage(c.now.Monotonic, e.leaderClockOffset, m.roundTrip, c.getMaxMessageDelay())
 	if hasValidClock && !isLate {
 		e.lastContact = c.now.Monotonic
@@ -85,19 +86,20 @@ func (c *Core) observeLeader(m *message) (isDropped bool) {
 		e.seed = m.term
 	}
 	c.catchUp.target = max(c.catchUp.target, m.senderCommit)
-	return isLate && m.kind == kindAppend && c.now.Monotonic >= c.getLeaderDeadline()
+	overdue := c.now.Monotonic - c.getLeaderDeadline()
+	return (isLate || !hasValidClock) && m.kind == kindAppend && overdue >= 0 && overdue < delayTimeout
 }
 
 // checkClock reports whether the clock of m's sender qualifies it to lead.
 func (c *Core) checkClock(m *message) bool {
 	offset := c.now.getClockOffset(m.clock)
-	if offset <= ClockTolerance && offset >= -maxClockLag {
+	if offset <= ClockTolerance && offset >= -MaxClockLag {
 		return true
 	}
 	if c.now.Monotonic >= c.election.nextClockWarning {
 		c.election.nextClockWarning = c.now.Monotonic + clockWarningInterval
 		c.config.Logger.Warn("a leader's or candidate's clock differs from the local one, or its message was delayed",
-			"peer", m.peer, "offset", offset, "minimum", -maxClockLag, "maximum", ClockTolerance)
+			"peer", m.peer, "offset", offset, "minimum", -MaxClockLag, "maximum", ClockTolerance)
 	}
 	return false
 }

@@ -51,6 +51,9 @@ type Block struct {
 	Payload []byte
 	// Change, if not nil, takes effect in Raft at this block, which is empty.
 	Change *Change
+	// IsLate means that the block may have reached this replica more than
+	// MaxClockLag after its timestamp. It differs between replicas.
+	IsLate bool
 }
 
 func (c command) encode() []byte {

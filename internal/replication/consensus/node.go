@@ -86,10 +86,11 @@ type Node struct {
 	retention *Retention
 	status    Status
 	committed Position
+	lateIndex uint64
 	// cursor is the position after which NextBlock continues.
 	cursor         Position
 	needsStateSync bool
-	// changed is closed and replaced when the three fields above change.
+	// changed is closed and replaced when committed or needsStateSync changes.
 	changed chan struct{}
 }
 
@@ -119,6 +120,7 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, log.Close())
 	}
 	n.status, n.committed, n.needsStateSync = n.core.GetStatus(), n.core.GetPosition(), n.core.NeedsStateSync()
+	n.lateIndex = n.core.GetLateIndex()
 	return n, nil
 }
 
@@ -154,9 +156,9 @@ func (n *Node) Receive(message relay.Message) {
 func (n *Node) NextBlock(ctx context.Context) (Block, error) {
 	for {
 		n.mutex.Lock()
-		cursor, committed, needsStateSync, changed := n.cursor, n.committed, n.needsStateSync, n.changed
+		cursor, committed, lateIndex, needsStateSync, changed := n.cursor, n.committed, n.lateIndex, n.needsStateSync, n.changed
 		n.mutex.Unlock()
-		block, found, err := ReadBlock(n.log, &cursor, committed)
+		block, found, err := ReadBlock(n.log, &cursor, committed, lateIndex)
 		if err != nil {
 			return Block{}, err
 		}
@@ -347,7 +349,7 @@ func (n *Node) publishState(fetches []Fetch) error {
 		close(n.changed)
 		n.changed = make(chan struct{})
 	}
-	n.status, n.committed, n.needsStateSync = status, committed, needsStateSync
+	n.status, n.committed, n.lateIndex, n.needsStateSync = status, committed, n.core.GetLateIndex(), needsStateSync
 	for _, fetch := range fetches {
 		n.retention.AddFetch(fetch, committed)
 		select {

@@ -18,9 +18,10 @@ const (
 	TickInterval = 20 * time.Millisecond
 	// ClockTolerance is how far a leader's clock may be ahead of a follower's.
 	ClockTolerance = 500 * time.Millisecond
-	// maxClockLag is how far a leader's clock may be behind a follower's,
-	// including the delay of the message that carries the reading.
-	maxClockLag          = 2 * time.Second
+	// MaxClockLag is how far a leader's clock may be behind a follower's,
+	// including the delay of the message that carries the reading. It is also the
+	// greatest age at which a block with nonces may reach a voter that signs it.
+	MaxClockLag          = 2 * time.Second
 	clockWarningInterval = 10 * time.Second
 
 	// electionTimeout is the silence of the leader after which the first
@@ -65,7 +66,7 @@ func (c *Core) getHeartbeatInterval() time.Duration {
 // a contact. It grows with the cluster, whose relay tree is deeper and busier. A block crosses the
 // leader's links five times on its way to a read, so the limit keeps that within 2.5 seconds.
 func (c *Core) getMaxMessageDelay() time.Duration {
-	return min(c.getDefaultBlockInterval()*5/2, 500*time.Millisecond)
+	return min(250*time.Millisecond+time.Duration(c.replicaCount)*time.Millisecond/4, 500*time.Millisecond)
 }
 
 // getAcknowledgementLifetime outlasts the time to the next block, and is well

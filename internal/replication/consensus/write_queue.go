@@ -90,6 +90,7 @@ func (c *Core) queueWrite(m *raftpb.Message, voteRequests []*raftpb.Message) {
 		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 		c.disk.setState(state)
 	}
+	c.recordArrival(m.GetEntries())
 	c.disk.addEntries(m.GetEntries())
 	responses := slices.Concat(voteRequests, m.GetResponses())
 	for _, response := range responses {

@@ -101,7 +101,6 @@ func (t *topology) recordRoundTrip(now time.Time, l *link, status *linkStatus) {
 		return
 	}
 	sentAt := t.meter.origin.Add(time.Duration(echoed) * time.Millisecond)
-	l.forgetSent(sentAt)
 	elapsed := uint64(current - echoed)
 	roundTrip := time.Duration(elapsed-min(status.echo.heldMilliseconds, elapsed)) * time.Millisecond
 	margin := recoveryMargin
@@ -138,7 +137,7 @@ func (t *topology) setFast(now time.Time, l *link, isFast bool) {
 		return
 	}
 	if l.isFast, t.stale, t.nextCheck = isFast, true, now; !isFast {
-		l.slowedAt, t.resendAt = now, now
+		l.slowedAt = now
 		t.alertUntil = getLater(t.alertUntil, now.Add(suspicionTimeout))
 	}
 }

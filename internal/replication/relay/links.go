@@ -50,8 +50,6 @@ type link struct {
 	up   bool
 	upAt time.Time
 	linkDelay
-	// unconfirmed is in order of sending.
-	unconfirmed []sentGroup
 	// generation counts the times that the link came up. The peer may have restarted in between.
 	generation  uint64
 	reconnectAt time.Time
@@ -109,8 +107,6 @@ type topology struct {
 	messageAt, alertUntil time.Time
 	// slowedPeers lists the links in use that have become slow within suspicionTimeout, in ascending order.
 	slowedPeers []uint32
-	// resendAt, unless zero, is when the unconfirmed messages of slow links look for another route.
-	resendAt time.Time
 	// reportedPeer is the last replica that a neighbor reported as slow, at reportedAt.
 	reportedPeer uint32
 	reportedAt   time.Time

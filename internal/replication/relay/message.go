@@ -5,8 +5,8 @@
 // then along each row, so every replica is the root of a relay tree, and all those
 // trees use the same links. A Network runs a Router over mutual TLS.
 //
-// Delivery is best effort: a message may be lost, and messages may be reordered or duplicated when
-// a route changes. docs/relay.md describes the design.
+// Delivery is best effort: a message may be lost, and messages may be reordered when a route changes.
+// The relay never copies a message to repair a loss: that is left to its sender. docs/relay.md describes the design.
 package relay
 
 import (

@@ -158,7 +158,6 @@ func (r *Router) GetStats() RouterStats {
 // Flush applies the timeouts and returns everything that is due.
 func (r *Router) Flush(now time.Time) Output {
 	output := Output{Disconnect: r.topology.checkLinks(now), Deadline: now.Add(runInterval)}
-	r.resendUnconfirmed(now)
 	r.releaseArrivals(now)
 	// Forwarding may have begun to use a link.
 	output.Disconnect = append(output.Disconnect, r.topology.checkLinks(now)...)
@@ -174,16 +173,12 @@ func (r *Router) Flush(now time.Time) Output {
 			}
 			output.Packets = append(output.Packets, Packet{To: box.link.peer, Bulk: box.bulk, Segments: packet.encode()})
 		})
-		r.topology.recordSent(now, box)
 		delete(r.outboxByKey, box.outboxKey)
 		return true
 	})
 	output.Deadline = getEarlier(output.Deadline, r.topology.emitStatuses(now, func(peer uint32, status *linkStatus) {
 		output.Packets = append(output.Packets, Packet{To: peer, Segments: (&wirePacket{status: status}).encode()})
 	}))
-	if resendAt := r.topology.resendAt; now.Before(resendAt) {
-		output.Deadline = getEarlier(output.Deadline, resendAt)
-	}
 	for _, a := range r.fetcher.waiting {
 		if now.Before(a.nextFetch) {
 			output.Deadline = getEarlier(output.Deadline, a.nextFetch)

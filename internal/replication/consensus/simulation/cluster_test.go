@@ -19,6 +19,8 @@ import (
 
 const (
 	logDirectory = "/data/raft"
+	// messageBudgetBytes, times the number of replicas, bounds the messages of one replica in one second.
+	messageBudgetBytes = 64 << 10
 	// originMicroseconds is the true wall clock at simulated time 0.
 	originMicroseconds = 1_800_000_000_000_000
 )
@@ -108,12 +110,17 @@ type machine struct {
 	isDiskFull  bool
 	hasLostData bool
 	clockOffset time.Duration
+	// stampOffset is added to the timestamps of its blocks, and not to the clock in its messages.
+	stampOffset time.Duration
 	// process is nil while the replica is down.
 	process *process
 	// busyUntil is when its queued bulk packets will have been sent.
 	busyUntil time.Duration
 	// packetCount counts the packets that it has sent and received, and sentBytes the bytes of the former.
 	packetCount, sentBytes int
+	// budgetBytes counts its messages in the simulated second budgetSecond.
+	budgetSecond time.Duration
+	budgetBytes  int
 }
 
 func newCluster(config options) *cluster {
@@ -217,6 +224,7 @@ func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	sender.packetCount++
 	sender.sentBytes += len(data)
 	c.machines[packet.To].packetCount++
+	c.chargeBudget(sender, packet)
 	departure := c.now
 	if packet.Bulk && c.bandwidth > 0 {
 		departure = max(departure, sender.busyUntil) + time.Duration(len(data))*time.Second/time.Duration(c.bandwidth)
@@ -239,6 +247,18 @@ func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	c.schedule(arrival-c.now+c.drawDuration(0, c.network.reordering), deliver)
 	if c.random.Float64() < c.network.duplication {
 		c.schedule(arrival-c.now+c.drawDuration(0, 3*time.Second), deliver)
+	}
+}
+
+// chargeBudget fails the schedule of a replica that sends messages without bound, before they exhaust the
+// simulation's memory. The first segment of a packet has everything except the bodies of blocks.
+func (c *cluster) chargeBudget(sender *machine, packet relay.Packet) {
+	if second := c.now / time.Second; second != sender.budgetSecond {
+		sender.budgetSecond, sender.budgetBytes = second, 0
+	}
+	limit := messageBudgetBytes * max(len(c.machines), 8)
+	if sender.budgetBytes += len(packet.Segments[0]); sender.budgetBytes > limit {
+		c.check(fmt.Errorf("%w: replica %d sent %d bytes in one second, expected at most %d", errMessageStorm, sender.index, sender.budgetBytes, limit))
 	}
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,12 +20,17 @@ var (
 	errDisagreement = errors.New("replicas disagree on a committed entry")
 	errNotDurable   = errors.New("block committed without a durable majority")
 	errTimestamp    = errors.New("block has a wrong timestamp")
+	errStaleNonce   = errors.New("certified header is older than its nonce")
+	errMessageStorm = errors.New("message budget exceeded")
 	errDuplicate    = errors.New("payload or change committed twice")
 	errReusedID     = errors.New("raft id assigned twice")
 	errAbandonedID  = errors.New("raft id abandoned without a data loss")
 	errTimeLimit    = errors.New("time limit exceeded")
 	errNoProgress   = errors.New("no progress")
 )
+
+// nonceAgeLimit is the documented bound on how much a nonce exchange may set a client's time back.
+const nonceAgeLimit = 2 * time.Second
 
 type entryID struct{ index, term uint64 }
 
@@ -40,6 +46,8 @@ type history struct {
 	leaders      map[uint64]uint32
 	payloads     map[certificate.Hash]bool
 	payloadBytes int
+	// payloadTimes[n-1] is the true wall clock at which payload n was built.
+	payloadTimes []int64
 	// writers lists the replicas that have stored each entry.
 	writers map[entryID][]uint32
 	// leastVoterCount is the smallest voter count so far.
@@ -131,6 +139,12 @@ func (c *cluster) checkCertificate(verified *certificate.Certificate) {
 		c.check(fmt.Errorf("%w: certificate at height %d", errDisagreement, header.Height))
 	} else if header.NextSignerSetHash != h.headers[header.Height-1].NextSignerSetHash {
 		h.transitions[header.Epoch] = true
+	}
+	if header.NonceRoot == emptyNonceRoot {
+		return
+	}
+	if age := time.Duration(h.payloadTimes[binary.BigEndian.Uint64(header.NonceRoot[:])-1]-header.Timestamp) * time.Microsecond; age > nonceAgeLimit {
+		c.check(fmt.Errorf("%w: by %v at height %d, expected at most %v", errStaleNonce, age, header.Height, nonceAgeLimit))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/certifier"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
@@ -74,6 +75,7 @@ func (c *cluster) startProcess(m *machine) {
 	p.core, err = consensus.NewCore(consensus.CoreConfig{
 		Self: m.index, Checkpoint: p.state.position, BuildPayload: c.buildPayload,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)), Logger: logger,
+		AlterTimestamp: func(timestamp int64) int64 { return timestamp + m.stampOffset.Microseconds() },
 	}, p.log, p.readClocks())
 	if err != nil {
 		c.check(err)
@@ -112,7 +114,19 @@ func (c *cluster) buildPayload(targetBytes int) []byte {
 		return nil
 	}
 	c.payloadCount++
+	c.history.payloadTimes = append(c.history.payloadTimes, c.getTrueWall())
 	return binary.BigEndian.AppendUint64(make([]byte, size, size+8), c.payloadCount)
+}
+
+var emptyNonceRoot = api.NewNonceSet(nil).Root()
+
+// getNonceRoot treats the number at the end of every payload as a client's nonce.
+func getNonceRoot(payload []byte) (root certificate.Hash) {
+	if payload == nil {
+		return emptyNonceRoot
+	}
+	copy(root[:], payload[len(payload)-8:])
+	return root
 }
 
 func (p *process) readClocks() consensus.Time {
@@ -208,7 +222,7 @@ func (p *process) flushConsensus() {
 func (p *process) executeBlocks() {
 	c := p.cluster
 	for !p.isSyncing && !p.awaitsTransition && c.violation == nil {
-		block, found, err := consensus.ReadBlock(p.log, &p.state.position, p.core.GetPosition())
+		block, found, err := consensus.ReadBlock(p.log, &p.state.position, p.core.GetPosition(), p.core.GetLateIndex())
 		if errors.Is(err, consensus.ErrStateSyncRequired) || (err == nil && !found && p.core.NeedsStateSync()) {
 			p.startStateSync()
 			return
@@ -225,11 +239,11 @@ func (p *process) executeBlocks() {
 		}
 		p.state.header = certificate.Header{
 			Epoch: signers.Epoch(), Height: block.Height, Timestamp: block.Timestamp, StateRoot: sha256.Sum256(block.Payload),
-			PreviousHash: p.state.header.Hash(), NextSignerSetHash: p.state.signers.Hash(),
+			PreviousHash: p.state.header.Hash(), NextSignerSetHash: p.state.signers.Hash(), NonceRoot: getNonceRoot(block.Payload),
 		}
 		c.checkBlock(p, block)
 		p.uncertified = append(p.uncertified, p.state)
-		p.certifier.Executed(p.state.header, p.state.signers)
+		p.certifier.Executed(p.state.header, p.state.signers, block.IsLate)
 	}
 }
 

@@ -112,15 +112,12 @@ func listLeaderFaults() []leaderFault {
 			}
 		}},
 	}
-	// A leader is replaced for a delay of over 2.5 default block intervals, which grow from 50 voters on.
-	for _, intervalCount := range []float64{3, 6.5} {
-		faults = append(faults, leaderFault{fmt.Sprintf("links_%v_intervals", intervalCount), func(c *cluster, leader *machine) {
-			interval := min(100*time.Millisecond+time.Duration(c.voterCount/50)*consensus.TickInterval, consensus.MaxBlockInterval)
-			c.delayLinks(time.Duration(intervalCount*float64(interval)), leader.index)
-		}})
+	for _, delay := range []time.Duration{300 * time.Millisecond, 650 * time.Millisecond} {
+		faults = append(faults, leaderFault{"links_" + delay.String(), func(c *cluster, leader *machine) { c.delayLinks(delay, leader.index) }})
 	}
 	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 10 * time.Second, time.Hour} {
-		faults = append(faults, leaderFault{"clock_" + offset.String(), func(_ *cluster, leader *machine) { leader.clockOffset = offset }})
+		faults = append(faults, leaderFault{"clock_" + offset.String(), func(_ *cluster, leader *machine) { leader.clockOffset = offset }},
+			leaderFault{"stamps_" + offset.String(), func(_ *cluster, leader *machine) { leader.stampOffset = offset }})
 	}
 	return faults
 }
@@ -130,6 +127,9 @@ func TestFailoverTime(t *testing.T) {
 		keys := newKeyring(t, voterCount)
 		for _, roundTrip := range []time.Duration{4 * time.Millisecond, 80 * time.Millisecond} {
 			for _, fault := range listLeaderFaults() {
+				if fault.name == "links_300ms" && voterCount > 150 {
+					continue // Such a leader may stay. TestSlowLeaderKeepsTheTimeLimits covers it.
+				}
 				t.Run(fmt.Sprintf("%d_voters/%v/%s", voterCount, roundTrip, fault.name), func(t *testing.T) {
 					t.Parallel()
 					var durations []time.Duration
@@ -152,6 +152,44 @@ func TestFailoverTime(t *testing.T) {
 	}
 }
 
+// The limits are those of the promises, whether or not the delay suffices to replace the leader.
+func TestSlowLeaderKeepsTheTimeLimits(t *testing.T) {
+	for _, voterCount := range []int{4, max(*fleetVoters, 60)} {
+		keys := newKeyring(t, voterCount)
+		for delay := 200 * time.Millisecond; delay <= 500*time.Millisecond; delay += 50 * time.Millisecond {
+			t.Run(fmt.Sprintf("%d_voters/%v", voterCount, delay), func(t *testing.T) {
+				t.Parallel()
+				c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: voterCount, latency: 2 * time.Millisecond, keys: keys})
+				leader := c.findLeader().index
+				c.delayLinks(delay, leader)
+				times := c.measureService(6*time.Second, []uint32{leader})
+				if requireNoViolation(t, c); times.gap > failoverLimit || times.lastRead > readLimit {
+					t.Errorf("%v, expected at most %v and %v", times, failoverLimit, readLimit)
+				}
+			})
+		}
+	}
+}
+
+// The leader freezes block time too briefly to be replaced, so its blocks commit. checkCertificate fails if
+// one of them is certified with a nonce.
+func TestLateBlocksWithNoncesGetNoCertificate(t *testing.T) {
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
+	leader := c.findLeader()
+	// Block time falls behind while the leader's clock is wrong only by what the voters tolerate.
+	leader.stampOffset = -1900 * time.Millisecond
+	c.runFor(3 * time.Second)
+	height := c.history.newest.header.Height
+	leader.stampOffset = -time.Hour
+	c.runFor(600 * time.Millisecond)
+	leader.stampOffset = 0
+	c.requireProgress(5 * time.Second)
+	requireNoViolation(t, c)
+	if len(c.history.leaders) > 1 || c.history.headers[height+5].Timestamp > c.history.headers[height+2].Timestamp+3 {
+		t.Errorf("%d leaders and headers %v, expected 1 leader and frozen timestamps", len(c.history.leaders), c.history.headers[height+2:height+6])
+	}
+}
+
 func TestFaultyFollowerCausesNoElection(t *testing.T) {
 	keys := newKeyring(t, 4)
 	for _, fault := range listLeaderFaults() {
@@ -164,7 +202,7 @@ func TestFaultyFollowerCausesNoElection(t *testing.T) {
 			if age := c.getTrueWall() - leader.process.certified.Timestamp; age > time.Second.Microseconds() {
 				t.Errorf("%s: the newest certified block is %d µs old", fault.name, age)
 			}
-			c.network.isBlocked, c.network.getDelay, follower.clockOffset = nil, nil, 0
+			c.network.isBlocked, c.network.getDelay, follower.clockOffset, follower.stampOffset = nil, nil, 0, 0
 			if fault.name == "lose_state" {
 				c.crashProcess(follower)
 			}
