@@ -97,26 +97,30 @@ func (r *Replica) Retire() {
 }
 
 // followLog executes the log on store, and replaces the store whenever the log no longer reaches
-// back to it. It closes store, which may be nil.
+// back to it or a state sync is faster. It closes store, which may be nil.
 func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *openedStore) error {
 	var renewLog func(context.Context)
 	for {
+		isOptional := false
 		if store != nil {
 			err := r.runPipeline(ctx, node, store, renewLog)
-			if err = errors.Join(err, store.Close()); !errors.Is(err, consensus.ErrStateSyncRequired) {
+			isOptional = errors.Is(err, errReplayIsSlower)
+			if err = errors.Join(err, store.Close()); !isOptional && !errors.Is(err, consensus.ErrStateSyncRequired) {
 				return err
 			}
 		}
-		fetcher := r.newFetcher()
-		result, err := r.syncState(ctx, fetcher)
+		fetcher, start := r.newFetcher(), time.Now()
+		result, err := r.syncState(ctx, fetcher, isOptional)
 		if err != nil {
 			return fmt.Errorf("state sync: %w", err)
 		}
-		node.Restore(result.Metadata.Position, result.Sources...)
 		if store, err = r.openStore(); err != nil {
 			return err
 		}
-		renewLog = func(ctx context.Context) { fetcher.Renew(ctx, result) }
+		node.Restore(store.metadata.Position, result.Sources...)
+		if renewLog = nil; result.Metadata != nil {
+			r.minSyncTime, renewLog = 2*time.Since(start), func(ctx context.Context) { fetcher.Renew(ctx, result) }
+		}
 	}
 }
 
@@ -133,7 +137,8 @@ func (r *Replica) newFetcher() *statesync.Fetcher {
 }
 
 // syncState replaces the closed store with a recent certified state. It waits for a peer that has one.
-func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher) (statesync.Result, error) {
+// An optional sync makes one attempt, and keeps the store and returns an empty result if that fails.
+func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isOptional bool) (statesync.Result, error) {
 	r.setCondition(api.Syncing, "looking for peers")
 	for {
 		if err := os.RemoveAll(r.paths.Incoming); err != nil {
@@ -146,6 +151,9 @@ func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher) (st
 			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))
 			r.metrics.stateSyncs.Inc()
 			return result, r.installIncomingStore()
+		case isOptional && ctx.Err() == nil:
+			r.logger.Warn("state sync failed, so the replay continues", "error", err)
+			return statesync.Result{}, os.RemoveAll(r.paths.Incoming)
 		case errors.Is(err, store.ErrDiskFull):
 			// Peers have offered a newer certified state, so the old ones are not needed.
 			return result, errors.Join(err, os.RemoveAll(r.paths.Incoming), r.removeOldStores())

@@ -46,6 +46,7 @@ type pipeline struct {
 	chain      *checkpoint.Chain
 	changes    []membership.Change
 	coldReplay coldReplay
+	replay     replayMeter
 }
 
 // checkedBlock is a committed block whose signatures have been checked.
@@ -207,10 +208,14 @@ func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock)
 		}
 		select {
 		case block := <-input:
+			start := time.Now()
 			if err := p.executeBlock(ctx, block); err != nil {
 				return fmt.Errorf("block %d: %w", block.Height, err)
 			}
 			p.checkpointer.waitForCacheSpace(ctx)
+			if err := p.checkReplaySpeed(&block, max(block.checkTime, time.Since(start))); err != nil {
+				return err
+			}
 			if err := p.preloadIfBehind(ctx, time.UnixMicro(block.Timestamp)); err != nil {
 				return err
 			}

@@ -72,6 +72,9 @@ type Replica struct {
 	forwarded   forwardedRequests
 	// quorumTimestamp is that of the newest certificate, which may be ahead of this replica's execution.
 	quorumTimestamp atomic.Int64
+	// minSyncTime is a lower bound of the expected duration of a state sync, from the last attempt. The
+	// executing goroutine and followLog use it in turn.
+	minSyncTime time.Duration
 
 	// peersMutex orders the updates of the network's peers, and guards settledChangeCount. That is the
 	// number of membership changes whose removed members may no longer connect.

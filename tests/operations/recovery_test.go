@@ -104,6 +104,23 @@ func TestLaggingReplicaSyncsOnceTheLogIsTruncated(t *testing.T) {
 	requireContains(t, f.Replicas[1].ReadLogTail(), "state sync finished")
 }
 
+// The peers keep their logs, but the replica would need 100 s to execute its backlog.
+func TestReplicaFarBehindSyncsInPlaceOfTheReplay(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.Replicas[1].Kill()
+	for range 50 {
+		f.mustWriteProfiles(1)
+	}
+	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{WriteCost: 2 * time.Second}))
+	height := f.waitForStatus(0, "is 5 s ahead", func(status api.Status) bool { return status.CertifiedHeight > f.session.Height()+20 }).CertifiedHeight
+	requireNoError(t, f.Replicas[1].Start())
+	f.waitForStatus(1, "has caught up", func(status api.Status) bool { return status.CertifiedHeight >= height })
+	requireContains(t, f.Replicas[1].ReadLogTail(), "in place of the replay", "state sync finished")
+	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{}))
+	f.requireAcknowledged(1)
+}
+
 func TestReplicaDoesNotAnswerBeforeItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, withFrequentCheckpoints())

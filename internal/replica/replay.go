@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+const (
+	// A state sync is expected to take syncSetupTime plus the time to copy the store at syncBytesPerSecond.
+	// Both include a margin of 2, because a replay costs the peers less. See journal/recovery.md.
+	syncSetupTime      = 4 * time.Second
+	syncBytesPerSecond = 50 << 20
+	// replaySampleTime is the execution time over which the cost of a block is averaged.
+	replaySampleTime = time.Second
+)
+
+// errReplayIsSlower ends a pipeline whose store is intact, so that the replica can try a state sync.
+var errReplayIsSlower = errors.New("a state sync is faster than the replay of the log")
+
+// replayMeter averages the execution time of recent blocks.
+type replayMeter struct {
+	busyTime   time.Duration
+	blockCount int
+}
+
+// addBlock returns the mean time of a block after each replaySampleTime, and otherwise 0.
+func (m *replayMeter) addBlock(busyTime time.Duration) (meanTime time.Duration) {
+	m.busyTime, m.blockCount = m.busyTime+busyTime, m.blockCount+1
+	if m.busyTime >= replaySampleTime {
+		meanTime, *m = m.busyTime/time.Duration(m.blockCount), replayMeter{}
+	}
+	return meanTime
+}
+
+// checkReplaySpeed takes a block that has just been executed in busyTime. It returns errReplayIsSlower if
+// a state sync would end before the replay of the committed blocks. Either leaves the same new blocks.
+func (p *pipeline) checkReplaySpeed(block *checkedBlock, busyTime time.Duration) error {
+	r, meanTime := p.replica, p.replay.addBlock(busyTime)
+	// A replica that the quorum needs is never behind the newest certificate.
+	if meanTime == 0 || time.UnixMicro(r.quorumTimestamp.Load()).Sub(time.UnixMicro(block.Timestamp)) <= api.MaxReadyRootAge {
+		return nil
+	}
+	replayTime := meanTime * time.Duration(max(p.node.GetStatus().Height, block.Height)-block.Height)
+	syncTime := max(syncSetupTime+time.Duration(p.store.GetStatistics().DiskBytes/syncBytesPerSecond)*time.Second, r.minSyncTime)
+	if replayTime <= syncTime {
+		return nil
+	}
+	r.logger.Info("trying a state sync in place of the replay", "replay_time", replayTime, "sync_time", syncTime)
+	// If it fails, the next attempt needs a longer backlog.
+	r.minSyncTime = 2 * replayTime
+	return errReplayIsSlower
+}
