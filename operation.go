@@ -8,7 +8,8 @@ import (
 )
 
 // Fields maps names to values. A value is a string, an integer, a bool, a time.Time, a []string or,
-// in a JSON field, anything that encoding/json marshals. An absent field is omitted or nil.
+// in a JSON field, anything that encoding/json marshals; a json.RawMessage is stored byte for byte.
+// An absent field is omitted or nil.
 type Fields = map[string]any
 
 // Operation is one step of an atomic write. It is checked against the schema when it is written.
@@ -25,9 +26,23 @@ func newDocumentOperation(kind write.Kind, collection string, fields Fields) Ope
 	return Operation{encoded: write.Operation{Kind: kind, Collection: collection}, fields: fields}
 }
 
-// Put creates or replaces a document. The cluster sets the collection's block time field, if any.
+// Put creates or replaces a whole document, so it removes each field that document omits. The cluster
+// sets the collection's block time field, if any.
 func Put(collection string, document Fields) Operation {
 	return newDocumentOperation(write.Put, collection, document)
+}
+
+// Update changes the document with the primary key fields in changes. It sets the other fields of
+// changes, removes those that are nil, and keeps all that changes omits. If the document does not
+// exist, the write fails as "condition_failed".
+func Update(collection string, changes Fields) Operation {
+	return Upsert(collection, changes).IfPresent()
+}
+
+// Upsert is Update, except that it creates a missing document, for which changes must have every
+// required field.
+func Upsert(collection string, changes Fields) Operation {
+	return newDocumentOperation(write.Update, collection, changes)
 }
 
 // Delete removes the document with the primary key fields in key, if it exists.
@@ -154,11 +169,19 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 		}
 		encoded.Condition = write.NewBodyCondition(expected.Body)
 	}
-	if encoded.Kind != write.Put {
-		encoded.Key, err = collection.EncodeKey(o.fields)
-		return encoded, err
+	var document schema.Document
+	var removed []*schema.Field
+	switch encoded.Kind {
+	case write.Put:
+		document, err = collection.Encode(o.fields)
+	case write.Update:
+		document, removed, err = collection.EncodePartial(o.fields)
+	default:
+		document.Key, err = collection.EncodeKey(o.fields)
 	}
-	document, err := collection.Encode(o.fields)
 	encoded.Key, encoded.Body = document.Key, document.Body
+	for _, field := range removed {
+		encoded.Removed.Add(field.Number)
+	}
 	return encoded, err
 }

@@ -2,9 +2,10 @@ package social
 
 import "github.com/proofjoin/proofjoin"
 
-// PutProfile creates or replaces the profile of owner.
+// PutProfile creates or replaces the profile of owner. Like each operation of this package, it keeps
+// the fields that a cluster's schema has added to the bundled one.
 func PutProfile(owner, name, bio string) proofjoin.Operation {
-	return proofjoin.Put("profiles", proofjoin.Fields{"id": owner, "owner": owner, "name": name, "bio": bio})
+	return proofjoin.Upsert("profiles", proofjoin.Fields{"id": owner, "owner": owner, "name": name, "bio": bio})
 }
 
 // Draft is the content of a post. ID usually comes from proofjoin.NewID. Quote, the id of a quoted
@@ -15,11 +16,9 @@ type Draft struct {
 
 // PutPost creates or replaces a post. The cluster sets its creation time.
 func PutPost(draft Draft) proofjoin.Operation {
-	fields := proofjoin.Fields{"id": draft.ID, "owner": draft.Owner, "topic": draft.Topic, "text": draft.Text}
-	if draft.Quote != "" {
-		fields["quote"] = draft.Quote
-	}
-	return proofjoin.Put("posts", fields)
+	return proofjoin.Upsert("posts", proofjoin.Fields{
+		"id": draft.ID, "owner": draft.Owner, "topic": draft.Topic, "text": draft.Text, "quote": convertEmptyToNil(draft.Quote),
+	})
 }
 
 // DeletePost deletes a post. Its id can never be used again.
@@ -29,7 +28,7 @@ func DeletePost(postID string) proofjoin.Operation {
 
 // Like records that owner likes a post.
 func Like(owner, postID string) proofjoin.Operation {
-	return proofjoin.Put("likes", proofjoin.Fields{"owner": owner, "post": postID})
+	return proofjoin.Upsert("likes", proofjoin.Fields{"owner": owner, "post": postID})
 }
 
 // Unlike removes the like of a post by owner, if there is one.
@@ -39,9 +38,12 @@ func Unlike(owner, postID string) proofjoin.Operation {
 
 // Moderate creates or replaces the moderation record of a post. It needs the role "moderator".
 func Moderate(record Moderation) proofjoin.Operation {
-	fields := proofjoin.Fields{"post": record.Post, "label": record.Label}
-	if record.Reason != "" {
-		fields["reason"] = record.Reason
+	return proofjoin.Upsert("moderation", proofjoin.Fields{"post": record.Post, "label": record.Label, "reason": convertEmptyToNil(record.Reason)})
+}
+
+func convertEmptyToNil(text string) any {
+	if text == "" {
+		return nil
 	}
-	return proofjoin.Put("moderation", fields)
+	return text
 }

@@ -128,7 +128,7 @@ func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOption
 		}
 		context.AfterFunc(command.Context(), func() { file.Close() })
 		options.Genesis = func(dataSchema *schema.Schema, adminKey ed25519.PrivateKey) ([]bulkload.Shard, error) {
-			reader, err := jsonl.NewReader(file, dataSchema, &manifest.Key{Account: write.AdminAccount, PrivateKey: adminKey})
+			reader, err := jsonl.NewReader(file, dataSchema, write.NewAdminAccount(write.GetPublicKey(adminKey)))
 			if err != nil {
 				return nil, err
 			}

@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newImportCommand(),
 		newMemberCommand(),
 		newPutCommand(),
+		newUpdateCommand(),
 		newQueryCommand(),
 		newResolveCommand(),
 		newRestoreCommand(),

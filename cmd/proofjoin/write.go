@@ -65,8 +65,8 @@ func newPutCommand() *cobra.Command {
 	var ifAbsent, ifPresent bool
 	command := &cobra.Command{
 		Use:     "put --cluster FILE --key FILE COLLECTION FIELD=VALUE...",
-		Short:   "Create or replace a document",
-		Long:    "Create or replace a document. " + documentSyntax,
+		Short:   "Create or replace a whole document",
+		Long:    "Create or replace a whole document; `update` keeps the fields that it is not given. " + documentSyntax,
 		Example: "  proofjoin put --cluster c/cluster.json --key alice.key posts id=p1 owner=alice topic=go text=hello",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -86,6 +86,42 @@ func newPutCommand() *cobra.Command {
 	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "fail if the document exists")
 	command.Flags().BoolVar(&ifPresent, "if-present", false, "fail unless the document exists")
 	command.MarkFlagsMutuallyExclusive("if-absent", "if-present")
+	return command
+}
+
+func newUpdateCommand() *cobra.Command {
+	var write writeFlags
+	var removed []string
+	var isUpsert bool
+	command := &cobra.Command{
+		Use:   "update --cluster FILE --key FILE COLLECTION FIELD=VALUE...",
+		Short: "Change some fields of a document, and keep the others",
+		Long: "Change some fields of a document, and keep the others. " + documentSyntax +
+			"\nThey include the primary key. A null in JSON removes an optional field, as --remove does.",
+		Example: "  proofjoin update --cluster c/cluster.json --key alice.key posts id=p1 text=edited --remove quote",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return write.runWrite(command, func(session *proofjoin.Session) (proofjoin.Operation, error) {
+				fields, err := parseFields(command, session, arguments[0], arguments[1:])
+				if err != nil {
+					return proofjoin.Operation{}, err
+				}
+				for _, name := range removed {
+					if fields[name] != nil {
+						return proofjoin.Operation{}, fmt.Errorf("field %q is both set and in --remove", name)
+					}
+					fields[name] = nil
+				}
+				if isUpsert {
+					return proofjoin.Upsert(arguments[0], fields), nil
+				}
+				return proofjoin.Update(arguments[0], fields), nil
+			})
+		},
+	}
+	write.register(command)
+	command.Flags().StringSliceVar(&removed, "remove", nil, "optional `fields` to remove")
+	command.Flags().BoolVar(&isUpsert, "upsert", false, "create the document if it does not exist")
 	return command
 }
 

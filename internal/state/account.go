@@ -190,6 +190,12 @@ func (e *execution) importAccount(author *author, d *document, body []byte) *rej
 	if account.Owner == author.owner && !slices.Contains(account.Keys, author.publicKey) {
 		return rejectf(write.InvalidAccount, "the import would remove its own signing key from account %q", author.owner)
 	}
+	if account.Owner == author.owner && e.rules >= RulesVersion2 {
+		stored, err := write.DecodeAccount(e.schema, d.key, d.current.body)
+		if err == nil && stored.RecoveryKey != nil && (account.RecoveryKey == nil || *account.RecoveryKey != *stored.RecoveryKey) {
+			return rejectf(write.PermissionDenied, "a signing key of account %q may not change its recovery key", author.owner)
+		}
+	}
 	return e.storeAccount(author, d, account)
 }
 

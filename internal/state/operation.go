@@ -2,8 +2,6 @@ package state
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/hex"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -46,7 +44,7 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 		return rejectf(write.ConditionFailed, "the condition on a document of %q does not hold", c.Name)
 	}
 	switch operation.Kind {
-	case write.Put, write.Import:
+	case write.Put, write.Import, write.Update:
 		return e.putDocument(author, d, operation, values)
 	case write.Delete:
 		if c.Tombstones && d.current.body != nil {
@@ -62,7 +60,7 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 // splitOperation returns the fields of the operation's key and, if it has one, of its body.
 func (e *execution) splitOperation(c *collection, operation *write.Operation) ([]schema.Value, error) {
 	buffer := e.valueSlab.allocate(len(c.Fields))
-	if operation.Kind == write.Put || operation.Kind == write.Import {
+	if operation.Kind.HasBody() {
 		return c.Split(buffer, operation.Key, operation.Body)
 	}
 	return c.SplitKey(buffer, operation.Key)
@@ -100,16 +98,34 @@ func (a *author) ownsDocument(d *document, values []schema.Value) bool {
 
 func (e *execution) putDocument(author *author, d *document, operation *write.Operation, values []schema.Value) *rejection {
 	c, body := d.collection, operation.Body
-	if field := c.BlockTimeField; field != nil && (operation.Kind == write.Put || values[field.Number] == nil) {
-		if d.current.body != nil {
+	if operation.Kind == write.Update {
+		if rejected := e.mergeStoredValues(d, operation.Removed, values); rejected != nil {
+			return rejected
+		}
+	}
+	if field := c.BlockTimeField; field != nil && (operation.Kind != write.Import || values[field.Number] == nil) {
+		if body = nil; d.current.body != nil {
 			values[field.Number] = field.ReadBodyValue(d.current.body)
 		} else {
 			values[field.Number] = e.keepScratch(schema.AppendInt(e.scratch[:0], e.timestamp))
 		}
-		body = e.keepScratch(c.AppendBody(e.scratch[:0], values))
 	}
 	if err := c.CheckValues(values); err != nil {
 		return &rejection{write.InvalidDocument, err}
+	}
+	if operation.Kind == write.Update {
+		// The arena would keep these bytes, which the write's size does not bound, after a rejection too.
+		body = c.AppendBody(nil, values)
+	} else if body == nil {
+		body = e.keepScratch(c.AppendBody(e.scratch[:0], values))
+	}
+	if operation.Kind == write.Import && e.rules >= RulesVersion2 {
+		if c.Collection == e.schema.Tombstones {
+			return e.importTombstone(d, values[schema.TombstoneTakedown].Bool())
+		}
+		if rejected := e.checkImportedTime(c, values); rejected != nil {
+			return rejected
+		}
 	}
 	if c.Collection == e.schema.Accounts {
 		return e.importAccount(author, d, body)
@@ -138,11 +154,7 @@ func (e *execution) requestTombstone(d *document) {
 	if d.tombstone != nil {
 		return
 	}
-	hash := sha256.Sum256(d.key)
-	var text [2 * sha256.Size]byte
-	hex.Encode(text[:], hash[:])
-	e.scratch = schema.String.AppendComponent(e.scratch[:0], schema.Value(d.collection.Name))
-	e.scratch = schema.String.AppendComponent(e.scratch, text[:])
+	e.scratch = write.AppendTombstoneKey(e.scratch[:0], d.collection.Collection, d.key)
 	d.tombstone = e.requestDocument(e.getCollection(e.schema.Tombstones), e.scratch)
 }
 
@@ -160,12 +172,17 @@ func (e *execution) mayHaveTombstones(c *collection) bool {
 }
 
 func (e *execution) addTombstone(d *document, isTakedown bool) {
+	e.setTombstone(d.collection, e.loadTombstone(d), isTakedown)
+}
+
+// setTombstone stores tombstone, which is that of a key of source.
+func (e *execution) setTombstone(source *collection, tombstone *document, isTakedown bool) {
 	var values [schema.TombstoneTakedown + 1]schema.Value
 	if isTakedown {
 		values[schema.TombstoneTakedown] = schema.Value{1}
 	}
-	e.setBody(e.loadTombstone(d), e.schema.Tombstones.AppendBody(nil, values[:]), nil)
-	d.collection.mayHaveTombstones = new(true)
+	e.setBody(tombstone, e.schema.Tombstones.AppendBody(nil, values[:]), nil)
+	source.mayHaveTombstones = new(true)
 }
 
 // uniqueClaim is the values of the declared fields of a unique index.

@@ -23,7 +23,7 @@ var errDeferred = errors.New("the write is deferred, because the block reached i
 
 // executeWrite executes the write at position in the block, at most once in the life of the cluster.
 func (e *execution) executeWrite(position int, signed *write.Signed) Outcome {
-	if signed == nil {
+	if signed == nil || e.hasUnknownOperation(signed) {
 		return Outcome{Reason: ErrInvalidSignature}
 	}
 	outcome := Outcome{Key: signed.GetResultKey()}

@@ -20,7 +20,11 @@ func getTakedownKey(c *schema.Collection) []byte {
 func (e *execution) takeDownDocument(d *document) {
 	e.addTombstone(d, true)
 	e.setBody(d, nil, nil)
-	if c := d.collection; !c.hasTakedown {
+	e.recordTakedown(d.collection)
+}
+
+func (e *execution) recordTakedown(c *collection) {
+	if !c.hasTakedown {
 		c.hasTakedown = true
 		e.undoLog = append(e.undoLog, undoRecord{revert: func() { c.hasTakedown = false }})
 	}

@@ -67,6 +67,8 @@ type collection struct {
 	// mayHaveTombstones is nil until the block needs it.
 	mayHaveTombstones *bool
 	hasTakedown       bool
+	// keySearch is nil until the block imports a tombstone of this collection.
+	keySearch *keySearch
 }
 
 func newCollection(definition *schema.Collection) *collection {
@@ -94,6 +96,7 @@ func newCollection(definition *schema.Collection) *collection {
 }
 
 func (c *collection) reset() {
+	c.keySearch = nil
 	clear(c.documents)
 	clear(c.uniqueClaims)
 	c.dirty, c.requested = c.dirty[:0], c.requested[:0]

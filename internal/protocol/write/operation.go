@@ -49,6 +49,10 @@ const (
 	SetSchema
 	// SetMembership replaces the membership document with Body (Body, Condition). It is its write's only operation.
 	SetMembership
+
+	// Update is Put, except that each field that Body lacks keeps its stored value unless it is in
+	// Removed (Collection, Key, Body, Removed, Condition).
+	Update
 )
 
 // operationField is a set of the fields that an operation encodes, in the order of the constants.
@@ -57,6 +61,7 @@ type operationField uint16
 const (
 	fieldDocumentKey operationField = 1 << iota
 	fieldBody
+	fieldRemoved
 	fieldCondition
 	fieldOwner
 	fieldKeys
@@ -71,6 +76,8 @@ func (k Kind) getFields() operationField {
 	switch k {
 	case Put, Import:
 		return fieldDocumentKey | fieldBody | fieldCondition
+	case Update:
+		return fieldDocumentKey | fieldBody | fieldRemoved | fieldCondition
 	case Delete, Takedown, Check:
 		return fieldDocumentKey | fieldCondition
 	case CreateAccount:
@@ -94,6 +101,9 @@ func (k Kind) getFields() operationField {
 // IsDocumentOperation reports whether an operation of kind k names a document by Collection and Key.
 func (k Kind) IsDocumentOperation() bool { return k.getFields()&fieldDocumentKey != 0 }
 
+// HasBody reports whether an operation of kind k has a Body.
+func (k Kind) HasBody() bool { return k.getFields()&fieldBody != 0 }
+
 // IsAccountOperation reports whether an operation of kind k has an Account.
 func (k Kind) IsAccountOperation() bool { return k.getFields()&fieldOwner != 0 }
 
@@ -103,6 +113,7 @@ type Operation struct {
 	Collection string
 	// Key and Body are those of a schema.Document.
 	Key, Body []byte
+	Removed   FieldSet
 	Condition Condition
 	Account   *Account
 }
@@ -152,6 +163,9 @@ func appendOperation(data []byte, operation *Operation) []byte {
 	}
 	if fields&fieldBody != 0 {
 		data = codec.AppendPrefixed(data, operation.Body)
+	}
+	if fields&fieldRemoved != 0 {
+		data = codec.AppendPrefixed(data, []byte(operation.Removed))
 	}
 	if fields&fieldCondition != 0 {
 		data = append(data, byte(operation.Condition.Kind))
@@ -204,7 +218,7 @@ func readOperation(reader *codec.Reader) Operation {
 	operation := Operation{Kind: Kind(reader.ReadUint8())}
 	fields := operation.Kind.getFields()
 	if fields == 0 {
-		reader.Failf("operation kind is %d, expected 1 to %d", operation.Kind, SetMembership)
+		reader.Failf("operation kind is %d, expected 1 to %d", operation.Kind, Update)
 	}
 	if fields&fieldDocumentKey != 0 {
 		operation.Collection = readName(reader, "collection", trie.MaxTreeNameBytes)
@@ -212,6 +226,9 @@ func readOperation(reader *codec.Reader) Operation {
 	}
 	if fields&fieldBody != 0 {
 		operation.Body = reader.ReadPrefixed("body", trie.MaxPartBytes)
+	}
+	if fields&fieldRemoved != 0 {
+		operation.Removed = reader.ReadPrefixed("removed fields", maxFieldSetBytes)
 	}
 	if fields&fieldCondition != 0 {
 		operation.Condition.Kind = ConditionKind(reader.ReadCount("condition kind", int(IfBodyHash)))
@@ -267,6 +284,6 @@ func (k Kind) String() string {
 	}
 	return [...]string{
 		"put", "import", "delete", "takedown", "check", "create_account", "add_keys", "revoke_keys", "replace_keys",
-		"set_recovery_key", "set_roles", "set_suspended", "set_write_limit", "set_schema", "set_membership",
+		"set_recovery_key", "set_roles", "set_suspended", "set_write_limit", "set_schema", "set_membership", "update",
 	}[k-1]
 }

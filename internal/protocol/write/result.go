@@ -68,6 +68,8 @@ const (
 	InvalidSchema
 	InvalidMembership
 	TooExpensive
+	FutureTimestamp
+	TombstoneConflict
 )
 
 // statusText is the stable identifier of a status, and its explanation.
@@ -95,6 +97,8 @@ func (s Status) getText() statusText {
 		InvalidSchema:      {"invalid_schema", "the schema is invalid or is not a supported change"},
 		InvalidMembership:  {"invalid_membership", "the membership change is invalid"},
 		TooExpensive:       {"too_expensive", "the write changes more index entries than one block allows; split it"},
+		FutureTimestamp:    {"future_timestamp", "the imported block time is later than the cluster's time, so polling would miss newer documents"},
+		TombstoneConflict:  {"tombstone_conflict", "the imported tombstone's document exists, or its collection is too large to search for it; use a takedown"},
 	}
 	if int(s) < len(texts) && texts[s].name != "" {
 		return texts[s]

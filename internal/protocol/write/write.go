@@ -114,7 +114,7 @@ func Parse(data []byte) (*Signed, error) {
 	}
 	for len(signed.Operations) < operationCount && reader.Err() == nil {
 		operation := readOperation(&reader)
-		if operation.Kind >= SetSchema && operationCount > 1 {
+		if (operation.Kind == SetSchema || operation.Kind == SetMembership) && operationCount > 1 {
 			reader.Failf("%v is one of %d operations, expected it to be the only one", operation.Kind, operationCount)
 		}
 		signed.Operations = append(signed.Operations, operation)

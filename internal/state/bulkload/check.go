@@ -21,8 +21,9 @@ type TreeSource interface {
 }
 
 // Check derives every index, embedded value and pin from the bodies in the primary indexes of
-// source, compares them with the stored entries, and returns the number of documents. It keeps
-// temporary files in temporaryDirectory.
+// source, compares them with the stored entries, and returns the number of documents. Like Load, it
+// fails for a document that has a tombstone or a future block time. It keeps temporary files in
+// temporaryDirectory.
 func Check(ctx context.Context, temporaryDirectory string, dataSchema *schema.Schema, source TreeSource, options Options) (int64, error) {
 	var shards []Shard
 	for _, collection := range dataSchema.Collections {

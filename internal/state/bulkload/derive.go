@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,6 +55,7 @@ type derivation struct {
 	pool    *extsort.Pool
 	tables  []*table
 	consume func(derivedTree) error
+	now     time.Time
 
 	documentCount atomic.Int64
 	onProgress    func(Progress)
@@ -67,7 +69,7 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	d := &derivation{
-		ctx: ctx, schema: dataSchema, consume: consume, onProgress: options.OnProgress,
+		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, onProgress: options.OnProgress,
 		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)),
 	}
 	for _, collection := range dataSchema.Collections {
@@ -100,6 +102,7 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 		runTask(&builders, func() error { return d.derivePrimaryIndex(t) })
 		runTask(&builders, func() error { return d.deriveSecondaryIndexes(t) })
 		runTask(&builders, func() error { return d.deriveDanglingCounts(t) })
+		runTask(&builders, func() error { return d.checkTombstones(t) })
 	}
 	err := builders.Wait()
 	return d.documentCount.Load(), err
@@ -150,6 +153,9 @@ func (d *derivation) readShard(shardIndex int, shard Shard) error {
 		}
 		if values, err = collection.Split(values, document.Key, document.Body); err == nil {
 			err = collection.CheckValues(values)
+		}
+		if err == nil {
+			err = d.checkBlockTime(collection, values)
 		}
 		if err != nil {
 			return fmt.Errorf("document with key %q of collection %q: %w", document.Key, collection.Name, err)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -29,6 +30,8 @@ type Progress struct {
 type Options struct {
 	// Metadata is stored with the checkpoint that Load writes.
 	Metadata []byte
+	// Now, unless zero, is the latest block time that a document may have.
+	Now time.Time
 	// OnProgress, if not nil, is called repeatedly, from one goroutine at a time.
 	OnProgress func(Progress)
 	// SortBufferBytes is the size of one sort buffer, of which each core uses about three.

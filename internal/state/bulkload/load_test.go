@@ -2,6 +2,7 @@ package bulkload_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
+	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 // testSchema has each kind of index, embedded value and pin path.
@@ -181,6 +183,39 @@ func TestLoadRejectsBadInput(t *testing.T) {
 	} {
 		if _, err := bulkload.Load(test.ctx, t.TempDir(), s, test.shards, bulkload.Options{}); !errors.Is(err, test.expected) {
 			t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestCheckFindsADeletedOrFutureDocument(t *testing.T) {
+	s, err := schema.Parse([]byte(socialschema.JSON))
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := time.Unix(1000, 0)
+	newPost := func(id int) schema.Document {
+		return encodeDocument(t, s, "posts", fields{"id": fmt.Sprint(id), "owner": "u", "topic": "t", "created_at": now, "text": ""})
+	}
+	newTombstone := func(source string, id int) schema.Document {
+		return encodeDocument(t, s, schema.TombstonesName, fields{"source": source, "key_hash": fmt.Sprintf("%x", sha256.Sum256(newPost(id).Key))})
+	}
+	var documents []schema.Document
+	for id := range 20 {
+		documents = append(documents, newPost(id), newTombstone("posts", 20+id), newTombstone("likes", id), newTombstone("profiles", id))
+	}
+	checkDocuments := func(now time.Time, added ...schema.Document) error {
+		_, err := bulkload.Check(t.Context(), t.TempDir(), s, statetest.NewStore(t, s, append(added, documents...)).Latest(), bulkload.Options{Now: now})
+		return err
+	}
+	if err := checkDocuments(now); err != nil {
+		t.Errorf("a valid state gives %v", err)
+	}
+	if err := checkDocuments(now.Add(-time.Microsecond)); !errors.Is(err, bulkload.ErrFutureBlockTime) {
+		t.Errorf("error is %v, expected ErrFutureBlockTime", err)
+	}
+	for id := range 20 {
+		if err := checkDocuments(now, newTombstone("posts", id)); !errors.Is(err, bulkload.ErrDeletedDocument) {
+			t.Errorf("post %d: error is %v, expected ErrDeletedDocument", id, err)
 		}
 	}
 }

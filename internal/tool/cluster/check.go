@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -60,12 +61,13 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 		return err
 	}
 	onProgress, finishProgress := newLoadProgress(progress, "checking")
-	documentCount, err := bulkload.Check(ctx, paths.Data, dataSchema, view, bulkload.Options{OnProgress: onProgress})
+	documentCount, err := bulkload.Check(ctx, paths.Data, dataSchema, view, bulkload.Options{Now: time.Now(), OnProgress: onProgress})
 	finishProgress()
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "indexes:      every index, embedded value and pin follows from the %d documents\n", documentCount)
+	fmt.Fprintln(output, "documents:    none has a tombstone or is dated in the future")
 	return nil
 }
 

@@ -90,6 +90,10 @@ func TestFilesAsPeopleSaveThemGiveTheSameDocuments(t *testing.T) {
 	}
 }
 
+func formatTombstone(source, digit string) string {
+	return fmt.Sprintf(`{"collection":"$tombstones","source":%q,"key_hash":%q}`, source, strings.Repeat(digit, 64))
+}
+
 func TestBadRecordIsNamedByLineAndField(t *testing.T) {
 	edit := func(old, replacement string) string { return strings.Replace(shortLine, old, replacement, 1) }
 	for line, expected := range map[string]string{
@@ -110,6 +114,11 @@ func TestBadRecordIsNamedByLineAndField(t *testing.T) {
 		"[\n":                                              "expected a JSON object",
 		strings.Repeat("x", 2*jsonl.MaxLineBytes):          "exceeds",
 		`{"collection":"$accounts","owner":"a","keys":[]}`: "key",
+		edit(`"a"`, `"a","extra:text":"{"`):                `"extra:text": value is "{", expected a string that holds JSON`,
+		edit(`"a"`, `"a","extra:text":"1","extra":1`):      `also has the key "extra"`,
+		edit(`"a"`, `"a","text:text":"1"`):                 `"text:text"`,
+		formatTombstone("nodes", "a"):                      `"source": unknown collection`,
+		formatTombstone("notes", "A"):                      `"key_hash"`,
 	} {
 		output, err := convert(t, parseSchema(t), shortLine+"\n"+line)
 		if message := fmt.Sprint(err); !strings.HasPrefix(message, "line 3: ") || !strings.Contains(message, expected) || output != shortLine {
@@ -130,7 +139,7 @@ func TestTruncatedGzipIsAnError(t *testing.T) {
 func TestImporterKeepsItsOwnAccess(t *testing.T) {
 	current, importer, other := parseSchema(t), manifest.GenerateKey("admin"), manifest.GenerateKey("admin").PublicKey()
 	line := fmt.Sprintf(`{"collection":"$accounts","owner":"admin","keys":["%s"],"suspended":true}`, other)
-	reader, err := jsonl.NewReader(strings.NewReader(line), current, importer)
+	reader, err := jsonl.NewReader(strings.NewReader(line), current, write.NewAdminAccount(importer.PublicKey()))
 	if err != nil {
 		t.Fatal(err)
 	}

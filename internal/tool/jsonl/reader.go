@@ -16,7 +16,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
@@ -28,17 +27,18 @@ const MaxLineBytes = 1 << 20
 // CRLF and blank lines. Each error names its line.
 type Reader struct {
 	schema     *schema.Schema
-	importer   *manifest.Key
+	importer   *write.Account
 	scanner    *bufio.Scanner
 	lineNumber int
 	digest     hash.Hash
 	isAmended  atomic.Bool
 }
 
-// NewReader returns a reader of input. If importer is not nil, a record of that key's own account
-// is amended so that the key remains an admin's: an export of another cluster would otherwise lock
+// NewReader returns a reader of input. importer, unless nil, is the importing account, with only the
+// key that signs. A record of that account is amended so that the key remains that of an unrestricted
+// admin, and so that an existing recovery key stays: an export of another cluster would otherwise lock
 // out the operator who imports it.
-func NewReader(input io.Reader, current *schema.Schema, importer *manifest.Key) (*Reader, error) {
+func NewReader(input io.Reader, current *schema.Schema, importer *write.Account) (*Reader, error) {
 	buffered := bufio.NewReaderSize(input, 1<<16)
 	magic, err := buffered.Peek(2)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -117,6 +117,8 @@ func (r *Reader) parseDocument(source line) (schema.Document, error) {
 	document, err := ParseLine(r.schema, source.text)
 	if err == nil && document.Collection == schema.AccountsName {
 		document, err = r.checkAccount(document)
+	} else if err == nil && document.Collection == schema.TombstonesName {
+		_, err = write.FindTombstoneSource(r.schema, document.Key)
 	}
 	if err != nil {
 		return schema.Document{}, fmt.Errorf("line %d: %w", source.number, cmp.Or(source.readErr, err))
@@ -124,25 +126,37 @@ func (r *Reader) parseDocument(source line) (schema.Document, error) {
 	return document, nil
 }
 
+// checkAccount validates an account, and returns it in the encoding that a block would store.
 func (r *Reader) checkAccount(document schema.Document) (schema.Document, error) {
 	account, err := write.DecodeAccount(r.schema, document.Key, document.Body)
 	if err == nil {
 		err = account.Validate()
 	}
-	if err != nil || r.importer == nil || account.Owner != r.importer.Account {
+	if err != nil {
 		return document, err
 	}
-	key := r.importer.PublicKey()
-	if slices.Contains(account.Keys, key) && slices.Contains(account.Roles, write.RoleAdmin) && !account.Suspended {
+	if limit := r.schema.Accounts.Fields[schema.AccountWriteLimit].ReadBodyValue(document.Body).Int(); limit > write.MaxWriteLimit {
+		return document, fmt.Errorf(`field "write_limit": value is %d, expected at most %d`, limit, write.MaxWriteLimit)
+	}
+	if document = account.Encode(r.schema); r.importer == nil || account.Owner != r.importer.Owner {
 		return document, nil
 	}
-	if !slices.Contains(account.Keys, key) {
-		account.Keys = append(account.Keys, key)
+	account.Keys, account.Roles = appendMissing(account.Keys, r.importer.Keys[0]), appendMissing(account.Roles, write.RoleAdmin)
+	account.RecoveryKey = cmp.Or(r.importer.RecoveryKey, account.RecoveryKey)
+	account.Suspended, account.WriteLimit = false, 0
+	if err := account.Validate(); err != nil {
+		return document, fmt.Errorf("the importing key and the admin role cannot be added; edit this record, or import with another account: %w", err)
 	}
-	if !slices.Contains(account.Roles, write.RoleAdmin) {
-		account.Roles = append(account.Roles, write.RoleAdmin)
+	amended := account.Encode(r.schema)
+	if !bytes.Equal(amended.Body, document.Body) {
+		r.isAmended.Store(true)
 	}
-	account.Suspended = false
-	r.isAmended.Store(true)
-	return account.Encode(r.schema), account.Validate()
+	return amended, nil
+}
+
+func appendMissing[T comparable](elements []T, added T) []T {
+	if slices.Contains(elements, added) {
+		return elements
+	}
+	return append(elements, added)
 }

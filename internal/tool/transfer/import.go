@@ -12,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
@@ -71,10 +72,11 @@ type Position struct {
 
 // batch is one atomic write: the documents of a range of lines.
 type batch struct {
-	lines       LineRange
-	operations  []proofjoin.Operation
-	lineNumbers []int
-	keys        map[string]bool
+	lines                       LineRange
+	operations                  []proofjoin.Operation
+	lineNumbers                 []int
+	keys                        map[string]bool
+	hasTombstones, hasDocuments bool
 	// digest is that of the input up to lines.Last.
 	digest  []byte
 	pending *proofjoin.PendingWrite
@@ -111,13 +113,19 @@ func readBatch(reader *jsonl.Reader) (*batch, error) {
 		next.operations = append(next.operations, proofjoin.NewEncodedOperation(operation))
 		next.lineNumbers = append(next.lineNumbers, reader.LineNumber())
 		next.keys[document.Collection+"\x00"+string(document.Key)] = true
+		next.hasTombstones = next.hasTombstones || document.Collection == schema.TombstonesName
+		next.hasDocuments = next.hasDocuments || document.Collection != schema.TombstonesName
 		next.lines.Last, next.digest = reader.LineNumber(), reader.GetDigest()
 		byteCount += len(document.Collection) + len(document.Key) + len(document.Body)
 	}
 	return next, nil
 }
 
-func (b *batch) sharesKey(other *batch) bool {
+// dependsOn reports whether the order of two batches matters. A tombstone does not name the key of its document.
+func (b *batch) dependsOn(other *batch) bool {
+	if b.hasTombstones && other.hasDocuments || b.hasDocuments && other.hasTombstones {
+		return true
+	}
 	for key := range b.keys {
 		if other.keys[key] {
 			return true
@@ -126,9 +134,9 @@ func (b *batch) sharesKey(other *batch) bool {
 	return false
 }
 
-// submitBatch first waits for each batch that shares a key with next, which next would supersede.
+// submitBatch first waits for each batch that next depends on, and would supersede or overtake.
 func (i *Importer) submitBatch(ctx context.Context, next *batch) {
-	for len(i.window) >= windowSize || slices.ContainsFunc(i.window, next.sharesKey) {
+	for len(i.window) >= windowSize || slices.ContainsFunc(i.window, next.dependsOn) {
 		i.finishOldestBatch(ctx)
 	}
 	if i.err == nil {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
@@ -81,7 +82,11 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	reader, err := f.openReader(current, position)
+	account, err := f.fetchAccount(ctx, session, current)
+	if err != nil {
+		return Report{}, err
+	}
+	reader, err := f.openReader(current, account, position)
 	if err != nil {
 		return Report{}, err
 	}
@@ -91,7 +96,7 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	}}
 	report, err := importer.Run(ctx)
 	if reader.HasAmendedImporter() {
-		f.Notify(fmt.Sprintf("the input has a record of account %q; the importing key and the admin role were added to it", f.Key.Account))
+		f.Notify(fmt.Sprintf("the input has a record of account %q; it was amended to keep the importing key, the admin role and any current recovery key, with no suspension or write limit", f.Key.Account))
 	}
 	if err == nil && f.CheckpointPath != "" {
 		if err = os.Remove(f.CheckpointPath); errors.Is(err, fs.ErrNotExist) {
@@ -99,6 +104,22 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 		}
 	}
 	return report, err
+}
+
+// fetchAccount returns the importing account as jsonl.NewReader takes it.
+func (f *FileImport) fetchAccount(ctx context.Context, session *proofjoin.Session, current *schema.Schema) (*write.Account, error) {
+	result, err := session.Query(ctx, proofjoin.From(schema.AccountsName).Where("owner", proofjoin.Equal, f.Key.Account).Build())
+	if err != nil {
+		return nil, err
+	}
+	account := &write.Account{Owner: f.Key.Account}
+	if row := result.Page().At(0); row.Exists() {
+		if account, err = write.DecodeAccount(current, row.Key(), row.Body()); err != nil {
+			return nil, err
+		}
+	}
+	account.Keys = []write.PublicKey{f.Key.PublicKey()}
+	return account, nil
 }
 
 func (f *FileImport) loadCheckpoint() (*proofjoin.Session, Position, error) {
@@ -139,8 +160,8 @@ func (f *FileImport) saveCheckpoint(session *proofjoin.Session, position Positio
 }
 
 // openReader returns a reader that is past position if the input starts with those lines.
-func (f *FileImport) openReader(current *schema.Schema, position Position) (*jsonl.Reader, error) {
-	reader, err := jsonl.NewReader(f.Input, current, f.Key)
+func (f *FileImport) openReader(current *schema.Schema, account *write.Account, position Position) (*jsonl.Reader, error) {
+	reader, err := jsonl.NewReader(f.Input, current, account)
 	if err != nil || position.LineCount == 0 {
 		return reader, err
 	}
@@ -155,7 +176,7 @@ func (f *FileImport) openReader(current *schema.Schema, position Position) (*jso
 	if _, err := f.Input.Seek(0, io.SeekStart); err != nil {
 		return nil, fmt.Errorf("rewind the input: %w", err)
 	}
-	return jsonl.NewReader(f.Input, current, f.Key)
+	return jsonl.NewReader(f.Input, current, account)
 }
 
 // String describes the report in one sentence.

@@ -45,6 +45,27 @@ func (c *Collection) Encode(fields map[string]any) (Document, error) {
 	return Document{c.Name, c.AppendKey(nil, values), c.AppendBody(nil, values)}, nil
 }
 
+// EncodePartial is Encode for some of the fields of a document, which include its primary key. It also
+// returns the optional fields that are in fields as absent values.
+func (c *Collection) EncodePartial(fields map[string]any) (document Document, removed []*Field, err error) {
+	values, err := c.encodeValues(fields)
+	if err != nil {
+		return Document{}, nil, err
+	}
+	for _, field := range c.Fields {
+		if _, isNamed := fields[field.Name]; !isNamed && field.BodyIndex >= 0 {
+			continue
+		}
+		if err := field.CheckValue(values[field.Number]); err != nil {
+			return Document{}, nil, c.newFieldError(field.Name, err)
+		}
+		if values[field.Number] == nil {
+			removed = append(removed, field)
+		}
+	}
+	return Document{c.Name, c.AppendKey(nil, values), c.AppendBody(nil, values)}, removed, nil
+}
+
 // EncodeKey validates and encodes the primary key in fields, which may hold other fields too.
 func (c *Collection) EncodeKey(fields map[string]any) ([]byte, error) {
 	values, err := c.encodeValues(fields)

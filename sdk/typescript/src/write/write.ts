@@ -33,6 +33,8 @@ const STATUS_NAMES = [
   "invalid_schema",
   "invalid_membership",
   "too_expensive",
+  "future_timestamp",
+  "tombstone_conflict",
 ];
 
 /** How a later write names one that it supersedes. */

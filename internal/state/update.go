@@ -1,0 +1,34 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// updateWorkFactor multiplies the work of the stored bytes that an Update copies. Unlike those of a Put,
+// the size of the write does not bound them.
+const updateWorkFactor = 8
+
+// hasUnknownOperation reports whether signed is malformed under the rules of this block.
+func (e *execution) hasUnknownOperation(signed *write.Signed) bool {
+	return e.rules < RulesVersion2 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind == write.Update })
+}
+
+// mergeStoredValues completes the values of an Update with the fields of d that it neither sets nor removes.
+func (e *execution) mergeStoredValues(d *document, removed write.FieldSet, values []schema.Value) *rejection {
+	c := d.collection
+	for number := range removed.Numbers() {
+		if number >= len(values) || values[number] != nil || !c.Fields[number].Optional {
+			return rejectf(write.InvalidDocument, "the update removes field %d of %q, expected an optional field that it does not set", number, c.Name)
+		}
+	}
+	e.work += updateWorkFactor * (len(d.current.body) / bytesPerWork)
+	for number, stored := range e.getValues(d, &d.current) {
+		if values[number] == nil && !removed.Contains(number) {
+			values[number] = stored
+		}
+	}
+	return nil
+}
