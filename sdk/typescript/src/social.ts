@@ -144,13 +144,14 @@ export function createFeedCursor(time: Date | string, postId = ""): string {
   return encodeBase64Url(encodeCursor({ isBackward: false, position: { suffix, element: "" } }));
 }
 
+/** Like each operation of this module, it keeps the fields that a cluster's schema has added to the bundled one. */
 export function putProfile(owner: string, name: string, bio: string): Operation {
-  return { kind: "put", collection: "profiles", fields: { id: owner, owner, name, bio } };
+  return { kind: "upsert", collection: "profiles", fields: { id: owner, owner, name, bio } };
 }
 
 /** Creates or replaces a post. The cluster sets its creation time. */
 export function putPost({ id, owner, topic, text, quote }: Draft): Operation {
-  return { kind: "put", collection: "posts", fields: { id, owner, topic, text, quote } };
+  return { kind: "upsert", collection: "posts", fields: { id, owner, topic, text, quote: quote ?? null } };
 }
 
 /** Deletes a post. Its id can never be used again. */
@@ -159,7 +160,7 @@ export function deletePost(id: string): Operation {
 }
 
 export function likePost(owner: string, post: string): Operation {
-  return { kind: "put", collection: "likes", fields: { owner, post } };
+  return { kind: "upsert", collection: "likes", fields: { owner, post } };
 }
 
 export function unlikePost(owner: string, post: string): Operation {
@@ -168,5 +169,5 @@ export function unlikePost(owner: string, post: string): Operation {
 
 /** Creates or replaces the moderation record of a post. It needs the role `moderator`. */
 export function moderatePost({ post, label, reason }: Moderation): Operation {
-  return { kind: "put", collection: "moderation", fields: { post, label, reason } };
+  return { kind: "upsert", collection: "moderation", fields: { post, label, reason: reason ?? null } };
 }

@@ -19,7 +19,7 @@ import {
   Query,
   sibling,
 } from "../src/index.js";
-import { likePost, readFeed } from "../src/social.js";
+import { readFeed } from "../src/social.js";
 import { Schema } from "../src/verifier/schema.js";
 import { decodeValue, encodeValue } from "../src/verifier/value.js";
 import { encodeOperations } from "../src/write/operation.js";
@@ -197,7 +197,11 @@ test("neither a slow leader nor a slow exchange moves a right clock, unless it i
 
 test("the signed write equals the example of the specification", async () => {
   const crypto = createCryptoProvider({ getRandomBytes: (length) => new Uint8Array(length).fill(0xaa) });
-  const operations = encodeOperations(new Schema(file.schema, new Uint8Array()), [likePost("ann", "p1")], crypto.sha256).bytes;
+  const operations = encodeOperations(
+    new Schema(file.schema, new Uint8Array()),
+    [{ kind: "put", collection: "likes", fields: { owner: "ann", post: "p1" } }],
+    crypto.sha256,
+  ).bytes;
   const key = generateKey("ann", new Uint8Array(32).fill(1));
   const signed = await signWrite({ expiry: 1_800_000_000_000_000, superseded: [], operations }, key, "cc".repeat(32), crypto);
   assert.equal(signed.writeId, "0006651728988000b99b0409212768b55ddb2571a53499103d6bb2bdcffa576c05216ecd7d8eb1ec");

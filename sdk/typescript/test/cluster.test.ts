@@ -181,6 +181,45 @@ test("a client that has cached the schema follows a schema change", async () => 
   assert.deepEqual((await session.query(from("notes").build())).page, [note]);
 });
 
+test("a row that is written back keeps the text of its json fields, and an update keeps the other fields", async () => {
+  const schema = JSON.parse(await adminSession.fetchSchema()) as { collections: { name: string; fields: unknown[] }[] };
+  schema.collections.find(({ name }) => name === "profiles")?.fields.push({ name: "settings", type: "json", optional: true });
+  await adminSession.write(admin, [{ kind: "set_schema", schemaJson: JSON.stringify(schema) }]);
+  const owner = "editor";
+  const collection = "profiles";
+  const runCommand = (name: string, ...rest: string[]) =>
+    execFileSync(EXECUTABLE, [name, "--cluster", clusterPath, "--session", join(directory, "session"), ...rest], { encoding: "utf8" });
+  const updateWithGo = (...fields: string[]) =>
+    runCommand("update", "--key", join(directory, "admin.key"), collection, `owner=${owner}`, ...fields);
+  // A write moves a session past the writes of the other SDK.
+  const readRow = async () => {
+    await adminSession.write(admin, [{ kind: "check", collection, fields: { owner } }]);
+    return (await adminSession.query(selectProfile(owner))).page as Row;
+  };
+  const requireStoredText = (expected: string) => {
+    updateWithGo();
+    const output = runCommand("query", "--json", JSON.stringify({ collection, where: [{ field: "owner", value: owner }] }));
+    assert.ok(output.includes(`"settings":${expected}`), `${expected} is missing from ${output}`);
+  };
+
+  const update: Operation = { kind: "update", collection, fields: { owner, bio: "edited", name: undefined } };
+  await assert.rejects(adminSession.write(admin, [update]), { reason: "condition_failed" });
+  await adminSession.write(admin, [putProfile(owner, "", "")]);
+  const text = String.raw`{"b":1.0,"1":"caf\u00e9","id":1234567890123456789}`;
+  updateWithGo(`settings=${text}`);
+  const row = await readRow();
+  assert.deepEqual(row.settings, { b: 1, 1: "café", id: 1234567890123456789n });
+  await adminSession.write(admin, [{ kind: "put", collection, fields: { ...row, name: "first" }, if: { unchanged: row } }]);
+  await adminSession.write(admin, [putProfile(owner, "second", ""), update]);
+  requireStoredText(text);
+
+  await assert.rejects(adminSession.write(admin, [{ kind: "update", collection, fields: { owner, name: null } }]), {
+    code: "invalid_request",
+  });
+  await adminSession.write(admin, [{ kind: "update", collection, fields: { owner, settings: null } }]);
+  assert.deepEqual(await readRow(), { id: owner, owner, name: "second", bio: "edited" });
+});
+
 test("concurrent writes share a request, and those to one document keep their order", async () => {
   const key = await createUser("cy");
   const writeRequests: string[] = [];

@@ -1,10 +1,21 @@
 // Primary keys and bodies, as in docs/spec/schema.md.
-import { type Binary, Reader, Writer } from "../bytes.js";
+import { type Binary, decodeUtf8, Reader, Writer } from "../bytes.js";
 import { checkVersion, rejectProof, rejectRequest } from "../errors.js";
+import { isReproducible } from "./json.js";
 import type { Collection, Column, Field, Index } from "./schema.js";
 import { decodeComponent, decodeInt, decodeValue, encodeComponent, encodeValue, skipComponent, splitElements } from "./value.js";
 
 const MAX_BODY_BYTES = 131072;
+
+/**
+ * The key under which a row holds the stored text of each `json` field whose value does not determine it, such as `1.0`.
+ * It is enumerable, so that a copy such as `{ ...row, name }` is also written without a change to those fields.
+ */
+const STORED_TEXTS = Symbol("stored JSON texts");
+
+interface StoredTexts {
+  [STORED_TEXTS]?: Map<string, string>;
+}
 
 /** Field values by name. `null` and `undefined` are absent. */
 export type Fields = Readonly<Record<string, unknown>>;
@@ -44,10 +55,13 @@ export class Document {
   }
 
   decode(): Record<string, unknown> {
-    const fields: Record<string, unknown> = {};
+    const fields: Record<string, unknown> & StoredTexts = {};
     for (const { name, type, number } of this.collection.fields) {
       const value = this.values[number];
-      if (value) fields[name] = decodeValue(type, value);
+      if (!value) continue;
+      fields[name] = decodeValue(type, value);
+      const text = type === "json" ? decodeUtf8(value) : undefined;
+      if (text !== undefined && !isReproducible(fields[name], text)) (fields[STORED_TEXTS] ??= new Map()).set(name, text);
     }
     return fields;
   }
@@ -87,6 +101,22 @@ export function encodePrimaryKey(collection: Collection, fields: Fields): Binary
 
 export function encodeBody(collection: Collection, fields: Fields): Uint8Array {
   const values = collection.bodyFields.map((field) => encodeField(collection, field, fields));
+  return joinValues(collection, values);
+}
+
+/** Returns the body of the fields that `changes` sets, and the bitmap of those that it removes with `null`. */
+export function encodeChanges(collection: Collection, changes: Fields): [body: Uint8Array, removed: Uint8Array] {
+  const removed: number[] = [];
+  const values = collection.bodyFields.map((field) => {
+    if (getInput(changes, field) === undefined) return undefined;
+    const value = encodeField(collection, field, changes);
+    if (!value) removed[field.number >> 3] = (removed[field.number >> 3] ?? 0) | (1 << (field.number & 7));
+    return value;
+  });
+  return [joinValues(collection, values), Uint8Array.from(removed)];
+}
+
+function joinValues(collection: Collection, values: (Uint8Array | undefined)[]): Uint8Array {
   while (values.length > 0 && !values[values.length - 1]) values.pop();
   const writer = new Writer().writeByte(1);
   for (const value of values) {
@@ -99,11 +129,15 @@ export function encodeBody(collection: Collection, fields: Fields): Uint8Array {
   return body;
 }
 
+function getInput(fields: Fields, field: Field): unknown {
+  return Object.keys(fields).includes(field.name) ? fields[field.name] : undefined;
+}
+
 function encodeField(collection: Collection, field: Field, fields: Fields): Uint8Array | undefined {
   const name = `${collection.name}.${field.name}`;
-  const input = Object.keys(fields).includes(field.name) ? fields[field.name] : undefined;
+  const input = getInput(fields, field);
   if (input === undefined || input === null) return field.optional || field.block_time ? undefined : rejectRequest(`${name} is missing`);
-  const value = encodeValue(field.type, input, name);
+  const value = encodeValue(field.type, input, name, (fields as StoredTexts)[STORED_TEXTS]?.get(field.name));
   const checkRange = (quantity: string, actual: number | bigint, minimum: number | bigint, maximum: number | bigint) => {
     if (actual < minimum || actual > maximum) rejectRequest(`${quantity} is ${actual}, expected ${minimum} to ${maximum}`);
   };

@@ -1,6 +1,7 @@
 // Values and key components, as in docs/spec/schema.md.
 import { type Binary, binaryToBytes, bytesToBinary, decodeUtf8, encodeUtf8, Reader, Writer } from "../bytes.js";
-import { rejectRequest } from "../errors.js";
+import { getMessage, rejectRequest } from "../errors.js";
+import { decodeJson, encodeJson } from "./json.js";
 
 export type FieldType = "string" | "int" | "timestamp" | "bool" | "json" | "string_array";
 
@@ -68,7 +69,7 @@ function parseInt64(input: unknown): bigint | undefined {
   return BigInt.asIntN(64, number) === number ? number : undefined;
 }
 
-function tryEncodeValue(type: FieldType, input: unknown): Uint8Array | undefined {
+function tryEncodeValue(type: FieldType, input: unknown, name: string, storedText?: string): Uint8Array | undefined {
   switch (type) {
     case "string":
       return typeof input === "string" ? encodeUtf8(input) : undefined;
@@ -83,28 +84,27 @@ function tryEncodeValue(type: FieldType, input: unknown): Uint8Array | undefined
     case "bool":
       return input === true || input === "true" ? Uint8Array.of(1) : input === false || input === "false" ? Uint8Array.of(0) : undefined;
     case "json":
-      return encodeJson(input);
+      return tryEncodeJson(input, name, storedText);
     case "string_array":
       if (!Array.isArray(input) || !input.every((element) => typeof element === "string")) return undefined;
       return input.reduce((writer, element) => writer.writePrefixed(encodeUtf8(element)), new Writer()).finish();
   }
 }
 
-function encodeJson(input: unknown): Uint8Array | undefined {
+function tryEncodeJson(input: unknown, name: string, storedText?: string): Uint8Array | undefined {
   try {
-    const text = JSON.stringify(input) as string | undefined;
+    const text = encodeJson(input, storedText);
     return text === undefined || text === "null" ? undefined : encodeUtf8(text);
-  } catch {
-    // A bigint or a cycle; the caller names the field.
-    return undefined;
+  } catch (error) {
+    return rejectRequest(`${name}: ${getMessage(error)}`);
   }
 }
 
-/** Converts a present input to `type`. An error message starts with `name`. */
-export function encodeValue(type: FieldType, input: unknown, name: string): Uint8Array {
+/** Converts a present input to `type`. An error message starts with `name`. `encodeJson` describes `storedText`. */
+export function encodeValue(type: FieldType, input: unknown, name: string, storedText?: string): Uint8Array {
   const expected = type === "timestamp" ? "a Date or RFC 3339 with an offset and at most microseconds" : type;
   return (
-    tryEncodeValue(type, input) ??
+    tryEncodeValue(type, input, name, storedText) ??
     rejectRequest(`${name} is the ${typeof input} ${JSON.stringify(String(input).slice(0, 64))}, expected ${expected}`)
   );
 }
@@ -120,7 +120,7 @@ export function decodeValue(type: FieldType, value: Uint8Array): unknown {
     case "bool":
       return value[0] === 1;
     case "json":
-      return JSON.parse(decodeUtf8(value));
+      return decodeJson(decodeUtf8(value));
     case "string_array":
       return splitElements(value).map(decodeUtf8);
   }

@@ -3,7 +3,7 @@ import { binaryToBytes, encodeUtf8, Writer } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { rejectRequest } from "../errors.js";
 import { checkCount } from "../query/template.js";
-import { encodeBody, encodePrimaryKey, type Fields } from "../verifier/document.js";
+import { encodeBody, encodeChanges, encodePrimaryKey, type Fields } from "../verifier/document.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
 
@@ -11,8 +11,11 @@ import { decodeHex } from "./key.js";
 export type WriteCondition = "absent" | "present" | { readonly unchanged: Fields };
 
 interface DocumentOperation {
-  /** For `delete`, `takedown` and `check`, `fields` needs only the primary key. */
-  readonly kind: "put" | "import" | "delete" | "takedown" | "check";
+  /**
+   * `put` replaces the whole document. `update` changes an existing one: it sets `fields`, removes those that are `null`, and keeps
+   * the others. `upsert` is `update` that also creates. For `delete`, `takedown` and `check`, `fields` needs only the primary key.
+   */
+  readonly kind: "put" | "update" | "upsert" | "import" | "delete" | "takedown" | "check";
   readonly collection: string;
   readonly fields: Fields;
   readonly if?: WriteCondition;
@@ -38,23 +41,25 @@ type AccountOperation = { readonly owner: string } & (
 /** One step of an atomic write. docs/writes.md describes who may apply each kind. */
 export type Operation = DocumentOperation | AccountOperation | { readonly kind: "set_schema"; readonly schemaJson: string };
 
-/** A kind's number is its index plus 1. */
-const KINDS: readonly Operation["kind"][] = [
-  "put",
-  "import",
-  "delete",
-  "takedown",
-  "check",
-  "create_account",
-  "add_keys",
-  "revoke_keys",
-  "replace_keys",
-  "set_recovery_key",
-  "set_roles",
-  "set_suspended",
-  "set_write_limit",
-  "set_schema",
-];
+const KIND_NUMBERS: Readonly<Record<Operation["kind"], number>> = {
+  put: 1,
+  import: 2,
+  delete: 3,
+  takedown: 4,
+  check: 5,
+  create_account: 6,
+  add_keys: 7,
+  revoke_keys: 8,
+  replace_keys: 9,
+  set_recovery_key: 10,
+  set_roles: 11,
+  set_suspended: 12,
+  set_write_limit: 13,
+  set_schema: 14,
+  update: 16,
+  upsert: 16,
+};
+const KINDS = Object.keys(KIND_NUMBERS);
 const MAX_OPERATION_COUNT = 1000;
 const MAX_KEY_BYTES = 1024;
 const MAX_ACCOUNT_LIST_LENGTH = 16;
@@ -77,7 +82,7 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
   for (const operation of operations) {
     if (!KINDS.includes(operation.kind))
       rejectRequest(`an operation has kind ${JSON.stringify(operation.kind)}, expected one of ${KINDS.join(", ")}`);
-    writer.writeByte(KINDS.indexOf(operation.kind) + 1);
+    writer.writeByte(KIND_NUMBERS[operation.kind]);
     if (operation.kind === "set_schema") {
       if (operations.length > 1) rejectRequest(`set_schema is one of ${operations.length} operations, expected the only one`);
       writer.writePrefixed(encodeUtf8(operation.schemaJson)).writeByte(0);
@@ -99,7 +104,9 @@ function writeDocumentOperation(writer: Writer, collection: Collection, operatio
   checkCount(key.length, MAX_KEY_BYTES, "the byte length of the primary key");
   writer.writePrefixed(encodeUtf8(collection.name)).writePrefixed(binaryToBytes(key));
   if (operation.kind === "put" || operation.kind === "import") writer.writePrefixed(encodeBody(collection, operation.fields));
-  const condition = operation.if;
+  if (operation.kind === "update" || operation.kind === "upsert")
+    for (const bytes of encodeChanges(collection, operation.fields)) writer.writePrefixed(bytes);
+  const condition = operation.if ?? (operation.kind === "update" ? "present" : undefined);
   if (typeof condition === "object") {
     writer.writeByte(3).writeBytes(sha256(encodeBody(collection, condition.unchanged)));
   } else {

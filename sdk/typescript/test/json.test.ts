@@ -1,0 +1,41 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { decodeJson, encodeJson } from "../src/verifier/json.js";
+
+test("a decoded value is encoded to its stored text", () => {
+  const texts = [
+    "1.0",
+    "-0",
+    "1e400",
+    "1234567890123456789",
+    "0.12345678901234567890123",
+    String.raw`"caf\u00e9"`,
+    String.raw`"\ud83d 12"`,
+  ];
+  for (const text of texts) {
+    for (const stored of [text, ` [${text},\n null]`, `{"b":${text},"1":2,"":${text}}`, `{"a":1,"a":${text}}`, `{"__proto__":${text}}`]) {
+      assert.equal(encodeJson(decodeJson(stored), stored), stored);
+    }
+  }
+});
+
+test("a changed value keeps the digits of its other numbers", () => {
+  const stored = '{"ids":[1234567890123456789,1234567890123456790],"ratio":[0.12345678901234567890123,1e400],"count":1.0,"size":2.0}';
+  const value = decodeJson(stored) as { ids: bigint[] };
+  assert.equal(
+    encodeJson({ ...value, ids: [7, ...value.ids], size: 3, added: "5" }, stored),
+    '{"ids":[7,1234567890123456789,1234567890123456790],"ratio":[0.12345678901234567890123,1e400],"count":1.0,"size":3,"added":"5"}',
+  );
+});
+
+test("a new value is encoded as JSON.stringify does, and a number that JSON lacks is an error", () => {
+  const value = { 2: [0.5, undefined, Object(4) as unknown, -1e21], date: new Date(0), text: '"1":2', omitted: undefined };
+  assert.equal(encodeJson(value), JSON.stringify(value));
+  for (const number of [NaN, Infinity]) assert.throws(() => encodeJson([number]), /cannot express/);
+});
+
+test("the deepest value that a replica accepts is decoded", () => {
+  let value = decodeJson(`${"[".repeat(10000)}9007199254740993${"]".repeat(10000)}`);
+  while (Array.isArray(value)) value = value[0];
+  assert.equal(value, 9007199254740993n);
+});
