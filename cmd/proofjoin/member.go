@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -12,9 +13,10 @@ import (
 )
 
 func newMemberCommand() *cobra.Command {
-	return newCommandGroup("member", "Add, promote or remove a replica of a running cluster",
+	return newCommandGroup("member", "Add, promote, replace or remove a replica of a running cluster",
 		newMemberAddCommand(),
 		newMemberRoleCommand("promote", "Make a non-voting replica a voter", "a voter", membership.Voter),
+		newMemberReplaceCommand(),
 		newMemberRoleCommand("remove", "Remove a replica permanently", "removed", membership.Removed),
 	)
 }
@@ -51,7 +53,7 @@ func newMemberAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Added replica %d at %s as a non-voter. Start it with `proofjoin serve --dir %s`, and take a new backup.\n", member.Index, member.Endpoint, options.Directory)
+		fmt.Fprintf(command.OutOrStdout(), "Added replica %d at %s as a non-voter. Start it with `proofjoin serve --dir %s`.\n", member.Index, member.Endpoint, options.Directory)
 		return nil
 	}
 	flags := command.Flags()
@@ -67,22 +69,56 @@ func newMemberRoleCommand(name, description, outcome string, role membership.Rol
 	command := &cobra.Command{Use: name + " INDEX", Short: description, Args: cobra.ExactArgs(1)}
 	openAdmin := addAdminFlags(command)
 	quorum := command.Flags().Int("quorum", 0, "quorum after the change (default: the smallest of which any two share two voters)")
-	isForced := command.Flags().Bool("force", false, "do not check that a quorum of the new voters is serving")
+	isForced := addForceFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		index, err := strconv.ParseUint(arguments[0], 10, 32)
+		index, err := parseReplicaIndex(arguments[0])
 		if err != nil {
-			return fmt.Errorf("the replica index is %q, expected a number from `proofjoin status`", arguments[0])
+			return err
 		}
 		admin, err := openAdmin()
 		if err != nil {
 			return err
 		}
-		newQuorum, err := admin.SetRole(command.Context(), uint32(index), role, *quorum, *isForced)
+		newQuorum, err := admin.SetRole(command.Context(), index, role, *quorum, *isForced)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Replica %d is %s, and the quorum is %d. Take a new backup: older ones cannot be restored.\n", index, outcome, newQuorum)
+		fmt.Fprintf(command.OutOrStdout(), "Replica %d is %s, and the quorum is %d.\n", index, outcome, newQuorum)
 		return nil
 	}
 	return command
+}
+
+func newMemberReplaceCommand() *cobra.Command {
+	command := &cobra.Command{Use: "replace OLD_INDEX NEW_INDEX", Short: "Remove a voter and promote a non-voting replica in one step", Args: cobra.ExactArgs(2)}
+	openAdmin, isForced := addAdminFlags(command), addForceFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		oldIndex, oldErr := parseReplicaIndex(arguments[0])
+		newIndex, newErr := parseReplicaIndex(arguments[1])
+		if err := errors.Join(oldErr, newErr); err != nil {
+			return err
+		}
+		admin, err := openAdmin()
+		if err != nil {
+			return err
+		}
+		if err := admin.ReplaceVoter(command.Context(), oldIndex, newIndex, *isForced); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Replica %d is a voter, replica %d is removed, and the quorum is %d.\n", newIndex, oldIndex, admin.Current.Quorum)
+		return nil
+	}
+	return command
+}
+
+func addForceFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("force", false, "do not check that a quorum of the new voters is serving")
+}
+
+func parseReplicaIndex(argument string) (uint32, error) {
+	index, err := strconv.ParseUint(argument, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("the replica index is %q, expected a number from `proofjoin status`", argument)
+	}
+	return uint32(index), nil
 }

@@ -77,7 +77,10 @@ func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *cer
 		root = root.withCertificate(transition.Certificate)
 		p.latest.Store(root)
 		p.publisher.addCertified(root)
-		return p.checkpointer.save(root)
+		if err := p.checkpointer.save(root); err != nil {
+			return err
+		}
+		return p.updateRoster()
 	}
 }
 
@@ -125,4 +128,13 @@ func (r *Replica) ListTransitions(epoch uint64) ([][]byte, error) {
 		encoded[index] = transitions[index].Append(nil)
 	}
 	return encoded, nil
+}
+
+// FindPosition implements statesync.Source.
+func (r *Replica) FindPosition(height uint64) (consensus.Position, error) {
+	node := r.node.Load()
+	if node == nil {
+		return consensus.Position{}, r.refuseAsUnavailable()
+	}
+	return node.FindPosition(height)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 )
 
-// removalDelay is how long a removed replica still offers its epoch's transition to its peers.
+// removalDelay is how long a removed replica stays connected after the new voters have a certificate.
 const removalDelay = 10 * time.Second
 
 var errRemoved = errors.New("the replica was removed from the cluster")
@@ -49,7 +49,9 @@ func (r *Replica) listPeers(roster *membership.Roster) ([]relay.Peer, error) {
 	}
 	isUnsettled := map[uint32]bool{}
 	for _, change := range roster.Changes[min(r.settledChangeCount, len(roster.Changes)):] {
-		isUnsettled[change.Member.Index] = true
+		if index, isRemoval := change.GetRemovedIndex(); isRemoval {
+			isUnsettled[index] = true
+		}
 	}
 	var peers []relay.Peer
 	for _, member := range members {
@@ -85,12 +87,20 @@ func (p *pipeline) setChanges(document []byte) (err error) {
 	if p.changes, err = membership.DecodeChanges(document); err != nil {
 		return err
 	}
-	r := p.replica
+	return p.updateRoster()
+}
+
+// updateRoster saves the changes and the epoch certificates that the roster lacks.
+func (p *pipeline) updateRoster() error {
+	r, transitions := p.replica, p.chain.ListTransitions(0)
 	roster := *r.roster.Load()
-	if len(p.changes) <= len(roster.Changes) {
+	if len(p.changes) <= len(roster.Changes) && len(transitions) <= len(roster.EpochCertificates) {
 		return nil
 	}
-	roster.Changes = p.changes
+	if len(p.changes) > len(roster.Changes) {
+		roster.Changes = p.changes
+	}
+	roster.AddTransitions(transitions)
 	if _, err := roster.ListMembers(); err != nil {
 		return err
 	}
@@ -113,7 +123,8 @@ func (r *Replica) updatePeers(settledCount int) error {
 	return r.network.SetPeers(peers)
 }
 
-// settleChanges disconnects each removed member, at least removalDelay after its removal took effect.
+// settleChanges disconnects each removed member, at least removalDelay after the voters that
+// remain have certified a header.
 func (p *pipeline) settleChanges(ctx context.Context) error {
 	var activeCount, settledCount uint64
 	for sleep(ctx, removalDelay) {
@@ -123,8 +134,8 @@ func (p *pipeline) settleChanges(ctx context.Context) error {
 				return err
 			}
 		}
-		if latest := p.latest.Load(); latest != nil {
-			activeCount = latest.position.Membership.ChangeCount
+		if root := p.publisher.getCertified(); root != nil && root.Header.Epoch == root.chain.GetSigners().Epoch() && !root.position.Membership.IsJoint() {
+			activeCount = root.position.Membership.ChangeCount
 		}
 	}
 	return nil
@@ -134,6 +145,9 @@ func (p *pipeline) settleChanges(ctx context.Context) error {
 func (p *pipeline) getConsensusChange(sequence uint64) consensus.Change {
 	member := p.changes[sequence-1].Member
 	change := consensus.Change{Sequence: sequence, Replica: member.Index, Role: consensus.RoleNone}
+	if replaced := p.changes[sequence-1].Replaces; replaced != nil {
+		change.IsSwap, change.Replaced = true, *replaced
+	}
 	switch member.Role {
 	case membership.Voter:
 		change.Role = consensus.RoleVoter
@@ -143,21 +157,40 @@ func (p *pipeline) getConsensusChange(sequence uint64) consensus.Change {
 	return change
 }
 
-// advanceMembership proposes the next change that the admin has requested. Once the replica's own
-// removal has taken effect, it erases the keys, so that they cannot sign for an old epoch later.
+// advanceMembership proposes the next change that the admin has requested, or stops the replica once
+// its own removal has taken effect.
 func (p *pipeline) advanceMembership(ctx context.Context) error {
 	activeCount := min(p.position.Membership.ChangeCount, uint64(len(p.changes)))
 	for _, change := range p.changes[:activeCount] {
-		if change.Member.Index == p.replica.config.Index && change.Member.Role == membership.Removed {
-			if err := os.Remove(filepath.Join(p.replica.directory, membership.KeyFileName)); err != nil {
-				return fmt.Errorf("%w, but its keys were not erased: %w", errRemoved, err)
-			}
-			sleep(ctx, removalDelay)
-			return errRemoved
+		if index, isRemoval := change.GetRemovedIndex(); isRemoval && index == p.replica.config.Index {
+			return p.finishRemoval(ctx)
 		}
 	}
 	if activeCount < uint64(len(p.changes)) {
 		p.node.ProposeChange(p.getConsensusChange(activeCount + 1))
 	}
 	return nil
+}
+
+// finishRemoval erases the keys, so that they cannot sign for an old epoch later. It first waits for the
+// certificate of a block after the removal. Its signers have stored the epoch's transition, so no crash
+// can make them need this replica again. Until then the replica serves that transition, also after a restart.
+func (p *pipeline) finishRemoval(ctx context.Context) error {
+	r := p.replica
+	// A replaced voter is in the Raft configuration until the joint configuration ends.
+	for p.node.GetStatus().Phase != consensus.PhaseRemoved {
+		if !sleep(ctx, consensus.TickInterval) {
+			return ctx.Err()
+		}
+	}
+	for removalTimestamp := p.node.GetStatus().Timestamp; r.quorumTimestamp.Load() <= removalTimestamp; {
+		if !sleep(ctx, consensus.TickInterval) {
+			return ctx.Err()
+		}
+	}
+	if err := os.Remove(filepath.Join(r.directory, membership.KeyFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w, but its keys were not erased: %w", errRemoved, err)
+	}
+	sleep(ctx, removalDelay) // Its peers still route through it.
+	return errRemoved
 }

@@ -116,7 +116,7 @@ func New(options Options) (*Replica, error) {
 		intake: newIntake(roster.ClusterID), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}
 	r.roster.Store(roster)
-	r.settledChangeCount = max(len(roster.Changes)-1, 0)
+	r.settledChangeCount = roster.GetSettledChangeCount()
 	r.leadership.Store(&leadership{replaced: make(chan struct{})})
 	r.setCondition(api.Starting, "")
 	if r.keys, err = loadOwnKeys(options.Directory, roster, options.Config.Index); err != nil {
@@ -138,7 +138,7 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 		return nil, err
 	}
 	return relay.New(relay.Config{
-		ClusterID: sha256.Sum256(binary.BigEndian.AppendUint64(roster.ClusterID[:], roster.RestoreHeight)),
+		ClusterID: sha256.Sum256(append(binary.BigEndian.AppendUint64(roster.ClusterID[:], roster.RestoreHeight), roster.RestoreDigest...)),
 		Self:      r.config.Index, Key: r.keys.Peer, Listener: listener, Peers: peers, Logger: r.logger,
 		Handlers: map[relay.Channel]func(relay.Message){
 			relay.ChannelConsensus: func(message relay.Message) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // The Plain tree, and the key of its one leaf, that holds the membership document.
@@ -21,6 +22,13 @@ func LoadMembership(snapshot *store.Snapshot) ([]byte, error) {
 		return nil, fmt.Errorf("read the membership: %w", err)
 	}
 	return bytes.Clone(value.GetPart(0).Data), nil
+}
+
+// ReplaceMembership commits document as the membership document, outside of any block, for a restore.
+func ReplaceMembership(target *store.Store, document []byte) (*store.Snapshot, error) {
+	batch := target.NewBatch()
+	batch.Tree(membershipTree, trie.Plain).Put([]byte(membershipKey), trie.NewValue(document))
+	return batch.Commit()
 }
 
 // changeMembership applies an admin's SetMembership. It is its write's only operation and has no

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
@@ -45,15 +47,13 @@ func TestRestoreKeepsInstalledClientsWorking(t *testing.T) {
 func TestRestoreOnEachHostAfterAMembershipChange(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 4, NonVoting: 1})
-	oldPath, backupPath := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "backup")
-	mustRunCommand(t, "backup", "--dir", f.Directory, oldPath)
+	backupPath := filepath.Join(t.TempDir(), "backup")
 	mustRunCommand(t, f.getMemberArguments("promote", "4")...)
 	f.requireAcknowledged(0, 2)
 	mustRunCommand(t, "backup", "--dir", f.Replicas[2].Directory, backupPath)
 	f.Kill()
 	f.removeData(0, 1, 2, 3)
 
-	requireCommandError(t, "use a backup taken after the last change", "restore", "--dir", f.Replicas[0].Directory, oldPath)
 	height := regexp.MustCompile(`--height (\d+)`).FindStringSubmatch(mustRunCommand(t, "restore", "--dir", f.Replicas[0].Directory, backupPath))[1]
 	for _, process := range f.Replicas[1:4] {
 		mustRunCommand(t, "restore", "--dir", process.Directory, "--height", height, backupPath)
@@ -65,6 +65,67 @@ func TestRestoreOnEachHostAfterAMembershipChange(t *testing.T) {
 	f.waitUntilVoting(0)
 	f.requireAcknowledged(0, 3)
 	f.waitForStatus(4, "is still starting", func(status api.Status) bool { return status.State == api.Starting })
+}
+
+func TestBackupFromBeforeMembershipChangesIsRestorable(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2})
+	f.mustWriteProfiles(100)
+	f.requireAcknowledged(0)
+	backupPath, backedUp := filepath.Join(t.TempDir(), "backup"), slices.Clone(f.acknowledged)
+	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, backupPath)
+	crashAndRemoveData := func() {
+		f.mustWriteProfiles(10) // The session follows the epochs, and the write is lost.
+		f.Kill()
+		f.removeData(0, 1, 2)
+		f.acknowledged = slices.Clone(backedUp)
+	}
+
+	f.addMember()
+	crashAndRemoveData()
+	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0, 2)
+
+	// The backup's voters no longer have the keys of a quorum.
+	mustRunCommand(t, f.getMemberArguments("replace", "0", "2")...)
+	f.waitUntilKeyIsErased(0)
+	crashAndRemoveData()
+	roster, err := membership.LoadRoster(filepath.Join(f.Replicas[1].Directory, membership.RosterFileName))
+	requireNoError(t, err)
+	roster.EpochCertificates = nil
+	requireNoError(t, roster.Save(f.Replicas[1].Directory))
+	requireCommandError(t, "has the last certificate of epoch 0", "restore", "--dir", f.Replicas[1].Directory, backupPath)
+	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+	f.startReplicas(1, 2)
+	f.requireAcknowledged(1, 2)
+	// The restored state has both changes, so it accepts the next.
+	f.addMember()
+}
+
+func TestRestoreAndCheckContinueAfterAnAbsentReplicaDirectory(t *testing.T) {
+	t.Parallel()
+	for _, absent := range []int{0, 1} {
+		t.Run(fmt.Sprint("replica ", absent), func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, cluster.InitOptions{})
+			backupPath, present := filepath.Join(t.TempDir(), "backup"), []int{1 - absent, 2, 3}
+			mustRunCommand(t, "backup", "--dir", f.Directory, backupPath)
+			f.Kill()
+			f.removeData(present...)
+			requireNoError(t, os.RemoveAll(f.Replicas[absent].Directory))
+			note := fmt.Sprintf("The replicas [%d] have no directory here", absent)
+			output := mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+			requireContains(t, mustRunCommand(t, "check", "--dir", f.Directory), f.Replicas[3].Directory, note)
+			requireContains(t, output, note)
+			f.startReplicas(present...)
+			f.requireAcknowledged(3)
+
+			f.Kill()
+			f.removeData(2, 3)
+			requireCommandError(t, f.Replicas[3].Directory+": the replica has no state", "check", "--dir", f.Directory)
+		})
+	}
 }
 
 func TestRestoreRefusesADamagedOrForeignBackup(t *testing.T) {

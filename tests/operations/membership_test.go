@@ -2,15 +2,18 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -33,7 +36,108 @@ func (f *fixture) addMember() int {
 	return index
 }
 
-func TestReplacingAVoterUnderLoad(t *testing.T) {
+// startReplicas starts some replicas and waits until they vote.
+func (f *fixture) startReplicas(indexes ...int) {
+	f.t.Helper()
+	for _, index := range indexes {
+		requireNoError(f.t, f.Replicas[index].Start())
+	}
+	for _, index := range indexes {
+		f.waitUntilVoting(index)
+	}
+}
+
+func TestReplaceNeverChangesTheVoterCount(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{NonVoting: 2})
+	stopLoad := f.startLoad()
+	leader := f.findLeader()
+	dead, kept := (leader+1)%4, (leader+2)%4
+	requireCommandError(t, "cannot replace replica 5", f.getMemberArguments("replace", "5", "4")...)
+	f.Replicas[dead].Kill()
+	requireContains(t, mustRunCommand(t, f.getMemberArguments("replace", strconv.Itoa(dead), "4")...), "quorum is 3")
+	mustRunCommand(t, f.getMemberArguments("replace", strconv.Itoa(leader), "5")...)
+	// Each replacement took one epoch, so no signer set had five voters.
+	f.waitForStatus(kept, "is in epoch 2", func(status api.Status) bool { return status.Epoch == 2 && status.VoterCount == 4 })
+	f.waitUntilKeyIsErased(leader)
+	stopLoad()
+
+	// Both new voters are needed for a quorum.
+	f.Kill()
+	f.startReplicas(kept, 4, 5)
+	f.requireAcknowledged(4, 5)
+}
+
+func TestSurvivorsRecoverFromACrashJustAfterARemoval(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct {
+		options   cluster.InitOptions
+		dead      []int
+		survivors []int
+	}{
+		"2 to 1":                     {cluster.InitOptions{Replicas: 2}, nil, []int{1}},
+		"3 to 2":                     {cluster.InitOptions{Replicas: 3, Quorum: 3}, nil, []int{1, 2}},
+		"5 to 4 with one voter dead": {cluster.InitOptions{Replicas: 5, Quorum: 4}, []int{4}, []int{1, 2, 3}},
+	} {
+		for _, isCrashAtErasure := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/at the erasure=%t", name, isCrashAtErasure), func(t *testing.T) {
+				t.Parallel()
+				f := startFixture(t, scenario.options)
+				for _, index := range scenario.dead {
+					f.Replicas[index].Kill()
+				}
+				// Unsaved writes make the checkpoint of the transition slow.
+				for range 5 {
+					f.mustWriteProfiles(1000)
+				}
+				command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("remove", "0")...)
+				requireNoError(t, command.Start())
+				if isCrashAtErasure {
+					f.waitUntilKeyIsErased(0)
+					defer command.Wait() //nolint:errcheck // The crash may fail it.
+				} else {
+					requireNoError(t, command.Wait())
+				}
+				f.Kill()
+				f.startReplicas(scenario.survivors...)
+				f.requireAcknowledged(1)
+			})
+		}
+	}
+}
+
+func TestRemovedVoterKeepsItsKeyUntilTheNewVotersHaveACertificate(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	// The old quorum is 0, 1 and 2. The new one needs replica 3.
+	f.Replicas[3].Kill()
+	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("remove", "0", "--force")...)
+	requireNoError(t, command.Start())
+	defer command.Wait() //nolint:errcheck // The restart may fail it.
+	f.waitForStatus(0, "has stored the end of its epoch", func(status api.Status) bool {
+		return status.Epoch == 1 && status.CheckpointHeight == status.CertifiedHeight
+	})
+	requireNoError(t, errors.Join(f.Replicas[0].Stop(), f.Replicas[0].Start()))
+	f.waitForStatus(0, "runs again", func(status api.Status) bool { return status.Role == "removed" && status.CheckpointHeight > 0 })
+	_, err := membership.LoadKeys(f.Replicas[0].Directory)
+	requireNoError(t, err)
+	f.startReplicas(3)
+	f.waitUntilKeyIsErased(0)
+}
+
+// waitUntilKeyIsErased polls often, so that the caller can crash the cluster at that moment.
+func (f *fixture) waitUntilKeyIsErased(index int) {
+	f.t.Helper()
+	path := filepath.Join(f.Replicas[index].Directory, membership.KeyFileName)
+	for deadline := time.Now().Add(clustertest.ReadyTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return
+		}
+	}
+	f.t.Fatalf("%s still exists after %s", path, clustertest.ReadyTimeout)
+}
+
+func TestPromotingAndRemovingAVoterUnderLoad(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{})
 	f.mustWriteProfiles(500)
@@ -81,23 +185,21 @@ func TestClusterDirectoryIgnoresAReplicaThatWasRemovedWhileDown(t *testing.T) {
 
 	up := startClusterUp(t, f.Directory)
 	requireNoError(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
-	// The roster of replica 0 has no change, and would admit the backup.
-	for _, process := range f.Replicas {
-		requireNoError(t, os.RemoveAll(process.DataDirectory()))
+	// The roster of replica 0 has no change, and would restore the first epoch.
+	f.removeData(0, 1, 2, 3)
+	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+	f.startReplicas(1, 2, 3)
+	f.waitForStatus(1, "is in epoch 1", func(status api.Status) bool { return status.Epoch == 1 && status.VoterCount == 3 })
+	if _, err := os.Stat(f.Replicas[0].DataDirectory()); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the removed replica was restored: %v", err)
 	}
-	requireCommandError(t, "the backup has 0 membership changes", "restore", "--dir", f.Directory, backupPath)
 }
 
 func TestRemovedReplicaErasesItsKeys(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 2})
 	mustRunCommand(t, f.getMemberArguments("remove", "1")...)
-	clustertest.WaitUntil(t, "the key file is erased", func() error {
-		if _, err := os.Stat(filepath.Join(f.Replicas[1].Directory, membership.KeyFileName)); !errors.Is(err, fs.ErrNotExist) {
-			return errors.Join(errors.New("the file exists"), err)
-		}
-		return nil
-	})
+	f.waitUntilKeyIsErased(1)
 	f.waitForStatus(1, "has stopped", func(status api.Status) bool { return status.State == api.Stopped })
 	adminURL, err := f.Replicas[0].AdminURL()
 	requireNoError(t, err)

@@ -271,7 +271,7 @@ func TestJoinerIsActiveOnlyOnceItsIDAndTheRemovalOfItsOldIDAreDurable(t *testing
 	s.receive(message{kind: kindAppend, toIncarnation: 2, term: 2, entry: genesisEntry, entries: entries}, 1)
 	s.isDiskBlocked = true
 	s.receive(message{kind: kindHeartbeat, toIncarnation: 2, term: 2, entry: removal, commit: removal.index}, 1)
-	if s.core.position.Membership.isJoint() {
+	if s.core.position.Membership.IsJoint() {
 		t.Fatal("the configuration is still joint, expected the removal to be applied")
 	}
 	requirePhase(PhaseChecking)

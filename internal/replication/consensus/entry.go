@@ -64,6 +64,9 @@ func (c command) encode() []byte {
 		data = append(data, c.payload...)
 	case commandChange:
 		data = appendUvarints(data, c.change.Sequence, uint64(c.change.Replica), uint64(c.change.Role))
+		if c.change.IsSwap {
+			data = appendUvarints(data, uint64(c.change.Replaced))
+		}
 	case commandJoins:
 		for _, request := range c.joins {
 			data = appendUvarints(data, uint64(request.replica), uint64(request.replaces), request.token)
@@ -98,6 +101,9 @@ func decodeCommand(entry *raftpb.Entry) (command, error) {
 		}
 	case result.kind == commandChange && isConfChange:
 		result.change = Change{Sequence: reader.ReadUvarint(), Replica: readReplica(&reader), Role: Role(reader.ReadCount("role", int(RoleVoter)))}
+		if reader.Remaining() > 0 {
+			result.change.IsSwap, result.change.Replaced = true, readReplica(&reader)
+		}
 	case result.kind == commandJoins && isConfChange:
 		for reader.Remaining() > 0 {
 			result.joins = append(result.joins, join{replica: readReplica(&reader), replaces: readIncarnation(&reader), token: reader.ReadUvarint()})
@@ -127,7 +133,7 @@ func (p *Position) advance(entry *raftpb.Entry, commitTerm uint64) (command, err
 	switch {
 	case entry.GetType() == raftpb.EntryConfChangeV2:
 		p.Membership = p.Membership.leaveJoint()
-	case entry.GetType() == raftpb.EntryConfChange && p.Membership.isJoint():
+	case entry.GetType() == raftpb.EntryConfChange && p.Membership.IsJoint():
 		return command{}, nil
 	case applied.kind == commandJoins:
 		p.Membership, applied.joins = p.Membership.applyJoins(applied.joins)

@@ -93,7 +93,7 @@ func (c *Core) isFit() bool {
 // A leader that commits it steps down, which costs an election timeout.
 func (c *Core) isLosingVote() bool {
 	change := c.proposer.change
-	return change.Replica == c.config.Self && change.Role != RoleVoter && change.Sequence == c.position.Membership.ChangeCount+1
+	return change.RemovesVote(c.config.Self) && change.Sequence == c.position.Membership.ChangeCount+1
 }
 
 // tickHandover starts or ends a transfer of the leadership to a random voter

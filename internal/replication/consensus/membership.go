@@ -27,7 +27,27 @@ type Change struct {
 	Sequence uint64
 	Replica  uint32
 	Role     Role
+	// IsSwap means that the voter Replaced is removed in the same step, through
+	// a joint configuration. Replica is a non-voter and Role is RoleVoter. Both
+	// halves have the same size, so an even voter count never becomes odd.
+	IsSwap   bool
+	Replaced uint32
 }
+
+// RemovesVote reports whether replica is no voter after the change.
+func (c Change) RemovesVote(replica uint32) bool {
+	return (c.Replica == replica && c.Role != RoleVoter) || (c.IsSwap && c.Replaced == replica)
+}
+
+// Half names the one half of a joint configuration in which a voter is.
+type Half uint8
+
+// The halves. Outside of a swap, every member has BothHalves.
+const (
+	BothHalves Half = iota
+	IncomingHalf
+	OutgoingHalf
+)
 
 // Member is the consensus state of one replica index.
 type Member struct {
@@ -37,6 +57,10 @@ type Member struct {
 	// Replacing means that the previous incarnation is still a voter of the
 	// outgoing half of a joint configuration.
 	Replacing bool
+	// Half is set for the two voters of a running swap. The outgoing one keeps
+	// RoleVoter until the joint configuration ends, because it may have the only
+	// log that can win an election.
+	Half Half
 }
 
 // Membership is the Raft configuration. It is immutable.
@@ -86,8 +110,17 @@ func (m Membership) ListReplicas(minimum Role) []uint32 {
 	return replicas
 }
 
-func (m Membership) isJoint() bool {
-	return slices.ContainsFunc(m.Members, func(member Member) bool { return member.Replacing })
+// IsJoint reports whether m is a joint configuration.
+func (m Membership) IsJoint() bool {
+	return slices.ContainsFunc(m.Members, func(member Member) bool { return member.Replacing || member.Half != BothHalves })
+}
+
+// ListVoters returns the voters of one half, in ascending order. The halves
+// differ only during a swap.
+func (m Membership) ListVoters(half Half) []uint32 {
+	return slices.DeleteFunc(m.ListReplicas(RoleVoter), func(voter uint32) bool {
+		return m.Members[voter].Half != BothHalves && m.Members[voter].Half != half
+	})
 }
 
 // checkChange returns an error unless change applies to m.
@@ -101,6 +134,8 @@ func (m Membership) checkChange(change Change) error {
 		return fmt.Errorf("change has role %d, expected at most %d", change.Role, RoleVoter)
 	case change.Role != RoleVoter && slices.Equal(m.ListReplicas(RoleVoter), []uint32{change.Replica}):
 		return fmt.Errorf("replica %d is the last voter", change.Replica)
+	case change.IsSwap && (change.Role != RoleVoter || m.GetMember(change.Replica).Role != RoleNonVoter || m.GetMember(change.Replaced).Role != RoleVoter):
+		return fmt.Errorf("replica %d cannot replace replica %d, expected a non-voter that replaces a voter", change.Replica, change.Replaced)
 	}
 	return nil
 }
@@ -114,6 +149,9 @@ func (m Membership) applyChange(change Change) Membership {
 		member.Incarnation++
 	}
 	member.Role = change.Role
+	if change.IsSwap {
+		member.Half, members[change.Replaced].Half = IncomingHalf, OutgoingHalf
+	}
 	return Membership{ChangeCount: change.Sequence, Members: members}
 }
 
@@ -140,8 +178,11 @@ func (m Membership) applyJoins(joins []join) (Membership, []join) {
 // leaveJoint returns m without the outgoing half of a joint configuration.
 func (m Membership) leaveJoint() Membership {
 	m.Members = slices.Clone(m.Members)
-	for replica := range m.Members {
-		m.Members[replica].Replacing = false
+	for replica, member := range m.Members {
+		if member.Half == OutgoingHalf {
+			member.Role = RoleNone
+		}
+		m.Members[replica] = Member{Role: member.Role, Incarnation: member.Incarnation}
 	}
 	return m
 }
@@ -150,8 +191,13 @@ func (m Membership) leaveJoint() Membership {
 func (m Membership) getOutgoing() Membership {
 	outgoing := m.leaveJoint()
 	for replica, member := range m.Members {
-		if member.Replacing {
+		switch {
+		case member.Replacing:
 			outgoing.Members[replica].Incarnation--
+		case member.Half == IncomingHalf:
+			outgoing.Members[replica].Role = RoleNonVoter
+		case member.Half == OutgoingHalf:
+			outgoing.Members[replica].Role = RoleVoter
 		}
 	}
 	return outgoing
@@ -160,13 +206,13 @@ func (m Membership) getOutgoing() Membership {
 // buildConfChange returns the Raft configuration change from previous to next.
 func buildConfChange(previous, next Membership) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{}
-	if previous.isJoint() {
+	if previous.IsJoint() {
 		return change // An empty change leaves the joint configuration.
 	}
 	add := func(kind raftpb.ConfChangeType, id uint64) {
 		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(id)})
 	}
-	for index, member := range next.Members {
+	for index, member := range next.leaveJoint().Members {
 		replica := uint32(index)
 		old := previous.GetMember(replica)
 		if old == member {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func (p Position) Encode() []byte {
 	data := appendUvarints([]byte{positionVersion}, p.Index, p.Term, p.CommitTerm, p.Height, uint64(p.Timestamp),
 		p.Membership.ChangeCount, uint64(len(p.Membership.Members)))
 	for _, member := range p.Membership.Members {
-		data = appendUvarints(data, uint64(member.Role), uint64(member.Incarnation), encodeBool(member.Replacing))
+		data = appendUvarints(data, uint64(member.Role), uint64(member.Incarnation), encodeBool(member.Replacing)|uint64(member.Half)<<1)
 	}
 	return data
 }
@@ -90,9 +91,11 @@ func DecodePosition(data []byte) (Position, error) {
 		member := Member{
 			Role:        Role(reader.ReadCount("role", int(RoleVoter))),
 			Incarnation: readIncarnation(&reader),
-			Replacing:   reader.ReadCount("replacing flag", 1) == 1,
 		}
-		if (member.Role != RoleNone && member.Incarnation == 0) || (member.Replacing && (member.Role != RoleVoter || member.Incarnation < 2)) {
+		flags := reader.ReadCount("joint configuration flags", int(OutgoingHalf)<<1)
+		member.Replacing, member.Half = flags&1 == 1, Half(flags>>1)
+		if (member.Role != RoleNone && member.Incarnation == 0) || (member.Replacing && (member.Role != RoleVoter || member.Incarnation < 2)) ||
+			(member.Half != BothHalves && (member.Role != RoleVoter || member.Replacing)) {
 			reader.Failf("replica %d has the inconsistent state %+v", replica, member)
 		}
 		position.Membership.Members[replica] = member
@@ -100,13 +103,19 @@ func DecodePosition(data []byte) (Position, error) {
 	if position.Index == 0 || position.Term == 0 || position.CommitTerm < position.Term {
 		reader.Failf("index %d, term %d and commit term %d are inconsistent", position.Index, position.Term, position.CommitTerm)
 	}
-	if len(position.Membership.ListReplicas(RoleVoter)) == 0 {
+	if len(position.Membership.ListVoters(OutgoingHalf)) == 0 || len(position.Membership.ListVoters(IncomingHalf)) == 0 {
 		reader.Failf("membership has no voter")
 	}
 	if err := reader.Finish(); err != nil {
 		return Position{}, fmt.Errorf("decode consensus position: %w", err)
 	}
 	return position, nil
+}
+
+// IsEquivalent reports whether p and other differ at most in CommitTerm.
+func (p Position) IsEquivalent(other Position) bool {
+	other.CommitTerm = p.CommitTerm
+	return bytes.Equal(p.Encode(), other.Encode())
 }
 
 func (p Position) toBase() raftlog.Base {

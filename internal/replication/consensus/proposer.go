@@ -82,7 +82,7 @@ func (c *Core) tickLeader() {
 	p.nextBlock = advanceDeadline(p.nextBlock, interval, now)
 	c.proposeBlock(interval)
 	c.processReady()
-	if c.raft.isLeader && c.position.Index >= p.barrier && !c.position.Membership.isJoint() {
+	if c.raft.isLeader && c.position.Index >= p.barrier && !c.position.Membership.IsJoint() {
 		c.proposeConfChange()
 	}
 }

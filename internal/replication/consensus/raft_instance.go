@@ -99,7 +99,7 @@ func (c *Core) startRaft() {
 	// The library restores a ConfState in quadratic time. Starting from one
 	// voter and adding the rest in one joint change takes linear time.
 	outgoing := c.position.Membership.getOutgoing()
-	first := c.voters[0]
+	first := outgoing.ListReplicas(RoleVoter)[0]
 	seed := Membership{Members: make([]Member, first+1)}
 	seed.Members[first] = outgoing.Members[first]
 	c.raft.storage.confState = &raftpb.ConfState{Voters: []uint64{makeRaftID(first, seed.Members[first].Incarnation)}}
@@ -146,7 +146,7 @@ func (c *Core) reconfigure(previous Membership) {
 		return
 	}
 	change := buildConfChange(previous, next)
-	if next.isJoint() || len(change.Changes) == 0 {
+	if next.IsJoint() || len(change.Changes) == 0 {
 		c.raft.node.ApplyConfChange(change)
 		return
 	}

@@ -190,15 +190,18 @@ func (c *Core) handleAnswer(m *message) {
 // from every majority that this replica was ever part of.
 func (c *Core) finishCheck() {
 	r := &c.recovery
-	count, majority := 0, len(c.voters)/2+1
-	for _, voter := range c.voters {
-		if voter == c.config.Self || r.answered[voter] {
-			count++
+	for _, half := range []Half{IncomingHalf, OutgoingHalf} {
+		voters := c.position.Membership.ListVoters(half)
+		count, majority := 0, len(voters)/2+1
+		for _, voter := range voters {
+			if voter == c.config.Self || r.answered[voter] {
+				count++
+			}
 		}
-	}
-	overlaps := count == len(c.voters) || count-1+majority > len(c.voters)
-	if count < majority || (!overlaps && c.now.Monotonic < r.started+overlapTimeout) {
-		return
+		overlaps := count == len(voters) || count-1+majority > len(voters)
+		if count < majority || (!overlaps && c.now.Monotonic < r.started+overlapTimeout) {
+			return
+		}
 	}
 	r.isChecking, r.answered = false, nil
 	c.stopRaft()

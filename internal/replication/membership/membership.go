@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"reflect"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
@@ -50,10 +51,24 @@ type Configuration struct {
 	Members []Member `json:"members"`
 }
 
-// Change adds, promotes or removes one member. Both fields hold the values after the change.
+// Change adds, promotes or removes one member. Member and Quorum hold the values after the change.
 type Change struct {
 	Member Member `json:"member"`
 	Quorum int    `json:"quorum"`
+	// Replaces, unless nil, is the index of a voter that is removed in the same step in which Member
+	// is promoted, so that the number of voters does not change.
+	Replaces *uint32 `json:"replaces,omitempty"`
+}
+
+// IsEqual reports whether c and other describe the same change.
+func (c Change) IsEqual(other Change) bool { return reflect.DeepEqual(c, other) }
+
+// GetRemovedIndex returns the index of the member that c removes, if it removes one.
+func (c Change) GetRemovedIndex() (index uint32, isRemoval bool) {
+	if c.Replaces != nil {
+		return *c.Replaces, true
+	}
+	return c.Member.Index, c.Member.Role == Removed
 }
 
 // ListIndexes returns the indexes of the members with role, in ascending order.
@@ -108,8 +123,14 @@ func (c *Configuration) applyChange(change Change) error {
 			return fmt.Errorf("the keys and addresses of replica %d cannot change", next.Index)
 		}
 	}
+	if replaced := change.Replaces; replaced != nil {
+		if next.Role != Voter || *replaced == next.Index || int(*replaced) >= len(c.Members) || c.Members[*replaced].Role != Voter {
+			return fmt.Errorf("replica %d cannot replace replica %d, expected a non-voter that replaces a voter", next.Index, *replaced)
+		}
+		c.Members[*replaced].Role = Removed
+	}
 	voterCount := len(c.ListIndexes(Voter))
-	if voterCount == previousVoterCount && change.Quorum != c.Quorum {
+	if voterCount == previousVoterCount && change.Replaces == nil && change.Quorum != c.Quorum {
 		return fmt.Errorf("quorum is %d, expected %d because the voters do not change", change.Quorum, c.Quorum)
 	}
 	c.Quorum = change.Quorum

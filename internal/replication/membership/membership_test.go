@@ -26,7 +26,7 @@ func newGenesis(t testing.TB) Configuration {
 
 func encodeChange(t testing.TB, member Member, quorum int) []byte {
 	t.Helper()
-	request, err := EncodeChanges([]Change{{member, quorum}})
+	request, err := EncodeChanges([]Change{{Member: member, Quorum: quorum}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,7 +41,7 @@ func withRole(member Member, role Role) Member {
 func TestChangesAccumulate(t *testing.T) {
 	genesis, added := newGenesis(t), newMember(t, 3, NonVoter)
 	var stored []byte
-	for _, change := range []Change{{added, 2}, {withRole(added, Voter), 3}, {withRole(genesis.Members[0], Removed), 2}} {
+	for _, change := range []Change{{added, 2, nil}, {withRole(added, Voter), 3, nil}, {withRole(genesis.Members[0], Removed), 2, nil}} {
 		var err error
 		request := encodeChange(t, change.Member, change.Quorum)
 		if stored, err = genesis.AppendChange(stored, request); err != nil {
@@ -79,6 +79,25 @@ func TestInvalidChangesAreRejected(t *testing.T) {
 	} {
 		if _, err := genesis.AppendChange(nil, request); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error is %v, expected %q", err, expectedText)
+		}
+	}
+}
+
+func TestReplacementKeepsTheVoterCount(t *testing.T) {
+	genesis := newGenesis(t)
+	promoted := withRole(genesis.Members[2], Voter)
+	next, err := genesis.Apply([]Change{{promoted, 2, new(uint32(0))}})
+	if err != nil || !slices.Equal(next.ListIndexes(Voter), []uint32{1, 2}) || next.Members[0].Role != Removed {
+		t.Errorf("members are %+v (%v), expected the voters [1 2]", next.Members, err)
+	}
+	for name, change := range map[string]Change{
+		"replaces itself":           {promoted, 2, new(uint32(2))},
+		"replaces an unknown index": {promoted, 2, new(uint32(3))},
+		"is a removal":              {withRole(promoted, Removed), 1, new(uint32(0))},
+		"is an addition":            {newMember(t, 3, NonVoter), 1, new(uint32(0))},
+	} {
+		if _, err := genesis.Apply([]Change{change}); err == nil || !strings.Contains(err.Error(), "cannot replace") {
+			t.Errorf("a change that %s gave the error %v", name, err)
 		}
 	}
 }

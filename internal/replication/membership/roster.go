@@ -23,11 +23,16 @@ type Roster struct {
 	// RestoreHeight is the height at which the last restore from a backup resumed, or 0. Replicas
 	// connect only if theirs are equal, so one that missed the restore cannot disturb the others.
 	RestoreHeight uint64 `json:"restore_height"`
+	// RestoreDigest identifies the state and the voters of that restore, and is compared likewise.
+	RestoreDigest []byte `json:"restore_digest,omitempty"`
 	// Genesis is the same on every replica, and never changes.
 	Genesis Configuration `json:"genesis"`
-	// Changes is the longest list of changes that the replica has seen. It is used only to connect to
-	// peers; the list in the replicated state decides who votes.
+	// Changes is the longest list of changes that the replica has seen. It is used to connect to peers
+	// and by a restore; the list in the replicated state decides who votes.
 	Changes []Change `json:"changes"`
+	// EpochCertificates holds the encoded certificate of the last header of each epoch that has ended.
+	// With them, a restore gives the state of any backup to the current voters.
+	EpochCertificates [][]byte `json:"epoch_certificates,omitempty"`
 }
 
 // LoadRoster reads the members.json at path.

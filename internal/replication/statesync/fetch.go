@@ -66,7 +66,7 @@ func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (
 	if err != nil {
 		return Result{}, err
 	}
-	offered, err := f.fetchOffer(ctx, sources, height)
+	offered, err := f.fetchOffer(ctx, sources, peers, height)
 	if err != nil {
 		return Result{}, err
 	}
@@ -151,7 +151,7 @@ func (f *Fetcher) callOne(ctx context.Context, peer uint32, request []byte) ([]b
 }
 
 // fetchOffer returns the first valid offer of the state at height.
-func (f *Fetcher) fetchOffer(ctx context.Context, sources []uint32, height uint64) (*offer, error) {
+func (f *Fetcher) fetchOffer(ctx context.Context, sources, peers []uint32, height uint64) (*offer, error) {
 	failures := []error{ErrNoSource}
 	for _, source := range sources {
 		response, err := f.callOne(ctx, source, encodeRequest(requestOffer, height, nil))
@@ -161,6 +161,9 @@ func (f *Fetcher) fetchOffer(ctx context.Context, sources []uint32, height uint6
 		}
 		if err == nil && offered.metadata.Position.Height != height {
 			err = fmt.Errorf("offer has height %d, expected %d", offered.metadata.Position.Height, height)
+		}
+		if err == nil {
+			err = f.confirmPosition(ctx, offered.metadata, peers)
 		}
 		if err == nil {
 			return offered, nil

@@ -33,6 +33,10 @@ func (s fixedSource) RetainCheckpoint(context.Context, uint64) (Checkpoint, erro
 	return s.Checkpoint, nil
 }
 
+func (s fixedSource) FindPosition(uint64) (consensus.Position, error) {
+	return s.Metadata.Position, nil
+}
+
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -78,6 +82,16 @@ func serveFrom(source Source) peerFunction {
 	return func(request []byte) ([]byte, error) { return Serve(context.Background(), source, request) }
 }
 
+// servePosition returns a voter that has the log of source and no state.
+func servePosition(source Source) peerFunction {
+	return func(request []byte) ([]byte, error) {
+		if request[0] != requestPosition {
+			return nil, errors.New("the replica has no state")
+		}
+		return serveFrom(source)(request)
+	}
+}
+
 // alterChunks returns a peer that is honest until it passes a chunk through alter.
 func alterChunks(source Source, alter func(request, chunk []byte) ([]byte, error)) peerFunction {
 	return func(request []byte) ([]byte, error) {
@@ -89,14 +103,19 @@ func alterChunks(source Source, alter func(request, chunk []byte) ([]byte, error
 	}
 }
 
-// fetchRoot syncs from peers and returns the root of the resulting store.
-func fetchRoot(t *testing.T, genesis *checkpoint.Chain, peers ...peerFunction) (trie.Hash, error) {
+// fetchInto syncs from peers, whose indexes count from 0.
+func fetchInto(t *testing.T, directory string, genesis *checkpoint.Chain, peers ...peerFunction) (Result, error) {
 	fetcher := &Fetcher{
 		Genesis: genesis, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int, int) {},
 		Call: func(_ context.Context, peer uint32, request []byte) ([]byte, error) { return peers[peer](request) },
 	}
+	return fetcher.Fetch(t.Context(), directory, []uint32{0, 1, 2, 3, 4, 5}[:len(peers)])
+}
+
+// fetchRoot syncs from peers and returns the root of the resulting store.
+func fetchRoot(t *testing.T, genesis *checkpoint.Chain, peers ...peerFunction) (trie.Hash, error) {
 	directory := filepath.Join(t.TempDir(), "state")
-	if _, err := fetcher.Fetch(t.Context(), directory, []uint32{0, 1, 2}[:len(peers)]); err != nil {
+	if _, err := fetchInto(t, directory, genesis, peers...); err != nil {
 		return trie.Hash{}, err
 	}
 	store, err := store.Open(directory, store.Options{})
@@ -129,11 +148,41 @@ func TestFetchAcceptsOnlyTheCertifiedState(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if _, err := fetchRoot(t, genesis, liar); !errors.Is(err, ErrNoSource) {
+			// The other peers only confirm the position, so that nothing but the lie can fail the sync.
+			if _, err := fetchRoot(t, genesis, liar, servePosition(honest), servePosition(honest)); !errors.Is(err, ErrNoSource) {
 				t.Errorf("sync from the liar alone returned %v, expected ErrNoSource", err)
 			}
 			if root, err := fetchRoot(t, genesis, liar, serveFrom(honest), serveFrom(honest)); err != nil || root != honest.View.Root() {
 				t.Errorf("sync beside two honest peers gave root %x (%v), expected %x", root, err, honest.View.Root())
+			}
+		})
+	}
+}
+
+func TestFetchAcceptsOnlyAConfirmedPosition(t *testing.T) {
+	voters := certificatetest.NewVoters(t, 0, 4)
+	genesis, honest := newGenesis(t, voters), newSource(t, voters, testHeight, "right")
+	unreachable := func([]byte) ([]byte, error) { return nil, errors.New("connection refused") }
+	for name, alter := range map[string]func(*consensus.Position){
+		"index":        func(p *consensus.Position) { p.Index += 5 },
+		"term":         func(p *consensus.Position) { p.Term, p.CommitTerm = 9, 9 },
+		"change count": func(p *consensus.Position) { p.Membership.ChangeCount++ },
+		"role":         func(p *consensus.Position) { p.Membership.Members[3].Role = consensus.RoleNone },
+		"incarnation":  func(p *consensus.Position) { p.Membership.Members[3].Incarnation++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			forged, err := checkpoint.DecodeMetadata(honest.Metadata.Encode())
+			requireNoError(t, err)
+			alter(&forged.Position)
+			liar := serveFrom(fixedSource{Checkpoint{honest.View, forged}})
+			// One voter and two non-voters lie.
+			if _, err := fetchInto(t, t.TempDir(), genesis, liar, servePosition(honest), servePosition(honest), unreachable, liar, liar); !errors.Is(err, ErrNoSource) {
+				t.Errorf("sync from the liars returned %v, expected ErrNoSource", err)
+			}
+			result, err := fetchInto(t, t.TempDir(), genesis, liar, serveFrom(honest), serveFrom(honest))
+			requireNoError(t, err)
+			if !bytes.Equal(result.Metadata.Encode(), honest.Metadata.Encode()) {
+				t.Errorf("position is %+v, expected %+v", result.Metadata.Position, honest.Metadata.Position)
 			}
 		})
 	}
@@ -148,7 +197,7 @@ func TestFetchRetriesAFailedChunk(t *testing.T) {
 			return nil, errors.New("connection reset")
 		}
 		return chunk, nil
-	}))
+	}), servePosition(honest))
 	if err != nil || root != honest.View.Root() {
 		t.Errorf("root is %x (%v), expected %x", root, err, honest.View.Root())
 	}
@@ -176,7 +225,7 @@ func FuzzServe(f *testing.F) {
 	f.Add(encodeRequest(requestOffer, testHeight, nil))
 	f.Add(encodeRequest(requestChunk, testHeight, []byte("\x01\x05tree0")))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		if response, err := Serve(t.Context(), source, request); err == nil && (request[0] > requestChunk || len(response) > 1<<20) {
+		if response, err := Serve(t.Context(), source, request); err == nil && (request[0] > requestPosition || len(response) > 1<<20) {
 			t.Errorf("request %x was answered with %d bytes", request, len(response))
 		}
 	})

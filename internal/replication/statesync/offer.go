@@ -1,6 +1,7 @@
 // Package statesync copies a certified state into a new store, from peers or from a backup file.
 // It trusts no source: the certificate is verified from the genesis signers, the manifest against
-// the certified root, and each chunk against the manifest.
+// the certified root, and each chunk against the manifest. No header commits to the log position, so
+// several voters must confirm it.
 package statesync
 
 import (

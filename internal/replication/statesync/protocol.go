@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
@@ -17,6 +18,8 @@ const (
 	requestRetain
 	requestOffer
 	requestChunk
+	// requestPosition asks for the encoded consensus position of a height.
+	requestPosition
 )
 
 func encodeRequest(kind byte, height uint64, chunkRequest []byte) []byte {
@@ -30,12 +33,14 @@ type Source interface {
 	// RetainCheckpoint retains the state at height and the log after it, or extends their retention.
 	// They remain for at least three times RenewalInterval.
 	RetainCheckpoint(ctx context.Context, height uint64) (Checkpoint, error)
+	// FindPosition returns the position of the block at height in the replica's own log.
+	FindPosition(height uint64) (consensus.Position, error)
 }
 
 // Serve answers one request of a peer.
 func Serve(ctx context.Context, source Source, request []byte) ([]byte, error) {
 	reader := codec.NewReader(request)
-	kind, height := reader.ReadCount("request kind", requestChunk), reader.ReadUvarint()
+	kind, height := reader.ReadCount("request kind", requestPosition), reader.ReadUvarint()
 	chunkRequest := reader.ReadBytes(reader.Remaining())
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("state sync request: %w", err)
@@ -43,6 +48,10 @@ func Serve(ctx context.Context, source Source, request []byte) ([]byte, error) {
 	if kind == requestHeight {
 		height, err := source.GetCertifiedHeight()
 		return binary.BigEndian.AppendUint64(nil, height), err
+	}
+	if kind == requestPosition {
+		position, err := source.FindPosition(height)
+		return position.Encode(), err
 	}
 	retained, err := source.RetainCheckpoint(ctx, height)
 	switch {

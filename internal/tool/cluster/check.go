@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,21 +18,25 @@ import (
 // bytes, and verifies its certificate. directory is that replica's, or a cluster's, of which every
 // replica is checked. It reports each step to output.
 func Check(ctx context.Context, directory string, output, progress io.Writer) error {
-	directories, err := listReplicaDirectories(directory)
+	local, err := findLocalMembers(directory)
 	if err != nil {
 		return err
 	}
-	for _, replicaDirectory := range directories {
+	local.reportAbsent(output, "checked")
+	var failures []error
+	for _, replicaDirectory := range local.current {
 		fmt.Fprintln(output, "replica:     ", replicaDirectory)
-		if err := checkReplica(ctx, replicaDirectory, output, progress); err != nil {
-			return err
+		if err := checkReplica(ctx, replicaDirectory, output, progress); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", replicaDirectory, err))
 		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 func checkReplica(ctx context.Context, replicaDirectory string, output, progress io.Writer) error {
-	_, genesis, err := loadTrust(replicaDirectory)
+	genesis, err := loadGenesisChain(replicaDirectory)
 	if err != nil {
 		return err
 	}

@@ -14,12 +14,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/proofjoin/proofjoin/internal/replication/membership"
 )
+
+const replicaDirectoryPrefix = "replica-"
 
 // ManifestPath returns the path of cluster.json in a cluster directory.
 func ManifestPath(directory string) string { return filepath.Join(directory, "cluster.json") }
@@ -29,7 +30,7 @@ func AdminKeyPath(directory string) string { return filepath.Join(directory, "ad
 
 // ReplicaDirectory returns the directory of the replica with the given index.
 func ReplicaDirectory(directory string, index int) string {
-	return filepath.Join(directory, "replica-"+strconv.Itoa(index))
+	return filepath.Join(directory, replicaDirectoryPrefix+strconv.Itoa(index))
 }
 
 // StartOptions configures how replica processes are launched.
@@ -44,61 +45,30 @@ type StartOptions struct {
 type Cluster struct {
 	// Directory is the cluster directory.
 	Directory string
-	// Replicas holds the processes by replica index.
+	// Replicas holds the processes in ascending order of replica index. It has no entry for an index
+	// whose directory is absent.
 	Replicas []*Process
 }
 
 // Open returns the cluster in directory without starting any process.
 func Open(directory string, options StartOptions) (*Cluster, error) {
-	cluster := &Cluster{Directory: directory}
-	for index := 0; ; index++ {
-		replicaDirectory := ReplicaDirectory(directory, index)
-		if _, err := os.Stat(replicaDirectory); err != nil {
-			if index == 0 {
-				return nil, fmt.Errorf("%s is not a cluster directory; create one with `proofjoin cluster init`: %w", directory, err)
-			}
-			return cluster, nil
+	entries, err := os.ReadDir(directory)
+	var indexes []int
+	for _, entry := range entries {
+		index, err := strconv.Atoi(strings.TrimPrefix(entry.Name(), replicaDirectoryPrefix))
+		if err == nil && entry.Name() == replicaDirectoryPrefix+strconv.Itoa(index) {
+			indexes = append(indexes, index)
 		}
-		cluster.Replicas = append(cluster.Replicas, NewProcess(replicaDirectory, options))
 	}
-}
-
-// openMembers is Open without the replicas that the newest of their rosters lists as removed, so Replicas
-// is not indexed by replica index. A replica that was removed while it was down does not know that.
-func openMembers(directory string) (*Cluster, error) {
-	cluster, err := Open(directory, StartOptions{})
-	if err != nil {
-		return nil, err
+	if err != nil || len(indexes) == 0 {
+		return nil, errors.Join(fmt.Errorf("%s is not a cluster directory; create one with `proofjoin cluster init`", directory), err)
 	}
-	roster, err := cluster.loadNewestRoster()
-	if err != nil {
-		return nil, err
-	}
-	isRemoved := map[string]bool{}
-	for _, change := range roster.Changes {
-		isRemoved[ReplicaDirectory(directory, int(change.Member.Index))] = change.Member.Role == membership.Removed
-	}
-	cluster.Replicas = slices.DeleteFunc(cluster.Replicas, func(process *Process) bool { return isRemoved[process.Directory] })
-	if len(cluster.Replicas) == 0 {
-		return nil, fmt.Errorf("every replica in %s was removed from the cluster", directory)
+	slices.Sort(indexes)
+	cluster := &Cluster{Directory: directory}
+	for _, index := range indexes {
+		cluster.Replicas = append(cluster.Replicas, NewProcess(ReplicaDirectory(directory, index), options))
 	}
 	return cluster, nil
-}
-
-// loadNewestRoster reads the largest of the replicas' rosters, which only grow.
-func (c *Cluster) loadNewestRoster() (*membership.Roster, error) {
-	newestPath, newestSize := "", int64(-1)
-	for _, process := range c.Replicas {
-		path := filepath.Join(process.Directory, membership.RosterFileName)
-		information, err := os.Stat(path)
-		if err != nil {
-			return nil, err
-		}
-		if information.Size() > newestSize {
-			newestPath, newestSize = path, information.Size()
-		}
-	}
-	return membership.LoadRoster(newestPath)
 }
 
 // Start launches every replica in directory and returns once all of them serve

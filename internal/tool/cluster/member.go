@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,7 +65,8 @@ func (r *Remote) fetchRoster(ctx context.Context, endpoints []string) (*membersh
 	newest := slices.MaxFunc(rosters, func(a, b *membership.Roster) int { return cmp.Compare(len(a.Changes), len(b.Changes)) })
 	for _, roster := range rosters {
 		if !slices.Equal(roster.Genesis.Members, newest.Genesis.Members) || roster.Genesis.Quorum != newest.Genesis.Quorum ||
-			roster.RestoreHeight != newest.RestoreHeight || !slices.Equal(roster.Changes, newest.Changes[:len(roster.Changes)]) {
+			roster.RestoreHeight != newest.RestoreHeight || !slices.Equal(roster.RestoreDigest, newest.RestoreDigest) ||
+			!slices.EqualFunc(roster.Changes, newest.Changes[:len(roster.Changes)], membership.Change.IsEqual) {
 			return nil, fmt.Errorf("the replicas disagree about the members; compare their %s", api.MembersPath)
 		}
 	}
@@ -139,8 +141,8 @@ func (a *Admin) AddMember(ctx context.Context, options AddOptions) (membership.M
 // SetRole promotes or removes a member, and returns the new quorum. quorum may be 0 for the default.
 // Unless isForced, it refuses a change after which fewer voters than a quorum are serving.
 func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role, quorum int, isForced bool) (int, error) {
-	if int(index) >= len(a.Current.Members) {
-		return 0, fmt.Errorf("replica %d does not exist; the indexes are 0 to %d", index, len(a.Current.Members)-1)
+	if err := a.checkIndex(index); err != nil {
+		return 0, err
 	}
 	change := membership.Change{Member: a.Current.Members[index], Quorum: cmp.Or(quorum, a.Current.Quorum)}
 	if voterCount := len(a.Current.ListIndexes(membership.Voter)); quorum == 0 && role == membership.Voter {
@@ -149,16 +151,38 @@ func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role,
 		change.Quorum = membership.SuggestQuorum(voterCount - 1)
 	}
 	change.Member.Role = role
+	return change.Quorum, a.checkAndApplyChange(ctx, change, isForced)
+}
+
+// ReplaceVoter promotes the non-voter at index and removes the voter at replacedIndex in one step, which
+// keeps the number of voters and the quorum. isForced is as for SetRole.
+func (a *Admin) ReplaceVoter(ctx context.Context, replacedIndex, index uint32, isForced bool) error {
+	if err := a.checkIndex(max(index, replacedIndex)); err != nil {
+		return err
+	}
+	change := membership.Change{Member: a.Current.Members[index], Quorum: a.Current.Quorum, Replaces: &replacedIndex}
+	change.Member.Role = membership.Voter
+	return a.checkAndApplyChange(ctx, change, isForced)
+}
+
+func (a *Admin) checkIndex(index uint32) error {
+	if int(index) >= len(a.Current.Members) {
+		return fmt.Errorf("replica %d does not exist; the indexes are 0 to %d", index, len(a.Current.Members)-1)
+	}
+	return nil
+}
+
+func (a *Admin) checkAndApplyChange(ctx context.Context, change membership.Change, isForced bool) error {
 	next, err := a.roster.Genesis.Apply(append(slices.Clone(a.roster.Changes), change))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if !isForced {
 		if err := a.checkServing(ctx, next, change.Member); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return change.Quorum, a.applyChange(ctx, change)
+	return a.applyChange(ctx, change)
 }
 
 func (a *Admin) checkServing(ctx context.Context, next membership.Configuration, changed membership.Member) error {
@@ -188,7 +212,8 @@ func listEndpoints(configuration membership.Configuration) []string {
 	return endpoints
 }
 
-// applyChange records change in the replicated state, and waits until it has taken effect.
+// applyChange records change in the replicated state, and waits for a certificate of a block after the
+// one in which it takes effect. The signers of that block have stored the change.
 func (a *Admin) applyChange(ctx context.Context, change membership.Change) error {
 	request, err := membership.EncodeChanges([]membership.Change{change})
 	if err != nil {
@@ -204,10 +229,14 @@ func (a *Admin) applyChange(ctx context.Context, change membership.Change) error
 	}
 	a.roster.Changes = append(a.roster.Changes, change)
 	endpoints := append(listEndpoints(a.Current), a.remote.Manifest.Endpoints...)
+	changeHeight := uint64(math.MaxUint64) // The change has taken effect at or below this height.
 	for deadline, attempt := time.Now().Add(changeTimeout), 0; ctx.Err() == nil && time.Now().Before(deadline); attempt++ {
 		entry := a.remote.fetchStatuses(ctx, endpoints[attempt%len(endpoints):][:1])[0]
 		if entry.Status != nil && entry.MembershipChanges >= uint64(len(a.roster.Changes)) {
-			return nil
+			if entry.CertifiedHeight > changeHeight {
+				return nil
+			}
+			changeHeight = min(changeHeight, entry.CertifiedHeight)
 		}
 		time.Sleep(changePollInterval)
 	}

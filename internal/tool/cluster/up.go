@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -16,10 +17,16 @@ const startupReportInterval = 5 * time.Second
 // prints the line "ready" to output once all serve, and everything else to progress. It does not
 // restart a replica that exits, so that one can be stopped and run by hand.
 func RunUntilCanceled(ctx context.Context, directory string, output, progress io.Writer) error {
-	cluster, err := openMembers(directory)
+	local, err := findLocalMembers(directory)
 	if err != nil {
 		return err
 	}
+	local.reportAbsent(progress, "started")
+	cluster := &Cluster{Directory: directory}
+	for _, replicaDirectory := range slices.Concat(local.current, local.leaving) {
+		cluster.Replicas = append(cluster.Replicas, NewProcess(replicaDirectory, StartOptions{}))
+	}
+	current := &Cluster{Directory: directory, Replicas: cluster.Replicas[:len(local.current)]}
 	exits := make(chan *Process, len(cluster.Replicas))
 	for _, process := range cluster.Replicas {
 		if err := process.Start(); err != nil {
@@ -33,7 +40,7 @@ func RunUntilCanceled(ctx context.Context, directory string, output, progress io
 	}
 	for {
 		waitContext, cancel := context.WithTimeout(ctx, startupReportInterval)
-		err = cluster.WaitUntilReady(waitContext)
+		err = current.WaitUntilReady(waitContext)
 		isTimeout := waitContext.Err() != nil
 		cancel()
 		if ctx.Err() != nil {

@@ -297,7 +297,7 @@ func (f *faultInjector) corruptLog() {
 	})
 }
 
-// changeMembership adds, promotes, demotes or removes a replica. At least three
+// changeMembership adds, promotes, swaps, demotes or removes a replica. At least three
 // voters remain.
 func (f *faultInjector) changeMembership() {
 	membership := f.history.newest.position.Membership
@@ -312,10 +312,13 @@ func (f *faultInjector) changeMembership() {
 		role = consensus.RoleNonVoter
 	case member.Role == consensus.RoleNonVoter && f.isCurrent(f.machines[replica], f.getTrueWall()-time.Second.Microseconds()):
 		role = consensus.RoleVoter
-	case member.Role != consensus.RoleVoter || len(membership.ListReplicas(consensus.RoleVoter)) <= 3:
+	case member.Role != consensus.RoleVoter || len(membership.ListVoters(consensus.IncomingHalf)) <= 3 || member.Half == consensus.OutgoingHalf:
 		return
 	}
 	f.pendingChange = consensus.Change{Sequence: membership.ChangeCount + 1, Replica: replica, Role: role}
+	if voters := membership.ListVoters(consensus.IncomingHalf); role == consensus.RoleVoter && f.random.IntN(2) == 0 {
+		f.pendingChange.IsSwap, f.pendingChange.Replaced = true, voters[f.random.IntN(len(voters))]
+	}
 	f.tracef("change %+v", f.pendingChange)
 }
 

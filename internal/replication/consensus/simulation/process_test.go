@@ -232,7 +232,7 @@ func (p *process) executeBlocks() {
 		}
 		signers := p.state.signers
 		if block.Change != nil {
-			if voters := block.Membership.ListReplicas(consensus.RoleVoter); len(voters) != signers.Len() {
+			if voters := block.Membership.ListVoters(consensus.IncomingHalf); len(voters) != signers.Len() || block.Change.IsSwap {
 				p.state.signers = c.keys.getSignerSet(signers.Epoch()+1, voters)
 				p.awaitsTransition = true
 			}

@@ -1,0 +1,31 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+)
+
+// FindPosition returns the position of the committed block at height, from this
+// replica's own log. It reads the log from the last checkpoint before that block.
+func (n *Node) FindPosition(height uint64) (Position, error) {
+	n.mutex.Lock()
+	starts, committed := slices.Clone(n.retention.checkpoints), n.committed
+	n.mutex.Unlock()
+	cursor, err := DecodePosition(n.log.GetBase().Data)
+	if err != nil || height < cursor.Height || height > committed.Height {
+		return Position{}, fmt.Errorf("the log has the heights %d to %d, expected height %d", cursor.Height, committed.Height, height)
+	}
+	for _, start := range starts {
+		if start.Index > cursor.Index && start.Height <= height {
+			cursor = start
+		}
+	}
+	for cursor.Height < height {
+		if _, isFound, err := ReadBlock(n.log, &cursor, committed); err != nil {
+			return Position{}, err
+		} else if !isFound {
+			return Position{}, fmt.Errorf("the log ends at height %d, expected height %d", cursor.Height, height)
+		}
+	}
+	return cursor, nil
+}

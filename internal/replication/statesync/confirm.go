@@ -1,0 +1,59 @@
+package statesync
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+)
+
+// confirmationTimeout allows a voter to read the blocks after its last checkpoint.
+const confirmationTimeout = 5 * time.Second
+
+// confirmPosition checks the parts of metadata.Position that no certificate covers: the Raft index, the
+// term and the Raft configuration. Voters must report the same from their own logs, and as many of them
+// as it takes to certify two states at one height, so the position is as trustworthy as the root. It
+// replaces CommitTerm, which differs between replicas, by the highest that they report.
+func (f *Fetcher) confirmPosition(ctx context.Context, metadata *checkpoint.Metadata, peers []uint32) error {
+	chain, err := f.Genesis.Extend(metadata.Transitions...)
+	if err != nil {
+		return err
+	}
+	signers := chain.GetSigners()
+	// The receiver may be one voter of every quorum.
+	requiredCount := max(min(2*signers.Quorum()-signers.Len(), signers.Quorum()-1), 1)
+	voters := slices.DeleteFunc(slices.Clone(peers), func(peer uint32) bool {
+		_, isVoter := signers.FindPosition(peer)
+		return !isVoter
+	})
+	rand.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
+	voters = voters[:min(len(voters), 2*requiredCount+candidateCount)]
+
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	positions := make(chan consensus.Position, len(voters))
+	request := encodeRequest(requestPosition, metadata.Position.Height, nil)
+	for _, voter := range voters {
+		go func() {
+			// After either error the position is zero, and confirms nothing.
+			response, _ := f.Call(ctx, voter, request)
+			position, _ := consensus.DecodePosition(response)
+			positions <- position
+		}()
+	}
+	confirmedCount, commitTerm := 0, uint64(0)
+	for range voters {
+		if position := <-positions; position.IsEquivalent(metadata.Position) {
+			confirmedCount, commitTerm = confirmedCount+1, max(commitTerm, position.CommitTerm)
+		}
+		if confirmedCount == requiredCount {
+			metadata.Position.CommitTerm = commitTerm
+			return nil
+		}
+	}
+	return fmt.Errorf("%d of the voters %v confirm the log position of height %d, expected %d", confirmedCount, voters, metadata.Position.Height, requiredCount)
+}

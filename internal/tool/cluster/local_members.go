@@ -1,0 +1,82 @@
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
+)
+
+// localMembers describes the replicas in a directory by the newest of their rosters, because a replica
+// that was removed while it was down does not know that.
+type localMembers struct {
+	roster *membership.Roster
+	// current holds the directories of the members that have not been removed. It is not empty.
+	current []string
+	// leaving holds those of removed members whose signature may still be needed to end their epoch.
+	leaving []string
+	// absentIndexes lists the current members that have no directory in a cluster directory.
+	absentIndexes []uint32
+}
+
+// findLocalMembers reads a replica's directory or a cluster's.
+func findLocalMembers(directory string) (*localMembers, error) {
+	if _, err := os.Stat(filepath.Join(directory, config.FileName)); err == nil {
+		roster, err := membership.LoadRoster(filepath.Join(directory, membership.RosterFileName))
+		return &localMembers{roster: roster, current: []string{directory}}, err
+	}
+	cluster, err := Open(directory, StartOptions{})
+	if err != nil {
+		return nil, err
+	}
+	local := &localMembers{}
+	if local.roster, err = cluster.loadNewestRoster(); err != nil {
+		return nil, err
+	}
+	// LoadRoster has validated the changes.
+	members, _ := local.roster.ListMembers()
+	settled, _ := local.roster.Genesis.Apply(local.roster.Changes[:local.roster.GetSettledChangeCount()])
+	for index, member := range members {
+		replicaDirectory := ReplicaDirectory(directory, index)
+		_, directoryErr := os.Stat(replicaDirectory)
+		_, keyErr := os.Stat(filepath.Join(replicaDirectory, membership.KeyFileName))
+		switch {
+		case member.Role != membership.Removed && directoryErr != nil:
+			local.absentIndexes = append(local.absentIndexes, member.Index)
+		case member.Role != membership.Removed:
+			local.current = append(local.current, replicaDirectory)
+		case keyErr == nil && index < len(settled.Members) && settled.Members[index].Role == membership.Voter:
+			local.leaving = append(local.leaving, replicaDirectory)
+		}
+	}
+	if len(local.current) == 0 {
+		return nil, fmt.Errorf("every replica in %s was removed from the cluster", directory)
+	}
+	return local, nil
+}
+
+// reportAbsent names the members that a command on a cluster directory cannot reach.
+func (l *localMembers) reportAbsent(output io.Writer, outcome string) {
+	if len(l.absentIndexes) > 0 {
+		fmt.Fprintf(output, "The replicas %v have no directory here and are not %s.\n", l.absentIndexes, outcome)
+	}
+}
+
+// loadNewestRoster reads the largest of the replicas' rosters, which only grow.
+func (c *Cluster) loadNewestRoster() (*membership.Roster, error) {
+	newestPath, newestSize := "", int64(-1)
+	for _, process := range c.Replicas {
+		path := filepath.Join(process.Directory, membership.RosterFileName)
+		information, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if information.Size() > newestSize {
+			newestPath, newestSize = path, information.Size()
+		}
+	}
+	return membership.LoadRoster(newestPath)
+}
