@@ -18,5 +18,16 @@ under a session that has seen both earlier lives.
 A replica that missed the restore still has valid keys and an old Raft log, whose terms and indexes would collide with the new
 log's. So the restore height is stored in `members.json` and is part of the id that peers compare when they connect.
 
-The epoch cannot be skipped in the same way, because only the old quorum can certify a transition. A backup from before a
-membership change is therefore refused, instead of producing a cluster that some clients reject.
+## A backup from before a membership change
+
+The epoch cannot be skipped in the same way, because only the old quorum can certify a transition. At first such a backup was refused. That
+included backups from before the addition of a non-voter, which changes no epoch.
+
+| Option | Verdict |
+|---|---|
+| Refuse only across changes of the voters | Replacing a dead machine would still void every backup, at the moment when one is most likely needed |
+| Let the old voters certify the transitions again | Removed voters have erased their keys |
+| **Keep each epoch's last certificate in `members.json`** | Chosen. The signer sets follow from the changes, so an epoch costs about 400 bytes |
+
+The restore writes the roster's changes into the restored state, which then has no certified root until its first block. Hosts with different
+rosters would restore different states, so a digest of the state root and the voters joins the restore height in the id that peers compare.

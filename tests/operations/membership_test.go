@@ -86,10 +86,11 @@ func TestSurvivorsRecoverFromACrashJustAfterARemoval(t *testing.T) {
 				for _, index := range scenario.dead {
 					f.Replicas[index].Kill()
 				}
-				// Unsaved writes make the checkpoint of the transition slow.
-				for range 5 {
+				// Unsaved writes make the checkpoint of the transition slow, except where a backup has saved them.
+				for range 10 {
 					f.mustWriteProfiles(1000)
 				}
+				mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
 				command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("remove", "0")...)
 				requireNoError(t, command.Start())
 				if isCrashAtErasure {

@@ -21,7 +21,7 @@ func (n *Node) FindPosition(height uint64) (Position, error) {
 		}
 	}
 	for cursor.Height < height {
-		if _, isFound, err := ReadBlock(n.log, &cursor, committed); err != nil {
+		if _, isFound, err := ReadBlock(n.log, &cursor, committed, 0); err != nil {
 			return Position{}, err
 		} else if !isFound {
 			return Position{}, fmt.Errorf("the log ends at height %d, expected height %d", cursor.Height, height)

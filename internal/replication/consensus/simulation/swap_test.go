@@ -1,0 +1,35 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+)
+
+// The random schedules roll back no disk while members change, because the voter count may be odd.
+func TestSwapToleratesARollbackAndCrashes(t *testing.T) {
+	keys := newKeyring(t, 5)
+	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/5; seed++ {
+		c := startSteadyCluster(t, options{seed: seed, voterCount: 4, nonVoterCount: 1, latency: 10 * time.Millisecond, keys: keys})
+		f := faultInjector{cluster: c, backups: map[uint32]disk{}, damaged: map[uint32]int64{}}
+		for _, m := range c.machines {
+			f.backups[m.index] = f.copyDisk(m.disk)
+		}
+		replaced := uint32(seed % 4)
+		c.pendingChange = consensus.Change{Sequence: 1, Replica: 4, Role: consensus.RoleVoter, IsSwap: true, Replaced: replaced}
+		for _, fault := range []func(){f.rollBackDisk, f.crashOne, f.partitionNetwork, f.rollBackDisk, f.crashAll} {
+			c.schedule(f.drawDuration(0, 600*time.Millisecond), fault)
+		}
+		c.runFor(600 * time.Millisecond)
+		c.runFor(f.outagesEnd - c.now + time.Second)
+		c.requireProgress(25 * time.Second)
+		c.runFor(time.Second)
+		c.crashProcess(c.machines[replaced])
+		c.crashProcess(c.machines[(replaced+1)%4])
+		c.requireProgress(6 * time.Second)
+		if signers := c.history.newest.signers; c.violation != nil || signers.Epoch() != 2 || signers.Len() != 4 {
+			t.Errorf("seed %d: %d voters in epoch %d, expected 4 in epoch 2; violation: %v", seed, signers.Len(), signers.Epoch(), c.violation)
+		}
+	}
+}
