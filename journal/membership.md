@@ -6,7 +6,7 @@ Nothing here is a speed measurement. Each problem has a test that fails on cc41a
 
 It erased the key once it had stored the end of its epoch itself, and `member remove` returned once any replica had published that
 certificate. If the survivors then crashed before their own checkpoints, nobody could sign that header again, and they waited for good.
-A test that kills them at once hit this in 1 of 12 runs of its six cases, and only after unsaved writes had made the survivors' checkpoints slower than
+A test that kills them at once hit this in one of its six cases, and only in a run in which unsaved writes had made the survivors' checkpoints slower than
 the removed voter's. A forced removal whose new quorum is down shows the early erasure every time.
 
 | Option | Verdict |
