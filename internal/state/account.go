@@ -103,7 +103,6 @@ func (e *execution) countUsage(author *author, operationCount int) {
 }
 
 func (e *execution) writeUsage() {
-	e.pruneBefore(usageTree, e.getWindowStart())
 	for owner, count := range e.usage {
 		e.writeLeaf(usageTree, e.getUsageKey(owner), schema.AppendCount(nil, uint64(count)))
 	}

@@ -56,7 +56,6 @@ type arena struct {
 	valueSlab     slab[schema.Value]
 	byteSlab      slab[byte]
 	referrersSlab slab[referrers]
-	referrerSlab  slab[referrer]
 	rangeSlab     slab[trie.Range]
 	keySlab       slab[[]byte]
 	// scratch is valid until the next call of a method of execution.
@@ -69,7 +68,6 @@ func (a *arena) reset() {
 	a.valueSlab.reset()
 	a.byteSlab.reset()
 	a.referrersSlab.reset()
-	a.referrerSlab.reset()
 	a.rangeSlab.reset()
 	a.keySlab.reset()
 }

@@ -172,6 +172,7 @@ func BenchmarkExecute(b *testing.B) {
 
 func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 	var cpuTime time.Duration
+	workBytes := 0
 	b.ReportAllocs()
 	for b.Loop() {
 		b.StopTimer()
@@ -183,26 +184,29 @@ func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 		startCPUTime := getProcessCPUTime(b)
 		pprof.Do(b.Context(), pprof.Labels("phase", "measured"), func(context.Context) {
 			for _, block := range blocks[warmUpBlockCount:] {
-				f.executeUnverified(block)
+				workBytes += f.executeUnverified(block).WorkBytes
 			}
 		})
 		cpuTime += getProcessCPUTime(b) - startCPUTime
 	}
 	writeCount := float64(b.N * *measuredBlockCount * *blockWriteCount)
 	b.ReportMetric(float64(cpuTime.Microseconds())/writeCount, "cpu-µs/write")
+	b.ReportMetric(float64(workBytes)/writeCount, "work-B/write")
 	b.ReportMetric(writeCount/b.Elapsed().Seconds(), "writes/s")
 }
 
-func (f *fixture) executeUnverified(block state.Block) {
+func (f *fixture) executeUnverified(block state.Block) *state.Effects {
 	writes := make([]*write.Signed, len(block.Writes))
 	for index, data := range block.Writes {
 		writes[index], _ = write.Parse(data)
 	}
-	for _, outcome := range f.executeBlock(writes...).Outcomes {
+	effects := f.executeBlock(writes...)
+	for _, outcome := range effects.Outcomes {
 		if outcome.Result.Status != write.Applied {
 			f.Fatalf("status is %v (%v), expected applied", outcome.Result.Status, outcome.Reason)
 		}
 	}
+	return effects
 }
 
 // BenchmarkHotTarget executes blocks of one write on a profile and a post that every post refers to.

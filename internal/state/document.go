@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -35,7 +33,9 @@ type document struct {
 	// tombstone is nil until requestTombstone.
 	tombstone         *document
 	isLoaded, isDirty bool
-	// isCharged means that the block's work includes the rewrites for a change of an embedded count.
+	// isRequired means that the work includes the read of the document.
+	isRequired bool
+	// isCharged means, under RulesVersion1, that the block's work includes the rewrites for a change of an embedded count.
 	isCharged bool
 	// isBackfilled means that this block adds the document to the indexes that are Backfilling.
 	isBackfilled bool
@@ -64,17 +64,6 @@ func (e *execution) loadDocument(c *collection, key []byte) *document {
 		d.setPrimaryValue(e.readValue(c.Primary().Tree, key))
 	}
 	return d
-}
-
-// loadRequested reads all requested documents in one batch.
-func (e *execution) loadRequested() {
-	var group errgroup.Group
-	for _, c := range e.collections {
-		requested := slices.DeleteFunc(c.requested, func(d *document) bool { return d.isLoaded })
-		e.startLookups(&group, c.Primary().Tree, e.listKeys(requested), func(index int, value trie.Value) { requested[index].setPrimaryValue(value) })
-		c.requested = requested[:0]
-	}
-	e.recordError(group.Wait())
 }
 
 func (a *arena) listKeys(documents []*document) [][]byte {
@@ -169,6 +158,9 @@ func (e *execution) loadDirtyParts(c *collection) {
 	if needsPins {
 		e.loadStoredPins(c, present)
 	}
+	if e.err != nil {
+		return
+	}
 	for _, d := range documents {
 		if copy(d.current.parts, d.stored.parts); d.hasBodyChanged() {
 			d.setPart(schema.BodyPart, trie.NewPart(d.current.body))
@@ -210,5 +202,7 @@ func (e *execution) setBody(d *document, body []byte, values []schema.Value) {
 	previous := d.current
 	d.current = version{body: body, values: values}
 	d.markDirty()
-	e.chargeBodyChange(d, &previous)
+	if e.rules == RulesVersion1 {
+		e.chargeBodyChange(d, &previous)
+	}
 }

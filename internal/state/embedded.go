@@ -2,8 +2,7 @@ package state
 
 import (
 	"bytes"
-
-	"golang.org/x/sync/errgroup"
+	"encoding/binary"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -25,9 +24,13 @@ type embeddedChange struct {
 // updateEmbedded applies the net change of each document to the documents that embed it or count it.
 func (e *execution) updateEmbedded() {
 	e.listEmbeddedChanges()
-	e.loadRequested()
+	if !e.loadRequired() {
+		return
+	}
 	for _, c := range e.collections {
-		e.loadDirtyParts(c)
+		if e.loadDirtyParts(c); e.err != nil {
+			return
+		}
 	}
 	for _, change := range e.embeddedChanges {
 		target, partIndex := change.target, change.embedded.Part
@@ -47,11 +50,11 @@ func (e *execution) updateEmbedded() {
 	}
 }
 
-// listEmbeddedChanges fills embeddedChanges. It requests the target of each change, and marks it dirty.
+// listEmbeddedChanges fills embeddedChanges. It requires the target of each change, and marks it dirty.
 func (e *execution) listEmbeddedChanges() {
 	addChange := func(embedded *schema.Embedded, source *document, targetKey []byte, delta int64) {
 		if targetKey != nil {
-			target := e.requestDocument(e.getCollection(embedded.Collection), targetKey)
+			target := e.requireDocument(e.getCollection(embedded.Collection), targetKey)
 			target.markDirty()
 			e.embeddedChanges = append(e.embeddedChanges, embeddedChange{embedded, source, target, delta})
 		}
@@ -76,17 +79,17 @@ func (e *execution) listEmbeddedChanges() {
 // loadEmbeddedOfAbsent sets the stored embedded parts of documents, which were absent from c before the block.
 func (e *execution) loadEmbeddedOfAbsent(c *collection, documents []*document) {
 	keys := e.listKeys(documents)
-	var group errgroup.Group
+	lists := make([]lookups, len(c.Embedded))
 	for number, embedded := range c.Embedded {
-		treeName := c.countsTrees[number]
-		if !embedded.IsCount {
-			treeName = embedded.Source.Primary().Tree
+		lists[number] = lookups{
+			treeName: c.countsTrees[number], maxValueBytes: 1 + binary.MaxVarintLen64, keys: keys,
+			visit: func(index int, value trie.Value) { documents[index].stored.parts[embedded.Part] = value.GetPart(0) },
 		}
-		e.startLookups(&group, treeName, keys, func(index int, value trie.Value) {
-			documents[index].stored.parts[embedded.Part] = value.GetPart(0)
-		})
+		if source := embedded.Source.Primary(); !embedded.IsCount {
+			lists[number].treeName, lists[number].maxValueBytes = source.Tree, getMaxValueBytes(source)
+		}
 	}
-	e.recordError(group.Wait())
+	e.addWorkBytes(e.runLookups(lists...))
 }
 
 // writeCountsOfAbsent maintains the tree of the count in part; see GetCountsTree.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,8 +29,8 @@ func (e *execution) startSplits(group *errgroup.Group, c *collection) {
 	}
 }
 
-// writeIndexEntries writes the entries of each changed document to the batch, one goroutine for each index.
-func (e *execution) writeIndexEntries() {
+// listEntryChanges finds the entries that each changed document changes, one goroutine for each index.
+func (e *execution) listEntryChanges() {
 	var splits errgroup.Group
 	for _, c := range e.collections {
 		if len(c.Indexes) > 1 {
@@ -39,35 +40,51 @@ func (e *execution) writeIndexEntries() {
 	if e.recordError(splits.Wait()); e.err != nil {
 		return
 	}
-	var writers sync.WaitGroup
-	for _, c := range e.collections {
-		if len(c.dirty) == 0 {
-			continue
+	var workBytes atomic.Int64
+	remainingBytes := int64(e.getRemainingWorkBytes())
+	e.runWriters(func(c *collection, writer *entryWriter) {
+		const documentsPerCheck = 16
+		for documents := range slices.Chunk(c.dirty, documentsPerCheck) {
+			chunkBytes := 0
+			for _, d := range documents {
+				chunkBytes += writer.addChanges(d)
+			}
+			if workBytes.Add(int64(chunkBytes)) > remainingBytes {
+				return
+			}
 		}
-		for _, index := range c.Indexes {
-			writer := newEntryWriter(index, e.batch)
-			writers.Go(func() {
-				for _, d := range c.dirty {
-					writer.writeEntries(d)
-				}
-			})
+	})
+	e.addWorkBytes(int(workBytes.Load()))
+}
+
+// runWriters calls run concurrently for each index of each collection that has a dirty document.
+func (e *execution) runWriters(run func(*collection, *entryWriter)) {
+	var group sync.WaitGroup
+	for _, c := range e.collections {
+		for _, writer := range c.writers {
+			if len(c.dirty) > 0 {
+				group.Go(func() { run(c, writer) })
+			}
 		}
 	}
-	writers.Wait()
+	group.Wait()
 }
 
-// entryWriter writes the changes of one index. It only reads the documents.
+// entryWriter holds the changes of one index. It only reads the documents.
 type entryWriter struct {
 	index *schema.Index
-	tree  *store.BatchTree
 	// keyParts is the set of parts on which the keys depend.
-	keyParts                trie.PartMask
+	keyParts trie.PartMask
+	// keys[i] gets the current version of documents[i], or is deleted if that is nil.
+	keys      [][]byte
+	documents []*document
+
+	keyMemory               slab[byte]
 	storedKeys, currentKeys keyBuilder
-	value                   trie.Value
 }
 
-func newEntryWriter(index *schema.Index, batch *store.Batch) *entryWriter {
-	w := &entryWriter{index: index, tree: batch.Tree(index.Tree, index.Kind), keyParts: 1 << schema.BodyPart}
+func newEntryWriter(index *schema.Index) *entryWriter {
+	w := &entryWriter{index: index, keyParts: 1 << schema.BodyPart}
 	for _, column := range index.Columns {
 		if column.Count != nil {
 			w.keyParts |= 1 << column.Count.Part
@@ -76,31 +93,56 @@ func newEntryWriter(index *schema.Index, batch *store.Batch) *entryWriter {
 	return w
 }
 
-func (w *entryWriter) writeEntries(d *document) {
+func (w *entryWriter) reset() {
+	w.keys, w.documents = w.keys[:0], w.documents[:0]
+	w.keyMemory.reset()
+}
+
+// addChanges adds the changes of the entries of d, and returns their work. A backfill has its own limit.
+func (w *entryWriter) addChanges(d *document) (workBytes int) {
 	index := w.index
-	isBackfilled := d.isBackfilled && index.Backfilling
-	if !isBackfilled && !d.havePartsChanged(0, index.PartCount) {
-		return
+	hasChanged := d.havePartsChanged(0, index.PartCount)
+	if !hasChanged && (!d.isBackfilled || !index.Backfilling) {
+		return 0
 	}
-	w.value = trie.AppendValue(w.value[:0], d.current.parts[:index.PartCount]...)
-	if index.Number == 0 {
-		if d.current.body != nil {
-			w.tree.Put(d.key, w.value)
-		} else if d.stored.body != nil {
-			w.tree.Delete(d.key)
-		}
-		return
-	}
-	currentKeys := w.currentKeys.buildKeys(index, &d.current)
+	currentKeys := w.currentKeys.buildKeys(index, d, &d.current)
+	storedKeys := currentKeys
+	storedBytes, currentBytes := getValueBytes(d.stored.parts[:index.PartCount]), getValueBytes(d.current.parts[:index.PartCount])
 	if d.changedParts&w.keyParts != 0 {
-		for _, key := range w.storedKeys.buildKeys(index, &d.stored) {
-			if _, isKept := slices.BinarySearchFunc(currentKeys, key, bytes.Compare); !isKept {
-				w.tree.Delete(key)
-			}
+		storedKeys = w.storedKeys.buildKeys(index, d, &d.stored)
+	}
+	for _, key := range storedKeys {
+		if _, isKept := slices.BinarySearchFunc(currentKeys, key, bytes.Compare); isKept {
+			workBytes += max(storedBytes-currentBytes, 0)
+		} else {
+			workBytes += w.addChange(key, nil) + storedBytes
 		}
 	}
 	for _, key := range currentKeys {
-		w.tree.Put(key, w.value)
+		workBytes += w.addChange(key, d) + currentBytes
+	}
+	if !hasChanged {
+		return 0
+	}
+	return workBytes
+}
+
+// addChange returns the work of the change without its value.
+func (w *entryWriter) addChange(key []byte, d *document) int {
+	w.keys, w.documents = append(w.keys, w.keyMemory.clone(key)), append(w.documents, d)
+	return WorkUnitBytes + len(key)
+}
+
+func (w *entryWriter) writeChanges(batch *store.Batch) {
+	tree := batch.Tree(w.index.Tree, w.index.Kind)
+	var value trie.Value
+	for position, d := range w.documents {
+		if d == nil {
+			tree.Delete(w.keys[position])
+		} else {
+			value = trie.AppendValue(value[:0], d.current.parts[:w.index.PartCount]...)
+			tree.Put(w.keys[position], value)
+		}
 	}
 }
 
@@ -110,10 +152,15 @@ type keyBuilder struct {
 	buffer      []byte
 }
 
-// buildKeys returns the sorted keys in index of v, whose values are loaded. They are valid until the next call.
-func (b *keyBuilder) buildKeys(index *schema.Index, v *version) [][]byte {
+// buildKeys returns the sorted keys in index of v, a version of d. They are valid until the next call.
+// For a secondary index, the values of v must be loaded.
+func (b *keyBuilder) buildKeys(index *schema.Index, d *document, v *version) [][]byte {
 	if v.body == nil {
 		return nil
+	}
+	if index.Number == 0 {
+		b.keys = append(b.keys[:0], d.key)
+		return b.keys
 	}
 	b.parts = b.parts[:0]
 	for _, part := range v.parts[:min(len(v.parts), 1+len(index.Collection.Embedded))] {

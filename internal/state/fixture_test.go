@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	_ "embed"
@@ -36,6 +37,8 @@ type fixture struct {
 	height     uint64
 	timestamp  int64
 	writeCount uint64
+	// rules is the version that blocks propose. 0 selects the current one.
+	rules state.RulesVersion
 }
 
 func parseSchema(t testing.TB, text string) *schema.Schema {
@@ -110,7 +113,7 @@ func (f *fixture) executeBlock(writes ...*write.Signed) *state.Effects {
 	f.Helper()
 	f.height++
 	f.timestamp += blockInterval.Microseconds()
-	snapshot, effects, err := f.machine.Execute(f.height, f.timestamp, writes)
+	snapshot, effects, err := f.machine.ExecuteBlock(state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes})
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -7,14 +7,12 @@
 package state
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // Options configures a Machine. All replicas of a cluster must have equal options.
@@ -23,7 +21,7 @@ type Options struct {
 	// SetMembership operation, or an error to reject it. stored is nil before the first change.
 	// It must be deterministic. If it is nil, each such operation is rejected.
 	ChangeMembership func(stored, request []byte) ([]byte, error)
-	// MaxBlockWork is the work limit of a block, in rewritten index entries. 0 selects DefaultMaxBlockWork.
+	// MaxBlockWork is the work limit of a block, in units of WorkUnitBytes. 0 selects DefaultMaxBlockWork.
 	MaxBlockWork int
 }
 
@@ -46,6 +44,8 @@ type Effects struct {
 	Deferred [][]byte
 	// Membership is the new membership document, or nil if it did not change.
 	Membership []byte
+	// WorkBytes is the work of the writes that have a result.
+	WorkBytes int
 }
 
 // Outcome is what became of one write of a block.
@@ -118,109 +118,23 @@ func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed
 }
 
 // ExecuteBlock executes a block and commits its snapshot. An invalid write is never an error: an error
-// means that storage failed, and the replica must stop.
+// means that storage failed, and the replica must stop: the store may hold a part of the block.
 func (m *Machine) ExecuteBlock(input Input) (*store.Snapshot, *Effects, error) {
-	e := newExecution(m, &input)
+	input.Rules = max(input.Rules, m.rules)
+	b := m.newBlockExecution(&input)
 	defer m.workspace.reset()
-	if e.rules != m.rules {
-		e.writeRulesVersion()
-	}
-	e.prefetchWrites(input.Writes)
-	for position, signed := range input.Writes {
-		e.effects.Outcomes[position] = e.executeWrite(position, signed)
-	}
-	e.backfillIndexes()
-	e.updateEmbedded()
-	e.updatePins()
-	snapshot, err := e.commit()
-	if err != nil {
+	if err := b.run(); err != nil {
 		return nil, nil, fmt.Errorf("execute block %d: %w", input.Height, err)
 	}
-	m.rules = e.rules
-	if e.nextSchema != m.schema {
-		m.schema, m.workspace = e.nextSchema, newWorkspace(e.nextSchema)
+	if m.rules = input.Rules; b.nextSchema != m.schema {
+		m.schema, m.workspace = b.nextSchema, newWorkspace(b.nextSchema)
 	}
-	return snapshot, e.effects, nil
+	return m.store.Latest(), b.effects, nil
 }
 
-// execution is the state of one block while it executes.
-type execution struct {
-	options   *Options
-	height    uint64
-	timestamp int64
-	rules     RulesVersion
-	// snapshot is the state before the block, and the only source of reads. batch is never read.
-	snapshot *store.Snapshot
-	batch    *store.Batch
-	// schema governs the whole block. nextSchema is the schema of the resulting state.
-	schema, nextSchema *schema.Schema
-	*workspace
-
-	// usage caches the operation counts of limited accounts in the current window.
-	usage   map[string]int
-	effects *Effects
-	// work is the cost of the block's writes so far; see DefaultMaxBlockWork.
-	work int
-	// undoLog reverts the current write.
-	undoLog []undoRecord
-
-	// err is the first storage error. After it, reads find nothing and the block is not committed.
-	err error
-}
-
-func newExecution(m *Machine, input *Input) *execution {
-	return &execution{
-		options: &m.options, height: input.Height, timestamp: input.Timestamp, rules: max(m.rules, input.Rules),
-		snapshot: m.store.Latest(), batch: m.store.NewBatch(),
-		schema: m.schema, nextSchema: m.schema, workspace: m.workspace, usage: map[string]int{},
-		effects: &Effects{Outcomes: make([]Outcome, len(input.Writes))},
+func (m *Machine) newBlockExecution(input *Input) *blockExecution {
+	return &blockExecution{
+		machine: m, Input: input, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes))},
+		nextSchema: m.schema, remainingWorkBytes: m.options.MaxBlockWork * WorkUnitBytes,
 	}
-}
-
-// recordError keeps err if it is the first storage error.
-func (e *execution) recordError(err error) {
-	if e.err == nil {
-		e.err = err
-	}
-}
-
-// readValue returns the value of key in the tree with this name, or nil.
-func (e *execution) readValue(treeName string, key []byte) trie.Value {
-	value, _, err := e.snapshot.Tree(treeName).Get(key)
-	e.recordError(err)
-	return value
-}
-
-// readLeaf returns the first part of the leaf of key in the tree with this name, or nil.
-func (e *execution) readLeaf(treeName string, key []byte) []byte {
-	return e.readValue(treeName, key).GetPart(0).Data
-}
-
-// writeLeaf sets the only part of a leaf in a Plain tree, and deletes the leaf if data is empty.
-func (e *execution) writeLeaf(treeName string, key, data []byte) {
-	if tree := e.batch.Tree(treeName, trie.Plain); len(data) == 0 {
-		tree.Delete(key)
-	} else {
-		tree.Put(key, trie.AppendValue(nil, trie.NewPart(data)))
-	}
-}
-
-// pruneBefore deletes the leaves of a Plain tree whose keys start with a big-endian time before timestamp.
-func (e *execution) pruneBefore(treeName string, timestamp int64) {
-	end := binary.BigEndian.AppendUint64(nil, uint64(max(timestamp, 0)))
-	e.recordError(e.batch.Tree(treeName, trie.Plain).DeleteRange(trie.Range{End: end}))
-}
-
-func (e *execution) commit() (*store.Snapshot, error) {
-	if e.nextSchema != e.schema {
-		e.writeLeaf(schema.Tree, []byte(schema.TreeKey), e.nextSchema.JSON)
-	}
-	e.writeResults()
-	e.writeUsage()
-	e.writeTakedowns()
-	e.writeIndexEntries()
-	if e.err != nil {
-		return nil, e.err
-	}
-	return e.batch.Commit()
 }

@@ -37,6 +37,7 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 		return &rejection{write.InvalidDocument, err}
 	}
 	d := e.loadDocument(c, operation.Key)
+	e.chargeNamedDocument(d)
 	if rejected := e.authorizeDocumentOperation(author, operation.Kind, d, values); rejected != nil {
 		return rejected
 	}
@@ -199,6 +200,7 @@ func (e *execution) claimUniqueValues(d *document) *rejection {
 			continue
 		}
 		for _, key := range e.getUniqueKeys(index, d) {
+			e.addWorkBytes(readOverheadBytes + len(key))
 			prefix := index.GetDeclaredPrefix(key)
 			claim := uniqueClaim{index, string(prefix)}
 			claimant := c.uniqueClaims[claim]
@@ -229,7 +231,7 @@ func (e *execution) findStoredHolder(c *collection, index *schema.Index, prefix 
 func (e *execution) getUniqueKeys(index *schema.Index, d *document) [][]byte {
 	e.getValues(d, &d.current)
 	var builder keyBuilder
-	return builder.buildKeys(index, &d.current)
+	return builder.buildKeys(index, d, &d.current)
 }
 
 func (e *execution) hasKeyWithPrefix(d *document, index *schema.Index, prefix []byte) bool {

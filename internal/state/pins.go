@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
+
+// maxScannedKeyCount bounds the referrers that are scanned before the work limit is checked.
+const maxScannedKeyCount = 1 << 17
 
 // pinChange makes referrer pin target, or stop pinning if target is nil.
 type pinChange struct{ referrer, target *document }
@@ -37,19 +38,27 @@ func (e *execution) updatePin(p *pin) {
 			e.getChangedReferrers(p, d.key).hasTargetChanged = true
 		}
 	}
-	e.scanReferrers(p, p.changed)
 	var changes []pinChange
-	for _, r := range p.changed {
-		changes = e.appendPinChanges(changes, p, r)
+	for groups := range slices.Chunk(p.changed, maxScannedKeyCount/p.Limit) {
+		e.scanReferrers(p, groups)
+		for _, r := range groups {
+			if changes = e.appendPinChanges(changes, p, r); e.err != nil {
+				return
+			}
+		}
 	}
-	e.loadRequested()
+	if !e.loadRequired() {
+		return
+	}
 	for _, change := range changes {
 		if change.referrer.current.body == nil {
 			e.recordError(fmt.Errorf("tree %q has an entry for the absent document %x", p.ReverseTree, change.referrer.key))
 		}
 		change.referrer.markDirty()
 	}
-	e.loadDirtyParts(p.source)
+	if e.loadDirtyParts(p.source); e.err != nil {
+		return
+	}
 	for _, change := range changes {
 		p.setTarget(change.referrer, change.target)
 	}
@@ -63,13 +72,12 @@ func (e *execution) loadStoredPins(c *collection, documents []*document) {
 		if e.getValues(d, &d.stored); e.err != nil {
 			return
 		}
-		keys[index] = e.byteSlab.clone(builder.buildKeys(c.PinIndex, &d.stored)[0])
+		keys[index] = e.byteSlab.clone(builder.buildKeys(c.PinIndex, d, &d.stored)[0])
 	}
-	var group errgroup.Group
-	e.startLookups(&group, c.PinIndex.Tree, keys, func(index int, value trie.Value) {
-		value.AppendParts(documents[index].stored.parts[:0])
-	})
-	e.recordError(group.Wait())
+	e.addWorkBytes(e.runLookups(lookups{
+		treeName: c.PinIndex.Tree, maxValueBytes: getMaxValueBytes(c.PinIndex), keys: keys,
+		visit: func(index int, value trie.Value) { value.AppendParts(documents[index].stored.parts[:0]) },
+	}))
 }
 
 // setTarget makes d pin target along p, or stop pinning if target is nil.
@@ -102,14 +110,14 @@ func (e *execution) moveReferrer(p *pin, d *document) {
 		r := e.getChangedReferrers(p, storedTarget)
 		r.removed = append(r.removed, storedKey)
 		if p.ReverseIndex == nil {
-			e.batch.Tree(p.ReverseTree, trie.Plain).Delete(storedKey)
+			e.changeLeaf(p.ReverseTree, leafChange{key: storedKey, isDeleted: true})
 		}
 	}
 	if currentKey != nil {
 		r := e.getChangedReferrers(p, currentTarget)
 		r.added = append(r.added, referrer{currentKey, d})
 		if p.ReverseIndex == nil {
-			e.batch.Tree(p.ReverseTree, trie.Plain).Put(currentKey, nil)
+			e.changeLeaf(p.ReverseTree, leafChange{key: currentKey})
 		}
 	}
 }
@@ -138,14 +146,14 @@ func (e *execution) getTargetKey(path *schema.Pin, d *document, v *version) []by
 
 // appendPinChanges merges the stored and the added referrers of one target in descending order, and
 // appends a change for those that cross the limit. If the target changed, it appends one for all that
-// are within the limit. It requests the documents of the changes.
+// are within the limit. It requires the documents of the changes.
 func (e *execution) appendPinChanges(changes []pinChange, p *pin, r *referrers) []pinChange {
 	if len(r.stored) == 0 && len(r.added) == 0 {
 		return changes
 	}
 	slices.SortFunc(r.added, func(a, b referrer) int { return bytes.Compare(b.reverseKey, a.reverseKey) })
 	slices.SortFunc(r.removed, bytes.Compare)
-	target, added, pinningCount := e.requestDocument(p.target, r.targetKey), r.added, 0
+	target, added, pinningCount := e.requireDocument(p.target, r.targetKey), r.added, 0
 	// pinAddedAbove pins the added referrers that precede key, while the limit allows.
 	pinAddedAbove := func(key []byte) {
 		for len(added) > 0 && pinningCount < p.Limit && bytes.Compare(added[0].reverseKey, key) > 0 {
@@ -153,19 +161,19 @@ func (e *execution) appendPinChanges(changes []pinChange, p *pin, r *referrers) 
 			added, pinningCount = added[1:], pinningCount+1
 		}
 	}
-	for rank, stored := range r.stored {
-		if _, isRemoved := slices.BinarySearchFunc(r.removed, stored.reverseKey, bytes.Compare); isRemoved {
+	for rank, storedKey := range r.stored {
+		if _, isRemoved := slices.BinarySearchFunc(r.removed, storedKey, bytes.Compare); isRemoved {
 			continue
 		}
-		pinAddedAbove(stored.reverseKey)
+		pinAddedAbove(storedKey)
 		wasPinning := rank < p.Limit
 		if pinningCount < p.Limit {
 			pinningCount++
 			if !wasPinning || r.hasTargetChanged {
-				changes = append(changes, pinChange{e.requestReferrer(p, r, rank), target})
+				changes = append(changes, pinChange{e.requireDocument(p.source, e.getReferrerKey(p, r, rank)), target})
 			}
 		} else if wasPinning {
-			changes = append(changes, pinChange{e.requestReferrer(p, r, rank), nil})
+			changes = append(changes, pinChange{e.requireDocument(p.source, e.getReferrerKey(p, r, rank)), nil})
 		}
 	}
 	pinAddedAbove(nil)

@@ -25,9 +25,9 @@ type pin struct {
 // the greatest reverse keys pin the target.
 type referrers struct {
 	targetKey []byte
-	// stored holds the greatest referrers before the block, in descending order, once isScanned.
+	// stored holds the reverse keys of the greatest referrers before the block, in descending order, once isScanned.
 	// isComplete means that there are no others.
-	stored                []referrer
+	stored                [][]byte
 	isScanned, isComplete bool
 	// added and removed hold the block's changes.
 	added   []referrer
@@ -39,8 +39,7 @@ type referrers struct {
 
 type referrer struct {
 	reverseKey []byte
-	// document is nil for a stored referrer until requestReferrer.
-	document *document
+	document   *document
 }
 
 func newPin(definition *schema.Pin) *pin {
@@ -94,18 +93,18 @@ func (e *execution) scanReferrers(p *pin, groups []*referrers) {
 	var slabMutex sync.Mutex
 	startChunks(&group, len(ranges), func(start, end int) error {
 		err := tree.PrefetchScans(ranges[start:end], true, p.Limit)
-		buffer := make([]referrer, 0, p.Limit)
+		buffer := make([][]byte, 0, p.Limit)
 		for index := start; index < end && err == nil; index++ {
 			r := scanned[index]
 			buffer = buffer[:0]
 			err = tree.Scan(ranges[index], true, func(key []byte, _ trie.Value) bool {
-				buffer = append(buffer, referrer{reverseKey: key})
+				buffer = append(buffer, key)
 				r.isComplete = len(buffer) < p.Limit+len(r.removed)
 				return r.isComplete
 			})
 			if len(buffer) > 0 {
 				slabMutex.Lock()
-				r.stored = e.referrerSlab.clone(buffer)
+				r.stored = e.keySlab.clone(buffer)
 				slabMutex.Unlock()
 			}
 		}
@@ -114,12 +113,8 @@ func (e *execution) scanReferrers(p *pin, groups []*referrers) {
 	e.recordError(group.Wait())
 }
 
-// requestReferrer requests the document of the stored referrer with this rank.
-func (e *execution) requestReferrer(p *pin, r *referrers, rank int) *document {
-	stored := &r.stored[rank]
-	if stored.document == nil {
-		e.scratch = p.AppendReferrerKey(e.scratch[:0], stored.reverseKey)
-		stored.document = e.requestDocument(p.source, e.scratch)
-	}
-	return stored.document
+// getReferrerKey returns the primary key of the stored referrer with this rank, in scratch.
+func (e *execution) getReferrerKey(p *pin, r *referrers, rank int) []byte {
+	e.scratch = p.AppendReferrerKey(e.scratch[:0], r.stored[rank])
+	return e.scratch
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -20,6 +21,18 @@ func rejectf(status write.Status, format string, arguments ...any) *rejection {
 
 // errDeferred is the Outcome.Reason of a write in Effects.Deferred.
 var errDeferred = errors.New("the write is deferred, because the block reached its work limit")
+
+// executeWrites executes the writes of the group on its documents, and sets their outcomes.
+func (e *execution) executeWrites(writes []*write.Signed, outcomes []Outcome) {
+	e.loadNamedDocuments(writes)
+	for index := 0; index < len(writes) && e.err == nil; index++ {
+		outcomes[index] = e.executeWrite(e.start+index, writes[index])
+	}
+}
+
+func (e *execution) isDeferredAccount(account string) bool {
+	return e.isDeferred || e.deferredAccounts[account]
+}
 
 // executeWrite executes the write at position in the block, at most once in the life of the cluster.
 func (e *execution) executeWrite(position int, signed *write.Signed) Outcome {
@@ -39,13 +52,16 @@ func (e *execution) executeWrite(position int, signed *write.Signed) Outcome {
 		return outcome
 	}
 
+	if e.isDeferredAccount(signed.Account) {
+		return e.deferWrite(signed, outcome)
+	}
+
 	result := write.Result{Status: write.Applied, Height: e.height, Timestamp: e.timestamp, Position: position}
 	author, rejected := e.authenticate(signed)
 	if rejected == nil {
 		var isDeferred bool
 		if result.OperationIndex, rejected, isDeferred = e.applyAtomically(&author, signed); isDeferred {
-			e.effects.Deferred, outcome.Reason = append(e.effects.Deferred, signed.Bytes), errDeferred
-			return outcome
+			return e.deferWrite(signed, outcome)
 		}
 		e.supersedeWrites(signed, position)
 	}
@@ -53,6 +69,12 @@ func (e *execution) executeWrite(position int, signed *write.Signed) Outcome {
 		result.Status, outcome.Reason = rejected.status, rejected.reason
 	}
 	outcome.Result, e.results[outcome.Key] = result, result
+	e.addWorkBytes(WorkUnitBytes)
+	return outcome
+}
+
+func (e *execution) deferWrite(signed *write.Signed, outcome Outcome) Outcome {
+	e.effects.Deferred, outcome.Reason = append(e.effects.Deferred, signed.Bytes), errDeferred
 	return outcome
 }
 
@@ -61,31 +83,31 @@ func (e *execution) applyAtomically(author *author, signed *write.Signed) (opera
 	if rejected := e.checkAccountLimits(author, len(signed.Operations)); rejected != nil {
 		return 0, rejected, false
 	}
-	if e.work >= e.options.MaxBlockWork {
-		return 0, nil, true
-	}
 	e.undoLog = e.undoLog[:0]
-	workBefore := e.work
-	for index := range signed.Operations {
-		if rejected = e.applyOperation(author, &signed.Operations[index]); rejected != nil {
-			operationIndex = index
-			break
-		}
-		if work := e.work - workBefore; work > e.options.MaxBlockWork {
-			operationIndex = index
-			rejected = rejectf(write.TooExpensive, "the write has work %d up to this operation, expected at most %d", work, e.options.MaxBlockWork)
-			break
-		}
-	}
-	isDeferred = rejected == nil && e.work > e.options.MaxBlockWork
-	if rejected != nil || isDeferred {
-		e.rollBack()
-		e.work = workBefore
+	switch {
+	case e.rules == RulesVersion1:
+		operationIndex, rejected, isDeferred = e.applyWithinEstimate(author, signed)
+	case e.isTooExpensive:
+		rejected = rejectf(write.TooExpensive, "the write has more than %d bytes of work", e.options.MaxBlockWork*WorkUnitBytes)
+	default:
+		operationIndex, rejected = e.applyOperations(author, signed.Operations)
 	}
 	if !isDeferred {
 		e.countUsage(author, len(signed.Operations))
 	}
 	return operationIndex, rejected, isDeferred
+}
+
+// applyOperations reverts all operations if one is rejected. Their work stays.
+func (e *execution) applyOperations(author *author, operations []write.Operation) (int, *rejection) {
+	for index := 0; index < len(operations) && e.err == nil; index++ {
+		e.addWorkBytes(WorkUnitBytes)
+		if rejected := e.applyOperation(author, &operations[index]); rejected != nil {
+			e.rollBack()
+			return index, rejected
+		}
+	}
+	return 0, nil
 }
 
 // supersedeWrites stores Superseded for each write that signed names and that could still execute.
@@ -113,10 +135,9 @@ func (e *execution) findResult(key *write.ResultKey) write.Result {
 	return result
 }
 
-// writeResults prunes the results whose retention has ended, and stores those of the block.
-func (e *execution) writeResults() {
-	e.pruneBefore(write.ResultsTree, e.timestamp-write.ResultRetention.Microseconds())
-	tree := e.batch.Tree(write.ResultsTree, trie.Plain)
+// writeResults stores the results of the group. The work of each is one unit, which exceeds its size.
+func (e *execution) writeResults(batch *store.Batch) {
+	tree := batch.Tree(write.ResultsTree, trie.Plain)
 	var key write.ResultKey
 	var result write.Result
 	var data, value []byte

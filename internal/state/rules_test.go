@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -36,5 +37,28 @@ func TestBlockOfUnknownRulesVersionIsMalformed(t *testing.T) {
 	}
 	if block, err := state.ParseBlock(new(state.Block).Append(nil)); err != nil || block.Rules != state.CurrentRulesVersion {
 		t.Errorf("a proposed block is %+v (%v), expected the current rules version", block, err)
+	}
+}
+
+// runVersion1History returns the root after a history in which many writes are deferred or too expensive.
+func runVersion1History(t *testing.T, seed int) string {
+	f, g, m := newHistory(t, seed, state.Options{MaxBlockWork: 200 << (seed % 3)})
+	f.rules = state.RulesVersion1
+	for range 60 {
+		f.executeRandomBlock(g, m)
+	}
+	root := f.store.Latest().Root()
+	return fmt.Sprintf("%x", root[:8])
+}
+
+func TestRulesVersion1GivesTheRootsOfItsRelease(t *testing.T) {
+	// The release with rules version 1 computed these roots.
+	for seed, expected := range []string{
+		"679c308d21e03e95", "8f2b265885564e88", "eca69d1f5099fd8e", "e3c92b13fe6a2f74", "46db7328e63e2800", "ffe8d608dd1c8f22",
+		"3c2eb65769c565e3", "bce66f85143323b7", "35b12dbb15e7799e", "f31cfee03382415d", "bf8fee139affd21e", "3af838e5ac49b244",
+	} {
+		if root := runVersion1History(t, seed); root != expected {
+			t.Errorf("seed %d: root starts with %s, expected %s", seed, root, expected)
+		}
 	}
 }

@@ -10,7 +10,8 @@ import (
 // its backfill continues. Without a leaf, it starts at the first document.
 const backfillTree = "$backfill"
 
-// backfillWorkDivisor is the ratio of a block's work limit to the work that it spends on a backfill.
+// backfillWorkDivisor is the ratio of a block's work limit to the work that it spends on a backfill,
+// which getRewriteWork estimates under all rules.
 const backfillWorkDivisor = 32
 
 // changeSchema applies an admin's SetSchema, which takes effect after the block. It is its write's

@@ -1,96 +1,120 @@
 package state
 
 import (
-	"bytes"
+	"errors"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// DefaultMaxBlockWork bounds the time of a block. Work is a deterministic estimate of the number of
-// index entries that writes cause to be rewritten, pins included, in which an entry counts once more
-// for each bytesPerWork bytes. A write that would take its block over the limit is deferred, and one
-// that exceeds it alone is rejected.
-const DefaultMaxBlockWork = 1 << 18
-
+// The work of a group of writes is measured while it executes, in bytes: those of the documents that it
+// reads, and the keys and the old or new values, whichever are larger, of the entries that it changes.
+// Execution refers to bodies without copying them, and stops at the limit, so nothing large is allocated
+// before the work is known. docs/join-index.md has the rules.
 const (
-	bytesPerWork = 1024
-	// keyValidationWork is the work of validating one public key of an account.
+	// DefaultMaxBlockWork is the work limit of a block, in units.
+	DefaultMaxBlockWork = 1 << 18
+	// WorkUnitBytes is the size of a unit. Each operation and each changed entry costs one beyond its bytes.
+	WorkUnitBytes = 256
+	// readOverheadBytes is the work of reading a document, beyond its bytes.
+	readOverheadBytes = 64
+	// keyValidationWork is the work of validating one public key of an account, in units.
 	keyValidationWork = 4
 )
 
-// getRewriteWork returns the work of rewriting each entry of a document whose parts have byteCount bytes.
-func (c *collection) getRewriteWork(byteCount int) int {
-	return c.maxEntryCount * (1 + byteCount/bytesPerWork)
-}
+// errWorkLimit ends the execution of a group, which then has no effect.
+var errWorkLimit = errors.New("the writes exceed the work limit")
 
-// chargeBodyChange adds the work of changing d from previous to its current version.
-func (e *execution) chargeBodyChange(d *document, previous *version) {
-	c, byteCount := d.collection, len(d.current.body)
-	for _, p := range c.pins {
-		if p.Parent != nil {
-			continue
-		}
-		// Joining or leaving the referrers of a target moves one other referrer across the limit.
-		previousKey, currentKey := e.getReference(d, previous, p.Field), e.getReference(d, &d.current, p.Field)
-		if previousKey != nil || currentKey != nil {
-			e.work += c.maxEntryCount * p.pathCount
-		}
-		if currentKey != nil {
-			byteCount += len(e.loadDocument(p.target, currentKey).current.body)
-		}
-	}
-	e.work += c.getRewriteWork(byteCount)
-	e.chargeReferrers(d, len(d.current.body), true)
+func (e *execution) getWorkBytes() int { return e.work*WorkUnitBytes + e.workBytes }
 
-	for _, embedded := range c.EmbeddedIn {
-		previousKey, currentKey := e.getReference(d, previous, embedded.By), e.getReference(d, &d.current, embedded.By)
-		if bytes.Equal(previousKey, currentKey) {
-			if embedded.IsCount {
-				continue
-			}
-			previousKey = nil
-		}
-		e.chargeEmbeddedChange(embedded, previousKey, d)
-		e.chargeEmbeddedChange(embedded, currentKey, d)
+func (e *execution) getRemainingWorkBytes() int { return e.maxWorkBytes - e.getWorkBytes() }
+
+// addWorkBytes adds to the work. Under RulesVersion1 it has no effect on the outcome.
+func (e *execution) addWorkBytes(byteCount int) {
+	if e.workBytes += byteCount; e.getRemainingWorkBytes() < 0 {
+		e.recordError(errWorkLimit)
 	}
 }
 
-// chargeEmbeddedChange adds the work of a change that source causes in the document with targetKey,
-// if not nil. All changes of one document's counts in a block share one rewrite.
-func (e *execution) chargeEmbeddedChange(embedded *schema.Embedded, targetKey []byte, source *document) {
-	if targetKey == nil {
-		return
+// chargeNamedDocument adds the work of an operation that names d, and may hash or copy its body.
+func (e *execution) chargeNamedDocument(d *document) {
+	if d.isRequired {
+		e.addWorkBytes(len(d.current.body))
+	} else {
+		d.isRequired = true
+		e.addWorkBytes(len(d.primaryValue))
 	}
-	target := e.loadDocument(e.getCollection(embedded.Collection), targetKey)
-	byteCount := max(len(target.primaryValue), len(target.current.body))
-	if !embedded.IsCount {
-		byteCount += len(source.current.body)
-	} else if target.isCharged {
-		return
-	}
-	e.recordUndo(target)
-	target.isCharged = true
-	e.work += target.collection.getRewriteWork(byteCount)
-	e.chargeReferrers(target, byteCount, false)
 }
 
-// chargeReferrers adds the work of copying byteCount bytes of target into the documents that pinned
-// it before the block. A new body can also change their pins along longer paths.
-func (e *execution) chargeReferrers(target *document, byteCount int, hasNewBody bool) {
-	for _, p := range target.collection.pinnedBy {
-		r := e.getReferrers(p, target.key)
-		if !r.isScanned {
-			e.scanReferrers(p, []*referrers{r})
-		}
-		for rank := range min(len(r.stored), p.Limit) {
-			referrer := e.requestReferrer(p, r, rank)
-			if !referrer.isLoaded {
-				e.loadDocument(p.source, referrer.key)
-			}
-			e.work += p.source.getRewriteWork(byteCount + len(referrer.primaryValue))
-			if hasNewBody {
-				e.work += p.source.maxEntryCount * (p.pathCount - 1)
-			}
+// requireDocument is requestDocument for a document whose read is work. It is usable after loadRequired.
+func (e *execution) requireDocument(c *collection, key []byte) *document {
+	d := e.requestDocument(c, key)
+	if !d.isRequired {
+		d.isRequired, e.required = true, append(e.required, d)
+		e.addWorkBytes(readOverheadBytes)
+	}
+	return d
+}
+
+// loadRequired reads the required documents in one batch, and reports whether execution continues.
+func (e *execution) loadRequired() bool {
+	for _, c := range e.collections {
+		c.requested = c.requested[:0]
+	}
+	for _, d := range e.required {
+		d.collection.requested = append(d.collection.requested, d)
+	}
+	e.loadRequested() // It stops early only when the documents that it has read exceed the limit.
+	for _, d := range e.required {
+		e.addWorkBytes(len(d.primaryValue))
+	}
+	e.required = e.required[:0]
+	return e.err == nil
+}
+
+// longPartOverheadBytes bounds the length and the hash that a trie.Value holds with a part.
+const longPartOverheadBytes = 3 + trie.HashBytes
+
+// getValueBytes bounds the size of the value that holds parts.
+func getValueBytes(parts []trie.Part) int {
+	byteCount := len(parts)
+	for _, part := range parts {
+		if byteCount += len(part.Data); part.Hash != nil {
+			byteCount += longPartOverheadBytes
 		}
 	}
+	return byteCount
+}
+
+// getMaxBodyBytes bounds the part that holds a body of c.
+func getMaxBodyBytes(c *schema.Collection) int {
+	const maxScalarBytes, maxLengthBytes = 8, 3
+	byteCount := 1
+	for _, field := range c.Fields {
+		byteCount += maxLengthBytes + max(field.MaxItems, 1)*(maxLengthBytes+max(field.MaxBytes, maxScalarBytes))
+	}
+	return longPartOverheadBytes + min(byteCount, schema.MaxBodyBytes)
+}
+
+// getMaxCoreBytes bounds the body and the embedded values of a document of c.
+func getMaxCoreBytes(c *schema.Collection) int {
+	const maxCountBytes = 11
+	byteCount := getMaxBodyBytes(c)
+	for _, embedded := range c.Embedded {
+		if byteCount += maxCountBytes; !embedded.IsCount {
+			byteCount += getMaxBodyBytes(embedded.Source)
+		}
+	}
+	return byteCount
+}
+
+// getMaxValueBytes bounds the value of an entry of index.
+func getMaxValueBytes(index *schema.Index) int {
+	byteCount := getMaxCoreBytes(index.Collection)
+	if index.CarriesPins {
+		for _, p := range index.Collection.Pins {
+			byteCount += getMaxCoreBytes(p.Target)
+		}
+	}
+	return byteCount
 }

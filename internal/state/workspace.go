@@ -14,11 +14,15 @@ type workspace struct {
 	// results holds the results that the block stores.
 	results         map[write.ResultKey]write.Result
 	embeddedChanges []embeddedChange
+	// required lists the documents that loadRequired has yet to read.
+	required []*document
+	// leafChanges holds the changes of the Plain trees that are not indexes, by tree name.
+	leafChanges map[string]*[]leafChange
 	arena
 }
 
 func newWorkspace(s *schema.Schema) *workspace {
-	w := &workspace{collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}}
+	w := &workspace{collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}, leafChanges: map[string]*[]leafChange{}}
 	for _, definition := range s.Collections {
 		c := newCollection(definition)
 		w.collections, w.collectionsByName[c.Name] = append(w.collections, c), c
@@ -37,7 +41,11 @@ func (w *workspace) reset() {
 		c.reset()
 	}
 	clear(w.results)
-	w.embeddedChanges = w.embeddedChanges[:0]
+	w.embeddedChanges, w.required = w.embeddedChanges[:0], w.required[:0]
+	for _, changes := range w.leafChanges {
+		clear(*changes)
+		*changes = (*changes)[:0]
+	}
 	w.arena.reset()
 }
 
@@ -59,6 +67,8 @@ type collection struct {
 	pins, pinnedBy []*pin
 	// countsTrees is parallel to Collection.Embedded; see GetCountsTree.
 	countsTrees []string
+	// writers is parallel to Collection.Indexes.
+	writers []*entryWriter
 	// maxEntryCount is the largest number of index entries of one document.
 	maxEntryCount int
 
@@ -77,7 +87,7 @@ func newCollection(definition *schema.Collection) *collection {
 		corePartCount: 1 + len(definition.Embedded),
 	}
 	for _, index := range definition.Indexes {
-		c.partCount = max(c.partCount, index.PartCount)
+		c.partCount, c.writers = max(c.partCount, index.PartCount), append(c.writers, newEntryWriter(index))
 		entryCount := 1
 		for _, column := range index.Columns {
 			if column.Field.Type == schema.StringArray {
@@ -101,6 +111,9 @@ func (c *collection) reset() {
 	clear(c.uniqueClaims)
 	c.dirty, c.requested = c.dirty[:0], c.requested[:0]
 	c.partsLoadedCount, c.mayHaveTombstones, c.hasTakedown = 0, nil, false
+	for _, writer := range c.writers {
+		writer.reset()
+	}
 	for _, p := range c.pins {
 		clear(p.referrers)
 		p.changed = p.changed[:0]

@@ -1,0 +1,120 @@
+package state
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const (
+	// readChunkLength is the number of lookups or scans on one goroutine.
+	readChunkLength = 256
+	// minRoundLength is the number of lookups in a round however little work remains.
+	minRoundLength = 16
+)
+
+// startChunks starts read in group for each chunk of count elements, from start to end, exclusive.
+func startChunks(group *errgroup.Group, count int, read func(start, end int) error) {
+	for start := 0; start < count; start += readChunkLength {
+		group.Go(func() error { return read(start, min(start+readChunkLength, count)) })
+	}
+}
+
+// lookups are keys to read from one tree, whose values have at most maxValueBytes.
+type lookups struct {
+	treeName      string
+	maxValueBytes int
+	keys          [][]byte
+	// visit receives the index of each key and its value, or nil. Its calls may be concurrent.
+	visit func(index int, value trie.Value)
+	// doneCount is the number of keys that earlier rounds have read.
+	doneCount int
+}
+
+// runLookups reads with overlapped cache misses and disk reads, and returns the size of the values.
+// A value keeps its page in memory. So a round takes no more keys from a tree than the remaining work
+// can hold at their largest, and no round starts after the values have exceeded it.
+func (e *execution) runLookups(lists ...lookups) int {
+	var byteCount atomic.Int64
+	for hasMore := true; hasMore && e.err == nil; {
+		remainingBytes := e.getRemainingWorkBytes() - int(byteCount.Load())
+		if remainingBytes < 0 {
+			break
+		}
+		var group errgroup.Group
+		hasMore = false
+		for index := range lists {
+			list := &lists[index]
+			tree, first := e.snapshot.Tree(list.treeName), list.doneCount
+			count := min(len(list.keys)-first, max(remainingBytes/list.maxValueBytes, minRoundLength))
+			startChunks(&group, count, func(start, end int) error {
+				var buffer [readChunkLength]trie.Value
+				values, err := tree.GetAll(buffer[:0], list.keys[first+start:first+end])
+				chunkBytes := 0
+				for offset, value := range values {
+					list.visit(first+start+offset, value)
+					chunkBytes += len(value)
+				}
+				byteCount.Add(int64(chunkBytes))
+				return err
+			})
+			list.doneCount += count
+			hasMore = hasMore || list.doneCount < len(list.keys)
+		}
+		e.recordError(group.Wait())
+	}
+	return int(byteCount.Load())
+}
+
+// loadRequested reads the requested documents, unless they exceed the remaining work.
+func (e *execution) loadRequested() {
+	var lists []lookups
+	for _, c := range e.collections {
+		requested := slices.DeleteFunc(c.requested, func(d *document) bool { return d.isLoaded })
+		if c.requested = requested[:0]; len(requested) > 0 {
+			lists = append(lists, lookups{
+				treeName: c.Primary().Tree, maxValueBytes: getMaxValueBytes(c.Primary()), keys: e.listKeys(requested),
+				visit: func(index int, value trie.Value) { requested[index].setPrimaryValue(value) },
+			})
+		}
+	}
+	e.runLookups(lists...)
+}
+
+// loadNamedDocuments reads, in one batch, what executing the writes one by one will probably read.
+// It has no effect on the outcome, so it need not validate or authorize anything.
+func (e *execution) loadNamedDocuments(writes []*write.Signed) {
+	remainingOperationCount := e.maxWorkBytes / WorkUnitBytes
+	for _, signed := range writes {
+		if signed == nil || e.isDeferredAccount(signed.Account) {
+			continue
+		}
+		if remainingOperationCount -= len(signed.Operations); remainingOperationCount < 0 {
+			break
+		}
+		e.requestAccount(signed.Account)
+		for index := range signed.Operations {
+			e.requestOperands(&signed.Operations[index])
+		}
+	}
+	e.loadRequested()
+}
+
+func (e *execution) requestAccount(owner string) {
+	e.scratch = write.AppendAccountKey(e.scratch[:0], owner)
+	e.requestDocument(e.getCollection(e.schema.Accounts), e.scratch)
+}
+
+func (e *execution) requestOperands(operation *write.Operation) {
+	if operation.Kind.IsAccountOperation() {
+		e.requestAccount(operation.Account.Owner)
+	} else if c := e.collectionsByName[operation.Collection]; c != nil {
+		if d := e.requestDocument(c, operation.Key); operation.Kind != write.Check && e.mayHaveTombstones(c) {
+			e.requestTombstone(d)
+		}
+	}
+}
