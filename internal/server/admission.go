@@ -27,8 +27,6 @@ const (
 	// batchPerProcessor reads execute between two turns of all other work. Larger batches keep more
 	// connections busy than fit in a core's cache.
 	batchPerProcessor = 16
-	// activePerProcessor limits the reads that execute at once, most of them waiting for the disk.
-	activePerProcessor = 256
 	// Above busyLag of execution, the replica declines the requests that allow it. That is below the queue
 	// that the leader permits, so a voter that the quorum needs loses its clients before writes are refused.
 	busyLag = 150 * time.Millisecond
@@ -50,7 +48,9 @@ const (
 // many short waits of a block whose pages are on disk. So the lag of execution also starts the
 // queue, and reduces the number of reads that execute at once.
 type admission struct {
-	processorCount  int
+	processorCount int
+	// maxActiveCount limits the reads that execute at once, most of them waiting for the disk.
+	maxActiveCount  int
 	getExecutionLag func() time.Duration
 
 	isBusy     atomic.Bool
@@ -68,8 +68,8 @@ type queuedRead struct {
 	admitted chan bool
 }
 
-func newAdmission(getExecutionLag func() time.Duration) *admission {
-	return &admission{processorCount: runtime.GOMAXPROCS(0), getExecutionLag: getExecutionLag, wake: make(chan struct{}, 1)}
+func newAdmission(maxActiveCount int, getExecutionLag func() time.Duration) *admission {
+	return &admission{processorCount: runtime.GOMAXPROCS(0), maxActiveCount: maxActiveCount, getExecutionLag: getExecutionLag, wake: make(chan struct{}, 1)}
 }
 
 // getActiveLimit returns the number of reads that may execute at once while execution lags by lag.
@@ -80,7 +80,7 @@ func (a *admission) getActiveLimit(lag time.Duration) int {
 	case lag > mildLag:
 		return max(a.processorCount, minActiveLimit)
 	default:
-		return a.processorCount * activePerProcessor
+		return a.maxActiveCount
 	}
 }
 

@@ -58,7 +58,7 @@ func TestALongQueueHoldsReadsLonger(t *testing.T) {
 
 func TestQueuedReadsAreAdmittedOrRefusedAndNeverLost(t *testing.T) {
 	// A lagging replica has the lower limit.
-	a := newAdmission(func() time.Duration { return time.Hour })
+	a := newAdmission(100, func() time.Duration { return time.Hour })
 	a.processorCount = 1
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup

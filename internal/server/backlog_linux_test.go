@@ -23,7 +23,7 @@ func TestListenerResetsAQueueThatIsAboutToOverflow(t *testing.T) {
 	if err := errors.Join(closeErr, listenErr); err != nil {
 		t.Fatal(err)
 	}
-	limited := newLimitedListener(clients, 100, func() int32 { return 0 })
+	limited := newLimitedListener(clients, 100, func() int { return 0 })
 	defer limited.Close()
 	if err := limited.controlSocket(func(descriptor int) error { return syscall.Listen(descriptor, backlog) }); err != nil {
 		t.Fatal(err)

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
@@ -22,10 +24,12 @@ const (
 	refusalDelay = 100 * time.Millisecond
 )
 
-// clientListener is a TCP or TLS listener with its socket.
+// clientListener is a TCP listener with its socket.
 type clientListener struct {
 	net.Listener
 	socket syscall.RawConn
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig *tls.Config
 }
 
 func listenForClients(directory string, replicaConfig *config.Replica) (clientListener, error) {
@@ -36,8 +40,15 @@ func listenForClients(directory string, replicaConfig *config.Replica) (clientLi
 	if err != nil {
 		return clientListener{}, err
 	}
-	listener := clientListener{Listener: wrappingListener{plain}}
-	if listener.socket, err = plain.(*net.TCPListener).SyscallConn(); err != nil || replicaConfig.TLSCertificateFile == "" {
+	listener := clientListener{Listener: plain}
+	if listener.socket, err = plain.(*net.TCPListener).SyscallConn(); err != nil {
+		return listener, err
+	}
+	// Connections inherit this limit on unsent bytes. Without it, the kernel buffers megabytes for each slow client.
+	err = listener.controlSocket(func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*transferChunkBytes)
+	})
+	if err != nil || replicaConfig.TLSCertificateFile == "" {
 		return listener, err
 	}
 	resolve := func(path string) string {
@@ -50,20 +61,9 @@ func listenForClients(directory string, replicaConfig *config.Replica) (clientLi
 	if err != nil {
 		return listener, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
 	}
-	// A client needs the whole response to verify it, so small records would only add system calls.
-	listener.Listener = tls.NewListener(listener.Listener, &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true})
+	// A client needs the whole response to verify it, so small records would only add overhead.
+	listener.tlsConfig = &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true}
 	return listener, nil
-}
-
-// wrappingListener applies wrapConnection to the connections of a TCP listener.
-type wrappingListener struct{ net.Listener }
-
-func (l wrappingListener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return wrapConnection(accepted.(*net.TCPConn)), nil
 }
 
 // limitedListener has the kernel refuse connections beyond a limit. Accepting and refusing one costs as
@@ -71,12 +71,12 @@ func (l wrappingListener) Accept() (net.Conn, error) {
 type limitedListener struct {
 	clientListener
 	limit        int
-	getOpenCount func() int32
+	getOpenCount func() int
 	isClosed     atomic.Bool
 }
 
 // newLimitedListener leaves half of the process's file descriptors to the store and the peers.
-func newLimitedListener(listener clientListener, limit int, getOpenCount func() int32) *limitedListener {
+func newLimitedListener(listener clientListener, limit int, getOpenCount func() int) *limitedListener {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		limit = int(min(uint64(limit), files.Cur/2))
@@ -84,7 +84,7 @@ func newLimitedListener(listener clientListener, limit int, getOpenCount func() 
 	return &limitedListener{clientListener: listener, limit: limit, getOpenCount: getOpenCount}
 }
 
-// Accept also waits while no file descriptor is free, an error on which fasthttp would stop serving.
+// Accept also waits while no file descriptor is free.
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for ; ; time.Sleep(acceptPause) {
 		l.waitUntilBelowLimit()
@@ -99,7 +99,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 func (l *limitedListener) waitUntilBelowLimit() {
 	isSuspended := false
 	for start := time.Now(); !l.isClosed.Load(); time.Sleep(acceptPause) {
-		isAtLimit := int(l.getOpenCount()) >= l.limit
+		isAtLimit := l.getOpenCount() >= l.limit
 		if !isSuspended && (isAtLimit && time.Since(start) >= refusalDelay || isBacklogHalfFull(l.socket)) {
 			// Linux stops listening and keeps the port. Other systems return an error and keep queueing.
 			isSuspended = l.controlSocket(func(descriptor int) error { return syscall.Shutdown(descriptor, syscall.SHUT_RD) }) == nil
@@ -114,7 +114,7 @@ func (l *limitedListener) waitUntilBelowLimit() {
 	}
 }
 
-func (l *limitedListener) controlSocket(call func(descriptor int) error) error {
+func (l clientListener) controlSocket(call func(descriptor int) error) error {
 	var callErr error
 	err := l.socket.Control(func(descriptor uintptr) { callErr = call(int(descriptor)) })
 	return errors.Join(err, callErr)

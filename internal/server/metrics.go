@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/valyala/fasthttp"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
@@ -37,9 +36,8 @@ func newMetrics() *metrics {
 	}
 }
 
-func (m *metrics) registerQueueLength(getLength func() int) {
-	options := prometheus.GaugeOpts{Name: "queued_reads", Help: "Reads that wait because the replica is overloaded."}
-	promauto.With(m.registerer).NewGaugeFunc(options, func() float64 { return float64(getLength()) })
+func (m *metrics) registerGauge(name, help string, getValue func() int64) {
+	promauto.With(m.registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 }
 
 // routeMetrics holds the series of one path, so that an answer needs no lookup by label.
@@ -57,13 +55,10 @@ func (m *metrics) newRouteMetrics(path string) *routeMetrics {
 	}
 }
 
-// record counts a request that was refused with code, or answered if code is 0.
-func (m *routeMetrics) record(request *fasthttp.RequestCtx, code api.Code) {
-	if code != 0 {
-		m.refusals.WithLabelValues(code.String()).Inc()
-		return
-	}
+func (m *routeMetrics) recordRefusal(code api.Code) { m.refusals.WithLabelValues(code.String()).Inc() }
+
+func (m *routeMetrics) recordAnswer(bodyBytes int, duration time.Duration) {
 	m.answerCount.Add(1)
-	m.responseBytes.Add(float64(len(request.Response.Body())))
-	m.requestSeconds.Observe(time.Since(request.Time()).Seconds())
+	m.responseBytes.Add(float64(bodyBytes))
+	m.requestSeconds.Observe(duration.Seconds())
 }

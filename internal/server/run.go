@@ -9,7 +9,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -81,14 +80,15 @@ func configureGarbageCollector(ctx context.Context, memory config.ByteSize) {
 
 // run keeps the replica running until the open requests, which may wait for a block, have ended.
 func (s *server) run(ctx context.Context, clients clientListener, adminListener net.Listener) error {
-	clientServer, adminServer := s.newHTTPServer(), s.newAdminServer()
-	limited := newLimitedListener(clients, s.settings.MaxConnections, clientServer.GetOpenConnectionsCount)
+	adminServer := s.newAdminServer()
+	limited := newLimitedListener(clients, s.settings.MaxConnections, s.connections.getCount)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.replica.Run(running) })
 	group.Go(func() error { return s.admission.run(running) })
-	group.Go(func() error { return clientServer.Serve(limited) })
+	group.Go(func() error { return s.acceptConnections(limited) })
+	group.Go(func() error { return s.closeIdleConnections(running) })
 	group.Go(func() error {
 		if err := adminServer.Serve(adminListener); !errors.Is(err, http.ErrServerClosed) {
 			return err
@@ -97,11 +97,12 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	})
 	select {
 	case <-ctx.Done():
-		s.drain(clientServer)
+		s.drain(limited)
 	case <-running.Done():
 	}
 	stop()
 	limited.Close()
+	s.connections.abortAll(func(*connection) bool { return true })
 	adminServer.Close()
 	if err := group.Wait(); err != nil {
 		return err
@@ -110,14 +111,42 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	return nil
 }
 
-func (s *server) drain(clientServer *fasthttp.Server) {
+func (s *server) acceptConnections(listener *limitedListener) error {
+	for {
+		accepted, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		c := newConnection(newSocket(accepted.(*net.TCPConn)), listener.tlsConfig)
+		s.connections.add(c)
+		go s.serveConnection(c)
+	}
+}
+
+func (s *server) closeIdleConnections(ctx context.Context) error {
+	for ticks := time.Tick(readTimeout / 4); ; {
+		select {
+		case now := <-ticks:
+			s.connections.abortIdle(now)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *server) drain(listener net.Listener) {
 	s.logger.Info("draining")
 	s.isDraining.Store(true)
 	s.replica.Retire()
 	time.Sleep(time.Duration(s.settings.DrainDelay))
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if err := clientServer.ShutdownWithContext(ctx); err != nil {
-		s.logger.Warn("some connections were still open at shutdown", "error", err)
+	listener.Close()
+	for start := time.Now(); s.connections.getCount() > 0; time.Sleep(acceptPause) {
+		if time.Since(start) > shutdownTimeout {
+			s.logger.Warn("some connections were still open at shutdown", "count", s.connections.getCount())
+			return
+		}
+		s.connections.abortIdle(time.Now().Add(idleTimeout))
 	}
 }

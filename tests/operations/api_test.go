@@ -98,22 +98,11 @@ func TestRequestBodyLimits(t *testing.T) {
 	requireNoError(t, err)
 	requireContains(t, statusLine, "413")
 
-	// Two stalled uploads fill the budget, which does not affect small requests and ends with their timeout.
-	stalled := []net.Conn{startUpload(api.MaxRequestBytes), startUpload(api.MaxRequestBytes)}
-	clustertest.WaitUntil(t, "a large body is refused", func() error {
-		if response := sendRequest(t, http.MethodPost, url, bytes.NewReader(make([]byte, 10<<10))); response.statusCode != http.StatusTooManyRequests {
-			// This request may have held a part of the budget, so that an upload was refused.
-			stalled = append(stalled, startUpload(api.MaxRequestBytes))
-			return fmt.Errorf("status is %d", response.statusCode)
-		}
-		return nil
-	})
-	f.mustWriteProfiles(1)
-	for _, connection := range stalled {
-		if _, err := io.ReadAll(connection); !errors.Is(err, syscall.ECONNRESET) {
-			requireNoError(t, err)
-		}
-	}
+	// A stalled upload ends with its timeout.
+	stalled := startUpload(api.MaxRequestBytes)
+	statusLine, err = bufio.NewReader(stalled).ReadString('\n')
+	requireNoError(t, err)
+	requireContains(t, statusLine, "503")
 	f.mustWriteProfiles(1000)
 }
 

@@ -13,8 +13,8 @@ import (
 // MinMemory is the smallest accepted value of Settings.Memory.
 const MinMemory = 128 << 20
 
-// connectionBytes is the memory of a client connection whose request is queued.
-const connectionBytes = 32 << 10
+// connectionBytes is the memory of a client connection whose request waits.
+const connectionBytes = 16 << 10
 
 // Settings are the tunable values of a replica. A zero field selects the
 // default, and replicas of one cluster may differ in any but BlockInterval.
@@ -41,7 +41,7 @@ type Settings struct {
 	// its readiness endpoint fails, so that a load balancer can remove it.
 	DrainDelay Duration `json:"drain_delay,omitzero"`
 	// MaxConnections limits the open client connections. Default: as many as
-	// fit in an eighth of Memory.
+	// fit in a sixteenth of Memory.
 	MaxConnections int `json:"max_connections,omitzero"`
 	// TLSCertificateFile and TLSKeyFile name the PEM files that enable HTTPS on
 	// the client address. Relative paths start at the replica's directory.
@@ -58,8 +58,20 @@ func (s Settings) WithDefaults() Settings {
 	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(30*time.Second))
 	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(time.Minute))
 	s.PurgeInterval = cmp.Or(s.PurgeInterval, Duration(6*time.Hour))
-	s.MaxConnections = cmp.Or(s.MaxConnections, int(s.Memory/8/connectionBytes))
+	s.MaxConnections = cmp.Or(s.MaxConnections, int(s.Memory/16/connectionBytes))
 	return s
+}
+
+// GetTransferBytes returns the memory for large request bodies and large responses.
+func (s Settings) GetTransferBytes() int64 { return int64(min(s.Memory/8, 64<<20+s.Memory/64)) }
+
+// GetSmallReadBytes returns the memory for the small reads that wait for the disk. The small responses
+// that wait for their clients get as much again.
+func (s Settings) GetSmallReadBytes() int64 { return s.GetTransferBytes() / 4 }
+
+// GetServerBytes returns the share of Memory that the client API uses at most. It needs the defaults.
+func (s Settings) GetServerBytes() int64 {
+	return s.GetTransferBytes() + 2*s.GetSmallReadBytes() + int64(s.MaxConnections)*connectionBytes
 }
 
 // GetDefaultMemory divides half of this machine's memory, or of the container's limit, among

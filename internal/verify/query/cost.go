@@ -73,3 +73,6 @@ func (e *Executor) estimateCost(nodes []*node) int64 {
 	}
 	return min(cost, MaxCost*MaxCost)
 }
+
+// GetCost returns the worst-case number of seeks and entries of the query that Bind has accepted.
+func (e *Executor) GetCost() int { return int(e.cost) }

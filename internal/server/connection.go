@@ -1,0 +1,126 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// connection is a client's connection. One goroutine at a time owns it; others may only call abort.
+type connection struct {
+	socket *socket
+	// stream is socket, or tlsConnection above records above socket.
+	stream        net.Conn
+	tlsConnection *tls.Conn
+	records       recordBuffer
+	// ctx ends when the connection is aborted or closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// idleDeadline is the time, in Unix nanoseconds, by which the next request must start. It is 0 during a request.
+	idleDeadline atomic.Int64
+}
+
+// recordBuffer collects the records that crypto/tls writes one by one, so that one system call sends them.
+type recordBuffer struct {
+	net.Conn
+	// output is nil while writes pass through.
+	output *[]byte
+}
+
+func (b *recordBuffer) Write(record []byte) (int, error) {
+	if b.output == nil {
+		return b.Conn.Write(record)
+	}
+	*b.output = append(*b.output, record...)
+	return len(record), nil
+}
+
+// newConnection returns a plain connection if tlsConfig is nil.
+func newConnection(accepted *socket, tlsConfig *tls.Config) *connection {
+	c := &connection{socket: accepted, stream: accepted, records: recordBuffer{Conn: accepted}}
+	if tlsConfig != nil {
+		c.tlsConnection = tls.Server(&c.records, tlsConfig)
+		c.stream = c.tlsConnection
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.idleDeadline.Store(time.Now().Add(readTimeout).UnixNano())
+	return c
+}
+
+// appendRecords appends the TLS records of parts to output, without a system call.
+func (c *connection) appendRecords(output *[]byte, parts ...[]byte) (err error) {
+	c.records.output = output
+	for index := 0; index < len(parts) && err == nil; index++ {
+		_, err = c.tlsConnection.Write(parts[index])
+	}
+	c.records.output = nil
+	return err
+}
+
+// abort makes the owner's reads, writes and waits fail. It does not block.
+func (c *connection) abort() {
+	c.cancel()
+	c.socket.shutDown()
+}
+
+// close does not block.
+func (c *connection) close() {
+	c.cancel()
+	if c.tlsConnection != nil {
+		var alert []byte
+		c.records.output = &alert
+		if c.tlsConnection.CloseWrite() == nil {
+			_, _ = c.socket.trySend(alert, nil) // The client may have gone.
+		}
+	}
+	c.socket.Close()
+}
+
+// connectionSet holds the open connections.
+type connectionSet struct {
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+func (s *connectionSet) add(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections[c] = struct{}{}
+}
+
+func (s *connectionSet) remove(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+}
+
+func (s *connectionSet) getCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
+func (s *connectionSet) abortAll(matches func(*connection) bool) {
+	var matching []*connection
+	s.mutex.Lock()
+	for c := range s.connections {
+		if matches(c) {
+			matching = append(matching, c)
+		}
+	}
+	s.mutex.Unlock()
+	for _, c := range matching {
+		c.abort()
+	}
+}
+
+// abortIdle aborts the connections that have no request and whose idleDeadline is not after now.
+func (s *connectionSet) abortIdle(now time.Time) {
+	s.abortAll(func(c *connection) bool {
+		deadline := c.idleDeadline.Load()
+		return deadline != 0 && deadline <= now.UnixNano()
+	})
+}

@@ -1,0 +1,183 @@
+package server
+
+import (
+	"errors"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replica"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const (
+	// A read is small if its request body, its cost and its response are, and then takes about a millisecond at
+	// most. A page of 100 liked posts has a cost of 1,101.
+	smallCost          = 2048
+	smallResponseBytes = 512 << 10
+	// The size of a response is known only once it is built. So each further attempt reserves reservationGrowth
+	// times the bytes of the one before, and the failed attempts together take at most 4/3 of the last one's time.
+	reservationGrowth = 4
+	hugePageBytes     = 2 << 20
+)
+
+// errLargeRead means that a read exceeds the limits of its attempt.
+var errLargeRead = errors.New("the read is too large for this attempt")
+
+var schemaKeys = [][]byte{[]byte(schema.TreeKey)}
+
+// read is a request for a proof: that of resultKeys if isResults is set, and otherwise that of the query.
+// It holds no root, so that a read that waits retains no snapshot.
+type read struct {
+	api.QueryRequest
+	isResults  bool
+	resultKeys []write.ResultKey
+}
+
+// exchange holds the memory in which one proof is built. Exchanges are pooled by processor, not kept
+// by connection, so the few in use stay in the processor's cache.
+type exchange struct {
+	pool     *sync.Pool
+	prover   store.Prover
+	executor query.Executor
+	buffer   []byte
+}
+
+// The buffers of an exchange grow with its reads, so large reads have their own.
+var smallExchanges, largeExchanges sync.Pool
+
+func acquireExchange(pool *sync.Pool) *exchange {
+	if pooled, isReused := pool.Get().(*exchange); isReused {
+		return pooled
+	}
+	return &exchange{pool: pool}
+}
+
+func (e *exchange) release() { e.pool.Put(e) }
+
+// proveSmall sets the body of the response, or returns errLargeRead.
+func (s *server) proveSmall(r *request, root *replica.Root) (err error) {
+	if !r.read.isResults && len(r.body) > smallBodyBytes {
+		return errLargeRead
+	}
+	e := acquireExchange(&smallExchanges)
+	r.response.exchange = e
+	if r.response.body, err = s.appendProof(e.buffer[:0], e, &r.read, root, smallCost, smallResponseBytes); err == nil {
+		e.buffer = r.response.body
+	}
+	return err
+}
+
+// proveLarge sets the body of the response. It waits for memory and for a processor behind all smaller requests.
+func (s *server) proveLarge(r *request) error {
+	// A quarter of the budget stays available to the smaller transfers.
+	maxBytes := min(api.MaxResponseBytes, int(s.transfers.capacity/4*3))
+	deadline := time.Now().Add(maxQueueTimeout)
+	for limitBytes := smallResponseBytes; limitBytes < maxBytes; {
+		limitBytes = min(reservationGrowth*limitBytes, maxBytes)
+		if err := s.attemptLargeProof(r, limitBytes, deadline); !errors.Is(err, errLargeRead) {
+			return err
+		}
+	}
+	if maxBytes < api.MaxResponseBytes {
+		return api.Refusef(api.TooLarge, "the response has more than %d bytes, which is the limit of a replica with a memory setting of %s", maxBytes, s.settings.Memory)
+	}
+	return api.Refusef(api.TooLarge, "the response has more than %d bytes", maxBytes)
+}
+
+// attemptLargeProof builds the response outside the Go heap, where only the pages that it fills are
+// resident, and its memory is free as soon as its reservation is.
+func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Time) (err error) {
+	c, response := r.connection, &r.response
+	response.releaseBody()
+	if response.reservation, err = s.transfers.reserve(c.ctx, deadline, limitBytes, buildUsage, c.abort); err != nil {
+		return err
+	}
+	root, err := s.replica.SelectRoot(&r.read.Root)
+	if err != nil {
+		return err
+	}
+	// The prover exceeds limitBytes by one entry before it stops.
+	if response.mapping, err = unix.Mmap(-1, 0, 2*limitBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE); err != nil {
+		return api.Refusef(api.Overloaded, "allocate a response of up to %d bytes: %v", limitBytes, err)
+	}
+	adviseHugePages(response.mapping)
+	e := acquireExchange(&largeExchanges)
+	defer e.release()
+	if response.body, err = s.appendProof(response.mapping[:0], e, &r.read, root, query.MaxCost, limitBytes); err == nil {
+		response.reservation.shrink(min(limitBytes, (len(response.body)+hugePageBytes-1)&^(hugePageBytes-1)), transferUsage)
+	}
+	return err
+}
+
+// appendProof appends the body of the response to proven, or returns errLargeRead if that exceeds maxCost or
+// maxBytes. It pins the snapshot of root only until it returns.
+func (s *server) appendProof(destination []byte, e *exchange, proven *read, root *replica.Root, maxCost, maxBytes int) (_ []byte, err error) {
+	// A client's retries would carry a request that ends the process to every replica.
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.logger.Error("request panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = api.Refusef(api.Unavailable, "the replica failed on this request")
+		}
+	}()
+	pin, err := root.Snapshot.Pin()
+	if err != nil {
+		return nil, err
+	}
+	defer pin.Release()
+	e.prover.Reset(root.Snapshot)
+	defer e.prover.Reset(nil)
+	e.prover.MaxProofBytes = maxBytes
+	if proven.isResults {
+		err = selectResults(e, proven, root, maxCost)
+	} else {
+		err = s.selectQuery(e, proven, root, maxCost)
+	}
+	if err == nil {
+		var prefix api.ProofResponse
+		if root.Header.Height != proven.Root.KnownHeight {
+			prefix.Certificate = root.EncodedCertificate
+		}
+		destination, err = e.prover.AppendProof(prefix.Append(destination))
+	}
+	if errors.Is(err, store.ErrProofTooLarge) || len(destination) > maxBytes {
+		return nil, errLargeRead
+	}
+	return destination, err
+}
+
+func selectResults(e *exchange, proven *read, root *replica.Root, maxCost int) error {
+	if len(proven.resultKeys) > maxCost {
+		return errLargeRead
+	}
+	_, err := write.ReadResults(&e.prover, proven.resultKeys, root.Header.Timestamp)
+	return err
+}
+
+func (s *server) selectQuery(e *exchange, proven *read, root *replica.Root, maxCost int) error {
+	var schemaParts trie.PartMask
+	if proven.SchemaHash != root.Schema.Hash {
+		schemaParts = trie.AllParts
+	}
+	if err := e.prover.Include(schema.Tree, schemaKeys, schemaParts); err != nil || len(proven.Template) == 0 {
+		return err
+	}
+	plan, err := s.plans.GetPlan(root.Schema, proven.Template)
+	if err == nil {
+		err = e.executor.Bind(plan, proven.Arguments, proven.Cursor)
+	}
+	if err != nil {
+		return err
+	}
+	if e.executor.GetCost() > maxCost {
+		return errLargeRead
+	}
+	return e.executor.Prove(plan, proven.Arguments, proven.Cursor, &e.prover)
+}
