@@ -97,10 +97,13 @@ func GetLeafAggregate(kind Kind, key []byte) Aggregate {
 
 // HashPart returns the hash of a part. It needs no tag, because a leaf's hash input marks where it
 // holds a part hash and no node hash is accepted there.
-func HashPart(data []byte) Hash { return sha256.Sum256(data) }
+func HashPart(data []byte) (hash Hash) {
+	hashBytes(&hash, data)
+	return hash
+}
 
 // HashLeaf returns the hash of a leaf. It uses the part hashes stored in value.
-func HashLeaf(key []byte, value Value) Hash {
+func HashLeaf(key []byte, value Value) (hash Hash) {
 	var buffer [320]byte
 	input := appendKeyInput(buffer[:0], tagLeaf, key)
 	for len(value) > 0 {
@@ -108,18 +111,33 @@ func HashLeaf(key []byte, value Value) Hash {
 		part, value = value.Cut()
 		input = appendPartInput(input, part)
 	}
-	return sha256.Sum256(input)
+	hashInput(&hash, buffer[:], input)
+	return hash
 }
 
 // HashInner returns the digest of the inner node that splits at bit. key is any key below the
 // node, or any other byte string with the same first bit bits.
-func HashInner(kind Kind, key []byte, bit int, left, right *Digest) Digest {
-	var buffer [192]byte
-	input := append(buffer[:0], tagInner+byte(kind), byte(bit>>8), byte(bit))
-	input = Label{key, bit}.AppendMinimum(input)
-	input = append(append(input, left.Hash[:]...), right.Hash[:]...)
-	input = appendAggregateInput(appendAggregateInput(input, kind, left.Aggregate), kind, right.Aggregate)
-	return Digest{sha256.Sum256(input), left.Add(right.Aggregate)}
+func HashInner(kind Kind, key []byte, bit int, left, right *Digest) (digest Digest) {
+	digest.SetInner(kind, key, bit, left, right)
+	return digest
+}
+
+// SetInner sets d, which may be one of the children, to the result of HashInner, and spares its copy.
+func (d *Digest) SetInner(kind Kind, key []byte, bit int, left, right *Digest) {
+	// The input has a tag and the bit, the prefix, and the hash and aggregate of each child.
+	const headerBytes, maxOtherBytes = 3, 3 + 2*(HashBytes+16) + maxPaddingBytes
+	buffer, prefix := make([]byte, 256), key[:(bit+7)>>3]
+	if len(prefix)+maxOtherBytes > len(buffer) {
+		buffer = make([]byte, MaxKeyBytes+maxOtherBytes)
+	}
+	end := headerBytes + copy(buffer[headerBytes:], prefix)
+	buffer[end-1] &= 0xff << (-bit & 7)
+	buffer[0], buffer[1], buffer[2] = tagInner+byte(kind), byte(bit>>8), byte(bit)
+	*(*Hash)(buffer[end:]) = left.Hash
+	*(*Hash)(buffer[end+HashBytes:]) = right.Hash
+	input := appendAggregateInput(appendAggregateInput(buffer[:end+2*HashBytes], kind, left.Aggregate), kind, right.Aggregate)
+	d.Aggregate = left.Add(right.Aggregate)
+	hashMessage(&d.Hash, nil, buffer, len(input))
 }
 
 func hashDirectoryLeaf(key []byte, kind Kind, root *Digest) Hash {
