@@ -110,12 +110,16 @@ func (e *execution) finishBlock(storedRules RulesVersion) {
 func (e *execution) getPrunedKeys(treeName string, timestamp int64) trie.Range {
 	tree, keys := e.snapshot.Tree(treeName), trie.Range{End: binary.BigEndian.AppendUint64(nil, uint64(max(timestamp, 0)))}
 	total, err := tree.Aggregate(keys)
-	// No block adds more leaves than it has units of work.
-	if e.recordError(err); e.rules >= RulesVersion2 && total.Count > uint64(e.options.MaxBlockWork) {
+	// By default, this is four times MaxBlockWriteCount.
+	maxCount := e.options.MaxBlockWork
+	if e.recordError(err); total.Count > 0 {
+		e.recordError(tree.PrefetchScans([]trie.Range{keys}, false, int(min(total.Count, uint64(maxCount)))))
+	}
+	if e.rules >= RulesVersion2 && total.Count > uint64(maxCount) {
 		keyCount := 0
 		e.recordError(tree.Scan(keys, false, func(key []byte, _ trie.Value) bool {
 			keys.End, keyCount = key, keyCount+1
-			return keyCount <= e.options.MaxBlockWork
+			return keyCount <= maxCount
 		}))
 	}
 	return keys

@@ -39,8 +39,12 @@ type group struct {
 	isDeferred, isTooExpensive bool
 }
 
+func (b *blockExecution) getMaxGroupBytes() int {
+	return min(b.remainingWorkBytes, b.machine.options.getMaxGroupBytes())
+}
+
 func (b *blockExecution) run() error {
-	whole := group{end: len(b.Writes), maxWorkBytes: b.remainingWorkBytes, isLast: true}
+	whole := group{end: len(b.Writes), maxWorkBytes: b.getMaxGroupBytes(), isLast: true}
 	if b.Rules == RulesVersion1 {
 		return b.executeWithoutLimit(whole) // See chargeBodyChange.
 	}
@@ -74,7 +78,7 @@ func (b *blockExecution) executeRange(start, end int) error {
 	case start+1 == end:
 		return b.executeSingleWrite(start)
 	}
-	err := b.executeGroup(group{start: start, end: end, maxWorkBytes: b.remainingWorkBytes})
+	err := b.executeGroup(group{start: start, end: end, maxWorkBytes: b.getMaxGroupBytes()})
 	if errors.Is(err, errWorkLimit) {
 		return b.bisectRange(start, end)
 	}
@@ -82,7 +86,7 @@ func (b *blockExecution) executeRange(start, end int) error {
 }
 
 func (b *blockExecution) executeSingleWrite(position int) error {
-	single := group{start: position, end: position + 1, maxWorkBytes: b.machine.options.MaxBlockWork * WorkUnitBytes}
+	single := group{start: position, end: position + 1, maxWorkBytes: b.machine.options.getMaxGroupBytes()}
 	e := b.prepareGroup(single)
 	isOversized := errors.Is(e.err, errWorkLimit)
 	if !isOversized && (e.err != nil || e.getWorkBytes() <= b.remainingWorkBytes) {

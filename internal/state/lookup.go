@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -85,8 +86,8 @@ func (e *execution) loadRequested() {
 	e.runLookups(lists...)
 }
 
-// loadNamedDocuments reads, in one batch, what executing the writes one by one will probably read.
-// It has no effect on the outcome, so it need not validate or authorize anything.
+// loadNamedDocuments reads, in a few batches, what executing the writes one by one will probably read.
+// It has no effect on the outcome, so it need not authorize anything.
 func (e *execution) loadNamedDocuments(writes []*write.Signed) {
 	remainingOperationCount := e.maxWorkBytes / WorkUnitBytes
 	for _, signed := range writes {
@@ -98,23 +99,73 @@ func (e *execution) loadNamedDocuments(writes []*write.Signed) {
 		}
 		e.requestAccount(signed.Account)
 		for index := range signed.Operations {
-			e.requestOperands(&signed.Operations[index])
+			if operation := &signed.Operations[index]; operation.Kind.IsAccountOperation() {
+				e.requestAccount(operation.Account.Owner)
+			} else if c := e.collectionsByName[operation.Collection]; c != nil {
+				e.named = append(e.named, namedDocument{e.requestDocument(c, operation.Key), operation})
+			}
 		}
 	}
 	e.loadRequested()
+	for _, named := range e.named {
+		if named.needsTombstone() && e.mayHaveTombstones(named.collection) {
+			e.requestTombstone(named.document)
+		}
+	}
+	e.loadRequested()
+	e.prefetchUniqueValues()
+}
+
+// namedDocument is the document that operation names.
+type namedDocument struct {
+	*document
+	operation *write.Operation
+}
+
+func (n *namedDocument) needsTombstone() bool {
+	switch kind := n.operation.Kind; {
+	case !n.isLoaded:
+		return false
+	case kind == write.Delete:
+		return n.stored.body != nil && n.collection.Tombstones
+	default:
+		return kind == write.Takedown || kind.HasBody() && n.stored.body == nil
+	}
+}
+
+// prefetchUniqueValues loads what findStoredHolder will scan.
+func (e *execution) prefetchUniqueValues() {
+	var builder keyBuilder
+	var group errgroup.Group
+	remainingCount := e.maxWorkBytes / WorkUnitBytes
+	for _, c := range e.collections {
+		for _, index := range c.Indexes {
+			if !index.Unique {
+				continue
+			}
+			var ranges []trie.Range
+			for _, named := range e.named {
+				if named.collection != c || !named.operation.Kind.HasBody() || len(ranges) >= remainingCount {
+					continue
+				}
+				if values, err := e.splitOperation(c, named.operation); err == nil && hasValidColumns(index, values) {
+					for _, key := range builder.buildKeys(index, named.document, &version{body: named.operation.Body, values: values}) {
+						ranges = append(ranges, trie.NewPrefixRange(e.byteSlab.clone(index.GetDeclaredPrefix(key))))
+					}
+				}
+			}
+			remainingCount -= len(ranges)
+			group.Go(func() error { return e.snapshot.Tree(index.Tree).PrefetchScans(ranges, false, 1) })
+		}
+	}
+	e.recordError(group.Wait())
+}
+
+func hasValidColumns(index *schema.Index, values []schema.Value) bool {
+	return !slices.ContainsFunc(index.Columns, func(column schema.Column) bool { return column.Field.CheckValue(values[column.Field.Number]) != nil })
 }
 
 func (e *execution) requestAccount(owner string) {
 	e.scratch = write.AppendAccountKey(e.scratch[:0], owner)
 	e.requestDocument(e.getCollection(e.schema.Accounts), e.scratch)
-}
-
-func (e *execution) requestOperands(operation *write.Operation) {
-	if operation.Kind.IsAccountOperation() {
-		e.requestAccount(operation.Account.Owner)
-	} else if c := e.collectionsByName[operation.Collection]; c != nil {
-		if d := e.requestDocument(c, operation.Key); operation.Kind != write.Check && e.mayHaveTombstones(c) {
-			e.requestTombstone(d)
-		}
-	}
 }

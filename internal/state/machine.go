@@ -21,9 +21,11 @@ type Options struct {
 	// SetMembership operation, or an error to reject it. stored is nil before the first change.
 	// It must be deterministic. If it is nil, each such operation is rejected.
 	ChangeMembership func(stored, request []byte) ([]byte, error)
-	// MaxBlockWork is the work limit of a block, in units of WorkUnitBytes. 0 selects DefaultMaxBlockWork.
+	// MaxBlockWork replaces DefaultMaxBlockWork unless it is 0.
 	MaxBlockWork int
 }
+
+func (o *Options) getMaxGroupBytes() int { return o.MaxBlockWork * WorkUnitBytes }
 
 // Machine executes blocks on a store, of which it is the only writer. It is not safe for concurrent use.
 type Machine struct {
@@ -135,6 +137,6 @@ func (m *Machine) ExecuteBlock(input Input) (*store.Snapshot, *Effects, error) {
 func (m *Machine) newBlockExecution(input *Input) *blockExecution {
 	return &blockExecution{
 		machine: m, Input: input, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes))},
-		nextSchema: m.schema, remainingWorkBytes: m.options.MaxBlockWork * WorkUnitBytes,
+		nextSchema: m.schema, remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(),
 	}
 }

@@ -304,7 +304,7 @@ func TestTakedownIsPermanentAndRemovesEveryCopy(t *testing.T) {
 }
 
 func TestWorkLimitDefersAndRejects(t *testing.T) {
-	f := newFixture(t, parseSchema(t, testSchemaJSON), state.Options{MaxBlockWork: 100})
+	f := newFixture(t, parseSchema(t, testSchemaJSON), state.Options{MaxBlockWork: 25})
 	var operations []write.Operation
 	var pending []*write.Signed
 	for index := range 30 {

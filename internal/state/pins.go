@@ -38,6 +38,12 @@ func (e *execution) updatePin(p *pin) {
 			e.getChangedReferrers(p, d.key).hasTargetChanged = true
 		}
 	}
+	for _, r := range p.changed {
+		// Whatever is added, these referrers keep their pins, so a new post reads one older post of its author and not all.
+		if !r.hasTargetChanged {
+			r.skipCount = max(p.Limit-len(r.added), 0)
+		}
+	}
 	var changes []pinChange
 	for groups := range slices.Chunk(p.changed, maxScannedKeyCount/p.Limit) {
 		e.scanReferrers(p, groups)
@@ -153,7 +159,14 @@ func (e *execution) appendPinChanges(changes []pinChange, p *pin, r *referrers) 
 	}
 	slices.SortFunc(r.added, func(a, b referrer) int { return bytes.Compare(b.reverseKey, a.reverseKey) })
 	slices.SortFunc(r.removed, bytes.Compare)
-	target, added, pinningCount := e.requireDocument(p.target, r.targetKey), r.added, 0
+	target, added, pinningCount := e.requireDocument(p.target, r.targetKey), r.added, r.skipCount
+	if len(r.stored) > 0 {
+		// The removed keys above the first stored one are among the skipped referrers.
+		index, isFound := slices.BinarySearchFunc(r.removed, r.stored[0], bytes.Compare)
+		if pinningCount -= len(r.removed) - index; isFound {
+			pinningCount++
+		}
+	}
 	// pinAddedAbove pins the added referrers that precede key, while the limit allows.
 	pinAddedAbove := func(key []byte) {
 		for len(added) > 0 && pinningCount < p.Limit && bytes.Compare(added[0].reverseKey, key) > 0 {
@@ -161,19 +174,19 @@ func (e *execution) appendPinChanges(changes []pinChange, p *pin, r *referrers) 
 			added, pinningCount = added[1:], pinningCount+1
 		}
 	}
-	for rank, storedKey := range r.stored {
+	for index, storedKey := range r.stored {
 		if _, isRemoved := slices.BinarySearchFunc(r.removed, storedKey, bytes.Compare); isRemoved {
 			continue
 		}
 		pinAddedAbove(storedKey)
-		wasPinning := rank < p.Limit
+		wasPinning := r.skipCount+index < p.Limit
 		if pinningCount < p.Limit {
 			pinningCount++
 			if !wasPinning || r.hasTargetChanged {
-				changes = append(changes, pinChange{e.requireDocument(p.source, e.getReferrerKey(p, r, rank)), target})
+				changes = append(changes, pinChange{e.requireDocument(p.source, e.getReferrerKey(p, storedKey)), target})
 			}
 		} else if wasPinning {
-			changes = append(changes, pinChange{e.requireDocument(p.source, e.getReferrerKey(p, r, rank)), nil})
+			changes = append(changes, pinChange{e.requireDocument(p.source, e.getReferrerKey(p, storedKey)), nil})
 		}
 	}
 	pinAddedAbove(nil)

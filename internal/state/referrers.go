@@ -25,10 +25,10 @@ type pin struct {
 // the greatest reverse keys pin the target.
 type referrers struct {
 	targetKey []byte
-	// stored holds the reverse keys of the greatest referrers before the block, in descending order, once isScanned.
-	// isComplete means that there are no others.
-	stored                [][]byte
-	isScanned, isComplete bool
+	// stored holds reverse keys of the referrers before the group, in descending order, from rank skipCount on.
+	stored    [][]byte
+	skipCount int
+	isScanned bool
 	// added and removed hold the block's changes.
 	added   []referrer
 	removed [][]byte
@@ -73,19 +73,17 @@ func (e *execution) getChangedReferrers(p *pin, targetKey []byte) *referrers {
 	return r
 }
 
-// scanReferrers reads, for each of groups, the stored referrers that pin the target and as many more
-// as the block has removed. Those are all that can pin it after the block, however many there are.
+// getScanLength returns the number of stored referrers from skipCount on that can pin the target after the group.
+func (r *referrers) getScanLength(p *pin) int { return p.Limit + len(r.removed) - r.skipCount }
+
+// scanReferrers reads, for each of groups, the stored referrers from its skipCount up to the limit, and as
+// many more as it has removed.
 func (e *execution) scanReferrers(p *pin, groups []*referrers) {
-	scanned, ranges := make([]*referrers, 0, len(groups)), e.rangeSlab.allocate(len(groups))[:0]
-	for _, r := range groups {
-		if !r.isScanned || !r.isComplete && len(r.stored) < p.Limit+len(r.removed) {
-			// These values describe a target without referrers, and keep a repeated group from a second scan.
-			r.stored, r.isScanned, r.isComplete = nil, true, true
-			keys := trie.Range{Start: r.targetKey}
-			if end := trie.AppendPrefixEnd(e.scratch[:0], r.targetKey); end != nil {
-				keys.End = e.keepScratch(end)
-			}
-			scanned, ranges = append(scanned, r), append(ranges, keys)
+	ranges := e.rangeSlab.allocate(len(groups))
+	for index, r := range groups {
+		r.stored, r.isScanned, ranges[index].Start = nil, true, r.targetKey
+		if end := trie.AppendPrefixEnd(e.scratch[:0], r.targetKey); end != nil {
+			ranges[index].End = e.keepScratch(end)
 		}
 	}
 	tree := e.snapshot.Tree(p.ReverseTree)
@@ -95,12 +93,14 @@ func (e *execution) scanReferrers(p *pin, groups []*referrers) {
 		err := tree.PrefetchScans(ranges[start:end], true, p.Limit)
 		buffer := make([][]byte, 0, p.Limit)
 		for index := start; index < end && err == nil; index++ {
-			r := scanned[index]
+			r := groups[index]
 			buffer = buffer[:0]
+			rank := 0
 			err = tree.Scan(ranges[index], true, func(key []byte, _ trie.Value) bool {
-				buffer = append(buffer, key)
-				r.isComplete = len(buffer) < p.Limit+len(r.removed)
-				return r.isComplete
+				if rank++; rank > r.skipCount {
+					buffer = append(buffer, key)
+				}
+				return len(buffer) < r.getScanLength(p)
 			})
 			if len(buffer) > 0 {
 				slabMutex.Lock()
@@ -113,8 +113,8 @@ func (e *execution) scanReferrers(p *pin, groups []*referrers) {
 	e.recordError(group.Wait())
 }
 
-// getReferrerKey returns the primary key of the stored referrer with this rank, in scratch.
-func (e *execution) getReferrerKey(p *pin, r *referrers, rank int) []byte {
-	e.scratch = p.AppendReferrerKey(e.scratch[:0], r.stored[rank])
+// getReferrerKey returns the primary key of the referrer with reverseKey, in scratch.
+func (e *execution) getReferrerKey(p *pin, reverseKey []byte) []byte {
+	e.scratch = p.AppendReferrerKey(e.scratch[:0], reverseKey)
 	return e.scratch
 }

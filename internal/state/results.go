@@ -88,7 +88,7 @@ func (e *execution) applyAtomically(author *author, signed *write.Signed) (opera
 	case e.rules == RulesVersion1:
 		operationIndex, rejected, isDeferred = e.applyWithinEstimate(author, signed)
 	case e.isTooExpensive:
-		rejected = rejectf(write.TooExpensive, "the write has more than %d bytes of work", e.options.MaxBlockWork*WorkUnitBytes)
+		rejected = rejectf(write.TooExpensive, "the write has more than %d bytes of work", e.options.getMaxGroupBytes())
 	default:
 		operationIndex, rejected = e.applyOperations(author, signed.Operations)
 	}

@@ -14,6 +14,9 @@ const backfillTree = "$backfill"
 // which getRewriteWork estimates under all rules.
 const backfillWorkDivisor = 32
 
+// backfillPrefetchFactor is how many times its own limit a backfill prefetches if all documents have their largest size.
+const backfillPrefetchFactor = 8
+
 // changeSchema applies an admin's SetSchema, which takes effect after the block. It is its write's
 // only operation and has no work, so nothing rolls it back.
 func (e *execution) changeSchema(operation *write.Operation) *rejection {
@@ -49,8 +52,10 @@ func (e *execution) backfillIndexes() {
 func (e *execution) backfillIndex(c *collection, index *schema.Index) {
 	cursorKey := append([]byte(index.Tree), 0)
 	remainingWork := max(e.options.MaxBlockWork/backfillWorkDivisor, 1)
+	tree, keys := e.snapshot.Tree(c.Primary().Tree), trie.Range{Start: e.readLeaf(backfillTree, cursorKey)}
+	e.recordError(tree.PrefetchScans([]trie.Range{keys}, false, remainingWork/c.getRewriteWork(getMaxValueBytes(c.Primary())/backfillPrefetchFactor)))
 	var nextKey []byte
-	e.recordError(e.snapshot.Tree(c.Primary().Tree).Scan(trie.Range{Start: e.readLeaf(backfillTree, cursorKey)}, false, func(key []byte, value trie.Value) bool {
+	e.recordError(tree.Scan(keys, false, func(key []byte, value trie.Value) bool {
 		if remainingWork <= 0 {
 			nextKey = key
 			return false

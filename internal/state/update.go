@@ -7,10 +7,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
-// updateWorkFactor multiplies the work of the stored bytes that an Update copies. Unlike those of a Put,
-// the size of the write does not bound them.
-const updateWorkFactor = 8
-
 // hasUnknownOperation reports whether signed is malformed under the rules of this block.
 func (e *execution) hasUnknownOperation(signed *write.Signed) bool {
 	return e.rules < RulesVersion2 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind == write.Update })
@@ -24,7 +20,6 @@ func (e *execution) mergeStoredValues(d *document, removed write.FieldSet, value
 			return rejectf(write.InvalidDocument, "the update removes field %d of %q, expected an optional field that it does not set", number, c.Name)
 		}
 	}
-	e.work += updateWorkFactor * (len(d.current.body) / bytesPerWork)
 	for number, stored := range e.getValues(d, &d.current) {
 		if values[number] == nil && !removed.Contains(number) {
 			values[number] = stored

@@ -90,7 +90,7 @@ func TestWorkIncludesReferrersOfTheSameBlock(t *testing.T) {
 }
 
 func TestWorkIncludesDisplacedReferrers(t *testing.T) {
-	const targetCount, maxBlockWork = 20, 16 << 10
+	const targetCount, maxBlockWork = 20, 4 << 10
 	s := parseSchema(t, socialschema.JSON)
 	newQuote := func(id string, target, textBytes int) fields {
 		return fields{"id": id, "owner": "ann", "topic": "t", "text": strings.Repeat("x", textBytes), "quote": fmt.Sprint("target", target), "created_at": time.Unix(0, 0)}
@@ -104,7 +104,7 @@ func TestWorkIncludesDisplacedReferrers(t *testing.T) {
 	}
 	f := newFixture(t, s, state.Options{MaxBlockWork: maxBlockWork}, documents...)
 	effects, _, byteCount := f.measureBlock(append(writes, seed.signWrite("bob", f.newLike("bob", "p")))...)
-	if limit := maxBlockWork * state.WorkUnitBytes; byteCount > limit || byteCount < limit/2 {
+	if limit := maxBlockWork * state.BlockWorkFactor * state.WorkUnitBytes; byteCount > limit || byteCount < limit/2 {
 		t.Errorf("the block rewrote %d bytes, expected %d to %d", byteCount, limit/2, limit)
 	}
 	if status := effects.Outcomes[len(writes)].Result.Status; status != write.Applied {
@@ -242,7 +242,7 @@ func TestWorkBoundsRewrittenBytesForRandomSchemas(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 1))
-			collectionCount, maxBlockWork := 1+random.IntN(3), 64<<random.IntN(6)
+			collectionCount, maxBlockWork := 1+random.IntN(3), 32<<random.IntN(6)
 			f := newFixture(t, drawJoinSchema(t, random, collectionCount), state.Options{MaxBlockWork: maxBlockWork})
 			// The collections need the admin role, and an account's writes wait behind one that does not fit.
 			accounts := []string{"admin", "ann", "bob"}
@@ -266,13 +266,14 @@ func TestWorkBoundsRewrittenBytesForRandomSchemas(t *testing.T) {
 						t.Fatalf("height %d: write %d, with isDeletion %t, has status %v", f.height, index, isDeletion, status)
 					}
 				}
-				if limit := maxBlockWork * state.WorkUnitBytes; byteCount > effects.WorkBytes || byteCount > limit && !hasDeletion {
+				if limit := maxBlockWork * state.BlockWorkFactor * state.WorkUnitBytes; byteCount > effects.WorkBytes || byteCount > limit && !hasDeletion {
 					t.Fatalf("height %d: rewrote %d bytes, expected at most the work %d and the limit %d", f.height, byteCount, effects.WorkBytes, limit)
 				}
 				totalWorkBytes, totalRewrittenBytes = totalWorkBytes+effects.WorkBytes, totalRewrittenBytes+byteCount+entryCount*state.WorkUnitBytes
 			}
-			if totalWorkBytes > 2*totalRewrittenBytes {
-				t.Errorf("work is %d bytes, expected at most twice the %d of the rewritten entries", totalWorkBytes, totalRewrittenBytes)
+			// A rewritten entry may also be read twice: from the primary index, and from the one that carries the pins.
+			if totalWorkBytes > 3*totalRewrittenBytes {
+				t.Errorf("work is %d bytes, expected at most 3 times the %d of the rewritten entries", totalWorkBytes, totalRewrittenBytes)
 			}
 			f.checkRoot()
 		})

@@ -77,7 +77,7 @@ func (e *execution) chargeReferrers(target *document, byteCount int, hasNewBody 
 			e.scanReferrers(p, []*referrers{r})
 		}
 		for rank := range min(len(r.stored), p.Limit) {
-			referrer := e.loadDocument(p.source, e.getReferrerKey(p, r, rank))
+			referrer := e.loadDocument(p.source, e.getReferrerKey(p, r.stored[rank]))
 			e.work += p.source.getRewriteWork(byteCount + len(referrer.primaryValue))
 			if hasNewBody {
 				e.work += p.source.maxEntryCount * (p.pathCount - 1)

@@ -14,6 +14,8 @@ type workspace struct {
 	// results holds the results that the block stores.
 	results         map[write.ResultKey]write.Result
 	embeddedChanges []embeddedChange
+	// named has an element for each document operation that loadNamedDocuments has seen.
+	named []namedDocument
 	// required lists the documents that loadRequired has yet to read.
 	required []*document
 	// leafChanges holds the changes of the Plain trees that are not indexes, by tree name.
@@ -42,6 +44,8 @@ func (w *workspace) reset() {
 	}
 	clear(w.results)
 	w.embeddedChanges, w.required = w.embeddedChanges[:0], w.required[:0]
+	clear(w.named)
+	w.named = w.named[:0]
 	for _, changes := range w.leafChanges {
 		clear(*changes)
 		*changes = (*changes)[:0]
