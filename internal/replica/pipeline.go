@@ -21,8 +21,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
-// pipeline executes the log on one store. The signatures of a block are checked while the block
-// before it executes and the one before that is certified.
+// pipeline executes the log on one store. Consecutive blocks are in its stages at the same time:
+// signature checks, prefetch, execution and certification.
 type pipeline struct {
 	replica      *Replica
 	node         *consensus.Node
@@ -38,6 +38,8 @@ type pipeline struct {
 	latest atomic.Pointer[Root]
 	// isPreloaded is set when preload returns.
 	isPreloaded atomic.Bool
+	// skipsSignatures is set by updateSignatureChecks.
+	skipsSignatures atomic.Bool
 
 	// Only the executing goroutine uses these. They describe the state after the last block.
 	machine    *state.Machine
@@ -55,6 +57,12 @@ type checkedBlock struct {
 	content   *state.Block
 	writes    []*write.Signed
 	checkTime time.Duration
+	// hasSkippedSignatures means that only the privileged writes were checked.
+	hasSkippedSignatures bool
+}
+
+func (b *checkedBlock) getInput() state.Input {
+	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, Writes: b.writes}
 }
 
 // runPipeline runs until ctx ends or an error occurs. renewLog, unless nil, keeps the log at the
@@ -69,9 +77,10 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	r.pipeline.Store(p)
 
 	group, groupContext := errgroup.WithContext(ctx)
-	blocks := make(chan checkedBlock, 1)
-	group.Go(func() error { return p.checkBlocks(groupContext, blocks) })
-	group.Go(func() error { return p.executeBlocks(groupContext, blocks) })
+	checked, prefetched := make(chan checkedBlock), make(chan checkedBlock)
+	group.Go(func() error { return p.checkBlocks(groupContext, checked) })
+	group.Go(func() error { return p.prefetchBlocks(groupContext, checked, prefetched) })
+	group.Go(func() error { return p.executeBlocks(groupContext, prefetched) })
 	group.Go(func() error { return p.checkpointer.run(groupContext) })
 	group.Go(func() error { return p.purgeTakedowns(groupContext) })
 	group.Go(func() error { return p.preload(groupContext) })
@@ -83,7 +92,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 		}
 		return nil
 	})
-	err = group.Wait()
+	err = p.explainDivergence(group.Wait())
 
 	r.pipeline.Store(nil)
 	closeErr := p.certifier.Close()
@@ -104,6 +113,7 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipel
 		return nil, fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	}
 	p.initialChain = p.chain
+	p.updateSignatureChecks()
 	p.checkpointer.setStored(opened.metadata.Certificate, p.position, p.chain)
 	if p.machine, err = state.NewMachine(p.store, state.Options{ChangeMembership: roster.Genesis.AppendChange}); err != nil {
 		return nil, err
@@ -179,11 +189,12 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 				content = &state.Block{}
 			}
 		}
-		writes := p.replica.intake.verifyBlock(content.Writes)
-		checkTime := time.Since(start)
-		p.replica.metrics.verificationSeconds.Observe(checkTime.Seconds())
+		checked := checkedBlock{Block: block, content: content}
+		p.parseWrites(&checked)
+		checked.checkTime = time.Since(start)
+		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
 		select {
-		case output <- checkedBlock{block, content, writes, checkTime}:
+		case output <- checked:
 		case <-ctx.Done():
 			return nil
 		}
@@ -227,8 +238,11 @@ func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock)
 
 func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
 	r, start := p.replica, time.Now()
+	if p.updateSignatureChecks(); block.hasSkippedSignatures && !p.skipsSignatures.Load() {
+		p.parseWrites(&block) // The replica has become a voter since.
+	}
 	r.faults.delayWrites(ctx, len(block.writes))
-	snapshot, effects, err := p.machine.ExecuteBlock(state.Input{Height: block.Height, Timestamp: block.Timestamp, Rules: block.content.Rules, Writes: block.writes})
+	snapshot, effects, err := p.machine.ExecuteBlock(block.getInput())
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,9 @@ type Replica struct {
 	// executing goroutine and followLog use it in turn.
 	minSyncTime time.Duration
 
+	// hasDivergedWithoutChecks makes the next pipelines check all signatures. It changes only between two.
+	hasDivergedWithoutChecks bool
+
 	// peersMutex orders the updates of the network's peers, and guards settledChangeCount. That is the
 	// number of membership changes whose removed members may no longer connect.
 	peersMutex         sync.Mutex

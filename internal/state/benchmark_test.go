@@ -105,12 +105,12 @@ func (f *fixture) newWorkloadOperation(dataset *workload.Dataset, drawn workload
 }
 
 // generateBlocks returns blockCount blocks of the workload's writes, which it signs on all cores.
-func (f *fixture) generateBlocks(dataset *workload.Dataset, blockCount int) []state.Block {
-	writes := dataset.NewWrites(workload.Process{Count: 1}, float64(*blockWriteCount)/blockInterval.Seconds())
+func (f *fixture) generateBlocks(dataset *workload.Dataset, blockCount, writeCount int) []state.Block {
+	writes := dataset.NewWrites(workload.Process{Count: 1}, float64(writeCount)/blockInterval.Seconds())
 	adminKey, blocks := deriveKey(write.AdminAccount), make([]state.Block, blockCount)
 	done := make(chan error, blockCount)
 	for blockIndex := range blocks {
-		drawn, unsigned := make([]workload.Write, *blockWriteCount), make([]*write.Write, *blockWriteCount)
+		drawn, unsigned := make([]workload.Write, writeCount), make([]*write.Write, writeCount)
 		for index := range drawn {
 			elapsed := time.Duration(blockIndex)*blockInterval + time.Duration(index)*blockInterval/time.Duration(len(drawn))
 			drawn[index] = writes.DrawWrite(time.UnixMicro(f.timestamp), elapsed)
@@ -176,7 +176,7 @@ func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 	b.ReportAllocs()
 	for b.Loop() {
 		b.StopTimer()
-		blocks := f.generateBlocks(dataset, warmUpBlockCount+*measuredBlockCount)
+		blocks := f.generateBlocks(dataset, warmUpBlockCount+*measuredBlockCount, *blockWriteCount)
 		for _, block := range blocks[:warmUpBlockCount] {
 			f.executeUnverified(block)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -76,6 +77,20 @@ func ParseBlock(data []byte) (*Block, error) {
 // goroutines. The result has one element for each write, which is nil if the write is malformed or
 // its signature is invalid. It reads no state, so it can run ahead of Machine.Execute.
 func VerifyWrites(writes [][]byte, clusterID []byte) []*write.Signed {
+	return verifySelected(writes, clusterID, func(*write.Signed) bool { return true })
+}
+
+// VerifyPrivilegedWrites is VerifyWrites, except that it assumes a valid signature on each write that changes
+// only ordinary documents. A forged write can then give a wrong root, but no key, role, schema or member.
+func VerifyPrivilegedWrites(writes [][]byte, clusterID []byte) []*write.Signed {
+	return verifySelected(writes, clusterID, func(signed *write.Signed) bool {
+		return slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool {
+			return !operation.Kind.IsDocumentOperation() || operation.Collection == schema.AccountsName
+		})
+	})
+}
+
+func verifySelected(writes [][]byte, clusterID []byte, isSelected func(*write.Signed) bool) []*write.Signed {
 	verified := make([]*write.Signed, len(writes))
 	batchCount := (len(writes) + signatureBatchSize - 1) / signatureBatchSize
 	workerCount := min(batchCount, runtime.GOMAXPROCS(0))
@@ -84,7 +99,7 @@ func VerifyWrites(writes [][]byte, clusterID []byte) []*write.Signed {
 		workers.Go(func() {
 			for batch := worker; batch < batchCount; batch += workerCount {
 				start, end := batch*len(writes)/batchCount, (batch+1)*len(writes)/batchCount
-				verifyBatch(verified[start:end], writes[start:end], clusterID)
+				verifyBatch(verified[start:end], writes[start:end], clusterID, isSelected)
 			}
 		})
 	}
@@ -92,18 +107,17 @@ func VerifyWrites(writes [][]byte, clusterID []byte) []*write.Signed {
 	return verified
 }
 
-func verifyBatch(verified []*write.Signed, writes [][]byte, clusterID []byte) {
+func verifyBatch(verified []*write.Signed, writes [][]byte, clusterID []byte, isSelected func(*write.Signed) bool) {
+	selected, indexes := make([]*write.Signed, 0, len(writes)), make([]int, 0, len(writes))
 	for index, data := range writes {
-		verified[index], _ = write.Parse(data) // A malformed write stays nil.
+		// A malformed write stays nil.
+		if verified[index], _ = write.Parse(data); verified[index] != nil && isSelected(verified[index]) {
+			selected, indexes = append(selected, verified[index]), append(indexes, index)
+		}
 	}
-	wellFormed := slices.DeleteFunc(slices.Clone(verified), func(signed *write.Signed) bool { return signed == nil })
-	valid := write.VerifySignatures(wellFormed, clusterID)
-	for index, signed := range verified {
-		if signed != nil {
-			if !valid[0] {
-				verified[index] = nil
-			}
-			valid = valid[1:]
+	for position, isValid := range write.VerifySignatures(selected, clusterID) {
+		if !isValid {
+			verified[indexes[position]] = nil
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (e *execution) pruneBefore(batch *store.Batch, treeName string, timestamp i
 // commit applies the changes through batch, which starts at e.snapshot.
 func (e *execution) commit(batch *store.Batch) error {
 	if e.isLast {
-		e.pruneBefore(batch, write.ResultsTree, e.timestamp-write.ResultRetention.Microseconds())
+		e.pruneBefore(batch, write.ResultsTree, e.getResultRetentionStart())
 		e.pruneBefore(batch, usageTree, e.getWindowStart())
 	}
 	if e.err != nil {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -87,7 +88,7 @@ func (b *blockExecution) executeRange(start, end int) error {
 
 func (b *blockExecution) executeSingleWrite(position int) error {
 	single := group{start: position, end: position + 1, maxWorkBytes: b.machine.options.getMaxGroupBytes()}
-	e := b.prepareGroup(single)
+	e := b.prepareGroup(single, b.machine.store.Latest())
 	isOversized := errors.Is(e.err, errWorkLimit)
 	if !isOversized && (e.err != nil || e.getWorkBytes() <= b.remainingWorkBytes) {
 		return b.commitGroup(e)
@@ -123,12 +124,14 @@ func (b *blockExecution) executeWithoutLimit(g group) error {
 }
 
 // executeGroup commits g, or returns errWorkLimit and changes nothing.
-func (b *blockExecution) executeGroup(g group) error { return b.commitGroup(b.prepareGroup(g)) }
+func (b *blockExecution) executeGroup(g group) error {
+	return b.commitGroup(b.prepareGroup(g, b.machine.store.Latest()))
+}
 
-// prepareGroup executes g on the latest snapshot, up to its commit. The result is valid until the next call.
-func (b *blockExecution) prepareGroup(g group) *execution {
+// prepareGroup executes g on snapshot, up to its commit. The result is valid until the next call.
+func (b *blockExecution) prepareGroup(g group, snapshot *store.Snapshot) *execution {
 	b.machine.workspace.reset()
-	e := newExecution(b, g, b.machine.store.Latest())
+	e := newExecution(b, g, snapshot)
 	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
 	if g.isLast && e.err == nil {
 		e.backfillIndexes()

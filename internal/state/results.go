@@ -135,6 +135,11 @@ func (e *execution) findResult(key *write.ResultKey) write.Result {
 	return result
 }
 
+// getResultRetentionStart returns the lowest expiry whose result the block keeps.
+func (e *execution) getResultRetentionStart() int64 {
+	return e.timestamp - write.ResultRetention.Microseconds()
+}
+
 // writeResults stores the results of the group. The work of each is one unit, which exceeds its size.
 func (e *execution) writeResults(batch *store.Batch) {
 	tree := batch.Tree(write.ResultsTree, trie.Plain)

@@ -1,0 +1,71 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/social/socialschema"
+)
+
+// proposeForgedWrite has the leader add a write of the admin with a damaged signature to its blocks, until one is certified.
+func (f *fixture) proposeForgedWrite(operation write.Operation) {
+	clusterID := f.loadManifest().ClusterID
+	unsigned := &write.Write{Account: f.key.Account, Expiry: time.Now().Add(proofjoin.DefaultWriteLifetime).UnixMicro(), Operations: []write.Operation{operation}}
+	forged, err := write.Sign(unsigned, clusterID[:], f.key.PrivateKey)
+	requireNoError(f.t, err)
+	forged.GetSignature()[0] ^= 1
+	// A valid write beside it shows that a block held both.
+	unsigned.Operations = []write.Operation{{Kind: write.Check, Collection: "profiles", Key: []byte("absent\x00")}}
+	unsigned.ID[0] = byte(operation.Kind)
+	valid, err := write.Sign(unsigned, clusterID[:], f.key.PrivateKey)
+	requireNoError(f.t, err)
+	for _, process := range f.Replicas {
+		requireNoError(f.t, process.SetFaults(config.Faults{ExtraWrites: [][]byte{forged.Bytes, valid.Bytes}}))
+	}
+	_, err = f.session.Resolve(f.t.Context(), proofjoin.WriteID(valid.GetResultKey()))
+	requireNoError(f.t, err)
+	for _, process := range f.Replicas {
+		requireNoError(f.t, process.SetFaults(config.Faults{}))
+	}
+}
+
+func (f *fixture) countSignatureReplays(index int) int {
+	log, err := os.ReadFile(filepath.Join(f.Replicas[index].Directory, cluster.LogFileName))
+	requireNoError(f.t, err)
+	return strings.Count(string(log), "signatures are checked from now on")
+}
+
+func TestNonVotingReplicaRecoversFromAForgedWrite(t *testing.T) {
+	t.Parallel()
+	const promoted, nonVoting = 2, 3
+	f := newFixture(t, clustertest.Start(t, cluster.InitOptions{Replicas: 2, NonVoting: 2}), proofjoin.Options{})
+	mustRunCommand(t, f.getMemberArguments("promote", "2")...)
+	f.waitForStatus(promoted, "is in epoch 1", func(status api.Status) bool { return status.Epoch == 1 })
+	f.mustWriteProfiles(3)
+
+	f.proposeForgedWrite(write.Operation{Kind: write.CreateAccount, Account: &write.Account{Owner: "forged", Keys: []write.PublicKey{write.GetPublicKey(f.key.PrivateKey)}}})
+	f.requireAcknowledged(nonVoting)
+	if count := f.countSignatureReplays(nonVoting); count != 0 {
+		t.Errorf("a forged account caused %d replays, expected its signature to be checked at once", count)
+	}
+
+	s, err := schema.Parse([]byte(socialschema.JSON))
+	requireNoError(t, err)
+	profile, err := s.Encode(schema.Record{Collection: "profiles", Fields: map[string]any{"id": "forged", "owner": "forged", "name": "", "bio": ""}})
+	requireNoError(t, err)
+	f.proposeForgedWrite(write.Operation{Kind: write.Import, Collection: profile.Collection, Key: profile.Key, Body: profile.Body})
+	f.requireAcknowledged(promoted, nonVoting)
+	if voterCount, nonVotingCount := f.countSignatureReplays(promoted), f.countSignatureReplays(nonVoting); voterCount != 0 || nonVotingCount != 1 {
+		t.Errorf("the promoted and the non-voting replica replayed %d and %d times, expected 0 and 1", voterCount, nonVotingCount)
+	}
+}
