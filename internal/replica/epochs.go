@@ -77,6 +77,7 @@ func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *cer
 		root = root.withCertificate(transition.Certificate)
 		p.latest.Store(root)
 		p.publisher.addCertified(root)
+		p.replica.faults.delayTransition(ctx)
 		if err := p.checkpointer.save(root); err != nil {
 			return err
 		}

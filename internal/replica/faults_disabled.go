@@ -21,6 +21,8 @@ func (*faultInjector) readClock() time.Time { return time.Now() }
 
 func (*faultInjector) delayBlock(context.Context, int64) {}
 
+func (*faultInjector) delayTransition(context.Context) {}
+
 func (*faultInjector) delayWrites(context.Context, int) {}
 
 func (*faultInjector) alterKernelCache(byteCount int64) int64 { return byteCount }

@@ -56,6 +56,10 @@ func (f *faultInjector) delayBlock(ctx context.Context, timestamp int64) {
 	}
 }
 
+func (f *faultInjector) delayTransition(ctx context.Context) {
+	sleep(ctx, f.faults.Load().TransitionDelay)
+}
+
 func (f *faultInjector) delayWrites(ctx context.Context, writeCount int) {
 	if cost := f.faults.Load().WriteCost; cost > 0 {
 		sleep(ctx, time.Duration(writeCount)*cost)
