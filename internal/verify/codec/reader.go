@@ -110,6 +110,12 @@ func (r *Reader) ReadVarint() int64 {
 
 // ReadCount returns a uvarint that is at most limit. The error message calls the value name.
 func (r *Reader) ReadCount(name string, limit int) int {
+	if r.offset < len(r.data) {
+		if count := int(r.data[r.offset]); count < 0x80 && count <= limit {
+			r.offset++
+			return count
+		}
+	}
 	count := r.ReadUvarint()
 	if count > uint64(max(limit, 0)) {
 		r.Failf("%s is %d, expected at most %d", name, count, limit)

@@ -130,11 +130,16 @@ func (d *Digest) SetInner(kind Kind, key []byte, bit int, left, right *Digest) {
 	if len(prefix)+maxOtherBytes > len(buffer) {
 		buffer = make([]byte, MaxKeyBytes+maxOtherBytes)
 	}
-	end := headerBytes + copy(buffer[headerBytes:], prefix)
+	end := headerBytes + len(prefix)
+	if len(prefix) <= HashBytes && len(key) >= HashBytes {
+		copyHash(buffer[headerBytes:], key) // The children's hashes overwrite the excess.
+	} else {
+		copy(buffer[headerBytes:], prefix)
+	}
 	buffer[end-1] &= 0xff << (-bit & 7)
 	buffer[0], buffer[1], buffer[2] = tagInner+byte(kind), byte(bit>>8), byte(bit)
-	*(*Hash)(buffer[end:]) = left.Hash
-	*(*Hash)(buffer[end+HashBytes:]) = right.Hash
+	copyHash(buffer[end:], left.Hash[:])
+	copyHash(buffer[end+HashBytes:], right.Hash[:])
 	input := appendAggregateInput(appendAggregateInput(buffer[:end+2*HashBytes], kind, left.Aggregate), kind, right.Aggregate)
 	d.Aggregate = left.Add(right.Aggregate)
 	hashMessage(&d.Hash, nil, buffer, len(input))

@@ -1,9 +1,11 @@
 package trie
 
 import (
-	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
@@ -41,6 +43,8 @@ type Proof struct {
 
 // terminal is a leaf or a pruned node. The terminals of a tree partition its keys.
 type terminal struct {
+	// keyPrefix is getKeyPrefix of the key or the label's minimum.
+	keyPrefix uint64
 	// keyStart and keyEnd delimit, in Proof.keys, a leaf's key or the minimum of a pruned node's label.
 	keyStart, keyEnd uint32
 	// partStart and partEnd delimit a leaf's parts in Proof.parts. For a leaf of the directory,
@@ -69,7 +73,8 @@ type decoder struct {
 	inDirectory             bool
 	kind                    Kind
 	longParts               []decodedPart
-	hashInput               []byte
+	// hashInput holds the padded hash input of the largest leaf.
+	hashInput [3 + MaxKeyBytes + MaxPartCount*(1+HashBytes) + maxPaddingBytes]byte
 }
 
 type decodedPart struct {
@@ -160,7 +165,7 @@ func (p *Proof) decodeInner(digest *Digest, knownBits int) {
 	p.decodeNode(&left, NodeType(header/nodeTypeCount%nodeTypeCount), bit+1)
 	d.path[bit>>3] |= branchBit
 	p.decodeNode(&right, NodeType(header%nodeTypeCount), bit+1)
-	*digest = HashInner(d.kind, d.path, bit, &left, &right)
+	digest.SetInner(d.kind, d.path, bit, &left, &right)
 }
 
 // extendPath reads the bytes of the path from the first one that is not wholly known up to length.
@@ -189,14 +194,17 @@ func (d *decoder) decodeKey(knownBits int) []byte {
 
 func (p *Proof) decodePruned(digest *Digest, knownBits int) {
 	d := &p.decoder
-	d.reader.ReadInto(digest.Hash[:])
+	if hash := d.reader.ReadBytes(HashBytes); hash != nil {
+		copyHash(digest.Hash[:], hash)
+	}
 	if d.kind >= Counted {
 		digest.Count = d.reader.ReadUvarint()
 	}
 	if d.kind == Summed {
 		digest.Sum = d.reader.ReadVarint()
 	}
-	p.addTerminal(Label{d.path, knownBits}, terminal{pruned: true, aggregate: digest.Aggregate})
+	node := p.addTerminal(knownBits)
+	node.pruned, node.aggregate = true, digest.Aggregate
 }
 
 func (p *Proof) decodeDirectoryLeaf(digest *Digest, knownBits int) {
@@ -209,7 +217,7 @@ func (p *Proof) decodeDirectoryLeaf(digest *Digest, knownBits int) {
 	p.decodeNode(&root, NodeType(d.reader.ReadUint8()), 0)
 	d.path, d.inDirectory, d.kind = d.directoryPath[:], true, Plain
 	tree.terminalEnd, tree.encodedBytes = len(p.terminals), d.reader.Offset()-startOffset
-	p.addTerminal(Label{key, 8 * len(key)}, terminal{partStart: uint32(len(p.trees))})
+	p.addTerminal(8 * len(key)).partStart = uint32(len(p.trees))
 	p.trees = append(p.trees, tree)
 	digest.Hash = hashDirectoryLeaf(key, tree.kind, &root)
 }
@@ -217,54 +225,81 @@ func (p *Proof) decodeDirectoryLeaf(digest *Digest, knownBits int) {
 func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
 	d := &p.decoder
 	key := d.decodeKey(knownBits)
-	leaf := terminal{partStart: uint32(len(p.parts)), aggregate: GetLeafAggregate(d.kind, key)}
-	input := appendKeyInput(d.hashInput[:0], tagLeaf, key)
-	for partIndex := range d.reader.ReadCount("part count", MaxPartCount) {
-		var part Part
-		if header := d.reader.ReadCount("part header", 2*max(MaxPartBytes, MaxProofParts)+1); header&1 == 0 && header <= 2*MaxInlinePartBytes {
-			part.Data = d.reader.ReadBytes(header / 2)
-		} else if longPart := d.decodeLongPart(header); longPart != nil {
-			part = Part{longPart.data, &longPart.hash}
-			if longPart.withheld {
-				leaf.withheld |= 1 << partIndex
+	partStart, partCount := len(p.parts), d.reader.ReadCount("part count", MaxPartCount)
+	p.parts = slices.Grow(p.parts, partCount)[:partStart+partCount]
+	input, end := &d.hashInput, len(appendKeyInput(d.hashInput[:0], tagLeaf, key))
+	var withheld PartMask
+	for index, parts := 0, p.parts[partStart:]; index < len(parts); index++ {
+		switch header := d.reader.ReadCount("part header", 2*max(MaxPartBytes, MaxProofParts)+1); {
+		case header == 0:
+			parts[index], input[end] = []byte{}, 0
+			end++
+		case header&1 == 0 && header <= 2*MaxInlinePartBytes:
+			parts[index], input[end] = d.reader.ReadBytes(header/2), byte(header/2)
+			end += 1 + copy(input[end+1:], parts[index])
+		default:
+			part := d.decodeLongPart(header)
+			if part == nil {
+				return
 			}
+			if part.withheld {
+				withheld |= 1 << index
+			}
+			parts[index], input[end] = part.data, hashedPartMarker
+			copyHash(input[end+1:], part.hash[:])
+			end += 1 + HashBytes
 		}
-		input, p.parts = appendPartInput(input, part), append(p.parts, part.Data)
 	}
-	d.hashInput, leaf.partEnd = input, uint32(len(p.parts))
-	p.addTerminal(Label{key, 8 * len(key)}, leaf)
-	*digest = Digest{sha256.Sum256(input), leaf.aggregate}
+	*(*[maxPaddingBytes]byte)(input[end:]) = [maxPaddingBytes]byte{}
+	digest.Aggregate = GetLeafAggregate(d.kind, key)
+	leaf := p.addTerminal(8 * len(key))
+	leaf.partStart, leaf.partEnd, leaf.withheld, leaf.aggregate = uint32(partStart), uint32(len(p.parts)), withheld, digest.Aggregate
+	hashMessage(&digest.Hash, nil, input[:], end)
 }
 
 // decodeLongPart returns nil after an error.
 func (d *decoder) decodeLongPart(header int) *decodedPart {
-	switch {
-	case header&1 == 0:
-		data := d.reader.ReadBytes(header / 2)
-		d.longParts = append(d.longParts, decodedPart{hash: HashPart(data), data: data})
-	case header == hashOnlyPartHeader:
-		part := decodedPart{data: d.reader.ReadBytes(HashBytes), withheld: true}
-		copy(part.hash[:], part.data)
-		d.longParts = append(d.longParts, part)
-	case header/2 > len(d.longParts):
-		d.reader.Failf("part refers to long part %d, expected less than %d", header/2-1, len(d.longParts))
-		return nil
-	default:
+	if header&1 != 0 && header != hashOnlyPartHeader {
+		if header/2 > len(d.longParts) {
+			d.reader.Failf("part refers to long part %d, expected less than %d", header/2-1, len(d.longParts))
+			return nil
+		}
 		return &d.longParts[header/2-1]
 	}
-	return &d.longParts[len(d.longParts)-1]
+	d.longParts = append(d.longParts, decodedPart{})
+	part := &d.longParts[len(d.longParts)-1]
+	if part.withheld = header == hashOnlyPartHeader; part.withheld {
+		part.data = d.reader.ReadBytes(HashBytes)
+		copy(part.hash[:], part.data)
+	} else {
+		part.data = d.reader.ReadBytes(header / 2)
+		hashBytes(&part.hash, part.data)
+	}
+	return part
 }
 
-func (p *Proof) addTerminal(label Label, node terminal) {
-	node.keyStart, node.labelBits = uint32(len(p.keys)), uint16(label.Bits)
-	p.keys = label.AppendMinimum(p.keys)
-	node.keyEnd = uint32(len(p.keys))
+// addTerminal adds a terminal whose label is the first labelBits of the path, and returns it.
+func (p *Proof) addTerminal(labelBits int) *terminal {
+	terminals, path := &p.terminals, p.decoder.path
 	if p.decoder.inDirectory {
-		p.directory = append(p.directory, node)
-	} else {
-		p.terminals = append(p.terminals, node)
+		terminals = &p.directory
 	}
+	start, end := len(p.keys), len(p.keys)+(labelBits+7)>>3
+	if end-start <= HashBytes && start+HashBytes <= cap(p.keys) {
+		copyHash(p.keys[start:start+HashBytes], path) // A move of fixed size is faster.
+		p.keys = p.keys[:end]
+	} else {
+		p.keys = append(p.keys, path[:end-start]...)
+	}
+	if end > start {
+		p.keys[end-1] = path[end-start-1] & (0xff << (-labelBits & 7))
+	}
+	*terminals = append(*terminals, terminal{})
+	node := &(*terminals)[len(*terminals)-1]
+	node.keyPrefix = binary.BigEndian.Uint64(path) &^ (math.MaxUint64 >> labelBits)
+	node.keyStart, node.keyEnd, node.labelBits = uint32(start), uint32(end), uint16(labelBits)
 	if len(p.terminals)+len(p.directory) > MaxProofTerminals || len(p.keys) > MaxProofKeyBytes || len(p.parts) > MaxProofParts {
 		p.decoder.reader.Failf("proof exceeds %d terminals, %d key bytes or %d parts", MaxProofTerminals, MaxProofKeyBytes, MaxProofParts)
 	}
+	return node
 }

@@ -2,7 +2,9 @@ package trie
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"sort"
 )
 
@@ -22,7 +24,8 @@ func (p *Proof) openTree(name string) (treeView, error) {
 		return treeView{}, fmt.Errorf("%w: it has not been verified", ErrInvalidProof)
 	}
 	var buffer [64]byte
-	node := treeView{proof: p, terminals: p.directory}.findKey(appendDirectoryKey(buffer[:0], name))
+	directory := treeView{proof: p, terminals: p.directory}
+	node := directory.findKey(appendDirectoryKey(buffer[:0], name))
 	switch {
 	case node == nil:
 		return treeView{proof: p, name: name, kind: Summed}, nil
@@ -41,19 +44,19 @@ func (p *Proof) openCountedTree(name string) (treeView, error) {
 	return view, err
 }
 
-func (v treeView) getKey(node *terminal) []byte {
+func (v *treeView) getKey(node *terminal) []byte {
 	return v.proof.keys[node.keyStart:node.keyEnd:node.keyEnd]
 }
 
-func (v treeView) getLabel(node *terminal) Label { return Label{v.getKey(node), int(node.labelBits)} }
+func (v *treeView) getLabel(node *terminal) Label { return Label{v.getKey(node), int(node.labelBits)} }
 
 // countBelow returns the number of terminals whose smallest possible key is less than bound.
-func (v treeView) countBelow(bound []byte) int {
+func (v *treeView) countBelow(bound []byte) int {
 	return sort.Search(len(v.terminals), func(index int) bool { return bytes.Compare(v.getKey(&v.terminals[index]), bound) >= 0 })
 }
 
 // findStart returns the index of the first terminal that can hold a key of at least bound.
-func (v treeView) findStart(bound []byte) int {
+func (v *treeView) findStart(bound []byte) int {
 	index := v.countBelow(bound)
 	if index > 0 && v.terminals[index-1].pruned && v.getLabel(&v.terminals[index-1]).Locate(bound) == Inside {
 		return index - 1
@@ -62,15 +65,43 @@ func (v treeView) findStart(bound []byte) int {
 }
 
 // findKey returns the leaf with this key, the pruned node that can hold it, or nil if it is absent.
-func (v treeView) findKey(key []byte) *terminal {
-	if index := v.findStart(key); index < len(v.terminals) && bytes.Compare(v.getKey(&v.terminals[index]), key) <= 0 {
-		return &v.terminals[index]
+func (v *treeView) findKey(key []byte) *terminal {
+	// The search ends with the number of terminals whose smallest possible key is at most key.
+	prefix, low := getKeyPrefix(key), 0
+	for high := len(v.terminals); low < high; {
+		middle := int(uint(low+high) >> 1)
+		if node := &v.terminals[middle]; node.keyPrefix < prefix || node.keyPrefix == prefix && bytes.Compare(v.getKey(node), key) <= 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	if low == 0 {
+		return nil
+	}
+	node := &v.terminals[low-1]
+	if bits.LeadingZeros64(node.keyPrefix^prefix) < min(int(node.labelBits), 64) {
+		return nil
+	}
+	if bytes.Equal(v.getKey(node), key) || node.pruned && v.getLabel(node).Locate(key) == Inside {
+		return node
 	}
 	return nil
 }
 
+// getKeyPrefix returns the first 8 bytes of key, padded with zeros. Unequal prefixes sort like their keys.
+func getKeyPrefix(key []byte) (prefix uint64) {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	for index, value := range key {
+		prefix |= uint64(value) << ((56 - 8*index) & 63)
+	}
+	return prefix
+}
+
 // findRange returns the terminals that can hold a key of r.
-func (v treeView) findRange(r Range) []terminal {
+func (v *treeView) findRange(r Range) []terminal {
 	switch {
 	case r.IsEmpty():
 		return nil
@@ -88,22 +119,25 @@ func getInOrder(terminals []terminal, position int, descending bool) *terminal {
 	return &terminals[position]
 }
 
-func (v treeView) newPrunedError(node *terminal) error {
+func (v *treeView) newPrunedError(node *terminal) error {
 	return fmt.Errorf("%w: the query reaches a pruned node of tree %q, with the first %d bits of %x",
 		ErrInvalidProof, v.name, node.labelBits, v.getKey(node))
 }
 
-// getEntry returns the entry of node, which is nil for an absent key.
-func (v treeView) getEntry(node *terminal, parts PartMask) (Entry, error) {
+// appendEntry appends the entry of node, which is nil for an absent key.
+func (v *treeView) appendEntry(destination []Entry, node *terminal, parts PartMask) ([]Entry, error) {
+	destination = append(destination, Entry{})
 	switch {
 	case node == nil:
-		return Entry{}, nil
+		return destination, nil
 	case node.pruned:
-		return Entry{}, v.newPrunedError(node)
+		return nil, v.newPrunedError(node)
 	case node.withheld&parts != 0:
-		return Entry{}, fmt.Errorf("%w: it withholds parts %#b of key %x of tree %q", ErrInvalidProof, node.withheld&parts, v.getKey(node), v.name)
+		return nil, fmt.Errorf("%w: it withholds parts %#b of key %x of tree %q", ErrInvalidProof, node.withheld&parts, v.getKey(node), v.name)
 	}
-	return Entry{v.getKey(node), v.proof.parts[node.partStart:node.partEnd:node.partEnd]}, nil
+	entry := &destination[len(destination)-1]
+	entry.Key, entry.Parts = v.getKey(node), v.proof.parts[node.partStart:node.partEnd:node.partEnd]
+	return destination, nil
 }
 
 // Scan implements Reader.
@@ -117,11 +151,9 @@ func (p *Proof) Scan(destination []Entry, tree string, r Range, descending bool,
 	}
 	terminals := view.findRange(r)
 	for position := range min(limit, len(terminals)) {
-		entry, err := view.getEntry(getInOrder(terminals, position, descending), parts)
-		if err != nil {
+		if destination, err = view.appendEntry(destination, getInOrder(terminals, position, descending), parts); err != nil {
 			return nil, err
 		}
-		destination = append(destination, entry)
 	}
 	return destination, nil
 }
@@ -136,11 +168,9 @@ func (p *Proof) Lookup(destination []Entry, tree string, keys [][]byte, parts Pa
 		return nil, err
 	}
 	for _, key := range keys {
-		entry, err := view.getEntry(view.findKey(key), parts)
-		if err != nil {
+		if destination, err = view.appendEntry(destination, view.findKey(key), parts); err != nil {
 			return nil, err
 		}
-		destination = append(destination, entry)
 	}
 	return destination, nil
 }
@@ -165,14 +195,14 @@ func (p *Proof) LookupPartHash(tree string, key []byte, partIndex int) (hash Has
 		return Hash{}, false, err
 	}
 	node := view.findKey(key)
-	entry, err := view.getEntry(node, 0)
+	entries, err := view.appendEntry(make([]Entry, 0, 1), node, 0)
 	switch {
-	case entry.Key == nil:
+	case node == nil || err != nil:
 		return Hash{}, false, err
 	case node.withheld>>partIndex&1 != 0:
-		return Hash(entry.Parts[partIndex]), true, nil
+		return Hash(entries[0].Parts[partIndex]), true, nil
 	default:
-		return HashPart(entry.GetPart(partIndex)), true, nil
+		return HashPart(entries[0].GetPart(partIndex)), true, nil
 	}
 }
 

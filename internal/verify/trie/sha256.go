@@ -32,7 +32,14 @@ func hashMessage(hash *Hash, head, tail []byte, tailBytes int) {
 	}
 	state.Write(tail[:end])
 	marshaled, _ := state.(encoding.BinaryAppender).AppendBinary(tail[:0:marshaledStateBytes]) // It never returns an error.
-	*hash = Hash(marshaled[chainingValueOffset:])
+	copyHash(hash[:], marshaled[chainingValueOffset:])
+}
+
+// copyHash copies HashBytes. An assignment of arrays that may overlap would call memmove.
+func copyHash(destination, source []byte) {
+	const half = HashBytes / 2
+	*(*[half]byte)(destination[half:]) = [half]byte(source[half:])
+	*(*[half]byte)(destination) = [half]byte(source)
 }
 
 // hashInput sets hash to the SHA-256 of input. It uses buffer, which was zero, if input was appended to
