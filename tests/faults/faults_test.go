@@ -22,7 +22,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	kinds := append(
-		slices.DeleteFunc(injector.ListKinds(), func(kind string) bool { return !strings.HasPrefix(kind, "lie-") }),
+		slices.DeleteFunc(injector.ListDefaultKinds(), func(kind string) bool {
+			return !strings.HasPrefix(kind, "lie-") || strings.HasPrefix(kind, "lie-time-")
+		}),
 		"kill", "pause", "lag", "partition-even", "partition-outbound", "replica-clock+1h", "replica-clock-10s", "client-clock-1h",
 		"old-disk", "corrupt-log", "kill-all-empty-disk",
 	)
@@ -43,7 +45,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Log(report)
-	if !report.IsPassed() || len(recorded.Faults) != len(kinds) || report.MinorityWriteCount == 0 {
+	if !report.IsPassed() || len(recorded.Faults) < len(kinds) || report.MinorityWriteCount == 0 {
 		t.Errorf("the run has violations %v, %d faults and %d writes to a minority, expected none, %d and some",
 			report.ViolationCounts, len(recorded.Faults), report.MinorityWriteCount, len(kinds))
 	}

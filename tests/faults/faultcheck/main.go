@@ -9,8 +9,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -73,13 +71,12 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "dir", "", "new directory for the cluster, its logs and the history (required)")
 	flags.IntVar(&options.ReplicaCount, "replicas", 4, "number of voters")
 	flags.Var(&options.Settings.Memory, "memory", "memory setting of each replica")
+	flags.DurationVar(&options.WriteCost, "write-cost", 0, "time added to the execution of each write; 1ms limits the capacity to under 1,000 writes/s")
 	processorCount := flags.Int("processors", 2, "GOMAXPROCS of each replica")
 	usesDirectReads := flags.Bool("direct-reads", false, "bypass the kernel's page cache, as a replica does whose store exceeds the machine's memory")
 	logRetention := flags.Duration("log-retention", 0, "log retention of each replica; a short one forces state syncs")
 	flags.StringVar(&options.Start.Executable, "binary", "", "proofjoin built with -tags faultinjection (default: build it in this checkout)")
-	// The overloads exceed the capacity that the promises assume, and one needs idle cores for its generator.
-	defaultKinds := slices.DeleteFunc(injector.ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") })
-	flags.StringSliceVar(&options.Kinds, "kinds", defaultKinds, "kinds of fault; also \"overload\" and \"write-overload\"")
+	flags.StringSliceVar(&options.Kinds, "kinds", injector.ListDefaultKinds(), `kinds of fault; also "overload", "write-overload", and "a/b" for b during a`)
 	flags.IntVar(&options.FaultCount, "faults", 0, "number of faults (default: one of each kind)")
 	_ = command.MarkFlagRequired("dir") // The flag exists.
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -114,6 +114,10 @@ type Fault struct {
 	// LyingEndpoint is the endpoint that altered responses, and AlteredCount their number.
 	LyingEndpoint string `json:"lying_endpoint,omitempty"`
 	AlteredCount  int    `json:"altered_count,omitempty"`
+	// PeakMemory is the most anonymous memory that a replica had resident until the recovery, and MemorySetting
+	// its setting "memory", in bytes. Both are 0 if they were not measured.
+	PeakMemory    int64 `json:"peak_memory,omitempty"`
+	MemorySetting int64 `json:"memory_setting,omitempty"`
 	// Overload is set if the fault was an overload.
 	Overload *Overload `json:"overload,omitempty"`
 }

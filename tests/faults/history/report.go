@@ -39,6 +39,7 @@ type Report struct {
 type FaultSummary struct {
 	Count, AlteredCount            int
 	MaxCertificateGap, MaxRecovery time.Duration
+	PeakMemory                     int64
 }
 
 // Distribution is a list of measurements.
@@ -64,6 +65,7 @@ func newReport(recorded *History) *Report {
 		}
 		summary := report.Faults[fault.Kind]
 		summary.Count++
+		summary.PeakMemory = max(summary.PeakMemory, fault.PeakMemory)
 		summary.AlteredCount += fault.AlteredCount
 		summary.MaxRecovery = max(summary.MaxRecovery, max(fault.Recovered, fault.End).Sub(fault.End))
 	}
@@ -112,13 +114,13 @@ func (r *Report) IsPassed() bool { return len(r.ViolationCounts) == 0 }
 func (r *Report) String() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "Fault\tCount\tLongest certificate gap\tLongest recovery\tAltered responses")
+	fmt.Fprintln(table, "Fault\tCount\tLongest certificate gap\tLongest recovery\tAltered responses\tPeak memory")
 	faultCount := 0
 	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
 		summary := r.Faults[kind]
 		faultCount += summary.Count
-		fmt.Fprintf(table, "%s\t%d\t%v\t%v\t%d\n", kind, summary.Count,
-			summary.MaxCertificateGap.Round(time.Millisecond), summary.MaxRecovery.Round(time.Millisecond), summary.AlteredCount)
+		fmt.Fprintf(table, "%s\t%d\t%v\t%v\t%d\t%d MiB\n", kind, summary.Count,
+			summary.MaxCertificateGap.Round(time.Millisecond), summary.MaxRecovery.Round(time.Millisecond), summary.AlteredCount, summary.PeakMemory>>20)
 	}
 	fmt.Fprintf(table, "\nFaults\t%d\n", faultCount)
 	fmt.Fprintf(table, "Writes by outcome\t%v\n", r.Outcomes)

@@ -17,6 +17,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/tamper"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
@@ -39,8 +40,9 @@ type forger struct {
 
 func (r *round) newForger(claimsQuorum bool) (*forger, error) {
 	created := &forger{claimsQuorum: claimsQuorum}
-	for _, process := range r.cluster.Replicas[:r.manifest.Quorum-1] {
-		keys, err := membership.LoadKeys(process.Directory)
+	// A signer's position is its rank by member index.
+	for _, index := range slices.Sorted(slices.Values(r.memberIndexes))[:r.manifest.Quorum-1] {
+		keys, err := membership.LoadKeys(cluster.ReplicaDirectory(r.cluster.Directory, int(index)))
 		if err != nil {
 			return nil, err
 		}
@@ -228,7 +230,7 @@ func proposeTwoBlocks(r *round) (func() error, error) {
 	r.expectsErrors = true
 	var faults config.Faults
 	for _, follower := range followers {
-		faults.DeceivedPeers = append(faults.DeceivedPeers, uint32(follower))
+		faults.DeceivedPeers = append(faults.DeceivedPeers, r.memberIndexes[follower])
 	}
 	healLeader, err := setFaults(r, r.leader, faults)
 	for _, follower := range followers {

@@ -26,6 +26,8 @@ type lie struct {
 	respond func(body []byte, forward forwardFunc) ([]byte, error)
 	// status is that of the responses, or 0 for 200.
 	status int
+	// withholdsTime refuses the other requests from which a client could learn the cluster's time.
+	withholdsTime bool
 }
 
 // liar is a proxy in front of one replica. It is honest while current is nil.
@@ -48,6 +50,12 @@ func newLiar(endpoint string) (*liar, error) {
 
 func (l *liar) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	current := l.current.Load()
+	if current != nil && current.withholdsTime && request.URL.Path != current.path && request.URL.Path != api.EpochsPath {
+		writer.Header().Set("Content-Type", api.ContentType)
+		writer.WriteHeader(api.Unavailable.HTTPStatus())
+		_, _ = writer.Write(api.Refusef(api.Unavailable, "false refusal").Append(nil)) // An error means that the client has gone.
+		return
+	}
 	if current == nil || request.URL.Path != current.path {
 		l.honest.ServeHTTP(writer, request)
 		return

@@ -2,11 +2,15 @@ package injector
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -38,20 +42,21 @@ func getLies() map[string]injectFunc {
 		"lie-old-profile": tellLie(0, func(r *round) (lie, error) {
 			return alterAnswers(editPart(pinnedAuthorPart, r.findInitialProfile)), nil
 		}),
-		"lie-old-root":            tellLie(replayTime, func(*round) (lie, error) { return alterAnswers(answerAtFirstHeight()), nil }),
-		"lie-old-root-slow-clock": giveOldRootToSlowClock,
-		"lie-too-few-signers":     tellLie(0, forgeAnswers(false)),
-		"lie-false-signers":       tellLie(0, forgeAnswers(true)),
-		"lie-receipt":             tellLie(0, forgeReceipts),
-		"lie-refused-write":       tellLie(0, refuseSubmittedWrites(api.BadRequest)),
-		"lie-busy-write":          tellLie(busyLieTime, refuseSubmittedWrites(api.Busy)),
-		"lie-busy":                tellLie(busyLieTime, refuseQueries(api.Busy)),
-		"lie-overloaded":          tellLie(time.Second, refuseQueries(api.Overloaded)),
-		"lie-bad-request":         tellLie(time.Second, refuseQueries(api.BadRequest)),
-		"lie-replayed-write":      tellLie(time.Second, replayWrites),
-		"lie-old-nonce":           tellLie(0, replayNonceResponse),
-		"lie-unsigned-write":      proposeUnsignedWrite,
-		"lie-two-blocks":          proposeTwoBlocks,
+		"lie-old-root":              tellLie(replayTime, func(*round) (lie, error) { return alterAnswers(answerAtFirstHeight()), nil }),
+		"lie-old-root-slow-clock":   giveOldRootToSlowClock,
+		"lie-old-root-one-endpoint": giveOldRootAsOnlyEndpoint,
+		"lie-too-few-signers":       tellLie(0, forgeAnswers(false)),
+		"lie-false-signers":         tellLie(0, forgeAnswers(true)),
+		"lie-receipt":               tellLie(0, forgeReceipts),
+		"lie-refused-write":         tellLie(0, refuseSubmittedWrites(api.BadRequest)),
+		"lie-busy-write":            tellLie(busyLieTime, refuseSubmittedWrites(api.Busy)),
+		"lie-busy":                  tellLie(busyLieTime, refuseQueries(api.Busy)),
+		"lie-overloaded":            tellLie(time.Second, refuseQueries(api.Overloaded)),
+		"lie-bad-request":           tellLie(time.Second, refuseQueries(api.BadRequest)),
+		"lie-replayed-write":        tellLie(time.Second, replayWrites),
+		"lie-old-nonce":             tellLie(0, replayNonceResponse),
+		"lie-unsigned-write":        proposeUnsignedWrite,
+		"lie-two-blocks":            proposeTwoBlocks,
 	}
 	for name, attack := range map[string]tamper.Attack{
 		"omit-row":          tamper.Omit("posts"),
@@ -79,7 +84,24 @@ func giveOldRootToSlowClock(r *round) (func() error, error) {
 	start := time.Now()
 	heal, err := tellLie(minRootAge, func(*round) (lie, error) { return alterAnswers(answerAtFirstHeight()), nil })(r)
 	for index := 0; index < clientCount && err == nil; index++ {
-		err = r.traffic.ReadWithSlowClock(r.order[0], r.order[1], time.Since(start))
+		err = r.traffic.ReadWithSlowClock(time.Since(start), r.order[0], r.order[1])
+	}
+	return heal, err
+}
+
+// giveOldRootAsOnlyEndpoint is giveOldRootToSlowClock for clients that know only the liar. It first passes
+// their other requests on, and then refuses them.
+func giveOldRootAsOnlyEndpoint(r *round) (func() error, error) {
+	const minRootAge, clientCount = 2500 * time.Millisecond, 4
+	start, told := time.Now(), alterAnswers(answerAtFirstHeight())
+	heal, err := tellLie(minRootAge, func(*round) (lie, error) { return told, nil })(r)
+	for _, told.withholdsTime = range []bool{false, true} {
+		r.liars[r.order[0]].current.Store(new(told))
+		var group errgroup.Group
+		for range clientCount {
+			group.Go(func() error { return r.traffic.ReadWithSlowClock(time.Since(start), r.order[0]) })
+		}
+		err = errors.Join(err, group.Wait())
 	}
 	return heal, err
 }
@@ -256,7 +278,8 @@ func answerAtFirstHeight() tamper.Attack {
 		defer mutex.Unlock()
 		request.Root = api.RootSelector{Height: height, Lease: true}
 		response, answeredHeight, err := fetchWithHeight(request, upstream)
-		height = answeredHeight
+		// A request that fails, as when its client cancels it, must not move the lie to a newer root.
+		height = cmp.Or(height, answeredHeight)
 		return response, err
 	}
 }

@@ -25,7 +25,15 @@ type linkState struct {
 	delay     time.Duration
 }
 
-// network is a TCP proxy for each ordered pair of replicas.
+// member is one end of a link.
+type member struct {
+	// replica is the index that getState takes, and address is where the member listens for its peers.
+	replica    int
+	address    string
+	isIsolated bool
+}
+
+// network is a TCP proxy for each ordered pair of members.
 type network struct {
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -33,13 +41,15 @@ type network struct {
 
 	mutex    sync.Mutex
 	getState func(from, to int) linkState
+	// members is keyed by the member index, which differs from the replica index after a replacement.
+	members map[uint32]member
 	// connections is the context of the open connections, which resetConnections replaces.
 	connections      context.Context
 	closeConnections context.CancelFunc
 }
 
 func newNetwork() *network {
-	n := &network{}
+	n := &network{members: map[uint32]member{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.connections, n.closeConnections = context.WithCancel(n.ctx)
 	n.heal()
@@ -68,10 +78,22 @@ func (n *network) resetConnections() {
 	n.connections, n.closeConnections = context.WithCancel(n.ctx)
 }
 
-// addLinks returns the addresses through which replica from reaches the given peer addresses.
-func (n *network) addLinks(from int, addresses []string) ([]string, error) {
-	proxied := make([]string, len(addresses))
-	for to, address := range addresses {
+// isolateMember blocks the links of a member permanently.
+func (n *network) isolateMember(index uint32) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	isolated := n.members[index]
+	isolated.isIsolated = true
+	n.members[index] = isolated
+}
+
+// addMember returns the addresses through which member from reaches each index below memberCount, also one that is added later.
+func (n *network) addMember(from uint32, added member, memberCount int) ([]string, error) {
+	n.mutex.Lock()
+	n.members[from] = added
+	n.mutex.Unlock()
+	proxied := make([]string, memberCount)
+	for to := range proxied {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			return nil, err
@@ -80,15 +102,16 @@ func (n *network) addLinks(from int, addresses []string) ([]string, error) {
 		context.AfterFunc(n.ctx, func() { listener.Close() })
 		n.group.Go(func() {
 			for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-				n.group.Go(func() { n.serveConnection(accepted, from, to, address) })
+				n.group.Go(func() { n.serveConnection(accepted, from, uint32(to)) })
 			}
 		})
 	}
 	return proxied, nil
 }
 
-func (n *network) serveConnection(accepted net.Conn, from, to int, address string) {
+func (n *network) serveConnection(accepted net.Conn, from, to uint32) {
 	n.mutex.Lock()
+	address := n.members[to].address
 	ctx, cancel := context.WithCancel(n.connections)
 	n.mutex.Unlock()
 	defer cancel()
@@ -96,7 +119,11 @@ func (n *network) serveConnection(accepted net.Conn, from, to int, address strin
 	getState := func() linkState {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		return n.getState(from, to)
+		source, destination := n.members[from], n.members[to]
+		if source.isIsolated || destination.isIsolated {
+			return linkState{isBlocked: true}
+		}
+		return n.getState(source.replica, destination.replica)
 	}
 	dialed, err := net.Dial("tcp", address)
 	if err != nil {

@@ -66,7 +66,8 @@ func throttleReplica(r *round, replica int) (func() error, error) {
 
 func setFaults(r *round, replica int, faults config.Faults) (func() error, error) {
 	process := r.cluster.Replicas[replica]
-	return func() error { return process.SetFaults(config.Faults{}) }, process.SetFaults(faults)
+	faults.WriteCost = max(faults.WriteCost, r.WriteCost)
+	return func() error { return process.SetFaults(config.Faults{WriteCost: r.WriteCost}) }, process.SetFaults(faults)
 }
 
 func delayExecution(r *round, replica int) (func() error, error) {

@@ -1,11 +1,15 @@
 package traffic
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/tests/faults/history"
@@ -19,6 +23,14 @@ const (
 	singleReplicaTimeout  = 2 * time.Second
 	singleReplicaLifetime = 8 * time.Second
 	strictMaxAge          = time.Second
+
+	newClientInterval = 250 * time.Millisecond
+	// newClientLifetime includes a nonce exchange, and reads by its result.
+	newClientLifetime = 2 * time.Second
+	sparseClientCount = 16
+	sparseReadRate    = 1.5
+	burstInterval     = time.Second
+	burstWriteCount   = 128
 )
 
 // clock is a proofjoin.Clock whose wall time is wrong by offset.
@@ -134,9 +146,13 @@ func (t *Traffic) closeClients() {
 // SetClockOffset steps the wall clock of one general client and of every client of one replica.
 func (t *Traffic) SetClockOffset(offset time.Duration) { t.steppedClock.offset.Store(int64(offset)) }
 
-// ReadWithSlowClock records the first read of a new client that knows two replicas, and whose clock is slow by lag.
-func (t *Traffic) ReadWithSlowClock(replica, otherReplica int, lag time.Duration) error {
-	created, err := t.newClient("new-slow-client", replica, proofjoin.Options{Endpoints: []string{t.getProxyEndpoints()[otherReplica]}, Clock: newClock(-lag)})
+// ReadWithSlowClock records the first read of a new client that knows only replica and otherReplicas, and whose clock is slow by lag.
+func (t *Traffic) ReadWithSlowClock(lag time.Duration, replica int, otherReplicas ...int) error {
+	options := proofjoin.Options{Clock: newClock(-lag)}
+	for _, other := range otherReplicas {
+		options.Endpoints = append(options.Endpoints, t.getProxyEndpoints()[other])
+	}
+	created, err := t.newClient("new-slow-client", replica, options)
 	if err != nil {
 		return err
 	}
@@ -163,4 +179,70 @@ func (t *Traffic) CallFromNewClient(replica int, clockOffset time.Duration) erro
 		t.sendWrites(created)
 	})
 	return nil
+}
+
+// StartNewClients starts a client with default options every newClientInterval, until stop is called. The
+// clients take turns in the error of their clock, and in knowing every replica or one. Each reads for newClientLifetime.
+func (t *Traffic) StartNewClients() (stop func() error) {
+	offsets := []time.Duration{0, -time.Hour, time.Hour, -10 * time.Second, 10 * time.Second}
+	ctx, cancel := context.WithCancel(context.Background())
+	var group errgroup.Group
+	group.Go(func() error {
+		for index := 0; Sleep(ctx, newClientInterval); index++ {
+			offset, replica := offsets[index%len(offsets)], history.AnyReplica
+			if index%2 == 1 {
+				replica = index / 2 % len(t.singleReplica)
+			}
+			created, err := t.newClient(fmt.Sprintf("new-default-client%+v", offset), replica, proofjoin.Options{Clock: newClock(offset)})
+			if err != nil {
+				return err
+			}
+			t.readers.Go(func() {
+				defer created.Close()
+				for start := time.Now(); time.Since(start) < newClientLifetime; time.Sleep(newClientInterval) {
+					request := t.drawRequest()
+					t.readFeed(created.getSession(request.Viewer), request)
+				}
+			})
+		}
+		return nil
+	})
+	return func() error { cancel(); return group.Wait() }
+}
+
+// StartSparseClients starts clients that know every replica and read rarely, until stop is called. With few
+// requests, a client stays with a wrong choice of endpoint for longer.
+func (t *Traffic) StartSparseClients() (stop func(), err error) {
+	var clients []*client
+	for range sparseClientCount {
+		created, err := t.newClient("sparse", history.AnyReplica, proofjoin.Options{})
+		if err != nil {
+			return nil, err
+		}
+		clients = append(clients, created)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	t.readers.Go(func() {
+		var calls sync.WaitGroup
+		t.startArrivals(ctx, &calls, sparseClientCount*sparseReadRate, clients, t.readPages)
+		calls.Wait()
+		for _, opened := range clients {
+			opened.Close()
+		}
+	})
+	return cancel, nil
+}
+
+// StartWriteBursts submits burstWriteCount writes at once every burstInterval, until stop is called. They
+// share requests, which are larger than those of the other arrivals.
+func (t *Traffic) StartWriteBursts() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	t.writers.Go(func() {
+		for Sleep(ctx, burstInterval) {
+			for range burstWriteCount {
+				t.writers.Go(func() { t.sendWrites(t.general[0]) })
+			}
+		}
+	})
+	return cancel
 }

@@ -1,0 +1,117 @@
+package injector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/tests/faults/traffic"
+)
+
+const (
+	// heavyAccount owns the heavy client's documents, and is the topic of its posts. No recorded feed shows them.
+	heavyAccount = "heavy"
+	// maxPostBytes is the longest text of a post, and largePostsPerWrite the most such posts in a write.
+	maxPostBytes       = 16 << 10
+	largePostsPerWrite = 60
+	// heavyWriteConcurrency is the number of the heavy client's writes in flight.
+	heavyWriteConcurrency = 16
+	heavyWriteTimeout     = 2 * time.Minute
+	heavyRetryDelay       = 100 * time.Millisecond
+)
+
+// heavyClient is an ordinary account whose calls are legal but expensive. The history omits them, because
+// they may be refused. It deletes its posts after each fault, so the audit finds any that remain.
+type heavyClient struct {
+	*proofjoin.Client
+	key *proofjoin.Key
+	// lastID makes the ids of documents unique in the run.
+	lastID int
+}
+
+func (r *round) getHeavyClient() (*heavyClient, error) {
+	if r.heavyClient != nil {
+		return r.heavyClient, nil
+	}
+	client, err := proofjoin.NewClient(r.manifest.Marshal(), proofjoin.Options{})
+	if err != nil {
+		return nil, err
+	}
+	r.heavyClient = &heavyClient{Client: client, key: proofjoin.GenerateKey(heavyAccount)}
+	account := proofjoin.Account{Owner: heavyAccount, Keys: []proofjoin.PublicKey{r.heavyClient.key.PublicKey()}}
+	_, err = client.NewSession().Write(r.ctx, r.adminKey, proofjoin.CreateAccount(account))
+	return r.heavyClient, err
+}
+
+func (h *heavyClient) newIDs(count int) []string {
+	ids := make([]string, count)
+	for index := range ids {
+		h.lastID++
+		ids[index] = fmt.Sprintf("%s-%07d", heavyAccount, h.lastID)
+	}
+	return ids
+}
+
+// newPosts returns the puts of posts with ids and textBytes of text each, which quote targets in turn.
+func newPosts(ids, targets []string, textBytes int) []proofjoin.Operation {
+	text, operations := strings.Repeat("x", textBytes), make([]proofjoin.Operation, len(ids))
+	for index, id := range ids {
+		operations[index] = proofjoin.Put("posts", proofjoin.Fields{
+			"id": id, "owner": heavyAccount, "topic": heavyAccount, "text": text, "quote": targets[index%len(targets)],
+		})
+	}
+	return operations
+}
+
+func newDeletes(collection string, ids []string) []proofjoin.Operation {
+	operations := make([]proofjoin.Operation, len(ids))
+	for index, id := range ids {
+		operations[index] = proofjoin.Delete(collection, proofjoin.Fields{"id": id})
+	}
+	return operations
+}
+
+// tryWrite returns once the write has applied or has a rejection other than its expiry.
+func (h *heavyClient) tryWrite(ctx context.Context, operations []proofjoin.Operation) error {
+	ctx, cancel := context.WithTimeout(ctx, heavyWriteTimeout)
+	defer cancel()
+	var pending *proofjoin.PendingWrite
+	for {
+		var err error
+		if pending == nil {
+			pending, err = h.NewSession().Submit(ctx, h.key, operations...)
+		}
+		if err == nil {
+			_, err = pending.Wait(ctx)
+		}
+		rejection, isRejected := errors.AsType[*proofjoin.RejectedError](err)
+		if isRejected && rejection.Reason == "expired" {
+			pending = nil
+		} else if err == nil || isRejected || !traffic.Sleep(ctx, heavyRetryDelay) {
+			return err
+		}
+	}
+}
+
+// applyAll applies operations, in concurrent writes of batchSize. It halves a write that is rejected, because the
+// work of one write is limited. A single operation must apply.
+func (h *heavyClient) applyAll(ctx context.Context, operations []proofjoin.Operation, batchSize int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(heavyWriteConcurrency)
+	for batch := range slices.Chunk(operations, batchSize) {
+		group.Go(func() error {
+			err := h.tryWrite(ctx, batch)
+			if _, isRejected := errors.AsType[*proofjoin.RejectedError](err); isRejected && len(batch) > 1 {
+				return h.applyAll(ctx, batch, (len(batch)+1)/2)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}

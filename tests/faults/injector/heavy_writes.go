@@ -1,0 +1,103 @@
+package injector
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/social/socialschema"
+)
+
+// pinLimit is the number of referrers of one target that carry a copy of it.
+const pinLimit = 16
+
+// notesCollection has 257 entries for each document, which all carry a copy of the note that it quotes.
+const notesCollection = `{
+  "name": "notes",
+  "fields": [
+    {"name": "id", "type": "string", "min_bytes": 1, "max_bytes": 32},
+    {"name": "owner", "type": "string", "min_bytes": 1, "max_bytes": 32},
+    {"name": "created_at", "type": "timestamp", "block_time": true},
+    {"name": "text", "type": "string", "max_bytes": 128000},
+    {"name": "tags", "type": "string_array", "optional": true, "max_items": 256, "max_bytes": 8},
+    {"name": "quote", "type": "string", "optional": true, "min_bytes": 1, "max_bytes": 32, "references": "notes"}
+  ],
+  "primary_key": ["id"],
+  "write": {"owner_field": "owner"},
+  "indexes": [{"name": "by_tag", "fields": ["tags", "created_at"]}],
+  "pins": {"order_by": "created_at", "indexes": ["primary", "by_tag"], "paths": [{"path": "quote", "pin_limit": 16}]}
+}`
+
+// displaceLargeReferrers stores large posts that quote few targets. It then writes and deletes empty posts that quote
+// the same targets, each of which moves a large post across the pin limit, and so rewrites it.
+func displaceLargeReferrers(r *round) (func() error, error) {
+	const targetCount = 250
+	heavy, err := r.getHeavyClient()
+	if err != nil {
+		return nil, err
+	}
+	targets, large, empty := heavy.newIDs(targetCount), heavy.newIDs(targetCount*pinLimit), heavy.newIDs(targetCount*pinLimit)
+	r.fault.Detail = fmt.Sprintf("%d posts of %d bytes", len(large), maxPostBytes)
+	heal := func() error {
+		return heavy.applyAll(r.ctx, newDeletes("posts", slices.Concat(large, targets)), write.MaxOperationCount)
+	}
+	if err := heavy.applyAll(r.ctx, slices.Concat(newPosts(targets, heavy.newIDs(1), 0), newPosts(large, targets, maxPostBytes)), largePostsPerWrite); err != nil {
+		return heal, err
+	}
+	for range 2 {
+		if err := heavy.applyAll(r.ctx, newPosts(empty, targets, 0), write.MaxOperationCount); err != nil {
+			return heal, err
+		}
+		if err := heavy.applyAll(r.ctx, newDeletes("posts", empty), write.MaxOperationCount); err != nil {
+			return heal, err
+		}
+	}
+	r.duration /= 4
+	return heal, nil
+}
+
+// pinInManyEntries sends one write below 1 MiB whose short notes each pin a large note of the same write. It
+// may be rejected. Otherwise every note must be deletable.
+func pinInManyEntries(r *round) (func() error, error) {
+	const targetCount, targetBytes, tagCount = 5, 128_000, 256
+	heavy, err := r.getHeavyClient()
+	if err = errors.Join(err, r.addNotesCollection()); err != nil {
+		return nil, err
+	}
+	var tags, ids []string
+	for index := range tagCount {
+		tags = append(tags, fmt.Sprint(index))
+	}
+	var operations []proofjoin.Operation
+	for _, target := range heavy.newIDs(targetCount) {
+		referrers := heavy.newIDs(pinLimit)
+		for _, id := range referrers {
+			operations = append(operations, proofjoin.Put("notes", proofjoin.Fields{"id": id, "owner": heavyAccount, "text": "", "tags": tags, "quote": target}))
+		}
+		operations = append(operations, proofjoin.Put("notes", proofjoin.Fields{"id": target, "owner": heavyAccount, "text": strings.Repeat("x", targetBytes)}))
+		ids = append(append(ids, target), referrers...)
+	}
+	err = heavy.tryWrite(r.ctx, operations)
+	r.fault.Detail, r.duration = fmt.Sprintf("the write's error is %v", err), r.duration/4
+	if _, isRejected := errors.AsType[*proofjoin.RejectedError](err); isRejected {
+		err = nil
+	}
+	return func() error { return heavy.applyAll(r.ctx, newDeletes("notes", ids), write.MaxOperationCount) }, err
+}
+
+// addNotesCollection extends the schema of the running cluster, unless it has done so before.
+func (r *round) addNotesCollection() error {
+	end := strings.LastIndex(socialschema.JSON, "]")
+	extendedJSON := []byte(socialschema.JSON[:end] + "," + notesCollection + socialschema.JSON[end:])
+	extended, err := schema.Parse(extendedJSON)
+	if err != nil || extended.Hash == r.schema.Hash {
+		return err
+	}
+	r.schema = extended
+	_, err = r.heavyClient.NewSession().Write(r.ctx, r.adminKey, proofjoin.SetSchema(extendedJSON))
+	return err
+}
