@@ -89,7 +89,7 @@ func (c *Client) sendBatch(batch []*submission) {
 	}}
 	call.Prepare = func() ([]byte, failover.Verifier) {
 		sent := slices.DeleteFunc(slices.Clone(batch), func(s *submission) bool { return s.isFinished })
-		known := c.trust.newest.Load()
+		known := c.trust.GetNewest()
 		request := api.WriteRequest{KnownHeight: getHeight(known), Writes: make([][]byte, len(sent))}
 		keys := make([]write.ResultKey, len(sent))
 		for index, unfinished := range sent {
@@ -105,7 +105,7 @@ func (c *Client) sendBatch(batch []*submission) {
 			if err != nil {
 				return rejectResponse(err)
 			}
-			c.time.Observe(header.Timestamp, c.readClock())
+			c.time.Observe(header, c.readClock())
 			return finishSubmissions(sent, results, header.Height)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/freshness"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
 // Defaults of Options.
@@ -63,11 +64,15 @@ type Options struct {
 	// WriteLifetime is how long after its signing a write can execute, and so how long its outcome
 	// can stay unknown. It is at most 40 seconds.
 	WriteLifetime time.Duration
-	// DistrustWallClock makes the first call wait for a nonce exchange. Without it, a client whose
-	// clock is slow can be given older roots for as long as no current replica answers its survey or its
-	// nonce. It is off because it delays the first answer by two blocks and needs a quorum. Turn it on
-	// where one party controls all endpoints. See journal/client-clock.md.
+	// DistrustWallClock requires a nonce exchange before the first answer at any freshness bound. By
+	// default, a read with a bound above DefaultMaxAge falls back to the wall clock after 2 seconds,
+	// so that a new client can read while there is no quorum. Turn it on if old roots are worse than
+	// none. See journal/client-clock.md.
 	DistrustWallClock bool
+	// TrustWallClock skips the nonce exchange, which saves the first read about one block. It is off
+	// because a single server can then pass off roots that are as much too old as the clock is slow.
+	// Turn it on for a short-lived process on a host with a synchronized clock. See journal/client-clock.md.
+	TrustWallClock bool
 	// PreferVerifiedRoot asks for the newest root that the client has verified for as long as it
 	// is within the freshness bound, which saves the pairing of each new block, about 1 ms. It is off
 	// because answers get seconds older. Turn it on for a slow device. See journal/client-clock.md.
@@ -93,8 +98,8 @@ type Client struct {
 	readPool, writePool *failover.Pool
 	// clockPool carries nonces, which take as long as writes but must not queue behind them.
 	clockPool      *failover.Pool
-	transport      http.RoundTripper
-	trust          *trustStore
+	epochPool      *failover.Pool
+	trust          *trust.Store
 	time           freshness.Estimator
 	schema         atomic.Pointer[schemaCache]
 	expectedSchema *schema.Schema
@@ -104,10 +109,8 @@ type Client struct {
 	epochTask      backgroundTask
 	// refreshLock is a mutex of capacity 1 whose wait can time out; see refreshIf.
 	refreshLock chan struct{}
-	// clockCheck starts the survey, which closes surveyDone. isExchangeDue is set shortly after that.
-	clockCheck    sync.Once
-	surveyDone    chan struct{}
-	isExchangeDue atomic.Bool
+	// getOptionalExchangeDeadline returns the time of its first call plus optionalExchangeTimeout.
+	getOptionalExchangeDeadline func() time.Time
 	// background is the context of all HTTP requests. Close cancels it.
 	background       context.Context
 	cancelBackground context.CancelFunc
@@ -140,11 +143,9 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster.json: %w", err)
 	}
-	client := &Client{options: options, trust: newTrustStore(cluster.ClusterID, signers), surveyDone: make(chan struct{})}
+	client := &Client{options: options, trust: trust.NewStore(cluster.ClusterID, signers)}
 	client.batcher.client, client.refreshLock = client, make(chan struct{}, 1)
-	if options.DistrustWallClock {
-		client.time.DistrustWallClock()
-	}
+	client.getOptionalExchangeDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(optionalExchangeTimeout) })
 	if options.ExpectedSchema != nil {
 		if client.expectedSchema, err = schema.Parse(options.ExpectedSchema); err != nil {
 			return nil, fmt.Errorf("ExpectedSchema: %w", err)
@@ -162,8 +163,10 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 		config.OnFailure = func(failure *failover.Failure) { options.OnFailure(failure.Endpoint, classifyFailure(failure)) }
 	}
 	client.background, client.cancelBackground = context.WithCancel(context.Background())
-	client.transport = config.Transport
 	if client.readPool, err = failover.NewPool(client.background, config); err == nil {
+		client.epochPool, err = failover.NewPool(client.background, config)
+	}
+	if err == nil {
 		config.MinHedgeDelay = minWriteHedgeDelay
 		client.clockPool, err = failover.NewPool(client.background, config)
 	}
@@ -186,6 +189,9 @@ func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
 	}
 	if o.WriteLifetime < 0 || o.WriteLifetime > maxWriteLifetime {
 		return fmt.Errorf("WriteLifetime is %v, expected 0 to %v", o.WriteLifetime, maxWriteLifetime)
+	}
+	if o.TrustWallClock && o.DistrustWallClock {
+		return errors.New("TrustWallClock and DistrustWallClock are both set, expected at most one")
 	}
 	if len(o.Endpoints) == 0 {
 		o.Endpoints = cluster.Endpoints
@@ -221,7 +227,7 @@ func newTransport(tlsConfig *tls.Config, connectionCount int) *http.Transport {
 }
 
 // ClusterID returns the id of the client's cluster, in hexadecimal.
-func (c *Client) ClusterID() string { return c.trust.clusterID.String() }
+func (c *Client) ClusterID() string { return c.trust.ClusterID.String() }
 
 // Close ends the client's requests and closes its connections. Later calls fail, and writes that
 // are in flight end with an unknown outcome.

@@ -1,6 +1,7 @@
 package proofjoin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/freshness"
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
 const (
@@ -21,8 +23,8 @@ const (
 	clockTaskInterval = time.Second
 	// suspectClockCount is the number of stale answers to one call that starts a nonce exchange.
 	suspectClockCount = 2
-	// firstExchangeDelay spares a process that exits after one answer the exchange.
-	firstExchangeDelay = 250 * time.Millisecond
+	// optionalExchangeTimeout is how long a new client waits for a nonce exchange that its bound does not require.
+	optionalExchangeTimeout = 2 * time.Second
 )
 
 // Clock is the client's source of time.
@@ -46,111 +48,91 @@ func (c *Client) readClock() freshness.Reading {
 // the age of a root.
 func (c *Client) EstimateTime() time.Time { return time.UnixMicro(c.time.Estimate(c.readClock())) }
 
-// checkClock checks the wall clock beside the client's first read: by a survey, which the first
-// answer waits for, and then by a nonce exchange, which no answer waits for.
-func (c *Client) checkClock(maxAge time.Duration) {
-	if !c.options.DistrustWallClock {
-		c.surveyEndpoints()
-	}
-	close(c.surveyDone)
-	time.AfterFunc(firstExchangeDelay, func() {
-		c.isExchangeDue.Store(true)
-		c.startDueExchange(maxAge)
-	})
-}
+// needsExchange reports whether the wall clock is still to be checked by a nonce exchange.
+func (c *Client) needsExchange() bool { return !c.options.TrustWallClock && !c.time.IsSynchronized() }
 
-// startDueExchange starts the first nonce exchange, or repeats it if it has failed.
-func (c *Client) startDueExchange(maxAge time.Duration) {
-	if c.isExchangeDue.Load() && !c.time.IsSynchronized() {
-		c.startNonceExchange(maxAge)
+// prepareClock starts the nonce exchange that confirmFreshness waits for, so that it runs beside the read.
+func (c *Client) prepareClock() {
+	if c.needsExchange() {
+		c.startNonceExchange()
 	}
 }
 
-// prepareClock starts the checks of the clock that a read with the bound maxAge needs.
-func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) error {
-	c.clockCheck.Do(func() { go c.checkClock(maxAge) })
-	if c.options.DistrustWallClock && c.time.IsDistrusted() {
-		return c.synchronizeClock(ctx, maxAge)
-	}
-	c.startDueExchange(maxAge)
-	return nil
-}
-
-// confirmFreshness is checkFreshness by a clock that has passed the checks that prepareClock started.
+// confirmFreshness is checkFreshness by a clock that a nonce exchange has checked. Without one, a
+// replica that replays the past looks current to a client whose clock is slow.
+//
+// An exchange needs a quorum, and a bound above the default is how an app reads while there is
+// none. So such a read falls back to the wall clock. See journal/client-clock.md.
 func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
-	if err := c.checkFreshness(ctx, header, maxAge); err != nil {
+	if err := c.checkFreshness(ctx, header, maxAge); err != nil || !c.needsExchange() {
 		return err
 	}
-	select {
-	case <-ctx.Done():
-		return fmt.Errorf("%w: the survey of the endpoints' time did not finish: %w", ErrUnavailable, ctx.Err())
-	case <-c.surveyDone:
-	}
-	if c.time.IsDistrusted() {
-		if err := c.synchronizeClock(ctx, maxAge); err != nil {
+	if maxAge > DefaultMaxAge && !c.options.DistrustWallClock {
+		optional, cancel := context.WithDeadline(ctx, c.getOptionalExchangeDeadline())
+		defer cancel()
+		if err := c.synchronizeClock(optional); err != nil && ctx.Err() != nil {
 			return err
 		}
+	} else if err := c.synchronizeClock(ctx); err != nil {
+		return err
 	}
 	return c.checkFreshness(ctx, header, maxAge)
 }
 
-// checkFreshness fails the attempt if header is older than maxAge. A certified header from the
-// future shows that the client's clock is wrong, so it waits for a nonce exchange.
+// checkFreshness fails the attempt if header is older than maxAge or its signers have retired. A certified
+// header from the future shows that the client's clock is wrong, so it waits for a nonce exchange.
 func (c *Client) checkFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
 	now := c.readClock()
-	c.time.Observe(header.Timestamp, now)
+	c.time.Observe(header, now)
 	if lead := c.time.GetLead(header.Timestamp, now); lead > 0 {
-		if err := c.synchronizeClock(ctx, maxAge); err != nil {
+		if err := c.synchronizeClock(ctx); err != nil {
 			return fmt.Errorf("the root at height %d is dated %v ahead of the client: %w", header.Height, lead, err)
 		}
 		if lead = c.time.GetLead(header.Timestamp, c.readClock()); lead > 0 {
 			return fmt.Errorf("%w: the root at height %d is dated %v ahead of the cluster's own time", ErrClockSkew, header.Height, lead)
 		}
 	}
-	if age := c.EstimateTime().Sub(header.Time()); age > maxAge {
-		return rejectResponse(fmt.Errorf("%w: height %d is %v old, expected at most %v", ErrStaleRoot, header.Height, age, maxAge))
-	}
-	return nil
+	return rejectResponse(cmp.Or(c.time.CheckAge(header, c.readClock(), maxAge), c.trust.CheckEpoch(header)))
 }
 
 // newClockWatcher returns the OnFailure of one call. It starts a nonce exchange once several
 // replicas seem to lag, as all do for a client whose clock is fast. The call keeps retrying meanwhile.
-func (c *Client) newClockWatcher(maxAge time.Duration) func(failure, worst *failover.Failure) {
+func (c *Client) newClockWatcher() func(failure, worst *failover.Failure) {
 	behindCount := 0
 	return func(failure, _ *failover.Failure) {
 		if failure.Kind != failover.Behind {
 			return
 		}
 		if behindCount++; behindCount >= suspectClockCount {
-			c.startNonceExchange(maxAge)
+			c.startNonceExchange()
 		}
 	}
 }
 
-func (c *Client) startNonceExchange(maxAge time.Duration) *taskRun {
-	return c.clockTask.start(c.background, clockTaskInterval, c.options.Timeout, func(ctx context.Context) error { return c.exchangeNonce(ctx, maxAge) })
+func (c *Client) startNonceExchange() *taskRun {
+	return c.clockTask.start(c.background, clockTaskInterval, c.options.Timeout, c.exchangeNonce)
 }
 
 // synchronizeClock waits for a nonce exchange. Its error has the class ErrClockSkew and no other.
-func (c *Client) synchronizeClock(ctx context.Context, maxAge time.Duration) error {
+func (c *Client) synchronizeClock(ctx context.Context) error {
 	for {
-		run := c.startNonceExchange(maxAge)
+		run := c.startNonceExchange()
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%w: the nonce exchange did not finish: %w", ErrClockSkew, ctx.Err())
 		case <-run.done:
 		}
-		if run.err == nil {
+		if run.err == nil && c.time.IsSynchronized() {
 			return nil
 		}
-		// The run may have begun long before this call, so its timeout does not end the call.
-		if !errors.Is(run.err, context.DeadlineExceeded) {
+		// The run may have begun long before this call, so neither its timeout nor its epoch ends the call.
+		if run.err != nil && !errors.Is(run.err, context.DeadlineExceeded) {
 			return fmt.Errorf("%w: the nonce exchange failed: %s", ErrClockSkew, run.err.Error())
 		}
 	}
 }
 
-func (c *Client) exchangeNonce(ctx context.Context, maxAge time.Duration) error {
+func (c *Client) exchangeNonce(ctx context.Context) error {
 	_, err := c.call(ctx, c.clockPool, failover.Request{Path: api.NoncePath, Prepare: func() ([]byte, failover.Verifier) {
 		var request api.NonceRequest
 		_, _ = rand.Read(request.Nonce[:]) // It never returns an error.
@@ -162,10 +144,10 @@ func (c *Client) exchangeNonce(ctx context.Context, maxAge time.Duration) error 
 			}
 			header, err := c.verifyCertificate(response.Certificate)
 			if err == nil {
-				err = response.VerifyNonce(request.Nonce, header.NonceRoot)
+				err = trust.VerifyNonce(request.Nonce, response.BatchProof, response.BlockProof, header.NonceRoot)
 			}
 			if err == nil {
-				c.time.Synchronize(header.Timestamp, sent, c.readClock(), maxAge)
+				c.time.Synchronize(header, sent, c.readClock())
 			}
 			return rejectResponse(err)
 		}

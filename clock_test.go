@@ -1,6 +1,7 @@
 package proofjoin_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -17,8 +18,11 @@ func (c *fakeCluster) replayNewest() {
 
 func TestRootIsAcceptedUpToTheBound(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.replayNewest()
 		session := cluster.openSession(singleAttempt())
+		requireName(t, session, "")
+		time.Sleep(time.Second + time.Millisecond)
+		cluster.produceBlock()
+		cluster.replayNewest()
 		time.Sleep(proofjoin.DefaultMaxAge)
 		requireName(t, session, "")
 		time.Sleep(time.Microsecond)
@@ -89,8 +93,8 @@ func TestWrongClockIsCorrectedByANonceExchange(t *testing.T) {
 func TestRootFromTheFutureNeedsAnExchangeOfThisNonce(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.interceptPath(api.NoncePath, func(request exchange) ([]byte, error) { return cluster.serveNonce(request.ctx, [32]byte{9}) })
-		requireName(t, cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-freshness.Tolerance)}), "")
-		requireReadError(t, cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-freshness.Tolerance - time.Microsecond)}), proofjoin.ErrClockSkew)
+		requireName(t, cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-freshness.Tolerance), TrustWallClock: true}), "")
+		requireReadError(t, cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-freshness.Tolerance - time.Microsecond), TrustWallClock: true}), proofjoin.ErrClockSkew)
 	})
 }
 
@@ -128,16 +132,42 @@ func TestOneLiarCannotGiveOldRootsToANewClientWithASlowClock(t *testing.T) {
 	})
 }
 
-func TestOnlyDistrustWallClockRefusesOldRootsFromEveryEndpoint(t *testing.T) {
+func TestSingleEndpointCannotGiveOldRootsToANewClientWithASlowClock(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		time.Sleep(time.Minute + time.Second)
 		cluster.intercept(cluster.replayLastMinute())
-		options := proofjoin.Options{Clock: newSkewedClock(-time.Minute)}
-		session := cluster.openSession(options)
+		for _, options := range []proofjoin.Options{{}, {Endpoints: []string{"http://r0"}}, {MaxAge: 10 * time.Second, DistrustWallClock: true}} {
+			options.Clock = newSkewedClock(-time.Minute)
+			requireReadError(t, cluster.openSession(options), proofjoin.ErrClockSkew)
+		}
+	})
+}
+
+func TestDelayedExchangeDoesNotConfirmASlowClock(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		const skew = 7 * time.Second
+		time.Sleep(2 * skew)
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			if request.path == api.NoncePath {
+				body, err := cluster.serve(request)
+				return body, cmp.Or(err, sleep(request.ctx, skew))
+			}
+			block := cluster.getBlock(cluster.getBlock(0).header.Height - uint64(skew/blockInterval))
+			return proveQuery(block, decode[api.QueryRequest](t, request.body))
+		})
+		session := cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-skew), Endpoints: []string{"http://r0"}})
+		for range 4 {
+			requireReadError(t, session, proofjoin.ErrStaleRoot)
+		}
+	})
+}
+
+func TestReadWithALongerBoundRepeatsAFailedExchange(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		time.Sleep(time.Minute + time.Second)
+		cluster.intercept(cluster.replayLastMinute())
+		session := cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-time.Minute), MaxAge: 10 * time.Second})
 		requireName(t, session, "")
-		options.DistrustWallClock = true
-		requireReadError(t, cluster.openSession(options), proofjoin.ErrClockSkew)
-		// A read repeats the exchange that has failed, and one honest answer to it ends the deception.
 		time.Sleep(time.Minute)
 		cluster.intercept(func(request exchange) ([]byte, error) {
 			if request.path == api.NoncePath {
@@ -151,16 +181,19 @@ func TestOnlyDistrustWallClockRefusesOldRootsFromEveryEndpoint(t *testing.T) {
 	})
 }
 
-func TestReadsWithARightClockNeverDependOnAnExchange(t *testing.T) {
+func TestOnlyTheFirstReadWaitsForAnExchange(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.interceptPath(api.NoncePath, hang)
 		session := cluster.openSession(proofjoin.Options{})
-		for range 10 {
-			start := time.Now()
-			if requireName(t, session, ""); time.Since(start) != 0 {
-				t.Errorf("a read waited for %v of simulated time, expected 0", time.Since(start))
+		requireName(t, session, "")
+		cluster.interceptPath(api.NoncePath, hang)
+		for _, session := range []*proofjoin.Session{session, cluster.openSession(proofjoin.Options{TrustWallClock: true})} {
+			for range 10 {
+				start := time.Now()
+				if requireName(t, session, ""); time.Since(start) != 0 {
+					t.Errorf("a read waited for %v of simulated time, expected 0", time.Since(start))
+				}
+				time.Sleep(3 * time.Second)
 			}
-			time.Sleep(3 * time.Second)
 		}
 	})
 }
@@ -176,19 +209,22 @@ func TestRootFromTheFutureAgesOldRootsEvenIfNoExchangeSucceeds(t *testing.T) {
 	})
 }
 
-func TestSlowExchangeLeavesARightClockAlone(t *testing.T) {
+func TestSlowExchangeCostsARightClockItsDelayBeyondTheTolerance(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		const delay = 3 * time.Second
 		cluster.interceptPath(api.NoncePath, func(request exchange) ([]byte, error) {
-			time.Sleep(3 * time.Second)
+			if err := sleep(request.ctx, delay); err != nil {
+				return nil, err
+			}
 			return cluster.serve(request)
 		})
-		client := cluster.openClient(proofjoin.Options{MaxAttempts: 1})
+		client := cluster.openClient(proofjoin.Options{})
 		for range 3 {
 			requireName(t, client.NewSession(), "")
 			time.Sleep(time.Minute)
 		}
-		if lead, count := time.Until(client.EstimateTime()), cluster.countRequests(api.NoncePath); lead != 0 || count != 1 {
-			t.Errorf("the estimate leads by %v after %d exchanges, expected 0 after 1", lead, count)
+		if lead, expected := time.Until(client.EstimateTime()), delay+blockInterval-freshness.Tolerance; lead > expected {
+			t.Errorf("the estimate leads by %v, expected at most %v", lead, expected)
 		}
 	})
 }
@@ -210,9 +246,9 @@ func TestReadOutlastsTheTimeoutOfAnEarlierExchange(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.interceptPath(api.NoncePath, hang)
 		clock := newSkewedClock(0)
-		session := cluster.openSession(proofjoin.Options{Clock: clock})
+		session := cluster.openSession(proofjoin.Options{Clock: clock, MaxAge: time.Minute})
 		requireName(t, session, "")
-		time.Sleep(proofjoin.DefaultTimeout)
+		time.Sleep(proofjoin.DefaultTimeout - 3*time.Second)
 		clock.wallOffset.Store(-int64(time.Hour))
 		time.AfterFunc(time.Second, func() { cluster.intercept(nil) })
 		requireName(t, session, "")

@@ -3,6 +3,7 @@ package proofjoin
 import (
 	"errors"
 
+	"github.com/proofjoin/proofjoin/internal/verify/freshness"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -14,9 +15,9 @@ var (
 	ErrInvalidProof = trie.ErrInvalidProof
 	// ErrStaleRoot means that no replica had a root within the freshness bound and at or above the
 	// session's height.
-	ErrStaleRoot = errors.New("stale root")
-	// ErrClockSkew means that roots are dated after the client's clock, and that no nonce exchange
-	// has corrected that clock.
+	ErrStaleRoot = freshness.ErrStaleRoot
+	// ErrClockSkew means that a nonce exchange failed: the one that checks the client's clock before
+	// its first answer, or one that a root from the future made necessary.
 	ErrClockSkew = errors.New("clock skew")
 	// ErrUnavailable means that no replica answered in time.
 	ErrUnavailable = errors.New("unavailable")

@@ -35,6 +35,9 @@ type readScope struct {
 	session  *Session
 	maxAge   time.Duration
 	lease    bool
+	// isForWrite means that the answer only prepares a write, and so waits for no nonce exchange. An old
+	// root can make the write expire or fail, which its receipt proves.
+	isForWrite bool
 }
 
 func (s *Session) newReadScope() readScope {
@@ -73,7 +76,7 @@ func (c *Client) readSchema(ctx context.Context, scope readScope) (*Result, erro
 
 func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRequest) (*Result, error) {
 	call := failover.Request{Path: api.QueryPath}
-	if err := c.prepareScope(ctx, scope, &call); err != nil {
+	if err := c.prepareScope(scope, &call); err != nil {
 		return nil, err
 	}
 	var result *Result
@@ -96,7 +99,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	}
 }
 
-func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failover.Request) error {
+func (c *Client) prepareScope(scope readScope, call *failover.Request) error {
 	switch {
 	case scope.snapshot != nil && scope.snapshot.height == 0:
 		return fmt.Errorf("%w: the height of a snapshot is 0, expected at least 1", ErrInvalidRequest)
@@ -106,8 +109,11 @@ func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failov
 	case scope.maxAge <= 0:
 		return fmt.Errorf("%w: the freshness bound is %v, expected more than 0", ErrInvalidRequest, scope.maxAge)
 	}
-	call.OnFailure = c.newClockWatcher(scope.maxAge)
-	return c.prepareClock(ctx, scope.maxAge)
+	call.OnFailure = c.newClockWatcher()
+	if !scope.isForWrite {
+		c.prepareClock()
+	}
+	return nil
 }
 
 // readAttempt is one request, with what it told the replica that the client already has.
@@ -124,7 +130,7 @@ func (a *readAttempt) encodeRequest() []byte {
 	if snapshot := a.scope.snapshot; snapshot != nil {
 		a.known, root.Height, root.Lease = snapshot.header.Load(), snapshot.height, snapshot.leaseEndpoint != ""
 	} else {
-		a.known, root.Lease, root.PreferKnown = a.client.trust.newest.Load(), a.scope.lease, a.client.options.PreferVerifiedRoot
+		a.known, root.Lease, root.PreferKnown = a.client.trust.GetNewest(), a.scope.lease, a.client.options.PreferVerifiedRoot
 		root.MinTimestamp = a.client.time.Estimate(a.client.readClock()) - int64(float64(a.scope.maxAge.Microseconds())*(1-transitMargin))
 	}
 	if a.scope.session != nil {
@@ -140,7 +146,7 @@ func (a *readAttempt) encodeRequest() []byte {
 	return a.request.Append(make([]byte, 0, fixedBytes+len(a.request.Template)+len(a.request.Arguments)+len(a.request.Cursor)))
 }
 
-// verify checks the root's age and height last, so that they hold when the answer is delivered,
+// verify checks the root's age, epoch and height last, so that they hold when the answer is delivered,
 // and so that a response that fails any check leaves the session as it was.
 func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (_ *Result, err error) {
 	start := time.Now()
@@ -150,9 +156,12 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 			workspace.release()
 		}
 	}()
-	header, err := a.client.verifyResponse(response.Body(), a.known, &workspace.proof)
+	header, proof, err := a.client.openResponse(response.Body(), a.known)
+	if err == nil {
+		err = workspace.proof.Verify(proof, header.StateRoot)
+	}
 	if err != nil {
-		return nil, err
+		return nil, rejectResponse(err)
 	}
 	cache, err := a.client.resolveSchema(&workspace.proof, a.cached, header.Height)
 	if err != nil {
@@ -187,7 +196,11 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 	if header.Height < a.request.Root.MinHeight {
 		return rejectResponse(fmt.Errorf("%w: its height is %d, expected at least %d", ErrStaleRoot, header.Height, a.request.Root.MinHeight))
 	}
-	if err := a.client.confirmFreshness(ctx, header, a.scope.maxAge); err != nil {
+	checkFreshness := a.client.confirmFreshness
+	if a.scope.isForWrite {
+		checkFreshness = a.client.checkFreshness
+	}
+	if err := checkFreshness(ctx, header, a.scope.maxAge); err != nil {
 		return err
 	}
 	if session := a.scope.session; session != nil && !session.raiseHeight(header.Height) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
 // refreshLockTimeout is how long a write waits for the read of another one. After that it sends its
@@ -45,7 +46,7 @@ func (c *Client) resolveSchema(proof *trie.Proof, cached *schemaCache, height ui
 		}
 	}
 	resolved := &schemaCache{schema: parsed, height: height}
-	storeIfNewer(&c.schema, resolved, func(cache *schemaCache) uint64 { return cache.height })
+	trust.StoreIfNewer(&c.schema, resolved, func(cache *schemaCache) uint64 { return cache.height })
 	return resolved, nil
 }
 
@@ -81,6 +82,7 @@ func (c *Client) refreshIf(ctx context.Context, scope readScope, isNeeded func()
 	if !isNeeded() {
 		return nil
 	}
+	scope.isForWrite = true
 	_, err := c.fetchSchema(ctx, scope)
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
 // Session is one user's sequence of reads and writes. The heights of its answers never decrease,
@@ -18,7 +19,7 @@ import (
 type Session struct {
 	client *Client
 	maxAge atomic.Int64
-	height atomic.Uint64
+	height trust.SessionHeight
 	// mutex orders the signing of writes, and guards unresolved.
 	mutex      sync.Mutex
 	unresolved unresolvedWrites
@@ -38,14 +39,7 @@ func (s *Session) SetMaxAge(maxAge time.Duration) { s.maxAge.Store(int64(maxAge)
 func (s *Session) Height() uint64 { return s.height.Load() }
 
 // raiseHeight reports false, and changes nothing, if the session has seen a greater height.
-func (s *Session) raiseHeight(height uint64) bool {
-	for {
-		current := s.height.Load()
-		if height <= current || s.height.CompareAndSwap(current, height) {
-			return height >= current
-		}
-	}
-}
+func (s *Session) raiseHeight(height uint64) bool { return s.height.Raise(height) }
 
 const savedSessionVersion = 1
 
@@ -61,12 +55,12 @@ type savedSession struct {
 // Save returns the state that Client.RestoreSession needs: the height, the writes whose outcome is
 // unknown, and the newest signer set. It holds no secret, but is trusted like cluster.json.
 func (s *Session) Save() ([]byte, error) {
-	trust := s.client.trust
+	store := s.client.trust
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	saved := savedSession{Version: savedSessionVersion, ClusterID: trust.clusterID, Writes: s.unresolved.list(), Height: s.Height()}
-	if signers := trust.signers.Load(); signers.Epoch() > trust.firstEpoch {
-		saved.Signers = manifest.New(trust.clusterID, signers, nil)
+	saved := savedSession{Version: savedSessionVersion, ClusterID: store.ClusterID, Writes: s.unresolved.list(), Height: s.Height()}
+	if signers := store.GetSigners(); signers.Epoch() > store.FirstEpoch {
+		saved.Signers = manifest.New(store.ClusterID, signers, nil)
 	}
 	return json.Marshal(saved)
 }
@@ -80,15 +74,15 @@ func (c *Client) RestoreSession(data []byte) (*Session, error) {
 	if saved.Version != savedSessionVersion {
 		return nil, fmt.Errorf("%w: the saved session has version %d, expected %d", ErrUpgradeRequired, saved.Version, savedSessionVersion)
 	}
-	if saved.ClusterID != c.trust.clusterID {
-		return nil, fmt.Errorf("the saved session is of cluster %s, expected %s", saved.ClusterID, c.trust.clusterID)
+	if saved.ClusterID != c.trust.ClusterID {
+		return nil, fmt.Errorf("the saved session is of cluster %s, expected %s", saved.ClusterID, c.trust.ClusterID)
 	}
-	if saved.Signers != nil && saved.Signers.Epoch > c.trust.signers.Load().Epoch() {
+	if saved.Signers != nil && saved.Signers.Epoch > c.trust.GetSigners().Epoch() {
 		signers, err := saved.Signers.NewSignerSet()
 		if err != nil {
 			return nil, fmt.Errorf("saved session: %w", err)
 		}
-		c.trust.adoptSigners(signers)
+		c.trust.AdoptSigners(signers)
 	}
 	session := c.NewSession()
 	session.raiseHeight(saved.Height)

@@ -151,7 +151,7 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (
 	if unsigned.Supersedes, blocker = s.unresolved.findPredecessors(key.Account, targets, certifiedTimestamp); blocker != nil {
 		return nil, blocker, nil
 	}
-	signed, err := write.Sign(unsigned, s.client.trust.clusterID[:], key.PrivateKey)
+	signed, err := write.Sign(unsigned, s.client.trust.ClusterID[:], key.PrivateKey)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
@@ -258,7 +258,7 @@ func (c *Client) fetchResult(ctx context.Context, id WriteID) (result write.Resu
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	prepare := func() ([]byte, failover.Verifier) {
-		known := c.trust.newest.Load()
+		known := c.trust.GetNewest()
 		request := api.ResultsRequest{Root: api.RootSelector{KnownHeight: getHeight(known)}, Keys: [][]byte{id[:]}}
 		return request.Append(nil), func(response *failover.Response) error {
 			var proof trie.Proof
@@ -276,6 +276,6 @@ func (c *Client) fetchResult(ctx context.Context, id WriteID) (result write.Resu
 			return c.checkFreshness(ctx, header, DefaultMaxAge)
 		}
 	}
-	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnFailure: c.newClockWatcher(DefaultMaxAge)})
+	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnFailure: c.newClockWatcher()})
 	return result, height, err
 }

@@ -4,7 +4,7 @@
 
 Freshness compares a signed timestamp with the client's idea of now, and phone clocks are wrong, jump, and stop during
 sleep. The same estimate dates a write's expiry. The options below were compared by reasoning about their failure cases, not
-built. `clock_test.go` and `internal/freshness` test the chosen estimate against those cases.
+built. `clock_test.go` and `internal/verify/freshness` test the chosen estimate against those cases.
 
 ## What a request carries
 
@@ -65,8 +65,39 @@ block, and the upper bound moved every client's estimate that far ahead. So the 
 distrusted. Against a slow leader, the wall clock stays in use if the block is at most half a bound old by it. The first attempt
 compared the block with the time of sending, and a random test showed that the lead then grows with the delay.
 
+## The exchange before the first answer
+
+The survey, as of cc41a0b, left the recommended deployment open: behind one load balancer there is one endpoint, so no survey ran, and a
+default client that was a minute slow accepted minute-old roots. It had two more holes. It gave up after 1 s, and two endpoints can lead to one
+server. A new test also showed that the background exchange did not close the gap: a replica that delays its *response* by the clock's
+error made a clock that is 7 s slow look plausible, for good.
+
+| Option | First `proofjoin feed`, median (maximum) of 60 | A single server can deceive a slow clock |
+|---|---|---|
+| Survey, then a background exchange (cc41a0b) | 34 (43) ms | Yes |
+| Exchange beside the first read, which waits for it | 293 (343) ms | No |
+| The same; a replica submits a batch of nonces at once unless it submitted one in the last 100 ms (chosen) | 185 (241) ms | No |
+| `TrustWallClock` | 31 (41) ms | Yes |
+
+The cluster had four idle replicas on 3 vCPUs, and the variants alternated. The survey is removed. The earlier objections are met as follows.
+
+- **A right clock moved by a slow exchange.** The estimate at the time of sending is now at most 1 s below the block's time, and otherwise
+  the wall clock. A nonce that takes 1.2 s to reach a block moves a right clock by 0.2 s, where the upper bound moved it by 1.2 s, and
+  no delay makes a slow clock acceptable.
+- **A lone replica.** Promise 5 lets a new client read from a minority. At the default bound that is possible for only 5 s, so the exchange is
+  mandatory there. An app that wants such reads raises its bound, and then the client falls back to the wall clock after 2 s.
+- **Overloaded writes.** This objection stands: a new client's first read now depends on one commit. It was not measured again at 1,000 voters.
+
+The fault check then found that a leader which dates its blocks 1.5 s late set back the right clock of a client with a bound of 1 s, because the
+wall clock stayed in use only within half a bound of the block. It now stays within 2.5 s whatever the bound. A clock that is fast by more than
+a short bound, and less than 2.5 s, is therefore never corrected, and gets stale-root errors.
+
+Times that retired voters signed are as suspect as their headers: a quorum of them can answer a nonce with last minute's time. The first header of a
+new epoch therefore resets the estimate, and costs each client one exchange.
+
 ## Switches that are off
 
-- `DistrustWallClock`, as above. Turn it on where one party controls all of a client's endpoints.
+- `DistrustWallClock` removes the fallback. Turn it on where old roots are worse than none.
+- `TrustWallClock` saves the first read about 150 ms. Turn it on for a short-lived process on a host with a synchronized clock.
 - `PreferVerifiedRoot` stays on a verified root until it nears the bound. It replaces one pairing per block with one per
   4.75 seconds at the default bound, and makes answers that much older. It is on in TypeScript, where a new root costs 40 times as much.

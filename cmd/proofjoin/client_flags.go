@@ -56,6 +56,7 @@ func (f *clientFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&f.options.Endpoints, "endpoints", nil, "base URLs to use in place of those in cluster.json")
 	flags.DurationVar(&f.options.MaxAge, "max-age", proofjoin.DefaultMaxAge, "refuse a root that is older than this")
+	flags.BoolVar(&f.options.TrustWallClock, "trust-clock", false, "skip the nonce exchange that checks this machine's clock, which takes about one block")
 	flags.DurationVar(&f.options.Timeout, "timeout", proofjoin.DefaultTimeout, "time limit of each request, retries included")
 }
 

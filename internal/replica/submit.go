@@ -20,7 +20,7 @@ const (
 	maxSubmitLag = 1500 * time.Millisecond
 	// nonceTimeout lets an exchange succeed for as long as roots are within the default freshness bound.
 	nonceTimeout = 8 * time.Second
-	// nonceInterval is how long a batch of nonces stays open. It limits a replica to one nonce root
+	// nonceInterval is the least time between two batches of nonces. It limits a replica to one nonce root
 	// for each block, whatever its clients send.
 	nonceInterval = 100 * time.Millisecond
 )
@@ -169,6 +169,8 @@ func (r *Root) isDecided(key *write.ResultKey) (bool, error) {
 type nonceBatcher struct {
 	mutex sync.Mutex
 	open  *nonceBatch // nil if no nonce waits
+	// nextClose is the earliest time at which the open batch closes.
+	nextClose time.Time
 }
 
 // nonceBatch holds at most one nonce for each client connection.
@@ -193,12 +195,13 @@ func (r *Replica) ProveNonce(nonce [32]byte) (*api.NonceResponse, error) {
 		r.nonces.open = batch
 	}
 	batch.nonces = append(batch.nonces, nonce)
+	delay := time.Until(r.nonces.nextClose)
 	r.nonces.mutex.Unlock()
 
 	if isFirst {
-		time.Sleep(nonceInterval)
+		time.Sleep(delay)
 		r.nonces.mutex.Lock()
-		r.nonces.open = nil
+		r.nonces.open, r.nonces.nextClose = nil, time.Now().Add(nonceInterval)
 		r.nonces.mutex.Unlock()
 		batch.err = r.submitNonces(batch)
 		close(batch.done)

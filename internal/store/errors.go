@@ -1,6 +1,10 @@
 package store
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
 
 // The errors that callers distinguish with errors.Is.
 var (
@@ -15,8 +19,8 @@ var (
 	ErrClosed = errors.New("store is closed")
 	// ErrExpired means that Store.ExpireBefore has passed a snapshot, and that its pages may be reused.
 	ErrExpired = errors.New("snapshot has expired")
-	// ErrProofTooLarge means that a proof exceeds Prover.MaxProofBytes.
-	ErrProofTooLarge = errors.New("proof is too large")
+	// ErrProofTooLarge means that a proof exceeds Prover.MaxProofBytes or a limit of the verifier.
+	ErrProofTooLarge = trie.ErrProofTooLarge
 	// ErrInvalidChunk means that a manifest or a chunk does not match the expected root.
 	ErrInvalidChunk = errors.New("invalid state chunk")
 )

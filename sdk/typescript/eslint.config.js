@@ -9,7 +9,7 @@ export default defineConfig({ ignores: ["build", "dist"] }, eslint.configs.recom
   rules: {
     "@typescript-eslint/no-floating-promises": [
       "error",
-      { allowForKnownSafeCalls: [{ from: "package", package: "node:test", name: "test" }] },
+      { allowForKnownSafeCalls: [{ from: "package", package: "node:test", name: ["describe", "test"] }] },
     ],
     "@typescript-eslint/no-unused-vars": ["error", { ignoreRestSiblings: true }],
     "@typescript-eslint/restrict-template-expressions": ["error", { allowNumber: true }],

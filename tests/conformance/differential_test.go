@@ -2,6 +2,7 @@ package conformance_test
 
 import (
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -34,6 +35,7 @@ const (
 	maxReportedFailures = 5
 )
 
+var firstSeed = flag.Uint64("typescript-seed", 0, "seed of the first schema of -typescript-schemas")
 var schemaCount = flag.Int("typescript-schemas", 0, "number of clusters, each with a random schema, on which to compare the SDKs")
 
 // comparison sends each call through one proxy, first with the Go SDK and then with the TypeScript SDK.
@@ -48,12 +50,16 @@ type comparison struct {
 	failureCount int
 }
 
-func TestSDKsAgreeOnLiveCluster(t *testing.T) {
+func skipWithoutNode(t *testing.T) {
 	if *schemaCount == 0 {
 		t.Skip("needs Node.js: run `npm run compile` in sdk/typescript, and pass -typescript-schemas")
 	}
+}
+
+func TestSDKsAgreeOnLiveCluster(t *testing.T) {
+	skipWithoutNode(t)
 	counts := map[string]int{}
-	for seed := range uint64(*schemaCount) {
+	for seed := *firstSeed; seed < *firstSeed+uint64(*schemaCount); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			g := querytest.NewGenerator(seed)
 			c := startComparison(t, g, counts)
@@ -63,7 +69,7 @@ func TestSDKsAgreeOnLiveCluster(t *testing.T) {
 		})
 	}
 	t.Log(counts)
-	for _, kind := range []string{"honest:", "cursor:", "tampered:", "tampered:invalid_proof", "mutated:", "mutated:invalid_request"} {
+	for _, kind := range []string{"honest:", "cursor:", "tampered:", "tampered:invalid_proof", "mutated:", "mutated:invalid_request", "mutated cursor:", "mutated cursor:invalid_request"} {
 		if counts[kind] == 0 {
 			t.Errorf("no call had the kind and error class %q", kind)
 		}
@@ -100,6 +106,7 @@ func (c *comparison) compareVariants(input call, random *rand.Rand) {
 		c.compare("cursor", input.withCursor(next.PreviousCursor), nil)
 	}
 	c.compare("cursor", input.withCursor(honest.PreviousCursor), nil)
+	c.compare("mutated cursor", input.withCursor(mutateCursor(honest.PreviousCursor, random)), nil)
 	for range attacksPerQuery {
 		tampered := c.compare("tampered", input, newRandomAttack(random.Uint64()))
 		if diff := diffOutcomes(c.t, honest, tampered); tampered.Error == "" && diff != "" {
@@ -168,6 +175,15 @@ func weakenProof(proof *tamper.Proof, random *rand.Rand) {
 	} else {
 		withholdPart(&leaf.Parts[random.IntN(len(leaf.Parts))])
 	}
+}
+
+// mutateCursor replaces, inserts or removes one byte.
+func mutateCursor(cursor string, random *rand.Rand) string {
+	data := must(base64.RawURLEncoding.DecodeString(cursor))
+	start := random.IntN(len(data) + 1)
+	end := min(start+random.IntN(2), len(data))
+	replacement := [][]byte{nil, {0}, {1}, {2}, {3}, {0x61}, {0xff}}[random.IntN(7)]
+	return base64.RawURLEncoding.EncodeToString(slices.Replace(data, start, end, replacement...))
 }
 
 // mutateCall sets or removes one key of one object of the template, or changes an argument. The

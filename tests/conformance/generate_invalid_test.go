@@ -3,6 +3,7 @@ package conformance_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/tamper"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
 	"github.com/proofjoin/proofjoin/social/socialschema"
@@ -195,6 +197,30 @@ func generateRequestVectors(t *testing.T) *vectorFile {
 	for index, class := range []string{invalidRequest, invalidRequest, upgradeRequired, staleRoot, "not_retained", "unavailable", "unavailable", "unavailable", "unavailable"} {
 		code := api.Code(index + 1)
 		s.addQuery(fmt.Sprint("refusal ", index+1), posts, response{code.HTTPStatus(), api.Refusef(code, "refused").Append(nil)}, class)
+	}
+	return s.file
+}
+
+// generateCursorVectors pages by a nullable bool and a string, whose components have invalid encodings.
+func generateCursorVectors(t *testing.T) *vectorFile {
+	flags := must(schema.Parse([]byte(`{"version":1,"collections":[{"name":"flags","primary_key":["id"],"indexes":[{"name":"by_flag","fields":["flag"]}],` +
+		`"fields":[{"name":"id","type":"string","max_bytes":8},{"name":"flag","type":"bool","optional":true}]}]}`)))
+	s := newCertifiedState(t, flags, encodeRecords(flags, []schema.Record{{Collection: "flags", Fields: map[string]any{"id": "a", "flag": true}}}), 1)
+	input := call{Template: `{"collection":"flags","order_by":["flag"]}`}
+	reply := encodeResponse(s.certify(), must(s.prove(input, 0)))
+	for _, cursor := range []struct{ name, position, class string }{
+		{"absent", "\x00a\x00", ""},
+		{"false", "\x01\x00a\x00", ""},
+		{"true", "\x01\x01a\x00", ""},
+		{"bool byte 0x61", "\x01\x61a\x00", invalidRequest},
+		{"presence byte 2", "\x02\x00a\x00", invalidRequest},
+		{"escaped 0 and 1", "\x00\x01\x01\x01\x02\x00", ""},
+		{"unknown escape", "\x00\x01\x03\x00", invalidRequest},
+		{"escape before the terminator", "\x00\x01\x00", invalidRequest},
+		{"string of 512 bytes", "\x00" + strings.Repeat("\x01\x01", 512) + "\x00", ""},
+		{"string of 513 bytes", "\x00" + strings.Repeat("x", 513) + "\x00", invalidRequest},
+	} {
+		s.addQuery(cursor.name, input.withCursor(base64.RawURLEncoding.EncodeToString([]byte("\x01\x01"+cursor.position))), reply, cursor.class)
 	}
 	return s.file
 }

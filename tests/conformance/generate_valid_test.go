@@ -75,5 +75,5 @@ func (s *certifiedState) isIllustrative(input call, feature string) bool {
 		return false
 	}
 	trial := &vector{call: input, Now: rootTimestamp, Responses: map[string]response{api.QueryPath: encodeResponse(s.certify(), proof)}}
-	return s.file.run(s.t, trial).DocumentBytes > 0
+	return s.file.run(s.t.(*testing.T), trial)[0].DocumentBytes > 0
 }

@@ -1,6 +1,7 @@
 package conformance_test
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"maps"
@@ -128,16 +129,21 @@ func encodeResponse(certificate, proof []byte) response {
 	return response{http.StatusOK, (&api.ProofResponse{Certificate: certificate, Proof: proof}).Append(nil)}
 }
 
-// add appends v. The generator states the class, "" for success, and the Go SDK supplies the result.
-func (s *certifiedState) add(v *vector, class string) outcome {
+// add appends v. The generator states the class of each step, "" for success, and the Go SDK supplies
+// the results. It returns the first.
+func (s *certifiedState) add(v *vector, classes ...string) outcome {
 	s.t.Helper()
-	if v.Now == 0 {
-		v.Now = rootTimestamp
+	steps := v.listSteps()
+	for _, step := range steps {
+		step.Now = cmp.Or(step.Now, rootTimestamp)
 	}
-	if v.Expected = s.file.run(s.t, v); v.Expected.Error != class {
-		s.t.Errorf("vector %q has error class %q (%s), expected %q", v.Name, v.Expected.Error, v.Expected.Message, class)
+	for index, actual := range s.file.run(s.t.(*testing.T), v) {
+		if classes != nil && actual.Error != classes[index] {
+			s.t.Errorf("call %d of vector %q has error class %q (%s), expected %q", index, v.Name, actual.Error, actual.Message, classes[index])
+		}
+		actual.Message = ""
+		steps[index].Expected = actual
 	}
-	v.Expected.Message = ""
 	s.file.Vectors = append(s.file.Vectors, v)
 	return v.Expected
 }

@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/proofjoin/proofjoin"
@@ -31,6 +33,10 @@ type vector struct {
 	MaxAttempts int                 `json:"max_attempts,omitempty"`
 	Responses   map[string]response `json:"responses"`
 	Expected    outcome             `json:"expected"`
+	// Epoch makes the call repeat until the client has followed the epochs that far.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Then holds the calls that follow on the same client.
+	Then []*vector `json:"then,omitempty"`
 }
 
 type response struct {
@@ -38,25 +44,44 @@ type response struct {
 	Body   []byte `json:"body"`
 }
 
-// RoundTrip answers each request from the vector, without a socket.
-func (v *vector) RoundTrip(request *http.Request) (*http.Response, error) {
-	reply := v.Responses[request.URL.Path]
+// player is the transport and the clock of a client. It takes both from the current vector, without a socket.
+type player struct{ current atomic.Pointer[vector] }
+
+func (p *player) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply := p.current.Load().Responses[request.URL.Path]
 	return &http.Response{
 		StatusCode: cmp.Or(reply.Status, http.StatusServiceUnavailable), ContentLength: int64(len(reply.Body)),
 		Body: io.NopCloser(bytes.NewReader(reply.Body)),
 	}, nil
 }
 
-type fixedClock int64
+func (p *player) Now() time.Time       { return time.UnixMicro(p.current.Load().Now) }
+func (*player) Elapsed() time.Duration { return 0 }
 
-func (c fixedClock) Now() time.Time       { return time.UnixMicro(int64(c)) }
-func (fixedClock) Elapsed() time.Duration { return 0 }
+func (v *vector) listSteps() []*vector { return append([]*vector{v}, v.Then...) }
 
-func (f *vectorFile) run(t testing.TB, v *vector) outcome {
-	options := proofjoin.Options{Transport: v, Clock: fixedClock(v.Now), MaxAttempts: max(v.MaxAttempts, 1), ExpectedSchema: []byte(f.Schema)}
-	client := must(proofjoin.NewClient(f.Cluster, options))
-	defer client.Close()
-	return runWithGo(t.Context(), client, v.call)
+func getSavedEpoch(client *proofjoin.Client) uint64 {
+	var saved struct{ Signers struct{ Epoch uint64 } }
+	must(0, json.Unmarshal(must(client.NewSession().Save()), &saved))
+	return saved.Signers.Epoch
+}
+
+// run returns the outcome of each step of v. It simulates the time that retries and exchanges wait.
+func (f *vectorFile) run(t *testing.T, v *vector) (outcomes []outcome) {
+	synctest.Test(t, func(t *testing.T) {
+		var p player
+		options := proofjoin.Options{Transport: &p, Clock: &p, TrustWallClock: true, MaxAttempts: max(v.MaxAttempts, 1), ExpectedSchema: []byte(f.Schema)}
+		client := must(proofjoin.NewClient(f.Cluster, options))
+		defer client.Close()
+		for _, step := range v.listSteps() {
+			p.current.Store(step)
+			for end := time.Now().Add(10 * time.Second); getSavedEpoch(client) < step.Epoch && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				runWithGo(t.Context(), client, step.call)
+			}
+			outcomes = append(outcomes, runWithGo(t.Context(), client, step.call))
+		}
+	})
+	return outcomes
 }
 
 // encode puts each vector on a line of its own, so that a diff names the vectors that changed.
@@ -75,6 +100,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 	for name, generate := range map[string]func(*testing.T) *vectorFile{
 		"feeds": generateFeedVectors, "operators": generateOperatorVectors, "proofs": generateProofVectors,
 		"certificates": generateCertificateVectors, "requests": generateRequestVectors, "receipts": generateReceiptVectors,
+		"sequences": generateSequenceVectors, "cursors": generateCursorVectors,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -104,8 +130,10 @@ func TestGoSDKPassesVectors(t *testing.T) {
 		for _, v := range file.Vectors {
 			t.Run(filepath.Base(path)+"/"+v.Name, func(t *testing.T) {
 				t.Parallel()
-				if diff := diffOutcomes(t, v.Expected, file.run(t, v)); diff != "" {
-					t.Errorf("outcome differs (-expected +actual):\n%s", diff)
+				for index, actual := range file.run(t, v) {
+					if diff := diffOutcomes(t, v.listSteps()[index].Expected, actual); diff != "" {
+						t.Errorf("the outcome of call %d differs (-expected +actual):\n%s", index, diff)
+					}
 				}
 			})
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
 type message interface {
@@ -90,7 +91,7 @@ func TestNonceVerifiesOnlyAsAMemberOfAMemberBatch(t *testing.T) {
 		if err := errors.Join(batchErr, blockErr); err != nil {
 			t.Fatal(err)
 		}
-		return (&api.NonceResponse{BlockProof: blockProof, BatchProof: batchProof}).VerifyNonce(nonce, root)
+		return trust.VerifyNonce(nonce, batchProof, blockProof, root)
 	}
 	if err := verify(batch, nonce, block.Root()); err != nil {
 		t.Error(err)

@@ -3,10 +3,17 @@
 package freshness
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
+
+// ErrStaleRoot is wrapped by the error for a root that is authentic but too old.
+var ErrStaleRoot = errors.New("stale root")
 
 // Tolerance is how far ahead of the corrected wall clock a root may be dated.
 const Tolerance = time.Second
@@ -14,7 +21,8 @@ const Tolerance = time.Second
 const (
 	// driftDivisor bounds the rate by which the monotonic clock may outrun cluster time, at 0.1%.
 	driftDivisor = 1000
-	// maxRetainedLead exceeds the lag that followers tolerate in a leader's clock.
+	// maxRetainedLead exceeds the 2 s by which a signer lets the timestamp of a block with nonces lag its
+	// own clock. So a leader cannot set a right clock back.
 	maxRetainedLead = 2500 * time.Millisecond
 )
 
@@ -28,8 +36,16 @@ type Reading struct {
 
 // Estimator keeps two estimates of cluster time and uses the later one, so that either clock can
 // only make a root look older. The zero value trusts the wall clock. It is safe for concurrent use.
+//
+// It holds the times of one epoch. The first header of a later epoch resets it, because the keys
+// that signed those times have retired, and a header of an earlier epoch has no effect.
 type Estimator struct {
 	mutex sync.RWMutex
+	epochTimes
+}
+
+type epochTimes struct {
+	epoch uint64
 	// wallOffset is cluster time minus wall time, as the last nonce exchange measured it.
 	wallOffset int64
 	// Cluster time was at least anchorTime when the monotonic clock read anchorMonotonic.
@@ -37,22 +53,22 @@ type Estimator struct {
 	anchorTime, anchorMonotonic int64
 	newestTimestamp             int64
 	isSynchronized              bool
-	// isDistrusted means that the wall clock is unusable until the next exchange.
-	isDistrusted bool
 }
 
-// DistrustWallClock makes the estimate unusable until the next nonce exchange.
-func (e *Estimator) DistrustWallClock() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isDistrusted = true
+// enterEpoch reports whether epoch is the estimator's, after a reset if it is later. It requires the mutex.
+func (e *Estimator) enterEpoch(epoch uint64) bool {
+	if epoch > e.epoch {
+		e.epochTimes = epochTimes{epoch: epoch}
+	}
+	return epoch == e.epoch
 }
 
-// IsDistrusted reports whether no root may be accepted before a nonce exchange.
-func (e *Estimator) IsDistrusted() bool {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	return e.isDistrusted
+// CheckAge fails with ErrStaleRoot if header is older than maxAge at now.
+func (e *Estimator) CheckAge(header *certificate.Header, now Reading, maxAge time.Duration) error {
+	if age := time.UnixMicro(e.Estimate(now)).Sub(header.Time()); age > maxAge {
+		return fmt.Errorf("%w: height %d is %v old, expected at most %v", ErrStaleRoot, header.Height, age, maxAge)
+	}
+	return nil
 }
 
 // Estimate returns the cluster time at now. The age of a root is that minus its timestamp.
@@ -77,7 +93,8 @@ func (e *Estimator) GetNewestTimestamp() int64 {
 	return e.newestTimestamp
 }
 
-// IsSynchronized reports whether Synchronize has been called.
+// IsSynchronized reports whether Synchronize has been called in the estimator's epoch. Until then, a
+// slow wall clock makes old roots look fresh.
 func (e *Estimator) IsSynchronized() bool {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
@@ -95,12 +112,18 @@ func (e *Estimator) GetLead(timestamp int64, now Reading) time.Duration {
 	return 0
 }
 
-// Observe records a certified timestamp, which cluster time has reached whatever the wall clock says.
-func (e *Estimator) Observe(timestamp int64, now Reading) {
-	if timestamp > e.GetNewestTimestamp() {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.advanceAnchor(timestamp, now.Monotonic)
+// Observe records a certified header, whose timestamp cluster time has reached whatever the wall clock says.
+func (e *Estimator) Observe(header *certificate.Header, now Reading) {
+	e.mutex.RLock()
+	isNew := header.Epoch > e.epoch || header.Timestamp > e.newestTimestamp
+	e.mutex.RUnlock()
+	if !isNew {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.enterEpoch(header.Epoch) {
+		e.advanceAnchor(header.Timestamp, now.Monotonic)
 	}
 }
 
@@ -116,31 +139,27 @@ func (e *Estimator) advanceAnchor(timestamp, monotonic int64) {
 	e.anchorTime, e.anchorMonotonic = timestamp, monotonic
 }
 
-// Synchronize records a nonce exchange: the block with this timestamp was created after sent and
-// before received. Unless the wall clock may stay in use, the estimate takes timestamp as the time at
-// sent. That is an upper bound, so a replica that delays the exchange can only make roots look older.
-func (e *Estimator) Synchronize(timestamp int64, sent, received Reading, maxAge time.Duration) {
+// Synchronize records a nonce exchange: the block of header was created after sent and before
+// received. So its timestamp is an upper bound on cluster time at sent, and the estimate for sent
+// is at most Tolerance below it. A replica that delays the exchange can only make roots look older.
+func (e *Estimator) Synchronize(header *certificate.Header, sent, received Reading) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.acceptsWallClock(timestamp, sent, received, maxAge) {
-		e.wallOffset, e.anchorTime, e.anchorMonotonic = 0, sent.Wall, sent.Monotonic
-		e.advanceAnchor(timestamp, received.Monotonic)
-	} else {
-		e.wallOffset, e.anchorTime, e.anchorMonotonic = timestamp-sent.Wall, timestamp, sent.Monotonic
+	if !e.enterEpoch(header.Epoch) {
+		return
 	}
-	e.isSynchronized, e.isDistrusted, e.newestTimestamp = true, false, max(e.newestTimestamp, timestamp)
+	e.wallOffset, e.isSynchronized = getWallOffset(header.Timestamp, sent, received), true
+	e.anchorTime, e.anchorMonotonic = sent.Wall+e.wallOffset, sent.Monotonic
+	e.advanceAnchor(header.Timestamp, received.Monotonic)
 }
 
-// acceptsWallClock prefers a plausible wall clock to the bound, which is late by the time that a
+// getWallOffset prefers a plausible wall clock to the upper bound, which is late by the time that a
 // nonce takes to reach a block: over a second in a large or overloaded cluster.
-func (e *Estimator) acceptsWallClock(timestamp int64, sent, received Reading, maxAge time.Duration) bool {
-	switch tolerance := Tolerance.Microseconds(); {
-	case timestamp < sent.Wall:
-		// The leader's clock may be the slow one.
-		return received.Wall-timestamp <= min(maxAge/2, maxRetainedLead).Microseconds()
-	case timestamp <= sent.Wall+tolerance:
-		return true
-	default:
-		return !e.isDistrusted && max(timestamp, e.getAnchorEstimate(received)) <= received.Wall+tolerance
+func getWallOffset(timestamp int64, sent, received Reading) int64 {
+	offset, tolerance := timestamp-sent.Wall, Tolerance.Microseconds()
+	// The leader's clock may be the slow one.
+	if offset < -maxRetainedLead.Microseconds() || timestamp > received.Wall+tolerance {
+		return offset
 	}
+	return max(offset-tolerance, 0)
 }

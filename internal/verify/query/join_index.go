@@ -39,13 +39,13 @@ func (p planner) planJoinIndex() {
 		// The primary tree proves a key once however often it is read, so only rows that came from
 		// a pin or from a secondary index can save proof bytes.
 		embeddedParts := n.parts & (1<<(1+len(n.collection.Embedded)) - 1)
-		for _, donor := range p.nodes[:n.number+1] {
-			isIndirect := donor.hasPins() || donor.operator == scanOperator && donor.index.Number > 0
-			if donor.collection == n.collection && isIndirect && !donor.isExclusion && donor.parts&embeddedParts == embeddedParts {
-				n.donors = append(n.donors, donor)
+		for _, rowSource := range p.nodes[:n.number+1] {
+			isIndirect := rowSource.hasPins() || rowSource.operator == scanOperator && rowSource.index.Number > 0
+			if rowSource.collection == n.collection && isIndirect && !rowSource.isExclusion && rowSource.parts&embeddedParts == embeddedParts {
+				n.rowSources = append(n.rowSources, rowSource)
 			}
 		}
-		n.isIndependent = len(n.donors) == 0 && !n.hasPins()
+		n.isIndependent = len(n.rowSources) == 0 && !n.hasPins()
 	}
 }
 

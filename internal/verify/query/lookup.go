@@ -10,7 +10,7 @@ import (
 )
 
 // runLookup resolves each key from the first source that has it: the parent row's pin, a row of a
-// donor, or the primary tree, which it reads in one batch.
+// row source, or the primary tree, which it reads in one batch.
 func (e *Executor) runLookup(n *node, state *nodeState, parents []row) (err error) {
 	e.indexes = e.indexes[:0] // of the unresolved rows
 	switch {
@@ -21,8 +21,8 @@ func (e *Executor) runLookup(n *node, state *nodeState, parents []row) (err erro
 	default:
 		e.addSingleRows(n, state, parents)
 	}
-	if len(n.donors) > 0 && len(e.indexes) > 0 {
-		e.copyFromDonors(n, state.rows)
+	if len(n.rowSources) > 0 && len(e.indexes) > 0 {
+		e.copyFromRowSources(n, state.rows)
 	}
 	e.keys = e.keys[:0]
 	for _, index := range e.indexes {
@@ -135,18 +135,18 @@ func (b *keyBuilder) buildKey(e *Executor, parent *row) []byte {
 	return arena[start:len(arena):len(arena)]
 }
 
-// copyFromDonors resolves the rows in e.indexes whose document a pin or a secondary index has already
+// copyFromRowSources resolves the rows in e.indexes whose document a pin or a secondary index has already
 // proven, and removes them from e.indexes.
-func (e *Executor) copyFromDonors(n *node, rows []row) {
-	// The table holds the unresolved keys, which are usually far fewer than the donors' rows.
+func (e *Executor) copyFromRowSources(n *node, rows []row) {
+	// The table holds the unresolved keys, which are usually far fewer than the row sources' rows.
 	e.table.reset(len(e.indexes))
 	for _, index := range e.indexes {
 		e.table.insert(&rows[index])
 	}
-	for _, donor := range n.donors {
-		donorRows := e.states[donor.number].rows
-		for index := range donorRows {
-			if proven := &donorRows[index]; proven.source == fromPin || proven.source == fromSecondary {
+	for _, rowSource := range n.rowSources {
+		sourceRows := e.states[rowSource.number].rows
+		for index := range sourceRows {
+			if proven := &sourceRows[index]; proven.source == fromPin || proven.source == fromSecondary {
 				if match := *e.table.findSlot(proven.key); match != nil {
 					*match = row{proven.key, proven.parts, proven.bodyPart, noOrigin, fromOtherRow}
 				}

@@ -66,9 +66,9 @@ type node struct {
 	pins []*schema.Pin
 	// parts is what the joins need from an entry of index, and filterParts what the excludes need.
 	parts, filterParts trie.PartMask
-	// donors lists the nodes, up to and including this one, whose rows can replace a lookup.
-	donors []*node
-	// isIndependent means that a lookup has no pins and no donors, and so is no donor either.
+	// rowSources lists the nodes, up to and including this one, whose rows can replace a lookup.
+	rowSources []*node
+	// isIndependent means that a lookup has no pins and no row sources, and so is no row source either.
 	isIndependent bool
 }
 

@@ -167,3 +167,11 @@ func TestStringComponentEscapesAtEveryOffset(t *testing.T) {
 		}
 	}
 }
+
+func TestBoolComponentIsZeroOrOne(t *testing.T) {
+	for number := range 256 {
+		if value := schema.Bool.DecodeComponent([]byte{byte(number)}); (value != nil) != (number <= 1) {
+			t.Errorf("the component %#x decodes to %v, expected a value only for 0 and 1", number, value)
+		}
+	}
+}

@@ -69,6 +69,9 @@ func (t Type) CutComponent(key []byte) (component, rest []byte) {
 // DecodeComponent returns the value of a component from CutComponent, or nil if it is malformed.
 // The value aliases component unless it has an escaped byte.
 func (t Type) DecodeComponent(component []byte) Value {
+	if t == Bool && component != nil && component[0] > 1 {
+		return nil
+	}
 	if t.getWidth() != 0 || component == nil {
 		return component
 	}

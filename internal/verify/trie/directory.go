@@ -1,6 +1,7 @@
 package trie
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -48,7 +49,8 @@ func (d *Directory) Root() Hash {
 // AppendProof appends a whole proof that covers the trees in names, present or absent, in any order.
 //
 // It calls appendTree, in name order, for each of those trees that exists, with its index in names.
-// appendTree calls writer.AppendRootType and then appends the tree's nodes.
+// appendTree calls writer.AppendRootType and then appends the tree's nodes. A proof that exceeds a
+// limit of the verifier is ErrProofTooLarge.
 func (d *Directory) AppendProof(destination []byte, writer *Writer, names []string, appendTree func(nameIndex int) error) ([]byte, error) {
 	writer.reset(destination)
 	defer func() { writer.buffer = nil }()
@@ -73,7 +75,7 @@ func (d *Directory) AppendProof(destination []byte, writer *Writer, names []stri
 		},
 	}
 	err := prover.appendTree(writer, d.root)
-	return writer.buffer, err
+	return writer.buffer, cmp.Or(err, writer.checkLimits())
 }
 
 func appendDirectoryKey(destination []byte, name string) []byte {

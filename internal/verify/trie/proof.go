@@ -23,6 +23,8 @@ const (
 var (
 	// ErrInvalidProof is wrapped by every error that a wrong or incomplete proof causes.
 	ErrInvalidProof = errors.New("invalid proof")
+	// ErrProofTooLarge is wrapped by the error of a prover whose proof would exceed a limit.
+	ErrProofTooLarge = errors.New("proof is too large")
 	// ErrUnknownVersion is wrapped, beside ErrInvalidProof, if the first byte is not ProofVersion.
 	ErrUnknownVersion = errors.New("unknown proof version")
 )

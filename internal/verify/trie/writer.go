@@ -2,6 +2,7 @@ package trie
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/bits"
 	"slices"
@@ -40,6 +41,8 @@ type Writer struct {
 	// slots is an open-addressing table of indexes into longParts, plus 1, keyed by part hash.
 	// Its length is a power of 2 and at least slotsPerPart times len(longParts).
 	slots []uint32
+	// terminalCount, keyBytes and partCount are what the verifier compares with its limits.
+	terminalCount, keyBytes, partCount int
 }
 
 type writtenPart struct {
@@ -56,19 +59,35 @@ const (
 func (w *Writer) reset(destination []byte) {
 	w.buffer, w.longParts = destination, w.longParts[:0]
 	w.buffer = append(w.buffer, ProofVersion)
+	w.terminalCount, w.keyBytes, w.partCount = 0, 0, 0
 	w.resizeSlots(initialSlotCount)
+}
+
+// checkLimits fails if a verifier would refuse the output for its size.
+func (w *Writer) checkLimits() error {
+	if w.terminalCount > MaxProofTerminals || w.keyBytes > MaxProofKeyBytes || w.partCount > MaxProofParts {
+		return fmt.Errorf("%w: it has %d terminals, %d key bytes and %d parts, expected at most %d, %d and %d", ErrProofTooLarge,
+			w.terminalCount, w.keyBytes, w.partCount, MaxProofTerminals, MaxProofKeyBytes, MaxProofParts)
+	}
+	return nil
 }
 
 // Len returns the length of the output so far, which lets a caller enforce a size limit.
 func (w *Writer) Len() int { return len(w.buffer) }
 
 // AppendRootType starts a tree. Its root node follows.
-func (w *Writer) AppendRootType(root NodeType) { w.buffer = append(w.buffer, byte(root)) }
+func (w *Writer) AppendRootType(root NodeType) {
+	w.buffer = append(w.buffer, byte(root))
+	w.terminalCount++
+}
 
 // AppendInner appends the inner node that splits at bit. key is any key below it, and may have
 // further bytes. Its left and right child follow.
 func (w *Writer) AppendInner(knownBits, bit int, key []byte, left, right NodeType) {
 	const wordBytes = 8
+	// Only for PrunedNode does the subtraction wrap around.
+	prunedCount := int((left-1)>>7 + (right-1)>>7)
+	w.terminalCount, w.keyBytes = w.terminalCount+1, w.keyBytes+prunedCount*(bit>>3+1)
 	skippedBits, start, length := bit-knownBits, knownBits>>3, len(w.buffer)
 	header, prefixBits := (skippedBits*nodeTypeCount+int(left))*nodeTypeCount+int(right), bit-8*start
 	if header < 0x80 && start+wordBytes <= len(key) && length+1+wordBytes <= cap(w.buffer) {
@@ -150,7 +169,7 @@ func (w *Writer) AppendLeaf(knownBits int, key []byte, value Value, revealed Par
 			length += 1 + copy(output[length+1:], hash[:])
 		}
 	}
-	output[countOffset], w.buffer = byte(partCount), output[:length]
+	output[countOffset], w.buffer, w.partCount = byte(partCount), output[:length], w.partCount+partCount
 }
 
 const spareBytes = 8
@@ -167,6 +186,7 @@ func putUvarint(output []byte, value uint32) int {
 
 func (w *Writer) appendKeySuffix(knownBits int, key []byte) {
 	suffix := key[knownBits>>3:]
+	w.keyBytes += len(key)
 	w.buffer = append(binary.AppendUvarint(w.buffer, uint64(len(suffix))), suffix...)
 }
 

@@ -33,7 +33,7 @@ export async function measureScenarios(input: ScenarioInput, loadMs: number): Pr
   const fetch = () => Promise.resolve({ status: 200, headers: { get: () => null }, arrayBuffer: () => Promise.resolve(body) });
   const clock = { getWallTime: () => input.now / 1000, getMonotonicTime: () => 0 };
   const startTime = performance.now();
-  const session = new Client(input.cluster, { fetch, clock, maxAttempts: 1, timeoutMs: 600_000 }).createSession();
+  const session = new Client(input.cluster, { fetch, clock, trustWallClock: true, maxAttempts: 1, timeoutMs: 600_000 }).createSession();
   const constructionMs = performance.now() - startTime;
 
   const timeFeed = async (feedIndex: number, certificate: string | undefined) => {

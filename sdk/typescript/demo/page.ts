@@ -7,6 +7,7 @@ import type { VerifiedPage, WorkerApi, WorkerReply, WorkerRequest } from "./prot
 
 const PAGE_SIZE = 20;
 const REFRESH_INTERVAL_MS = 1500;
+const AGE_INTERVAL_MS = 250;
 /** How far below the viewport the next page is loaded. */
 const PRELOAD_PIXELS = 600;
 
@@ -43,7 +44,7 @@ function showError(error: unknown): void {
 /** One request's posts beside their proof. */
 class PageView {
   nextCursor: string | null = null;
-  private readonly proof = new ProofView();
+  readonly proof = new ProofView();
   private readonly postList = createElement("div", { className: "card" });
   private posts = new Map<string, PostView>();
   readonly element = createElement("section", { className: "page" }, this.proof.element, this.postList);
@@ -81,7 +82,17 @@ class Timeline {
   constructor(readonly query: FeedQuery) {}
 
   refresh(): Promise<void> {
-    return (this.queue = this.queue.then(() => this.readPages()).catch(showError));
+    return (this.queue = this.queue
+      .then(() => this.readPages())
+      .catch(showError)
+      .then(updateStatus));
+  }
+
+  /** Brings the age of each page up to date. Only a fresh last page of this feed proves its end. */
+  updateStatus(): void {
+    const areFresh = this.pages.map(({ proof }) => proof.updateAge());
+    const isEndProven = areFresh.at(-1) && !this.pages.at(-1)?.nextCursor;
+    endMarker.textContent = isEndProven ? "The end of this feed is proven too." : "Verifying…";
   }
 
   /** Reads each page that is in view or whose cursor has moved, and further ones until the viewport is full. */
@@ -100,7 +111,6 @@ class Timeline {
         errorBanner.hidden = true;
       }
       cursor = view.nextCursor;
-      endMarker.textContent = cursor ? "Verifying…" : "The end of this feed is proven too.";
       if (!cursor) {
         for (const removed of this.pages.splice(index + 1)) removed.element.remove();
         return;
@@ -117,6 +127,12 @@ class Timeline {
 }
 
 let timeline = new Timeline({});
+
+function updateStatus(): void {
+  timeline.updateStatus();
+}
+
+setInterval(updateStatus, AGE_INTERVAL_MS);
 const topics = await callWorker("listTopics").catch((error: unknown) => {
   showError(error);
   return [];
@@ -129,6 +145,7 @@ function addTimelineButton(label: string, query: FeedQuery): HTMLButtonElement {
     for (const other of timelineList.children) other.ariaCurrent = String(other === button);
     timeline = new Timeline(query);
     pageList.replaceChildren(timeline.element);
+    updateStatus();
     void timeline.refresh();
   });
   return timelineList.appendChild(button);

@@ -1,6 +1,6 @@
 import type { TreeOutline } from "../src/index.js";
 import { createElement } from "./dom.js";
-import type { Refusal, VerifiedPage } from "./protocol.js";
+import { MAX_AGE_MS, type Refusal, type VerifiedPage } from "./protocol.js";
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const DRAWING_WIDTH = 400;
@@ -12,6 +12,9 @@ const REFUSAL_TITLES: Partial<Record<Refusal["code"], string>> = { invalid_proof
 
 /** The card that says how one page was proven. */
 export class ProofView {
+  private shown: { page: VerifiedPage; pageNumber: number; wallTime: number; monotonicTime: number } | undefined;
+  private readonly verdict = createElement("p", {});
+  private readonly age = createElement("span", {});
   private readonly verdicts = createElement("div", { className: "trees" });
   private readonly metrics = createElement("dl", {});
   private readonly trees = createElement("div", { className: "trees" });
@@ -28,13 +31,29 @@ export class ProofView {
     ),
   );
 
-  update(page: VerifiedPage, pageNumber: number): void {
+  /** Shows the root's present age, and withdraws the verdict once that exceeds the freshness bound. Reports whether it does not. */
+  updateAge(): boolean {
+    if (!this.shown) return false;
+    const { page, pageNumber, wallTime, monotonicTime } = this.shown;
+    // The monotonic clock may stop while the device sleeps, and the wall clock may be set back.
+    const ageMs = Math.max(0, page.rootAgeMs) + Math.max(Date.now() - wallTime, performance.now() - monotonicTime);
+    const isFresh = ageMs <= MAX_AGE_MS;
     const action = page.refusals.length > 0 ? "Retried on" : "Answered by";
-    const verdict = createElement("p", { className: "verdict" }, `✓ Page ${pageNumber} verified. ${action} replica ${page.replica}.`);
-    this.verdicts.replaceChildren(...page.refusals.map(renderRefusal), verdict);
+    this.age.textContent = `${(ageMs / 1000).toFixed(1)} s`;
+    this.verdict.className = isFresh ? "verdict" : "outdated";
+    this.verdict.textContent = isFresh
+      ? `✓ Page ${pageNumber} verified. ${action} replica ${page.replica}.`
+      : `Page ${pageNumber} is out of date: its root is more than ${MAX_AGE_MS / 1000} s old.`;
+    return isFresh;
+  }
+
+  update(page: VerifiedPage, pageNumber: number): void {
+    this.shown = { page, pageNumber, wallTime: Date.now(), monotonicTime: performance.now() };
+    this.updateAge();
+    this.verdicts.replaceChildren(...page.refusals.map(renderRefusal), this.verdict);
     const metrics = {
       Height: page.height.toLocaleString("en"),
-      "Root age": `${(Math.max(0, page.rootAgeMs) / 1000).toFixed(1)} s`,
+      "Root age": this.age,
       Signers: `${page.signerCount} of ${page.voterCount}`,
       Proof: formatBytes(page.proofBytes),
       Documents: formatBytes(page.documentBytes),

@@ -2,6 +2,9 @@
 import type { ErrorCode, Receipt, TreeOutline } from "../src/index.js";
 import type { Feed, FeedQuery } from "../src/social.js";
 
+/** The freshness bound of the worker's reads and of what the page shows as verified. */
+export const MAX_AGE_MS = 5000;
+
 /** An answer that the SDK refused, and then asked another replica for. */
 export interface Refusal {
   readonly replica: number;

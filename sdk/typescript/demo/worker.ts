@@ -1,7 +1,10 @@
 // Runs the SDK off the page's thread, where a pairing would block scrolling and typing.
 import { Client, type ClusterManifest, generateId, generateKey, type Key, type ProofjoinError, type Session } from "../src/index.js";
 import { type FeedQuery, likePost, putPost, putProfile, readFeed, unlikePost } from "../src/social.js";
-import type { Refusal, VerifiedPage, WorkerApi, WorkerReply, WorkerRequest } from "./protocol.js";
+import { MAX_AGE_MS, type Refusal, type VerifiedPage, type WorkerApi, type WorkerReply, type WorkerRequest } from "./protocol.js";
+
+/** Each read takes the newest root, so that it stays within the bound until the next refresh. */
+const CLIENT_OPTIONS = { endpointOrder: "listed", maxAgeMs: MAX_AGE_MS, preferVerifiedRoot: false } as const;
 
 /** A real app ships its cluster.json. The demo's cluster is new on each run, so the page fetches it. */
 interface Config {
@@ -16,7 +19,7 @@ class SocialApp implements WorkerApi {
 
   constructor(private readonly config: Config) {
     this.endpoints = config.cluster.voters.map(({ replica }) => `${location.origin}/replicas/${replica}`);
-    this.session = new Client(config.cluster, { endpoints: this.endpoints, endpointOrder: "listed" }).createSession();
+    this.session = new Client(config.cluster, { ...CLIENT_OPTIONS, endpoints: this.endpoints }).createSession();
   }
 
   listTopics() {
@@ -40,7 +43,7 @@ class SocialApp implements WorkerApi {
     const onFailure = (endpoint: string, { code, message }: ProofjoinError) =>
       refusals.push({ replica: endpoints.indexOf(endpoint), code, message });
     const expectedSchema = await this.session.fetchSchema();
-    const client = new Client(this.config.cluster, { endpoints, endpointOrder: "listed", expectedSchema, onFailure });
+    const client = new Client(this.config.cluster, { ...CLIENT_OPTIONS, endpoints, expectedSchema, onFailure });
     return this.readFrom(client.restoreSession(this.session.save()), endpoints, query, refusals).finally(client.close.bind(client));
   }
 

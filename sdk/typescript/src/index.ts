@@ -1,10 +1,10 @@
 export { Client } from "./client/client.js";
 export type { Fetch } from "./client/failover.js";
-export type { Clock } from "./client/freshness.js";
+export type { Clock } from "./verifier/freshness.js";
 export type { CallOptions, ClientOptions } from "./client/options.js";
 export type { ProofInfo, QueryResult, TreeOutline } from "./client/reader.js";
 export type { PreparedWrite, Querier, Session, Snapshot } from "./client/session.js";
-export type { ClusterManifest } from "./client/trust.js";
+export type { ClusterManifest } from "./verifier/trust.js";
 export type { Receipt } from "./client/writer.js";
 export type { CryptoProvider } from "./crypto.js";
 export { type ErrorCode, hasErrorCode, OverloadedError, ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "./errors.js";

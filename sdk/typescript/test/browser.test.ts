@@ -116,3 +116,18 @@ test("scrolling loads further pages, each with its own figures and drawing", () 
     );
     await page.screenshot({ path: "build/screenshots/generated.png" });
   }));
+
+test("without a server, the page ages its root, withdraws its verdict and proves no feed's end", async () => {
+  const page = await browser.newPage({ viewport: DESKTOP });
+  page.setDefaultTimeout(15_000);
+  await page.goto(demo.match);
+  await page.getByRole("button", { name: "Mine" }).click();
+  const provenEnd = page.getByText("The end of this feed is proven");
+  await provenEnd.waitFor();
+  await demo.stop();
+  await page.getByText("Page 1 is out of date").waitFor();
+  assert.ok(parseFloat((await page.locator("dt:text-is('Root age') + dd").textContent()) ?? "") >= 5);
+  assert.deepEqual([await page.getByText("Page 1 verified").count(), await provenEnd.count()], [0, 0]);
+  await page.getByRole("button", { name: "Liked" }).click();
+  assert.equal(await provenEnd.count(), 0);
+});

@@ -1,9 +1,14 @@
 // Retries, input checks and encodings, on recorded responses.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { Readable } from "node:stream";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { gzipSync } from "node:zlib";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { TimeEstimator } from "../src/client/freshness.js";
+import { TimeEstimator } from "../src/verifier/freshness.js";
 import { createCryptoProvider } from "../src/crypto.js";
 import {
   Client,
@@ -91,9 +96,12 @@ test("a slow download is not hedged, but one that stalls is", async () => {
     [60_000, [0, 1]],
   ] as const) {
     const downloadSlowly: Behavior = async (url, signal) => {
-      const response = await answerHonestly(url, signal);
-      const body = await response.arrayBuffer();
-      return Object.assign(response, { arrayBuffer: () => sleep(downloadMs, body, { signal }) });
+      const body = new Uint8Array(await (await answerHonestly(url, signal)).arrayBuffer());
+      const start = async (controller: ReadableStreamDefaultController) => {
+        controller.enqueue(await sleep(downloadMs, body, { signal }));
+        controller.close();
+      };
+      return new Response(new ReadableStream({ start }));
     };
     const { session, requests } = createMockClient([downloadSlowly, answerHonestly]);
     await readFeed(session, FEED);
@@ -174,26 +182,71 @@ test("one client verifies certificates whose signers differ", async () => {
 test("a wall clock that is set back does not make an old root look fresh", () => {
   let [wallMs, monotonicMs] = [1_000_000, 0];
   const time = new TimeEstimator({ getWallTime: () => wallMs, getMonotonicTime: () => monotonicMs });
-  time.observeTimestamp(1e9);
+  time.observeHeader({ epoch: 0, timestamp: 1e9 });
   [wallMs, monotonicMs] = [1_000_000, 60_000];
   assert.equal(time.estimateTime(), 1e9 + 60e6);
-  time.observeTimestamp(1e9 + 1);
+  time.observeHeader({ epoch: 0, timestamp: 1e9 + 1 });
   assert.equal(time.estimateTime(), 1e9 + 0.999 * 60e6);
 });
 
-test("neither a slow leader nor a slow exchange moves a right clock, unless it is distrusted", () => {
+test("a slow leader does not move a right clock, a slow exchange moves it beyond the tolerance, and a new epoch resets it", () => {
   let nowMs = 0;
   const time = new TimeEstimator({ getWallTime: () => 1_000_000 + nowMs, getMonotonicTime: () => nowMs });
-  time.synchronize(1e9 - 2e6, time.readClock(), 5000);
-  assert.equal(time.estimateTime(), 1e9);
   const sent = time.readClock();
   nowMs = 4000;
-  time.synchronize(1e9 + 3e6, sent, 5000);
+  time.synchronize({ epoch: 0, timestamp: 1e9 - 2e6 }, sent);
   assert.equal(time.estimateTime(), 1e9 + 4e6);
-  time.isDistrusted = true;
-  time.synchronize(1e9 + 3e6, sent, 5000);
-  assert.equal(time.estimateTime(), 1e9 + 7e6);
+  time.synchronize({ epoch: 0, timestamp: 1e9 + 3e6 }, sent);
+  assert.equal(time.estimateTime(), 1e9 + 6e6);
+  time.observeHeader({ epoch: 1, timestamp: 1e9 });
+  time.synchronize({ epoch: 0, timestamp: 1e9 - 60e6 }, sent);
+  assert.deepEqual([time.estimateTime(), time.isSynchronized], [1e9 + 4e6, false]);
 });
+
+test("by default, a single endpoint that answers no nonce gives a new client no answer", async () => {
+  const { session } = createMockClient([answerHonestly], { trustWallClock: false, timeoutMs: 500 });
+  await assert.rejects(readFeed(session, FEED), { code: "clock_skew" });
+  const longerBound = createMockClient([answerHonestly], { trustWallClock: false, maxAgeMs: 60_000 });
+  assert.equal((await readFeed(longerBound.session, FEED)).posts.length, 3);
+});
+
+test("a replica that was removed does not keep a client in its epoch", async () => {
+  const certificates = loadVectorFile("certificates.json");
+  const vector = findVector(certificates, "later epoch with its transition");
+  let epochRequestCount = 0;
+  const client = createVectorClient(certificates, vector, {
+    endpoints: ["http://removed.invalid", "http://current.invalid"],
+    endpointOrder: "listed",
+    fetch: (url) => {
+      if (!url.startsWith("http://removed")) return Promise.resolve(answerFromVector(vector, url));
+      if (!url.includes("/v1/epochs")) return refuseWith(7, 503)(url, AbortSignal.abort());
+      epochRequestCount++;
+      return Promise.resolve(new Response(Uint8Array.of(1, 0)));
+    },
+  });
+  assert.deepEqual([await runCall(client, vector), epochRequestCount], [vector.expected, 1]);
+  client.close();
+});
+
+for (const encoding of ["identity", "gzip"]) {
+  test(`the download of an endless body with the encoding ${encoding} ends at the limit of a response`, async (context) => {
+    const chunk = Buffer.alloc(1 << 20);
+    const encoded = encoding === "gzip" ? gzipSync(chunk) : chunk;
+    const server = createServer((_, response) => {
+      response.writeHead(200, { "Content-Encoding": encoding });
+      const read = () => endless.push(encoded);
+      const endless: Readable = new Readable({ read });
+      endless.pipe(response);
+    }).listen(0, "127.0.0.1");
+    context.after(() => {
+      server.close().closeAllConnections();
+    });
+    await once(server, "listening");
+    const endpoints = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
+    const client = createVectorClient(file, honest, { endpoints, fetch });
+    await assert.rejects(readFeed(client.createSession(), FEED), /has at least 6[7-9]\d{6} bytes, expected at most 67108864/);
+  });
+}
 
 test("the signed write equals the example of the specification", async () => {
   const crypto = createCryptoProvider({ getRandomBytes: (length) => new Uint8Array(length).fill(0xaa) });

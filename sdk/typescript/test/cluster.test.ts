@@ -309,7 +309,7 @@ test("a replayed nonce response does not set the clock", async () => {
     url.includes("/v1/nonce")
       ? new Response(await (recorded ??= fetch(url, init).then((response) => response.arrayBuffer())))
       : fetch(url, init);
-  const options = { fetch: replayNonce, distrustWallClock: true, maxAttempts: 1 };
+  const options = { fetch: replayNonce, maxAttempts: 1 };
   await openClient(options).createSession().fetchSchema();
   await assert.rejects(openClient(options).createSession().fetchSchema(), { code: "clock_skew", message: /does not include the nonce/ });
 });

@@ -19,6 +19,7 @@ import { readFeed } from "proofjoin/social";
 const body = Uint8Array.from(atob(${JSON.stringify(vector.responses["/v1/query"]?.body)}), (character) => character.charCodeAt(0));
 const client = new Client(${JSON.stringify(file.cluster)}, {
   fetch: async () => ({ status: 200, headers: { get: () => null }, arrayBuffer: async () => body.buffer }),
+  trustWallClock: true,
   clock: { getWallTime: () => ${vector.now / 1000}, getMonotonicTime: () => 0 },
 });
 // @ts-expect-error The types refuse an unknown operator.

@@ -1,10 +1,11 @@
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type ClientOptions, type ClusterManifest } from "../src/index.js";
 import { parseJson } from "../src/verifier/json.js";
-import type { Call, Outcome } from "./conformance.js";
+import { type Call, type Outcome, runCall } from "./conformance.js";
 
-/** Relative to the compiled file, in build/test. */
-export const VECTOR_DIRECTORY = new URL("../../../../tests/conformance/vectors/", import.meta.url);
+/** The default is relative to the compiled file, in build/test. The differential test sets the variable. */
+export const VECTOR_DIRECTORY = new URL(process.env.VECTOR_DIRECTORY ?? "../../../../tests/conformance/vectors/", import.meta.url);
 
 export interface Vector extends Call {
   name: string;
@@ -12,6 +13,8 @@ export interface Vector extends Call {
   max_attempts?: number;
   responses: Record<string, { status: number; body: string } | undefined>;
   expected: Outcome;
+  epoch?: number;
+  then?: Vector[];
 }
 
 export interface VectorFile {
@@ -39,9 +42,31 @@ export function answerFromVector(vector: Vector, url: string): Response {
 export function createVectorClient(file: VectorFile, vector: Vector, options: ClientOptions = {}): Client {
   return new Client(file.cluster, {
     expectedSchema: file.schema,
+    trustWallClock: true,
     maxAttempts: vector.max_attempts ?? 1,
     clock: { getWallTime: () => vector.now / 1000, getMonotonicTime: () => 0 },
     fetch: (url) => Promise.resolve(answerFromVector(vector, url)),
     ...options,
   });
+}
+
+/** Returns the outcomes of `vector` and of the calls that follow it on the same client. */
+export async function runVector(file: VectorFile, vector: Vector): Promise<Outcome[]> {
+  let step = vector;
+  const client = createVectorClient(file, vector, {
+    clock: { getWallTime: () => step.now / 1000, getMonotonicTime: () => 0 },
+    fetch: (url) => Promise.resolve(answerFromVector(step, url)),
+  });
+  const getEpoch = () => (JSON.parse(client.createSession().save()) as { signers?: ClusterManifest }).signers?.epoch ?? file.cluster.epoch;
+  const outcomes: Outcome[] = [];
+  for (step of [vector, ...(vector.then ?? [])]) {
+    const endTime = performance.now() + 10_000;
+    while (getEpoch() < (step.epoch ?? 0) && performance.now() < endTime) {
+      await runCall(client, step);
+      await sleep(10);
+    }
+    outcomes.push(await runCall(client, step));
+  }
+  client.close();
+  return outcomes;
 }

@@ -49,10 +49,7 @@ export class WriteBatcher {
       const request = startRootRequest({ knownHeight: known?.height ?? 0 }).writeList([hexToBytes(writeId)]);
       return { body: request.finish(), verify };
     };
-    return connection.readPool.call(
-      { path: "/v1/results", prepare, onFailure: connection.clockChecker.createWatcher(DEFAULT_MAX_AGE_MS) },
-      deadline,
-    );
+    return connection.readPool.call({ path: "/v1/results", prepare, onFailure: connection.clockChecker.createWatcher() }, deadline);
   }
 
   private flush(): void {
@@ -76,7 +73,7 @@ export class WriteBatcher {
     const known = connection.trust.newest;
     const verify = async (body: Uint8Array) => {
       const { header, proof } = await connection.verifyResponse(body, known);
-      connection.time.observeTimestamp(header.timestamp);
+      connection.time.observeHeader(header);
       for (const submission of sent) {
         const result = readWriteResult(proof, header, submission.write.writeId);
         if (result.status !== "pending" && unfinished.delete(submission)) submission.resolve(result);

@@ -1,12 +1,13 @@
 import { checkCount } from "../query/template.js";
 import { parseJson } from "../verifier/json.js";
+import type { ClusterManifest } from "../verifier/trust.js";
 import { WriteBatcher } from "./batcher.js";
 import { Connection } from "./connection.js";
+import { normalizeManifest } from "./manifest.js";
 import { checkPositive, type ClientOptions } from "./options.js";
 import { QueryReader } from "./reader.js";
 import { decodeSession } from "./saved_session.js";
 import { Session, Snapshot } from "./session.js";
-import { type ClusterManifest, normalizeManifest } from "./trust.js";
 import type { Services } from "./writer.js";
 
 /** Holds what all sessions of an app share: verified headers, the schema and the estimate of cluster time. */

@@ -1,12 +1,13 @@
 import { createCryptoProvider, type CryptoProvider } from "../crypto.js";
+import { ProofjoinError } from "../errors.js";
 import { type Proof, verifyProof } from "../verifier/proof.js";
 import { decodeEpochsResponse, startRequest, startResponse } from "./api.js";
 import { ClockChecker } from "./clock_checker.js";
 import { Deadline, SharedTask } from "./deadline.js";
 import { EndpointPool } from "./failover.js";
-import { SYSTEM_CLOCK, TimeEstimator } from "./freshness.js";
+import { SYSTEM_CLOCK, TimeEstimator } from "../verifier/freshness.js";
 import { type CallOptions, type ClientOptions, resolveEndpoints, resolveLimits } from "./options.js";
-import { type CertifiedHeader, type ClusterManifest, TrustStore } from "./trust.js";
+import { type CertifiedHeader, type ClusterManifest, TrustStore } from "../verifier/trust.js";
 
 /** A verification on the same thread delays a reply, so a read is hedged later than in the Go SDK. */
 const MIN_READ_HEDGE_DELAY_MS = 150;
@@ -23,6 +24,8 @@ export class Connection {
   /** The pools are separate, because a replica that is cut off still serves reads. */
   readonly readPool: EndpointPool;
   readonly writePool: EndpointPool;
+  /** A later epoch is an unverified claim, so the search for it must not divert reads. */
+  private readonly epochPool: EndpointPool;
   private readonly deadlines = new Set<Deadline>();
   private isClosed = false;
   private readonly epochTask = this.createTask(EPOCH_TASK_INTERVAL_MS);
@@ -42,6 +45,7 @@ export class Connection {
       onFailure: options.onFailure,
     };
     this.readPool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS });
+    this.epochPool = new EndpointPool(this.readPool.options);
     this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS });
     this.clockChecker = new ClockChecker(this);
   }
@@ -64,24 +68,36 @@ export class Connection {
     }
   }
 
-  /** Authenticates a proof response. `known` is the header that its request named. */
+  /** Authenticates a proof response of the newest known epoch. `known` is the header that its request named. */
   async verifyResponse(body: Uint8Array, known: CertifiedHeader | undefined): Promise<{ header: CertifiedHeader; proof: Proof }> {
+    const { header, encodedProof } = await this.openResponse(body, known);
+    this.trust.checkEpoch(header);
+    return { header, proof: verifyProof(encodedProof, header.stateRoot, this.crypto.sha256) };
+  }
+
+  /** Returns the authenticated header of a proof response, and its unverified proof. The signers of `known` may have retired. */
+  async openResponse(body: Uint8Array, known: CertifiedHeader | undefined): Promise<{ header: CertifiedHeader; encodedProof: Uint8Array }> {
     const reader = startResponse(body);
     const certificate = reader.readPrefixed();
     const header = certificate.length === 0 && known ? known : await this.trust.verifyCertificate(certificate);
-    return { header, proof: verifyProof(reader.readRest(), header.stateRoot, this.crypto.sha256) };
+    return { header, encodedProof: reader.readRest() };
   }
 
   createTask(intervalMs: number): SharedTask {
     return new SharedTask(intervalMs, (run) => this.runWithDeadline({}, run));
   }
 
+  /** A replica that was removed may have no transitions, so it asks others until one has. */
   private followEpochs(deadline: Deadline): Promise<void> {
     const prepare = () => {
       const { signers } = this.trust;
-      const verify = (body: Uint8Array) => this.trust.followTransitions(signers, decodeEpochsResponse(body));
+      const verify = async (body: Uint8Array) => {
+        const transitions = decodeEpochsResponse(body);
+        if (transitions.length === 0) throw new ProofjoinError("stale_root", `the replica knows no epoch after ${signers.epoch}`);
+        await this.trust.followTransitions(signers, transitions);
+      };
       return { body: startRequest().writeUvarint(signers.epoch).finish(), verify };
     };
-    return this.readPool.call({ path: "/v1/epochs", prepare }, deadline);
+    return this.epochPool.call({ path: "/v1/epochs", prepare }, deadline);
   }
 }

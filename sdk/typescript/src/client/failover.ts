@@ -1,12 +1,13 @@
 import { type ErrorCode, getMessage, OverloadedError, ProofjoinError } from "../errors.js";
 import { decodeRefusal } from "./api.js";
 import type { Deadline } from "./deadline.js";
+import { type FetchResponse, readBody } from "./response_body.js";
 
 /** The part of `fetch` that the SDK uses. */
 export type Fetch = (
   url: string,
   init: { method: "POST"; body: Uint8Array<ArrayBuffer>; signal: AbortSignal; redirect: "error" },
-) => Promise<{ readonly status: number; readonly headers: { get(name: string): string | null }; arrayBuffer(): Promise<ArrayBuffer> }>;
+) => Promise<FetchResponse>;
 
 export interface PoolOptions {
   /** In the order of preference. */
@@ -35,7 +36,6 @@ export class FinalError extends Error {
   }
 }
 
-const MAX_RESPONSE_BYTES = 64 << 20;
 const INITIAL_LATENCY_MS = 150;
 const MAX_HEDGE_DELAY_MS = 2000;
 const MIN_BACKOFF_MS = 20;
@@ -116,9 +116,7 @@ export class EndpointPool {
       const queryString = `route=${attempt.route}${attempt.isDeclinable ? "&declinable" : ""}`;
       const response = await fetch(`${attempt.endpoint.url}${path}?${queryString}`, init);
       attempt.headerTime = performance.now();
-      checkResponseLength(Number(response.headers.get("content-length")));
-      const received = new Uint8Array(await response.arrayBuffer());
-      checkResponseLength(received.length);
+      const received = await readBody(response);
       if (response.status !== 200) return { attempt, error: decodeRefusal(response.status, received) };
       this.latencyMs += (performance.now() - startTime - this.latencyMs) / 8;
       return { attempt, body: received };
@@ -248,10 +246,6 @@ class Call<T> {
     const endpointCount = new Set(this.refusers).size;
     return this.refusers.length >= 3 && (2 * endpointCount > this.pool.endpoints.length || endpointCount >= 8);
   }
-}
-
-function checkResponseLength(length: number): void {
-  if (length > MAX_RESPONSE_BYTES) throw new RangeError(`the response has ${length} bytes, expected at most ${MAX_RESPONSE_BYTES}`);
 }
 
 function drawRoute(): string {

@@ -1,7 +1,7 @@
 import type { CryptoProvider } from "../crypto.js";
 import { type ProofjoinError, rejectRequest } from "../errors.js";
 import type { Fetch } from "./failover.js";
-import type { Clock } from "./freshness.js";
+import type { Clock } from "../verifier/freshness.js";
 
 export interface ClientOptions {
   /** Replaces the base URLs of `cluster.json`, with those of load balancers, for example. */
@@ -17,11 +17,17 @@ export interface ClientOptions {
   /** The time until a signed write expires. The default is 30,000, and the maximum 40,000. */
   readonly writeLifetimeMs?: number;
   /**
-   * Makes the first answer wait for a nonce exchange. Without it, a client whose clock is slow can be given older
-   * roots for as long as no current replica answers its survey or its nonce. It is off because it costs two blocks
-   * and needs a quorum. Turn it on where one party controls all endpoints. See journal/client-clock.md.
+   * Requires a nonce exchange before the first answer at any freshness bound. By default, a read with a bound above
+   * 5,000 falls back to the wall clock after 2 seconds, so that a new client can read while there is no quorum. Turn
+   * it on if old roots are worse than none. See journal/client-clock.md.
    */
   readonly distrustWallClock?: boolean;
+  /**
+   * Skips the nonce exchange, which saves the first read about one block and one pairing. It is off because a single
+   * server can then pass off roots that are as much too old as the clock is slow. Turn it on for a short-lived process
+   * on a host with a synchronized clock. See journal/client-clock.md.
+   */
+  readonly trustWallClock?: boolean;
   /**
    * Asks for the newest verified root for as long as it is within the freshness bound. It is on by default,
    * because each new root costs a pairing. See journal/typescript-verifier.md.
@@ -47,6 +53,8 @@ export const DEFAULT_MAX_AGE_MS = 5000;
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
 export function resolveLimits(options: ClientOptions) {
+  if (options.trustWallClock && options.distrustWallClock)
+    rejectRequest("trustWallClock and distrustWallClock are both set, expected at most one");
   return {
     maxAgeMs: checkPositive("maxAgeMs", options.maxAgeMs ?? DEFAULT_MAX_AGE_MS),
     timeoutMs: checkPositive("timeoutMs", options.timeoutMs ?? 10_000, MAX_TIMEOUT_MS),

@@ -4,14 +4,14 @@ import { hasErrorCode, ProofjoinError, rejectProof } from "../errors.js";
 import { executeQuery } from "../query/executor.js";
 import type { Query } from "../query/query.js";
 import { decodeAnswer, type DecodedAnswer } from "../query/result.js";
-import type { Proof } from "../verifier/proof.js";
+import { type Proof, verifyProof } from "../verifier/proof.js";
 import { Schema } from "../verifier/schema.js";
 import { getPart } from "../verifier/tree.js";
 import { encodeQueryRequest, type RootSelector } from "./api.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { FinalError, OutdatedError } from "./failover.js";
-import type { CertifiedHeader } from "./trust.js";
+import type { CertifiedHeader } from "../verifier/trust.js";
 
 /** The part of the freshness bound that a request reserves for the way back. */
 const TRANSIT_MARGIN = 0.05;
@@ -53,6 +53,8 @@ export interface FreshScope {
   readonly session: { height: number };
   readonly maxAgeMs: number;
   readonly isLease?: boolean;
+  /** The answer only prepares a write, and so waits for no nonce exchange. An old root can make the write expire or fail. */
+  readonly isForWrite?: boolean;
 }
 
 /** Accepts the root at `height`, whose header it records. */
@@ -123,7 +125,7 @@ export class QueryReader {
   ): Promise<VerifiedRead<T>> {
     const { connection } = this;
     const isFresh = "session" in scope;
-    if (isFresh) await connection.clockChecker.prepareRead(scope.maxAgeMs, deadline);
+    if (isFresh && !scope.isForWrite) connection.clockChecker.prepareRead();
     const encoded = query?.encode();
     const prepare = () => {
       const known = isFresh ? connection.trust.newest : scope.header;
@@ -132,7 +134,8 @@ export class QueryReader {
       const root = this.selectRoot(scope, known, query !== undefined);
       const verify = async (body: Uint8Array, endpoint: string) => {
         const startTime = performance.now();
-        const { header, proof } = await connection.verifyResponse(body, known);
+        const { header, encodedProof } = await connection.openResponse(body, known);
+        const proof = verifyProof(encodedProof, header.stateRoot, connection.crypto.sha256);
         let value: T;
         try {
           value = execute(this.resolveSchema(proof, named, header.height), proof);
@@ -148,9 +151,7 @@ export class QueryReader {
       };
       return { body: encodeQueryRequest(root, named?.hash, encoded), verify };
     };
-    const options = isFresh
-      ? { onFailure: connection.clockChecker.createWatcher(scope.maxAgeMs) }
-      : { preferredEndpoint: scope.leaseEndpoint };
+    const options = isFresh ? { onFailure: connection.clockChecker.createWatcher() } : { preferredEndpoint: scope.leaseEndpoint };
     return connection.readPool.call({ path: "/v1/query", prepare, ...options }, deadline);
   }
 
@@ -186,7 +187,7 @@ export class QueryReader {
     }
     if (height < (root.minHeight ?? 0))
       throw new ProofjoinError("stale_root", `its height is ${height}, expected at least ${root.minHeight ?? 0}`);
-    await this.connection.clockChecker.confirmFreshness(header, scope.maxAgeMs, deadline);
+    await this.connection.clockChecker[scope.isForWrite ? "checkFreshness" : "confirmFreshness"](header, scope.maxAgeMs, deadline);
     const { session } = scope;
     if (height < session.height)
       throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${height} to ${session.height}`);

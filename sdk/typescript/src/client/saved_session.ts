@@ -1,9 +1,10 @@
 import { checkVersion, rejectRequest } from "../errors.js";
 import { checkCount } from "../query/template.js";
 import { isObject, parseJson } from "../verifier/json.js";
+import type { TrustStore } from "../verifier/trust.js";
 import { decodeHex } from "../write/key.js";
 import { WRITE_ID_BYTES, type WriteReference } from "../write/write.js";
-import { normalizeManifest, type TrustStore } from "./trust.js";
+import { normalizeManifest } from "./manifest.js";
 
 /** What a session remembers of a write until it knows the outcome, or the result is no longer retained. */
 export interface WriteRecord extends WriteReference {

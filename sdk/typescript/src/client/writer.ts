@@ -75,13 +75,15 @@ export class SessionWriter {
   private async signNext(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
     const { connection, reader } = this.services;
     const { crypto, time, trust, limits } = connection;
-    const { bytes, targets } = await reader.useSchema(scope, deadline, (schema) => encodeOperations(schema, operations, crypto.sha256));
+    const { bytes, targets } = await reader.useSchema({ ...scope, isForWrite: true }, deadline, (schema) =>
+      encodeOperations(schema, operations, crypto.sha256),
+    );
     for (;;) {
       if (deadline.isExpired) throw new ProofjoinError("unavailable", "the call timed out or was aborted before the write was signed");
       const now = time.estimateTime();
       // A write that a fast clock dates could otherwise be withheld, and executed much later.
       if (now - time.newestTimestamp > CONFIRMATION_AGE_MICROSECONDS) {
-        await reader.readSchema({ session: { height: 0 }, maxAgeMs: DEFAULT_MAX_AGE_MS }, deadline);
+        await reader.readSchema({ session: { height: 0 }, maxAgeMs: DEFAULT_MAX_AGE_MS, isForWrite: true }, deadline);
         continue;
       }
       const superseded = this.findPredecessors(targets);

@@ -3,7 +3,8 @@ import type { Binary } from "../bytes.js";
 import { rejectRequest } from "../errors.js";
 import { encodeOperand } from "./condition.js";
 import { type Cursor, decodeCursor } from "./cursor.js";
-import { checkOffset, type Plan, type PlanNode } from "./plan.js";
+import { checkOffset, type Plan } from "./plan.js";
+import type { PlanNode } from "./plan_node.js";
 import { MAX_COST } from "./template.js";
 
 export interface QueryArguments {

@@ -3,27 +3,13 @@ import type { Binary } from "../bytes.js";
 import { rejectRequest } from "../errors.js";
 import type { Collection, Field } from "../verifier/schema.js";
 import { encodeComponent, encodeValue, type FieldType } from "../verifier/value.js";
-import type { PlanNode } from "./plan.js";
-import type { Condition, Operator } from "./template.js";
+import type { Operand, PlanNode, Predicate } from "./plan_node.js";
+import type { Condition } from "./template.js";
 
 const MAX_LIST_LENGTH = 1000;
-const MAX_OPERAND_BYTES = 512;
+export const MAX_OPERAND_BYTES = 512;
 const EQUALITIES: readonly string[] = ["eq", "in", "absent"];
 const BOUNDS: readonly string[] = ["gt", "ge", "lt", "le", "prefix", "present"];
-
-export type Operand =
-  | { readonly kind: "literal"; readonly components: readonly Binary[] }
-  | { readonly kind: "parameter"; readonly name: string }
-  | { readonly kind: "parent"; readonly field: Field }
-  | { readonly kind: "sibling"; readonly node: PlanNode; readonly field: Field };
-
-export interface Predicate {
-  readonly field: Field;
-  readonly op: Operator;
-  readonly isEquality: boolean;
-  /** `absent` and `present` have one empty component. */
-  readonly operand: Operand;
-}
 
 export interface ParameterType {
   readonly type: FieldType;

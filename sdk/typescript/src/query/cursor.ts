@@ -2,8 +2,10 @@
 import type { Binary } from "../bytes.js";
 import { rejectRequest } from "../errors.js";
 import { skipColumn } from "../verifier/document.js";
-import { skipComponent } from "../verifier/value.js";
-import type { PlanNode } from "./plan.js";
+import type { Column } from "../verifier/schema.js";
+import { decodeComponent } from "../verifier/value.js";
+import { MAX_OPERAND_BYTES } from "./condition.js";
+import type { PlanNode } from "./plan_node.js";
 
 const HAS_POSITION = 1;
 const IS_BACKWARD = 2;
@@ -42,10 +44,18 @@ export function decodeCursor(data: Binary, page: PlanNode): Cursor {
   let offset = data[0] === "\x01" && flags <= (HAS_POSITION | IS_BACKWARD) ? 2 : -1;
   let position: Position | undefined;
   if (flags & HAS_POSITION) {
-    for (const column of page.index.columns.slice(page.equalities.length)) if (offset >= 0) offset = skipColumn(column, data, offset);
+    for (const column of page.index.columns.slice(page.equalities.length)) offset = skipCursorColumn(column, data, offset);
     position = { suffix: data.slice(2, offset), element: data.slice(offset) };
-    if (page.list && hasElement(page) && offset >= 0) offset = skipComponent(page.list.field.type, data, offset);
+    if (page.list && hasElement(page))
+      offset = skipCursorColumn({ field: page.list.field, isNullable: false, isOmitting: false }, data, offset);
   }
   if (offset !== data.length) rejectRequest(`the cursor is not one of index ${page.index.tree}`);
   return { isBackward: (flags & IS_BACKWARD) !== 0, position };
+}
+
+/** Returns the offset after one component, or -1 if `offset` is -1 or the component is malformed or too long. */
+function skipCursorColumn(column: Column, data: Binary, offset: number): number {
+  const end = offset < 0 ? -1 : skipColumn(column, data, offset);
+  const component = data.slice(offset + Number(column.isNullable), end);
+  return end >= 0 && decodeComponent(column.field.type, component).length <= MAX_OPERAND_BYTES ? end : -1;
 }

@@ -6,9 +6,9 @@ import type { Proof } from "../verifier/proof.js";
 import type { Collection, Embedded } from "../verifier/schema.js";
 import { getPart, type Leaf } from "../verifier/tree.js";
 import type { Binding } from "./binding.js";
-import type { Operand } from "./condition.js";
 import { hasElement, type Position, START_CURSOR } from "./cursor.js";
-import { findPin, type Origin, type PlanNode } from "./plan.js";
+import { findPin, type Origin } from "./plan.js";
+import type { Operand, PlanNode } from "./plan_node.js";
 import { applyBound, type Entry, findPrefixEnd, intersectRange, isEmptyRange, narrowBeyond, type Stream, StreamReader } from "./stream.js";
 
 /** An existing document. Its body is part `bodyPart` of `leaf`. */
@@ -35,7 +35,7 @@ export class Group {
 }
 
 /** The rows of a node that later lookups may copy, by primary key. */
-interface Donor {
+interface RowSource {
   readonly node: PlanNode;
   readonly rows: Map<Binary, Match | null>;
 }
@@ -52,7 +52,7 @@ export function executeQuery(binding: Binding, proof: Proof): Answer {
 
 class Executor {
   private readonly siblings = new Map<PlanNode, Group>();
-  private readonly donors: Donor[] = [];
+  private readonly rowSources: RowSource[] = [];
   private readonly documents = new Map<Collection, Map<Binary, Document>>();
 
   constructor(
@@ -86,17 +86,17 @@ class Executor {
 
   /** Returns one group for each of `parents`. A sibling or the page has one undefined parent. */
   private findGroups(node: PlanNode, parents: readonly (Match | undefined)[]): Group[] {
-    const donor: Donor = { node, rows: new Map() };
-    if (!node.isExclusion) this.donors.push(donor);
+    const rowSource: RowSource = { node, rows: new Map() };
+    if (!node.isExclusion) this.rowSources.push(rowSource);
     switch (node.operator) {
       case "embedded":
         return parents.map((parent) => this.readEmbedded(node, node.embedded as Embedded, parent as Match));
       case "aggregate":
         return parents.map((parent) => this.aggregate(node, parent));
       case "lookup":
-        return this.lookUp(donor, parents);
+        return this.lookUp(rowSource, parents);
       case "scan":
-        return parents.map((parent) => this.scan(donor, parent));
+        return parents.map((parent) => this.scan(rowSource, parent));
     }
   }
 
@@ -176,8 +176,8 @@ class Executor {
     return group;
   }
 
-  /** Resolves the pins of all parents first, because each of those rows is a donor to the others. */
-  private lookUp(self: Donor, parents: readonly (Match | undefined)[]): Group[] {
+  /** Resolves the pins of all parents first, because each of those rows is a row source for the others. */
+  private lookUp(self: RowSource, parents: readonly (Match | undefined)[]): Group[] {
     const { node } = self;
     const { collection, index } = node;
     const unresolved: { group: Group; key: Binary }[] = [];
@@ -197,22 +197,22 @@ class Executor {
       return group;
     });
     const ownParts = node.parts & (2 ** (1 + collection.embedded.length) - 1);
-    const donors = node.isExclusion
+    const rowSources = node.isExclusion
       ? []
-      : this.donors.filter((donor) => donor.node.collection === collection && (donor.node.parts & ownParts) === ownParts);
+      : this.rowSources.filter((rowSource) => rowSource.node.collection === collection && (rowSource.node.parts & ownParts) === ownParts);
     for (const { group, key } of unresolved) {
-      const donated = donors.find(({ rows }) => rows.has(key))?.rows.get(key);
-      if (donated === undefined) {
+      const provenRow = rowSources.find(({ rows }) => rows.has(key))?.rows.get(key);
+      if (provenRow === undefined) {
         const leaf = this.proof.getTree(index.tree).lookup(key, node.parts);
         group.rows.push(leaf ? this.createMatch(collection, key, leaf, 0, index) : null);
       } else {
-        group.rows.push(donated && { ...donated, origin: undefined, joins: [] });
+        group.rows.push(provenRow && { ...provenRow, origin: undefined, joins: [] });
       }
     }
     return groups;
   }
 
-  private scan(self: Donor, parent: Match | undefined): Group {
+  private scan(self: RowSource, parent: Match | undefined): Group {
     const { node } = self;
     const { isBackward, position } = node === this.binding.plan.page ? this.binding.cursor : START_CURSOR;
     const isDescending = Boolean(node.source.descending) !== isBackward;

@@ -2,7 +2,8 @@
 import { rejectRequest } from "../errors.js";
 import type { Collection, Embedded, Field, Index, Pin, Schema } from "../verifier/schema.js";
 import type { PartMask } from "../verifier/tree.js";
-import { checkName, compileCondition, isScalar, type OperandScope, type ParameterType, type Predicate } from "./condition.js";
+import { checkName, compileCondition, isScalar, type OperandScope, type ParameterType } from "./condition.js";
+import type { PlanNode, Predicate } from "./plan_node.js";
 import type { QueryNode, Template } from "./template.js";
 
 const DEFAULT_LIMIT = 100;
@@ -15,33 +16,6 @@ export interface Plan {
   readonly siblings: readonly PlanNode[];
   readonly page: PlanNode;
   readonly parameters: ReadonlyMap<string, ParameterType>;
-}
-
-export interface PlanNode {
-  readonly name: string;
-  readonly source: QueryNode;
-  readonly collection: Collection;
-  readonly operator: "embedded" | "aggregate" | "lookup" | "scan";
-  /** The primary index if the operator is `embedded`. */
-  readonly index: Index;
-  readonly embedded: Embedded | undefined;
-  /** In the order of the index's columns. */
-  readonly equalities: readonly Predicate[];
-  readonly bounds: readonly Predicate[];
-  /** The equality whose op is `in`. */
-  readonly list: Predicate | undefined;
-  /** The parent's field along which the node may follow a pin. */
-  readonly pinField: Field | undefined;
-  readonly limit: number;
-  readonly isAggregate: boolean;
-  readonly isSingle: boolean;
-  readonly isExclusion: boolean;
-  // The planner sets the remaining members after it has compiled later nodes.
-  isListSource: boolean;
-  joins: readonly PlanNode[];
-  exclusions: readonly PlanNode[];
-  parts: PartMask;
-  filterParts: PartMask;
 }
 
 /** Throws `invalid_request` unless `template`, which is normalized, is valid for `schema`. */

@@ -5,7 +5,7 @@ import { narrowInt } from "../verifier/value.js";
 import type { Binding } from "./binding.js";
 import { type Cursor, encodeCursor, takesCursor } from "./cursor.js";
 import type { Answer, Group, Match } from "./executor.js";
-import type { PlanNode } from "./plan.js";
+import type { PlanNode } from "./plan_node.js";
 
 /** The present fields of a document, and its joins by name. */
 export type Row = Record<string, unknown>;

@@ -1,18 +1,7 @@
-import { bytesToHex } from "@noble/hashes/utils.js";
 import { areBytesEqual, bytesToBinary, Reader } from "../bytes.js";
 import type { CryptoProvider } from "../crypto.js";
-import { checkVersion, ProofjoinError, rejectRequest } from "../errors.js";
-import {
-  advanceEpoch,
-  checkSignerSet,
-  type Header,
-  readCertificate,
-  type SignerSet,
-  verifyCertificate,
-  type Voter,
-} from "../verifier/certificate.js";
-import { isObject } from "../verifier/json.js";
-import { decodeHex } from "../write/key.js";
+import { ProofjoinError } from "../errors.js";
+import { advanceEpoch, type Header, readCertificate, type SignerSet, verifyCertificate } from "./certificate.js";
 
 /** The content of `cluster.json`, the one input that a client trusts. */
 export interface ClusterManifest extends SignerSet {
@@ -28,21 +17,6 @@ export interface CertifiedHeader extends Header {
 }
 
 const HEADER_CACHE_SIZE = 64;
-
-/** Checks a `cluster.json`, or the signer set of a saved session. `name` starts an error message. */
-export function normalizeManifest(input: unknown, name: string): ClusterManifest {
-  if (!isObject(input)) rejectRequest(`${name} is not a JSON object`);
-  checkVersion(name, input.version);
-  const manifest = input as unknown as ClusterManifest;
-  if (!Array.isArray(input.voters) || !input.voters.every((voter) => isObject(voter) && typeof voter.public_key === "string")) {
-    rejectRequest(`${name}: voters is not a list of objects with a public_key`);
-  }
-  const voters = manifest.voters.map((voter): Voter => ({ ...voter, public_key: voter.public_key.toLowerCase() }));
-  const clusterId = bytesToHex(decodeHex(input.cluster_id, 32, `${name}: cluster_id`));
-  const normalized = { ...manifest, cluster_id: clusterId, voters: voters.sort((left, right) => left.replica - right.replica) };
-  checkSignerSet(normalized, (message) => rejectRequest(`${name}: ${message}`));
-  return normalized;
-}
 
 /** The newest signer set and the headers that have been verified. */
 export class TrustStore {
@@ -71,17 +45,24 @@ export class TrustStore {
     const { signers } = this;
     // The later epoch is an unverified claim, so the call retries instead of waiting for transitions.
     if (epoch > signers.epoch) this.onLaterEpoch();
-    if (epoch !== signers.epoch)
-      throw new ProofjoinError("stale_root", `the header is of epoch ${epoch}, and the client of epoch ${signers.epoch}`);
+    this.checkEpoch(certificate.header);
     const key = bytesToBinary(data);
     const verification = this.verifications.get(key) ?? verifyCertificate(certificate, this.manifest.cluster_id, signers, this.crypto);
     this.verifications.set(key, verification);
     await verification.finally(() => this.verifications.delete(key));
+    // The signers may have retired during the signature check.
+    this.checkEpoch(certificate.header);
     const header = { ...certificate.header, signerCount: certificate.positions.length, voterCount: signers.voters.length };
     this.headers.set(height, header);
     if (this.headers.size > HEADER_CACHE_SIZE) this.headers.delete(this.headers.keys().next().value as number);
-    if (epoch === this.signers.epoch && height > (this.newest?.height ?? 0)) this.newest = header;
+    if (height > (this.newest?.height ?? 0)) this.newest = header;
     return header;
+  }
+
+  /** Throws `stale_root` unless `header` is of the newest known epoch. */
+  checkEpoch({ epoch }: Header): void {
+    if (epoch !== this.signers.epoch)
+      throw new ProofjoinError("stale_root", `the header is of epoch ${epoch}, and the client of epoch ${this.signers.epoch}`);
   }
 
   /** Advances from `signers` along `transitions`, and keeps a valid prefix. */

@@ -1,0 +1,138 @@
+package proofjoin_test
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// signAt returns a copy of the newest block that the present voters have signed with another height and timestamp.
+func (c *fakeCluster) signAt(height uint64, timestamp time.Time) *fakeBlock {
+	forged := *c.getBlock(0)
+	forged.header.Height, forged.header.Timestamp = height, timestamp.UnixMicro()
+	encoded := c.voters.Certify(forged.header).Append(nil)
+	forged.certify = func() []byte { return encoded }
+	return &forged
+}
+
+func (c *fakeCluster) serveBlock(block *fakeBlock) {
+	c.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+		return proveQuery(block, decode[api.QueryRequest](c.t, request.body))
+	})
+}
+
+func TestPostDatedHeaderOfRetiredVotersIsRefusedAfterTheEpochChange(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Old"))
+		session := cluster.openSession(proofjoin.Options{})
+		requireName(t, session, "Old")
+		forgedTime := time.Now().Add(time.Minute)
+		forged := cluster.signAt(100_000, forgedTime)
+		cluster.changeVoters(6)
+		cluster.apply(putProfile("ada", "New"))
+		cluster.serveBlock(forged)
+		if _, _, err := readName(t.Context(), session); err == nil {
+			t.Fatal("a root that is dated a minute ahead was accepted")
+		}
+		cluster.intercept(nil)
+		requireName(t, session, "New")
+		time.Sleep(time.Until(forgedTime))
+		cluster.serveBlock(forged)
+		requireReadError(t, session, proofjoin.ErrStaleRoot)
+	})
+}
+
+func TestResponseInFlightUnderAKnownHeaderIsRefusedAfterTheEpochChange(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		client := cluster.openClient(proofjoin.Options{})
+		requireName(t, client.NewSession(), "")
+		known := cluster.getBlock(0)
+		cluster.serveBlock(known)
+		requireName(t, client.NewSession(), "")
+		isFollowed := make(chan struct{})
+		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+			<-isFollowed
+			return proveQuery(known, decode[api.QueryRequest](t, request.body))
+		})
+		cluster.changeVoters(6)
+		go func() {
+			defer close(isFollowed)
+			time.Sleep(time.Millisecond)
+			if _, err := client.NewSession().Write(t.Context(), cluster.admin, putProfile("ada", "Ada")); err != nil {
+				t.Error(err)
+			}
+		}()
+		requireReadError(t, client.NewSession(), proofjoin.ErrStaleRoot)
+	})
+}
+
+func TestTimeFromRetiredVotersIsDiscardedAfterTheEpochChange(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		retired := cluster.voters
+		cluster.changeVoters(6)
+		replayed := cluster.getBlock(0)
+		time.Sleep(time.Minute)
+		cluster.apply(putProfile("ada", "Ada"))
+		// The retired voters answer the nonce with the time of the replayed root.
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			switch request.path {
+			case api.QueryPath:
+				if err := sleep(request.ctx, time.Second); err != nil {
+					return nil, err
+				}
+				return proveQuery(replayed, decode[api.QueryRequest](t, request.body))
+			case api.NoncePath:
+				body, err := cluster.serve(request)
+				if err != nil {
+					return nil, err
+				}
+				response, header := decode[api.NonceResponse](t, body), cluster.getBlock(0).header
+				header.Epoch, header.Timestamp = 0, replayed.header.Timestamp
+				response.Certificate = retired.Certify(header).Append(nil)
+				return response.Append(nil), nil
+			}
+			return cluster.serve(request)
+		})
+		if name, _, err := readName(t.Context(), cluster.openSession(proofjoin.Options{DistrustWallClock: true})); err == nil {
+			t.Errorf("the name %q was accepted under a root that is a minute old", name)
+		}
+	})
+}
+
+func TestRemovedReplicaDoesNotKeepAClientInItsEpoch(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		requireName(t, session, "")
+		// The outage gives the remaining replicas longer penalties than the removed one.
+		cluster.intercept(func(exchange) ([]byte, error) { return nil, errors.New("connection refused") })
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			if request.path == api.EpochsPath {
+				return new(api.EpochsResponse).Append(nil), nil
+			}
+			return nil, api.Refusef(api.Lagging, "the replica was removed")
+		}, "r0")
+		cluster.changeVoters(2)
+		var calls sync.WaitGroup
+		var failureCount atomic.Int32
+		const outage, interval = 13 * time.Second, 600 * time.Millisecond
+		for elapsed := time.Duration(0); elapsed < 2*outage; elapsed += interval {
+			if elapsed >= outage {
+				cluster.intercept(nil, "r1", "r2", "r3")
+			}
+			calls.Go(func() {
+				if _, _, err := readName(t.Context(), session); err != nil && elapsed >= outage {
+					failureCount.Add(1)
+				}
+			})
+			time.Sleep(interval)
+		}
+		if calls.Wait(); failureCount.Load() > 0 {
+			t.Errorf("%d calls failed after the outage, expected 0", failureCount.Load())
+		}
+	})
+}
