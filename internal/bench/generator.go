@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/bench/transport"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 )
 
@@ -26,10 +27,11 @@ const ballastBytes = 256 << 20
 // generator is one process of a run.
 type generator struct {
 	*Options
-	recorder *recorder
-	reader   *reader
-	writer   *writer
-	monitor  *monitor
+	recorder  *recorder
+	reader    *reader
+	writer    *writer
+	monitor   *monitor
+	transport transport.Transport
 	// start is the time 0 of the workload.
 	start time.Time
 	// window receives the calls that finish.
@@ -45,6 +47,7 @@ func Generate(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer g.transport.CloseIdleConnections()
 	defer g.reader.client.Close()
 	defer g.writer.client.Close()
 	if err := g.prepare(ctx); err != nil {
@@ -85,7 +88,7 @@ func newGenerator(options *Options) (*generator, error) {
 	if options.ReadReplicaCount > len(cluster.Endpoints) {
 		return nil, fmt.Errorf("read replica count is %d, expected at most the cluster's %d", options.ReadReplicaCount, len(cluster.Endpoints))
 	}
-	g := &generator{Options: options, recorder: newRecorder(options.countOwnSamples())}
+	g := &generator{Options: options, recorder: newRecorder(options.countOwnSamples()), transport: transport.Transport{TLSConfig: options.TLSConfig}}
 	writeClient, err := g.openClient(options.Endpoints)
 	if err != nil {
 		return nil, err
@@ -112,7 +115,7 @@ func newGenerator(options *Options) (*generator, error) {
 
 func (g *generator) openClient(endpoints []string) (*proofjoin.Client, error) {
 	return proofjoin.Open(g.ClusterFile, proofjoin.Options{
-		Endpoints: endpoints, ActiveEndpoints: g.ActiveEndpoints, MaxAttempts: g.MaxAttempts, TLSConfig: g.TLSConfig,
+		Endpoints: endpoints, ActiveEndpoints: g.ActiveEndpoints, MaxAttempts: g.MaxAttempts, Transport: &g.transport,
 		MaxAge: time.Duration(g.Dataset.Spec.Reads.MaxRootAgeMilliseconds) * time.Millisecond, Timeout: g.Timeout,
 		OnFailure: func(_ string, err error) { g.recorder.recordFailedAttempt(errors.Is(err, proofjoin.ErrInvalidProof)) },
 	})
@@ -130,6 +133,9 @@ func (g *generator) prepare(ctx context.Context) error {
 		if !isTransient || time.Now().After(g.Start) || !sleepUntil(ctx, time.Now().Add(time.Second)) {
 			return err
 		}
+	}
+	if err := g.writer.prepare(ctx); err != nil {
+		return err
 	}
 	if g.Start.IsZero() {
 		g.logProgress("waiting until the replicas have preloaded their caches")

@@ -70,6 +70,9 @@ type recorder struct {
 	history     history
 	roots       map[observedRoot]bool
 	answerCount int
+	// admittedCount counts the answers that have entered the sample. plannedCount is the number of answers that
+	// answerCount is expected to reach at least.
+	admittedCount, plannedCount int
 	// writeChunks holds the writes until collectWrites. Growing one slice would copy it while every call waits for mutex.
 	writeChunks [][]writeRecord
 }
@@ -87,8 +90,16 @@ func (r *recorder) collectWrites() {
 	r.history.Writes, r.writeChunks = slices.Concat(r.writeChunks...), nil
 }
 
+// planAnswers announces about count more answers.
+func (r *recorder) planAnswers(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.plannedCount = r.answerCount + count
+}
+
 // recordAnswer notes a verified answer. previousHeight is that of its session's previous answer, or 0.
-// It calls computeDigest only if the answer enters the sample (reservoir sampling).
+// It calls computeDigest only if the answer enters the sample. The sample fills evenly over the planned answers
+// (selection sampling), and later answers replace its elements (reservoir sampling).
 func (r *recorder) recordAnswer(request workload.Request, info *proofjoin.Info, rootAge time.Duration, previousHeight uint64, computeDigest func() reference.Digest) {
 	height := info.Height
 	r.mutex.Lock()
@@ -101,6 +112,12 @@ func (r *recorder) recordAnswer(request workload.Request, info *proofjoin.Info, 
 	}
 	r.answerCount++
 	isSampled := rand.IntN(r.answerCount) < r.sampleLimit
+	if missingCount := r.sampleLimit - r.admittedCount; missingCount > 0 {
+		isSampled = rand.IntN(max(r.plannedCount-r.answerCount, 0)+1) < missingCount
+	}
+	if isSampled {
+		r.admittedCount++
+	}
 	r.mutex.Unlock()
 	if !isSampled {
 		return

@@ -390,3 +390,24 @@ func FuzzHistogram(f *testing.F) {
 		}
 	})
 }
+
+func TestSampleOfPlannedAnswersIsCompleteEvenAndCheap(t *testing.T) {
+	const sampleLimit, answerCount = 1000, 50_000
+	recorder, digestCount := newRecorder(sampleLimit), 0
+	for index := range answerCount {
+		if index%100 == 0 {
+			recorder.planAnswers(int(plannedAnswerRatio * float64(answerCount-index-100)))
+		}
+		recorder.recordAnswer(workload.Request{}, &proofjoin.Info{Height: uint64(index)}, 0, 0, func() reference.Digest {
+			digestCount++
+			return reference.Digest{}
+		})
+	}
+	var quarterCounts [4]int
+	for _, sample := range recorder.history.Samples {
+		quarterCounts[sample.Height*4/answerCount]++
+	}
+	if len(recorder.history.Samples) != sampleLimit || digestCount > 1.2*sampleLimit || slices.Min(quarterCounts[:]) < sampleLimit/10 {
+		t.Errorf("%d digests gave %v samples in the quarters of the run, expected %d in all and some in each", digestCount, quarterCounts, sampleLimit)
+	}
+}

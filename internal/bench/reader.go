@@ -17,6 +17,12 @@ import (
 // At the limit, later arrivals wait, and the wait is part of their latency.
 const maxReadsInFlight = 4096
 
+// The recorder is told each planInterval to expect answers to plannedAnswerRatio of the reads after that interval.
+const (
+	planInterval       = 100 * time.Millisecond
+	plannedAnswerRatio = 0.8
+)
+
 // reader sends the feed requests of one process.
 type reader struct {
 	*generator
@@ -66,8 +72,14 @@ func (r *reader) send(ctx, stop context.Context, clusterRate float64, from, unti
 	// Senders are reused, because a new goroutine would grow its stack several times in the verifier.
 	var senders sync.WaitGroup
 	reads, senderCount := make(chan func()), 0
+	var plannedUntil time.Time
 	drawArrival := func(previous time.Time) time.Time { return previous.Add(r.arrivals.DrawInterval(clusterRate)) }
 	for next := drawArrival(from); next.Before(until) && sleepUntil(stop, next); next = drawArrival(next) {
+		if next.After(plannedUntil) {
+			// Renewing the plan keeps the sample complete although reads fail.
+			plannedUntil = next.Add(planInterval)
+			r.recorder.planAnswers(int(plannedAnswerRatio * clusterRate / float64(r.Process.Count) * until.Sub(plannedUntil).Seconds()))
+		}
 		scheduled, session := next, r.takeSession(next)
 		read := func() { r.sendRead(ctx, scheduled, session) }
 		select {

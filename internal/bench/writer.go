@@ -2,17 +2,16 @@ package bench
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/bench/feedcheck"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
@@ -23,8 +22,6 @@ const (
 	// At maxGroupsInFlight, later arrivals wait, and the wait is part of their latency.
 	maxGroupsInFlight = 8192
 	maxResolvers      = 16
-	// maxCachedKeys bounds the cache of user keys. Deriving a key costs as much as signing a write.
-	maxCachedKeys = 1 << 20
 	// resolveTimeout is how long after its expiry a write's outcome is sought.
 	resolveTimeout = time.Minute
 )
@@ -35,34 +32,50 @@ type writer struct {
 	client   *proofjoin.Client
 	arrivals *workload.Arrivals
 	writes   *workload.Writes
-	adminKey *proofjoin.Key
-	// keys is a direct-mapped cache indexed by user.
-	keys []userKey
+	keys     *keyCache
+	// encoder is set by prepare.
+	encoder *workload.Encoder
 	// resolvers holds the calls of resolveGroup, and resolverSlots one element for each that is asking.
 	resolvers     sync.WaitGroup
 	resolverSlots chan struct{}
 }
 
-// userKey has no pointer, so the garbage collector does not scan the cache.
-type userKey struct {
-	mutex      sync.Mutex
-	isSet      bool
-	user       int
-	privateKey [ed25519.PrivateKeySize]byte
-}
-
 func newWriter(g *generator, client *proofjoin.Client, arrivals *workload.Arrivals, adminKey *proofjoin.Key) *writer {
 	return &writer{
-		generator: g, client: client, arrivals: arrivals, adminKey: adminKey,
+		generator: g, client: client, arrivals: arrivals,
 		writes:        g.Dataset.NewWrites(g.Process, g.WriteRate),
-		keys:          make([]userKey, min(g.Dataset.UserCount, maxCachedKeys)),
+		keys:          newKeyCache(g.Dataset, adminKey),
 		resolverSlots: make(chan struct{}, maxResolvers),
 	}
+}
+
+// prepare fetches the schema, and derives as many keys as the process will send writes, until the start time if
+// there is one.
+func (w *writer) prepare(ctx context.Context) error {
+	schemaJSON, err := w.reader.client.NewSession().FetchSchema(ctx)
+	if err != nil {
+		return err
+	}
+	current, err := schema.Parse(schemaJSON)
+	if err != nil {
+		return err
+	}
+	if w.encoder, err = w.Dataset.NewEncoder(current); err != nil {
+		return err
+	}
+	if !w.Start.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, w.Start)
+		defer cancel()
+	}
+	w.keys.preload(ctx, int(w.WriteRate*(w.WarmUp+w.Duration).Seconds())/w.Process.Count)
+	return nil
 }
 
 // scheduledWrite is a write from its arrival until its outcome is recorded.
 type scheduledWrite struct {
 	write     workload.Write
+	operation write.Operation
 	scheduled time.Time
 	pending   *proofjoin.PendingWrite
 	// minHeight is the lowest height at which the write can be applied.
@@ -75,9 +88,10 @@ func (w *writer) send(ctx, stop context.Context) {
 	senders.SetLimit(maxGroupsInFlight)
 	drawArrival := func(previous time.Time) time.Time { return previous.Add(w.arrivals.DrawInterval(w.WriteRate)) }
 	for next := drawArrival(w.start); sleepUntil(stop, next.Add(groupInterval)); {
-		var group []scheduledWrite
+		group := make([]scheduledWrite, 0, min(int(1.25*w.WriteRate*groupInterval.Seconds())/w.Process.Count+1, maxGroupSize))
 		for end := next.Add(groupInterval); next.Before(end) && len(group) < maxGroupSize; next = drawArrival(next) {
-			group = append(group, scheduledWrite{write: w.writes.DrawWrite(w.start, next.Sub(w.start)), scheduled: next})
+			drawn := w.writes.DrawWrite(w.start, next.Sub(w.start))
+			group = append(group, scheduledWrite{write: drawn, operation: w.encoder.EncodeWrite(drawn), scheduled: next})
 		}
 		senders.Go(func() error {
 			w.sendGroup(ctx, group)
@@ -94,12 +108,13 @@ func (w *writer) sendGroup(ctx context.Context, group []scheduledWrite) {
 	deadline := group[len(group)-1].scheduled.Add(w.Timeout)
 	callContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	var submitted, unknown []scheduledWrite
+	var unknown []scheduledWrite
+	submitted := group[:0]
 	for _, s := range group {
 		err := errNotSent
 		if s.minHeight = w.newestHeight.Load() + 1; callContext.Err() == nil {
 			// Each write has its own session, like the writes of unrelated users.
-			s.pending, err = w.client.NewSession().Submit(callContext, w.getKey(s.write), feedcheck.NewOperation(w.Dataset, s.write))
+			s.pending, err = w.client.NewSession().Submit(callContext, w.keys.getKey(s.write), proofjoin.NewEncodedOperation(s.operation))
 		}
 		if err != nil {
 			w.window.Load().recordWrite(w.finishCall(s.scheduled, err))
@@ -122,8 +137,8 @@ func (w *writer) sendGroup(ctx context.Context, group []scheduledWrite) {
 	}
 }
 
-func (w *writer) recordReceipt(write workload.Write, receipt proofjoin.Receipt) {
-	w.recorder.recordWrite(writeRecord{Write: write, Height: receipt.Height, Position: uint32(receipt.Position)}, receipt.Time.UnixMicro())
+func (w *writer) recordReceipt(applied workload.Write, receipt proofjoin.Receipt) {
+	w.recorder.recordWrite(writeRecord{Write: applied, Height: receipt.Height, Position: uint32(receipt.Position)}, receipt.Time.UnixMicro())
 }
 
 // resolveGroup learns the outcomes of writes that expire at about the given time. It asks only then, and only a few
@@ -145,18 +160,4 @@ func (w *writer) resolveGroup(ctx context.Context, group []scheduledWrite, expir
 			w.recorder.recordWrite(writeRecord{Write: s.write, Unknown: true, Height: s.minHeight}, 0)
 		}
 	}
-}
-
-func (w *writer) getKey(write workload.Write) *proofjoin.Key {
-	if write.Kind == workload.Moderate {
-		return w.adminKey
-	}
-	slot := &w.keys[write.User%len(w.keys)]
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	if !slot.isSet || slot.user != write.User {
-		slot.isSet, slot.user = true, write.User
-		copy(slot.privateKey[:], workload.DeriveUserKey(w.adminKey.PrivateKey, write.User))
-	}
-	return &proofjoin.Key{Account: workload.UserID(write.User), PrivateKey: slices.Clone(slot.privateKey[:])}
 }

@@ -34,6 +34,14 @@ func (n PostNumber) ID() string {
 	return string(id[:])
 }
 
+// postIDDigits maps a byte to its index in postIDAlphabet, or to -1.
+var postIDDigits = func() (digits [256]int8) {
+	for value := range digits {
+		digits[value] = int8(strings.IndexByte(postIDAlphabet, byte(value)))
+	}
+	return digits
+}()
+
 // ParsePostID is the inverse of [PostNumber.ID]. It returns zero for an ID that no generator produces.
 func ParsePostID(id string) PostNumber {
 	if len(id) != postIDLength {
@@ -41,7 +49,7 @@ func ParsePostID(id string) PostNumber {
 	}
 	var number PostNumber
 	for index := range len(id) {
-		digit := strings.IndexByte(postIDAlphabet, id[index])
+		digit := postIDDigits[id[index]]
 		if digit < 0 {
 			return 0
 		}

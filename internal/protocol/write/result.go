@@ -160,7 +160,7 @@ func ReadResults(reader trie.Reader, keys []ResultKey, headerTimestamp int64) ([
 	for index := range keys {
 		keySlices[index] = keys[index][:]
 	}
-	entries, err := reader.Lookup(nil, ResultsTree, keySlices, trie.AllParts)
+	entries, err := reader.Lookup(make([]trie.Entry, 0, len(keys)), ResultsTree, keySlices, trie.AllParts)
 	if err != nil {
 		return nil, fmt.Errorf("look up write results: %w", err)
 	}
