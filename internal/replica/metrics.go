@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	prefetchSeconds                                                                prometheus.Histogram
+	commitSeconds                                                                  prometheus.Histogram
 	verificationSeconds, executionSeconds, certificationSeconds, checkpointSeconds prometheus.Histogram
 	forwardedWrites, refusedWrites, executedWrites, recoveries, stateSyncs         prometheus.Counter
 }
@@ -24,7 +24,7 @@ func newMetrics(registerer prometheus.Registerer, r *Replica) *metrics {
 	registerer.MustRegister(collector{r})
 	return &metrics{
 		verificationSeconds:  newHistogram("block_verification_seconds", "Time to check the signatures of a block."),
-		prefetchSeconds:      newHistogram("block_prefetch_seconds", "Time to load a block's data while the block before it executes."),
+		commitSeconds:        newHistogram("block_commit_seconds", "Time to hash a block, during which the next one executes."),
 		executionSeconds:     newHistogram("block_execution_seconds", "Time to execute and hash a block."),
 		certificationSeconds: newHistogram("block_certification_seconds", "Time from a block's timestamp until its root is served."),
 		checkpointSeconds:    newHistogram("checkpoint_seconds", "Time to write a checkpoint."),

@@ -22,7 +22,7 @@ import (
 )
 
 // pipeline executes the log on one store. Consecutive blocks are in its stages at the same time:
-// signature checks, prefetch, execution and certification.
+// signature checks, execution with its disk reads, hashing and certification.
 type pipeline struct {
 	replica      *Replica
 	node         *consensus.Node
@@ -41,8 +41,9 @@ type pipeline struct {
 	// skipsSignatures is set by updateSignatureChecks.
 	skipsSignatures atomic.Bool
 
-	// Only the executing goroutine uses these. They describe the state after the last block.
-	machine    *state.Machine
+	machine *state.Machine
+
+	// Only the goroutine of executeBlocks uses these. They describe the state after the last block.
 	position   consensus.Position
 	headerHash certificate.Hash
 	chain      *checkpoint.Chain
@@ -61,8 +62,18 @@ type checkedBlock struct {
 	hasSkippedSignatures bool
 }
 
-func (b *checkedBlock) getInput() state.Input {
-	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, Writes: b.writes}
+// preparedBlock is a block that has executed, and that awaits its commit.
+type preparedBlock struct {
+	checkedBlock
+	prepared    *state.PreparedBlock
+	prepareTime time.Duration
+	// done is closed when executeBlock has succeeded.
+	done chan struct{}
+}
+
+// getBusyTime returns the time of the slowest stage, since a replay overlaps them.
+func (b *preparedBlock) getBusyTime(commitStart time.Time) time.Duration {
+	return max(b.checkTime, b.prepareTime, time.Since(commitStart))
 }
 
 // runPipeline runs until ctx ends or an error occurs. renewLog, unless nil, keeps the log at the
@@ -77,10 +88,11 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	r.pipeline.Store(p)
 
 	group, groupContext := errgroup.WithContext(ctx)
-	checked, prefetched := make(chan checkedBlock), make(chan checkedBlock)
+	// Machine.Prepare requires that the second channel has no buffer.
+	checked, prepared := make(chan checkedBlock), make(chan preparedBlock)
 	group.Go(func() error { return p.checkBlocks(groupContext, checked) })
-	group.Go(func() error { return p.prefetchBlocks(groupContext, checked, prefetched) })
-	group.Go(func() error { return p.executeBlocks(groupContext, prefetched) })
+	group.Go(func() error { return p.prepareBlocks(groupContext, checked, prepared) })
+	group.Go(func() error { return p.executeBlocks(groupContext, prepared) })
 	group.Go(func() error { return p.checkpointer.run(groupContext) })
 	group.Go(func() error { return p.purgeTakedowns(groupContext) })
 	group.Go(func() error { return p.preload(groupContext) })
@@ -95,6 +107,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	err = p.explainDivergence(group.Wait())
 
 	r.pipeline.Store(nil)
+	p.machine.Close()
 	closeErr := p.certifier.Close()
 	// A last checkpoint spares the next start a replay.
 	p.checkpointer.close(ctx.Err() != nil)
@@ -212,7 +225,42 @@ func (p *pipeline) waitForClock(ctx context.Context, blockTime time.Time) error 
 	return nil
 }
 
-func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock) error {
+// prepareBlocks executes each block while the one before it is hashed.
+func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock, output chan<- preparedBlock) error {
+	for {
+		block := preparedBlock{done: make(chan struct{})}
+		select {
+		case block.checkedBlock = <-input:
+		case <-ctx.Done():
+			return nil
+		}
+		if block.hasSkippedSignatures && !p.skipsSignatures.Load() {
+			p.parseWrites(&block.checkedBlock) // The replica has become a voter since.
+		}
+		start := time.Now()
+		var err error
+		block.prepared, err = p.machine.Prepare(state.Input{Height: block.Height, Timestamp: block.Timestamp, Rules: block.content.Rules, Writes: block.writes})
+		if err != nil {
+			return err
+		}
+		block.prepareTime = time.Since(start)
+		select {
+		case output <- block:
+		case <-ctx.Done():
+			return nil
+		}
+		// A membership change decides which signatures of the next block must be checked.
+		if !block.prepared.AllowsOverlap() || block.Change != nil {
+			select {
+			case <-block.done:
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	}
+}
+
+func (p *pipeline) executeBlocks(ctx context.Context, input <-chan preparedBlock) error {
 	for {
 		if err := p.advanceMembership(ctx); err != nil {
 			return err
@@ -223,8 +271,10 @@ func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock)
 			if err := p.executeBlock(ctx, block); err != nil {
 				return fmt.Errorf("block %d: %w", block.Height, err)
 			}
+			p.updateSignatureChecks()
+			close(block.done)
 			p.checkpointer.waitForCacheSpace(ctx)
-			if err := p.checkReplaySpeed(&block, max(block.checkTime, time.Since(start))); err != nil {
+			if err := p.checkReplaySpeed(&block.checkedBlock, block.getBusyTime(start)); err != nil {
 				return err
 			}
 			if err := p.preloadIfBehind(ctx, time.UnixMicro(block.Timestamp)); err != nil {
@@ -236,18 +286,16 @@ func (p *pipeline) executeBlocks(ctx context.Context, input <-chan checkedBlock)
 	}
 }
 
-func (p *pipeline) executeBlock(ctx context.Context, block checkedBlock) error {
+func (p *pipeline) executeBlock(ctx context.Context, block preparedBlock) error {
 	r, start := p.replica, time.Now()
-	if p.updateSignatureChecks(); block.hasSkippedSignatures && !p.skipsSignatures.Load() {
-		p.parseWrites(&block) // The replica has become a voter since.
-	}
 	r.faults.delayWrites(ctx, len(block.writes))
-	snapshot, effects, err := p.machine.ExecuteBlock(block.getInput())
+	snapshot, effects, err := p.machine.Commit(block.prepared)
 	if err != nil {
 		return err
 	}
-	r.metrics.executionSeconds.Observe(time.Since(start).Seconds())
-	p.checkpointer.addReplayTime(max(block.checkTime, time.Since(start))) // A replay overlaps the two.
+	r.metrics.executionSeconds.Observe((block.prepareTime + time.Since(start)).Seconds())
+	r.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+	p.checkpointer.addReplayTime(block.getBusyTime(start))
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.pool.addDeferred(time.Now(), effects.Deferred)

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica/heap"
@@ -29,6 +31,7 @@ var (
 	benchmarkData      = flag.String("data", "", "directory in which to keep the loaded dataset between runs")
 	benchmarkCache     = flag.Int64("cache", 16<<30, "bytes of page cache; pages are preloaded until it is full")
 	measuredBlockCount = flag.Int("blocks", 50, "number of measured blocks")
+	shouldOverlap      = flag.Bool("overlap", true, "execute a block during the commit of the one before it, as a replica does")
 	blockWriteCount    = flag.Int("block-writes", 4000, "number of writes in a block")
 )
 
@@ -177,15 +180,11 @@ func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 	for b.Loop() {
 		b.StopTimer()
 		blocks := f.generateBlocks(dataset, warmUpBlockCount+*measuredBlockCount, *blockWriteCount)
-		for _, block := range blocks[:warmUpBlockCount] {
-			f.executeUnverified(block)
-		}
+		f.executeUnverified(blocks[:warmUpBlockCount])
 		b.StartTimer()
 		startCPUTime := getProcessCPUTime(b)
 		pprof.Do(b.Context(), pprof.Labels("phase", "measured"), func(context.Context) {
-			for _, block := range blocks[warmUpBlockCount:] {
-				workBytes += f.executeUnverified(block).WorkBytes
-			}
+			workBytes += f.executeUnverified(blocks[warmUpBlockCount:])
 		})
 		cpuTime += getProcessCPUTime(b) - startCPUTime
 	}
@@ -195,18 +194,44 @@ func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 	b.ReportMetric(writeCount/b.Elapsed().Seconds(), "writes/s")
 }
 
-func (f *fixture) executeUnverified(block state.Block) *state.Effects {
-	writes := make([]*write.Signed, len(block.Writes))
-	for index, data := range block.Writes {
-		writes[index], _ = write.Parse(data)
-	}
-	effects := f.executeBlock(writes...)
-	for _, outcome := range effects.Outcomes {
-		if outcome.Result.Status != write.Applied {
-			f.Fatalf("status is %v (%v), expected applied", outcome.Result.Status, outcome.Reason)
+// executeUnverified returns the work of blocks.
+func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int) {
+	var commit errgroup.Group
+	waitForCommit := func() {
+		if err := commit.Wait(); err != nil {
+			f.Fatal(err)
 		}
 	}
-	return effects
+	for _, block := range blocks {
+		writes := make([]*write.Signed, len(block.Writes))
+		for index, data := range block.Writes {
+			writes[index], _ = write.Parse(data)
+		}
+		f.height, f.timestamp = f.height+1, f.timestamp+blockInterval.Microseconds()
+		prepared, err := f.machine.Prepare(state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion, Writes: writes})
+		if waitForCommit(); err != nil {
+			f.Fatal(err)
+		}
+		commit.Go(func() error {
+			snapshot, effects, err := f.machine.Commit(prepared)
+			if err != nil {
+				return err
+			}
+			f.store.ExpireBefore(snapshot)
+			workBytes += effects.WorkBytes
+			for _, outcome := range effects.Outcomes {
+				if outcome.Result.Status != write.Applied {
+					return fmt.Errorf("status is %v, expected applied: %w", outcome.Result.Status, outcome.Reason)
+				}
+			}
+			return nil
+		})
+		if !*shouldOverlap || !prepared.AllowsOverlap() {
+			waitForCommit()
+		}
+	}
+	waitForCommit()
+	return workBytes
 }
 
 // BenchmarkHotTarget executes blocks of one write on a profile and a post that every post refers to.

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -133,17 +132,13 @@ func (w *entryWriter) addChange(key []byte, d *document) int {
 	return WorkUnitBytes + len(key)
 }
 
-func (w *entryWriter) writeChanges(batch *store.Batch) {
-	tree := batch.Tree(w.index.Tree, w.index.Kind)
-	var value trie.Value
-	for position, d := range w.documents {
-		if d == nil {
-			tree.Delete(w.keys[position])
-		} else {
-			value = trie.AppendValue(value[:0], d.current.parts[:w.index.PartCount]...)
-			tree.Put(w.keys[position], value)
-		}
+func (w *entryWriter) appendValue(destination []byte, position int) trie.Value {
+	d := w.documents[position]
+	if d == nil {
+		return nil
 	}
+	parts := d.current.parts[:w.index.PartCount]
+	return trie.AppendValue(slices.Grow(destination, getValueBytes(parts)), parts...)
 }
 
 // keyBuilder builds index keys in reusable memory.

@@ -2,6 +2,8 @@ package state
 
 import (
 	"encoding/binary"
+	"math"
+	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -19,7 +21,7 @@ type execution struct {
 	// deferredAccounts is that of the blockExecution.
 	deferredAccounts map[string]bool
 	// snapshot is the state before the group, and the only source of reads.
-	snapshot *store.Snapshot
+	snapshot view
 	// schema governs the whole block. nextSchema is the schema of the resulting state.
 	schema, nextSchema *schema.Schema
 	*workspace
@@ -37,11 +39,10 @@ type execution struct {
 	err error
 }
 
-func newExecution(b *blockExecution, g group, snapshot *store.Snapshot) *execution {
-	m := b.machine
+func newExecution(b *blockExecution, g group, snapshot view) *execution {
 	return &execution{
-		group: g, options: &m.options, height: b.Height, timestamp: b.Timestamp, rules: b.Rules, deferredAccounts: b.deferredAccounts,
-		snapshot: snapshot, schema: m.schema, nextSchema: b.nextSchema, workspace: m.workspace, usage: map[string]int{},
+		group: g, options: b.options, height: b.Height, timestamp: b.Timestamp, rules: b.Rules, deferredAccounts: b.deferredAccounts,
+		snapshot: snapshot, schema: b.schema, nextSchema: b.nextSchema, workspace: b.workspace, usage: map[string]int{},
 	}
 }
 
@@ -54,7 +55,7 @@ func (e *execution) recordError(err error) {
 
 // readValue returns the value of key in the tree with this name, or nil.
 func (e *execution) readValue(treeName string, key []byte) trie.Value {
-	value, _, err := e.snapshot.Tree(treeName).Get(key)
+	value, err := e.snapshot.Tree(treeName).Get(key)
 	e.recordError(err)
 	return value
 }
@@ -64,26 +65,34 @@ func (e *execution) readLeaf(treeName string, key []byte) []byte {
 	return e.readValue(treeName, key).GetPart(0).Data
 }
 
-// leafChange deletes a leaf of a Plain tree, or sets it to one part that holds data.
-type leafChange struct {
-	key, data []byte
-	isDeleted bool
+// leafChanges holds the changes of a Plain tree that is not an index. keys[i] gets one part that holds
+// data[i], or is deleted if that is nil.
+type leafChanges struct{ keys, data [][]byte }
+
+func (l *leafChanges) appendValue(destination []byte, position int) trie.Value {
+	if l.data[position] == nil {
+		return nil
+	}
+	return trie.AppendValue(destination, trie.NewPart(l.data[position]))
 }
 
-// changeLeaf retains the key and the data of change.
-func (e *execution) changeLeaf(treeName string, change leafChange) {
+// changeLeaf adds to the leafChanges of a tree. It retains key and data.
+func (e *execution) changeLeaf(treeName string, key, data []byte) {
 	changes := e.leafChanges[treeName]
 	if changes == nil {
-		changes = new([]leafChange)
+		changes = &leafChanges{}
 		e.leafChanges[treeName] = changes
 	}
-	*changes = append(*changes, change)
-	e.addWorkBytes(WorkUnitBytes + len(change.key) + len(change.data))
+	changes.keys, changes.data = append(changes.keys, key), append(changes.data, data)
+	e.addWorkBytes(WorkUnitBytes + len(key) + len(data))
 }
 
 // writeLeaf sets the only part of a leaf in a Plain tree, and deletes the leaf if data is empty.
 func (e *execution) writeLeaf(treeName string, key, data []byte) {
-	e.changeLeaf(treeName, leafChange{key, data, len(data) == 0})
+	if len(data) == 0 {
+		data = nil
+	}
+	e.changeLeaf(treeName, key, data)
 }
 
 // deriveChanges finds every change that follows from the group's documents, and its work.
@@ -95,9 +104,10 @@ func (e *execution) deriveChanges() {
 	}
 }
 
-// finishBlock stores the schema and the rules version if they changed.
-func (e *execution) finishBlock(storedRules RulesVersion) {
-	if e.rules != storedRules {
+// finishBlock stores the schema and the rules version if they changed. That is not work of the writes.
+func (e *execution) finishBlock(hasNewRules bool) {
+	defer func(workBytes int) { e.workBytes = workBytes }(e.workBytes)
+	if e.maxWorkBytes = math.MaxInt; hasNewRules {
 		e.writeRulesVersion()
 	}
 	if e.nextSchema != e.schema {
@@ -107,8 +117,8 @@ func (e *execution) finishBlock(storedRules RulesVersion) {
 
 // getPrunedKeys returns the oldest keys of a Plain tree whose keys start with a big-endian time before
 // timestamp. The first block after an outage would otherwise hold all results of the two minutes before it.
-func (e *execution) getPrunedKeys(treeName string, timestamp int64) trie.Range {
-	tree, keys := e.snapshot.Tree(treeName), trie.Range{End: binary.BigEndian.AppendUint64(nil, uint64(max(timestamp, 0)))}
+func (e *execution) getPrunedKeys(snapshot *store.Snapshot, treeName string, timestamp int64) trie.Range {
+	tree, keys := snapshot.Tree(treeName), trie.Range{End: binary.BigEndian.AppendUint64(nil, uint64(max(timestamp, 0)))}
 	total, err := tree.Aggregate(keys)
 	// By default, this is four times MaxBlockWriteCount.
 	maxCount := e.options.MaxBlockWork
@@ -125,32 +135,36 @@ func (e *execution) getPrunedKeys(treeName string, timestamp int64) trie.Range {
 	return keys
 }
 
-func (e *execution) pruneBefore(batch *store.Batch, treeName string, timestamp int64) {
-	e.recordError(batch.Tree(treeName, trie.Plain).DeleteRange(e.getPrunedKeys(treeName, timestamp)))
-}
-
-// commit applies the changes through batch, which starts at e.snapshot.
-func (e *execution) commit(batch *store.Batch) error {
-	if e.isLast {
-		e.pruneBefore(batch, write.ResultsTree, e.getResultRetentionStart())
-		e.pruneBefore(batch, usageTree, e.getWindowStart())
+// commit applies the changes to the latest snapshot of target, whose content is the state that e has read.
+func (e *execution) commit(target *store.Store) error {
+	batch := target.NewBatch()
+	var writers sync.WaitGroup
+	pruneBefore := func(treeName string, timestamp int64) {
+		e.recordError(batch.Tree(treeName, trie.Plain).DeleteRange(e.getPrunedKeys(target.Latest(), treeName, timestamp)))
 	}
-	if e.err != nil {
-		return e.err
+	if e.isLast {
+		pruneBefore(usageTree, e.getWindowStart())
+	}
+	e.visitChangedTrees(func(treeName string, kind trie.Kind, keys [][]byte, appendValue func([]byte, int) trie.Value) {
+		writers.Go(func() {
+			tree, buffer := batch.Tree(treeName, kind), []byte{}
+			for position, key := range keys {
+				if value := appendValue(buffer[:0], position); value == nil {
+					tree.Delete(key)
+				} else {
+					tree.Put(key, value)
+					buffer = value
+				}
+			}
+		})
+	})
+	if e.isLast {
+		pruneBefore(write.ResultsTree, e.getResultRetentionStart())
 	}
 	e.writeResults(batch)
-	var value trie.Value
-	for treeName, changes := range e.leafChanges {
-		for _, change := range *changes {
-			if tree := batch.Tree(treeName, trie.Plain); change.isDeleted {
-				tree.Delete(change.key)
-			} else {
-				value = trie.AppendValue(value[:0], trie.NewPart(change.data))
-				tree.Put(change.key, value)
-			}
-		}
+	if writers.Wait(); e.err != nil {
+		return e.err
 	}
-	e.runWriters(func(_ *collection, writer *entryWriter) { writer.writeChanges(batch) })
 	_, err := batch.Commit()
 	return err
 }

@@ -39,6 +39,8 @@ type fixture struct {
 	writeCount uint64
 	// rules is the version that blocks propose. 0 selects the current one.
 	rules state.RulesVersion
+	// onBlock, if not nil, receives each executed block.
+	onBlock func(state.Input, *state.Effects)
 }
 
 func parseSchema(t testing.TB, text string) *schema.Schema {
@@ -113,9 +115,13 @@ func (f *fixture) executeBlock(writes ...*write.Signed) *state.Effects {
 	f.Helper()
 	f.height++
 	f.timestamp += blockInterval.Microseconds()
-	snapshot, effects, err := f.machine.ExecuteBlock(state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes})
+	input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes}
+	snapshot, effects, err := f.machine.ExecuteBlock(input)
 	if err != nil {
 		f.Fatal(err)
+	}
+	if f.onBlock != nil {
+		f.onBlock(input, effects)
 	}
 	f.store.ExpireBefore(snapshot)
 	return effects

@@ -16,11 +16,15 @@ const maxFailedGroupCount = 64
 // blockExecution is the state of one block while it executes. Nearly every block is one group. One that
 // exceeds the work limit is bisected, and each group that fits is committed before the next starts.
 type blockExecution struct {
-	machine *Machine
-	*Input
-	effects *Effects
-	// nextSchema is the schema after the groups so far.
-	nextSchema *schema.Schema
+	Input
+	store     *store.Store
+	options   *Options
+	workspace *workspace
+	effects   *Effects
+	// schema governs the whole block. nextSchema is the schema after the groups so far.
+	schema, nextSchema *schema.Schema
+	// hasNewRules means that Rules differs from that of the previous block.
+	hasNewRules bool
 
 	remainingWorkBytes, failedGroupCount int
 	// deferredAccounts have had a write that did not fit. Their later writes are deferred without an attempt.
@@ -41,18 +45,19 @@ type group struct {
 }
 
 func (b *blockExecution) getMaxGroupBytes() int {
-	return min(b.remainingWorkBytes, b.machine.options.getMaxGroupBytes())
+	return min(b.remainingWorkBytes, b.options.getMaxGroupBytes())
 }
 
-func (b *blockExecution) run() error {
+func (b *blockExecution) getWholeGroup() group {
 	whole := group{end: len(b.Writes), maxWorkBytes: b.getMaxGroupBytes(), isLast: true}
 	if b.Rules == RulesVersion1 {
-		return b.executeWithoutLimit(whole) // See chargeBodyChange.
+		whole.maxWorkBytes = math.MaxInt // See applyWithinEstimate.
 	}
-	err := b.executeGroup(whole)
-	if !errors.Is(err, errWorkLimit) {
-		return err
-	}
+	return whole
+}
+
+// executeInGroups executes and commits a block whose whole group does not fit.
+func (b *blockExecution) executeInGroups() error {
 	b.deferredAccounts = map[string]bool{}
 	if err := b.bisectRange(0, len(b.Writes)); err != nil {
 		return err
@@ -87,8 +92,8 @@ func (b *blockExecution) executeRange(start, end int) error {
 }
 
 func (b *blockExecution) executeSingleWrite(position int) error {
-	single := group{start: position, end: position + 1, maxWorkBytes: b.machine.options.getMaxGroupBytes()}
-	e := b.prepareGroup(single, b.machine.store.Latest())
+	single := group{start: position, end: position + 1, maxWorkBytes: b.options.getMaxGroupBytes()}
+	e := b.prepareGroup(single, view{base: b.store.Latest()})
 	isOversized := errors.Is(e.err, errWorkLimit)
 	if !isOversized && (e.err != nil || e.getWorkBytes() <= b.remainingWorkBytes) {
 		return b.commitGroup(e)
@@ -125,18 +130,21 @@ func (b *blockExecution) executeWithoutLimit(g group) error {
 
 // executeGroup commits g, or returns errWorkLimit and changes nothing.
 func (b *blockExecution) executeGroup(g group) error {
-	return b.commitGroup(b.prepareGroup(g, b.machine.store.Latest()))
+	return b.commitGroup(b.prepareGroup(g, view{base: b.store.Latest()}))
 }
 
 // prepareGroup executes g on snapshot, up to its commit. The result is valid until the next call.
-func (b *blockExecution) prepareGroup(g group, snapshot *store.Snapshot) *execution {
-	b.machine.workspace.reset()
+func (b *blockExecution) prepareGroup(g group, snapshot view) *execution {
+	b.workspace.reset()
 	e := newExecution(b, g, snapshot)
 	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
 	if g.isLast && e.err == nil {
 		e.backfillIndexes()
 	}
 	e.deriveChanges()
+	if g.isLast && e.err == nil {
+		e.finishBlock(b.hasNewRules)
+	}
 	return e
 }
 
@@ -144,16 +152,11 @@ func (b *blockExecution) commitGroup(e *execution) error {
 	if e.err != nil {
 		return e.err
 	}
-	workBytes := e.getWorkBytes()
-	if e.isLast {
-		e.maxWorkBytes = math.MaxInt
-		e.finishBlock(b.machine.rules)
-	}
-	if err := e.commit(b.machine.store.NewBatch()); err != nil {
+	if err := e.commit(b.store); err != nil {
 		return err
 	}
-	b.remainingWorkBytes -= workBytes
-	b.effects.WorkBytes += workBytes
+	b.remainingWorkBytes -= e.getWorkBytes()
+	b.effects.WorkBytes += e.getWorkBytes()
 	b.effects.Deferred = append(b.effects.Deferred, e.effects.Deferred...)
 	if b.nextSchema = e.nextSchema; e.effects.Membership != nil {
 		b.effects.Membership = e.effects.Membership

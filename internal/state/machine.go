@@ -1,7 +1,7 @@
 // Package state is the deterministic state machine: it executes blocks of signed writes, and
 // maintains every index and the join index. It uses no clock and no network.
 //
-// A block reads only the snapshot before it. It executes its writes on an in-memory set of documents,
+// A block reads only the state before it. It executes its writes on an in-memory set of documents,
 // then derives their embedded values, then their pins, and only then writes each changed index entry,
 // once. docs/spec/write.md specifies the rules, and docs/join-index.md explains the join index.
 package state
@@ -9,6 +9,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -27,14 +28,22 @@ type Options struct {
 
 func (o *Options) getMaxGroupBytes() int { return o.MaxBlockWork * WorkUnitBytes }
 
-// Machine executes blocks on a store, of which it is the only writer. It is not safe for concurrent use.
+// Machine executes blocks on a store, of which it is the only writer. One call of Prepare and one of
+// Commit may run at the same time.
 type Machine struct {
 	store   *store.Store
 	options Options
-	// schema and rules are those of the store's latest snapshot.
-	schema    *schema.Schema
-	rules     RulesVersion
-	workspace *workspace
+	// loadCount is that of the store at the last call of hasReadDisk.
+	loadCount int64
+
+	mutex sync.Mutex
+	// schema is that of the last committed block, and rules that of the last prepared one.
+	schema *schema.Schema
+	rules  RulesVersion
+	// pending holds the blocks that are not committed yet, oldest first.
+	pending []*PreparedBlock
+	// workspaces are free, and belong to schema.
+	workspaces []*workspace
 }
 
 // Effects is what a replica must know about an executed block, beyond its snapshot.
@@ -80,7 +89,7 @@ func NewMachine(store *store.Store, options Options) (*Machine, error) {
 	if options.MaxBlockWork == 0 {
 		options.MaxBlockWork = DefaultMaxBlockWork
 	}
-	return &Machine{store: store, options: options, schema: current, rules: rules, workspace: newWorkspace(current)}, nil
+	return &Machine{store: store, options: options, schema: current, rules: rules}, nil
 }
 
 // LoadSchema parses the schema that snapshot holds.
@@ -101,7 +110,7 @@ func ListUnderivedTrees() []string {
 	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree}
 }
 
-// GetSchema returns the schema of the latest snapshot.
+// GetSchema returns the schema of the latest snapshot. It must not be called during Commit.
 func (m *Machine) GetSchema() *schema.Schema { return m.schema }
 
 // Input is a block that is ready to execute. Heights and timestamps strictly increase.
@@ -119,24 +128,11 @@ func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed
 	return m.ExecuteBlock(Input{Height: height, Timestamp: timestamp, Rules: CurrentRulesVersion, Writes: writes})
 }
 
-// ExecuteBlock executes a block and commits its snapshot. An invalid write is never an error: an error
-// means that storage failed, and the replica must stop: the store may hold a part of the block.
+// ExecuteBlock is Prepare followed by Commit.
 func (m *Machine) ExecuteBlock(input Input) (*store.Snapshot, *Effects, error) {
-	input.Rules = max(input.Rules, m.rules)
-	b := m.newBlockExecution(&input)
-	defer m.workspace.reset()
-	if err := b.run(); err != nil {
-		return nil, nil, fmt.Errorf("execute block %d: %w", input.Height, err)
+	prepared, err := m.Prepare(input)
+	if err != nil {
+		return nil, nil, err
 	}
-	if m.rules = input.Rules; b.nextSchema != m.schema {
-		m.schema, m.workspace = b.nextSchema, newWorkspace(b.nextSchema)
-	}
-	return m.store.Latest(), b.effects, nil
-}
-
-func (m *Machine) newBlockExecution(input *Input) *blockExecution {
-	return &blockExecution{
-		machine: m, Input: input, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes))},
-		nextSchema: m.schema, remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(),
-	}
+	return m.Commit(prepared)
 }

@@ -116,14 +116,14 @@ func (e *execution) moveReferrer(p *pin, d *document) {
 		r := e.getChangedReferrers(p, storedTarget)
 		r.removed = append(r.removed, storedKey)
 		if p.ReverseIndex == nil {
-			e.changeLeaf(p.ReverseTree, leafChange{key: storedKey, isDeleted: true})
+			e.changeLeaf(p.ReverseTree, storedKey, nil)
 		}
 	}
 	if currentKey != nil {
 		r := e.getChangedReferrers(p, currentTarget)
 		r.added = append(r.added, referrer{currentKey, d})
 		if p.ReverseIndex == nil {
-			e.changeLeaf(p.ReverseTree, leafChange{key: currentKey})
+			e.changeLeaf(p.ReverseTree, currentKey, []byte{})
 		}
 	}
 }

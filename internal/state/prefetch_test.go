@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
@@ -11,7 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-func TestPrefetchLoadsWhatTheBlockReadsAndChanges(t *testing.T) {
+func TestPrepareLoadsWhatTheCommitChanges(t *testing.T) {
 	spec := workload.Default()
 	spec.Writes.Mix = workload.WriteMix{Like: 5, Post: 3, ProfileUpdate: 1, PostDelete: 1}
 	spec.Viral.PostCount = 0
@@ -36,19 +37,24 @@ func TestPrefetchLoadsWhatTheBlockReadsAndChanges(t *testing.T) {
 	f.restartMachine(state.Options{})
 	writes := state.VerifyWrites(f.generateBlocks(dataset, 1, 200)[0].Writes, []byte(testClusterID))
 
-	var prefetcher state.Prefetcher
-	root := opened.Latest().Root()
-	if err := prefetcher.Prefetch(opened.Latest(), s, state.Input{Height: 1, Timestamp: f.timestamp, Writes: writes}); err != nil || opened.Latest().Root() != root {
-		t.Fatalf("the prefetch changed the root or failed: %v", err)
+	// A block prefetches while it waits for the commit of the one before it.
+	var blocks []*state.PreparedBlock
+	for index, blockWrites := range [][]*write.Signed{nil, writes} {
+		prepared, err := f.machine.Prepare(state.Input{Height: uint64(1 + index), Timestamp: f.timestamp + int64(index), Rules: state.CurrentRulesVersion, Writes: blockWrites})
+		if err != nil {
+			t.Fatal(err)
+		}
+		blocks = append(blocks, prepared)
 	}
 	prefetchedCount := opened.GetStatistics().PageLoadCount
-	for position, outcome := range f.executeBlock(writes...).Outcomes {
-		if outcome.Result.Status != write.Applied {
-			t.Fatalf("write %d: status is %v, expected applied", position, outcome.Result.Status)
+	for _, prepared := range blocks {
+		_, effects, err := f.machine.Commit(prepared)
+		if err != nil || slices.ContainsFunc(effects.Outcomes, func(outcome state.Outcome) bool { return outcome.Result.Status != write.Applied }) {
+			t.Fatalf("a write was not applied, with error %v", err)
 		}
 	}
 	// A commit also reads the neighbor of a leaf that it merges, which no key names.
 	if loadCount := opened.GetStatistics().PageLoadCount - prefetchedCount; loadCount > prefetchedCount/50 || prefetchedCount < int64(len(writes)) {
-		t.Errorf("the prefetch loaded %d pages and the block %d, expected at least %d and 2%% of that", prefetchedCount, loadCount, len(writes))
+		t.Errorf("Prepare loaded %d pages and Commit %d, expected at least %d and 2%% of that", prefetchedCount, loadCount, len(writes))
 	}
 }

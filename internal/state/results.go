@@ -126,6 +126,11 @@ func (e *execution) findResult(key *write.ResultKey) write.Result {
 	if result, found := e.results[*key]; found {
 		return result
 	}
+	if overlay := e.snapshot.overlay; overlay != nil {
+		if result, found := overlay.results[*key]; found {
+			return result
+		}
+	}
 	data := e.readLeaf(write.ResultsTree, key[:])
 	if data == nil {
 		return write.Result{}

@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // workspace is the memory that blocks under one schema reuse. It is empty between blocks, so that it
@@ -19,12 +20,12 @@ type workspace struct {
 	// required lists the documents that loadRequired has yet to read.
 	required []*document
 	// leafChanges holds the changes of the Plain trees that are not indexes, by tree name.
-	leafChanges map[string]*[]leafChange
+	leafChanges map[string]*leafChanges
 	arena
 }
 
 func newWorkspace(s *schema.Schema) *workspace {
-	w := &workspace{collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}, leafChanges: map[string]*[]leafChange{}}
+	w := &workspace{collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}, leafChanges: map[string]*leafChanges{}}
 	for _, definition := range s.Collections {
 		c := newCollection(definition)
 		w.collections, w.collectionsByName[c.Name] = append(w.collections, c), c
@@ -38,6 +39,23 @@ func newWorkspace(s *schema.Schema) *workspace {
 	return w
 }
 
+// visitChangedTrees calls visit for each tree that has changes, other than that of the results. appendValue appends
+// the new value of keys[position] to a destination that is not nil, or returns nil for a deletion.
+func (w *workspace) visitChangedTrees(visit func(treeName string, kind trie.Kind, keys [][]byte, appendValue func(destination []byte, position int) trie.Value)) {
+	for _, c := range w.collections {
+		for _, writer := range c.writers {
+			if len(writer.keys) > 0 {
+				visit(writer.index.Tree, writer.index.Kind, writer.keys, writer.appendValue)
+			}
+		}
+	}
+	for treeName, changes := range w.leafChanges {
+		if len(changes.keys) > 0 {
+			visit(treeName, trie.Plain, changes.keys, changes.appendValue)
+		}
+	}
+}
+
 func (w *workspace) reset() {
 	for _, c := range w.collections {
 		c.reset()
@@ -47,8 +65,9 @@ func (w *workspace) reset() {
 	clear(w.named)
 	w.named = w.named[:0]
 	for _, changes := range w.leafChanges {
-		clear(*changes)
-		*changes = (*changes)[:0]
+		clear(changes.keys)
+		clear(changes.data)
+		changes.keys, changes.data = changes.keys[:0], changes.data[:0]
 	}
 	w.arena.reset()
 }

@@ -1,0 +1,103 @@
+package state_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+type recordedBlock struct {
+	input     state.Input
+	root      trie.Hash
+	workBytes int
+}
+
+// recordHistory returns random blocks among which are repeated writes, a write limit, membership changes,
+// both rules versions, pruning, and a schema change with a backfill.
+func recordHistory(t *testing.T, seed int, options state.Options) (blocks []recordedBlock) {
+	f, g, m := newHistory(t, seed, options)
+	f.onBlock = func(input state.Input, effects *state.Effects) {
+		blocks = append(blocks, recordedBlock{input, f.store.Latest().Root(), effects.WorkBytes})
+	}
+	f.rules = state.RulesVersion1
+	f.executeBlock(f.signWrite("admin", write.Operation{Kind: write.SetWriteLimit, Account: &write.Account{Owner: "ann", WriteLimit: 3}}))
+	for round := range 40 {
+		switch round {
+		case 5:
+			f.rules = state.CurrentRulesVersion
+		case 20:
+			definition := f.machine.GetSchema().CopyDefinition()
+			posts := &definition.Collections[2]
+			posts.Indexes = append(posts.Indexes, schema.IndexDefinition{Name: "by_score", Fields: []string{"score", "like_count"}})
+			f.executeBlock(f.signWrite("admin", f.newSetSchema(definition)))
+		}
+		f.executeRandomBlock(g, m)
+		if g.IntN(4) > 0 {
+			continue
+		}
+		writes := slices.DeleteFunc(slices.Clone(blocks[len(blocks)-1].input.Writes), func(signed *write.Signed) bool { return !f.readResult(signed).Status.IsStored() })
+		for range 2 {
+			f.executeBlock(append(slices.Clip(writes),
+				f.signWrite("ann", newKeyOperation(write.Check, "settings", "ann")),
+				f.signWrite("admin", write.Operation{Kind: write.SetMembership, Body: []byte("m")}))...)
+		}
+		f.timestamp += int64(g.IntN(2)) * time.Minute.Microseconds()
+	}
+	return blocks
+}
+
+func TestOverlappedBlocksGiveTheRootsOfSequentialOnes(t *testing.T) {
+	for seed := range *seedCount / 2 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			options := state.Options{
+				MaxBlockWork:     []int{0, 1000, 300}[seed%3],
+				ChangeMembership: func(stored, request []byte) ([]byte, error) { return slices.Concat(stored, request), nil },
+			}
+			blocks := recordHistory(t, seed, options)
+			f, _, _ := newHistory(t, seed, options)
+			commitBlock := func(prepared *state.PreparedBlock, expected recordedBlock) {
+				snapshot, effects, err := f.machine.Commit(prepared)
+				if err != nil {
+					panic(err) // This may not be the goroutine of the test.
+				}
+				if snapshot.Root() != expected.root || effects.WorkBytes != expected.workBytes {
+					t.Errorf("block %d has root %x and work %d, expected %x and %d", expected.input.Height, snapshot.Root(), effects.WorkBytes, expected.root, expected.workBytes)
+				}
+				f.store.ExpireBefore(snapshot)
+			}
+			var previous *state.PreparedBlock
+			for index, block := range blocks {
+				// The previous commit runs during Prepare for an odd seed, and after it otherwise.
+				done, isConcurrent := make(chan struct{}), seed%2 == 1
+				commitPrevious := func() {
+					defer close(done)
+					if previous != nil {
+						commitBlock(previous, blocks[index-1])
+					}
+				}
+				isSequential := previous != nil && !previous.AllowsOverlap()
+				if isSequential {
+					commitPrevious()
+				} else if isConcurrent {
+					go commitPrevious()
+				}
+				prepared, err := f.machine.Prepare(block.input)
+				if !isSequential && !isConcurrent {
+					commitPrevious()
+				}
+				if <-done; err != nil || t.Failed() {
+					t.Fatalf("stopped at block %d, with error %v", block.input.Height, err)
+				}
+				previous = prepared
+			}
+			commitBlock(previous, blocks[len(blocks)-1])
+		})
+	}
+}
