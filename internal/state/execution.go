@@ -1,12 +1,8 @@
 package state
 
 import (
-	"encoding/binary"
 	"math"
-	"sync"
 
-	"github.com/proofjoin/proofjoin/internal/protocol/write"
-	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -113,58 +109,4 @@ func (e *execution) finishBlock(hasNewRules bool) {
 	if e.nextSchema != e.schema {
 		e.writeLeaf(schema.Tree, []byte(schema.TreeKey), e.nextSchema.JSON)
 	}
-}
-
-// getPrunedKeys returns the oldest keys of a Plain tree whose keys start with a big-endian time before
-// timestamp. The first block after an outage would otherwise hold all results of the two minutes before it.
-func (e *execution) getPrunedKeys(snapshot *store.Snapshot, treeName string, timestamp int64) trie.Range {
-	tree, keys := snapshot.Tree(treeName), trie.Range{End: binary.BigEndian.AppendUint64(nil, uint64(max(timestamp, 0)))}
-	total, err := tree.Aggregate(keys)
-	// By default, this is four times MaxBlockWriteCount.
-	maxCount := e.options.MaxBlockWork
-	if e.recordError(err); total.Count > 0 {
-		e.recordError(tree.PrefetchScans([]trie.Range{keys}, false, int(min(total.Count, uint64(maxCount)))))
-	}
-	if e.rules >= RulesVersion2 && total.Count > uint64(maxCount) {
-		keyCount := 0
-		e.recordError(tree.Scan(keys, false, func(key []byte, _ trie.Value) bool {
-			keys.End, keyCount = key, keyCount+1
-			return keyCount <= maxCount
-		}))
-	}
-	return keys
-}
-
-// commit applies the changes to the latest snapshot of target, whose content is the state that e has read.
-func (e *execution) commit(target *store.Store) error {
-	batch := target.NewBatch()
-	var writers sync.WaitGroup
-	pruneBefore := func(treeName string, timestamp int64) {
-		e.recordError(batch.Tree(treeName, trie.Plain).DeleteRange(e.getPrunedKeys(target.Latest(), treeName, timestamp)))
-	}
-	if e.isLast {
-		pruneBefore(usageTree, e.getWindowStart())
-	}
-	e.visitChangedTrees(func(treeName string, kind trie.Kind, keys [][]byte, appendValue func([]byte, int) trie.Value) {
-		writers.Go(func() {
-			tree, buffer := batch.Tree(treeName, kind), []byte{}
-			for position, key := range keys {
-				if value := appendValue(buffer[:0], position); value == nil {
-					tree.Delete(key)
-				} else {
-					tree.Put(key, value)
-					buffer = value
-				}
-			}
-		})
-	})
-	if e.isLast {
-		pruneBefore(write.ResultsTree, e.getResultRetentionStart())
-	}
-	e.writeResults(batch)
-	if writers.Wait(); e.err != nil {
-		return e.err
-	}
-	_, err := batch.Commit()
-	return err
 }

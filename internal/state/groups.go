@@ -93,7 +93,7 @@ func (b *blockExecution) executeRange(start, end int) error {
 
 func (b *blockExecution) executeSingleWrite(position int) error {
 	single := group{start: position, end: position + 1, maxWorkBytes: b.options.getMaxGroupBytes()}
-	e := b.prepareGroup(single, view{base: b.store.Latest()})
+	e := b.prepareNextGroup(single)
 	isOversized := errors.Is(e.err, errWorkLimit)
 	if !isOversized && (e.err != nil || e.getWorkBytes() <= b.remainingWorkBytes) {
 		return b.commitGroup(e)
@@ -130,12 +130,17 @@ func (b *blockExecution) executeWithoutLimit(g group) error {
 
 // executeGroup commits g, or returns errWorkLimit and changes nothing.
 func (b *blockExecution) executeGroup(g group) error {
-	return b.commitGroup(b.prepareGroup(g, view{base: b.store.Latest()}))
+	return b.commitGroup(b.prepareNextGroup(g))
 }
 
-// prepareGroup executes g on snapshot, up to its commit. The result is valid until the next call.
-func (b *blockExecution) prepareGroup(g group, snapshot view) *execution {
+// prepareNextGroup discards the previous execution, and executes g on the latest snapshot.
+func (b *blockExecution) prepareNextGroup(g group) *execution {
 	b.workspace.reset()
+	return b.prepareGroup(g, view{base: b.store.Latest()})
+}
+
+// prepareGroup executes g on snapshot, up to its commit, in the empty workspace.
+func (b *blockExecution) prepareGroup(g group, snapshot view) *execution {
 	e := newExecution(b, g, snapshot)
 	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
 	if g.isLast && e.err == nil {

@@ -11,18 +11,16 @@ import (
 )
 
 // overlay holds the changes of a block whose commit may still run, other than its pruning, on which no
-// later block depends. The snapshot below it may be the one before or after that commit.
+// later block depends. The snapshot below it may hold none, some or all of those changes.
 type overlay struct {
 	trees map[string]*overlayTree
 	// results stands for the tree write.ResultsTree.
 	results map[write.ResultKey]write.Result
 }
 
-// overlayTree holds the changes of one tree. Of several changes to a key, the last applies.
+// overlayTree makes the changes of one tree readable.
 type overlayTree struct {
-	keys [][]byte
-	// appendValue appends the value of the change of keys[position], or returns nil for a deletion.
-	appendValue func(destination []byte, position int) trie.Value
+	treeChanges
 	// Most trees are never read, and few are scanned, so both indexes are built on demand.
 	getPositions func() map[string]int
 	getOrder     func() []int
@@ -30,15 +28,16 @@ type overlayTree struct {
 
 func newOverlay(w *workspace) *overlay {
 	o := &overlay{trees: map[string]*overlayTree{}, results: w.results}
-	w.visitChangedTrees(func(treeName string, _ trie.Kind, keys [][]byte, appendValue func([]byte, int) trie.Value) {
-		o.trees[treeName] = newOverlayTree(keys, appendValue)
-	})
+	for _, changes := range w.listChangedTrees() {
+		o.trees[changes.treeName] = newOverlayTree(changes)
+	}
 	return o
 }
 
-func newOverlayTree(keys [][]byte, appendValue func([]byte, int) trie.Value) *overlayTree {
+func newOverlayTree(changes treeChanges) *overlayTree {
+	keys := changes.keys
 	return &overlayTree{
-		keys: keys, appendValue: appendValue,
+		treeChanges: changes,
 		getPositions: sync.OnceValue(func() map[string]int {
 			positions := make(map[string]int, len(keys))
 			for position, key := range keys {

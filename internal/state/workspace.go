@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -39,21 +41,17 @@ func newWorkspace(s *schema.Schema) *workspace {
 	return w
 }
 
-// visitChangedTrees calls visit for each tree that has changes, other than that of the results. appendValue appends
-// the new value of keys[position] to a destination that is not nil, or returns nil for a deletion.
-func (w *workspace) visitChangedTrees(visit func(treeName string, kind trie.Kind, keys [][]byte, appendValue func(destination []byte, position int) trie.Value)) {
+// listChangedTrees returns all changes other than the results.
+func (w *workspace) listChangedTrees() (trees []treeChanges) {
 	for _, c := range w.collections {
 		for _, writer := range c.writers {
-			if len(writer.keys) > 0 {
-				visit(writer.index.Tree, writer.index.Kind, writer.keys, writer.appendValue)
-			}
+			trees = append(trees, treeChanges{writer.index.Tree, writer.index.Kind, writer.keys, writer.appendValue})
 		}
 	}
 	for treeName, changes := range w.leafChanges {
-		if len(changes.keys) > 0 {
-			visit(treeName, trie.Plain, changes.keys, changes.appendValue)
-		}
+		trees = append(trees, treeChanges{treeName, trie.Plain, changes.keys, changes.appendValue})
 	}
+	return slices.DeleteFunc(trees, func(changes treeChanges) bool { return len(changes.keys) == 0 })
 }
 
 func (w *workspace) reset() {
