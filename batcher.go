@@ -12,7 +12,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/client/failover"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 const (
@@ -75,7 +74,7 @@ func (b *writeBatcher) flush() {
 	if len(b.batch) > 0 {
 		go b.client.sendBatch(b.batch)
 	}
-	b.batch, b.batchBytes = nil, 0
+	b.batch, b.batchBytes = make([]*submission, 0, len(b.batch)), 0
 }
 
 // sendBatch finishes every submission. Each attempt sends the writes that still lack a result.
@@ -96,12 +95,13 @@ func (c *Client) sendBatch(batch []*submission) {
 			request.Writes[index], keys[index] = unfinished.write.data, write.ResultKey(unfinished.write.id)
 		}
 		return request.Append(nil), func(response *failover.Response) error {
-			var proof trie.Proof
-			header, err := c.verifyResponse(response.Body(), known, &proof)
+			workspace := newWorkspace()
+			defer workspace.release()
+			header, err := c.verifyResponse(response.Body(), known, &workspace.proof)
 			if err != nil {
 				return err
 			}
-			results, err := write.ReadResults(&proof, keys, header.Timestamp)
+			results, err := write.ReadResults(&workspace.proof, keys, header.Timestamp)
 			if err != nil {
 				return rejectResponse(err)
 			}

@@ -90,7 +90,7 @@ func (c *Client) RestoreSession(data []byte) (*Session, error) {
 		if record == nil {
 			return nil, fmt.Errorf("saved session: unresolved write %d is null", index)
 		}
-		session.unresolved.add(record)
+		session.unresolved.add(record.getID(), record)
 	}
 	return session, nil
 }

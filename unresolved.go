@@ -52,23 +52,38 @@ func hashTargets(operations []write.Operation) []uint64 {
 
 // unresolvedWrites is a set of records, indexed by target. The zero value is empty.
 type unresolvedWrites struct {
+	// first is the one record of a set that has no maps yet. Most sessions have one write at a time.
+	first    *writeRecord
+	firstID  WriteID
 	byID     map[WriteID]*writeRecord
 	byTarget map[uint64][]*writeRecord
 	// sweepCount is the size at which removeExpired next scans the set.
 	sweepCount int
 }
 
-func (u *unresolvedWrites) add(record *writeRecord) {
-	if u.byID == nil {
-		u.byID, u.byTarget = map[WriteID]*writeRecord{}, map[uint64][]*writeRecord{}
+func (u *unresolvedWrites) add(id WriteID, record *writeRecord) {
+	if u.buildIndex(); u.byID == nil {
+		u.first, u.firstID = record, id
+		return
 	}
-	u.byID[record.getID()] = record
+	u.byID[id] = record
 	for _, target := range record.Targets {
 		u.byTarget[target] = append(u.byTarget[target], record)
 	}
 }
 
+// buildIndex moves first, if any, into the maps.
+func (u *unresolvedWrites) buildIndex() {
+	if first := u.first; first != nil {
+		u.first, u.byID, u.byTarget = nil, map[WriteID]*writeRecord{}, map[uint64][]*writeRecord{}
+		u.add(u.firstID, first)
+	}
+}
+
 func (u *unresolvedWrites) remove(id WriteID) {
+	if id == u.firstID {
+		u.first = nil
+	}
 	record := u.byID[id]
 	if record == nil {
 		return
@@ -84,7 +99,7 @@ func (u *unresolvedWrites) remove(id WriteID) {
 
 // removeExpired drops, in amortized constant time, records that expired by timestamp.
 func (u *unresolvedWrites) removeExpired(timestamp int64) {
-	if len(u.byID) < u.sweepCount {
+	if u.buildIndex(); len(u.byID) < u.sweepCount {
 		return
 	}
 	for id, record := range u.byID {
@@ -98,6 +113,7 @@ func (u *unresolvedWrites) removeExpired(timestamp int64) {
 // findPredecessors returns the references that a new write of account to targets must supersede.
 // If one cannot be superseded, it returns that record, whose outcome the new write must wait for.
 func (u *unresolvedWrites) findPredecessors(account string, targets []uint64, certifiedTimestamp int64) ([]write.Reference, *writeRecord) {
+	u.buildIndex()
 	var references []write.Reference
 	for _, target := range targets {
 		for _, record := range u.byTarget[target] {
@@ -116,5 +132,6 @@ func (u *unresolvedWrites) findPredecessors(account string, targets []uint64, ce
 
 // list returns the records by ascending expiry.
 func (u *unresolvedWrites) list() []*writeRecord {
+	u.buildIndex()
 	return slices.SortedFunc(maps.Values(u.byID), func(a, b *writeRecord) int { return cmp.Compare(a.Expiry, b.Expiry) })
 }

@@ -155,8 +155,8 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	s.unresolved.add(&writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})
 	pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
+	s.unresolved.add(pending.id, &writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})
 	pending.submission = s.client.batcher.enqueue(pending)
 	return pending, nil, nil
 }

@@ -45,3 +45,27 @@ a time. Reads keep a goroutine each, at most 4,096.
 | Report with about 90,000 writes and 5,000 samples | 1.33 MB | `bench --report` |
 
 Per-second histograms with 6.3% buckets, in place of per-second percentiles, are what lets the timeline merge exactly.
+
+## Making the generator cheaper
+
+A feed cost the generator 450 to 600 µs, twice what it cost the server. The figures below are from `large-app.json` at scale 0.0005 against one
+replica, with the generator on 1 or 2 pinned vCPUs. Other load changed the speed of unchanged code by up to 1.6 times within a minute, so shares of one
+profile are more reliable than times.
+
+| Cost | Before | Change | After |
+|---|---|---|---|
+| Verification | 40% of a feed | See [verifier-speed.md](verifier-speed.md) | |
+| Digests of sampled answers | 470 µs each, 15% of the CPU at 500 samples of 10,000 feeds. Reservoir sampling digests k(1 + ln(n/k)) answers to keep k. | Selection sampling over the answers that the schedule promises | Under 1.2 k digests |
+| `http.Transport` | Three goroutines and their wake-ups for each request | One exchange on the caller's goroutine, over `Request.Write` and `ReadResponse` | CPU per feed, divided by the verification time of the same run: 1.94 and 1.84, from 2.00 and 2.03 |
+| A write | 51 µs at 10,000 writes/s | No maps for fields or for a session's only write; one reused proof for receipts; keys derived before the start | 43 µs in the next run, about half of it the signature |
+| The model's index of the dataset | 9.2 s on 3 vCPUs at scale 0.02 | Enumerate the likes once instead of twice, and drop the sort | 7.3 s, with 4 more bytes a like while it is built |
+
+What did not help:
+
+- **Another Ed25519 library.** One signature takes 14 µs with curve25519-voi, and 29 µs with circl or the standard library.
+- **Huge pages, or a ballast of 32 MiB in place of 256.** One profile had 13% of its samples in the allocator, mostly page faults. In two
+  alternating rounds, all three builds used 0.63 to 0.65 cores.
+
+Rejected without a measurement: sharing a few keys among all users, and reusing a signature's nonce. The first would flatter any cache of keys in a
+replica, and the second reveals the private keys. The transport was expected to save a fifth, and saved about 6%: the system calls remain, and a
+`write` on loopback also pays for the receiver's side.

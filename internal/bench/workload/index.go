@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 )
@@ -44,31 +43,50 @@ type postLists struct {
 
 func (l *postLists) get(list int) []int32 { return l.posts[l.starts[list]:l.starts[list+1]] }
 
-// buildPostLists calls assign twice for each post. assign calls add with each list that holds the post.
+// postsPerChunk is the number of consecutive posts that one goroutine of buildPostLists enumerates at a time.
+const postsPerChunk = 1 << 12
+
+// buildPostLists calls assign once for each post. assign calls add with each list that holds the post.
 func (d *Dataset) buildPostLists(listCount int, assign func(generator *LikerGenerator, post int, add func(list int))) postLists {
-	visitAll := func(visit func(list, post int)) {
-		runInParallel(d.PostCount, func(start, end int) {
-			generator := d.NewLikerGenerator()
-			var post int
-			add := func(list int) { visit(list, post) }
-			for post = start; post < end; post++ {
+	// A chunk holds the lists of its posts in order, and endOfPost after those of each post.
+	const endOfPost = -1
+	chunks := make([][]int32, (d.PostCount+postsPerChunk-1)/postsPerChunk)
+	runInParallel(len(chunks), func(start, end int) {
+		generator := d.NewLikerGenerator()
+		var buffer []int32
+		add := func(list int) { buffer = append(buffer, int32(list)) }
+		for index := start; index < end; index++ {
+			for post := index * postsPerChunk; post < min((index+1)*postsPerChunk, d.PostCount); post++ {
 				assign(generator, post, add)
+				add(endOfPost)
 			}
-		})
-	}
+			chunks[index], buffer = slices.Clone(buffer), buffer[:0]
+		}
+	})
 	// starts holds each list's length, then its end, and then, once the list is filled backward, its start.
 	lists := postLists{starts: make([]int64, listCount+1)}
-	visitAll(func(list, _ int) { atomic.AddInt64(&lists.starts[list], 1) })
+	for _, chunk := range chunks {
+		for _, list := range chunk {
+			if list != endOfPost {
+				lists.starts[list]++
+			}
+		}
+	}
 	for list := range listCount {
 		lists.starts[list+1] += lists.starts[list]
 	}
 	lists.posts = make([]int32, lists.starts[listCount])
-	visitAll(func(list, post int) { lists.posts[atomic.AddInt64(&lists.starts[list], -1)] = int32(post) })
-	runInParallel(listCount, func(start, end int) {
-		for list := start; list < end; list++ {
-			slices.Sort(lists.get(list))
+	post := int32(d.PostCount)
+	for _, chunk := range slices.Backward(chunks) {
+		for _, list := range slices.Backward(chunk) {
+			if list == endOfPost {
+				post--
+				continue
+			}
+			lists.starts[list]--
+			lists.posts[lists.starts[list]] = post
 		}
-	})
+	}
 	return lists
 }
 

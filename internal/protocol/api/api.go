@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
@@ -69,7 +70,11 @@ func decodeMessage(data []byte, reader *codec.Reader, decodeFields func()) error
 }
 
 func appendList(destination []byte, items [][]byte) []byte {
-	destination = binary.AppendUvarint(destination, uint64(len(items)))
+	maxBytes := (1 + len(items)) * binary.MaxVarintLen32
+	for _, item := range items {
+		maxBytes += len(item)
+	}
+	destination = binary.AppendUvarint(slices.Grow(destination, maxBytes), uint64(len(items)))
 	for _, item := range items {
 		destination = codec.AppendPrefixed(destination, item)
 	}

@@ -1,0 +1,41 @@
+# The speed of the Go verifier
+
+The target was to verify a feed 1.5 times as fast as `cc41a0b`, with the same hash format and no cryptographic code of our own. In a profile of
+`BenchmarkFeed/bundled/verify`, the SHA-256 block function had 36% of the time, the rest of `sha256.Sum256` 20%, decoding 21% and the executor 23%. So
+everything but the block function had to be halved.
+
+## One hash
+
+Nanoseconds for an inner node of two blocks, as the 0.4th percentile of 5,000 interleaved rounds on a busy 32-vCPU AMD EPYC guest:
+
+| Variant | ns |
+|---|--:|
+| `sha256.Sum256` | 190 to 202 |
+| Padded in place, one `Write`, and the chaining value from `AppendBinary`, returned by value through three functions | 164 to 169 |
+| The same, written through a pointer (chosen) | 140 |
+| 128 prepared inputs: reset all states, write all, read all | 109 |
+| Only the `Write` calls | 84 |
+| One long message, for each two blocks | 86 |
+
+- **Copies of the result cost as much as the library's overhead.** `AppendBinary` stores 4 bytes at a time, and each wider load of them stalls. An
+  assignment of one `[32]byte` to another also calls `memmove` if the two may overlap.
+- **Independent hashes do not overlap.** The guess was that the processor would start the next message during the latency of the last one. The last
+  two rows show that it does not, so hashing a proof level by level could save only the 30 ns between rows three and four, before its bookkeeping. It
+  was not built.
+- **Copying a part into a padded buffer is slower than `Sum256`**: 272 against 256 ns for 128 to 255 bytes. Hashing its whole blocks in place and padding
+  only the tail takes a tenth less than `Sum256`.
+- **No Go library that was found hashes many messages of different lengths in one call.** hashtree takes only 64-byte inputs, and sha256-simd reaches its
+  16 lanes through a goroutine and channels. Neither was measured.
+
+## The rest
+
+A leaf's hash input is built in a fixed buffer, keys of up to 32 bytes are copied by one move, and a lookup compares 8-byte prefixes before it compares
+keys. These were measured together, not one by one.
+
+| `go run ./peers -systems proofjoin -scale 0.05`, median µs | `cc41a0b` | After | Ratio |
+|---|--:|--:|--:|
+| Alternating, first pair | 158 | 119 | 1.33 |
+| Alternating, second pair | 173 | 118 | 1.47 |
+| Both at once on one vCPU, so under the same interference | 206 | 168 | 1.23 |
+
+The target is missed. The block function now has over 40% of the time, and no other function has more than 4%.
