@@ -6,20 +6,24 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
+
+// maxBlockWriteBytes leaves room for the nonce roots and the lengths.
+const maxBlockWriteBytes = consensus.MaxPayloadBytes - state.MaxBlockNonceRootCount*trie.HashBytes - (flow.MaxBlockWriteCount+3)*binary.MaxVarintLen32
 
 // The first byte of a message of relay.ChannelWrites.
 const (
 	// kindRequest goes to the leader. It has a request id of 8 bytes and a state.Block.
 	kindRequest = iota
-	// kindRefusal answers it only if the leader will not propose a write. For each such write, it has the
-	// request id and the write's index in the request, as a uvarint.
+	// kindRefusal answers it only if the leader will not propose a write. For each flow.Refusal, it has the
+	// request id, and a uvarint of twice the write's index, plus 1 if the refusal IsAccountOnly.
 	kindRefusal
-	// kindOverload is a kindRefusal during an overload that no single account causes.
-	kindOverload
 )
 
 // forwardedRequests routes the leader's refusals to the requests that wait for their writes.
@@ -60,22 +64,21 @@ func (f *forwardedRequests) takeRefusals(request *forwardedRequest) (indexes []i
 	return indexes
 }
 
-// addRefusals reads the content of a message of kindRefusal, and returns the refused writes of open requests.
-func (f *forwardedRequests) addRefusals(reader *codec.Reader) (refused [][]byte) {
+// addRefusals reads the content of a message of kindRefusal, and gives the refusals of open requests to gate.
+func (f *forwardedRequests) addRefusals(reader *codec.Reader, gate *flow.Gate) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for reader.Remaining() > 0 && reader.Err() == nil {
-		request, index := f.byID[reader.ReadUint64()], reader.ReadCount("write index", state.MaxBlockWriteCount)
-		if request == nil || reader.Err() != nil || index >= len(request.writes) {
-			continue
-		}
-		request.refusedIndexes, refused = append(request.refusedIndexes, index), append(refused, request.writes[index])
-		select {
-		case request.hasRefusals <- struct{}{}:
-		default:
+	for now := time.Now(); reader.Remaining() > 0 && reader.Err() == nil; {
+		request, code := f.byID[reader.ReadUint64()], reader.ReadCount("write index and scope", 2*state.MaxBlockWriteCount)
+		if index := code / 2; request != nil && reader.Err() == nil && index < len(request.writes) {
+			gate.AddRefusal(now, request.writes[index], code%2 == 1)
+			request.refusedIndexes = append(request.refusedIndexes, index)
+			select {
+			case request.hasRefusals <- struct{}{}:
+			default:
+			}
 		}
 	}
-	return refused
 }
 
 func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, content *state.Block) {
@@ -87,15 +90,16 @@ func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, conte
 // receiveForwarded handles relay.ChannelWrites.
 func (r *Replica) receiveForwarded(message relay.Message) {
 	reader := codec.NewReader(message.Payload)
-	switch kind := reader.ReadCount("message kind", kindOverload); kind {
-	case kindRefusal, kindOverload:
-		r.intake.recordRefusals(r.forwarded.addRefusals(&reader), kind == kindOverload)
+	switch reader.ReadCount("message kind", kindRefusal) {
+	case kindRefusal:
+		r.forwarded.addRefusals(&reader, &r.gate)
 	case kindRequest:
-		from := origin{message.From, reader.ReadUint64()}
+		origin := flow.Origin{Replica: message.From, RequestID: reader.ReadUint64()}
 		if content, err := state.ParseBlock(reader.ReadBytes(reader.Remaining())); err != nil {
 			reader.Failf("%v", err)
 		} else if r.isLeader(r.leadership.Load().Status) {
-			r.sendRefusals(r.pool.add(time.Now(), from, content))
+			r.nonceRoots.add(content.NonceRoots)
+			r.sendRefusals(r.queue.Add(time.Now(), origin, content.Writes))
 		}
 	}
 	if err := reader.Finish(); err != nil {
@@ -103,34 +107,34 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 	}
 }
 
-// sendRefusals sends one message to each replica that has forwarded one of refused.
-func (r *Replica) sendRefusals(refused []refusedWrite) {
-	if len(refused) == 0 {
+// sendRefusals sends one message to each replica that has forwarded a refused write.
+func (r *Replica) sendRefusals(refusals []flow.Refusal) {
+	if len(refusals) == 0 {
 		return
 	}
-	r.metrics.refusedWrites.Add(float64(len(refused)))
-	kind := byte(kindRefusal)
-	if r.pool.isOverloaded() {
-		kind = kindOverload
-	}
+	r.metrics.refusedWrites.Add(float64(len(refusals)))
 	var messages []relay.Message
 	messageIndexes := make(map[uint32]int)
-	for _, current := range refused {
-		index, isFound := messageIndexes[current.replica]
+	for _, refusal := range refusals {
+		index, isFound := messageIndexes[refusal.Replica]
 		if !isFound {
-			index, messageIndexes[current.replica] = len(messages), len(messages)
-			messages = append(messages, relay.Message{To: current.replica, Channel: relay.ChannelWrites, Payload: []byte{kind}})
+			index, messageIndexes[refusal.Replica] = len(messages), len(messages)
+			messages = append(messages, relay.Message{To: refusal.Replica, Channel: relay.ChannelWrites, Payload: []byte{kindRefusal}})
 		}
-		payload := &messages[index].Payload
-		*payload = binary.AppendUvarint(binary.BigEndian.AppendUint64(*payload, current.requestID), uint64(current.index))
+		payload, code := &messages[index].Payload, 2*uint64(refusal.Index)
+		if refusal.IsAccountOnly {
+			code++
+		}
+		*payload = binary.AppendUvarint(binary.BigEndian.AppendUint64(*payload, refusal.RequestID), code)
 	}
 	r.network.Send(messages...)
 }
 
 // buildPayload returns the payload of the next block, or nil if it is empty.
 func (r *Replica) buildPayload(targetBytes int) []byte {
-	block, refused := r.pool.takeBlock(time.Now(), targetBytes)
-	r.sendRefusals(refused)
+	writes, refusals := r.queue.TakeBlock(time.Now(), targetBytes, maxBlockWriteBytes)
+	r.sendRefusals(refusals)
+	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: writes}
 	r.faults.alterBlock(block)
 	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,8 +22,8 @@ const (
 	// intakeInterval is the shortest time between two batches of signature checks. A signature in a
 	// batch costs about half of one alone.
 	intakeInterval = 10 * time.Millisecond
-	// maxHeldWriteCount bounds the writes of the requests that a replica holds at one time.
-	maxHeldWriteCount = 1 << 16
+	// maxUnverifiedWriteCount bounds the writes that wait for their signature check, to about a second of one core.
+	maxUnverifiedWriteCount = 1 << 16
 	// A replica forwards this many KiB a second, and in a burst, of writes whose key no account has.
 	unauthorizedRate  = 200
 	unauthorizedBurst = 5000
@@ -41,10 +42,10 @@ type intake struct {
 	// unauthorized limits the writes that will probably be rejected for their key.
 	unauthorized *rate.Limiter
 
-	mutex     sync.Mutex
-	heldCount int
-	throttle  throttle
-	verified  map[signaturePrefix]*write.Signed
+	unverifiedCount atomic.Int64
+
+	mutex    sync.Mutex
+	verified map[signaturePrefix]*write.Signed
 }
 
 type intakeRequest struct {
@@ -91,55 +92,26 @@ func (i *intake) run(ctx context.Context) {
 // hold returns the parsed writes if all are well formed and validly signed. The caller passes them
 // to release when its request ends.
 func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
-	if err := i.reserve(encoded); err != nil {
-		return nil, err
+	defer i.unverifiedCount.Add(-int64(len(encoded)))
+	if i.unverifiedCount.Add(int64(len(encoded))) > maxUnverifiedWriteCount {
+		return nil, api.Refusef(api.Overloaded, "more than %d writes wait for their signature check", maxUnverifiedWriteCount)
 	}
 	writes, err := i.verifyRequest(encoded)
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
 	if err != nil {
-		i.heldCount -= len(encoded)
 		return nil, err
 	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	for _, signed := range writes {
 		i.verified[getSignaturePrefix(signed.Bytes)] = signed
 	}
 	return writes, nil
 }
 
-func (i *intake) reserve(encoded [][]byte) error {
+// release forgets the writes of a request that has ended.
+func (i *intake) release(writes []*write.Signed) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.heldCount+len(encoded) > maxHeldWriteCount {
-		return api.Refusef(api.Overloaded, "the replica holds %d writes, and at most %d", i.heldCount, maxHeldWriteCount)
-	}
-	if !i.throttle.admit(time.Now(), encoded, i.heldCount == 0) {
-		return refuseAsOverloaded()
-	}
-	i.heldCount += len(encoded)
-	return nil
-}
-
-func refuseAsOverloaded() error {
-	return &api.Refusal{Code: api.Overloaded, Message: "the cluster receives more writes than it can execute"}
-}
-
-func (i *intake) recordRefusals(refused [][]byte, isLeaderOverloaded bool) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if isLeaderOverloaded {
-		i.throttle.activate(time.Now())
-	} else {
-		i.throttle.excludeAccounts(time.Now(), refused)
-	}
-}
-
-// release ends a request, of whose writes decidedCount have a result.
-func (i *intake) release(writes []*write.Signed, decidedCount int) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.heldCount -= len(writes)
-	i.throttle.addAcknowledged(decidedCount)
 	for _, signed := range writes {
 		delete(i.verified, getSignaturePrefix(signed.Bytes))
 	}

@@ -44,15 +44,15 @@ func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
 	if writes[0] != nil || writes[1] != held[0] || writes[2] != nil || writes[3].Account != "bob" || writes[4] != nil {
 		t.Errorf("verified writes are %v, expected only the held one and bob's", writes)
 	}
-	i.release(held, 1)
-	if _, err := i.hold([][]byte{own, otherSignature}); err == nil || i.heldCount != 0 || len(i.verified) != 0 {
-		t.Errorf("a bad signature gave error %v and left %d held and %d verified writes, expected a refusal and none", err, i.heldCount, len(i.verified))
+	i.release(held)
+	if _, err := i.hold([][]byte{own, otherSignature}); err == nil || i.unverifiedCount.Load() != 0 || len(i.verified) != 0 {
+		t.Errorf("a bad signature gave error %v and left %d unverified and %d verified writes, expected a refusal and none", err, i.unverifiedCount.Load(), len(i.verified))
 	}
 }
 
 func TestIntakeRefusesWritesBeyondItsLimit(t *testing.T) {
 	i := newIntake(certificate.ClusterID{})
-	_, err := i.hold(make([][]byte, maxHeldWriteCount+1))
+	_, err := i.hold(make([][]byte, maxUnverifiedWriteCount+1))
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.Overloaded {
 		t.Errorf("hold returned %v, expected Overloaded", err)
 	}

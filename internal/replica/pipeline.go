@@ -126,6 +126,9 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipel
 		return nil, fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	}
 	p.initialChain = p.chain
+	if p.position.Timestamp != 0 {
+		r.queue.ReportCertificate(time.UnixMicro(p.position.Timestamp)) // The downtime of a restart may be a stall of the cluster.
+	}
 	p.updateSignatureChecks()
 	p.checkpointer.setStored(opened.metadata.Certificate, p.position, p.chain)
 	if p.machine, err = state.NewMachine(p.store, state.Options{ChangeMembership: roster.Genesis.AppendChange}); err != nil {
@@ -143,7 +146,7 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipel
 		Send: r.network.Send, FindNextHop: r.network.FindNextHop, OnCertificate: p.publisher.addCertificate, OnFailure: p.fail, Logger: r.logger,
 		OnQuorum: func(timestamp int64) {
 			r.quorumTimestamp.Store(timestamp)
-			r.pool.recordCertificate(time.Now())
+			r.queue.ReportCertificate(time.Now())
 			node.ReportCertified(timestamp)
 		},
 	})
@@ -298,7 +301,7 @@ func (p *pipeline) executeBlock(ctx context.Context, block preparedBlock) error 
 	p.checkpointer.addReplayTime(block.getBusyTime(start))
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
-		r.pool.addDeferred(time.Now(), effects.Deferred)
+		r.queue.AddDeferred(time.Now(), effects.Deferred)
 	}
 	if effects.Membership != nil {
 		if err := p.setChanges(effects.Membership); err != nil {

@@ -1,6 +1,6 @@
 // Package replica runs one replica. It connects the parts of the write path,
 //
-//	intake -> leader's pool -> consensus -> signature checks -> execution -> signing -> window
+//	intake -> leader's queue -> consensus -> signature checks -> execution -> signing -> window
 //
 // and keeps them running through disk failures. Three lifetimes are nested. A Replica, with its
 // peer network and its window of certified roots, lasts as long as the process. A consensus node is
@@ -29,6 +29,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
@@ -37,6 +38,9 @@ import (
 
 // recoveryDelay is the pause before the replica restarts after an error, such as a full disk.
 const recoveryDelay = time.Second
+
+// The leader's queue may take a share of the memory setting. It is nearly empty except after a stall.
+const queueMemoryDivisor, minQueueBytes = 16, 32 << 20
 
 // Options configures a Replica.
 type Options struct {
@@ -66,7 +70,9 @@ type Replica struct {
 	network     *relay.Network
 	window      *window
 	intake      *intake
-	pool        *pool
+	gate        flow.Gate
+	queue       *flow.Queue
+	nonceRoots  pendingNonceRoots
 	leaderReads leaderReadLimit
 	nonces      nonceBatcher
 	forwarded   forwardedRequests
@@ -114,7 +120,7 @@ func New(options Options) (*Replica, error) {
 	memory := divideMemory(settings.Memory)
 	r := &Replica{
 		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings, memory: memory,
-		logger: options.Logger, faults: newFaultInjector(options.Directory), pool: newPool(), leaderReads: newLeaderReadLimit(),
+		logger: options.Logger, faults: newFaultInjector(options.Directory), queue: flow.NewQueue(max(int(settings.Memory/queueMemoryDivisor), minQueueBytes)), leaderReads: newLeaderReadLimit(),
 		window: newWindow(time.Duration(settings.SnapshotRetention), memory.windowBytes),
 		intake: newIntake(roster.ClusterID), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}
@@ -224,7 +230,7 @@ func (r *Replica) setCondition(state api.State, reason string) {
 func (r *Replica) setLeadership(status consensus.Status) {
 	previous := r.leadership.Swap(&leadership{status, make(chan struct{})})
 	if previous.Term != status.Term || !r.isLeader(status) {
-		r.pool.clear()
+		r.queue.Clear()
 	}
 	close(previous.replaced)
 }

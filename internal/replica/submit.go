@@ -2,13 +2,11 @@ package replica
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 const (
@@ -18,11 +16,6 @@ const (
 	leaderTimeout = time.Second
 	// maxSubmitLag is how far the newest root may be behind the quorum's while a request waits for a result.
 	maxSubmitLag = 1500 * time.Millisecond
-	// nonceTimeout lets an exchange succeed for as long as roots are within the default freshness bound.
-	nonceTimeout = 8 * time.Second
-	// nonceInterval is the least time between two batches of nonces. It limits a replica to one nonce root
-	// for each block, whatever its clients send.
-	nonceInterval = 100 * time.Millisecond
 )
 
 // submission is the content of a request on its way into a block.
@@ -83,12 +76,18 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 	if r.GetNewestRoot() == nil {
 		return nil, nil, r.refuseAsUnavailable()
 	}
+	if !r.gate.Admit(time.Now(), encoded) {
+		return nil, nil, refuseAsOverloaded()
+	}
 	writes, err := r.intake.hold(encoded)
 	if err != nil {
 		return nil, nil, err
 	}
 	keys, submitted := make([]write.ResultKey, len(writes)), &writeSubmission{pending: make([]*pendingWrite, 0, len(writes))}
-	defer func() { r.intake.release(writes, submitted.decidedCount) }()
+	defer func() {
+		r.intake.release(writes)
+		r.gate.AddResults(time.Now(), submitted.decided)
+	}()
 	newest := r.GetNewestRoot()
 	if newest == nil {
 		return nil, nil, r.refuseAsUnavailable()
@@ -110,12 +109,17 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 	return keys, root, err
 }
 
+func refuseAsOverloaded() error {
+	return &api.Refusal{Code: api.Overloaded, Message: "the cluster receives more writes than it can execute"}
+}
+
 // writeSubmission is the submission of a request's writes.
 type writeSubmission struct {
 	// pending ends with every write that is neither decided nor refused.
-	pending                    []*pendingWrite
-	forwarded                  []*pendingWrite
-	decidedCount, refusedCount int
+	pending      []*pendingWrite
+	forwarded    []*pendingWrite
+	decided      [][]byte
+	refusedCount int
 }
 
 type pendingWrite struct {
@@ -133,7 +137,7 @@ func (s *writeSubmission) isFinished(current *windowState) (bool, error) {
 		if isDecided, err := current.getNewest().isDecided(s.pending[0].key); !isDecided {
 			return false, err
 		}
-		s.decidedCount++
+		s.decided = append(s.decided, s.pending[0].data)
 	}
 	return true, nil
 }
@@ -164,87 +168,3 @@ func (r *Root) isDecided(key *write.ResultKey) (bool, error) {
 	_, isFound, err := r.Snapshot.CopyValue(write.ResultsTree, key[:])
 	return isFound, err
 }
-
-// nonceBatcher collects the nonces that arrive within one nonceInterval.
-type nonceBatcher struct {
-	mutex sync.Mutex
-	open  *nonceBatch // nil if no nonce waits
-	// nextClose is the earliest time at which the open batch closes.
-	nextClose time.Time
-}
-
-// nonceBatch holds at most one nonce for each client connection.
-type nonceBatch struct {
-	nonces [][32]byte
-	// checkedHeight is the newest height that isFinished has searched.
-	checkedHeight uint64
-	// The fields below are valid once done is closed.
-	done       chan struct{}
-	set        *api.NonceSet
-	root       *Root
-	blockProof []byte
-	err        error
-}
-
-// ProveNonce returns a certified header that commits to nonce, with the proof of that.
-func (r *Replica) ProveNonce(nonce [32]byte) (*api.NonceResponse, error) {
-	r.nonces.mutex.Lock()
-	batch, isFirst := r.nonces.open, r.nonces.open == nil
-	if isFirst {
-		batch = &nonceBatch{done: make(chan struct{})}
-		r.nonces.open = batch
-	}
-	batch.nonces = append(batch.nonces, nonce)
-	delay := time.Until(r.nonces.nextClose)
-	r.nonces.mutex.Unlock()
-
-	if isFirst {
-		time.Sleep(delay)
-		r.nonces.mutex.Lock()
-		r.nonces.open, r.nonces.nextClose = nil, time.Now().Add(nonceInterval)
-		r.nonces.mutex.Unlock()
-		batch.err = r.submitNonces(batch)
-		close(batch.done)
-	}
-	<-batch.done
-	if batch.err != nil {
-		return nil, batch.err
-	}
-	batchProof, err := batch.set.Prove(nonce)
-	return &api.NonceResponse{Certificate: batch.root.EncodedCertificate, BlockProof: batch.blockProof, BatchProof: batchProof}, err
-}
-
-func (r *Replica) submitNonces(batch *nonceBatch) error {
-	batch.set = api.NewNonceSet(batch.nonces)
-	_, err := r.forwardUntilFinished(batch, nonceTimeout)
-	if err != nil {
-		return err
-	}
-	if batch.root == nil {
-		return api.Refusef(api.Unavailable, "no certified block included the nonce within %s", nonceTimeout)
-	}
-	batch.blockProof, err = api.NewNonceSet(batch.root.nonceRoots).Prove(batch.set.Root())
-	return err
-}
-
-func (b *nonceBatch) isFinished(current *windowState) (bool, error) {
-	batchRoot := b.set.Root()
-	for _, root := range slices.Backward(current.roots) {
-		if root.Header.Height <= b.checkedHeight {
-			break
-		}
-		if slices.Contains(root.nonceRoots, batchRoot) {
-			b.root = root
-			return true, nil
-		}
-	}
-	b.checkedHeight = current.getNewest().Header.Height
-	return false, nil
-}
-
-func (b *nonceBatch) getContent() *state.Block {
-	return &state.Block{NonceRoots: []trie.Hash{b.set.Root()}}
-}
-
-// markRefused does nothing, because a batch has no writes.
-func (*nonceBatch) markRefused([]int) {}

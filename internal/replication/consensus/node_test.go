@@ -176,7 +176,7 @@ func TestReplicasReadTheSameBlocksAcrossRestarts(t *testing.T) {
 func TestLeaderProposesEmptyBlocksWhileCertificatesLag(t *testing.T) {
 	runClusterTest(t, func(c *testCluster) {
 		var isCertifying atomic.Bool
-		c.paddingBytes.Store(minWindowBytes)
+		c.paddingBytes.Store(16 << 10)
 		for index := range uint32(len(c.replicas)) {
 			go func() {
 				for block, err := c.readBlock(index); err == nil; block, err = c.readBlock(index) {

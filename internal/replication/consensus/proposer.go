@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/proofjoin/proofjoin/internal/replication/flow"
 )
 
 // maxUncommittedEntries bounds the leader's entries beyond its position.
@@ -16,10 +18,12 @@ const maxUncommittedEntries = 16
 // proposer is the leader's state. Times are monotonic.
 type proposer struct {
 	nextHeartbeat, nextBlock, lastBlock time.Duration
-	pacer                               pacer
+	window                              flow.Window
 	sampler                             acknowledgementSampler
-	// isBacklogged means that the pacer limited the last payload.
+	// isBacklogged means that the window limited the last payload.
 	isBacklogged bool
+	// lastTimestamp is that which the last proposed block has once it is committed.
+	lastTimestamp int64
 	// barrier is the index that must be applied before the next configuration
 	// change: that of the previous change, or of the term's first entry.
 	barrier uint64
@@ -28,12 +32,12 @@ type proposer struct {
 }
 
 // ReportCertified gives the timestamp of the newest block that a quorum has
-// certified, whether or not this replica has executed it. A leader paces its
+// certified, whether or not this replica has executed it. A leader limits its
 // payloads by these reports, so its own execution does not limit the cluster.
 // A follower without them answers every pre-vote.
 func (c *Core) ReportCertified(timestamp int64) {
 	c.election.lastCertificate = c.now.Monotonic
-	c.proposer.pacer.addCertificate(c.now.Monotonic, c.getBlockInterval(), timestamp)
+	c.proposer.window.AddCertificate(c.now.Monotonic, c.getBlockInterval(), timestamp)
 }
 
 // ProposeChange makes this replica propose change whenever it leads, until the
@@ -55,7 +59,7 @@ func (c *Core) setLeading(isLeader bool) {
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins, p.sampler = c.disk.last.index+1, map[uint32]join{}, acknowledgementSampler{}
-	p.pacer = newPacer(c.now.Monotonic, slices.Max(append([]int{0}, c.raft.windowSizes...)))
+	p.window, p.lastTimestamp = flow.NewWindow(c.now.Monotonic, c.getBlockInterval(), slices.Max(append([]int{0}, c.raft.windowSizes...))), 0
 }
 
 // advanceDeadline returns the deadline one interval after deadline, skipping
@@ -71,8 +75,8 @@ func (c *Core) tickLeader() {
 		c.raft.node.Tick()
 	}
 	c.processReady()
-	if p.isBacklogged && p.pacer.isIdle() {
-		// A backlog passes in small blocks, so the replicas must not wait an interval for each.
+	if p.isBacklogged && p.window.GetBlockLimit(now, c.getBlockInterval()) > 0 {
+		// The window alone paces a backlog, so that the interval limits no throughput.
 		p.nextBlock = min(p.nextBlock, now)
 	}
 	if !c.raft.isLeader || c.tickHandover() || now < p.nextBlock || c.disk.last.index >= c.position.Index+maxUncommittedEntries {
@@ -93,16 +97,20 @@ func (c *Core) proposeBlock(interval time.Duration) {
 	if c.config.AlterTimestamp != nil {
 		block.timestamp = c.config.AlterTimestamp(block.timestamp)
 	}
-	targetBytes := max(p.pacer.getTargetBytes(c.now.Monotonic, interval), 0)
+	targetBytes := min(p.window.GetBlockLimit(c.now.Monotonic, interval), MaxPayloadBytes)
 	block.payload = c.config.BuildPayload(targetBytes)
 	p.isBacklogged = len(block.payload) >= targetBytes
 	if len(block.payload) > MaxPayloadBytes {
 		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.payload), MaxPayloadBytes))
 		return
 	}
-	if len(block.payload) > 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
-		p.lastBlock = c.now.Monotonic
-		p.pacer.addProposal(c.now, len(block.payload))
+	if len(block.payload) > 0 || targetBytes == 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
+		p.lastBlock, p.lastTimestamp = c.now.Monotonic, max(block.timestamp, max(p.lastTimestamp, c.position.Timestamp)+1)
+		writeBytes := len(block.payload)
+		if targetBytes == 0 {
+			writeBytes = 0 // The payload has only items that cost no execution.
+		}
+		p.window.AddProposal(c.now.Monotonic, p.lastTimestamp, writeBytes)
 		c.fail(c.raft.node.Propose(block.encode()))
 	}
 }

@@ -256,7 +256,6 @@ func (c *Core) applyEntries(m *raftpb.Message) {
 		}
 		c.raft.windowSizes = append(c.raft.windowSizes, len(entry.GetData()))
 	}
-	c.proposer.pacer.addCommit(c.now.Monotonic, c.position.Timestamp)
 	for _, response := range m.GetResponses() {
 		c.step(response)
 	}

@@ -1,0 +1,27 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLeaderProposesABacklogAsSoonAsEachBlockIsCertified(t *testing.T) {
+	const firstLimitBytes = 32 << 10
+	s, backlogBytes, blockSizes := electLeader(t, 4), 160<<10, []int{}
+	s.core.config.BuildPayload = func(targetBytes int) []byte {
+		size := min(targetBytes, backlogBytes)
+		backlogBytes, blockSizes = backlogBytes-size, append(blockSizes, size)
+		return make([]byte, size)
+	}
+	s.commitBlocks(1)
+	start := s.now.Monotonic
+	for backlogBytes > 0 {
+		s.commitBlocks(1)
+	}
+	if elapsed := s.now.Monotonic - start; blockSizes[0] > firstLimitBytes || elapsed != time.Duration(len(blockSizes)-1)*TickInterval {
+		t.Errorf("blocks of %v bytes took %v, expected at most %d bytes first and then one block in each tick", blockSizes, elapsed, firstLimitBytes)
+	}
+	if s.commitBlocks(1); s.now.Monotonic-start < time.Duration(len(blockSizes))*TickInterval+s.core.getBlockInterval() {
+		t.Error("an empty block followed the backlog at once, expected the idle interval")
+	}
+}

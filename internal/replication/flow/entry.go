@@ -1,0 +1,50 @@
+package flow
+
+import "math"
+
+// deferredSequenceOffset puts a deferred write ahead of all that were forwarded.
+const deferredSequenceOffset = math.MinInt64
+
+// entry is a write in a Queue.
+type entry struct {
+	data              []byte
+	hash, accountHash uint64
+	// The write is at index in request. duplicate links the other requests that wait for it.
+	request   *request
+	index     int
+	duplicate *entry
+	// Entries are proposed in order of backlogOffset and then of sequence. backlogOffset is 0 if the account
+	// had no backlog, and otherwise grows with the bytes that the account had queued before.
+	backlogOffset, sequence int64
+	// heapIndex is -1 once the entry has been removed.
+	heapIndex int
+}
+
+func (e *entry) isRemoved() bool { return e.heapIndex < 0 }
+
+// entryHeap implements heap.Interface.
+type entryHeap []*entry
+
+func (h entryHeap) Len() int { return len(h) }
+
+func (h entryHeap) Less(first, second int) bool {
+	a, b := h[first], h[second]
+	return a.backlogOffset < b.backlogOffset || (a.backlogOffset == b.backlogOffset && a.sequence < b.sequence)
+}
+
+func (h entryHeap) Swap(first, second int) {
+	h[first], h[second] = h[second], h[first]
+	h[first].heapIndex, h[second].heapIndex = first, second
+}
+
+func (h *entryHeap) Push(value any) {
+	added := value.(*entry) //nolint:forcetypeassert // Only entries are pushed.
+	added.heapIndex, *h = len(*h), append(*h, added)
+}
+
+func (h *entryHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	removed := (*h)[lastIndex]
+	(*h)[lastIndex], *h, removed.heapIndex = nil, (*h)[:lastIndex], -1
+	return removed
+}

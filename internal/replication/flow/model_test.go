@@ -1,0 +1,164 @@
+package flow
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	modelWriteBytes = 180
+	// tickInterval and idleInterval are those of package consensus.
+	tickInterval = 20 * time.Millisecond
+	idleInterval = 250 * time.Millisecond
+	// modelMaxWait is the wait after which the model's queue refuses a write.
+	modelMaxWait = 1500 * time.Millisecond
+)
+
+// clusterModel is a leader with a queue, and a quorum that checks the signatures of one block while it
+// executes another. Its functions receive the simulated time.
+type clusterModel struct {
+	interval time.Duration
+	// The result covers the blocks from start to end.
+	start, end time.Duration
+	// getLoad returns the writes per second that arrive, and getCapacity those that execute.
+	getLoad, getCapacity func(time.Duration) float64
+	// getPause, unless nil, returns how long execution pauses before a block.
+	getPause func(time.Duration) time.Duration
+	// getDelay, unless nil, returns the time that links and disks add to a block's certificate.
+	getDelay func(time.Duration) time.Duration
+	// blockCost is the execution time that each block with writes takes, whatever its size.
+	blockCost time.Duration
+	// isLoadSmooth means that each tick has the same number of arrivals.
+	isLoadSmooth bool
+}
+
+type modelResult struct {
+	// rate is in writes per second.
+	rate float64
+	// maxLatency is from a proposal to its certificate, maxWait from a write's arrival to its proposal,
+	// and p99 from its arrival to its certificate.
+	maxLatency, maxWait, p99 time.Duration
+	refusedCount             int
+}
+
+// modelBatch counts writes that arrived together. A Queue would take too long for so many.
+type modelBatch struct {
+	arrival    time.Duration
+	writeCount int
+}
+
+// run calls a Window as the leader does.
+func (m clusterModel) run(random *rand.Rand) (result modelResult) {
+	type event struct{ proposed, time time.Duration }
+	var certificates []event
+	var queue, taken []modelBatch
+	var latencyCounts [500]int // by tick
+	var nextBlock, lastBlock, checked, executed, certified time.Duration
+	interval, isBacklogged, totalCount := cmp.Or(m.interval, 100*time.Millisecond), false, 0
+	window := NewWindow(0, interval, int(m.getLoad(0)*interval.Seconds())*modelWriteBytes)
+	for now := tickInterval; now < m.end; now += tickInterval {
+		for ; len(certificates) > 0 && certificates[0].time <= now; certificates = certificates[1:] {
+			window.AddCertificate(certificates[0].time, interval, certificates[0].proposed.Microseconds())
+		}
+		variation := 2 * random.Float64()
+		if m.isLoadSmooth {
+			variation = 1
+		}
+		if count := int(variation*m.getLoad(now)*tickInterval.Seconds() + random.Float64()); count > 0 {
+			queue = append(queue, modelBatch{now, count})
+		}
+		if now < nextBlock && (!isBacklogged || window.GetBlockLimit(now, interval) == 0) {
+			continue
+		}
+		maxCount := (window.GetBlockLimit(now, interval) + modelWriteBytes - 1) / modelWriteBytes
+		writeCount, refusedCount := 0, 0
+		for taken = taken[:0]; len(queue) > 0 && writeCount < maxCount; {
+			oldest := &queue[0]
+			count := oldest.writeCount
+			if now-oldest.arrival > modelMaxWait {
+				refusedCount += count
+			} else {
+				count = min(count, maxCount-writeCount)
+				writeCount, taken = writeCount+count, append(taken, modelBatch{oldest.arrival, count})
+			}
+			if oldest.writeCount -= count; oldest.writeCount == 0 {
+				queue = queue[1:]
+			}
+		}
+		nextBlock, isBacklogged = now+interval, writeCount == maxCount
+		if writeCount == 0 && !isBacklogged && now+interval/2 < lastBlock+idleInterval {
+			continue
+		}
+		lastBlock = now
+		window.AddProposal(now, now.Microseconds(), writeCount*modelWriteBytes)
+
+		delay := 4 * time.Millisecond
+		if m.getDelay != nil {
+			delay = m.getDelay(now)
+		}
+		checked = max(checked, now+3*time.Millisecond) + time.Duration(writeCount)*12*time.Microsecond
+		if executed = max(executed, checked); m.getPause != nil {
+			executed += m.getPause(executed)
+		}
+		executed += time.Duration(float64(writeCount)/m.getCapacity(executed)*float64(time.Second)) + m.blockCost*time.Duration(min(writeCount, 1))
+		certified = max(certified, executed+delay)
+		certificates = append(certificates, event{now, certified})
+		if now < m.start {
+			continue
+		}
+		totalCount, result.refusedCount = totalCount+writeCount, result.refusedCount+refusedCount
+		result.maxLatency = max(result.maxLatency, certified-now)
+		for _, batch := range taken {
+			result.maxWait = max(result.maxWait, now-batch.arrival)
+			latencyCounts[min(int((certified-batch.arrival)/tickInterval), len(latencyCounts)-1)] += batch.writeCount
+		}
+	}
+	result.rate = float64(totalCount) / (m.end - m.start).Seconds()
+	for tick, count := 0, 0; count < totalCount*99/100; tick++ {
+		count, result.p99 = count+latencyCounts[tick], time.Duration(tick+1)*tickInterval
+	}
+	return result
+}
+
+func newConstant[T any](value T) func(time.Duration) T {
+	return func(time.Duration) T { return value }
+}
+
+// newPulse returns a function that is inside from start until end, and otherwise outside.
+func newPulse[T any](start, end time.Duration, inside, outside T) func(time.Duration) T {
+	return func(now time.Duration) T {
+		if start <= now && now < end {
+			return inside
+		}
+		return outside
+	}
+}
+
+// newPauses returns pauses of minPause to maxPause, which start every 3 to 5 seconds.
+func newPauses(random *rand.Rand, minPause, maxPause time.Duration) func(time.Duration) time.Duration {
+	nextPause := changeTime
+	return func(now time.Duration) time.Duration {
+		if now < nextPause {
+			return 0
+		}
+		nextPause = now + drawDuration(random, 3*time.Second, 5*time.Second)
+		return drawDuration(random, minPause, maxPause)
+	}
+}
+
+// newVaryingCapacity returns a capacity that is drawn from low to high every 100 to 700 ms.
+func newVaryingCapacity(random *rand.Rand, low, high float64) func(time.Duration) float64 {
+	var capacity float64
+	var nextChange time.Duration
+	return func(now time.Duration) float64 {
+		if now >= nextChange {
+			capacity, nextChange = low+random.Float64()*(high-low), now+drawDuration(random, 100*ms, 700*ms)
+		}
+		return capacity
+	}
+}
+
+func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(random.Int64N(int64(high-low)))
+}

@@ -1,0 +1,312 @@
+package flow
+
+import (
+	"container/heap"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+)
+
+const (
+	// MaxBlockWriteCount keeps the execution of one block well below the freshness bound.
+	MaxBlockWriteCount = 1 << 14
+	// entryOverheadBytes is the memory that a queued write takes beside its data.
+	entryOverheadBytes = 192
+	// backlogBytes is the size of its queued writes above which an account has a backlog.
+	backlogBytes = 8 << 10
+
+	// burstWait is how long a write may wait for a block. It absorbs a pause or a load that starts.
+	burstWait = 1500 * time.Millisecond
+	// overloadWait replaces burstWait until no write has been refused for overloadPeriod. A longer
+	// queue would add latency and no throughput.
+	overloadWait   = 200 * time.Millisecond
+	overloadPeriod = time.Second
+	// A time of minStall or more without a certificate is added to burstWait, up to maxStall. Their sum
+	// is within the timeout of a client's call. The addition decays by 1/stallDecayDivisor of the elapsed
+	// time, so a load of up to 80% of the capacity recovers from a stall without a refusal.
+	minStall, maxStall = time.Second, 7 * time.Second
+	stallDecayDivisor  = 5
+	// duplicatePeriod is the least time after its proposal for which a write is ignored if it arrives again.
+	// A replica that has executed a write does not forward it.
+	duplicatePeriod = 5 * time.Second
+)
+
+// Origin identifies a request that a replica has forwarded.
+type Origin struct {
+	Replica   uint32
+	RequestID uint64
+}
+
+// Refusal says that the leader will not propose the write at Index in the request of Origin.
+type Refusal struct {
+	Origin
+	Index int
+	// IsAccountOnly means that the cause is the backlog of the write's own account, and not an overload.
+	IsAccountOnly bool
+}
+
+// Queue holds the writes that the leader will propose. It refuses by waiting time, so it needs no estimate
+// of the capacity. Losing its content is harmless, because replicas forward it again to the next leader.
+//
+// Invariants:
+//   - Until Clear, every write of a request is either proposed or refused to that request, and not both.
+//   - A write is queued once and keeps its position, however many requests bring it.
+//   - The writes of an account are proposed in order of arrival, unless one is refused or deferred.
+//   - An account with a backlog gets only the capacity that the others leave, in equal shares of bytes with
+//     other backlogs. Its refusals shorten no other account's wait.
+//
+// It is safe for concurrent use.
+type Queue struct {
+	maxBytes int
+	seed     maphash.Seed
+
+	mutex sync.Mutex
+	// lastCertificate is zero before the first. stallCredit was the addition to burstWait at stallEnd.
+	lastCertificate, stallEnd time.Time
+	stallCredit               time.Duration
+	termState
+}
+
+// termState is the part of a Queue that belongs to one term.
+type termState struct {
+	// byPriority holds exactly the queued entries. byArrival may also hold removed ones.
+	byPriority entryHeap
+	byArrival  []*entry
+	byHash     map[uint64]*entry
+	accounts   map[uint64]accountState
+	byteCount  int
+	// lastSequence numbers the entries. proposedOffset is the highest backlogOffset that has been proposed.
+	lastSequence, proposedOffset int64
+	// hasDeferred means that the next block must be in order of priority, even if it takes every entry.
+	hasDeferred bool
+	// proposed holds the hashes of the writes proposed since proposedSince, and in the period before.
+	proposed      [2]map[uint64]struct{}
+	proposedSince time.Time
+	// lastOverload is the time of the last refusal that was not IsAccountOnly.
+	isOverloaded bool
+	lastOverload time.Time
+}
+
+type accountState struct {
+	byteCount int
+	// nextOffset is the backlogOffset of the account's next write. It is 0 if the account has no backlog.
+	nextOffset int64
+}
+
+// request is shared by the writes that arrived together.
+type request struct {
+	origin  Origin
+	arrival time.Time
+	// isDeferred means that the writes come from a block, and have no origin.
+	isDeferred bool
+	// isStarted means that a block has taken one of the writes.
+	isStarted bool
+}
+
+// NewQueue returns a Queue that takes at most about maxBytes of memory.
+func NewQueue(maxBytes int) *Queue {
+	q := &Queue{maxBytes: maxBytes, seed: maphash.MakeSeed()}
+	q.Clear()
+	return q
+}
+
+// Clear discards the writes of a term that has ended.
+func (q *Queue) Clear() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.termState = termState{byHash: map[uint64]*entry{}, accounts: map[uint64]accountState{}, proposed: [2]map[uint64]struct{}{{}, {}}}
+}
+
+// ReportCertificate gives the time of a certificate, also on a follower, which may lead after a stall.
+// A time before the last one is ignored.
+func (q *Queue) ReportCertificate(now time.Time) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	gap := now.Sub(q.lastCertificate)
+	if gap >= minStall && !q.lastCertificate.IsZero() {
+		q.stallCredit, q.stallEnd = min(max(gap, q.getStallCredit(now)), maxStall), now
+	}
+	if gap > 0 {
+		q.lastCertificate = now
+	}
+}
+
+func (q *Queue) getStallCredit(now time.Time) time.Duration {
+	return max(q.stallCredit-now.Sub(q.stallEnd)/stallDecayDivisor, 0)
+}
+
+// Add queues the writes of a request, which it retains, and refuses those for which it has no memory.
+func (q *Queue) Add(now time.Time, origin Origin, writes [][]byte) []Refusal {
+	return q.addRequest(&request{origin: origin, arrival: now}, writes)
+}
+
+// AddDeferred queues the writes that did not fit the work limit of their block, ahead of their class.
+// No refusal names them, so the retry of a client replaces one that is dropped.
+func (q *Queue) AddDeferred(now time.Time, writes [][]byte) {
+	q.addRequest(&request{arrival: now, isDeferred: true}, writes)
+}
+
+func (q *Queue) addRequest(from *request, writes [][]byte) (refusals []Refusal) {
+	entries := make([]entry, len(writes))
+	for index, data := range writes {
+		entries[index] = entry{data: data, hash: maphash.Bytes(q.seed, data), accountHash: maphash.Bytes(q.seed, write.PeekAccount(data)), request: from, index: index}
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	firstIndex := len(q.byArrival)
+	for index := range entries {
+		added := &entries[index]
+		if from.isDeferred {
+			delete(q.proposed[0], added.hash)
+			delete(q.proposed[1], added.hash)
+		}
+		account := q.accounts[added.accountHash]
+		switch first := q.byHash[added.hash]; {
+		case q.isProposed(added.hash):
+		case first != nil:
+			added.data, added.duplicate, first.duplicate = nil, first.duplicate, added
+		case q.byteCount+len(added.data)+len(q.byHash)*entryOverheadBytes > q.maxBytes:
+			refusals = append(refusals, Refusal{from.origin, index, account.byteCount > backlogBytes})
+		default:
+			account.byteCount, q.byteCount = account.byteCount+len(added.data), q.byteCount+len(added.data)
+			q.accounts[added.accountHash], q.byHash[added.hash], q.byArrival = account, added, append(q.byArrival, added)
+		}
+	}
+	// The whole request counts toward a backlog, so that its first writes do not pass for a small account's.
+	for _, added := range q.byArrival[firstIndex:] {
+		q.setPriority(added)
+		heap.Push(&q.byPriority, added)
+	}
+	q.hasDeferred = q.hasDeferred || from.isDeferred
+	return refusals
+}
+
+func (q *Queue) isProposed(hash uint64) bool {
+	_, isRecent := q.proposed[0][hash]
+	_, isOlder := q.proposed[1][hash]
+	return isRecent || isOlder
+}
+
+// setPriority is start-time fair queuing among the accounts with a backlog.
+func (q *Queue) setPriority(added *entry) {
+	q.lastSequence++
+	added.sequence = q.lastSequence
+	account := q.accounts[added.accountHash]
+	hasBacklog := account.byteCount > backlogBytes || account.nextOffset != 0
+	switch {
+	case added.request.isDeferred:
+		added.sequence += deferredSequenceOffset
+		if hasBacklog {
+			added.backlogOffset = 1
+		}
+	case hasBacklog:
+		added.backlogOffset = max(account.nextOffset, q.proposedOffset+1)
+		account.nextOffset = added.backlogOffset + int64(len(added.data))
+		q.accounts[added.accountHash] = account
+	}
+}
+
+// TakeBlock removes and returns the writes of the next block, and refuses those that have waited too long.
+// The writes exceed limitBytes by at most one write, and never exceed maxBytes.
+func (q *Queue) TakeBlock(now time.Time, limitBytes, maxBytes int) (writes [][]byte, refusals []Refusal) {
+	if limitBytes == 0 {
+		return nil, nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now.Sub(q.proposedSince) >= duplicatePeriod {
+		clear(q.proposed[1])
+		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
+	}
+	if q.byteCount <= min(limitBytes, maxBytes) && len(q.byHash) <= MaxBlockWriteCount && !q.hasDeferred {
+		writes = q.takeAll()
+	} else {
+		// Some writes must wait or be refused, and the requests of the oldest would end before their certificate.
+		refusals = q.refuseOlder(now, burstWait+q.getStallCredit(now), refusals)
+		writes = q.takeByPriority(limitBytes, maxBytes)
+	}
+	if q.isOverloaded {
+		refusals = q.refuseOlder(now, overloadWait, refusals)
+		q.isOverloaded = now.Sub(q.lastOverload) < overloadPeriod
+	}
+	return writes, refusals
+}
+
+// takeAll keeps the order of arrival among accounts too.
+func (q *Queue) takeAll() [][]byte {
+	writes := make([][]byte, 0, len(q.byHash))
+	for _, queued := range q.byArrival {
+		if !queued.isRemoved() {
+			writes, q.proposed[0][queued.hash] = append(writes, queued.data), struct{}{}
+		}
+	}
+	q.byPriority, q.byArrival, q.byteCount = nil, nil, 0
+	// New maps, because clearing those that a stall has grown would take as long for every later block.
+	q.byHash, q.accounts = make(map[uint64]*entry, len(writes)), make(map[uint64]accountState, len(writes))
+	return writes
+}
+
+func (q *Queue) takeByPriority(limitBytes, maxBytes int) (writes [][]byte) {
+	q.hasDeferred = false
+	for byteCount := 0; len(q.byPriority) > 0 && len(writes) < MaxBlockWriteCount && byteCount < limitBytes; {
+		next := q.byPriority[0]
+		if byteCount += len(next.data); byteCount > maxBytes {
+			break
+		}
+		writes, q.proposed[0][next.hash] = append(writes, next.data), struct{}{}
+		next.request.isStarted, q.proposedOffset = true, max(q.proposedOffset, next.backlogOffset)
+		q.remove(next, false)
+	}
+	return writes
+}
+
+// refuseOlder refuses the writes that have waited longer than maxWait. overloadWait spares a request that
+// is in a block in part, so that its client need not send it again, and the deferred writes.
+func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Refusal) []Refusal {
+	var spared []*entry
+	oldCount := 0
+	for _, queued := range q.byArrival {
+		if !queued.isRemoved() && now.Sub(queued.request.arrival) <= maxWait {
+			break
+		}
+		oldCount++
+		isAccountOnly := queued.backlogOffset != 0
+		switch {
+		case queued.isRemoved():
+		case maxWait == overloadWait && (queued.request.isDeferred || queued.request.isStarted && !isAccountOnly):
+			spared = append(spared, queued)
+		default:
+			for waiting := queued; waiting != nil; waiting = waiting.duplicate {
+				if !waiting.request.isDeferred {
+					refusals = append(refusals, Refusal{waiting.request.origin, waiting.index, isAccountOnly})
+				}
+			}
+			if q.remove(queued, true); !isAccountOnly {
+				q.isOverloaded, q.lastOverload, q.stallCredit = true, now, 0
+			}
+		}
+	}
+	clear(q.byArrival[:oldCount])
+	q.byArrival = q.byArrival[oldCount-len(spared):]
+	copy(q.byArrival, spared)
+	return refusals
+}
+
+// remove takes an entry out of the queue. A backlog lasts until the account has no queued write, so that no
+// write overtakes another. A refusal ends that order, and so a backlog that has become small.
+func (q *Queue) remove(removed *entry, isRefused bool) {
+	heap.Remove(&q.byPriority, removed.heapIndex)
+	delete(q.byHash, removed.hash)
+	account := q.accounts[removed.accountHash]
+	account.byteCount, q.byteCount = account.byteCount-len(removed.data), q.byteCount-len(removed.data)
+	if isRefused && account.byteCount <= backlogBytes {
+		account.nextOffset = 0
+	}
+	if account.byteCount == 0 {
+		delete(q.accounts, removed.accountHash)
+	} else {
+		q.accounts[removed.accountHash] = account
+	}
+}
