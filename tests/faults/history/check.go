@@ -28,6 +28,7 @@ const (
 	RuleAvailability Rule = "6 availability"
 	RuleFailover     Rule = "6 failover"
 	RuleOverload     Rule = "overload"
+	RuleMemory       Rule = "memory"
 	// RuleRun covers each Failure, and a history that lacks something that the other rules need.
 	RuleRun Rule = "run"
 )
@@ -41,6 +42,10 @@ const (
 	minGoodputRatio    = 0.8
 	// maxTimestampLead is how far a voter lets a block's timestamp be ahead of its clock.
 	maxTimestampLead = 500 * time.Millisecond
+	// maxTimestampLag is how late a leader can date a block that holds nonces, and so how slow it can make a wrong clock.
+	maxTimestampLag = 2 * time.Second
+	// maxMemoryRatio limits a replica's resident memory, relative to its setting.
+	maxMemoryRatio = 2
 	// deliveryAllowance covers the time from the SDK's freshness check until the call's end is recorded.
 	deliveryAllowance = 50 * time.Millisecond
 )
@@ -80,6 +85,7 @@ func Check(recorded *History) (*Report, error) {
 	c.checkAvailability()
 	c.checkFailover()
 	c.checkOverload()
+	c.checkMemory()
 	return c.report, nil
 }
 
@@ -125,6 +131,16 @@ func (c *checker) checkCompleteness() {
 	}
 	if len(c.answers) == 0 || len(c.applied) == 0 || c.Audit == nil {
 		c.addViolation(RuleRun, 0, 0, "the history has %d answers, %d applied writes and audit=%t, expected all three", len(c.answers), len(c.applied), c.Audit != nil)
+	}
+}
+
+// checkMemory requires that no fault takes a replica far beyond its memory setting.
+func (c *checker) checkMemory() {
+	for _, fault := range c.Faults {
+		if fault.PeakMemory > maxMemoryRatio*fault.MemorySetting {
+			c.addViolation(RuleMemory, fault.Injected, fault.Healing, "a replica had %d MiB resident, expected at most %d times its setting of %d MiB",
+				fault.PeakMemory>>20, maxMemoryRatio, fault.MemorySetting>>20)
+		}
 	}
 }
 

@@ -93,6 +93,12 @@ func addInvalidResponse(h *History, endpoint string, height int) {
 	h.InvalidResponses = []InvalidResponse{{Time: getBlockTime(height), Endpoint: endpoint}}
 }
 
+// addLateRead adds a fault from height 100 to 200, and a read that returns the answer of height 100 at laterHeight.
+func addLateRead(h *History, laterHeight int, hasWrongClock, isBlockTimeLate bool) {
+	h.Faults = []Fault{{Start: getBlockTime(100), End: getBlockTime(200), IsBlockTimeLate: isBlockTimeLate}}
+	repeatRead(h, 100, laterHeight).HasWrongClock = hasWrongClock
+}
+
 // Each case alters a valid history, and names exactly the rules that it then violates. A case without
 // rules is the nearest history that is still valid.
 func TestCheckFindsEachSeededViolation(t *testing.T) {
@@ -110,6 +116,12 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"write visible after 2.9 s", nil, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 129) }},
 		{"write visible after 3 s", []Rule{RuleVisibility}, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 130) }},
 		{"write never visible", []Rule{RuleVisibility}, func(h *History) { h.Reads = h.Reads[:blockCount-1] }},
+		{"wrong clock accepts 6.9 s under late block times", nil, func(h *History) { addLateRead(h, 169, true, true) }},
+		{"wrong clock accepts 7.1 s under late block times", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 171, true, true) }},
+		{"right clock accepts 5.1 s under late block times", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 151, false, true) }},
+		{"wrong clock accepts 5.1 s under true block times", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 151, true, false) }},
+		{"memory is twice its setting", nil, func(h *History) { h.Faults = []Fault{{PeakMemory: 200, MemorySetting: 100}} }},
+		{"memory is over twice its setting", []Rule{RuleMemory}, func(h *History) { h.Faults = []Fault{{PeakMemory: 201, MemorySetting: 100}} }},
 		{"answer omits a post", []Rule{RuleAnswer}, func(h *History) { h.Reads[99].Digest = h.Reads[98].Digest }},
 		{"answer hides a like", []Rule{RuleAnswer}, func(h *History) { h.Reads[100].Digest = h.Reads[99].Digest }},
 		{"answer is another viewer's", []Rule{RuleAnswer}, func(h *History) { h.Reads[100].Request.Viewer = 1 }},

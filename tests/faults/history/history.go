@@ -67,6 +67,8 @@ type Read struct {
 	Call
 	Request workload.Request `json:"request"`
 	MaxAge  time.Duration    `json:"max_age"`
+	// HasWrongClock means that the client's wall clock was wrong when the call began.
+	HasWrongClock bool `json:"wrong_clock,omitempty"`
 	// StateRoot holds the first 8 bytes of the root, which suffice to detect a fork.
 	StateRoot uint64           `json:"state_root,omitempty"`
 	Digest    reference.Digest `json:"digest,omitzero"`
@@ -111,6 +113,8 @@ type Fault struct {
 	Isolated []int `json:"isolated,omitempty"`
 	// IsOverCapacity means that the replicas could not execute all writes that the clients offered.
 	IsOverCapacity bool `json:"over_capacity,omitempty"`
+	// IsBlockTimeLate means that the leader dated its blocks before its clock's time.
+	IsBlockTimeLate bool `json:"late_block_time,omitempty"`
 	// LyingEndpoint is the endpoint that altered responses, and AlteredCount their number.
 	LyingEndpoint string `json:"lying_endpoint,omitempty"`
 	AlteredCount  int    `json:"altered_count,omitempty"`

@@ -3,6 +3,7 @@ package history
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 )
@@ -128,11 +129,22 @@ func (c *checker) checkFreshness() {
 		if newer := c.seen.findFirstAtHeight(read.Height + 1); newer != nil {
 			age = max(age, read.End.Sub(newer.End))
 		}
-		if age > read.MaxAge+deliveryAllowance {
+		if age > read.MaxAge+deliveryAllowance+c.getClockAllowance(read) {
 			c.addViolation(RuleFreshness, read.Start, read.End, "client %s accepted height %d at age %v, expected at most %v", read.Client, read.Height, age, read.MaxAge)
 		}
 		c.report.RootAge.add(age)
 	}
+}
+
+// getClockAllowance returns maxTimestampLag if a client with a wrong clock may have taken its time from a leader that
+// dated blocks late, and otherwise 0.
+func (c *checker) getClockAllowance(read *Read) time.Duration {
+	if read.HasWrongClock && slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		return fault.IsBlockTimeLate && fault.Start <= read.End && read.Start <= fault.End.Add(maxCallDuration)
+	}) {
+		return maxTimestampLag
+	}
+	return 0
 }
 
 // checkSessionHeights requires that an answer is not below any answer or receipt that its session

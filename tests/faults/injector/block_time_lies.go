@@ -27,6 +27,7 @@ func stampFalseTime(clock config.FalseBlockTime, claimsCommit bool) injectFunc {
 		clock.Start = time.Now()
 		r.duration += proofjoin.DefaultMaxAge
 		r.fault.Detail, r.expectsErrors = fmt.Sprintf("leader %d", r.leader), true
+		r.fault.IsBlockTimeLate = clock.Offset <= 0
 		heal, err := setFaults(r, r.leader, config.Faults{FalseBlockTime: &clock, ClaimsCommit: claimsCommit})
 		stopClients := r.traffic.StartNewClients()
 		return func() error { return errors.Join(stopClients(), heal()) }, err

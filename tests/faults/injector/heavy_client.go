@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// heavyAccount owns the heavy client's documents, and is the topic of its posts. No recorded feed shows them.
+	// heavyAccount owns the heavy client's documents. No recorded feed shows them.
 	heavyAccount = "heavy"
+	// The posts of referrerTopic quote those of targetTopic.
+	referrerTopic, targetTopic = "heavy-referrers", "heavy-targets"
 	// maxPostBytes is the longest text of a post, and largePostsPerWrite the most such posts in a write.
 	maxPostBytes       = 16 << 10
 	largePostsPerWrite = 60
@@ -59,11 +61,13 @@ func (h *heavyClient) newIDs(count int) []string {
 }
 
 // newPosts returns the puts of posts with ids and textBytes of text each, which quote targets in turn.
-func newPosts(ids, targets []string, textBytes int) []proofjoin.Operation {
-	text, operations := strings.Repeat("x", textBytes), make([]proofjoin.Operation, len(ids))
+func newPosts(ids, targets []string, topic string, textBytes int) []proofjoin.Operation {
+	operations := make([]proofjoin.Operation, len(ids))
 	for index, id := range ids {
+		// Each text is unique, because a proof holds equal parts once.
+		text := strings.Repeat(id, textBytes/len(id)+1)[:textBytes]
 		operations[index] = proofjoin.Put("posts", proofjoin.Fields{
-			"id": id, "owner": heavyAccount, "topic": heavyAccount, "text": text, "quote": targets[index%len(targets)],
+			"id": id, "owner": heavyAccount, "topic": topic, "text": text, "quote": targets[index%len(targets)],
 		})
 	}
 	return operations

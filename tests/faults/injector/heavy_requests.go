@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ const (
 	// largePagePostCount posts of maxPostBytes, each with a quoted one, give a response of 33 MB.
 	largePagePostCount    = 1000
 	minLargeResponseBytes = 32_000_000
-	largePageTemplate     = `{"collection": "posts", "where": [{"field": "topic", "value": "` + heavyAccount + `"}], "order_by": ["created_at"], "limit": 1000,
+	largePageTemplate     = `{"collection": "posts", "where": [{"field": "topic", "value": "` + referrerTopic + `"}], "order_by": ["created_at"], "limit": 1000,
 		"join": [{"name": "quoted", "collection": "posts", "where": [{"field": "id", "parent": "quote"}]}]}`
 	// A slow download reads slowReadBytes in each slowReadInterval, which is 1 MB/s.
 	slowReadBytes    = 50_000
@@ -71,9 +72,12 @@ func repeatLargeQuery(connectionCount int, readInterval time.Duration) injectFun
 		if err != nil {
 			return nil, err
 		}
-		ids := heavy.newIDs(largePagePostCount)
-		deletePosts := func() error { return heavy.applyAll(r.ctx, newDeletes("posts", ids), write.MaxOperationCount) }
-		if err := heavy.applyAll(r.ctx, newPosts(ids, append(ids[1:len(ids):len(ids)], ids[0]), maxPostBytes), largePostsPerWrite); err != nil {
+		targets, referrers := heavy.newIDs(largePagePostCount), heavy.newIDs(largePagePostCount)
+		deletePosts := func() error {
+			return heavy.applyAll(r.ctx, newDeletes("posts", slices.Concat(referrers, targets)), write.MaxOperationCount)
+		}
+		posts := slices.Concat(newPosts(targets, heavy.newIDs(1), targetTopic, maxPostBytes), newPosts(referrers, targets, referrerTopic, maxPostBytes))
+		if err := heavy.applyAll(r.ctx, posts, largePostsPerWrite); err != nil {
 			return deletePosts, err
 		}
 		arguments, err := query.Arguments{}.Append(nil)
@@ -120,7 +124,7 @@ func downloadLargeResponse(ctx context.Context, client *http.Client, endpoint st
 	}
 	if byteCount < minLargeResponseBytes {
 		return errors.Join(fmt.Errorf("the response has status %d and %d bytes, expected at least %d: %q",
-			response.StatusCode, byteCount, minLargeResponseBytes, buffer[:min(byteCount, api.MaxMessageBytes)]), err)
+			response.StatusCode, byteCount, minLargeResponseBytes, buffer[:min(byteCount, 100)]), err)
 	}
 	return nil
 }

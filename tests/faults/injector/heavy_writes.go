@@ -40,16 +40,17 @@ func displaceLargeReferrers(r *round) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	targets, large, empty := heavy.newIDs(targetCount), heavy.newIDs(targetCount*pinLimit), heavy.newIDs(targetCount*pinLimit)
+	targets, large := heavy.newIDs(targetCount), heavy.newIDs(targetCount*pinLimit)
 	r.fault.Detail = fmt.Sprintf("%d posts of %d bytes", len(large), maxPostBytes)
 	heal := func() error {
 		return heavy.applyAll(r.ctx, newDeletes("posts", slices.Concat(large, targets)), write.MaxOperationCount)
 	}
-	if err := heavy.applyAll(r.ctx, slices.Concat(newPosts(targets, heavy.newIDs(1), 0), newPosts(large, targets, maxPostBytes)), largePostsPerWrite); err != nil {
+	if err := heavy.applyAll(r.ctx, slices.Concat(newPosts(targets, heavy.newIDs(1), targetTopic, 0), newPosts(large, targets, referrerTopic, maxPostBytes)), largePostsPerWrite); err != nil {
 		return heal, err
 	}
 	for range 2 {
-		if err := heavy.applyAll(r.ctx, newPosts(empty, targets, 0), write.MaxOperationCount); err != nil {
+		empty := heavy.newIDs(len(large))
+		if err := heavy.applyAll(r.ctx, newPosts(empty, targets, referrerTopic, 0), write.MaxOperationCount); err != nil {
 			return heal, err
 		}
 		if err := heavy.applyAll(r.ctx, newDeletes("posts", empty), write.MaxOperationCount); err != nil {

@@ -69,9 +69,7 @@ func ListKinds() []string { return slices.Sorted(maps.Keys(getInjectors())) }
 
 // ListDefaultKinds omits the overloads. They exceed the capacity that the promises assume, and one needs idle cores for its generator.
 func ListDefaultKinds() []string {
-	// These fail until the client's clock no longer rests on one server.
-	failing := []string{"lie-old-root-one-endpoint", "lie-time-lagging", "lie-time-slow"}
-	return slices.DeleteFunc(ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") || slices.Contains(failing, kind) })
+	return slices.DeleteFunc(ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") })
 }
 
 // Run injects the faults and writes the history. An error means that the run could not start or be

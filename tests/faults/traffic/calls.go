@@ -63,7 +63,7 @@ func (t *Traffic) readPages(c *client) {
 func (t *Traffic) readFeed(s *session, request workload.Request) []reference.Entry {
 	query := feedcheck.NewFeedQuery(request.Query())
 	query.BypassJoinIndex = rand.IntN(bypassDivisor) == 0
-	read := &history.Read{Request: request, MaxAge: s.maxAge, Call: t.beginCall(s)}
+	read := &history.Read{Request: request, MaxAge: s.maxAge, HasWrongClock: s.client.hasWrongClock(), Call: t.beginCall(s)}
 	defer t.Recorder.Record(history.Event{Read: read})
 	feed, err := social.ReadFeed(context.Background(), s.Session, query)
 	if t.endCall(&read.Call, err); err != nil {

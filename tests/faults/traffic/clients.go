@@ -53,6 +53,8 @@ type client struct {
 	name    string
 	replica int
 	timeout time.Duration
+	// clock is nil for the system's.
+	clock *clock
 	// sessions is indexed by a user's index modulo its length.
 	sessions []*session
 }
@@ -69,6 +71,8 @@ func (c *client) addSession(t *Traffic, maxAge time.Duration) *session {
 	added.SetMaxAge(maxAge)
 	return added
 }
+
+func (c *client) hasWrongClock() bool { return c.clock != nil && c.clock.offset.Load() != 0 }
 
 func (c *client) getSession(user int) *session { return c.sessions[user%len(c.sessions)] }
 
@@ -89,6 +93,7 @@ func (t *Traffic) newClient(name string, replica int, options proofjoin.Options)
 		return nil, err
 	}
 	created := &client{Client: opened, name: name, replica: replica, timeout: timeout}
+	created.clock, _ = options.Clock.(*clock)
 	for index := range sessionCount {
 		maxAge := proofjoin.DefaultMaxAge
 		if replica != history.AnyReplica && index%4 == 0 {
