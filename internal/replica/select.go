@@ -45,6 +45,22 @@ func (r *Replica) SelectRoot(selector *api.RootSelector) (*Root, error) {
 	return root, err
 }
 
+// FindRoot returns the root of SelectRoot if the window has it now, and otherwise nil. It never blocks.
+func (r *Replica) FindRoot(selector *api.RootSelector) *Root {
+	current := r.window.current.Load()
+	if selector.Lease || !current.hasReached(selector) {
+		return nil
+	}
+	root, _ := current.selectRetained(selector) // SelectRoot reports the error.
+	return root
+}
+
+// hasReached reports whether the newest root is within the bounds of selector and not below its Height.
+func (s *windowState) hasReached(selector *api.RootSelector) bool {
+	newest := s.getNewest()
+	return newest != nil && newest.isWithinBounds(selector) && newest.Header.Height >= selector.Height
+}
+
 // waitForRoot is SelectRoot without leases.
 func (r *Replica) waitForRoot(selector *api.RootSelector) (*Root, error) {
 	var timeout <-chan time.Time
@@ -54,11 +70,10 @@ func (r *Replica) waitForRoot(selector *api.RootSelector) (*Root, error) {
 		if newest == nil {
 			return nil, r.refuseAsUnavailable()
 		}
-		neededHeight := max(selector.MinHeight, selector.Height)
-		if newest.Header.Height >= neededHeight && newest.Header.Timestamp >= selector.MinTimestamp {
+		if current.hasReached(selector) {
 			return current.selectRetained(selector)
 		}
-		if neededHeight > newest.Header.Height+maxAwaitedHeights || selector.MinTimestamp > newest.Header.Timestamp+maxAwaitedTime.Microseconds() {
+		if max(selector.MinHeight, selector.Height) > newest.Header.Height+maxAwaitedHeights || selector.MinTimestamp > newest.Header.Timestamp+maxAwaitedTime.Microseconds() {
 			return nil, refuseAsLagging(newest, selector)
 		}
 		if timeout == nil {
@@ -72,7 +87,7 @@ func (r *Replica) waitForRoot(selector *api.RootSelector) (*Root, error) {
 	}
 }
 
-// selectRetained requires that the newest root is within the bounds of selector and not below its Height.
+// selectRetained requires hasReached.
 func (s *windowState) selectRetained(selector *api.RootSelector) (*Root, error) {
 	if selector.Height != 0 {
 		root := s.findRoot(selector.Height)

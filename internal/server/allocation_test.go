@@ -1,4 +1,4 @@
-//go:build !race
+//go:build linux && !race
 
 package server
 
@@ -41,13 +41,13 @@ func newSender(t testing.TB, address string, request *api.QueryRequest) (send fu
 }
 
 // The race detector makes sync.Pool drop values, so this file is not built with it.
-func TestServingAFeedAllocatesOnlyForItsSystemCall(t *testing.T) {
+func TestServingAFeedAllocatesNothing(t *testing.T) {
 	address, dataSchema := startReplica(t, config.Settings{})
 	send, responseBytes := newSender(t, address, newFeedRequest(t, dataSchema))
 	if responseBytes < 10_000 {
 		t.Fatalf("the response has %d bytes, expected a page of posts", responseBytes)
 	}
-	const expectedCount = 3
+	const expectedCount = 0
 	// The average is rounded down, which hides the allocations of the blocks in the background.
 	// Those do not depend on the number of requests, so the smallest of several averages counts.
 	smallest := math.Inf(1)

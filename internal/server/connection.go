@@ -4,10 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 )
+
+// errIdle means that no request has started. It is a temporary net.Error, after which crypto/tls can read on.
+var errIdle = os.ErrDeadlineExceeded
 
 // connection is a client's connection. One goroutine at a time owns it; others may only call abort.
 type connection struct {
@@ -16,6 +20,9 @@ type connection struct {
 	stream        net.Conn
 	tlsConnection *tls.Conn
 	records       recordBuffer
+	// worker is nil unless the owner runs the event loop. beforeWait is leaveLoop, allocated once.
+	worker     *worker
+	beforeWait func()
 	// ctx ends when the connection is aborted or closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -38,16 +45,28 @@ func (b *recordBuffer) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
-// newConnection returns a plain connection if tlsConfig is nil.
-func newConnection(accepted *socket, tlsConfig *tls.Config) *connection {
-	c := &connection{socket: accepted, stream: accepted, records: recordBuffer{Conn: accepted}}
-	if tlsConfig != nil {
+// newConnection takes over accepted. It returns a plain connection if tlsConfig is nil.
+func newConnection(accepted *net.TCPConn, polled *poller, tlsConfig *tls.Config) (c *connection, err error) {
+	c = &connection{}
+	c.beforeWait = c.leaveLoop
+	if c.socket, err = polled.newSocket(accepted, c); err != nil {
+		return nil, err
+	}
+	if c.stream, c.records.Conn = c.socket, c.socket; tlsConfig != nil {
 		c.tlsConnection = tls.Server(&c.records, tlsConfig)
 		c.stream = c.tlsConnection
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.idleDeadline.Store(time.Now().Add(readTimeout).UnixNano())
-	return c
+	return c, nil
+}
+
+// leaveLoop must precede any wait or long computation for the connection.
+func (c *connection) leaveLoop() {
+	if c.worker != nil {
+		c.worker.detach()
+		c.worker = nil
+	}
 }
 
 // appendRecords appends the TLS records of parts to output, without a system call.

@@ -13,7 +13,7 @@ func (s *server) handleQuery(r *request) error {
 	if err := r.read.Decode(r.body); err != nil {
 		return refuseMalformed(err)
 	}
-	return s.answerRead(r)
+	return s.admitRead(r)
 }
 
 func (s *server) handleResults(r *request) error {
@@ -28,29 +28,49 @@ func (s *server) handleResults(r *request) error {
 		}
 		r.read.resultKeys[index] = write.ResultKey(key)
 	}
-	return s.answerRead(r)
+	return s.admitRead(r)
 }
 
-// answerRead counts a read as executing only while it builds a small proof.
-func (s *server) answerRead(r *request) error {
+// admitRead returns errQueued once the replica has a root for the read. So a read that waits for a
+// root is neither queued nor counted as executing.
+func (s *server) admitRead(r *request) error {
 	if err := s.replica.CheckReadLimit(); err != nil {
 		return err
 	}
-	root, err := s.replica.SelectRoot(&r.read.Root)
+	root, err := s.selectRoot(r)
 	if err != nil {
 		return err
 	}
 	if r.read.Root.Lease {
-		r.read.Root.Height = root.Header.Height // A later selection must find this lease.
+		r.read.Root.Height = root.Header.Height // Later selections must find this lease.
 	}
-	if s.admission.tryEnter() {
-		err = s.proveSmall(r, root)
-	} else if !s.admission.waitToEnter() {
-		return &api.Refusal{Code: api.Overloaded, Message: "the read timed out in the queue"}
-	} else if root, err = s.replica.SelectRoot(&r.read.Root); err == nil {
+	s.loop.enqueue(r)
+	return errQueued
+}
+
+func (s *server) selectRoot(r *request) (*replica.Root, error) {
+	if root := s.replica.FindRoot(&r.read.Root); root != nil {
+		return root, nil
+	}
+	r.connection.leaveLoop()
+	return s.replica.SelectRoot(&r.read.Root)
+}
+
+// answerRead implements loopHandler.
+func (s *server) answerRead(r *request, hasTimedOut bool) {
+	var err error = errQueueTimeout
+	if !hasTimedOut {
+		err = s.executeRead(r)
+	}
+	s.finishRequest(r, err)
+}
+
+func (s *server) executeRead(r *request) error {
+	root, err := s.selectRoot(r)
+	if err == nil {
 		err = s.proveSmall(r, root)
 	}
-	if s.admission.leave(); errors.Is(err, errLargeRead) {
+	if s.loop.finishRead(); errors.Is(err, errLargeRead) {
 		return s.proveLarge(r)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -173,6 +174,30 @@ func testHTTP(t *testing.T, settings config.Settings, tlsConfig *tls.Config) {
 			c.requireProof()
 			c.requireSameProof(expected)
 		},
+		// Each of these holds a worker forever, or for seconds, unless it leaves the event loop.
+		"requests that wait for their clients, a root or a block": func(c *testClient) {
+			future := *feed
+			future.Root.MinTimestamp = time.Now().Add(time.Second / 2).UnixMicro()
+			for _, input := range []string{
+				request[:20], request[:len(request)-1], strings.Repeat(request, 100), encodeQuery(&future, ""), "hello\r\n\r\n",
+				"POST /v1/write HTTP/1.1\r\nHost: test\r\nContent-Length: 100000\r\n\r\n",
+				"POST /v1/write HTTP/1.1\r\nHost: test\r\nTransfer-Encoding: chunked\r\n\r\n5\r\n",
+			} {
+				for range 2 * runtime.GOMAXPROCS(0) {
+					waiting := connect(c.t, address, tlsConfig)
+					waiting.send(ready) // A connection reaches the loop after it has been idle.
+					waiting.requireResponse(http.MethodGet, http.StatusOK)
+					time.Sleep(time.Millisecond)
+					waiting.send(input)
+				}
+			}
+			requireNoError(c.t, c.SetDeadline(time.Now().Add(readTimeout-time.Second)))
+			for range 10 {
+				time.Sleep(time.Millisecond)
+				c.send(request)
+				c.requireSameProof(expected)
+			}
+		},
 		"many connections": func(c *testClient) {
 			var group sync.WaitGroup
 			for range 50 {
@@ -187,6 +212,14 @@ func testHTTP(t *testing.T, settings config.Settings, tlsConfig *tls.Config) {
 			group.Wait()
 		},
 	} {
-		t.Run(name, func(t *testing.T) { run(connect(t, address, tlsConfig)) })
+		t.Run(name, func(t *testing.T) {
+			// The first request of a connection can have its own goroutine. A later one starts on the event loop.
+			run(connect(t, address, tlsConfig))
+			used := connect(t, address, tlsConfig)
+			used.send(request)
+			used.requireSameProof(expected)
+			time.Sleep(5 * time.Millisecond)
+			run(used)
+		})
 	}
 }

@@ -69,7 +69,7 @@ func (s *server) proveSmall(r *request, root *replica.Root) (err error) {
 	}
 	e := acquireExchange(&smallExchanges)
 	r.response.exchange = e
-	if r.response.body, err = s.appendProof(e.buffer[:0], e, &r.read, root, smallCost, smallResponseBytes); err == nil {
+	if r.response.body, err = s.appendProof(e.buffer[:0], e, r, root, smallCost, smallResponseBytes); err == nil {
 		e.buffer = r.response.body
 	}
 	return err
@@ -77,6 +77,7 @@ func (s *server) proveSmall(r *request, root *replica.Root) (err error) {
 
 // proveLarge sets the body of the response. It waits for memory and for a processor behind all smaller requests.
 func (s *server) proveLarge(r *request) error {
+	r.connection.leaveLoop()
 	// A quarter of the budget stays available to the smaller transfers.
 	maxBytes := min(api.MaxResponseBytes, int(s.transfers.capacity/4*3))
 	deadline := time.Now().Add(maxQueueTimeout)
@@ -111,15 +112,15 @@ func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Tim
 	adviseHugePages(response.mapping)
 	e := acquireExchange(&largeExchanges)
 	defer e.release()
-	if response.body, err = s.appendProof(response.mapping[:0], e, &r.read, root, query.MaxCost, limitBytes); err == nil {
+	if response.body, err = s.appendProof(response.mapping[:0], e, r, root, query.MaxCost, limitBytes); err == nil {
 		response.reservation.shrink(min(limitBytes, (len(response.body)+hugePageBytes-1)&^(hugePageBytes-1)), transferUsage)
 	}
 	return err
 }
 
-// appendProof appends the body of the response to proven, or returns errLargeRead if that exceeds maxCost or
+// appendProof appends the body of the response to r, or returns errLargeRead if that exceeds maxCost or
 // maxBytes. It pins the snapshot of root only until it returns.
-func (s *server) appendProof(destination []byte, e *exchange, proven *read, root *replica.Root, maxCost, maxBytes int) (_ []byte, err error) {
+func (s *server) appendProof(destination []byte, e *exchange, r *request, root *replica.Root, maxCost, maxBytes int) (_ []byte, err error) {
 	// A client's retries would carry a request that ends the process to every replica.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -134,7 +135,8 @@ func (s *server) appendProof(destination []byte, e *exchange, proven *read, root
 	defer pin.Release()
 	e.prover.Reset(root.Snapshot)
 	defer e.prover.Reset(nil)
-	e.prover.MaxProofBytes = maxBytes
+	e.prover.MaxProofBytes, e.prover.BeforeWait = maxBytes, r.connection.beforeWait
+	proven := &r.read
 	if proven.isResults {
 		err = selectResults(e, proven, root, maxCost)
 	} else {

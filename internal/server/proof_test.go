@@ -20,7 +20,7 @@ func TestUnsentResponsePinsNoSnapshot(t *testing.T) {
 	defer opened.Close()
 	root := &replica.Root{Snapshot: opened.Latest(), Schema: &schema.Schema{}}
 	for template, expected := range map[string]error{"": nil, "{": query.ErrInvalidQuery} {
-		r := &request{read: read{QueryRequest: api.QueryRequest{Template: []byte(template)}}}
+		r := &request{connection: &connection{}, read: read{QueryRequest: api.QueryRequest{Template: []byte(template)}}}
 		if err := new(server).proveSmall(r, root); !errors.Is(err, expected) {
 			t.Fatalf("template %q has the error %v, expected %v", template, err, expected)
 		}
@@ -38,7 +38,7 @@ func TestUnsentResponsePinsNoSnapshot(t *testing.T) {
 func TestPanicOfAQueryIsLoggedAndRefused(t *testing.T) {
 	var log strings.Builder
 	s := &server{logger: slog.New(slog.NewTextHandler(&log, nil))}
-	err := s.proveSmall(&request{}, nil)
+	err := s.proveSmall(&request{connection: &connection{}}, nil)
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.Unavailable || !strings.Contains(log.String(), "nil pointer") {
 		t.Errorf("the refusal is %v and the log %q, expected unavailable and the cause", refusal, log.String())
 	}

@@ -25,6 +25,8 @@ type request struct {
 	arrival    time.Time
 	header     fasthttp.RequestHeader
 	uri        fasthttp.URI
+	// route is nil unless the request is a POST to the binary API.
+	route *route
 	// body aliases the reader's buffer if bodyReservation is nil.
 	body            []byte
 	bodyReservation *reservation
@@ -54,7 +56,7 @@ func (r *request) release() {
 func (r *request) reset() {
 	r.releaseBody()
 	r.response.reset()
-	r.hasUnreadInput, r.read = false, read{}
+	r.hasUnreadInput, r.route, r.read = false, nil, read{}
 }
 
 func (r *request) releaseBody() {
@@ -92,6 +94,7 @@ func (r *request) readBody(transfers *budget) (err error) {
 		return api.Refusef(api.TooLarge, "the body has %d bytes, expected at most %d", length, api.MaxRequestBytes)
 	}
 	if length > smallBodyBytes {
+		c.leaveLoop()
 		if r.bodyReservation, err = transfers.reserve(c.ctx, r.arrival.Add(maxQueueTimeout), length, transferUsage, c.abort); err != nil {
 			return err
 		}
@@ -140,5 +143,6 @@ func (r *request) readChunkedBody() error {
 // discardInput reads until the client closes the connection or the deadline passes. Closing a socket that
 // has unread input resets the connection, which can destroy a refusal before the client has read it.
 func (r *request) discardInput() {
+	r.connection.leaveLoop()
 	_, _ = r.reader.Discard(2 * api.MaxRequestBytes) // Every outcome closes the connection.
 }

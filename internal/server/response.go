@@ -71,7 +71,7 @@ func (s *server) sendResponse(r *request) (err error) {
 	if response.reservation == nil && len(response.body) <= smallResponseBytes {
 		return s.sendSmallResponse(r)
 	}
-	if response.reservation == nil {
+	if c.leaveLoop(); response.reservation == nil {
 		if response.reservation, err = s.transfers.reserve(c.ctx, time.Time{}, len(response.body), transferUsage, c.abort); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,13 +60,18 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 	if err := errors.Join(clientErr, peerErr, adminErr); err != nil {
 		return err
 	}
+	polled, err := newPoller()
+	if err != nil {
+		return err
+	}
+	defer polled.close()
 	metrics := newMetrics()
 	served, err := replica.New(replica.Options{Directory: directory, Config: replicaConfig, PeerListener: peerListener, Logger: logger, Metrics: metrics.registerer})
 	if err != nil {
 		return err
 	}
 	logger.Info("listening", "client", replicaConfig.ClientListen, "peer", replicaConfig.PeerListen, "admin", replicaConfig.AdminListen, "memory", replicaConfig.Memory.String())
-	return newServer(served, replicaConfig.Settings, logger, metrics).run(ctx, clients, adminListener)
+	return newServer(served, replicaConfig.Settings, logger, metrics, polled).run(ctx, clients, adminListener)
 }
 
 // configureGarbageCollector leaves alone what the environment sets.
@@ -86,9 +92,12 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.replica.Run(running) })
-	group.Go(func() error { return s.admission.run(running) })
+	s.loop.wake()
+	if library, address, isSet := strings.Cut(os.Getenv("PROOFJOIN_LIBRARY_LOOP"), "@"); isSet && runLibraryLoop != nil {
+		group.Go(func() error { return runLibraryLoop(s, library, address) })
+	}
 	group.Go(func() error { return s.acceptConnections(limited) })
-	group.Go(func() error { return s.closeIdleConnections(running) })
+	group.Go(func() error { return s.checkTimeouts(running) })
 	group.Go(func() error {
 		if err := adminServer.Serve(adminListener); !errors.Is(err, http.ErrServerClosed) {
 			return err
@@ -102,9 +111,10 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	}
 	stop()
 	limited.Close()
-	s.connections.abortAll(func(*connection) bool { return true })
 	adminServer.Close()
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	s.closeConnections(func(*connection) bool { return true })
+	if err != nil {
 		return err
 	}
 	s.logger.Info("stopped")
@@ -119,17 +129,22 @@ func (s *server) acceptConnections(listener *limitedListener) error {
 		} else if err != nil {
 			return err
 		}
-		c := newConnection(newSocket(accepted.(*net.TCPConn)), listener.tlsConfig)
+		c, err := newConnection(accepted.(*net.TCPConn), s.loop.poller, listener.tlsConfig)
+		if err != nil {
+			s.logger.Debug("a client connection was dropped", "error", err)
+			continue
+		}
 		s.connections.add(c)
-		go s.serveConnection(c)
+		go s.openConnection(c)
 	}
 }
 
-func (s *server) closeIdleConnections(ctx context.Context) error {
+func (s *server) checkTimeouts(ctx context.Context) error {
 	for ticks := time.Tick(readTimeout / 4); ; {
 		select {
 		case now := <-ticks:
 			s.connections.abortIdle(now)
+			s.loop.wake()
 		case <-ctx.Done():
 			return nil
 		}
@@ -142,11 +157,19 @@ func (s *server) drain(listener net.Listener) {
 	s.replica.Retire()
 	time.Sleep(time.Duration(s.settings.DrainDelay))
 	listener.Close()
+	s.closeConnections(func(c *connection) bool { return c.idleDeadline.Load() != 0 })
+}
+
+// closeConnections aborts each connection once it matches, and waits until none is open.
+func (s *server) closeConnections(matches func(*connection) bool) {
 	for start := time.Now(); s.connections.getCount() > 0; time.Sleep(acceptPause) {
 		if time.Since(start) > shutdownTimeout {
 			s.logger.Warn("some connections were still open at shutdown", "count", s.connections.getCount())
 			return
 		}
-		s.connections.abortIdle(time.Now().Add(idleTimeout))
+		s.connections.abortAll(matches)
 	}
 }
+
+// runLibraryLoop is set by the build tag libraryloops.
+var runLibraryLoop func(s *server, library, address string) error

@@ -29,7 +29,12 @@ const (
 	idleTimeout  = 90 * time.Second
 )
 
-var errBusy = &api.Refusal{Code: api.Busy, Message: "execution is behind the log"}
+var (
+	errBusy         = &api.Refusal{Code: api.Busy, Message: "execution is behind the log"}
+	errQueueTimeout = &api.Refusal{Code: api.Overloaded, Message: "the read timed out in the queue"}
+	// errQueued means that the event loop has taken over the request.
+	errQueued = errors.New("the request is queued")
+)
 
 // server answers the client API.
 type server struct {
@@ -39,7 +44,7 @@ type server struct {
 	metrics     *metrics
 	routes      map[string]*route
 	connections connectionSet
-	admission   *admission
+	loop        *eventLoop
 	plans       query.Cache
 	// transfers covers large request bodies and large responses, and unsentResponses the part of each
 	// small response that the kernel has not taken.
@@ -50,117 +55,51 @@ type server struct {
 
 // route is one path of the binary API. Its handler sets the response, or returns the cause of a refusal.
 type route struct {
-	handle  func(*request) error
+	handle func(*request) error
+	// isRead means that handle may run on the event loop.
+	isRead  bool
 	metrics *routeMetrics
 }
 
-func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics) *server {
+func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics, polled *poller) *server {
 	s := &server{
 		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, startTime: time.Now().UTC(),
 		connections: connectionSet{connections: map[*connection]struct{}{}},
-		admission:   newAdmission(int(settings.GetSmallReadBytes()/smallResponseBytes), served.GetExecutionLag),
 		// Large reads get at most half of the processors.
 		transfers: newBudget(settings.GetTransferBytes(), max(1, runtime.GOMAXPROCS(0)/2)), unsentResponses: newBudget(settings.GetSmallReadBytes(), 0),
 	}
 	for path, handle := range map[string]func(*request) error{
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
 	} {
-		s.routes[path] = &route{handle, metrics.newRouteMetrics(path)}
+		s.routes[path] = &route{handle, path == api.QueryPath || path == api.ResultsPath, metrics.newRouteMetrics(path)}
 	}
-	metrics.registerGauge("queued_reads", "Reads that wait because the replica is overloaded.", func() int64 { return int64(s.admission.getQueueLength()) })
+	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
+	metrics.registerGauge("queued_reads", "Reads that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
 	metrics.registerGauge("transfer_bytes", "Memory of large requests, and of responses that wait for their clients.", func() int64 {
 		return s.transfers.getUsedBytes() + s.unsentResponses.getUsedBytes()
 	})
 	return s
 }
 
-// serveConnection answers the requests of c until it ends.
-func (s *server) serveConnection(c *connection) {
-	defer s.connections.remove(c)
-	defer c.close()
-	r := acquireRequest(c)
-	defer r.release()
-	for {
-		if c.socket.SetDeadline(time.Time{}) != nil {
-			return
-		}
-		if _, err := r.reader.Peek(1); err != nil {
-			return
-		}
-		c.idleDeadline.Store(0)
-		r.arrival = time.Now()
-		if c.socket.SetDeadline(r.arrival.Add(readTimeout)) != nil {
-			return
-		}
-		s.handleRequest(r)
-		isLast := r.hasUnreadInput || r.header.ConnectionClose() || s.isDraining.Load()
-		if isLast {
-			r.response.addHeader("Connection", "close")
-		} else if !r.header.IsHTTP11() {
-			r.response.addHeader("Connection", "keep-alive")
-		}
-		r.releaseBody()
-		if s.sendResponse(r) != nil {
-			return
-		}
-		if r.hasUnreadInput {
-			r.discardInput()
-		}
-		if isLast {
-			return
-		}
-		r.reset()
-		c.idleDeadline.Store(time.Now().Add(idleTimeout).UnixNano())
-	}
-}
+// getExecutionLag implements loopHandler.
+func (s *server) getExecutionLag() time.Duration { return s.replica.GetExecutionLag() }
 
-// handleRequest reads a request and sets its response.
-func (s *server) handleRequest(r *request) {
-	r.response.statusCode, r.response.contentType = http.StatusOK, api.ContentType
-	if err := r.readHeader(); err != nil {
-		s.refuse(r, err)
-		return
-	}
-	if origin := r.header.Peek("Origin"); len(origin) > 0 {
-		s.allowOrigin(r, string(origin))
-	}
-	err := r.readBody(s.transfers)
-	target := s.routes[string(r.uri.Path())]
-	switch {
-	case target != nil && r.header.IsPost():
-		if err == nil {
-			err = s.checkDeclinable(r)
-		}
-		if err == nil {
-			err = target.handle(r)
-		}
-		if err != nil {
-			target.metrics.recordRefusal(s.refuse(r, err))
-		} else {
-			target.metrics.recordAnswer(len(r.response.body), time.Since(r.arrival))
-		}
-	case err != nil:
-		s.refuse(r, err)
+// handleOther answers what is not a POST to the binary API.
+func (s *server) handleOther(r *request) {
+	var body bytes.Buffer
+	switch path := string(r.uri.Path()); {
 	case r.header.IsOptions():
 		r.response.statusCode = http.StatusNoContent
-	case target != nil:
+	case s.routes[path] != nil:
 		r.response.addHeader("Allow", "POST, OPTIONS")
 		r.response.setText(http.StatusMethodNotAllowed, "this path accepts only POST")
-	default:
-		s.handleOperatorRequest(r)
-	}
-}
-
-func (s *server) handleOperatorRequest(r *request) {
-	var body bytes.Buffer
-	switch string(r.uri.Path()) {
-	case api.StatusPath:
+	case path == api.StatusPath:
 		_ = s.writeStatus(&body) // Writing to memory cannot fail.
 		r.response.contentType, r.response.body = "application/json", body.Bytes()
-	case api.MembersPath:
+	case path == api.MembersPath:
 		_ = json.NewEncoder(&body).Encode(s.replica.GetRoster())
 		r.response.contentType, r.response.body = "application/json", body.Bytes()
-	case api.ReadyPath:
+	case path == api.ReadyPath:
 		r.response.setText(s.getReadiness())
 	default:
 		r.response.setText(http.StatusNotFound, "unknown path; this is a proofjoin replica, see "+api.StatusPath)
@@ -195,7 +134,7 @@ func (s *server) refuse(r *request, err error) api.Code {
 
 // checkDeclinable sends the clients that have a choice to other replicas while execution lags.
 func (s *server) checkDeclinable(r *request) error {
-	if s.admission.isBusy.Load() && r.uri.QueryArgs().Has(api.DeclinableParameter) {
+	if s.getExecutionLag() > busyLag && r.uri.QueryArgs().Has(api.DeclinableParameter) {
 		return errBusy
 	}
 	return nil

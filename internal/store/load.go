@@ -23,6 +23,7 @@ func (t *Tree) markUsed(p *page) {
 }
 
 func (t *Tree) loadChild(parent *page, index int) (*page, error) {
+	callBeforeWait(t.beforeWait)
 	store := t.snapshot.store
 	if t.snapshot.view != nil {
 		return t.loadViewChild(parent, index)

@@ -47,18 +47,18 @@ func (s *openedSet) reset() {
 	s.names, s.trees, s.tops, s.pages = s.names[:0], s.trees[:0], s.tops[:0], append(s.pages[:0], openedPage{})
 }
 
-func (s *Snapshot) getProverTree(name string) Tree {
+func (s *Snapshot) getProverTree(name string, beforeWait func()) Tree {
 	tree := s.Tree(name)
-	tree.readers = s.store.proverReaders
+	tree.readers, tree.beforeWait = s.store.proverReaders, beforeWait
 	return tree
 }
 
 // selectTree adds a tree to the proof, and returns its top page, or noPage if it is empty.
-func (s *openedSet) selectTree(snapshot *Snapshot, name string) pageIndex {
+func (s *openedSet) selectTree(p *Prover, name string) pageIndex {
 	if index := slices.Index(s.names, name); index >= 0 {
 		return s.tops[index]
 	}
-	tree, top := snapshot.getProverTree(name), noPage
+	tree, top := p.snapshot.getProverTree(name, p.BeforeWait), noPage
 	if tree.top != nil {
 		top = s.addPage(tree.top, uint32(len(s.trees)), 0)
 	}

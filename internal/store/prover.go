@@ -17,6 +17,8 @@ import (
 type Prover struct {
 	// MaxProofBytes, unless 0, makes AppendProof fail with ErrProofTooLarge once its output is longer.
 	MaxProofBytes int
+	// BeforeWait, unless nil, is called before each wait for the disk, the first time on the caller's goroutine.
+	BeforeWait func()
 
 	snapshot *Snapshot
 	opened   openedSet
@@ -49,7 +51,7 @@ func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, desce
 	if limit <= 0 || r.IsEmpty() {
 		return destination, nil
 	}
-	top := p.opened.selectTree(p.snapshot, tree)
+	top := p.opened.selectTree(p, tree)
 	if top == noPage {
 		return destination, nil
 	}
@@ -63,7 +65,7 @@ func (p *Prover) HasReadDisk() bool { return p.opened.hasReadDisk }
 
 // PrefetchScans implements trie.Prefetcher.
 func (p *Prover) PrefetchScans(tree string, ranges []trie.Range, descending bool, limit int) error {
-	return p.snapshot.getProverTree(tree).PrefetchScans(ranges, descending, limit)
+	return p.snapshot.getProverTree(tree, p.BeforeWait).PrefetchScans(ranges, descending, limit)
 }
 
 // Lookup implements trie.Reader.
@@ -81,7 +83,7 @@ func (p *Prover) Include(tree string, keys [][]byte, parts trie.PartMask) error 
 
 // getCountedTree returns a tree without selecting it.
 func (p *Prover) getCountedTree(name string) (Tree, error) {
-	tree := p.snapshot.getProverTree(name)
+	tree := p.snapshot.getProverTree(name, p.BeforeWait)
 	if tree.top != nil && tree.kind == trie.Plain {
 		return tree, fmt.Errorf("tree %q is %v, expected it to have counts", name, tree.kind)
 	}

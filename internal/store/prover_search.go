@@ -77,7 +77,7 @@ func (p *Prover) addKeys(tree string, keys [][]byte, parts trie.PartMask, result
 	if len(keys) == 0 {
 		return nil
 	}
-	top := p.opened.selectTree(p.snapshot, tree)
+	top := p.opened.selectTree(p, tree)
 	for start := 0; top != noPage && start < len(keys); start += maxBatchSearchCount {
 		group := keys[start:min(start+maxBatchSearchCount, len(keys))]
 		var previousKey []byte
@@ -105,7 +105,7 @@ func (p *Prover) searchBounds(tree string, ranges ...trie.Range) error {
 		if r.IsEmpty() {
 			continue
 		}
-		top = p.opened.selectTree(p.snapshot, tree)
+		top = p.opened.selectTree(p, tree)
 		for _, bound := range [...][]byte{r.Start, r.End} {
 			if top != noPage && len(bound) > 0 {
 				p.searches.add(bound, previous, getMaxLabelBits(bound), 0, -1)
@@ -222,6 +222,7 @@ func (p *Prover) loadBlockedChildren() error {
 			isListed[next], loads = true, append(loads, next)
 		}
 	}
+	callBeforeWait(p.BeforeWait)
 	children := make([]*page, len(loads))
 	if err := p.snapshot.store.proverReaders.run(len(loads), func(index int) (err error) {
 		parent := loads[index].parent

@@ -120,6 +120,7 @@ func (s *scanner) loadHeaders(parent *page, items *span, step int) (int, error) 
 
 // loadChildren reads the children of parent at the first count indexes.
 func (t Tree) loadChildren(parent *page, indexes [maxChildCount]uint8, count int) error {
+	callBeforeWait(t.beforeWait)
 	return t.readers.run(count, func(position int) error {
 		_, err := t.getChild(parent, int(indexes[position]))
 		return err
@@ -146,6 +147,7 @@ func (t Tree) PrefetchScans(ranges []trie.Range, descending bool, limit int) err
 			cold = append(cold, ranges[index])
 		}
 	}
+	callBeforeWait(t.beforeWait)
 	return t.readers.run(len(cold), func(index int) error {
 		scan := scanner{tree: t, descending: descending, expectedCount: limit}
 		return scan.run(cold[index], func([]byte, trie.Value) bool { return scan.expectedCount > 0 })

@@ -16,6 +16,14 @@ type Tree struct {
 	epoch uint32
 	// sequentialView, unless nil, is tried first for each page that is not in memory, until the next checkpoint.
 	sequentialView *diskView
+	// beforeWait is Prover.BeforeWait.
+	beforeWait func()
+}
+
+func callBeforeWait(beforeWait func()) {
+	if beforeWait != nil {
+		beforeWait()
+	}
 }
 
 // Get returns the value of key.

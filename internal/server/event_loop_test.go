@@ -1,0 +1,63 @@
+package server
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// diskHandler makes each read wait, as for the disk, until the test sends to diskResults.
+type diskHandler struct {
+	loop        *eventLoop
+	lag         atomic.Int64
+	diskResults chan struct{}
+	// outcomes receives true when a read starts to execute, and false when one has timed out.
+	outcomes chan bool
+}
+
+func (h *diskHandler) serveConnection(*connection) {}
+
+func (h *diskHandler) getExecutionLag() time.Duration { return time.Duration(h.lag.Load()) }
+
+func (h *diskHandler) answerRead(r *request, hasTimedOut bool) {
+	if h.outcomes <- !hasTimedOut; !hasTimedOut {
+		r.connection.leaveLoop()
+		<-h.diskResults
+		h.loop.finishRead()
+	}
+}
+
+func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
+	const maxActiveCount = 16
+	for lag, expectedActiveCount := range map[time.Duration]int{0: maxActiveCount, 2 * busyLag: maxActiveCount / 4, time.Hour: 2} {
+		polled, err := newPoller()
+		requireNoError(t, err)
+		defer polled.close()
+		h := &diskHandler{diskResults: make(chan struct{}), outcomes: make(chan bool)}
+		defer close(h.diskResults)
+		h.lag.Store(int64(lag))
+		h.loop = newEventLoop(polled, h, maxActiveCount)
+		requireOutcome := func(age time.Duration, expected bool) {
+			t.Helper()
+			h.loop.enqueue(&request{connection: &connection{}, arrival: time.Now().Add(-age)})
+			if actual := <-h.outcomes; actual != expected {
+				t.Fatalf("with a lag of %s, a read of age %s executes: %v, expected %v", lag, age, actual, expected)
+			}
+		}
+		// These reads do not time out within the test.
+		const futureAge = -time.Hour
+		for range expectedActiveCount {
+			requireOutcome(futureAge, true)
+		}
+		requireOutcome(maxQueueTimeout, false)
+		h.loop.enqueue(&request{connection: &connection{}, arrival: time.Now().Add(-futureAge)})
+		select {
+		case <-h.outcomes:
+			t.Fatalf("with a lag of %s, more than %d reads execute", lag, expectedActiveCount)
+		case <-time.After(50 * time.Millisecond):
+		}
+		if h.diskResults <- struct{}{}; !<-h.outcomes {
+			t.Fatal("the queued read was refused although an active one had finished")
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package server
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// This file holds the stages of a connection. Each function takes over its argument, and passes it on to the
+// next stage, to the queue of reads or to a new goroutine, parks the connection, or closes it.
+
+// openConnection runs on its own goroutine, because a TLS handshake is too slow for the event loop.
+func (s *server) openConnection(c *connection) {
+	if c.tlsConnection != nil && errors.Join(c.socket.SetDeadline(time.Now().Add(readTimeout)), c.tlsConnection.Handshake()) != nil {
+		s.closeConnection(c)
+		return
+	}
+	s.serveConnection(c)
+}
+
+func (s *server) closeConnection(c *connection) {
+	c.close()
+	s.connections.remove(c)
+}
+
+// serveConnection implements loopHandler.
+func (s *server) serveConnection(c *connection) {
+	if r := acquireRequest(c); s.checkInput(r) {
+		s.startRequest(r)
+	}
+}
+
+// checkInput reports whether a request has started. Otherwise it releases r, and parks or closes the connection.
+func (s *server) checkInput(r *request) bool {
+	for c := r.connection; ; {
+		c.socket.isIdle = true
+		_, err := r.reader.Peek(1)
+		if c.socket.isIdle = false; err == nil {
+			return true
+		}
+		// The next owner may run as soon as the socket is parked.
+		current := c.worker
+		if c.worker = nil; !errors.Is(err, errIdle) {
+			s.closeConnection(c)
+		} else if !c.socket.park() {
+			c.worker = current
+			continue
+		}
+		r.release()
+		return false
+	}
+}
+
+func (s *server) startRequest(r *request) {
+	c := r.connection
+	c.idleDeadline.Store(0)
+	r.arrival, r.response.statusCode, r.response.contentType = time.Now(), http.StatusOK, api.ContentType
+	err := errors.Join(c.socket.SetDeadline(r.arrival.Add(readTimeout)), r.readHeader())
+	if err == nil {
+		if origin := r.header.Peek("Origin"); len(origin) > 0 {
+			s.allowOrigin(r, string(origin))
+		}
+		if r.header.IsPost() {
+			r.route = s.routes[string(r.uri.Path())]
+		}
+		err = r.readBody(s.transfers)
+	}
+	if err == nil && r.route != nil {
+		err = s.checkDeclinable(r)
+	}
+	switch {
+	case err != nil:
+		s.finishRequest(r, err)
+	case c.worker == nil || r.route != nil && r.route.isRead:
+		s.handleRequest(r)
+	default:
+		// Unlike leaveLoop, this keeps the worker on its thread and its stack.
+		c.worker = nil
+		go s.handleRequest(r)
+	}
+}
+
+func (s *server) handleRequest(r *request) {
+	if r.route == nil {
+		s.handleOther(r)
+		s.finishRequest(r, nil)
+	} else if err := r.route.handle(r); !errors.Is(err, errQueued) {
+		s.finishRequest(r, err)
+	}
+}
+
+// finishRequest sends the response, or the refusal for cause unless that is nil.
+func (s *server) finishRequest(r *request, cause error) {
+	c := r.connection
+	if cause != nil {
+		if code := s.refuse(r, cause); r.route != nil {
+			r.route.metrics.recordRefusal(code)
+		}
+	} else if r.route != nil {
+		r.route.metrics.recordAnswer(len(r.response.body), time.Since(r.arrival))
+	}
+	isLast := r.hasUnreadInput || r.header.ConnectionClose() || s.isDraining.Load()
+	if isLast {
+		r.response.addHeader("Connection", "close")
+	} else if !r.header.IsHTTP11() {
+		r.response.addHeader("Connection", "keep-alive")
+	}
+	r.releaseBody()
+	err := s.sendResponse(r)
+	if err == nil && r.hasUnreadInput {
+		r.discardInput()
+	}
+	if r.reset(); err != nil || isLast {
+		r.release()
+		s.closeConnection(c)
+		return
+	}
+	c.idleDeadline.Store(time.Now().Add(idleTimeout).UnixNano())
+	if s.checkInput(r) {
+		// A client that pipelines its requests must not keep the worker.
+		c.worker = nil
+		go s.startRequest(r)
+	}
+}
