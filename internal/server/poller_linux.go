@@ -5,99 +5,79 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-var pollMode = os.Getenv("PJ_POLL")
-var pollDelay, _ = time.ParseDuration(os.Getenv("PJ_DELAY"))
-
-// poller is an epoll instance with the clients' sockets.
+// poller is an epoll instance with the clients' sockets. The Go runtime polls only its descriptor, so a
+// sleeping worker holds no processor, and the peers' connections never wait behind the clients'.
 type poller struct {
 	descriptor int
-	outer      int
 	file       *os.File
 	raw        syscall.RawConn
-	lastWake   time.Time
+
+	// sleeperEvents belongs to the one worker that sleeps. pollForSleeper fills it, and is allocated once.
+	sleeperEvents  eventBuffer
+	pollForSleeper func(uintptr) bool
 
 	mutex   sync.RWMutex
 	sockets map[int32]*socket
 }
 
+type eventBuffer struct {
+	events [8 * batchLength]unix.EpollEvent
+	count  int
+}
+
 func newPoller() (*poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err == nil {
+		err = unix.SetNonblock(descriptor, true) // os.NewFile polls only such a descriptor.
+	}
 	if err != nil {
 		return nil, fmt.Errorf("create the poller of the client connections: %w", err)
 	}
-	p := &poller{descriptor: descriptor, sockets: map[int32]*socket{}}
-	p.outer = descriptor
-	if pollMode == "oneshot" || pollMode == "block" {
-		p.outer, _ = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	}
-	if pollMode == "oneshot" {
-		unix.EpollCtl(p.outer, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLONESHOT})
-	}
-	unix.SetNonblock(p.outer, true)
-	p.file = os.NewFile(uintptr(p.outer), "poller")
+	p := &poller{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "poller"), sockets: map[int32]*socket{}}
+	p.pollForSleeper = p.sleeperEvents.poll
 	p.raw, err = p.file.SyscallConn()
 	return p, err
 }
 
 func (p *poller) close() { p.file.Close() }
 
+// poll does not block, and reports whether it has found an event.
+func (b *eventBuffer) poll(descriptor uintptr) bool {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&b.events[0])), uintptr(len(b.events)), 0, 0, 0)
+	if b.count = int(count); errno != 0 {
+		b.count = 0
+	}
+	return b.count > 0
+}
+
+// appendReady passes on the pending events, and appends the connections whose owner the caller has become.
+// With mayBlock, which one caller at a time may set, it waits for an event.
 func (p *poller) appendReady(ready []*connection, mayBlock bool) (_ []*connection, isOpen bool) {
-	var events [128]unix.EpollEvent
-	poll := func() int {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-		if errno != 0 {
-			return 0
-		}
-		return int(count)
-	}
-	count := 0
-	if mayBlock && pollDelay > 0 {
-		if count = poll(); count == 0 {
-			if d := pollDelay - time.Since(p.lastWake); d > 0 {
-				if pollMode == "block" {
-					ts := unix.NsecToTimespec(int64(d))
-					unix.Nanosleep(&ts, nil)
-				} else {
-					time.Sleep(d)
-				}
-			}
-		}
-	}
-	switch {
-	case count > 0:
-	case !mayBlock:
-		count = poll()
-	case pollMode == "block":
-		count, _ = unix.EpollWait(p.descriptor, events[:], -1)
-		count = max(count, 0)
-		p.lastWake = time.Now()
-	default:
-		if p.raw.Read(func(uintptr) bool {
-			if count = poll(); count == 0 && pollMode == "oneshot" {
-				event := unix.EpollEvent{Events: unix.EPOLLONESHOT | unix.EPOLLIN}
-				unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.outer), unix.EPOLL_CTL_MOD, uintptr(p.descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
-			} else if pollMode == "oneshot" {
-				var event unix.EpollEvent
-				unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.outer), uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
-			}
-			return count > 0
-		}) != nil {
+	if mayBlock {
+		if p.raw.Read(p.pollForSleeper) != nil {
 			return ready, false
 		}
-		p.lastWake = time.Now()
+		return p.notifySockets(ready, &p.sleeperEvents), true
 	}
+	var buffer eventBuffer
+	if p.raw.Control(func(descriptor uintptr) { buffer.poll(descriptor) }) != nil {
+		return ready, false
+	}
+	return p.notifySockets(ready, &buffer), true
+}
+
+func (p *poller) notifySockets(ready []*connection, buffer *eventBuffer) []*connection {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	for _, event := range events[:count] {
+	for _, event := range buffer.events[:buffer.count] {
 		if s := p.sockets[event.Fd]; s != nil && s.notify(event.Events) {
 			ready = append(ready, s.owner)
 		}
 	}
-	return ready, true
+	return ready
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -93,9 +92,6 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.replica.Run(running) })
 	s.loop.wake()
-	if library, address, isSet := strings.Cut(os.Getenv("PROOFJOIN_LIBRARY_LOOP"), "@"); isSet && runLibraryLoop != nil {
-		group.Go(func() error { return runLibraryLoop(s, library, address) })
-	}
 	group.Go(func() error { return s.acceptConnections(limited) })
 	group.Go(func() error { return s.checkTimeouts(running) })
 	group.Go(func() error {
@@ -170,6 +166,3 @@ func (s *server) closeConnections(matches func(*connection) bool) {
 		s.connections.abortAll(matches)
 	}
 }
-
-// runLibraryLoop is set by the build tag libraryloops.
-var runLibraryLoop func(s *server, library, address string) error
