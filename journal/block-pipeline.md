@@ -38,7 +38,8 @@ changes are built at its first lookup and scan. A replica that keeps up has no c
 | In turn | 32,431 and 31,580 | 56 and 56 |
 | Overlapped | 51,389 and 42,542 | 49 and 59 |
 
-A block that changes the schema or the members, or that needs several groups, does not overlap with the next.
+At first a block above the [work limit](work-limit.md) of one commit ran alone, which removed the overlap from the heaviest workloads and
+from the largest blocks of an overload. Now the unit of the pipeline is a part of a block. Only a membership change drains it.
 
 To see what `TestOverlappedBlocksGiveTheRootsOfSequentialOnes` can detect, I disabled one part of the overlay at a time. Of 30
 histories, 29 failed without its results, 30 without single lookups, 20 without descending scans and 13 without ascending ones.

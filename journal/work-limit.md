@@ -18,20 +18,20 @@ both directions.
 | A better estimate | Along a path of three steps, a displaced referrer displaces others, whose sizes later writes of the block change. Every bound that I could prove was the static one. |
 | A static bound from the schema | 180 KB for a rewritten post of the bundled schema, whose three entries usually have under 2 KB. |
 | Derive the pins after each write, with an undo log | Exact, but every block would lose its batched reads for the sake of rare ones. |
-| **Derive the whole block by reference, count, and bisect if it is too large** | Chosen. The other three were not built. |
+| **Derive the whole block by reference, count, and split it if it is too large** | Chosen. The other three were not built. |
 
 The derivation already referred to bodies without copying them. Only listing the keys had to be separated from writing the values.
 An ordinary block pays for one addition an entry, and no longer loads referrers while its writes execute. A part that fits is
 committed, so the store is the undo log and there is no second derivation algorithm.
 
-A plain prefix of the block would have been simpler than a bisection. But one account could then put one expensive write first in
+A plain prefix of the block would have been simpler than recursive splits. But one account could then put one expensive write first in
 each block, and delay all others.
 
 ## The limits
 
 My first limit was 64 MiB for a block. The workload with large, often edited profiles has 81 KB of work a write, so ten blocks a
 second carried 8,000 writes. Memory depends on one commit and time on the block, so they now have a limit each: 64 and 256 MiB. The
-ordinary mix has 4.8 KB a write, and stays one group up to 13,000 writes.
+ordinary mix has 4.8 KB a write, and stays one group up to 13,000 writes. A block is split in four and not in two, because each level of splits executes it once more.
 
 ## Deletions
 

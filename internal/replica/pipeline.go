@@ -43,7 +43,7 @@ type pipeline struct {
 
 	machine *state.Machine
 
-	// Only the goroutine of executeBlocks uses these. They describe the state after the last block.
+	// Only the goroutine of commitBlocks uses these. They describe the state after the last block.
 	position   consensus.Position
 	headerHash certificate.Hash
 	chain      *checkpoint.Chain
@@ -62,18 +62,19 @@ type checkedBlock struct {
 	hasSkippedSignatures bool
 }
 
-// preparedBlock is a block that has executed, and that awaits its commit.
+// preparedBlock is a block, or a group of a large one, that has executed and awaits its commit.
 type preparedBlock struct {
 	checkedBlock
-	prepared    *state.PreparedBlock
-	prepareTime time.Duration
-	// done is closed when executeBlock has succeeded.
+	group *state.PreparedGroup
+	// prepareTime and commitTime cover the groups so far.
+	prepareTime, commitTime time.Duration
+	// done is closed when finishBlock has succeeded.
 	done chan struct{}
 }
 
 // getBusyTime returns the time of the slowest stage, since a replay overlaps them.
-func (b *preparedBlock) getBusyTime(commitStart time.Time) time.Duration {
-	return max(b.checkTime, b.prepareTime, time.Since(commitStart))
+func (b *preparedBlock) getBusyTime() time.Duration {
+	return max(b.checkTime, b.prepareTime, b.commitTime)
 }
 
 // runPipeline runs until ctx ends or an error occurs. renewLog, unless nil, keeps the log at the
@@ -92,7 +93,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	checked, prepared := make(chan checkedBlock), make(chan preparedBlock)
 	group.Go(func() error { return p.checkBlocks(groupContext, checked) })
 	group.Go(func() error { return p.prepareBlocks(groupContext, checked, prepared) })
-	group.Go(func() error { return p.executeBlocks(groupContext, prepared) })
+	group.Go(func() error { return p.commitBlocks(groupContext, prepared) })
 	group.Go(func() error { return p.checkpointer.run(groupContext) })
 	group.Go(func() error { return p.purgeTakedowns(groupContext) })
 	group.Go(func() error { return p.preload(groupContext) })
@@ -241,19 +242,21 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 			p.parseWrites(&block.checkedBlock) // The replica has become a voter since.
 		}
 		start := time.Now()
-		var err error
-		block.prepared, err = p.machine.Prepare(state.Input{Height: block.Height, Timestamp: block.Timestamp, Rules: block.content.Rules, Writes: block.writes})
+		err := p.machine.Prepare(state.Input{Height: block.Height, Timestamp: block.Timestamp, Rules: block.content.Rules, Writes: block.writes}, func(group *state.PreparedGroup) error {
+			block.group, block.prepareTime = group, block.prepareTime+time.Since(start)
+			select {
+			case output <- block:
+				start = time.Now()
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
 		if err != nil {
 			return err
 		}
-		block.prepareTime = time.Since(start)
-		select {
-		case output <- block:
-		case <-ctx.Done():
-			return nil
-		}
 		// A membership change decides which signatures of the next block must be checked.
-		if !block.prepared.AllowsOverlap() || block.Change != nil {
+		if block.Change != nil {
 			select {
 			case <-block.done:
 			case <-ctx.Done():
@@ -263,42 +266,57 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 	}
 }
 
-func (p *pipeline) executeBlocks(ctx context.Context, input <-chan preparedBlock) error {
+func (p *pipeline) commitBlocks(ctx context.Context, input <-chan preparedBlock) error {
 	for {
 		if err := p.advanceMembership(ctx); err != nil {
 			return err
 		}
-		select {
-		case block := <-input:
-			start := time.Now()
-			if err := p.executeBlock(ctx, block); err != nil {
-				return fmt.Errorf("block %d: %w", block.Height, err)
-			}
-			p.updateSignatureChecks()
-			close(block.done)
-			p.checkpointer.waitForCacheSpace(ctx)
-			if err := p.checkReplaySpeed(&block.checkedBlock, block.getBusyTime(start)); err != nil {
-				return err
-			}
-			if err := p.preloadIfBehind(ctx, time.UnixMicro(block.Timestamp)); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return nil
+		block, snapshot, effects, err := p.commitGroups(ctx, input)
+		if err != nil {
+			return err
+		}
+		if err := p.finishBlock(ctx, &block, snapshot, effects); err != nil {
+			return fmt.Errorf("block %d: %w", block.Height, err)
+		}
+		p.updateSignatureChecks()
+		close(block.done)
+		start := time.Now()
+		p.checkpointer.waitForCacheSpace(ctx)
+		block.commitTime += time.Since(start)
+		if err := p.checkReplaySpeed(&block.checkedBlock, block.getBusyTime()); err != nil {
+			return err
+		}
+		if err := p.preloadIfBehind(ctx, time.UnixMicro(block.Timestamp)); err != nil {
+			return err
 		}
 	}
 }
 
-func (p *pipeline) executeBlock(ctx context.Context, block preparedBlock) error {
-	r, start := p.replica, time.Now()
-	r.faults.delayWrites(ctx, len(block.writes))
-	snapshot, effects, err := p.machine.Commit(block.prepared)
-	if err != nil {
-		return err
+// commitGroups commits the next block.
+func (p *pipeline) commitGroups(ctx context.Context, input <-chan preparedBlock) (block preparedBlock, snapshot *store.Snapshot, effects *state.Effects, err error) {
+	for effects == nil && err == nil {
+		commitTime := block.commitTime
+		select {
+		case block = <-input:
+		case <-ctx.Done():
+			return block, nil, nil, ctx.Err()
+		}
+		start := time.Now()
+		if block.group.IsLast() {
+			p.replica.faults.delayWrites(ctx, len(block.writes))
+		}
+		snapshot, effects, err = p.machine.Commit(block.group)
+		block.commitTime = commitTime + time.Since(start)
 	}
-	r.metrics.executionSeconds.Observe((block.prepareTime + time.Since(start)).Seconds())
-	r.metrics.commitSeconds.Observe(time.Since(start).Seconds())
-	p.checkpointer.addReplayTime(block.getBusyTime(start))
+	return block, snapshot, effects, err
+}
+
+// finishBlock has the header of a committed block certified.
+func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapshot *store.Snapshot, effects *state.Effects) error {
+	r := p.replica
+	r.metrics.executionSeconds.Observe((block.prepareTime + block.commitTime).Seconds())
+	r.metrics.commitSeconds.Observe(block.commitTime.Seconds())
+	p.checkpointer.addReplayTime(block.getBusyTime())
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.queue.AddDeferred(time.Now(), effects.Deferred)
@@ -319,7 +337,7 @@ func (p *pipeline) executeBlock(ctx context.Context, block preparedBlock) error 
 			StateRoot: snapshot.Root(), NonceRoot: api.NewNonceSet(block.content.NonceRoots).Root(),
 			PreviousHash: p.headerHash, NextSignerSetHash: nextSigners.Hash(),
 		},
-		Snapshot: snapshot, Schema: p.machine.GetSchema(), position: block.Position, chain: p.chain, nonceRoots: block.content.NonceRoots,
+		Snapshot: snapshot, Schema: effects.Schema, position: block.Position, chain: p.chain, nonceRoots: block.content.NonceRoots,
 	}
 	p.position, p.headerHash = block.Position, root.Header.Hash()
 	if nextSigners != signers {

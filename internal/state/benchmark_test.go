@@ -202,32 +202,36 @@ func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int) {
 			f.Fatal(err)
 		}
 	}
+	commitGroup := func(group *state.PreparedGroup) error {
+		snapshot, effects, err := f.machine.Commit(group)
+		if effects == nil {
+			return err
+		}
+		f.store.ExpireBefore(snapshot)
+		workBytes += effects.WorkBytes
+		for _, outcome := range effects.Outcomes {
+			if outcome.Result.Status != write.Applied {
+				return fmt.Errorf("status is %v, expected applied: %w", outcome.Result.Status, outcome.Reason)
+			}
+		}
+		return nil
+	}
 	for _, block := range blocks {
 		writes := make([]*write.Signed, len(block.Writes))
 		for index, data := range block.Writes {
 			writes[index], _ = write.Parse(data)
 		}
 		f.height, f.timestamp = f.height+1, f.timestamp+blockInterval.Microseconds()
-		prepared, err := f.machine.Prepare(state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion, Writes: writes})
-		if waitForCommit(); err != nil {
-			f.Fatal(err)
-		}
-		commit.Go(func() error {
-			snapshot, effects, err := f.machine.Commit(prepared)
-			if err != nil {
-				return err
-			}
-			f.store.ExpireBefore(snapshot)
-			workBytes += effects.WorkBytes
-			for _, outcome := range effects.Outcomes {
-				if outcome.Result.Status != write.Applied {
-					return fmt.Errorf("status is %v, expected applied: %w", outcome.Result.Status, outcome.Reason)
-				}
+		input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion, Writes: writes}
+		if err := f.machine.Prepare(input, func(group *state.PreparedGroup) error {
+			waitForCommit()
+			commit.Go(func() error { return commitGroup(group) })
+			if !*shouldOverlap {
+				waitForCommit()
 			}
 			return nil
-		})
-		if !*shouldOverlap || !prepared.AllowsOverlap() {
-			waitForCommit()
+		}); err != nil {
+			f.Fatal(err)
 		}
 	}
 	waitForCommit()

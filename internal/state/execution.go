@@ -18,8 +18,8 @@ type execution struct {
 	deferredAccounts map[string]bool
 	// snapshot is the state before the group, and the only source of reads.
 	snapshot view
-	// schema governs the whole block. nextSchema is the schema of the resulting state.
-	schema, nextSchema *schema.Schema
+	// nextSchema is the schema of the resulting state. That of the workspace governs the whole block.
+	nextSchema *schema.Schema
 	*workspace
 
 	// usage caches the operation counts of limited accounts in the current window.
@@ -35,10 +35,10 @@ type execution struct {
 	err error
 }
 
-func newExecution(b *blockExecution, g group, snapshot view) *execution {
+func newExecution(b *blockExecution, g group, snapshot view, w *workspace) *execution {
 	return &execution{
-		group: g, options: b.options, height: b.Height, timestamp: b.Timestamp, rules: b.Rules, deferredAccounts: b.deferredAccounts,
-		snapshot: snapshot, schema: b.schema, nextSchema: b.nextSchema, workspace: b.workspace, usage: map[string]int{},
+		group: g, options: &b.machine.options, height: b.Height, timestamp: b.Timestamp, rules: b.Rules, deferredAccounts: b.deferredAccounts,
+		snapshot: snapshot, nextSchema: b.effects.Schema, workspace: w, usage: map[string]int{},
 	}
 }
 

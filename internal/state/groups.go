@@ -5,24 +5,20 @@ import (
 	"math"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
-	"github.com/proofjoin/proofjoin/internal/store"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // maxFailedGroupCount bounds the time that a block spends on groups that do not fit. It exceeds the
-// depth of the bisection, so that the first write of a block always gets a result.
+// depth of the splits, so that the first write of a block always gets a result.
 const maxFailedGroupCount = 64
 
 // blockExecution is the state of one block while it executes. Nearly every block is one group. One that
-// exceeds the work limit is bisected, and each group that fits is committed before the next starts.
+// exceeds the work limit of a group is split recursively, and each part that fits is a group.
 type blockExecution struct {
 	Input
-	store     *store.Store
-	options   *Options
-	workspace *workspace
-	effects   *Effects
-	// schema governs the whole block. nextSchema is the schema after the groups so far.
-	schema, nextSchema *schema.Schema
+	machine *Machine
+	submit  func(*PreparedGroup) error
+	// effects are those of the groups so far.
+	effects *Effects
 	// hasNewRules means that Rules differs from that of the previous block.
 	hasNewRules bool
 
@@ -45,34 +41,33 @@ type group struct {
 }
 
 func (b *blockExecution) getMaxGroupBytes() int {
-	return min(b.remainingWorkBytes, b.options.getMaxGroupBytes())
+	return min(b.remainingWorkBytes, b.machine.options.getMaxGroupBytes())
 }
 
-func (b *blockExecution) getWholeGroup() group {
+func (b *blockExecution) run() error {
 	whole := group{end: len(b.Writes), maxWorkBytes: b.getMaxGroupBytes(), isLast: true}
 	if b.Rules == RulesVersion1 {
-		whole.maxWorkBytes = math.MaxInt // See applyWithinEstimate.
+		return b.executeWithoutLimit(whole) // See applyWithinEstimate.
 	}
-	return whole
-}
-
-// executeInGroups executes and commits a block whose whole group does not fit.
-func (b *blockExecution) executeInGroups() error {
+	if err := b.executeGroup(whole); !errors.Is(err, errWorkLimit) {
+		return err
+	}
 	b.deferredAccounts = map[string]bool{}
-	if err := b.bisectRange(0, len(b.Writes)); err != nil {
+	if err := b.splitRange(0, len(b.Writes)); err != nil {
 		return err
 	}
 	return b.executeWithoutLimit(group{isLast: true})
 }
 
-// bisectRange executes writes that do not fit together.
-func (b *blockExecution) bisectRange(start, end int) error {
+// splitRange executes writes that do not fit together. A block of even writes within its limit is split once.
+func (b *blockExecution) splitRange(start, end int) error {
 	b.failedGroupCount++
-	middle := (start + end) / 2
-	if err := b.executeRange(start, middle); err != nil {
-		return err
+	for part := range BlockWorkFactor {
+		if err := b.executeRange(start+(end-start)*part/BlockWorkFactor, start+(end-start)*(part+1)/BlockWorkFactor); err != nil {
+			return err
+		}
 	}
-	return b.executeRange(middle, end)
+	return nil
 }
 
 func (b *blockExecution) executeRange(start, end int) error {
@@ -86,18 +81,19 @@ func (b *blockExecution) executeRange(start, end int) error {
 	}
 	err := b.executeGroup(group{start: start, end: end, maxWorkBytes: b.getMaxGroupBytes()})
 	if errors.Is(err, errWorkLimit) {
-		return b.bisectRange(start, end)
+		return b.splitRange(start, end)
 	}
 	return err
 }
 
 func (b *blockExecution) executeSingleWrite(position int) error {
-	single := group{start: position, end: position + 1, maxWorkBytes: b.options.getMaxGroupBytes()}
-	e := b.prepareNextGroup(single)
-	isOversized := errors.Is(e.err, errWorkLimit)
-	if !isOversized && (e.err != nil || e.getWorkBytes() <= b.remainingWorkBytes) {
-		return b.commitGroup(e)
+	single := group{start: position, end: position + 1, maxWorkBytes: b.machine.options.getMaxGroupBytes()}
+	prepared := b.prepareGroup(single)
+	isOversized := errors.Is(prepared.err, errWorkLimit)
+	if !isOversized && (prepared.err != nil || prepared.getWorkBytes() <= b.remainingWorkBytes) {
+		return b.submitGroup(prepared)
 	}
+	b.machine.release(prepared)
 	b.failedGroupCount++
 	signed := b.Writes[position]
 	switch {
@@ -128,43 +124,5 @@ func (b *blockExecution) executeWithoutLimit(g group) error {
 	return err
 }
 
-// executeGroup commits g, or returns errWorkLimit and changes nothing.
-func (b *blockExecution) executeGroup(g group) error {
-	return b.commitGroup(b.prepareNextGroup(g))
-}
-
-// prepareNextGroup discards the previous execution, and executes g on the latest snapshot.
-func (b *blockExecution) prepareNextGroup(g group) *execution {
-	b.workspace.reset()
-	return b.prepareGroup(g, view{base: b.store.Latest()})
-}
-
-// prepareGroup executes g on snapshot, up to its commit, in the empty workspace.
-func (b *blockExecution) prepareGroup(g group, snapshot view) *execution {
-	e := newExecution(b, g, snapshot)
-	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
-	if g.isLast && e.err == nil {
-		e.backfillIndexes()
-	}
-	e.deriveChanges()
-	if g.isLast && e.err == nil {
-		e.finishBlock(b.hasNewRules)
-	}
-	return e
-}
-
-func (b *blockExecution) commitGroup(e *execution) error {
-	if e.err != nil {
-		return e.err
-	}
-	if err := e.commit(b.store); err != nil {
-		return err
-	}
-	b.remainingWorkBytes -= e.getWorkBytes()
-	b.effects.WorkBytes += e.getWorkBytes()
-	b.effects.Deferred = append(b.effects.Deferred, e.effects.Deferred...)
-	if b.nextSchema = e.nextSchema; e.effects.Membership != nil {
-		b.effects.Membership = e.effects.Membership
-	}
-	return nil
-}
+// executeGroup submits g, or returns errWorkLimit and changes nothing.
+func (b *blockExecution) executeGroup(g group) error { return b.submitGroup(b.prepareGroup(g)) }

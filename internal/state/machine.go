@@ -33,16 +33,16 @@ func (o *Options) getMaxGroupBytes() int { return o.MaxBlockWork * WorkUnitBytes
 type Machine struct {
 	store   *store.Store
 	options Options
+	// schema and rules are those after the last prepared block.
+	schema *schema.Schema
+	rules  RulesVersion
 	// loadCount is that of the store at the last call of hasReadDisk.
 	loadCount int64
 
 	mutex sync.Mutex
-	// schema is that of the last committed block, and rules that of the last prepared one.
-	schema *schema.Schema
-	rules  RulesVersion
-	// pending holds the blocks that are not committed yet, oldest first.
-	pending []*PreparedBlock
-	// workspaces are free, and belong to schema.
+	// pending holds the submitted groups that are not committed yet, oldest first.
+	pending []*PreparedGroup
+	// workspaces are free.
 	workspaces []*workspace
 }
 
@@ -55,6 +55,8 @@ type Effects struct {
 	Deferred [][]byte
 	// Membership is the new membership document, or nil if it did not change.
 	Membership []byte
+	// Schema is that of the snapshot.
+	Schema *schema.Schema
 	// WorkBytes is the work of the writes that have a result.
 	WorkBytes int
 }
@@ -110,7 +112,7 @@ func ListUnderivedTrees() []string {
 	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree}
 }
 
-// GetSchema returns the schema of the latest snapshot. It must not be called during Commit.
+// GetSchema returns the schema after the last prepared block. It must not be called during Prepare.
 func (m *Machine) GetSchema() *schema.Schema { return m.schema }
 
 // Input is a block that is ready to execute. Heights and timestamps strictly increase.
@@ -128,11 +130,14 @@ func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed
 	return m.ExecuteBlock(Input{Height: height, Timestamp: timestamp, Rules: CurrentRulesVersion, Writes: writes})
 }
 
-// ExecuteBlock is Prepare followed by Commit.
-func (m *Machine) ExecuteBlock(input Input) (*store.Snapshot, *Effects, error) {
-	prepared, err := m.Prepare(input)
-	if err != nil {
-		return nil, nil, err
+// ExecuteBlock is Prepare with an immediate Commit of each group.
+func (m *Machine) ExecuteBlock(input Input) (snapshot *store.Snapshot, effects *Effects, err error) {
+	prepareErr := m.Prepare(input, func(prepared *PreparedGroup) error {
+		snapshot, effects, err = m.Commit(prepared)
+		return err
+	})
+	if prepareErr != nil {
+		return nil, nil, prepareErr
 	}
-	return m.Commit(prepared)
+	return snapshot, effects, nil
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -57,47 +59,41 @@ func TestOverlappedBlocksGiveTheRootsOfSequentialOnes(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			options := state.Options{
-				MaxBlockWork:     []int{0, 1000, 300}[seed%3],
+				MaxBlockWork:     []int{0, 1000, 100}[seed%3],
 				ChangeMembership: func(stored, request []byte) ([]byte, error) { return slices.Concat(stored, request), nil },
 			}
 			blocks := recordHistory(t, seed, options)
 			f, _, _ := newHistory(t, seed, options)
-			commitBlock := func(prepared *state.PreparedBlock, expected recordedBlock) {
-				snapshot, effects, err := f.machine.Commit(prepared)
-				if err != nil {
-					panic(err) // This may not be the goroutine of the test.
-				}
-				if snapshot.Root() != expected.root || effects.WorkBytes != expected.workBytes {
-					t.Errorf("block %d has root %x and work %d, expected %x and %d", expected.input.Height, snapshot.Root(), effects.WorkBytes, expected.root, expected.workBytes)
-				}
-				f.store.ExpireBefore(snapshot)
-			}
-			var previous *state.PreparedBlock
-			for index, block := range blocks {
-				// The previous commit runs during Prepare for an odd seed, and after it otherwise.
-				done, isConcurrent := make(chan struct{}), seed%2 == 1
-				commitPrevious := func() {
-					defer close(done)
-					if previous != nil {
-						commitBlock(previous, blocks[index-1])
+			// commitPending commits the last submitted group: during the next one for an odd seed, and after it otherwise.
+			commitPending := func() error { return nil }
+			for _, block := range blocks {
+				if err := f.machine.Prepare(block.input, func(group *state.PreparedGroup) error {
+					err := commitPending()
+					if commitPending = func() error { return f.commitAndCompare(group, block) }; seed%2 == 1 && err == nil {
+						var commit errgroup.Group
+						commit.Go(commitPending)
+						commitPending = commit.Wait
 					}
+					return err
+				}); err != nil {
+					t.Fatal(err)
 				}
-				isSequential := previous != nil && !previous.AllowsOverlap()
-				if isSequential {
-					commitPrevious()
-				} else if isConcurrent {
-					go commitPrevious()
-				}
-				prepared, err := f.machine.Prepare(block.input)
-				if !isSequential && !isConcurrent {
-					commitPrevious()
-				}
-				if <-done; err != nil || t.Failed() {
-					t.Fatalf("stopped at block %d, with error %v", block.input.Height, err)
-				}
-				previous = prepared
 			}
-			commitBlock(previous, blocks[len(blocks)-1])
+			if err := commitPending(); err != nil {
+				t.Fatal(err)
+			}
 		})
 	}
+}
+
+func (f *fixture) commitAndCompare(group *state.PreparedGroup, expected recordedBlock) error {
+	snapshot, effects, err := f.machine.Commit(group)
+	if effects == nil {
+		return err
+	}
+	f.store.ExpireBefore(snapshot)
+	if snapshot.Root() != expected.root || effects.WorkBytes != expected.workBytes {
+		return fmt.Errorf("block %d has root %x and work %d, expected %x and %d", expected.input.Height, snapshot.Root(), effects.WorkBytes, expected.root, expected.workBytes)
+	}
+	return nil
 }

@@ -38,13 +38,15 @@ func TestPrepareLoadsWhatTheCommitChanges(t *testing.T) {
 	writes := state.VerifyWrites(f.generateBlocks(dataset, 1, 200)[0].Writes, []byte(testClusterID))
 
 	// A block prefetches while it waits for the commit of the one before it.
-	var blocks []*state.PreparedBlock
+	var blocks []*state.PreparedGroup
 	for index, blockWrites := range [][]*write.Signed{nil, writes} {
-		prepared, err := f.machine.Prepare(state.Input{Height: uint64(1 + index), Timestamp: f.timestamp + int64(index), Rules: state.CurrentRulesVersion, Writes: blockWrites})
-		if err != nil {
+		input := state.Input{Height: uint64(1 + index), Timestamp: f.timestamp + int64(index), Rules: state.CurrentRulesVersion, Writes: blockWrites}
+		if err := f.machine.Prepare(input, func(group *state.PreparedGroup) error {
+			blocks = append(blocks, group)
+			return nil
+		}); err != nil {
 			t.Fatal(err)
 		}
-		blocks = append(blocks, prepared)
 	}
 	prefetchedCount := opened.GetStatistics().PageLoadCount
 	for _, prepared := range blocks {

@@ -1,52 +1,95 @@
 package state
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
-// PreparedBlock is a block that has executed and awaits Machine.Commit.
-type PreparedBlock struct {
-	blockExecution
-	// whole is the block as one group. It is nil if the block exceeds the work limit of one.
-	whole *execution
-	// pin keeps the snapshot that whole has read.
+// PreparedGroup is a block, or a part of a large one, that has executed and awaits Machine.Commit.
+type PreparedGroup struct {
+	*execution
+	// pin keeps the snapshot that the execution has read.
 	pin *store.Pin
-	// referenceCount counts the users of the workspace: the commit, and the next Prepare. Machine.mutex guards it.
+	// overlay lets the next group read the changes. It is nil until one does.
+	overlay *overlay
+	// referenceCount counts the users of the workspace: the commit, and the next group while it
+	// executes. Machine.mutex guards it.
 	referenceCount int
-	allowsOverlap  bool
+	blockEffects   *Effects
 }
 
-// AllowsOverlap reports whether the next block may be prepared before the commit of p has returned.
-func (p *PreparedBlock) AllowsOverlap() bool { return p.allowsOverlap }
+// IsLast reports whether g completes its block.
+func (g *PreparedGroup) IsLast() bool { return g.isLast }
 
-// Prepare executes a block up to its commit, and does its disk reads. Of the blocks before it, only the last
-// may still await or run its Commit, on another goroutine, and only if it AllowsOverlap. The caller passes
-// each result, in order, to Commit, or else calls Close.
-func (m *Machine) Prepare(input Input) (*PreparedBlock, error) {
-	p, previous := m.startBlock(input)
-	snapshot := view{}
-	for p.pin == nil {
-		snapshot.base = m.store.Latest()
-		p.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
+// Prepare executes a block, with all its disk reads, and passes each group to submit. submit must lead to
+// a Commit, which may run on another goroutine, and must return only after the Commit of the group before.
+// An invalid write is never an error. After an error of Prepare or Commit, the store may hold a part of a
+// block, and only Close may follow.
+func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error {
+	input.Rules = max(input.Rules, m.rules)
+	b := &blockExecution{
+		Input: input, machine: m, submit: submit, hasNewRules: input.Rules != m.rules,
+		effects:            &Effects{Outcomes: make([]Outcome, len(input.Writes)), Schema: m.schema},
+		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(),
 	}
+	if err := b.run(); err != nil {
+		return fmt.Errorf("execute block %d: %w", input.Height, err)
+	}
+	m.schema, m.rules = b.effects.Schema, input.Rules
+	return nil
+}
+
+// prepareGroup executes g on the result of all submitted groups. The caller submits or releases the result.
+func (b *blockExecution) prepareGroup(g group) *PreparedGroup {
+	m := b.machine
+	prepared, snapshot := &PreparedGroup{referenceCount: 1, blockEffects: b.effects}, view{}
+	previous := m.acquirePending()
 	if previous != nil {
 		defer m.release(previous)
-		snapshot.overlay = newOverlay(previous.workspace)
+		if previous.overlay == nil {
+			previous.overlay = newOverlay(previous.workspace)
+		}
+		snapshot.overlay = previous.overlay
 	}
-	e := p.prepareGroup(p.getWholeGroup(), snapshot)
-	// Without a commit to overlap, the block's own commit does these reads as fast.
-	if e.err == nil && previous != nil && m.hasReadDisk() {
+	for prepared.pin == nil {
+		snapshot.base = m.store.Latest()
+		prepared.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
+	}
+	e := newExecution(b, g, snapshot, m.takeWorkspace())
+	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
+	if g.isLast && e.err == nil {
+		e.backfillIndexes()
+	}
+	if e.deriveChanges(); g.isLast && e.err == nil {
+		e.finishBlock(b.hasNewRules)
+	}
+	// Without a commit to overlap, the group's own commit does these reads as fast.
+	if e.err == nil && previous != nil && e.getWorkBytes() <= b.getMaxGroupBytes() && m.hasReadDisk() {
 		e.prefetchChanges()
 	}
-	if e.err == nil {
-		p.whole, p.allowsOverlap = e, e.nextSchema == e.schema
-	} else if !errors.Is(e.err, errWorkLimit) {
-		return nil, fmt.Errorf("execute block %d: %w", input.Height, e.err)
+	prepared.execution = e
+	return prepared
+}
+
+// submitGroup returns the error of the execution of g, if it has one, and then changes nothing.
+func (b *blockExecution) submitGroup(g *PreparedGroup) error {
+	m := b.machine
+	if err := g.err; err != nil {
+		m.release(g)
+		return err
 	}
-	return p, nil
+	b.remainingWorkBytes -= g.getWorkBytes()
+	b.effects.WorkBytes += g.getWorkBytes()
+	b.effects.Deferred = append(b.effects.Deferred, g.effects.Deferred...)
+	if b.effects.Schema = g.nextSchema; g.effects.Membership != nil {
+		b.effects.Membership = g.effects.Membership
+	}
+	m.mutex.Lock()
+	m.pending = append(m.pending, g)
+	m.mutex.Unlock()
+	return b.submit(g)
 }
 
 func (m *Machine) hasReadDisk() bool {
@@ -55,67 +98,61 @@ func (m *Machine) hasReadDisk() bool {
 	return m.loadCount != previousCount
 }
 
-// startBlock returns a new block, and the previous one with a new reference if its commit has not ended.
-func (m *Machine) startBlock(input Input) (p, previous *PreparedBlock) {
+// acquirePending returns the last submitted group with a new reference, or nil if it is committed.
+func (m *Machine) acquirePending() *PreparedGroup {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if count := len(m.pending); count > 0 {
-		if previous = m.pending[0]; count > 1 || !previous.allowsOverlap {
-			panic(fmt.Sprintf("block %d is prepared before the commit of block %d", input.Height, previous.Height))
+	if len(m.pending) == 0 {
+		return nil
+	}
+	if len(m.pending) > 1 {
+		panic(fmt.Sprintf("%d groups await their commit, expected at most 1", len(m.pending)))
+	}
+	m.pending[0].referenceCount++
+	return m.pending[0]
+}
+
+func (m *Machine) takeWorkspace() *workspace {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for len(m.workspaces) > 0 {
+		last := len(m.workspaces) - 1
+		free := m.workspaces[last]
+		if m.workspaces = slices.Delete(m.workspaces, last, last+1); free.schema == m.schema {
+			return free
 		}
-		previous.referenceCount++
 	}
-	input.Rules = max(input.Rules, m.rules)
-	p = &PreparedBlock{referenceCount: 1, blockExecution: blockExecution{
-		Input: input, store: m.store, options: &m.options, schema: m.schema, nextSchema: m.schema, hasNewRules: input.Rules != m.rules,
-		effects: &Effects{Outcomes: make([]Outcome, len(input.Writes))}, remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(),
-	}}
-	if last := len(m.workspaces) - 1; last >= 0 {
-		p.workspace, m.workspaces = m.workspaces[last], m.workspaces[:last]
-	} else {
-		p.workspace = newWorkspace(m.schema)
-	}
-	m.rules, m.pending = input.Rules, append(m.pending, p)
-	return p, previous
+	return newWorkspace(m.schema)
 }
 
-// Commit hashes the changes of p, and makes them the store's latest snapshot. An invalid write is never an
-// error. An error means that storage failed, and the replica must stop: the store may hold a part of the block.
-func (m *Machine) Commit(p *PreparedBlock) (*store.Snapshot, *Effects, error) {
-	var err error
-	if p.whole != nil {
-		err = p.commitGroup(p.whole)
-	} else {
-		err = p.executeInGroups()
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("execute block %d: %w", p.Height, err)
+// Commit hashes the changes of g, and returns the store's new snapshot. That is the state after a block, and
+// the effects are not nil, only if g IsLast.
+func (m *Machine) Commit(g *PreparedGroup) (*store.Snapshot, *Effects, error) {
+	if err := g.commit(m.store); err != nil {
+		return nil, nil, fmt.Errorf("commit block %d: %w", g.height, err)
 	}
 	m.mutex.Lock()
-	if m.pending = append(m.pending[:0], m.pending[1:]...); p.nextSchema != m.schema {
-		m.schema, m.workspaces = p.nextSchema, nil
-	}
+	m.pending = slices.Delete(m.pending, 0, 1)
 	m.mutex.Unlock()
-	m.release(p)
-	return m.store.Latest(), p.effects, nil
+	if m.release(g); !g.isLast {
+		return m.store.Latest(), nil, nil
+	}
+	return m.store.Latest(), g.blockEffects, nil
 }
 
-func (m *Machine) release(p *PreparedBlock) {
+func (m *Machine) release(g *PreparedGroup) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if p.referenceCount--; p.referenceCount > 0 {
-		return
-	}
-	p.pin.Release()
-	if p.schema == m.schema {
-		p.workspace.reset()
-		m.workspaces = append(m.workspaces, p.workspace)
+	if g.referenceCount--; g.referenceCount == 0 {
+		g.pin.Release()
+		g.reset()
+		m.workspaces = append(m.workspaces, g.workspace)
 	}
 }
 
-// Close releases the snapshots of the blocks that were not committed. No other call may run or follow.
+// Close releases the snapshots of the groups that were not committed. No other call may run or follow.
 func (m *Machine) Close() {
-	for _, p := range m.pending {
-		p.pin.Release()
+	for _, g := range m.pending {
+		g.pin.Release()
 	}
 }

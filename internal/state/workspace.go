@@ -11,6 +11,7 @@ import (
 // workspace is the memory that blocks under one schema reuse. It is empty between blocks, so that it
 // retains no page of an old snapshot.
 type workspace struct {
+	schema *schema.Schema
 	// collections is indexed by schema.Collection.Number, and collectionsByName holds the same.
 	collections       []*collection
 	collectionsByName map[string]*collection
@@ -27,7 +28,7 @@ type workspace struct {
 }
 
 func newWorkspace(s *schema.Schema) *workspace {
-	w := &workspace{collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}, leafChanges: map[string]*leafChanges{}}
+	w := &workspace{schema: s, collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}, leafChanges: map[string]*leafChanges{}}
 	for _, definition := range s.Collections {
 		c := newCollection(definition)
 		w.collections, w.collectionsByName[c.Name] = append(w.collections, c), c
