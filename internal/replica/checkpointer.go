@@ -15,11 +15,11 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
-// checkpointPollInterval is how often a paused execution checks whether a checkpoint has freed memory.
+// checkpointPollInterval is how often a paused execution checks whether the store has freed memory.
 const checkpointPollInterval = 10 * time.Millisecond
 
 // maxReplayTime is the time spent on blocks after which they are checkpointed, so it is about how
-// long a restart replays them. Each checkpoint costs a compaction however little it holds, so light
+// long a restart replays them. Frequent checkpoints repeat the upper pages, so light
 // traffic gets few. See journal/checkpoint-schedule.md.
 const maxReplayTime = 4 * time.Second
 
@@ -61,14 +61,12 @@ func (c *checkpointer) addReplayTime(duration time.Duration) {
 	}
 }
 
-// waitForCacheSpace pauses execution while unsaved pages, which cannot be evicted, fill the cache.
-// That happens only if the disk is full or slower than the writes.
+// waitForCacheSpace pauses execution while the pages exceed their memory. That happens only if the disk
+// is full or slower than the writes.
 func (c *checkpointer) waitForCacheSpace(ctx context.Context) {
-	store := c.pipeline.store
-	for store.NeedsCheckpoint() {
-		c.requestCheckpoint()
-		if !store.IsFull() || !sleep(ctx, checkpointPollInterval) {
-			return
+	for hasSpace := false; !hasSpace; hasSpace = !c.pipeline.store.IsFull() || !sleep(ctx, checkpointPollInterval) {
+		if c.pipeline.store.NeedsCheckpoint() {
+			c.requestCheckpoint()
 		}
 	}
 }
@@ -111,7 +109,7 @@ func (c *checkpointer) setReason(reason string) {
 }
 
 // saveNewest saves the newest certified root. An uncertified one cannot be the source of a state sync
-// or a backup, which may be what restores the quorum, so it is saved only to free memory.
+// or a backup, which may be what restores the quorum, so it is saved only to free disk space.
 func (c *checkpointer) saveNewest() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -25,8 +25,6 @@ func (*faultInjector) delayTransition(context.Context) {}
 
 func (*faultInjector) delayWrites(context.Context, int) {}
 
-func (*faultInjector) alterKernelCache(byteCount int64) int64 { return byteCount }
-
 func (*faultInjector) alterBlock(*state.Block) {}
 
 func (*faultInjector) alterTimestamp(timestamp int64) int64 { return timestamp }

@@ -66,13 +66,6 @@ func (f *faultInjector) delayWrites(ctx context.Context, writeCount int) {
 	}
 }
 
-func (*faultInjector) alterKernelCache(byteCount int64) int64 {
-	if os.Getenv(config.DirectReadsVariable) != "" {
-		return 1
-	}
-	return byteCount
-}
-
 func (f *faultInjector) alterBlock(block *state.Block) {
 	block.Writes = append(block.Writes, f.faults.Load().ExtraWrites...)
 }

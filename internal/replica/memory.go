@@ -2,20 +2,21 @@ package replica
 
 import "github.com/proofjoin/proofjoin/internal/replica/config"
 
-// maxBaseBytes is what a replica needs whatever its cache: the pages and buffers of a few blocks,
-// goroutine stacks and the runtime. A small setting reserves half of itself instead.
+// maxBaseBytes is what a replica needs whatever its cache: the buffers of a few blocks, goroutine stacks
+// and the runtime. A small setting reserves three eighths of itself instead.
 const maxBaseBytes = 256 << 20
 
-// memoryShares divides config.Settings.Memory. The rest is for the block cache, pages that wait to be
-// freed, and garbage.
+// memoryShares divides config.Settings.Memory.
 type memoryShares struct {
-	// cacheBytes and kernelCacheBytes are the fields of storage.Options.
-	cacheBytes, kernelCacheBytes int64
-	// windowBytes bounds the pages that only old roots retain.
-	windowBytes int64
+	// cacheBytes bounds all pages, and windowBytes those among them that only old roots retain.
+	cacheBytes, windowBytes int64
 }
 
-func divideMemory(setting config.ByteSize) memoryShares {
-	memory, total := int64(setting), int64(config.GetTotalMemory())
-	return memoryShares{cacheBytes: (memory - min(memory/2, maxBaseBytes)) * 2 / 3, kernelCacheBytes: min(total, max(1, total-memory)), windowBytes: memory / 16}
+// divideMemory leaves the store what the base, the client API and garbage do not take. The collector
+// runs more often while connections use their share, so garbage needs little beside that.
+func divideMemory(settings config.Settings) memoryShares {
+	const garbageDivisor, windowDivisor = 24, 16
+	memory := int64(settings.Memory)
+	cacheBytes := max(memory-min(memory*3/8, maxBaseBytes)-settings.GetServerBytes()-memory/garbageDivisor, memory/8)
+	return memoryShares{cacheBytes: cacheBytes, windowBytes: cacheBytes / windowDivisor}
 }

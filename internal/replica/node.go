@@ -35,10 +35,7 @@ func (r *Replica) openStore() (*openedStore, error) {
 	if _, err := os.Stat(r.paths.State); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	shares := r.memory
-	opened, err := store.Open(r.paths.State, store.Options{
-		CacheBytes: shares.cacheBytes, KernelCacheBytes: r.faults.alterKernelCache(shares.kernelCacheBytes), Logger: r.logger,
-	})
+	opened, err := store.Open(r.paths.State, store.Options{CacheBytes: r.memory.cacheBytes, Logger: r.logger})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}

@@ -48,7 +48,6 @@ type pipeline struct {
 	headerHash certificate.Hash
 	chain      *checkpoint.Chain
 	changes    []membership.Change
-	coldReplay coldReplay
 	replay     replayMeter
 }
 
@@ -284,9 +283,6 @@ func (p *pipeline) commitBlocks(ctx context.Context, input <-chan preparedBlock)
 		p.checkpointer.waitForCacheSpace(ctx)
 		block.commitTime += time.Since(start)
 		if err := p.checkReplaySpeed(&block.checkedBlock, block.getBusyTime()); err != nil {
-			return err
-		}
-		if err := p.preloadIfBehind(ctx, time.UnixMicro(block.Timestamp)); err != nil {
 			return err
 		}
 	}

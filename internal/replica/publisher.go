@@ -51,19 +51,29 @@ func (p *publisher) enable(committedHeight uint64) {
 func (p *publisher) addExecuted(root *Root) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.uncertified) > 0 && root.Header.Time().Sub(p.uncertified[0].Header.Time()) > maxCertificateDelay {
+	p.uncertified = append(p.uncertified, root)
+	for len(p.uncertified) > minWindowLength && p.isAbandoned(p.uncertified[0], root) {
 		p.uncertified = slices.Delete(p.uncertified, 0, 1)
 	}
-	p.uncertified = append(p.uncertified, root)
 	// A root retains all that later blocks replace, so one that execution has left far behind must go.
-	if old := p.certified; old != nil && root.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay &&
-		root.Snapshot.GetSupersededBytes()-old.Snapshot.GetSupersededBytes() > p.replica.window.maxSupersededBytes {
+	if old := p.certified; old != nil && root.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay && p.retainsTooMuch(old, root) {
 		if p.certified = nil; p.replica.GetNewestRoot() != nil {
 			p.replica.window.clear()
 			p.replica.setCondition(api.CatchingUp, "")
 		}
 	}
 	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
+}
+
+// isAbandoned reports whether old should no longer wait for its certificate. A replay executes
+// maxCertificateDelay of blocks at once, so its roots also go when they exceed their memory.
+func (p *publisher) isAbandoned(old, newest *Root) bool {
+	return newest.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay ||
+		p.replica.faults.readClock().Sub(old.Header.Time()) > maxCertificateDelay && p.retainsTooMuch(old, newest)
+}
+
+func (p *publisher) retainsTooMuch(old, newest *Root) bool {
+	return newest.Snapshot.GetSupersededBytes()-old.Snapshot.GetSupersededBytes() > p.replica.window.maxSupersededBytes
 }
 
 // getOldestLocked returns the oldest root that may still be served or checkpointed.

@@ -117,7 +117,7 @@ func New(options Options) (*Replica, error) {
 		return nil, err
 	}
 	settings := options.Config.WithDefaults()
-	memory := divideMemory(settings.Memory)
+	memory := divideMemory(settings)
 	r := &Replica{
 		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings, memory: memory,
 		logger: options.Logger, faults: newFaultInjector(options.Directory), queue: flow.NewQueue(max(int(settings.Memory/queueMemoryDivisor), minQueueBytes)), leaderReads: newLeaderReadLimit(),

@@ -28,7 +28,7 @@ const (
 )
 
 // unmanagedMemoryDivisor reserves a part of the memory setting for what the Go runtime does not
-// count: the executable, and Pebble's block cache and buffers, which come from malloc.
+// count: the executable, the kernel's memory for the process, and mapped buffers.
 const unmanagedMemoryDivisor = 16
 
 // Run serves the replica in directory until ctx ends, and then drains and stops it. It changes the

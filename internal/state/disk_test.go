@@ -3,7 +3,6 @@ package state_test
 import (
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,7 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// failingDisk is a file system on which one chosen read of a table fails.
+// failingDisk is a file system on which one chosen read of a segment fails.
 type failingDisk struct {
 	vfs.FS
 	// countdown is the number of reads up to the failing one. No read fails while it is 0 or less.
@@ -27,18 +26,12 @@ type failingDisk struct {
 func newFailingDisk() *failingDisk {
 	disk := &failingDisk{}
 	disk.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") && !isCollectingTableStats() && disk.countdown.Add(-1) == 0 {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") && disk.countdown.Add(-1) == 0 {
 			return errorfs.ErrInjected
 		}
 		return nil
 	}))
 	return disk
-}
-
-// isCollectingTableStats reports whether the caller is the goroutine that Pebble starts after Open.
-// Its reads race with those of the first block, and would take the failures that are meant for them.
-func isCollectingTableStats() bool {
-	return strings.Contains(string(debug.Stack()), "collectTableStats")
 }
 
 func openStore(t *testing.T, disk vfs.FS) *store.Store {

@@ -75,7 +75,7 @@ func (b *Batch) Tree(name string, kind trie.Kind) *BatchTree {
 	tree := b.trees[name]
 	if tree == nil {
 		tree = &BatchTree{base: b.base.Tree(name), changeBuffers: b.base.store.takeBuffers(name), err: checkTree(name, kind)}
-		if tree.base.top == nil {
+		if tree.base.caching = cacheAlways; tree.base.top == nil {
 			tree.base.kind = kind
 		}
 		b.trees[name] = tree
@@ -135,7 +135,8 @@ func (t *BatchTree) addChange(key, value []byte, deleted bool) {
 // DeleteRange removes the entries of r, those of earlier calls to Put included.
 func (t *BatchTree) DeleteRange(r trie.Range) error {
 	t.changes = slices.DeleteFunc(t.changes, func(pending change) bool { return r.Contains(pending.getKey()) })
-	return t.base.Scan(r, false, func(key []byte, _ trie.Value) bool {
+	scan := scanner{tree: t.base, expectedCount: math.MaxInt}
+	return scan.run(r, func(key []byte, _ trie.Value) bool {
 		t.changes = append(t.changes, change{key, uint16(len(key)), true})
 		return true
 	})
@@ -158,7 +159,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	var group errgroup.Group
 	for index, tree := range trees {
 		updates[index] = store.newUpdate(updateSettings{
-			base: tree.base, limits: store.limits, version: b.base.version + 1, epoch: store.cache.epoch.Load(), forkChangeCount: store.forkChangeCount,
+			base: tree.base, forkChangeCount: store.options.forkChangeCount,
 		})
 		group.Go(func() (err error) {
 			store.commitSlots.acquire()
@@ -202,8 +203,8 @@ func unsealPages(updates []*treeUpdate) {
 		if top := update.base.top; top != nil {
 			top.guard.unset(guardVisited | guardSealed)
 		}
-		for _, replaced := range update.replaced {
-			replaced.getPage().guard.unset(guardVisited | guardSealed)
+		for _, sealed := range update.sealed {
+			sealed.guard.unset(guardVisited | guardSealed)
 		}
 	}
 }

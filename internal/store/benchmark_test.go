@@ -138,7 +138,7 @@ func measureFeeds(b *testing.B, dataset *workload.Dataset, s *store.Store, bypas
 	responseBytes := proveFeeds()
 	b.ReportMetric(float64(responseBytes)/float64(b.N), "response-B/op")
 	b.ReportMetric(float64(s.GetStatistics().PageLoadCount-before.PageLoadCount)/float64(b.N), "page-loads/op")
-	b.ReportMetric(float64(s.GetStatistics().BlockReadCount-before.BlockReadCount)/float64(b.N), "block-reads/op")
+	b.ReportMetric(float64(s.GetStatistics().ReadCount-before.ReadCount)/float64(b.N), "reads/op")
 	b.ReportMetric(float64(before.ResidentBytes)/1e6, "resident-MB")
 }
 

@@ -2,23 +2,19 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"slices"
-	"sort"
+	"runtime"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"golang.org/x/sync/errgroup"
 )
 
-// NeedsCheckpoint reports whether unsaved pages, which cannot be evicted, fill their share of the cache,
-// or whether a file is damaged, which Checkpoint then reports.
+// NeedsCheckpoint reports whether much disk space waits for a checkpoint to be freed, or whether a
+// file is damaged or an eviction cannot write, which Checkpoint then reports.
 func (s *Store) NeedsCheckpoint() bool {
-	return s.getDirtyBytes() > s.cache.maxDirtyBytes || s.disk.corruption.Load() != nil
+	return s.cleaner.needsCheckpoint() || s.corruption.Load() != nil || s.cache.isBlocked.Load()
 }
-
-// IsFull reports whether unsaved pages take twice their share. Commits should then wait for a checkpoint.
-func (s *Store) IsFull() bool { return s.getDirtyBytes() > 2*s.cache.maxDirtyBytes }
 
 // Checkpoint stores snapshot and metadata atomically and durably. It may run beside later batches.
 // snapshot must not be older than the last checkpoint. After an error that checkpoint is intact,
@@ -26,164 +22,151 @@ func (s *Store) IsFull() bool { return s.getDirtyBytes() > 2*s.cache.maxDirtyByt
 func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
-	if snapshot.store != s || snapshot.view != nil {
+	return s.checkpointLocked(snapshot, bytes.Clone(metadata))
+}
+
+func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
+	switch corruption := s.corruption.Load(); {
+	case snapshot.store != s || snapshot.view != nil:
 		return fmt.Errorf("snapshot %x belongs to a view or to another store", snapshot.Root())
-	}
-	version, dirtyTotal, trees := snapshot.version, snapshot.dirtyTotal, snapshot.trees
-	s.mutex.Lock()
-	savedVersion := s.savedVersion
-	obsolete := s.obsolete[:sort.Search(len(s.obsolete), func(index int) bool { return s.obsolete[index].version > version })]
-	s.mutex.Unlock()
-	if version < savedVersion {
-		return fmt.Errorf("snapshot has version %d, expected at least that of the last checkpoint, %d", version, savedVersion)
-	}
-	if s.isClosed {
+	case snapshot.version < s.savedVersion:
+		return fmt.Errorf("snapshot has version %d, expected at least that of the last checkpoint, %d", snapshot.version, s.savedVersion)
+	case s.isClosed:
 		return ErrClosed
-	}
-	if corruption := s.disk.corruption.Load(); corruption != nil {
+	case corruption != nil:
 		return fmt.Errorf("checkpoint: %w", *corruption)
 	}
-	pin, err := snapshot.Pin()
-	if err != nil {
-		return fmt.Errorf("checkpoint: %w", err)
-	}
-	s.recycler.holdVersions(savedVersion, version)
-	pin.Release()
-	paths, err := s.writeChanges(trees, obsolete, savedVersion)
-	s.recycler.holdVersions(0, 0)
+	removed := s.cleaner.listRemovable(snapshot.version)
+	state, err := s.savePages(snapshot, metadata)
 	if err == nil {
-		s.disk.waitForCompaction()
-		err = s.disk.ingest(paths, trees, metadata)
+		err = s.segments.Commit(state, removed)
 	}
 	if err != nil {
-		s.disk.removeTables(paths)
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	s.mutex.Lock()
-	s.savedVersion, s.savedDirtyTotal, s.metadata = version, dirtyTotal, bytes.Clone(metadata)
-	s.obsolete = slices.Clone(s.obsolete[len(obsolete):])
-	s.mutex.Unlock()
-	s.cache.requestEviction()
+	s.savedVersion = snapshot.version
+	s.metadata.Store(&metadata)
+	s.cleaner.recordCheckpoint(removed)
 	return nil
 }
 
-// maxWritesPerLoad is the number of dirty pages for each page loaded since the last checkpoint, below
-// which a checkpoint expects its records to be read again.
-const maxWritesPerLoad = 8
-
-// changeWriter writes the dirty pages and the obsolete keys of a checkpoint in key order.
-type changeWriter struct {
-	tables       tableWriter
-	records      recordWriter
-	savedVersion uint32
-	// writesParentsWhole saves reads at the cost of writes. A page of height 1 changes with each entry
-	// below it, so its changed items would be spread over every level (journal/disk-layout.md). Higher
-	// pages mostly stay in a cache.
-	writesParentsWhole bool
-	// obsolete holds the sorted keys that are still to be deleted or overwritten.
-	obsolete [][]byte
-	key, id  []byte
+// savePages appends the unsaved pages of snapshot, and returns its state record. The pin that it holds
+// retains all that later commits replace, so it works in parallel.
+func (s *Store) savePages(snapshot *Snapshot, metadata []byte) ([]byte, error) {
+	pin, err := snapshot.Pin()
+	if err != nil {
+		return nil, err
+	}
+	defer pin.Release()
+	var forks errgroup.Group
+	forks.SetLimit(min(runtime.GOMAXPROCS(0)/3, maxCheckpointForkCount))
+	roots := map[string]link{}
+	for name, tree := range snapshot.trees {
+		saver := &pageSaver{store: s, treeName: name, tag: getTreeTag(name), forks: &forks}
+		var children [maxChildCount]link
+		if err := saver.saveChildren(tree.top, &children); err != nil {
+			return nil, err
+		}
+		roots[name] = children[0]
+	}
+	return encodeState(snapshot.trees, func(tree treeState) link { return roots[tree.name] }, metadata), nil
 }
 
-func (s *Store) writeChanges(trees map[string]treeState, obsolete []obsoleteKeys, savedVersion uint32) ([]string, error) {
-	writer := changeWriter{tables: tableWriter{disk: s.disk}, savedVersion: savedVersion}
-	for _, commit := range obsolete {
-		writer.obsolete = append(writer.obsolete, commit.keys...)
+const maxCheckpointForkCount = 3
+
+// pageSaver writes the unsaved pages of one tree, each after its children.
+type pageSaver struct {
+	store    *Store
+	treeName string
+	tag      uint64
+	// forks limits the goroutines of all trees. It receives no error.
+	forks   *errgroup.Group
+	encoder pageEncoder
+}
+
+// saveChildren sets children to the links on disk of the children of the inner page p.
+func (v *pageSaver) saveChildren(p *page, children *[maxChildCount]link) error {
+	for index := range int(p.count) {
+		if children[index] = p.getLink(index); !children[index].isOnDisk() {
+			children[index].getPage().prefetch(0, headerBytes)
+		}
 	}
-	slices.SortFunc(writer.obsolete, bytes.Compare)
-	writer.obsolete = slices.CompactFunc(writer.obsolete, bytes.Equal)
-	sortedTrees := sortTrees(trees)
-	dirtyPages, dirtyCount := make([][]*page, len(sortedTrees)), 0
-	for index, tree := range sortedTrees {
-		dirtyPages[index] = slices.Concat(collectDirtyPages(nil, tree.top, savedVersion)...)
-		dirtyCount += len(dirtyPages[index])
-	}
-	loadCount := s.disk.pageLoadCount.Load()
-	writer.writesParentsWhole = (loadCount-s.checkpointLoadCount)*maxWritesPerLoad > int64(dirtyCount)
-	s.checkpointLoadCount = loadCount
-	for index, tree := range sortedTrees {
-		for group := range slices.Chunk(dirtyPages[index], lookaheadCount) {
-			prefetchChanges(group, savedVersion)
-			for _, p := range group {
-				writer.writePage(tree.name, p)
+	var unsaved [maxChildCount]*page
+	for index := range int(p.count) {
+		if child := children[index].getPage(); child != nil {
+			if children[index] = child.getSavedLink(); children[index] == 0 {
+				unsaved[index] = child
+				child.prefetch(-getHeaderOffset(child.height), min(int(child.allocatedBytes), usualInnerBytes))
 			}
 		}
 	}
-	for _, key := range writer.obsolete {
-		writer.tables.add(pebble.InternalKeyKindDelete, key, nil)
+	if p.summarize(0, 0, int(p.count)).byteCount > v.store.options.chunkBytes {
+		return v.saveInParallel(unsaved, children)
 	}
-	return writer.tables.finish()
-}
-
-// prefetchChanges loads the ids and the changed items of pages into the CPU cache, with overlapping misses.
-func prefetchChanges(pages []*page, savedVersion uint32) {
-	for _, p := range pages {
-		p.prefetch(0, searchBytes)
-	}
-	for _, p := range pages {
-		for index := range int(p.count) {
-			if slot := p.getSlot(index); index == 0 || slot.version > savedVersion {
-				start := int(slot.offset)
-				if p.prefetch(start, min(int(p.getSlot(index+1).offset), start+maxPrefetchedItemBytes)); p.height > 0 {
-					prefetchLines(uintptr(getAddress(p.getItemHash(index))), trie.HashBytes)
-				}
+	for index, child := range unsaved[:p.count] {
+		if child != nil {
+			var err error
+			if children[index], err = v.savePage(child); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
 }
 
-// collectDirtyPages appends the pages below parent that are newer than savedVersion, and parent
-// unless it is a top page, to the list of their section. Each list is in key order.
-func collectDirtyPages(sections [][]*page, parent *page, savedVersion uint32) [][]*page {
-	for len(sections) <= int(getSection(parent.height)) {
-		sections = append(sections, nil)
-	}
-	for index := range int(parent.count) {
-		if slot := parent.getSlot(index); slot.version > savedVersion && slot.childHeight > 0 {
-			parent.getChildren()[index].Load().prefetch(-childPointerBytes, searchBytes)
+// saveInParallel saves each page on another goroutine if one is free.
+func (v *pageSaver) saveInParallel(pages [maxChildCount]*page, result *[maxChildCount]link) error {
+	links := *result
+	var errs [maxChildCount]error
+	var pending sync.WaitGroup
+	for index, p := range pages {
+		if p == nil {
+			continue
+		}
+		pending.Add(1)
+		save := func(saver *pageSaver) error {
+			defer pending.Done()
+			links[index], errs[index] = saver.savePage(p)
+			return nil
+		}
+		if !p.isInner() || !v.forks.TryGo(func() error {
+			return save(&pageSaver{store: v.store, treeName: v.treeName, tag: v.tag, forks: v.forks})
+		}) {
+			_ = save(v)
 		}
 	}
-	for index := range int(parent.count) {
-		// Only dirty pages are held, so the pointer to any other child may dangle and must not be loaded.
-		if slot := parent.getSlot(index); slot.version > savedVersion && slot.childHeight > 0 {
-			sections = collectDirtyPages(sections, parent.getChildren()[index].Load(), savedVersion)
-		} else if slot.version > savedVersion {
-			sections[0] = append(sections[0], parent.getChildren()[index].Load())
-		}
-		// A page's id follows those on the left of its root node.
-		if section := getSection(parent.height); parent.root == reference(index) {
-			sections[section] = append(sections[section], parent)
-		}
-	}
-	return sections
+	pending.Wait()
+	*result = links
+	return errors.Join(errs[:]...)
 }
 
-func (w *changeWriter) writePage(tree string, p *page) {
-	w.id = p.appendID(w.id[:0])
-	w.key = appendPageKey(w.key[:0], tree, p.height, w.id)
-	for ; len(w.obsolete) > 0 && bytes.Compare(w.obsolete[0], w.key) <= 0; w.obsolete = w.obsolete[1:] {
-		if !bytes.Equal(w.obsolete[0], w.key) {
-			w.tables.add(pebble.InternalKeyKindDelete, w.obsolete[0], nil)
+// savePage returns the link of a new record of p. The cleaner and the evictor clear p.base when a record
+// moves, and then p stays unsaved.
+func (v *pageSaver) savePage(p *page) (link, error) {
+	var children [maxChildCount]link
+	base, stream := link(p.base.Load()), v.store.leafStream
+	if p.isInner() {
+		base, stream = savingMark, v.store.checkpointStream
+		p.base.Store(uint64(base))
+		if err := v.saveChildren(p, &children); err != nil {
+			return 0, err
+		}
+	} else if base.isDelta() {
+		// Each checkpoint that finds a new change repeats the earlier ones, so a long delta saves nothing.
+		const maxDeltaDivisor = 3
+		if delta := v.encoder.encodeDelta(v.treeName, p, base); maxDeltaDivisor*len(delta) < base.getLocation().GetLength() {
+			location, err := v.store.checkpointStream.Append(delta, v.tag)
+			if err != nil {
+				return 0, err
+			}
+			p.delta.Store(uint64(newDiskLink(location) | deltaFlag))
+			return newDiskLink(location) | deltaFlag, nil
 		}
 	}
-	if p.baseVersion <= w.savedVersion && (p.height != 1 || !w.writesParentsWhole) {
-		// A whole record ends a later read at its level, which is worth up to twice the bytes.
-		if delta := w.records.encodeDelta(p, w.savedVersion); len(delta) == 0 {
-			return
-		} else if 2*len(delta) < p.estimateRecordBytes() {
-			w.tables.add(pebble.InternalKeyKindMerge, w.key, delta)
-			return
-		}
+	location, err := stream.Append(v.encoder.encodePage(v.treeName, p, &children), v.tag)
+	if err != nil {
+		return 0, err
 	}
-	w.tables.add(pebble.InternalKeyKindSet, w.key, w.records.encodePage(p))
-}
-
-// estimateRecordBytes returns about the length of the record of p, without reading its items.
-func (p *page) estimateRecordBytes() int {
-	const childRecordBytes = 44
-	if p.height > 0 {
-		return int(p.count) * childRecordBytes
-	}
-	// Records share key prefixes and omit the hashes of long parts.
-	return int(p.getSlot(int(p.count)).offset-p.getSlot(0).offset) * 3 / 4
+	p.base.CompareAndSwap(uint64(base), uint64(newDiskLink(location)))
+	return newDiskLink(location), nil
 }

@@ -147,25 +147,41 @@ func FuzzTransfer(f *testing.F) {
 	})
 }
 
-// FuzzRecord checks that the parsers of stored records do not panic, and that merging is idempotent.
+// FuzzRecord checks that the parsers of stored records do not panic, alone and with the input as a delta.
 func FuzzRecord(f *testing.F) {
 	fixture := newTransferFixture(f)
-	f.Add(fixture.chunks[0][1:])
-	f.Add(encodeState(fixture.view.snapshot.trees, nil))
-	f.Add(new(recordWriter).encodePage(fixture.view.snapshot.trees["plain"].top))
-	f.Fuzz(func(t *testing.T, record []byte) {
-		_, _, _ = decodeState(record)
-		for height := range uint16(2) {
-			items, err := new(itemDecoder).decodeItems(trie.Summed, height, record, getMaxItemCount(height))
-			if err != nil {
-				continue
-			}
-			p, _ := buildPage(heapAllocator{}, trie.Summed, height, items)
-			merger := recordMerger{record: bytes.Clone(record), isLeafPage: height == 0}
-			requireNoError(t, merger.MergeNewer(record))
-			if expected := new(recordWriter).encodePage(p); height == 0 && !bytes.Equal(merger.record, expected) {
-				t.Fatalf("record merged with itself is %x, expected %x", merger.record, expected)
-			}
+	f.Add(fixture.view.snapshot.store.segments.GetState(), []byte{})
+	w := walk{tree: fixture.view.Tree("summed"), shouldLoad: isAnyChild, visit: func(_ *page, _ int, p *page) error {
+		var whole, delta pageEncoder
+		content, _ := whole.encodeChildless("summed", p)
+		if p.getSlot(0).changes = allChanges; p.isInner() {
+			f.Add(content, []byte{})
+		} else {
+			f.Add(content, delta.encodeDelta("summed", p, onDiskFlag))
+		}
+		return nil
+	}}
+	requireNoError(f, w.visitAll(trie.Range{}))
+	f.Fuzz(func(t *testing.T, content, deltaContent []byte) {
+		_, _, _ = decodeState(content, childForm)
+		whole, _ := parseRecord(content)
+		parsed, err := parseRecord(deltaContent)
+		delta := &parsed
+		if err != nil {
+			delta = nil
+		}
+		var decoder itemDecoder
+		items, err := decoder.decodeRecord(trie.Summed, whole.height, content, delta)
+		if err != nil {
+			return
+		}
+		p, hash := buildPage(heapAllocator{}, trie.Summed, whole.height, items)
+		if expected := hashItems(trie.Summed, whole.height, items).Hash; hash != expected {
+			t.Fatalf("page has hash %x, expected %x", hash, expected)
+		}
+		for index := 0; p.height == bucketHeight && index < int(p.count); index++ {
+			_, _ = decoder.unpackCheckedGroup(nil, p.getValue(index))
+			p.findValue(p.getKey(index))
 		}
 	})
 }

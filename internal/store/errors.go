@@ -3,20 +3,21 @@ package store
 import (
 	"errors"
 
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // The errors that callers distinguish with errors.Is.
 var (
 	// ErrCorrupt means that the data on disk fails a checksum or a hash. The store must be replaced.
-	ErrCorrupt = errors.New("store is corrupt")
-	// ErrUnknownVersion means that another version of the program wrote the store.
-	ErrUnknownVersion = errors.New("store has an unknown format")
+	ErrCorrupt = segment.ErrCorrupt
+	// ErrUnknownVersion means that a later version of the program wrote the store.
+	ErrUnknownVersion = segment.ErrUnknownVersion
 	// ErrDiskFull means that a write found no free space. The previous checkpoint is intact, and
 	// the operation can be repeated.
-	ErrDiskFull = errors.New("disk is full")
+	ErrDiskFull = segment.ErrDiskFull
 	// ErrClosed means that an operation needed the disk after Close.
-	ErrClosed = errors.New("store is closed")
+	ErrClosed = segment.ErrClosed
 	// ErrExpired means that Store.ExpireBefore has passed a snapshot, and that its pages may be reused.
 	ErrExpired = errors.New("snapshot has expired")
 	// ErrProofTooLarge means that a proof exceeds Prover.MaxProofBytes or a limit of the verifier.

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -28,10 +27,10 @@ func requireErrorIs(t testing.TB, err, expected error) {
 }
 
 func newSmallOptions() Options {
-	return Options{FS: vfs.NewCrashableMem(), limits: pageLimits{8, 1000, 5}, chunkBytes: 4000}
+	return Options{FS: vfs.NewCrashableMem(), limits: pageLimits{8, 1000, 5}, chunkBytes: 4000, segmentBytes: 16 << 10}
 }
 
-// TestConcurrentUse proves from recent snapshots while commits, checkpoints, evictions and a preload run.
+// TestConcurrentUse proves from recent snapshots while commits, checkpoints, evictions, cleaning and a preload run.
 func TestConcurrentUse(t *testing.T) {
 	g, options := newGenerator(1), newSmallOptions()
 	options.CacheBytes = 40 << 10
@@ -70,14 +69,21 @@ func TestConcurrentUse(t *testing.T) {
 		if err := store.Checkpoint(current.Load().snapshot, nil); !errors.Is(err, ErrExpired) {
 			requireNoError(t, err)
 		}
+		checkDisk(t, store)
 		requireNoError(t, store.Preload(t.Context()))
-		store.evictPages(0)
+	})
+	schedule := newGenerator(9)
+	runUntilCanceled("clean", func(t *testing.T) {
+		schedule.cleanSegments(t, store, 2)
+		store.cleaner.releaseExpired()
+		store.drainSparseSlabs(t.Context())
+		requireNoError(t, store.evictPages(t.Context(), int64(schedule.IntN(2)*schedule.IntN(40<<10))))
 	})
 	for range 100 {
 		current.Store(&version{g.commitBatch(t, store, expected), expected.clone()})
 		store.ExpireBefore(store.Latest())
 		store.recycler.recycleExpired()
-		overwriteFreePages(store)
+		store.recycler.pool.ClearFreeBlocks()
 	}
 	checkDisk(t, store)
 	cancel()
@@ -85,7 +91,7 @@ func TestConcurrentUse(t *testing.T) {
 	checkBlocks(t, store)
 }
 
-// TestDiskFull fails each write of a checkpoint's tables in turn.
+// TestDiskFull fails each write of an eviction, a cleaning and a checkpoint in turn, and all after it.
 func TestDiskFull(t *testing.T) {
 	for failingIndex := int64(1); ; failingIndex++ {
 		g, options := newGenerator(2), newSmallOptions()
@@ -93,7 +99,7 @@ func TestDiskFull(t *testing.T) {
 		var isFull atomic.Bool
 		var writeCount atomic.Int64
 		options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if isFull.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpRemove && strings.HasSuffix(op.Path, ".sst") && writeCount.Add(1) >= failingIndex {
+			if isFull.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpRemove && writeCount.Add(1) >= failingIndex {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -104,7 +110,9 @@ func TestDiskFull(t *testing.T) {
 			g.commitBatch(t, store, expected)
 		}
 		isFull.Store(true)
-		err := store.Checkpoint(store.Latest(), nil)
+		err := errors.Join(store.evictPages(t.Context(), 10<<10), store.cleaner.removeGarbage(t.Context(), 0, 0))
+		g.checkSnapshot(t, store.Latest(), expected)
+		err = errors.Join(err, store.Checkpoint(store.Latest(), []byte("after")))
 		if isFull.Store(false); err == nil {
 			if failingIndex < 4 {
 				t.Fatalf("checkpoint made %d writes, expected at least 3", failingIndex-1)
@@ -112,18 +120,18 @@ func TestDiskFull(t *testing.T) {
 			return
 		}
 		requireErrorIs(t, err, ErrDiskFull)
+		g.checkSnapshot(t, store.Latest(), expected)
 		g.checkSnapshot(t, openStore(t, Options{FS: memory.CrashClone(vfs.CrashCloneCfg{})}).Latest(), saved)
 		g.checkWritable(t, store, expected)
 	}
 }
 
-// TestImportReportsAFullDisk fills the disk before each of the two steps in which Pebble writes its manifest.
+// TestImportReportsAFullDisk fills the disk before the store is created, and before its checkpoint.
 func TestImportReportsAFullDisk(t *testing.T) {
 	fixture, options := newTransferFixture(t), newSmallOptions()
 	var isFull atomic.Bool
-	// The table of the state record still fits.
 	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if isFull.Load() && op.Kind == errorfs.OpFileWrite && !strings.HasSuffix(op.Path, ".sst") {
+		if isFull.Load() && op.Kind == errorfs.OpFileWrite {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -142,25 +150,8 @@ func TestImportReportsAFullDisk(t *testing.T) {
 	requireErrorIs(t, importer.Finish(nil), ErrDiskFull)
 }
 
-// TestManifestWaitsForSpace fails the first attempts to create and to write the manifest.
-func TestManifestWaitsForSpace(t *testing.T) {
-	g, options := newGenerator(2), newSmallOptions()
-	expected := g.drawModel(50)
-	requireNoError(t, loadStore(t, options, expected).Close())
-	var createCount, writeCount atomic.Int64
-	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if strings.Contains(op.Path, "MANIFEST") && (op.Kind == errorfs.OpCreate && createCount.Add(1) <= 3 || op.Kind == errorfs.OpFileWrite && writeCount.Add(1) <= 3) {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
-	g.checkWritable(t, openStore(t, options), expected)
-	if createCount.Load() <= 3 || writeCount.Load() <= 3 {
-		t.Fatalf("manifest had %d creations and %d writes, expected more than 3 of each", createCount.Load(), writeCount.Load())
-	}
-}
-
-// TestCrashDuringCheckpoint copies the disk before each write of a checkpoint.
+// TestCrashDuringCheckpoint copies the disk before each write of an eviction, a cleaning and the checkpoint
+// that removes the cleaned segments. A copy loses all, half or none of the unsynced blocks and names.
 func TestCrashDuringCheckpoint(t *testing.T) {
 	g, options := newGenerator(3), newSmallOptions()
 	memory := options.FS.(*vfs.MemFS)
@@ -187,7 +178,12 @@ func TestCrashDuringCheckpoint(t *testing.T) {
 		g.commitBatch(t, store, after)
 	}
 	setRecording(true)
+	requireNoError(t, store.evictPages(t.Context(), 4<<10))
+	g.cleanSegments(t, store, 1)
 	requireNoError(t, store.Checkpoint(store.Latest(), []byte("after")))
+	g.commitBatch(t, store, after.clone())
+	requireNoError(t, store.evictPages(t.Context(), 0))
+	requireNoError(t, store.segments.Seal())
 	setRecording(false)
 	if len(disks) == 0 {
 		t.Fatal("checkpoint made no write")
@@ -199,20 +195,20 @@ func TestCrashDuringCheckpoint(t *testing.T) {
 	}
 }
 
-func readTables(t *testing.T, fs vfs.FS) map[string][]byte {
+func readSegments(t *testing.T, fs vfs.FS) map[string][]byte {
 	t.Helper()
 	names, err := fs.List("store")
 	requireNoError(t, err)
-	tables := map[string][]byte{}
+	segments := map[string][]byte{}
 	for _, name := range names {
 		if file, err := fs.Open(fs.PathJoin("store", name)); err == nil {
-			if strings.HasSuffix(name, ".sst") {
-				tables[fs.PathJoin("store", name)], err = io.ReadAll(file)
+			if strings.HasSuffix(name, ".segment") {
+				segments[fs.PathJoin("store", name)], err = io.ReadAll(file)
 			}
 			requireNoError(t, errors.Join(err, file.Close()))
 		}
 	}
-	return tables
+	return segments
 }
 
 func verifyStore(ctx context.Context, options Options) error {
@@ -231,7 +227,7 @@ func verifyStore(ctx context.Context, options Options) error {
 func TestDamagedFileIsCorruption(t *testing.T) {
 	options := newSmallOptions()
 	requireNoError(t, loadStore(t, options, newGenerator(5).drawModel(300)).Close())
-	for path, content := range readTables(t, options.FS) {
+	for path, content := range readSegments(t, options.FS) {
 		flipped := bytes.Clone(content)
 		flipped[3] ^= 1
 		for name, damaged := range map[string][]byte{"flipped": flipped, "truncated": content[:len(content)/2], "missing": nil} {
@@ -244,7 +240,7 @@ func TestDamagedFileIsCorruption(t *testing.T) {
 				requireNoError(t, errors.Join(err, file.Close()))
 			}
 			if err := verifyStore(t.Context(), Options{FS: fs}); !errors.Is(err, ErrCorrupt) {
-				t.Errorf("%s table %s: error is %v, expected %v", name, path, err, ErrCorrupt)
+				t.Errorf("%s segment %s: error is %v, expected %v", name, path, err, ErrCorrupt)
 			}
 		}
 	}
@@ -253,58 +249,41 @@ func TestDamagedFileIsCorruption(t *testing.T) {
 func TestMissingManifestIsCorruption(t *testing.T) {
 	options := newSmallOptions()
 	requireNoError(t, loadStore(t, options, newGenerator(5).drawModel(300)).Close())
-	names, err := options.FS.List("store")
-	requireNoError(t, err)
-	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST-") {
-			requireNoError(t, options.FS.Remove(options.FS.PathJoin("store", name)))
-		}
-	}
+	requireNoError(t, options.FS.Remove("store/checkpoint"))
 	requireErrorIs(t, verifyStore(t.Context(), options), ErrCorrupt)
 }
 
 func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
 	options := newSmallOptions()
-	requireNoError(t, loadStore(t, options, newGenerator(5).drawModel(300)).Close())
-	store, err := Open("store", options)
+	store := loadStore(t, options, newGenerator(5).drawModel(300))
+	file, err := options.FS.OpenReadWrite("store/000000.segment", vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
-	defer store.Close()
-	store.disk.options.EventListener.DataCorruption(pebble.DataCorruptionInfo{Path: "000001.sst", Details: errors.New("bad checksum")})
+	_, err = file.WriteAt([]byte("damage"), 20)
+	requireNoError(t, errors.Join(err, file.Close()))
+	requireErrorIs(t, store.Purge(t.Context()), ErrCorrupt)
 	if !store.NeedsCheckpoint() {
-		t.Error("NeedsCheckpoint is false, expected true after a compaction found damage")
+		t.Error("NeedsCheckpoint is false, expected true after the cleaner found damage")
 	}
 	requireErrorIs(t, store.Checkpoint(store.Latest(), nil), ErrCorrupt)
 }
 
-// overwriteRecord writes a record with a valid checksum.
-func overwriteRecord(t *testing.T, store *Store, kind pebble.InternalKeyKind, key, record []byte) {
-	t.Helper()
-	writer := tableWriter{disk: store.disk}
-	writer.add(kind, key, record)
-	requireNoError(t, store.disk.ingestTables(&writer, nil))
-}
-
+// TestWrongRecordIsCorruption points a link to records with valid checksums.
 func TestWrongRecordIsCorruption(t *testing.T) {
 	key := []byte("key")
-	var wrong recordWriter
+	var wrong pageEncoder
+	wrong.startRecord(getTreeName(0), leafHeight, false)
 	wrong.appendEntry(key, trie.NewValue([]byte("wrong")))
-	for _, kind := range []pebble.InternalKeyKind{pebble.InternalKeyKindSet, pebble.InternalKeyKindMerge, pebble.InternalKeyKindDelete} {
-		for _, record := range [][]byte{wrong.record, {9}} {
+	for _, flags := range []link{0, deltaFlag} {
+		for _, content := range [][]byte{wrong.Bytes, {9}} {
 			store := loadStore(t, newSmallOptions(), model{{string(key): trie.NewValue([]byte("right"))}})
-			overwriteRecord(t, store, kind, appendPageKey(nil, getTreeName(0), 0, []byte("key\x80")), record)
-			_, _, err := store.Latest().Tree(getTreeName(0)).Get(key)
+			location, err := store.leafStream.Append(content, 0)
+			requireNoError(t, err)
+			tree := store.Latest().Tree(getTreeName(0))
+			tree.top.initializeChild(0, newDiskLink(location)|flags)
+			_, _, err = tree.Get(key)
 			requireErrorIs(t, err, ErrCorrupt)
-			requireErrorIs(t, openView(t, store).Verify(t.Context()), ErrCorrupt)
 		}
 	}
-}
-
-func TestUnknownFormatIsNotCorruption(t *testing.T) {
-	options := newSmallOptions()
-	store := openStore(t, options)
-	overwriteRecord(t, store, pebble.InternalKeyKindSet, []byte(stateKey), []byte{formatVersion + 1})
-	requireNoError(t, store.Close())
-	requireErrorIs(t, verifyStore(t.Context(), options), ErrUnknownVersion)
 }
 
 func TestUseAfterClose(t *testing.T) {
@@ -363,13 +342,13 @@ func TestLongestKeys(t *testing.T) {
 	snapshot, err := batch.Commit()
 	requireNoError(t, err)
 	requireNoError(t, store.Checkpoint(snapshot, nil))
-	store.evictPages(0)
+	requireNoError(t, store.evictPages(t.Context(), 0))
 	newGenerator(0).checkWritable(t, store, expected)
 }
 
 func TestPurge(t *testing.T) {
 	g, options := newGenerator(7), newSmallOptions()
-	secret := make([]byte, 40) // Random bytes, which compression leaves as they are.
+	secret := make([]byte, 40)
 	for index := range secret {
 		secret[index] = byte(g.Uint32())
 	}
@@ -385,34 +364,32 @@ func TestPurge(t *testing.T) {
 	snapshot, err := batch.Commit()
 	requireNoError(t, err)
 	requireNoError(t, store.Checkpoint(snapshot, nil))
-	// The view makes this compaction keep both versions in the lowest level.
-	requireNoError(t, store.disk.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
 	requireErrorIs(t, store.Purge(ctx, "plain"), context.DeadlineExceeded)
 	requireNoError(t, view.Close())
 
 	isOnDisk := func() (found bool) {
-		for _, content := range readTables(t, options.FS) {
+		for _, content := range readSegments(t, options.FS) {
 			found = found || bytes.Contains(content, secret)
 		}
 		return found
 	}
 	if !isOnDisk() {
-		t.Fatal("value is in no table before the purge, expected it in one")
+		t.Fatal("value is in no segment before the purge, expected it in one")
 	}
 	requireNoError(t, store.Purge(t.Context(), "plain"))
 	g.checkWritable(t, store, expected)
 	requireNoError(t, store.Close())
 	if isOnDisk() {
-		t.Fatal("value is in a table after the purge, expected it in none")
+		t.Fatal("value is in a segment after the purge, expected it in none")
 	}
 }
 
 func getNumberKey(number int) []byte { return fmt.Appendf(nil, "%06d", number) }
 
-// saveNumberKeys commits and saves about 1 MB of pages, and reports whether that checkpoint was due.
-func saveNumberKeys(t *testing.T, store *Store) (wasDue bool) {
+// saveNumberKeys commits and saves about 400 KB of pages.
+func saveNumberKeys(t *testing.T, store *Store) {
 	t.Helper()
 	batch := store.NewBatch()
 	for number := range 20000 {
@@ -420,17 +397,13 @@ func saveNumberKeys(t *testing.T, store *Store) (wasDue bool) {
 	}
 	snapshot, err := batch.Commit()
 	requireNoError(t, err)
-	wasDue = store.NeedsCheckpoint()
 	requireNoError(t, store.Checkpoint(snapshot, nil))
-	return wasDue
 }
 
 func TestCacheLimit(t *testing.T) {
-	const cacheBytes = 400 << 10
+	const cacheBytes = 100 << 10
 	store := openStore(t, Options{FS: vfs.NewMem(), CacheBytes: cacheBytes})
-	if !saveNumberKeys(t, store) || store.NeedsCheckpoint() {
-		t.Fatal("expected a checkpoint to be due exactly until it was written")
-	}
+	saveNumberKeys(t, store)
 	for deadline := time.Now().Add(20 * time.Second); store.GetStatistics().ResidentBytes > cacheBytes; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("statistics are %+v, expected at most %d resident bytes", store.GetStatistics(), cacheBytes)
@@ -438,17 +411,18 @@ func TestCacheLimit(t *testing.T) {
 	}
 }
 
-func TestEvictionKeepsRecentlyUsedPages(t *testing.T) {
-	const targetBytes = 400 << 10
+func TestEvictionKeepsUsedAndInnerPages(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	saveNumberKeys(t, store)
-	store.cache.epoch.Add(1)
-	for range 2 {
-		requireNoError(t, store.Latest().Tree("plain").Prefetch([][]byte{getNumberKey(0)}))
-		store.evictPages(targetBytes)
-	}
-	if actual := store.GetStatistics(); actual.ResidentBytes > targetBytes || actual.ResidentBytes < targetBytes*9/10 || actual.PageLoadCount != 0 {
-		t.Fatalf("statistics are %+v, expected about %d resident bytes that include the last used page", actual, targetBytes)
+	before := store.GetStatistics()
+	requireNoError(t, store.evictPages(t.Context(), before.ResidentBytes*9/10))
+	usedKey := getNumberKey(19999)
+	for targetBytes := before.ResidentBytes * 8 / 10; targetBytes > before.ResidentBytes/4; targetBytes -= before.ResidentBytes / 10 {
+		requireNoError(t, store.Latest().Tree("plain").Prefetch([][]byte{usedKey}))
+		requireNoError(t, store.evictPages(t.Context(), targetBytes))
+		if actual := store.GetStatistics(); actual.ResidentBytes > targetBytes || actual.ResidentBytes < targetBytes*9/10 || actual.PageLoadCount != 0 || actual.InnerBytes != before.InnerBytes {
+			t.Fatalf("statistics are %+v, expected about %d resident bytes that include the used page and %d of inner pages", actual, targetBytes, before.InnerBytes)
+		}
 	}
 }
 

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // importHeight is the lowest height of the pages that span chunks. Each chunk writes the pages below
-// it, and yields about one item for each 150 entries.
-const importHeight = 2
+// it, and yields about one item for each ten leaves.
+const importHeight = minInnerHeight + 1
 
 // Importer builds a new store from chunks. The store stays empty until Finish.
 type Importer struct {
@@ -20,17 +20,12 @@ type Importer struct {
 
 	// mutex guards the fields below, and the trees of loader.
 	mutex sync.Mutex
-	// loader has received the items of the first loadedCount chunks, whose tables are at paths.
+	// loader has received the items of the first loadedCount chunks.
 	loadedCount int
-	paths       []string
-	// waiting holds, by index, the later chunks that have been added.
-	waiting map[int]importedChunk
-}
-
-// importedChunk is the staged tables of a verified chunk, and the items of its highest pages.
-type importedChunk struct {
-	paths []string
-	items []item
+	// waiting holds, by index, the items of the highest pages of the later chunks that have been added.
+	waiting map[int][]item
+	// idleStreams holds the streams that no chunk is being written to.
+	idleStreams []*segment.Stream
 }
 
 // NewImporter verifies manifest against root and creates a store in directory, which holds none.
@@ -45,7 +40,7 @@ func NewImporter(directory string, options Options, root trie.Hash, manifest []b
 	if err != nil {
 		return nil, err
 	}
-	return &Importer{loader: loader, root: root, plans: plans, waiting: map[int]importedChunk{}}, nil
+	return &Importer{loader: loader, root: root, plans: plans, waiting: map[int][]item{}}, nil
 }
 
 // AddChunk verifies and stores the chunk of the request with this index. Calls may be concurrent
@@ -56,43 +51,49 @@ func (i *Importer) AddChunk(index int, chunk []byte) error {
 		return fmt.Errorf("chunk index is %d, expected it below %d", index, len(i.plans))
 	}
 	plan := i.plans[index]
-	builder := i.loader.newBuilder(plan.tree.name, plan.tree.kind)
+	builder := i.loader.newBuilder(plan.tree.name, plan.tree.kind, i.takeStream())
 	builder.maxHeight = importHeight
-	var imported importedChunk
-	var err error
-	if imported.items, err = buildChunk(builder, plan, chunk); err != nil && !builder.hasFailedTable() {
+	items, err := buildChunk(builder, plan, chunk)
+	if err != nil && !builder.hasFailedWrite {
 		err = fmt.Errorf("%w: %w", ErrInvalidChunk, err)
-	}
-	if err == nil {
-		imported.paths, err = builder.finishTables()
-	}
-	if err != nil {
-		builder.abort()
-		return fmt.Errorf("chunk %d of tree %q: %w", index, plan.tree.name, err)
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	if i.idleStreams = append(i.idleStreams, builder.leafStream); err != nil {
+		return fmt.Errorf("chunk %d of tree %q: %w", index, plan.tree.name, err)
+	}
 	if _, isWaiting := i.waiting[index]; isWaiting || index < i.loadedCount {
-		builder.abort()
 		return nil
 	}
-	i.waiting[index] = imported
+	i.waiting[index] = items
 	return i.loadWaitingLocked()
+}
+
+func (i *Importer) takeStream() *segment.Stream {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	last := len(i.idleStreams) - 1
+	if last < 0 {
+		return i.loader.segments.NewStream()
+	}
+	stream := i.idleStreams[last]
+	i.idleStreams = i.idleStreams[:last]
+	return stream
 }
 
 // loadWaitingLocked passes to the loader the items of each chunk that no missing chunk precedes.
 func (i *Importer) loadWaitingLocked() error {
 	for {
-		chunk, isAdded := i.waiting[i.loadedCount]
+		items, isAdded := i.waiting[i.loadedCount]
 		if !isAdded {
 			return nil
 		}
 		plan := i.plans[i.loadedCount]
 		delete(i.waiting, i.loadedCount)
-		i.loadedCount, i.paths = i.loadedCount+1, append(i.paths, chunk.paths...)
+		i.loadedCount++
 		tree := i.loader.Tree(plan.tree.name, plan.tree.kind)
 		tree.minHeight = importHeight
-		for _, next := range chunk.items {
+		for _, next := range items {
 			if tree.err == nil {
 				tree.err = tree.builder.addItem(importHeight, next)
 			}
@@ -105,16 +106,16 @@ func (i *Importer) loadWaitingLocked() error {
 
 // buildChunk writes the pages of each subtree of plan and checks its hash.
 func buildChunk(builder *treeBuilder, plan chunkPlan, chunk []byte) ([]item, error) {
-	decoder := itemDecoder{reader: recordReader{Reader: codec.NewReader(chunk)}}
-	readFormatVersion(&decoder.reader.Reader)
+	var decoder itemDecoder
+	decoder.list.Reset(chunk)
+	readTransferVersion(&decoder.list.Reader)
 	var result []item
-	var memory arena
-	hasEntry := decoder.reader.readItem()
+	hasEntry := decoder.list.Next()
 	for _, subtree := range plan.subtrees {
-		for label := getIDLabel(subtree.getKey()); hasEntry && countSharedBits(decoder.reader.key, label.Key) >= label.Bits; hasEntry = decoder.reader.readItem() {
+		for label := getIDLabel(subtree.getKey()); hasEntry && countSharedBits(decoder.list.Key, label.Key) >= label.Bits; hasEntry = decoder.list.Next() {
 			value, err := decoder.decodeEntryValue()
 			if err == nil {
-				err = builder.addEntry(decoder.reader.key, value)
+				err = builder.addEntry(decoder.list.Key, value)
 			}
 			if err != nil {
 				return nil, err
@@ -124,18 +125,16 @@ func buildChunk(builder *treeBuilder, plan chunkPlan, chunk []byte) ([]item, err
 		if err != nil {
 			return nil, err
 		}
-		if err := decoder.reader.Err(); err != nil {
+		if err := decoder.list.Err(); err != nil {
 			return nil, err
 		}
-		if len(items) == 0 || hashSubtrees(builder.kind, items).Hash != *subtree.hash {
+		if len(items) == 0 || hashItems(builder.kind, importHeight, items).Hash != *subtree.hash {
 			return nil, fmt.Errorf("entries of subtree %x do not have the expected hash %x", subtree.getKey(), *subtree.hash)
 		}
-		for _, next := range items {
-			result = append(result, memory.newChildItem(builder.kind, next.getKey(), next.childHeight, next.hash, next.getSummary()))
-		}
+		result = append(result, items...)
 	}
 	if hasEntry {
-		return nil, fmt.Errorf("key %x lies outside the requested subtrees or is out of order", decoder.reader.key)
+		return nil, fmt.Errorf("key %x lies outside the requested subtrees or is out of order", decoder.list.Key)
 	}
 	return result, nil
 }
@@ -145,14 +144,7 @@ func (i *Importer) Finish(metadata []byte) error {
 	if i.loadedCount < len(i.plans) {
 		return fmt.Errorf("chunk %d of %d is missing", i.loadedCount, len(i.plans))
 	}
-	trees, paths, err := i.loader.finishTrees()
-	if err != nil {
-		return err
-	}
-	if actual := newDirectory(trees).Root(); actual != i.root {
-		return fmt.Errorf("%w: imported state has root %x, expected %x", ErrInvalidChunk, actual, i.root)
-	}
-	return i.loader.ingest(append(paths, i.paths...), trees, metadata)
+	return i.loader.finishExpecting(i.root, ErrInvalidChunk, metadata)
 }
 
 // Close releases the importer. Call it in every case, and before Open.

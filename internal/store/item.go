@@ -2,7 +2,7 @@ package store
 
 import (
 	"fmt"
-	"math"
+	"sort"
 
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -15,9 +15,10 @@ type item struct {
 	hash *trie.Hash
 	// nodeHash is the hash of the node between this item and the next in the page that held them.
 	nodeHash *trie.Hash
-	// child is nil for an entry and for a page that is not in memory.
-	child       *page
-	version     uint32
+	// child is 0 for an entry.
+	child link
+	// changes is that of the item's slot.
+	changes     uint32
 	keyLength   uint16
 	childHeight uint16
 	// bit is the crit bit between this item and the next, or noBit for the last item.
@@ -32,11 +33,11 @@ func (i *item) getKey() []byte      { return i.data[:i.keyLength] }
 func (i *item) getValue() []byte    { return i.data[i.keyLength:] }
 func (i *item) getSummary() summary { return decodeSummary(i.getValue()) }
 
-// appendItems appends the page's items from start to end, exclusive.
-func (p *page) appendItems(items []item, start, end int) []item {
+// appendItems appends the page's items from start to end, exclusive, with the changes in keptChanges.
+func (p *page) appendItems(items []item, start, end int, keptChanges uint32) []item {
 	for index := start; index < end; index++ {
 		slot := p.getSlot(index)
-		items = append(items, item{data: p.getData(index), version: slot.version, keyLength: slot.keyLength, childHeight: slot.childHeight, bit: noBit})
+		items = append(items, item{data: p.getData(index), changes: slot.changes & keptChanges, keyLength: slot.keyLength, childHeight: slot.childHeight, bit: noBit})
 		next := &items[len(items)-1]
 		if index+1 < int(p.count) {
 			next.bit, next.nodeHash = int16(p.getNode(index).bit), p.getNodeHash(index)
@@ -45,7 +46,7 @@ func (p *page) appendItems(items []item, start, end int) []item {
 			next.hash = p.getItemHash(index)
 		}
 		if p.height > 0 {
-			next.child = p.getChildren()[index].Load()
+			next.child = p.getLink(index)
 		}
 	}
 	return items
@@ -74,31 +75,6 @@ func linkItems(height uint16, items []item) (err error) {
 	return nil
 }
 
-// pageLimits bounds the size of a page. A leaf page with one entry may exceed leafBytes.
-type pageLimits struct {
-	leafItemCount, leafBytes, innerItemCount int
-}
-
-// countGroup returns the length of the longest prefix of items that is a whole subtree and fits in
-// one page. leftBit is the crit bit that precedes items.
-func (l pageLimits) countGroup(height uint16, items []item, leftBit int16) int {
-	maxCount, remainingBytes := l.innerItemCount, math.MaxInt
-	if height == 0 {
-		maxCount, remainingBytes = l.leafItemCount, l.leafBytes-len(items[0].data)
-	}
-	count, rootBit := 1, int16(math.MaxInt16)
-	for index := 1; index < min(len(items), maxCount); index++ {
-		rootBit = min(rootBit, items[index-1].bit)
-		if remainingBytes -= len(items[index].data); rootBit <= leftBit || remainingBytes < 0 {
-			break
-		}
-		if items[index].bit < rootBit {
-			count = index + 1
-		}
-	}
-	return count
-}
-
 // minHashedItemBytes is the mean entry length from which a leaf page stores its entries' hashes.
 // A shorter entry is hashed in at most two SHA-256 blocks, and its hash would nearly double its size.
 const minHashedItemBytes = 96
@@ -117,7 +93,7 @@ func buildPage(allocator pageAllocator, kind trie.Kind, height uint16, items []i
 	var changed uint64
 	for index := range items {
 		source := &items[index]
-		*p.getSlot(index) = slot{uint32(offset), source.version, source.keyLength, source.childHeight}
+		*p.getSlot(index) = slot{uint32(offset), source.changes, source.keyLength, source.childHeight}
 		offset += copy(content[offset:], source.data)
 		if source.changed {
 			changed |= 1 << index
@@ -129,7 +105,7 @@ func buildPage(allocator pageAllocator, kind trie.Kind, height uint16, items []i
 		} else if hasItemHashes {
 			*p.getItemHash(index) = trie.HashLeaf(source.getKey(), source.getValue())
 		}
-		if source.child != nil {
+		if height > 0 {
 			p.initializeChild(index, source.child)
 		}
 	}
@@ -178,55 +154,17 @@ func (p *page) newItemReference(source *item, index int, parentBit uint16) refer
 	return itemFlag | reference(index)
 }
 
-// arena allocates byte slices that share blocks. Its slices stay valid for as long as they are referenced.
-type arena struct {
-	block []byte
-	// fullBytes is the size of the blocks that were filled since the last reset.
-	fullBytes int
-}
-
-const (
-	minArenaBlockBytes = 1 << 10
-	maxArenaBlockBytes = 64 << 10
-	// maxReusedArenaBytes bounds the block that reset allocates.
-	maxReusedArenaBytes = 8 << 20
-)
-
-// allocate returns an empty slice with the given capacity.
-func (a *arena) allocate(capacity int) []byte {
-	if capacity > cap(a.block)-len(a.block) {
-		a.fullBytes += len(a.block)
-		a.block = make([]byte, 0, max(capacity, minArenaBlockBytes, min(2*cap(a.block), maxArenaBlockBytes)))
+// hashItems returns the digest of the subtree that sorted items of a page with this height form.
+func hashItems(kind trie.Kind, height uint16, items []item) trie.Digest {
+	first := &items[0]
+	switch {
+	case len(items) == 1 && height > 0:
+		return trie.Digest{Hash: *first.hash, Aggregate: first.getSummary().Aggregate}
+	case len(items) == 1:
+		return trie.Digest{Hash: trie.HashLeaf(first.getKey(), first.getValue()), Aggregate: trie.GetLeafAggregate(kind, first.getKey())}
 	}
-	start := len(a.block)
-	a.block = a.block[:start+capacity]
-	return a.block[start:start:len(a.block)]
-}
-
-// reset invalidates the slices allocated so far, and keeps one block that would have held them all.
-func (a *arena) reset() {
-	if usedBytes := a.fullBytes + len(a.block); a.fullBytes > 0 && usedBytes <= maxReusedArenaBytes {
-		a.block = make([]byte, 0, usedBytes+usedBytes/4)
-	}
-	a.block, a.fullBytes = a.block[:0], 0
-}
-
-// newEntryItem returns the item of an entry, with a copy of key and value.
-func (a *arena) newEntryItem(key, value []byte) item {
-	data := append(append(a.allocate(len(key)+len(value)), key...), value...)
-	return item{data: data, keyLength: uint16(len(key)), bit: noBit, changed: true}
-}
-
-const maxSummaryBytes = 24
-
-// newChildItem returns the item of a page that is not in memory, with a copy of id and hash.
-func (a *arena) newChildItem(kind trie.Kind, id []byte, height uint16, hash *trie.Hash, total summary) item {
-	data := total.append(append(append(a.allocate(trie.HashBytes+len(id)+maxSummaryBytes), hash[:]...), id...), kind)
-	return item{data: data[trie.HashBytes:], hash: (*trie.Hash)(data), keyLength: uint16(len(id)), childHeight: height, bit: noBit, changed: true}
-}
-
-// newPageItem returns the item of child, without a pointer to it.
-func (a *arena) newPageItem(kind trie.Kind, child *page, hash *trie.Hash) item {
-	var buffer [128]byte
-	return a.newChildItem(kind, child.appendID(buffer[:0]), child.height, hash, child.summarize(kind, 0, int(child.count)))
+	bit := trie.FindCritBit(first.getKey(), items[len(items)-1].getKey())
+	split := 1 + sort.Search(len(items)-2, func(offset int) bool { return trie.GetBit(items[1+offset].getKey(), bit) == 1 })
+	left, right := hashItems(kind, height, items[:split]), hashItems(kind, height, items[split:])
+	return trie.HashInner(kind, first.getKey(), bit, &left, &right)
 }

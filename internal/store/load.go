@@ -2,109 +2,182 @@ package store
 
 import (
 	"errors"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// getChild returns a child of the inner page parent, from memory or from disk.
+// cachingMode says whether the pages that a reader loads enter the cache.
+type cachingMode uint8
+
+const (
+	// cacheWhileCommitting caches them unless too many evicted pages wait, which only commits free.
+	cacheWhileCommitting cachingMode = iota
+	// cacheBelowLimit caches them while the pool has room.
+	cacheBelowLimit
+	// cacheAlways is for a reader that changes what it loads.
+	cacheAlways
+	cacheNever
+)
+
+// getChild returns a child of parent, from memory or from disk.
 func (t *Tree) getChild(parent *page, index int) (*page, error) {
-	child := parent.getChildren()[index].Load()
+	child := parent.getResidentChild(index)
 	if child == nil {
 		return t.loadChild(parent, index)
 	}
-	t.markUsed(child)
+	child.markUsed()
 	return child, nil
-}
-
-func (t *Tree) markUsed(p *page) {
-	if p.lastUse.Load() < t.epoch {
-		p.lastUse.Store(t.epoch)
-	}
 }
 
 func (t *Tree) loadChild(parent *page, index int) (*page, error) {
-	callBeforeWait(t.beforeWait)
-	store := t.snapshot.store
-	if t.snapshot.view != nil {
-		return t.loadViewChild(parent, index)
-	}
-	if parent.guard.has(guardSealed) {
-		return t.loadSealedChild(parent, index)
-	}
-	// Evicted pages are freed by commits. While there is none, the cache must stop turning over.
-	if store.recycler.evictedBytes.Load() > store.cache.limitBytes/2 && !parent.guard.has(guardVisited) {
-		return t.loadUncachedChild(parent, index)
-	}
-	child, err := t.readChild(store.recycler.pool, parent, index)
-	if errors.Is(err, ErrCorrupt) && parent.guard.has(guardSealed) {
-		return t.getChild(parent, index) // A commit and its checkpoint overtook the read.
-	}
-	if err != nil {
-		return nil, err
-	}
-	if child.lastUse.Store(t.epoch); !parent.attachChild(index, child) {
-		freeUnpublished(store.recycler.pool, child)
-		return t.getChild(parent, index)
-	}
-	store.cache.addBytes(int64(child.allocatedBytes))
-	return child, nil
+	loads := []childLoad{{tree: *t, parent: parent, index: index}}
+	err := loadChildren(loads)
+	return loads[0].child, err
 }
 
-// loadSealedChild loads through the latest tree if that still has the page. Readers use snapshots that
-// are a few commits old, and would otherwise never fill the cache.
-func (t *Tree) loadSealedChild(parent *page, index int) (*page, error) {
-	latest := t.snapshot.store.Latest().Tree(t.name)
-	latest.sequentialView = t.sequentialView
-	if latestParent, latestIndex := latest.findChild(parent.getKey(index), parent.getItemHash(index)); latestParent != nil && latestParent != parent {
-		return latest.getChild(latestParent, latestIndex)
-	}
-	return t.loadUncachedChild(parent, index)
+// childLoad asks for the child at index of parent.
+type childLoad struct {
+	tree   Tree
+	parent *page
+	index  int
+	// child is the result. It stays valid while the tree's snapshot does, cached or not.
+	child *page
+
+	// holder has the link source at holderIndex, and receives the page if isCached. It is parent, or the
+	// page of the latest tree that has the same child.
+	holder      *page
+	holderIndex int
+	source      link
+	isCached    bool
 }
 
-// loadUncachedChild returns a page that parent gets no pointer to.
-func (t *Tree) loadUncachedChild(parent *page, index int) (*page, error) {
-	child, err := t.readChild(heapAllocator{}, parent, index)
-	if errors.Is(err, ErrCorrupt) {
-		if replaced := t.snapshot.undo.findPage(parent.getItemHash(index)); replaced != nil {
-			return replaced, nil
+// loadList collects distinct loads.
+type loadList struct {
+	loads   []childLoad
+	indexes map[*trie.Hash]int
+}
+
+// add returns the index in loads of the child at index of parent.
+func (l *loadList) add(tree *Tree, parent *page, index int) int {
+	loadIndex, isListed := l.indexes[parent.getItemHash(index)]
+	if !isListed {
+		if l.indexes == nil {
+			l.indexes = map[*trie.Hash]int{}
+		}
+		loadIndex, l.loads = len(l.loads), append(l.loads, childLoad{tree: *tree, parent: parent, index: index})
+		l.indexes[parent.getItemHash(index)] = loadIndex
+	}
+	return loadIndex
+}
+
+func (l *loadList) reset() {
+	clear(l.loads)
+	clear(l.indexes)
+	l.loads = l.loads[:0]
+}
+
+// loadChildren sets the child of each load, with concurrent disk reads. All belong to one snapshot.
+func loadChildren(loads []childLoad) error {
+	var reads []*childLoad
+	for index := range loads {
+		load := &loads[index]
+		if load.prepare(); load.source.isOnDisk() {
+			reads = append(reads, load)
+		} else if load.child == nil {
+			if err := expandGroup(load); err != nil {
+				return load.tree.snapshot.recordError(err)
+			}
 		}
 	}
-	if err != nil {
-		return nil, err
+	if len(reads) == 0 {
+		return nil
 	}
-	child.guard.set(guardSealed)
-	return child, nil
+	tree := &reads[0].tree
+	if tree.beforeWait != nil {
+		tree.beforeWait()
+	}
+	if tree.snapshot.view != nil && tree.snapshot.view.isClosed() {
+		return ErrClosed
+	}
+	if len(reads) <= segment.MaxBatchLength {
+		return tree.snapshot.recordError(readBatch(reads))
+	}
+	var group errgroup.Group
+	group.SetLimit(cap(tree.readers.slots))
+	for batch := range slices.Chunk(reads, segment.MaxBatchLength) {
+		group.Go(func() error { return readBatch(batch) })
+	}
+	return tree.snapshot.recordError(group.Wait())
 }
 
-func (t *Tree) readChild(allocator pageAllocator, parent *page, index int) (*page, error) {
-	disk := t.snapshot.store.disk
-	// An outdated view may hold a version of the page with the same hash and other children.
-	if t.sequentialView != nil && t.sequentialView.ingestionCount == disk.ingestionCount.Load() {
-		if child, err := disk.readPage(allocator, t.sequentialView, t.treeState, parent, index); err == nil {
-			return child, nil
+// recordError remembers damage, so that the next checkpoint reports it even if no commit meets it.
+func (s *Snapshot) recordError(err error) error {
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if s.view != nil && s.view.isClosed() {
+		return ErrClosed // Its segments may be gone.
+	}
+	s.store.corruption.CompareAndSwap(nil, &err)
+	return err
+}
+
+// prepare finds the link to load, or the child if it is in memory by now.
+func (l *childLoad) prepare() {
+	l.holder, l.holderIndex = l.parent, l.index
+	isSealed := l.parent.guard.has(guardSealed)
+	if isSealed && l.parent.isInner() && l.tree.caching != cacheNever {
+		// Readers use snapshots that are a few commits old, and would otherwise never fill the cache.
+		isSealed = !l.findLatestHolder()
+	}
+	l.source = l.holder.getLink(l.holderIndex)
+	if l.child = l.source.getPage(); l.child != nil {
+		l.child.markUsed()
+	}
+	l.isCached = !isSealed && l.tree.snapshot.store.shouldCache(l.tree.caching, l.source == 0)
+}
+
+// findLatestHolder moves the load to the inner page of the latest tree that has the same child, if that is in memory.
+func (l *childLoad) findLatestHolder() bool {
+	id, hash := l.parent.getKey(l.index), l.parent.getItemHash(l.index)
+	for p := l.tree.snapshot.store.Latest().trees[l.tree.name].top; p != nil && p.isInner(); {
+		index := p.findItem(id)
+		if *p.getItemHash(index) == *hash {
+			l.holder, l.holderIndex = p, index
+			return true
 		}
+		p = p.getResidentChild(index)
 	}
-	return disk.readLatestPage(allocator, t.treeState, parent, index)
+	return false
 }
 
-// minViewCachedHeight is the height from which the snapshot of a View keeps the pages that it
-// loads. They are about a thousandth of the state.
-const minViewCachedHeight = 3
-
-func (t *Tree) loadViewChild(parent *page, index int) (*page, error) {
-	child, err := t.snapshot.store.disk.readPage(heapAllocator{}, t.snapshot.view, t.treeState, parent, index)
-	if err == nil && child.height >= minViewCachedHeight && parent.getChildren()[index].CompareAndSwap(nil, child) {
-		t.snapshot.viewPages.Store(child, nil)
-	}
-	return child, err
-}
-
-// findChild returns the position of the page with this id and hash, if its parent is in memory.
-func (t *Tree) findChild(id []byte, hash *trie.Hash) (parent *page, index int) {
-	for parent = t.top; parent != nil && parent.height > 0; parent = parent.getChildren()[index].Load() {
-		if index = parent.findItem(id); *parent.getItemHash(index) == *hash {
-			return parent, index
+// publishChild adds the new child to the cache, or else seals it, so that nothing is attached to it.
+func (l *childLoad) publishChild() {
+	snapshot, child := l.tree.snapshot, l.child
+	if !l.isCached {
+		if snapshot.view == nil || !snapshot.view.retainPage(l) {
+			child.guard.set(guardSealed)
 		}
+		return
 	}
-	return nil, 0
+	child.markUsed()
+	isAttached := l.holder.attachChild(l.holderIndex, l.source, child)
+	if !isAttached && l.source != 0 && l.holder.guard.has(guardSealed) && l.findLatestHolder() {
+		isAttached = l.holder.attachChild(l.holderIndex, l.source, child)
+	}
+	if isAttached {
+		var growth pageSizes
+		growth.addPage(child, 1)
+		snapshot.store.cache.addSizes(growth)
+	} else if other := l.holder.getResidentChild(l.holderIndex); other != nil {
+		snapshot.store.recycler.pool.Free(child.getBlock())
+		l.child = other
+	} else {
+		child.guard.set(guardSealed)
+		snapshot.store.recycler.addEvicted(child)
+	}
 }

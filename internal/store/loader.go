@@ -5,35 +5,34 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // Loader builds a new store from sorted entries, in bounded memory. The store stays empty until Finish.
 type Loader struct {
-	disk   *disk
-	limits pageLimits
-	mutex  sync.Mutex // Guards trees.
-	trees  map[string]*TreeLoader
+	segments    *segment.Set
+	limits      pageLimits
+	innerStream *segment.Stream
+	mutex       sync.Mutex // Guards trees.
+	trees       map[string]*TreeLoader
 }
 
 // NewLoader creates a store in directory, which holds none.
 func NewLoader(directory string, options Options) (*Loader, error) {
 	options = options.withDefaults()
-	if err := checkManifestSpace(options.FS, directory, 0); err != nil {
-		return nil, err
-	}
-	disk, err := openDisk(directory, options)
+	segments, err := openSegments(directory, options)
 	if err != nil {
 		return nil, err
 	}
-	trees, metadata, err := disk.readState(nil)
-	if err == nil && (len(trees) > 0 || metadata != nil) {
-		err = fmt.Errorf("directory %q holds a checkpoint, expected no store", directory)
+	if len(segments.GetState()) > 0 {
+		return nil, errors.Join(fmt.Errorf("directory %q holds a checkpoint, expected no store", directory), segments.Close())
 	}
-	if err != nil {
-		return nil, errors.Join(err, disk.close())
-	}
-	return &Loader{disk: disk, limits: options.limits, trees: map[string]*TreeLoader{}}, nil
+	return newLoader(segments, options), nil
+}
+
+func newLoader(segments *segment.Set, options Options) *Loader {
+	return &Loader{segments: segments, limits: options.limits, innerStream: segments.NewStream(), trees: map[string]*TreeLoader{}}
 }
 
 // TreeLoader receives the entries of one tree.
@@ -50,13 +49,15 @@ func (l *Loader) Tree(name string, kind trie.Kind) *TreeLoader {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.trees[name] == nil {
-		l.trees[name] = &TreeLoader{builder: l.newBuilder(name, kind), err: checkTree(name, kind)}
+		l.trees[name] = &TreeLoader{builder: l.newBuilder(name, kind, l.segments.NewStream()), err: checkTree(name, kind)}
 	}
 	return l.trees[name]
 }
 
-func (l *Loader) newBuilder(name string, kind trie.Kind) *treeBuilder {
-	return &treeBuilder{disk: l.disk, name: name, kind: kind, limits: l.limits}
+func (l *Loader) newBuilder(name string, kind trie.Kind, leafStream *segment.Stream) *treeBuilder {
+	builder := &treeBuilder{name: name, leafStream: leafStream, innerStream: l.innerStream}
+	builder.kind, builder.limits, builder.allocator = kind, l.limits, &builder.pages
+	return builder
 }
 
 // Add appends an entry, and copies it. Keys strictly increase.
@@ -77,57 +78,56 @@ func (t *TreeLoader) getError() error {
 	return nil
 }
 
-// finish returns the tree and the paths of its tables.
-func (t *TreeLoader) finish() (tree treeState, paths []string, err error) {
-	var roots []item
-	if t.err == nil {
-		roots, t.err = t.builder.finishSubtree(t.minHeight)
+// finishTrees ends all trees, and returns those that are not empty.
+func (l *Loader) finishTrees() (map[string]treeState, error) {
+	trees := map[string]treeState{}
+	for name, tree := range l.trees {
+		var roots []item
+		if tree.err == nil {
+			roots, tree.err = tree.builder.finishSubtree(tree.minHeight)
+		}
+		if err := tree.getError(); err != nil {
+			return nil, err
+		}
+		if tree.err = ErrClosed; len(roots) > 0 {
+			trees[name] = treeState{name, tree.builder.kind, buildTopPage(tree.builder.kind, roots[0])}
+		}
 	}
-	if t.err == nil {
-		paths, t.err = t.builder.finishTables()
-	}
-	if tree = (treeState{name: t.builder.name, kind: t.builder.kind}); len(roots) > 0 {
-		tree.top = buildTopPage(tree.kind, roots[0])
-	}
-	return tree, paths, t.getError()
+	return trees, nil
 }
 
 // Finish ends all trees, writes the checkpoint and returns its root.
 func (l *Loader) Finish(metadata []byte) (trie.Hash, error) {
-	trees, paths, err := l.finishTrees()
+	trees, err := l.finishTrees()
 	if err != nil {
 		return trie.Hash{}, err
 	}
-	return newDirectory(trees).Root(), l.ingest(paths, trees, metadata)
+	return newDirectory(trees).Root(), l.commit(trees, metadata)
 }
 
-func (l *Loader) ingest(paths []string, trees map[string]treeState, metadata []byte) error {
-	if err := checkManifestSpace(l.disk.options.FS, l.disk.stagingDirectory, len(paths)); err != nil {
+// finishExpecting is Finish that fails with mismatch, and writes no checkpoint, unless the root is expected.
+func (l *Loader) finishExpecting(expected trie.Hash, mismatch error, metadata []byte) error {
+	trees, err := l.finishTrees()
+	if err != nil {
 		return err
 	}
-	return l.disk.ingest(paths, trees, metadata)
-}
-
-func (l *Loader) finishTrees() (trees map[string]treeState, paths []string, err error) {
-	trees = map[string]treeState{}
-	for name, loader := range l.trees {
-		tree, treePaths, err := loader.finish()
-		if err != nil {
-			return nil, nil, err
-		}
-		if paths = append(paths, treePaths...); tree.top != nil {
-			trees[name] = tree
-		}
-		loader.err = ErrClosed
+	if actual := newDirectory(trees).Root(); actual != expected {
+		return fmt.Errorf("%w: state has root %x, expected %x", mismatch, actual, expected)
 	}
-	return trees, paths, nil
+	return l.commit(trees, metadata)
 }
 
-// Close releases the loader. Call it in every case, and before Open.
+func (l *Loader) commit(trees map[string]treeState, metadata []byte) error {
+	if err := l.segments.Seal(); err != nil {
+		return err
+	}
+	return l.segments.Commit(encodeState(trees, func(tree treeState) link { return tree.top.getLink(0) }, metadata), nil)
+}
+
+// Close releases the loader, and the files of an unfinished load. Call it in every case, and before Open.
 func (l *Loader) Close() error {
 	for _, tree := range l.trees {
-		tree.builder.abort()
 		tree.err = ErrClosed
 	}
-	return l.disk.close()
+	return l.segments.RemoveUncommitted()
 }

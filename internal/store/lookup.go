@@ -19,11 +19,11 @@ const (
 
 // Prefetch loads the pages that hold keys, with concurrent disk reads.
 func (t Tree) Prefetch(keys [][]byte) error {
-	return t.findLeafPages(keys, make([]*page, len(keys)), prefetchItem)
+	return t.findLeaves(keys, make([]*page, len(keys)), prefetchItem)
 }
 
-// findLeafPages sets each element of leaves as findLeafPage would for the key with the same index.
-func (t *Tree) findLeafPages(keys [][]byte, leaves []*page, mode prefetchMode) error {
+// findLeaves sets each element of leaves as findLeaf would for the key with the same index.
+func (t *Tree) findLeaves(keys [][]byte, leaves []*page, mode prefetchMode) error {
 	if t.top == nil {
 		clear(leaves)
 		return nil
@@ -35,7 +35,7 @@ func (t *Tree) findLeafPages(keys [][]byte, leaves []*page, mode prefetchMode) e
 }
 
 // descendInMemory sets each element of pages to the last page in memory on the path of its key, and
-// reports whether all are leaf pages.
+// reports whether all are leaves.
 func (t *Tree) descendInMemory(keys [][]byte, pages []*page, mode prefetchMode) bool {
 	isComplete := true
 	for start := 0; start < len(keys); start += lookupGroupSize {
@@ -61,18 +61,18 @@ func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (is
 			index := p.findItem(keys[keyIndex])
 			isRepeated := p == previous && index == previousIndex
 			if p != previous {
-				if t.markUsed(p); mode == prefetchPages {
+				if p.markUsed(); mode == prefetchPages {
 					p.prefetch(searchBytes, min(int(p.getSlot(int(p.count)).offset), maxReadAheadBytes))
 				}
 			}
 			previous, previousIndex = p, index
-			if p.height == 0 {
+			if !p.isInner() {
 				if start := int(p.getSlot(index).offset); mode != prefetchPages && !isRepeated {
 					p.prefetch(start, min(int(p.getSlot(index+1).offset), start+maxPrefetchedItemBytes))
 				}
 				continue
 			}
-			child := p.getChildren()[index].Load()
+			child := p.getResidentChild(index)
 			if child == nil {
 				isComplete = false
 				continue
@@ -80,7 +80,7 @@ func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (is
 			if pages[keyIndex], remaining = child, append(remaining, keyIndex); isRepeated {
 				continue
 			} else if p.getSlot(index).childHeight > 0 {
-				child.prefetch(-childPointerBytes, searchBytes)
+				child.prefetch(-childLinkBytes, searchBytes)
 			} else {
 				child.prefetch(0, searchBytes)
 			}
@@ -99,50 +99,51 @@ func (t *Tree) descendSharedPath(keys [][]byte) *page {
 		sharedBits = min(sharedBits, countSharedBits(first, key))
 	}
 	p := t.top
-	for p.height > 0 {
+	for p.isInner() {
 		index := p.findItem(first)
-		child := p.getChildren()[index].Load()
+		child := p.getResidentChild(index)
 		if child == nil || p.getLabelBits(index) > sharedBits {
 			break
 		}
-		t.markUsed(p)
+		p.markUsed()
 		p = child
 	}
 	return p
 }
 
-// descendOnDisk finishes the descents of pages. Those that wait for the same page form one task.
-func (t Tree) descendOnDisk(keys [][]byte, pages []*page) error {
-	type childPosition struct {
-		parent *page
-		index  int
-	}
-	taskIndexes := map[childPosition]int{}
-	var tasks [][]int
-	for keyIndex, p := range pages {
-		if p.height == 0 {
-			continue
+// descendOnDisk finishes the descents of pages, with one round of concurrent reads for each missing level.
+func (t *Tree) descendOnDisk(keys [][]byte, pages []*page) error {
+	var loads loadList
+	// loadIndexes holds the load that each descent waits for, or -1.
+	loadIndexes := make([]int, len(keys))
+	for {
+		loads.reset()
+		for keyIndex, p := range pages {
+			for loadIndexes[keyIndex] = -1; p != nil && p.isInner() && loadIndexes[keyIndex] < 0; {
+				index := p.findItem(keys[keyIndex])
+				if child := p.getResidentChild(index); child != nil {
+					p = child
+					p.markUsed()
+				} else if p.canChildHold(index, keys[keyIndex]) {
+					loadIndexes[keyIndex] = loads.add(t, p, index)
+				} else {
+					p = nil
+				}
+			}
+			pages[keyIndex] = p
 		}
-		position := childPosition{p, p.findItem(keys[keyIndex])}
-		if !p.canChildHold(position.index, keys[keyIndex]) {
-			pages[keyIndex] = nil
-		} else if taskIndex, ok := taskIndexes[position]; ok {
-			tasks[taskIndex] = append(tasks[taskIndex], keyIndex)
-		} else {
-			taskIndexes[position], tasks = len(tasks), append(tasks, []int{keyIndex})
+		if len(loads.loads) == 0 {
+			return nil
 		}
-	}
-	if len(tasks) == 0 {
-		return nil
-	}
-	return t.readers.run(len(tasks), func(index int) (err error) {
-		for _, keyIndex := range tasks[index] {
-			if pages[keyIndex], err = t.findLeafPage(pages[keyIndex], keys[keyIndex]); err != nil {
-				return err
+		if err := loadChildren(loads.loads); err != nil {
+			return err
+		}
+		for keyIndex, loadIndex := range loadIndexes {
+			if loadIndex >= 0 {
+				pages[keyIndex] = loads.loads[loadIndex].child
 			}
 		}
-		return nil
-	})
+	}
 }
 
 // lookaheadCount is the number of changes whose pages a commit loads into the CPU cache at once.
@@ -175,7 +176,7 @@ func (l *lookahead) advance(tree *Tree, remainingCount int) error {
 // misses and disk reads overlap.
 func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, error) {
 	leaves := make([]*page, len(keys))
-	if err := t.findLeafPages(keys, leaves, prefetchItem); err != nil {
+	if err := t.findLeaves(keys, leaves, prefetchItem); err != nil {
 		return destination, err
 	}
 	for keyIndex, leaf := range leaves {

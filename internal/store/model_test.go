@@ -66,8 +66,9 @@ func (g generator) drawOptions() Options {
 		FS:              vfs.NewCrashableMem(),
 		CacheBytes:      []int64{1, 30 << 10, 1 << 30}[g.IntN(3)],
 		forkChangeCount: []int{2, 16, 0}[g.IntN(3)],
-		limits:          []pageLimits{{1, 1, 2}, {3, 200, 3}, {8, 1000, 5}, {}}[g.IntN(4)],
+		limits:          []pageLimits{{1, 1, 2}, {3, 200, 3}, {2, 2000, 4}, {8, 1000, 5}, {}}[g.IntN(5)],
 		chunkBytes:      []uint64{1, 500, 5000, 0}[g.IntN(4)],
+		segmentBytes:    []int64{1, 20 << 10, 0}[g.IntN(3)],
 	}
 }
 
@@ -158,9 +159,9 @@ func (g generator) checkReads(t testing.TB, tree Tree, expected model, treeIndex
 	if values, err := tree.GetAll(nil, [][]byte{g.drawKey(), key}); err != nil || (values[1] != nil) != found || !bytes.Equal(values[1], value) {
 		t.Fatalf("GetAll with second key %x = %x, %v, expected %x", key, values, err, value)
 	}
-	r, descending, limit := g.drawRange(), g.IntN(2) == 0, 1+g.IntN(100)
+	r, descending, skipCount, limit := g.drawRange(), g.IntN(2) == 0, g.IntN(2)*g.IntN(40), 1+g.IntN(100)
 	if g.IntN(2) == 0 {
-		requireNoError(t, tree.PrefetchScans([]trie.Range{r, g.drawRange()}, descending, limit))
+		requireNoError(t, tree.PrefetchWindows([]ScanWindow{{r, skipCount, limit}, {g.drawRange(), 0, limit}}, descending))
 	}
 	expectedLeaves := expected.listLeaves(treeIndex, r)
 	var expectedTotal trie.Aggregate
@@ -174,13 +175,13 @@ func (g generator) checkReads(t testing.TB, tree Tree, expected model, treeIndex
 		slices.Reverse(expectedLeaves)
 	}
 	var leaves []trie.Leaf
-	requireNoError(t, tree.Scan(r, descending, func(key []byte, value trie.Value) bool {
+	requireNoError(t, tree.ScanFrom(r, descending, skipCount, func(key []byte, value trie.Value) bool {
 		leaves = append(leaves, trie.Leaf{Key: key, Value: value})
 		return len(leaves) < limit
 	}))
-	expectedLeaves = expectedLeaves[:min(limit, len(expectedLeaves))]
+	expectedLeaves = expectedLeaves[min(skipCount, len(expectedLeaves)):min(skipCount+limit, len(expectedLeaves))]
 	if !slices.EqualFunc(leaves, expectedLeaves, func(a, b trie.Leaf) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }) {
-		t.Fatalf("Scan(%x, descending %t) = %x, expected %x", r, descending, leaves, expectedLeaves)
+		t.Fatalf("ScanFrom(%x, descending %t, skipCount %d) = %x, expected %x", r, descending, skipCount, leaves, expectedLeaves)
 	}
 }
 
@@ -254,31 +255,25 @@ func (g generator) checkSnapshot(t testing.TB, snapshot *Snapshot, expected mode
 	}
 }
 
-// checkDisk verifies the last checkpoint, and that the disk holds no record besides its pages.
+// checkDisk verifies the last checkpoint.
 func checkDisk(t testing.TB, store *Store) {
 	t.Helper()
-	view, err := store.OpenView()
-	requireNoError(t, err)
+	view := openView(t, store)
 	defer view.Close()
 	requireNoError(t, view.Verify(t.Context()))
-	var countPages func(tree Tree, p *page) int
-	countPages = func(tree Tree, p *page) (count int) {
-		for index := 0; p.height > 0 && index < int(p.count); index++ {
-			child, err := tree.getChild(p, index)
-			requireNoError(t, err)
-			count += 1 + countPages(tree, child)
+}
+
+// cleanSegments cleans each sealed segment with probability 1 in divisor.
+func (g generator) cleanSegments(t testing.TB, store *Store, divisor int) {
+	t.Helper()
+	store.cleaner.runMutex.Lock()
+	defer store.cleaner.runMutex.Unlock()
+	if g.IntN(2) == 0 {
+		requireNoError(t, store.segments.Seal())
+	}
+	for _, info := range store.cleaner.listCandidates() {
+		if g.IntN(divisor) == 0 {
+			requireNoError(t, store.cleanSegment(t.Context(), info))
 		}
-		return count
-	}
-	pageCount, recordCount := 0, 0
-	for name, state := range view.snapshot.trees {
-		pageCount += countPages(view.Tree(name), state.top)
-	}
-	requireNoError(t, store.disk.scanRecords(view.snapshot.view, []byte{pageKeyTag}, []byte{pageKeyTag + 1}, func(_, _ []byte) error {
-		recordCount++
-		return nil
-	}))
-	if recordCount != pageCount {
-		t.Fatalf("disk holds %d page records, expected %d", recordCount, pageCount)
 	}
 }

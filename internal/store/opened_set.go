@@ -14,8 +14,9 @@ type openedSet struct {
 	tops  []pageIndex
 	// pages[noPage] is unused.
 	pages []openedPage
-	// hasReadDisk means that openChild has found a page missing from memory.
+	// hasReadDisk means that a page was missing from memory. beforeWait sets it.
 	hasReadDisk bool
+	beforeWait  func()
 }
 
 // pageIndex is an index into openedSet.pages.
@@ -47,18 +48,20 @@ func (s *openedSet) reset() {
 	s.names, s.trees, s.tops, s.pages = s.names[:0], s.trees[:0], s.tops[:0], append(s.pages[:0], openedPage{})
 }
 
-func (s *Snapshot) getProverTree(name string, beforeWait func()) Tree {
-	tree := s.Tree(name)
-	tree.readers, tree.beforeWait = s.store.proverReaders, beforeWait
+func (s *openedSet) newTree(snapshot *Snapshot, name string) Tree {
+	tree := snapshot.Tree(name)
+	if tree.beforeWait = s.beforeWait; snapshot.view == nil {
+		tree.readers, tree.caching = snapshot.store.proverReaders, cacheBelowLimit
+	}
 	return tree
 }
 
 // selectTree adds a tree to the proof, and returns its top page, or noPage if it is empty.
-func (s *openedSet) selectTree(p *Prover, name string) pageIndex {
+func (s *openedSet) selectTree(snapshot *Snapshot, name string) pageIndex {
 	if index := slices.Index(s.names, name); index >= 0 {
 		return s.tops[index]
 	}
-	tree, top := p.snapshot.getProverTree(name, p.BeforeWait), noPage
+	tree, top := s.newTree(snapshot, name), noPage
 	if tree.top != nil {
 		top = s.addPage(tree.top, uint32(len(s.trees)), 0)
 	}
@@ -86,15 +89,12 @@ func (s *openedSet) linkChild(parent pageIndex, index int, child *page) pageInde
 	return added
 }
 
-// openChild returns the child at index of the inner page parent, whose item the caller opens.
-func (s *openedSet) openChild(parent pageIndex, index int) (pageIndex, error) {
+// openChild returns the child at index of parent, whose item the caller opens. window may hold that child.
+func (s *openedSet) openChild(parent pageIndex, index int, window *leafWindow) (pageIndex, error) {
 	if link := s.pages[parent].links[index]; link != 0 {
 		return pageIndex(link), nil
 	}
-	if s.pages[parent].page.getChildren()[index].Load() == nil {
-		s.hasReadDisk = true
-	}
-	child, err := s.getTree(parent).getChild(s.pages[parent].page, index)
+	child, err := window.getChild(s.getTree(parent), s.pages[parent].page, index)
 	if err != nil {
 		return noPage, err
 	}

@@ -2,10 +2,12 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -13,6 +15,19 @@ import (
 const (
 	maxItemCount  = 32
 	maxChildCount = 16
+)
+
+// The heights of pages. A leaf page and a bucket are the leaves of a tree: each is one record on disk.
+const (
+	// leafHeight is that of a leaf page, whose items are entries.
+	leafHeight = 0
+	// bucketHeight is that of a bucket, a leaf with more entries than a leaf page takes. Its items are
+	// groups: leaf pages that it holds in packed form, without their hashes.
+	bucketHeight = 1
+	// minInnerHeight is the lowest height of an inner page, whose items are leaves and inner pages.
+	minInnerHeight = 2
+	// topHeight is that of the page above a tree's root page.
+	topHeight = math.MaxUint16
 )
 
 func getMaxItemCount(height uint16) int {
@@ -23,31 +38,31 @@ func getMaxItemCount(height uint16) int {
 }
 
 // page is a connected piece of a crit-bit tree: sorted items and the inner nodes between them.
-// Node i lies between items i and i+1. The items of a leaf page are entries. The items of an inner
-// page are child pages: the key is the child's id, and the value is its summary.
+// Node i lies between items i and i+1. An item is an entry or a child. The key of a child is its id, and
+// the value is its summary, which in a bucket its packed entries follow.
 //
 // A page is one block of bytes, so that a visit follows no pointer and the garbage collector never
 // scans it. This struct is its header, and only this file depends on the layout:
 //
-//	children (inner only) | header | nodes | slots | node hashes | item hashes | keys and values
+//	child links (unless a leaf page) | header | nodes | slots | node hashes | item hashes | keys and values
 //
-// Once a page is published, only lastUse, guard and the child pointers change.
+// Once a page is published, only its atomic fields and its child links change.
 type page struct {
-	// lastUse is the cache epoch of the last visit.
-	lastUse atomic.Uint32
-	guard   pageGuard
-	// baseVersion is the last version that created the page or removed one of its keys. A disk
-	// record from that version or later becomes current by adding the items that are newer.
-	baseVersion uint32
-	// allocatedBytes is the size of the page's block.
-	allocatedBytes uint32
-	// height is 0 for a leaf page. Every version of a page has the same height.
-	height uint16
-	count  uint8
-	root   reference
+	// base and delta are links that say where the page is on disk; see getSavedLink.
+	base, delta atomic.Uint64
+	// usage belongs to the eviction policy.
+	usage atomic.Uint32
+	guard pageGuard
+	// allocatedBytes and slabNumber describe the page's block. slabNumber is 0 outside the pool.
+	allocatedBytes, slabNumber uint32
+	height                     uint16
+	count                      uint8
+	root                       reference
 	// hasItemHashes is false for a page of short entries, whose hashes are recomputed on demand.
 	hasItemHashes bool
 }
+
+func (p *page) isInner() bool { return p.height >= minInnerHeight }
 
 // reference names a node or an item of a page.
 type reference uint8
@@ -71,25 +86,20 @@ type node struct {
 type slot struct {
 	// offset is the distance from the page header to the key, which the value follows.
 	offset uint32
-	// version is the commit that last changed the item, or 0 if the item was read from disk.
-	version   uint32
-	keyLength uint16
-	// childHeight is the height of a child. An entry uses the field for getLongPartVersion.
+	// changes marks what differs from the page's base record: bit i is part i of an entry, or entry i of a group.
+	changes     uint32
+	keyLength   uint16
 	childHeight uint16
 }
 
-// getLongPartVersion returns a version of an entry after which it has received no new long part. The
-// slot holds its distance from the last change.
-func (s *slot) getLongPartVersion() uint32 { return s.version - uint32(s.childHeight) }
-
-// childPointers holds the children of an inner page. A nil child is on disk only.
-type childPointers [maxChildCount]atomic.Pointer[page]
+// childLinks holds a link for each child.
+type childLinks [maxChildCount]atomic.Uint64
 
 const (
-	headerBytes       = int(unsafe.Sizeof(page{}))
-	nodeBytes         = int(unsafe.Sizeof(node{}))
-	slotBytes         = int(unsafe.Sizeof(slot{}))
-	childPointerBytes = int(unsafe.Sizeof(childPointers{}))
+	headerBytes    = int(unsafe.Sizeof(page{}))
+	nodeBytes      = int(unsafe.Sizeof(node{}))
+	slotBytes      = int(unsafe.Sizeof(slot{}))
+	childLinkBytes = int(unsafe.Sizeof(childLinks{}))
 )
 
 func getHashOffset(count int) int { return headerBytes + count*nodeBytes + (count+1)*slotBytes }
@@ -104,32 +114,34 @@ func getDataOffset(count int, hasItemHashes bool) int {
 // getHeaderOffset returns the distance from the start of a page's block to its header.
 func getHeaderOffset(height uint16) int {
 	if height > 0 {
-		return childPointerBytes
+		return childLinkBytes
 	}
 	return 0
 }
 
-func (p *page) getBlock() block {
-	return block{getAddress(p) - address(getHeaderOffset(p.height)), p.allocatedBytes}
+func (p *page) getBlock() slab.Block {
+	return slab.Block{Start: slab.GetAddress(p) - slab.Address(getHeaderOffset(p.height)), Slab: p.slabNumber, ByteCount: p.allocatedBytes}
 }
 
-// cloneInner returns an unpublished copy of a sealed inner page.
-func (p *page) cloneInner(allocator pageAllocator) *page {
+// clone returns an unpublished and unsaved copy of a page whose child links are final.
+func (p *page) clone(allocator pageAllocator) *page {
 	end := int(p.getSlot(int(p.count)).offset)
-	clone := allocatePage(allocator, p.height, end)
-	clone.baseVersion, clone.count, clone.root, clone.hasItemHashes = p.baseVersion, p.count, p.root, true
-	copy(clone.getBytes(headerBytes, end), p.getBytes(headerBytes, end))
-	*(*[childPointerBytes]byte)(unsafe.Pointer(clone.getChildren())) = *(*[childPointerBytes]byte)(unsafe.Pointer(p.getChildren()))
-	return clone
+	result := allocatePage(allocator, p.height, end)
+	result.count, result.root, result.hasItemHashes = p.count, p.root, p.hasItemHashes
+	copy(result.getBytes(headerBytes, end), p.getBytes(headerBytes, end))
+	if p.height > 0 {
+		*(*[childLinkBytes]byte)(unsafe.Pointer(result.getChildren())) = *(*[childLinkBytes]byte)(unsafe.Pointer(p.getChildren()))
+	}
+	return result
 }
 
 // initializeChild sets a child of an unpublished page.
-func (p *page) initializeChild(index int, child *page) {
-	*(**page)(unsafe.Pointer(&p.getChildren()[index])) = child
+func (p *page) initializeChild(index int, child link) {
+	*(*link)(unsafe.Pointer(&p.getChildren()[index])) = child
 }
 
-func (p *page) getChildren() *childPointers {
-	return (*childPointers)(unsafe.Add(unsafe.Pointer(p), -childPointerBytes))
+func (p *page) getChildren() *childLinks {
+	return (*childLinks)(unsafe.Add(unsafe.Pointer(p), -childLinkBytes))
 }
 
 func (p *page) getBytes(start, end int) []byte {
@@ -225,12 +237,19 @@ func (p *page) getItemRange(position reference) (start, end int) {
 // An id names a node of the crit-bit tree, whatever happens above that node, and the ids of disjoint
 // subtrees sort like their keys.
 func (p *page) appendID(destination []byte) []byte {
-	key := p.getKey(0)
 	if p.root.isItem() {
-		return append(append(destination, key...), 0x80)
+		return appendID(destination, p.getKey(0), 8*len(p.getKey(0)))
 	}
-	bit := int(p.getNode(int(p.root)).bit)
-	return append(append(destination, key[:bit>>3]...), key[bit>>3]&^(0xff>>(bit&7))|0x80>>(bit&7))
+	return appendID(destination, p.getKey(0), int(p.getNode(int(p.root)).bit))
+}
+
+// appendID appends the id of the subtree whose keys share the first sharedBits of key.
+func appendID(destination, key []byte, sharedBits int) []byte {
+	lastByte := byte(0x80 >> (sharedBits & 7))
+	if sharedBits&7 != 0 {
+		lastByte |= key[sharedBits>>3] &^ (0xff >> (sharedBits & 7))
+	}
+	return append(append(destination, key[:sharedBits>>3]...), lastByte)
 }
 
 // getIDLabel returns the bits that the keys of the page with this id share.
@@ -253,21 +272,29 @@ func (s summary) add(other summary) summary {
 	return summary{s.Add(other.Aggregate), s.byteCount + other.byteCount}
 }
 
+// hasSumFlag, in the byteCount of an encoded summary, means that the sum follows.
+const hasSumFlag = 1 << 63
+
 func (s summary) append(destination []byte, kind trie.Kind) []byte {
-	destination = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, s.Count), s.byteCount)
-	if kind == trie.Summed {
-		return binary.LittleEndian.AppendUint64(destination, uint64(s.Sum))
+	destination = binary.LittleEndian.AppendUint64(destination, s.Count)
+	if kind != trie.Summed {
+		return binary.LittleEndian.AppendUint64(destination, s.byteCount)
 	}
-	return destination
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, s.byteCount|hasSumFlag), uint64(s.Sum))
 }
 
+// decodeSummary returns the summary that the value of a child starts with.
 func decodeSummary(value []byte) summary {
 	result := summary{trie.Aggregate{Count: binary.LittleEndian.Uint64(value)}, binary.LittleEndian.Uint64(value[8:])}
-	if len(value) > 16 {
-		result.Sum = int64(binary.LittleEndian.Uint64(value[16:]))
+	if result.byteCount&hasSumFlag != 0 {
+		result.byteCount, result.Sum = result.byteCount&^hasSumFlag, int64(binary.LittleEndian.Uint64(value[16:]))
 	}
 	return result
 }
+
+// getPackedEntries returns what follows the summary in the value of a child: a record list in a bucket,
+// and nothing elsewhere.
+func getPackedEntries(value []byte) []byte { return value[16+8*(value[15]>>7):] }
 
 // summarize returns the summary of the items from start to end, exclusive.
 func (p *page) summarize(kind trie.Kind, start, end int) summary {

@@ -1,85 +1,71 @@
 package store
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/proofjoin/proofjoin/internal/store/slab"
+)
 
 // pageAllocator is a source of memory for pages.
 type pageAllocator interface {
-	// allocateBlock returns blockBytes bytes, a size from roundToClass, with undefined content.
-	allocateBlock(blockBytes int) unsafe.Pointer
-}
-
-// freeUnpublished frees a page of allocator that no other goroutine has seen.
-func freeUnpublished(allocator pageAllocator, p *page) {
-	if pool, isPool := allocator.(*blockPool); isPool {
-		pool.freeBlocks(p.getBlock())
-	}
+	// allocateBlock returns blockBytes bytes, a size from slab.Round, with undefined content.
+	allocateBlock(blockBytes int) (start unsafe.Pointer, slabNumber uint32)
 }
 
 // allocatePage returns a page of byteCount bytes, header included, without items and children.
 func allocatePage(allocator pageAllocator, height uint16, byteCount int) *page {
 	offset := getHeaderOffset(height)
-	blockBytes := roundToClass(offset + byteCount)
-	start := allocator.allocateBlock(blockBytes)
+	blockBytes := slab.Round(offset + byteCount)
+	start, slabNumber := allocator.allocateBlock(blockBytes)
 	clear(unsafe.Slice((*byte)(start), offset+headerBytes))
 	p := (*page)(unsafe.Add(start, offset))
-	p.height, p.allocatedBytes = height, uint32(blockBytes)
+	p.height, p.allocatedBytes, p.slabNumber = height, uint32(blockBytes), slabNumber
 	return p
 }
 
-// heapAllocator allocates pages that the garbage collector frees. It does not see their child
-// pointers, so a child of such a page needs another reference.
+// heapAllocator allocates pages that the garbage collector frees. It does not follow links, so a
+// child of such a page needs another reference.
 type heapAllocator struct{}
 
-func (heapAllocator) allocateBlock(blockBytes int) unsafe.Pointer {
-	return unsafe.Pointer(unsafe.SliceData(make([]byte, blockBytes)))
+func (heapAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, uint32) {
+	return unsafe.Pointer(unsafe.SliceData(make([]byte, blockBytes))), 0
 }
 
-func (p *blockPool) allocateBlock(blockBytes int) unsafe.Pointer {
-	var taken [1]address
-	p.takeBlocks(taken[:], blockBytes)
-	return taken[0].getPointer()
+// poolAllocator allocates the pages of the cache.
+type poolAllocator struct{ *slab.Pool }
+
+func (a poolAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, uint32) {
+	taken := a.Take(blockBytes)
+	return taken.Start.GetPointer(), taken.Slab
 }
 
-// stockLength is the number of blocks of one class that a blockStock takes from its pool at once.
-const stockLength = 16
+// pageStock allocates many pages of the cache on one goroutine. A free block is in no CPU cache, so it
+// prefetches the next one of each size.
+type pageStock struct{ slab.Stock }
 
-// blockStock allocates many pages on one goroutine. A free block is in no CPU cache, so it prefetches
-// the next one of each class.
-type blockStock struct {
-	pool    *blockPool
-	classes [classCount]struct {
-		count  int
-		blocks [stockLength]address
+func (s *pageStock) allocateBlock(blockBytes int) (unsafe.Pointer, uint32) {
+	taken, next := s.Take(blockBytes)
+	if next != 0 {
+		prefetchLines(uintptr(next), blockBytes)
 	}
+	return taken.Start.GetPointer(), taken.Slab
 }
 
-func (s *blockStock) allocateBlock(blockBytes int) unsafe.Pointer {
-	class := getClass(blockBytes)
-	if class >= classCount {
-		return s.pool.allocateBlock(blockBytes)
-	}
-	stock := &s.classes[class]
-	if stock.count == 0 {
-		stock.count = s.pool.takeBlocks(stock.blocks[:], blockBytes)
-	}
-	stock.count--
-	taken := stock.blocks[stock.count]
-	if stock.count == 0 {
-		stock.count = s.pool.takeBlocks(stock.blocks[:], blockBytes)
-	}
-	prefetchLines(uintptr(stock.blocks[stock.count-1]), blockBytes)
-	return taken.getPointer()
+// temporaryAllocator allocates pages that stay valid until its next reset.
+type temporaryAllocator struct {
+	memory arena
+	// blocks keeps alive the pages that only links refer to.
+	blocks [][]byte
 }
 
-// returnBlocks frees the unused blocks.
-func (s *blockStock) returnBlocks() {
-	s.pool.mutex.Lock()
-	defer s.pool.mutex.Unlock()
-	for class := range s.classes {
-		stock := &s.classes[class]
-		for _, start := range stock.blocks[:stock.count] {
-			s.pool.freeLocked(block{start, uint32((class + 1) * classStepBytes)})
-		}
-		stock.count = 0
-	}
+func (a *temporaryAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, uint32) {
+	block := a.memory.allocate(blockBytes)
+	a.blocks = append(a.blocks, block)
+	return unsafe.Pointer(unsafe.SliceData(block)), 0
+}
+
+func (a *temporaryAllocator) reset() {
+	clear(a.blocks)
+	a.blocks = a.blocks[:0]
+	a.memory.reset()
 }

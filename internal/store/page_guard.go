@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 )
 
-// pageGuard orders the three kinds of access to the child pointers of an inner page: a load sets one,
-// an eviction clears one, and a commit copies them all. So each cached page belongs to the latest tree
+// pageGuard orders the three kinds of access to the child links of a page: a load sets one,
+// an eviction or a move replaces one, and a commit copies them all. So each cached page belongs to the latest tree
 // until exactly one commit or eviction removes it.
 type pageGuard struct{ flags atomic.Uint32 }
 
@@ -15,7 +15,7 @@ const (
 	guardLocked = 1 << iota
 	// guardVisited means that a commit is below the page, so no child may be evicted.
 	guardVisited
-	// guardSealed means that the page is not part of the latest tree, so its pointers are final.
+	// guardSealed means that the page is not part of the latest tree, so its links are final.
 	guardSealed
 )
 
@@ -43,29 +43,29 @@ func (g *pageGuard) set(flags uint32) {
 func (g *pageGuard) unset(flags uint32)    { g.flags.And(^flags) }
 func (g *pageGuard) has(flags uint32) bool { return g.flags.Load()&flags != 0 }
 
-// attachChild makes child the child at index, unless p is sealed or has one there.
-func (p *page) attachChild(index int, child *page) bool {
+// attachChild replaces the link old with child, unless p is sealed or has another link at index.
+func (p *page) attachChild(index int, old link, child *page) bool {
 	if !p.guard.lockUnless(guardSealed) {
 		return false
 	}
 	defer p.guard.unset(guardLocked)
-	return p.getChildren()[index].CompareAndSwap(nil, child)
+	return p.getChildren()[index].CompareAndSwap(uint64(old), uint64(newMemoryLink(child)))
 }
 
-// detachChild removes child, the child at index, from the latest tree, unless a commit has reached p
-// or child has children in memory. One goroutine calls it at a time.
-func (p *page) detachChild(index int, child *page) bool {
+// replaceChild removes child, the child at index, from the latest tree, unless a commit has reached p.
+// getLink sees the final links of child, and returns the link that takes its position, or false.
+// The caller holds maintenanceMutex.
+func (p *page) replaceChild(index int, child *page, getLink func() (link, bool)) bool {
 	if !p.guard.lockUnless(guardVisited | guardSealed) {
 		return false
 	}
 	defer p.guard.unset(guardLocked)
 	child.guard.set(guardSealed)
-	for grandchild := 0; child.height > 0 && grandchild < int(child.count); grandchild++ {
-		if child.getChildren()[grandchild].Load() != nil {
-			child.guard.unset(guardSealed)
-			return false
-		}
+	next, isReplaced := getLink()
+	if isReplaced {
+		p.getChildren()[index].Store(uint64(next))
+	} else {
+		child.guard.unset(guardSealed)
 	}
-	p.getChildren()[index].Store(nil)
-	return true
+	return isReplaced
 }

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/proofjoin/proofjoin/internal/store/slab"
+
 // prefetchQueue collects addresses, because a call of an assembly function costs more than a prefetch.
 type prefetchQueue struct {
 	addresses [2 * maxItemCount]uintptr
@@ -18,8 +20,8 @@ func (q *prefetchQueue) reserve() *[maxItemCount]uintptr {
 func (q *prefetchQueue) addHeader(p *page, height uint16) {
 	// Each address lies just before the end of a cache line, so it loads two.
 	const lineBytes = 64
-	addresses, first := q.reserve(), uintptr(getAddress(p))+lineBytes-1
-	addresses[0], addresses[1], addresses[2] = first, first+2*lineBytes, first-uintptr(childPointerBytes*int(min(height, 1)))
+	addresses, first := q.reserve(), uintptr(slab.GetAddress(p))+lineBytes-1
+	addresses[0], addresses[1], addresses[2] = first, first+2*lineBytes, first-uintptr(childLinkBytes*int(min(height, 1)))
 	q.count += 3
 }
 

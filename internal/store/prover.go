@@ -10,14 +10,14 @@ import (
 )
 
 // Prover is a trie.Reader over a snapshot that proves what was read. The zero value is ready for
-// Reset. Once its buffers have grown, it allocates only to read from disk.
+// Reset, and must not be copied afterwards. Once its buffers have grown, it allocates only to read from disk.
 //
 // Each read marks the nodes that its trie.Selection opens while it passes them, so the proof is
 // encoded without a second search.
 type Prover struct {
 	// MaxProofBytes, unless 0, makes AppendProof fail with ErrProofTooLarge once its output is longer.
 	MaxProofBytes int
-	// BeforeWait, unless nil, is called before each wait for the disk, the first time on the caller's goroutine.
+	// BeforeWait, unless nil, is called on the calling goroutine before each wait for the disk.
 	BeforeWait func()
 
 	snapshot *Snapshot
@@ -36,8 +36,16 @@ var (
 func (p *Prover) Reset(snapshot *Snapshot) {
 	clear(p.parts)
 	p.snapshot, p.parts = snapshot, p.parts[:0]
-	p.opened.reset()
+	if p.opened.reset(); p.opened.beforeWait == nil {
+		p.opened.beforeWait = p.recordWait
+	}
 	p.searches.reset()
+}
+
+func (p *Prover) recordWait() {
+	if p.opened.hasReadDisk = true; p.BeforeWait != nil {
+		p.BeforeWait()
+	}
 }
 
 func (p *Prover) newEntry(key []byte, value trie.Value) trie.Entry {
@@ -51,11 +59,11 @@ func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, desce
 	if limit <= 0 || r.IsEmpty() {
 		return destination, nil
 	}
-	top := p.opened.selectTree(p, tree)
+	top := p.opened.selectTree(p.snapshot, tree)
 	if top == noPage {
 		return destination, nil
 	}
-	scan := provenScan{scanner{*p.opened.getTree(top), descending, limit}, p, parts, destination}
+	scan := provenScan{scanner{tree: *p.opened.getTree(top), descending: descending, expectedCount: limit}, p, parts, destination}
 	err := scan.scanPage(top, r)
 	return scan.entries, err
 }
@@ -65,7 +73,7 @@ func (p *Prover) HasReadDisk() bool { return p.opened.hasReadDisk }
 
 // PrefetchScans implements trie.Prefetcher.
 func (p *Prover) PrefetchScans(tree string, ranges []trie.Range, descending bool, limit int) error {
-	return p.snapshot.getProverTree(tree, p.BeforeWait).PrefetchScans(ranges, descending, limit)
+	return p.opened.newTree(p.snapshot, tree).PrefetchScans(ranges, descending, limit)
 }
 
 // Lookup implements trie.Reader.
@@ -83,7 +91,7 @@ func (p *Prover) Include(tree string, keys [][]byte, parts trie.PartMask) error 
 
 // getCountedTree returns a tree without selecting it.
 func (p *Prover) getCountedTree(name string) (Tree, error) {
-	tree := p.snapshot.getProverTree(name, p.BeforeWait)
+	tree := p.opened.newTree(p.snapshot, name)
 	if tree.top != nil && tree.kind == trie.Plain {
 		return tree, fmt.Errorf("tree %q is %v, expected it to have counts", name, tree.kind)
 	}

@@ -44,7 +44,7 @@ func (s *provenScan) scanPage(current pageIndex, r trie.Range) error {
 	set.pages[current].positions |= firstPath | visited | lastPath
 	// A bound can lie inside the label of an item and outside the longer prefix that its keys share.
 	for unvisited := ((firstPath | lastPath) &^ visited).getItems(); unvisited != 0 && p.height > 0; unvisited &= unvisited - 1 {
-		if _, err := set.openChild(current, bits.TrailingZeros32(unvisited)); err != nil {
+		if _, err := set.openChild(current, bits.TrailingZeros32(unvisited), &leafWindow{}); err != nil {
 			return err
 		}
 	}
@@ -66,14 +66,14 @@ func (s *provenScan) scanChildren(current pageIndex, items *span, stepCount *int
 	var window leafWindow
 	for step := range *stepCount {
 		index := s.getIndex(items, step)
-		if p.getSlot(index).childHeight > 0 {
-			if s.prefetchInnerChild(p, index); p.getSlot(index).childHeight == 1 && s.expectedCount > 1 && step+1 < *stepCount {
+		if p.getSlot(index).childHeight >= minInnerHeight {
+			if s.prefetchInnerChild(p, index); p.getSlot(index).childHeight == minInnerHeight && s.expectedCount > 1 && step+1 < *stepCount {
 				s.prefetchInnerChild(p, s.getIndex(items, step+1))
 			}
 		} else if err := s.readAhead(p, items, step, &window); err != nil {
 			return err
 		}
-		child, err := s.prover.opened.openChild(current, index)
+		child, err := s.prover.opened.openChild(current, index, &window)
 		if err == nil {
 			err = s.scanPage(child, items.getChildRange(index))
 		}
@@ -87,7 +87,7 @@ func (s *provenScan) scanChildren(current pageIndex, items *span, stepCount *int
 
 // prefetchInnerChild loads a whole page, because a search and a proof would miss the cache in turn.
 func (s *provenScan) prefetchInnerChild(parent *page, index int) {
-	if child := parent.getChildren()[index].Load(); child != nil {
-		child.prefetch(-childPointerBytes, usualInnerBytes)
+	if child := parent.getResidentChild(index); child != nil {
+		child.prefetch(-childLinkBytes, usualInnerBytes)
 	}
 }

@@ -25,6 +25,8 @@ type descent struct {
 	path       positionSet
 	page       pageIndex
 	start, end int32
+	// loadIndex is the load that a blocked descent waits for.
+	loadIndex int32
 	// labelBits is the length of the item's label, or 0 if the item is the page's root.
 	labelBits uint16
 	item      uint8
@@ -35,8 +37,9 @@ type descent struct {
 type searchBatch struct {
 	searches []search
 	keyBytes []byte
-	// queue holds the descents in the order of their steps. blocked holds those whose child is on disk.
+	// queue holds the descents in the order of their steps. blocked holds those whose child is on disk or packed.
 	queue, blocked []descent
+	loads          loadList
 	prefetches     prefetchQueue
 }
 
@@ -77,7 +80,7 @@ func (p *Prover) addKeys(tree string, keys [][]byte, parts trie.PartMask, result
 	if len(keys) == 0 {
 		return nil
 	}
-	top := p.opened.selectTree(p, tree)
+	top := p.opened.selectTree(p.snapshot, tree)
 	for start := 0; top != noPage && start < len(keys); start += maxBatchSearchCount {
 		group := keys[start:min(start+maxBatchSearchCount, len(keys))]
 		var previousKey []byte
@@ -105,7 +108,7 @@ func (p *Prover) searchBounds(tree string, ranges ...trie.Range) error {
 		if r.IsEmpty() {
 			continue
 		}
-		top = p.opened.selectTree(p, tree)
+		top = p.opened.selectTree(p.snapshot, tree)
 		for _, bound := range [...][]byte{r.Start, r.End} {
 			if top != noPage && len(bound) > 0 {
 				p.searches.add(bound, previous, getMaxLabelBits(bound), 0, -1)
@@ -158,8 +161,8 @@ func (p *Prover) advanceDescent(d *descent, results []trie.Entry) {
 		p.finishDescent(d, opened, sharedBits, results)
 	} else if link := opened.links[index]; link != 0 {
 		p.splitDescent(pageIndex(link), d.start, d.end)
-	} else if child := current.getChildren()[index].Load(); child != nil {
-		p.opened.trees[opened.treeIndex].markUsed(child)
+	} else if child := current.getResidentChild(index); child != nil {
+		child.markUsed()
 		p.splitDescent(p.opened.linkChild(d.page, index, child), d.start, d.end)
 	} else {
 		b.blocked = append(b.blocked, *d)
@@ -174,7 +177,7 @@ func (p *Prover) splitDescent(index pageIndex, start, end int32) {
 		position, path, labelBits := current.prefetchPath(b.getKey(start), &b.prefetches)
 		item := position.index()
 		if current.height > 0 {
-			if child := current.getChildren()[item].Load(); child != nil {
+			if child := current.getResidentChild(item); child != nil {
 				b.prefetches.addHeader(child, current.getSlot(item).childHeight)
 			}
 		} else if b.searches[start].parts != 0 {
@@ -211,28 +214,19 @@ func (p *Prover) finishDescent(d *descent, leaf *openedPage, sharedBits int, res
 // loadBlockedChildren reads the children that the blocked descents wait for, concurrently, and
 // queues those descents again.
 func (p *Prover) loadBlockedChildren() error {
-	type load struct {
-		parent pageIndex
-		item   uint8
+	b := &p.searches
+	defer b.loads.reset()
+	for index := range b.blocked {
+		d := &b.blocked[index]
+		d.loadIndex = int32(b.loads.add(p.opened.getTree(d.page), p.opened.pages[d.page].page, int(d.item)))
 	}
-	b, isListed := &p.searches, map[load]bool{}
-	var loads []load
+	if err := loadChildren(b.loads.loads); err != nil {
+		return err
+	}
 	for _, d := range b.blocked {
-		if next := (load{d.page, d.item}); !isListed[next] && p.opened.pages[d.page].links[d.item] == 0 {
-			isListed[next], loads = true, append(loads, next)
+		if p.opened.pages[d.page].links[d.item] == 0 {
+			p.opened.linkChild(d.page, int(d.item), b.loads.loads[d.loadIndex].child)
 		}
-	}
-	callBeforeWait(p.BeforeWait)
-	children := make([]*page, len(loads))
-	if err := p.snapshot.store.proverReaders.run(len(loads), func(index int) (err error) {
-		parent := loads[index].parent
-		children[index], err = p.opened.getTree(parent).getChild(p.opened.pages[parent].page, int(loads[index].item))
-		return err
-	}); err != nil {
-		return err
-	}
-	for index, loaded := range loads {
-		p.opened.linkChild(loaded.parent, int(loaded.item), children[index])
 	}
 	b.queue, b.blocked = append(b.queue, b.blocked...), b.blocked[:0]
 	return nil

@@ -1,78 +1,94 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"math"
+	"time"
 )
 
-// purgeStepTableCount is the number of tables that one compaction of a purge starts from. It bounds
-// the free space that a purge needs, and the time for which it delays other compactions.
-const purgeStepTableCount = 4
-
 // Purge removes from disk every entry of trees, or of all trees if there are none, that the last
-// checkpoint no longer holds. It first waits until the views that are open now are closed.
+// checkpoint no longer holds. It first waits until the views that are open now are closed. If there
+// are commits after that checkpoint, it waits for later ones too; see NeedsCheckpoint.
 //
-// It rewrites those trees whole. Their current keys would not be enough, because an overwritten
-// entry, such as a former pin, may hold another copy of a deleted document.
+// It cleans every segment that holds a record of those trees. Their current keys would not be enough,
+// because an overwritten entry, such as a former pin, may hold another copy of a deleted document.
 func (s *Store) Purge(ctx context.Context, trees ...string) error {
-	for _, view := range s.disk.listViews() {
+	for _, view := range s.listViews() {
 		select {
 		case <-view.closed:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	prefixes := [][]byte{{pageKeyTag}}
-	if len(trees) > 0 {
-		prefixes = nil
-	}
+	var tags uint64
 	for _, tree := range trees {
-		prefixes = append(prefixes, appendTreePrefix(nil, tree))
+		tags |= getTreeTag(tree)
 	}
-	for _, prefix := range prefixes {
-		if err := s.disk.rewriteRange(ctx, trie.NewPrefixRange(prefix)); err != nil {
-			return fmt.Errorf("purge: %w", err)
-		}
+	if len(trees) == 0 {
+		tags = math.MaxUint64
+	}
+	if err := s.cleanTagged(ctx, tags); err != nil {
+		return fmt.Errorf("purge: %w", err)
 	}
 	return nil
 }
 
-// rewriteRange compacts r into new tables of the lowest level.
-func (d *disk) rewriteRange(ctx context.Context, r trie.Range) error {
-	// A page key never ends with two 0x00 bytes, so these keys can be deleted.
-	getUnusedKey := func(key []byte) []byte { return append(slices.Clip(key), 0, 0) }
-	bounds := [][]byte{getUnusedKey(r.Start)}
-	err := d.use(func() error {
-		levels, err := d.database.SSTables(pebble.WithKeyRangeFilter(r.Start, r.End))
-		for _, table := range slices.Concat(levels...) {
-			if bound := getUnusedKey(table.Smallest.UserKey); r.Contains(bound) {
-				bounds = append(bounds, bound)
-			}
-		}
-		return err
-	})
-	slices.SortFunc(bounds, bytes.Compare)
-	bounds = slices.CompactFunc(bounds, bytes.Equal)
-	for start := 0; start < len(bounds) && err == nil; start += purgeStepTableCount {
-		next, end := min(start+purgeStepTableCount, len(bounds)), r.End
-		if next < len(bounds) {
-			end = bounds[next]
-		}
-		// A compaction does not rewrite a table that nothing above it overlaps, although the table may
-		// hold old versions that a view retained. A deletion inside each table forces the rewrite.
-		writer := tableWriter{disk: d}
-		for _, bound := range bounds[start:next] {
-			writer.add(pebble.InternalKeyKindDelete, bound, nil)
-		}
-		if err = d.ingestTables(&writer, nil); err == nil {
-			err = d.use(func() error { return d.database.Compact(ctx, bounds[start], end, false) })
+// cleanTagged cleans and removes the segments that have one of tags. Between them it cleans as usual,
+// because a purge of a large store takes hours.
+func (s *Store) cleanTagged(ctx context.Context, tags uint64) error {
+	c := &s.cleaner
+	c.runMutex.Lock()
+	err := s.segments.Seal()
+	for _, info := range c.listCandidates() {
+		c.purged[info.Number] = info.Tags&tags != 0
+	}
+	c.runMutex.Unlock()
+	for isFinished := false; !isFinished && err == nil; {
+		if isFinished, err = c.cleanNextPurged(ctx); err == nil && c.needsCheckpoint() {
+			err = s.waitForRemoval(ctx)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.waitForRemoval(ctx)
+}
+
+// cleanNextPurged cleans one segment of a purge, unless none is left.
+func (c *cleaner) cleanNextPurged(ctx context.Context) (isFinished bool, err error) {
+	c.runMutex.Lock()
+	defer c.runMutex.Unlock()
+	for _, info := range c.listCandidates() {
+		if c.purged[info.Number] {
+			return false, c.store.cleanSegment(ctx, info)
+		}
+	}
+	return true, nil
+}
+
+// waitForRemoval returns once a checkpoint has removed the segments that are cleaned now.
+func (s *Store) waitForRemoval(ctx context.Context) error {
+	const pollInterval = 10 * time.Millisecond
+	c := &s.cleaner
+	c.isUrgent.Store(true)
+	defer c.isUrgent.Store(false)
+	for version := s.Latest().version; len(c.listRemovable(version)) > 0 && ctx.Err() == nil; sleep(ctx, pollInterval) {
+		if err := s.repeatCheckpoint(); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// repeatCheckpoint writes the last checkpoint again if it is that of the latest snapshot.
+func (s *Store) repeatCheckpoint() error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	latest, pin := s.pinLatest()
+	defer pin.Release()
+	if latest.version != s.savedVersion && !s.isClosed {
+		return nil
+	}
+	return s.checkpointLocked(latest, s.Metadata())
 }

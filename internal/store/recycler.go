@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
 
 // Pin keeps later commits from reusing the pages of a snapshot.
@@ -46,9 +48,11 @@ func (s *Store) ExpireBefore(oldest *Snapshot) {
 // latest is reachable from any snapshot up to n and from no later one, so it is free once all of
 // those have expired.
 type recycler struct {
-	pool *blockPool
+	pool *slab.Pool
 	// evictedBytes is the size of evicted.
 	evictedBytes atomic.Int64
+	// firstVersion is that of the oldest snapshot that may still have readers.
+	firstVersion atomic.Uint32
 
 	// mutex guards the fields below.
 	mutex         sync.Mutex
@@ -56,20 +60,16 @@ type recycler struct {
 	// retired holds the superseded snapshots that have not expired, oldest first.
 	retired []retiredSnapshot
 	// evicted lists the pages that were evicted since the last commit.
-	evicted []block
-	// A running checkpoint reads the pages whose version is above heldAfter and at most heldUpTo.
-	// held lists those of them that would otherwise be free.
-	heldAfter, heldUpTo uint32
-	held                []block
+	evicted []slab.Block
 }
 
 // retiredSnapshot is a snapshot with the pages that left the tree while it was the latest.
 type retiredSnapshot struct {
 	snapshot *Snapshot
-	replaced []replacedPage
-	evicted  []block
+	blocks   []slab.Block
 }
 
+// addEvicted receives a page that the latest tree does not hold.
 func (r *recycler) addEvicted(p *page) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -77,46 +77,37 @@ func (r *recycler) addEvicted(p *page) {
 	r.evictedBytes.Add(int64(p.allocatedBytes))
 }
 
-// retire records that a commit has superseded snapshot, and returns the size of the pages that wait for it.
-func (r *recycler) retire(snapshot *Snapshot, replaced []replacedPage, replacedBytes int64) int64 {
+// retire records that updates have superseded snapshot, and returns the size of the pages that wait for it.
+func (r *recycler) retire(snapshot *Snapshot, updates []*treeUpdate) (byteCount int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.retired, r.evicted = append(r.retired, retiredSnapshot{snapshot, replaced, r.evicted}), nil
-	return replacedBytes + r.evictedBytes.Swap(0)
-}
-
-// holdVersions keeps the pages that the commits after one version and up to another made. Unlike a
-// pin, it lets the pages of later commits be reused. Equal versions end the hold.
-func (r *recycler) holdVersions(after, upTo uint32) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.pool.freeBlocks(r.held...)
-	r.heldAfter, r.heldUpTo, r.held = after, upTo, r.held[:0]
-}
-
-// recycleExpired frees the pages of the oldest snapshots, up to the first that is still needed.
-func (r *recycler) recycleExpired() {
-	defer r.pool.dropEmptySlabs() // After the unlock, because it may be slow.
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	var buffer [256]block
-	expiredCount := 0
-	for _, oldest := range r.retired {
-		if oldest.snapshot.version >= r.oldestVersion || !oldest.snapshot.pin.readerCount.CompareAndSwap(0, math.MinInt64) {
-			break
-		}
-		free := buffer[:0]
-		for _, replaced := range oldest.replaced {
-			if replaced.version > r.heldAfter && replaced.version <= r.heldUpTo {
-				r.held = append(r.held, replaced.getBlock())
-			} else if free = append(free, replaced.getBlock()); len(free) == len(buffer) {
-				r.pool.freeBlocks(free...)
-				free = free[:0]
-			}
-		}
-		r.pool.freeBlocks(free...)
-		r.pool.freeBlocks(oldest.evicted...)
-		expiredCount++
+	lists := [][]slab.Block{r.evicted}
+	for _, update := range updates {
+		lists = append(lists, update.replaced)
 	}
-	r.retired = slices.Delete(r.retired, 0, expiredCount)
+	blocks := slices.Concat(lists...)
+	r.retired, r.evicted = append(r.retired, retiredSnapshot{snapshot, blocks}), r.evicted[:0]
+	r.evictedBytes.Store(0)
+	for _, retired := range blocks {
+		byteCount += int64(retired.ByteCount)
+	}
+	return byteCount
+}
+
+// recycleExpired frees the pages of the oldest snapshots, up to the first that is still needed. It
+// reports whether only a pin keeps that one.
+func (r *recycler) recycleExpired() (isPinned bool) {
+	for {
+		r.mutex.Lock()
+		isExpired := len(r.retired) > 0 && r.retired[0].snapshot.version < r.oldestVersion
+		if !isExpired || !r.retired[0].snapshot.pin.readerCount.CompareAndSwap(0, math.MinInt64) {
+			r.mutex.Unlock()
+			return isExpired
+		}
+		oldest := r.retired[0]
+		r.retired = slices.Delete(r.retired, 0, 1)
+		r.firstVersion.Store(oldest.snapshot.version + 1)
+		r.mutex.Unlock()
+		r.pool.Free(oldest.blocks...)
+	}
 }

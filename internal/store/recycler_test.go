@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -18,42 +16,25 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// overwriteFreePages makes a page that was freed too early fail its next reader, as a reuse might not.
-func overwriteFreePages(store *Store) {
-	pool := store.recycler.pool
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	for class := range classCount {
-		for _, start := range slices.Concat(pool.free[class], pool.recent[class]) {
-			clear(unsafe.Slice((*byte)(start.getPointer()), (class+1)*classStepBytes))
-		}
-	}
-}
-
-// checkBlocks requires that each block of an idle store is in the latest tree or free, and only once.
+// checkBlocks requires that the taken blocks of an idle store are exactly the pages of the latest tree.
 func checkBlocks(t *testing.T, store *Store) {
 	t.Helper()
-	store.cache.evictionMutex.Lock()
-	defer store.cache.evictionMutex.Unlock()
+	store.stopBackground()
+	store.workers.Wait()
 	latest, err := store.NewBatch().Commit()
 	requireNoError(t, err)
 	store.ExpireBefore(latest)
 	store.recycler.recycleExpired()
-	isListed, listedBytes := map[address]bool{}, int64(0)
-	addBlock := func(listed block) {
-		if isListed[listed.start] {
-			t.Fatalf("block %#x has two owners, expected one", listed.start)
-		}
-		isListed[listed.start], listedBytes = true, listedBytes+int64(listed.byteCount)
-	}
+	isListed, sizes := map[*page]bool{}, pageSizes{}
 	var addChildren func(p *page)
 	addChildren = func(p *page) {
 		for index := 0; p.height > 0 && index < int(p.count); index++ {
-			if child := p.getChildren()[index].Load(); child != nil {
-				if flags := child.guard.flags.Load(); flags != 0 {
-					t.Fatalf("a page of the latest tree has the guard flags %b, expected none", flags)
+			if child := p.getResidentChild(index); child != nil {
+				if flags := child.guard.flags.Load(); flags != 0 || isListed[child] {
+					t.Fatalf("a page of the latest tree has the guard flags %b or two parents, expected none and one", flags)
 				}
-				addBlock(child.getBlock())
+				isListed[child] = true
+				sizes.addPage(child, 1)
 				addChildren(child)
 			}
 		}
@@ -61,14 +42,8 @@ func checkBlocks(t *testing.T, store *Store) {
 	for _, tree := range latest.trees {
 		addChildren(tree.top)
 	}
-	pool := store.recycler.pool
-	for class := range classCount {
-		for _, start := range slices.Concat(pool.free[class], pool.recent[class]) {
-			addBlock(block{start, uint32((class + 1) * classStepBytes)})
-		}
-	}
-	if listedBytes != pool.totalBytes {
-		t.Fatalf("cached and free blocks have %d bytes, expected all %d of the slabs", listedBytes, pool.totalBytes)
+	if actual := store.GetStatistics(); actual.SlabBytes-actual.FreeBytes != sizes.totalBytes || sizes != (pageSizes{actual.ResidentBytes, actual.InnerBytes}) {
+		t.Fatalf("statistics are %+v, expected the sizes %+v of the latest tree", actual, sizes)
 	}
 }
 
@@ -91,14 +66,17 @@ func TestPinnedSnapshotsSurviveRecycling(t *testing.T) {
 				requireNoError(t, store.Checkpoint(snapshot, nil))
 			}
 			if g.IntN(3) == 0 {
-				store.evictPages(0)
+				requireNoError(t, store.evictPages(t.Context(), 0))
 			}
-			if g.IntN(8) == 0 {
+			if g.IntN(4) == 0 {
+				g.cleanSegments(t, store, 2)
+			}
+			if store.cleaner.releaseExpired(); g.IntN(8) == 0 {
 				readers.Wait()
 			}
 			store.ExpireBefore(snapshot)
 			store.recycler.recycleExpired()
-			overwriteFreePages(store)
+			store.recycler.pool.ClearFreeBlocks()
 		}
 		readers.Wait()
 		g.checkSnapshot(t, store.Latest(), expected)
@@ -124,7 +102,7 @@ func TestSnapshotExpiresOnlyWithoutPins(t *testing.T) {
 	pin, err := old.Pin()
 	requireNoError(t, err)
 	commitBatches()
-	overwriteFreePages(store)
+	store.recycler.pool.ClearFreeBlocks()
 	g.checkSnapshot(t, old, oldContent)
 
 	pin.Release()
@@ -142,7 +120,7 @@ func TestCheckpointOutlivesItsSnapshot(t *testing.T) {
 	g, options := newGenerator(1), newSmallOptions()
 	var beforeCreate atomic.Pointer[func()]
 	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "staging") {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "checkpoint") {
 			if interrupt := beforeCreate.Swap(nil); interrupt != nil {
 				(*interrupt)()
 			}
@@ -155,7 +133,7 @@ func TestCheckpointOutlivesItsSnapshot(t *testing.T) {
 			store.ExpireBefore(g.commitBatch(t, store, expected))
 		}
 		store.recycler.recycleExpired()
-		overwriteFreePages(store)
+		store.recycler.pool.ClearFreeBlocks()
 	}
 	commitBatches()
 	saved := store.Latest()
@@ -172,19 +150,24 @@ func TestPreloadPinsItsSnapshot(t *testing.T) {
 	expected := g.drawModel(200)
 	store := loadStore(t, newSmallOptions(), expected)
 	first, done := store.Latest(), make(chan error)
-	store.disk.viewsMutex.Lock() // The preload stops when it opens its view.
-	go func() { done <- store.preloadRange(getTreeName(0), trie.Range{}, 0) }()
+	slots := store.backgroundReaders.slots
+	for range cap(slots) {
+		slots <- struct{}{} // The preload stops at its first read.
+	}
+	go func() { done <- store.Preload(t.Context()) }()
 	for deadline := time.Now().Add(time.Minute); first.pin.readerCount.Load() == 0 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
 	for range 10 {
 		store.ExpireBefore(g.commitBatch(t, store, expected))
 	}
-	overwriteFreePages(store)
+	store.recycler.pool.ClearFreeBlocks()
 	readerCount := first.pin.readerCount.Load()
-	store.disk.viewsMutex.Unlock()
-	if err := <-done; err != nil || readerCount != 1 {
-		t.Errorf("the preload returned %v and its snapshot had %d pins, expected nil and 1", err, readerCount)
+	for range cap(slots) {
+		<-slots
+	}
+	if err := <-done; err != nil || readerCount < 1 {
+		t.Errorf("the preload returned %v and its snapshot had %d pins, expected nil and at least 1", err, readerCount)
 	}
 }
 
@@ -200,7 +183,7 @@ func TestFailedCommitLeavesThePagesEvictable(t *testing.T) {
 	if _, err := batch.Commit(); err == nil {
 		t.Fatal("a batch with an empty key was committed, expected an error")
 	}
-	store.evictPages(0)
+	requireNoError(t, store.evictPages(t.Context(), 0))
 	if residentBytes := store.GetStatistics().ResidentBytes; residentBytes != 0 {
 		t.Errorf("%d bytes of pages are resident after an eviction, expected 0", residentBytes)
 	}
@@ -218,11 +201,11 @@ func putEntries(t *testing.T, store *Store, start, end uint32, valueBytes int) {
 	requireNoError(t, err)
 	store.ExpireBefore(snapshot)
 	requireNoError(t, store.Checkpoint(snapshot, nil))
-	store.evictPages(store.cache.getTargetBytes())
+	requireNoError(t, store.evictPages(t.Context(), store.cache.getTargetBytes()))
 }
 
 func TestSlabsFollowTheSizesOfThePages(t *testing.T) {
-	const cacheBytes, batchLength = 4 << 20, 250
+	const cacheBytes, batchLength = 8 << 20, 50
 	store, next := openStore(t, Options{FS: vfs.NewMem(), CacheBytes: cacheBytes}), uint32(0)
 	// Each size of value fills the cache with pages of another class.
 	for _, valueBytes := range []int{1600, 2000, 2400, 3000, 3600, 4400, 5200, 9000} {
@@ -230,8 +213,8 @@ func TestSlabsFollowTheSizesOfThePages(t *testing.T) {
 			putEntries(t, store, next, next+batchLength, valueBytes)
 			next += batchLength
 		}
-		if slabBytes := store.GetStatistics().SlabBytes; slabBytes > 3*cacheBytes {
-			t.Fatalf("slabs have %d bytes after values of %d, expected at most %d", slabBytes, valueBytes, 3*cacheBytes)
+		if slabBytes := store.GetStatistics().SlabBytes; slabBytes > cacheBytes*3/2 {
+			t.Fatalf("slabs have %d bytes after values of %d, expected at most %d", slabBytes, valueBytes, cacheBytes*3/2)
 		}
 	}
 	checkBlocks(t, store)
@@ -249,7 +232,7 @@ func TestReadsWithoutCommitsTakeBoundedMemory(t *testing.T) {
 			t.Fatalf("entry %d is missing (%v), expected it", number, err)
 		}
 		if number%50 == 0 {
-			store.evictPages(store.cache.getTargetBytes())
+			requireNoError(t, store.evictPages(t.Context(), store.cache.getTargetBytes()))
 		}
 	}
 	if after := store.GetStatistics().SlabBytes; after > before+cacheBytes {

@@ -2,8 +2,6 @@ package store
 
 import (
 	"bytes"
-	"sync"
-	"sync/atomic"
 
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -18,7 +16,7 @@ type treeState struct {
 }
 
 func buildTopPage(kind trie.Kind, root item) *page {
-	top, _ := buildPage(heapAllocator{}, kind, 1, []item{root})
+	top, _ := buildPage(heapAllocator{}, kind, topHeight, []item{root})
 	return top
 }
 
@@ -33,47 +31,15 @@ type Snapshot struct {
 	directory *trie.Directory
 	// version counts the commits since Open.
 	version uint32
-	// dirtyTotal is the sum, over those commits, of the growth of the pages that no checkpoint held.
-	dirtyTotal int64
 	// supersededBytes is the size of the pages that left the latest tree up to this commit.
 	supersededBytes int64
-	// undo lists what later commits replaced.
-	undo *undoLog
-	pin  Pin
-	// view is set for the snapshot of a View, which reads that and not the latest checkpoint.
-	view *diskView
-	// viewPages keeps alive the pages that the snapshot of a View caches. Its keys are of type *page.
-	viewPages sync.Map
-}
-
-// undoLog makes versioned disk reads unnecessary. A checkpoint overwrites pages that an older
-// snapshot may not have in memory. So a commit, which loads every page that it replaces, appends
-// them to this list. The links point forward in time, and the garbage collector
-// frees a link when no older snapshot is left.
-type undoLog struct {
-	pages []replacedPage
-	next  atomic.Pointer[undoLog]
-}
-
-// findPage returns a page with this hash that a later commit replaced, or nil.
-func (l *undoLog) findPage(hash *trie.Hash) *page {
-	for l = l.next.Load(); l != nil; l = l.next.Load() {
-		for _, replaced := range l.pages {
-			if replaced.hashPrefix != [4]byte(hash[:]) {
-				continue
-			}
-			var digest trie.Digest
-			p := replaced.getPage()
-			if p.readDigest(&digest, trie.Plain, p.root, 0, int(p.count)); digest.Hash == *hash {
-				return p
-			}
-		}
-	}
-	return nil
+	pin             Pin
+	// view is set for the snapshot of a View, which does not use the cache.
+	view *View
 }
 
 func newSnapshot(store *Store, trees map[string]treeState) *Snapshot {
-	return &Snapshot{store: store, trees: trees, directory: newDirectory(trees), undo: &undoLog{}}
+	return &Snapshot{store: store, trees: trees, directory: newDirectory(trees)}
 }
 
 func newDirectory(trees map[string]treeState) *trie.Directory {
@@ -97,7 +63,10 @@ func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
 func (s *Snapshot) Tree(name string) Tree {
 	state := s.trees[name]
 	state.name = name
-	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders, epoch: s.store.cache.epoch.Load()}
+	if s.view != nil {
+		return Tree{treeState: state, snapshot: s, readers: s.store.viewReaders, caching: cacheNever}
+	}
+	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders}
 }
 
 // CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.
@@ -109,6 +78,13 @@ func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found b
 	defer pin.Release()
 	value, found, err = s.Tree(name).Get(key)
 	return bytes.Clone(value), found, err
+}
+
+func (s *Snapshot) getTotalSummary() (total summary) {
+	for _, tree := range s.trees {
+		total = total.add(decodeSummary(tree.top.getValue(0)))
+	}
+	return total
 }
 
 // TreeSize describes a non-empty tree.

@@ -2,13 +2,15 @@
 // one from another, proofs, and checkpoints on disk.
 //
 // A tree is cut into pages, each a connected piece of the crit-bit tree, and a commit copies the
-// pages on the paths that it changes. Readers take no lock. Pages are read from disk on first use,
-// checked against their parent's hash, and evicted when the cache is full, so opening a store takes
-// constant time. The root does not depend on how the pages are cut.
+// pages on the paths that it changes. Readers take no lock. A parent holds the address or the disk
+// location of each child, so with the inner pages in memory a missed leaf costs one read. It is checked
+// against its parent's hash. Records are only appended: by checkpoints, by the evictor and by the
+// cleaner, which empties whole segments. The root does not depend on how the pages are cut.
 package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +18,9 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
 
 // DefaultCacheBytes is the default of Options.CacheBytes.
@@ -23,22 +28,19 @@ const DefaultCacheBytes = 1 << 30
 
 // Options configures a store. The zero value is valid.
 type Options struct {
-	// CacheBytes bounds the memory of cached pages and records. 0 selects DefaultCacheBytes. The cache of
-	// disk blocks takes up to an eighth as much in addition.
-	// Pages that no checkpoint holds yet stay in memory even beyond it; see NeedsCheckpoint.
+	// CacheBytes bounds the memory of all pages. 0 selects DefaultCacheBytes. An eighth of it is for the
+	// pages that only older snapshots hold, which the caller limits through ExpireBefore and IsFull.
 	CacheBytes int64
-	// KernelCacheBytes is the memory that is left for the kernel's page cache, or 0 if it is unknown.
-	// The store bypasses a cache that is too small for its files, and keeps no record cache beside one that is not.
-	KernelCacheBytes int64
 	// FS is the file system; nil selects the operating system's. Tests pass vfs.NewMem().
 	FS vfs.FS
 	// Logger receives background errors; nil discards them.
 	Logger *slog.Logger
 
-	// These let tests get deep trees, many chunks and parallel updates from few entries.
+	// These let tests get deep trees, many chunks and segments, and parallel updates from few entries.
 	forkChangeCount int
 	limits          pageLimits
 	chunkBytes      uint64
+	segmentBytes    int64
 }
 
 func (o Options) withDefaults() Options {
@@ -47,7 +49,7 @@ func (o Options) withDefaults() Options {
 	}
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.limits = cmp.Or(o.limits, pageLimits{leafItemCount: 24, leafBytes: 3 << 10, innerItemCount: maxChildCount})
+	o.limits = cmp.Or(o.limits, pageLimits{leafItemCount: 24, leafBytes: 4 << 10, innerItemCount: maxChildCount})
 	o.forkChangeCount = cmp.Or(o.forkChangeCount, defaultForkChangeCount)
 	// Several chunks are in memory at once, beside the cache.
 	o.chunkBytes = cmp.Or(o.chunkBytes, uint64(min(max(o.CacheBytes/64, 1<<20), 8<<20)))
@@ -56,61 +58,72 @@ func (o Options) withDefaults() Options {
 
 // Store is a durable sequence of snapshots. Its methods are safe for concurrent use.
 type Store struct {
-	disk *disk
-	// Provers have their own readers, so that a burst of queries does not delay the next commit.
-	commitReaders, proverReaders *readerPool
-	cache                        cache
+	options  Options
+	segments *segment.Set
+	// Records with similar lifetimes share a stream: inner pages and deltas, which the next checkpoints
+	// replace, leaves that were changed, and leaves that outlived a segment.
+	checkpointStream, leafStream, coldStream *segment.Stream
+	// Each kind of reader has its own limit, so that a burst of queries does not delay the next commit.
+	commitReaders, proverReaders, viewReaders, backgroundReaders *readerPool
+
+	latest atomic.Pointer[Snapshot]
 	// commitMutex is held for the whole of a commit.
 	commitMutex sync.Mutex
 	commitSlots workerSlots
-	recycler    recycler
 	// updates holds idle *treeUpdate values, and changeBuffers the idle *changeBuffers by tree name.
-	updates         sync.Pool
-	changeBuffers   sync.Map
-	limits          pageLimits
-	chunkBytes      uint64
-	forkChangeCount int
-	// preloadMutex is held for reading by each task of Preload, and for writing by PreloadNow.
-	preloadMutex sync.RWMutex
+	updates       sync.Pool
+	changeBuffers sync.Map
+
+	cache    cache
+	recycler recycler
+	evictor  evictor
+	cleaner  cleaner
+	// maintenanceMutex is held while the evictor or the cleaner changes links. It follows commitMutex.
+	maintenanceMutex sync.Mutex
+	// background ends with stopBackground, and workers counts the goroutines that use it.
+	background     context.Context
+	stopBackground context.CancelFunc
+	workers        sync.WaitGroup
+
 	// checkpointMutex is held for the whole of a checkpoint, and guards the next two fields.
 	checkpointMutex sync.Mutex
 	isClosed        bool
-	// checkpointLoadCount is the number of pages loaded before the last checkpoint.
-	checkpointLoadCount int64
-
-	// mutex guards the fields below, and stores to latest.
-	mutex  sync.Mutex
-	latest atomic.Pointer[Snapshot]
-	// savedVersion, savedDirtyTotal and metadata belong to the last checkpoint.
 	savedVersion    uint32
-	savedDirtyTotal int64
-	metadata        []byte
-	// obsolete lists the obsolete keys of the commits after savedVersion, oldest first.
-	obsolete []obsoleteKeys
+	metadata        atomic.Pointer[[]byte]
+	// views has each open *View as a key.
+	views sync.Map
+	// corruption is the first damage that a read met, or nil.
+	corruption    atomic.Pointer[error]
+	pageLoadCount atomic.Int64
 }
 
-type obsoleteKeys struct {
-	version uint32
-	keys    [][]byte
-}
-
-// Open opens the store in directory at its last checkpoint, or creates an empty one.
+// Open opens the store in directory at its last checkpoint, or creates an empty one. It takes constant
+// time, unless it migrates a store of format 1.
 func Open(directory string, options Options) (*Store, error) {
 	options = options.withDefaults()
-	disk, err := openDisk(directory, options)
+	segments, err := openSegments(directory, options)
 	if err != nil {
 		return nil, err
 	}
-	trees, metadata, err := disk.readState(nil)
+	trees, metadata, err := decodeState(segments.GetState(), childForm)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), disk.close())
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), segments.Close())
 	}
-	store := &Store{disk: disk, commitReaders: newReaderPool(readerCount), proverReaders: newReaderPool(readerCount / 4), limits: options.limits, chunkBytes: options.chunkBytes, forkChangeCount: options.forkChangeCount, metadata: metadata}
-	store.recycler.pool, store.commitSlots = newBlockPool(options.CacheBytes), newWorkerSlots()
-	store.latest.Store(newSnapshot(store, trees))
-	store.divideCache(options.CacheBytes)
-	store.startEviction()
-	return store, nil
+	s := &Store{
+		options: options, segments: segments, commitSlots: newWorkerSlots(),
+		checkpointStream: segments.NewStream(), leafStream: segments.NewStream(), coldStream: segments.NewStream(),
+		commitReaders: newReaderPool(5), proverReaders: newReaderPool(32), viewReaders: newReaderPool(8), backgroundReaders: newReaderPool(6),
+	}
+	s.latest.Store(newSnapshot(s, trees))
+	s.metadata.Store(&metadata)
+	s.recycler.pool, s.evictor.store = slab.NewPool(options.CacheBytes), s
+	s.cache.limitBytes, s.cache.wake = options.CacheBytes, newSignal()
+	s.cache.isComplete.Store(len(trees) == 0)
+	s.cleaner.store, s.cleaner.wake, s.cleaner.cleaned, s.cleaner.purged = s, newSignal(), map[uint32]cleanedSegment{}, map[uint32]bool{}
+	s.background, s.stopBackground = context.WithCancel(context.Background())
+	s.workers.Go(func() { s.runEviction(s.background) })
+	s.workers.Go(func() { s.cleaner.run(s.background) })
+	return s, nil
 }
 
 // Close releases the store and its views. It writes no checkpoint. Later reads that need the disk
@@ -118,89 +131,54 @@ func Open(directory string, options Options) (*Store, error) {
 func (s *Store) Close() error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
-	if s.isClosed {
-		return nil
-	}
 	s.isClosed = true
-	s.stopEviction()
-	s.commitReaders.close()
-	s.proverReaders.close()
-	return s.disk.close()
+	s.stopBackground()
+	s.workers.Wait()
+	for _, view := range s.listViews() {
+		view.closeOnce()
+	}
+	return s.segments.Close()
 }
 
 // Latest returns the snapshot of the last commit.
 func (s *Store) Latest() *Snapshot { return s.latest.Load() }
 
 // Metadata returns the metadata of the last checkpoint, or nil if there is none. It is read-only.
-func (s *Store) Metadata() []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.metadata
-}
+func (s *Store) Metadata() []byte { return *s.metadata.Load() }
 
 // publish makes next, which updates derived from base, the latest snapshot.
 func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	next.version, next.dirtyTotal = base.version+1, base.dirtyTotal
-	var allocatedBytes, replacedBytes int64
-	replacedCount := 0
+	var growth pageSizes
 	for _, update := range updates {
-		replacedCount += len(update.replaced)
+		growth.totalBytes, growth.innerBytes = growth.totalBytes+update.growth.totalBytes, growth.innerBytes+update.growth.innerBytes
 	}
-	next.undo.pages = make([]replacedPage, 0, replacedCount)
-	for _, update := range updates {
-		next.undo.pages, allocatedBytes = append(next.undo.pages, update.replaced...), allocatedBytes+update.allocatedBytes
-		for _, replaced := range update.replaced {
-			if replacedBytes += int64(replaced.allocatedBytes); replaced.version > s.savedVersion {
-				next.dirtyTotal -= int64(replaced.allocatedBytes)
-			}
-		}
-		if len(update.obsoleteKeys) > 0 {
-			s.obsolete = append(s.obsolete, obsoleteKeys{next.version, update.obsoleteKeys})
-		}
-	}
-	next.dirtyTotal += allocatedBytes
-	next.supersededBytes = base.supersededBytes + s.recycler.retire(base, next.undo.pages, replacedBytes)
-	base.undo.next.Store(next.undo)
+	next.version, next.supersededBytes = base.version+1, base.supersededBytes+s.recycler.retire(base, updates)
 	s.latest.Store(next)
-	s.cache.addBytes(allocatedBytes - replacedBytes)
+	if s.cache.addSizes(growth); s.recycler.pool.GetTotalBytes() > s.cache.limitBytes {
+		s.cache.wake.send()
+	}
 }
 
-// Statistics holds a store's gauges and counters.
+// Statistics holds a store's gauges, and its counters since Open.
 type Statistics struct {
-	// ResidentBytes estimates the pages in memory, and DirtyBytes those that no checkpoint holds.
-	ResidentBytes, DirtyBytes int64
+	// ResidentBytes is the size of the latest snapshot's pages in memory, and InnerBytes that of the inner ones.
+	ResidentBytes, InnerBytes int64
 	// SlabBytes is the memory for pages: the resident ones, those that wait for old snapshots, and FreeBytes.
 	SlabBytes, FreeBytes int64
 	// DiskBytes is the size of the files.
-	DiskBytes, CompactionDebtBytes int64
-	// PageLoadCount and RecordHitCount count the pages decoded since Open, from the database and from the
-	// record cache. BlockReadCount counts the misses of the block caches.
-	PageLoadCount, RecordHitCount, BlockReadCount int64
-	// CheckpointedBytes and CompactedBytes count the bytes written since Open.
-	CheckpointedBytes, CompactedBytes int64
+	DiskBytes int64
+	// PageLoadCount counts the pages loaded from disk, and ReadCount the reads, of which one may serve several.
+	PageLoadCount, ReadCount int64
+	// WrittenBytes counts all bytes written, and CleanedBytes those that the cleaner copied.
+	WrittenBytes, CleanedBytes int64
 }
 
-// GetStatistics returns the current statistics. Those of the disk are 0 after Close.
+// GetStatistics returns the current statistics.
 func (s *Store) GetStatistics() Statistics {
-	result := Statistics{ResidentBytes: s.cache.residentBytes.Load(), DirtyBytes: s.getDirtyBytes(), PageLoadCount: s.disk.pageLoadCount.Load(), RecordHitCount: s.disk.recordHitCount.Load()}
-	result.SlabBytes, result.FreeBytes = s.recycler.pool.getSizes()
-	_ = s.disk.use(func() error {
-		metrics := s.disk.database.Metrics()
-		result.DiskBytes, result.CompactionDebtBytes = int64(metrics.DiskSpaceUsage()), int64(metrics.Compact.EstimatedDebt)
-		result.BlockReadCount = metrics.BlockCache.Misses + s.disk.points.GetBlockReadCount()
-		for _, level := range metrics.Levels {
-			result.CheckpointedBytes += int64(level.TableBytesIngested)
-			result.CompactedBytes += int64(level.TableBytesCompacted)
-		}
-		return nil
-	})
-	return result
-}
-
-func (s *Store) getDirtyBytes() int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return max(0, s.Latest().dirtyTotal-s.savedDirtyTotal)
+	disk, slabBytes := s.segments.GetStatistics(), s.recycler.pool.GetTotalBytes()
+	return Statistics{
+		ResidentBytes: s.cache.residentBytes.Load(), InnerBytes: s.cache.innerBytes.Load(),
+		SlabBytes: slabBytes, FreeBytes: slabBytes - s.recycler.pool.GetUsedBytes(), DiskBytes: disk.DiskBytes,
+		PageLoadCount: s.pageLoadCount.Load(), ReadCount: disk.ReadCount, WrittenBytes: disk.WrittenBytes, CleanedBytes: s.cleaner.cleanedBytes.Load(),
+	}
 }

@@ -3,21 +3,14 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"runtime/debug"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
 )
 
 func runSeeds(t *testing.T, count uint64, test func(t *testing.T, g generator)) {
-	// Under the race detector, Pebble records a stack trace for each read.
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		t.Skip("TestConcurrentUse covers concurrency, and this test takes minutes under the race detector")
-	}
 	for seed := range count {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
@@ -31,7 +24,8 @@ type version struct {
 	expected model
 }
 
-// TestHistory mixes commits, checkpoints of older snapshots, evictions and crashes, and reads old snapshots.
+// TestHistory mixes commits, checkpoints of older snapshots, evictions, cleaning and crashes, and reads
+// old snapshots. Every cache size, page size and schedule must give the oracle's root, reads and proofs.
 func TestHistory(t *testing.T) {
 	runSeeds(t, 48, func(t *testing.T, g generator) {
 		options := g.drawOptions()
@@ -45,13 +39,17 @@ func TestHistory(t *testing.T) {
 				savedIndex, savedMetadata = max(savedIndex, len(history)-1-g.IntN(3)), []byte{byte(step)}
 				requireNoError(t, store.Checkpoint(history[savedIndex].snapshot, savedMetadata))
 			}
-			if g.IntN(3) == 0 {
-				store.evictPages(0)
+			if g.IntN(4) == 0 {
+				requireNoError(t, store.evictPages(t.Context(), int64(g.IntN(2)*g.IntN(50<<10))))
+			}
+			if g.IntN(4) == 0 {
+				g.cleanSegments(t, store, 1+g.IntN(3))
 			}
 			old := history[len(history)-1-g.IntN(2)*g.IntN(len(history))]
 			g.checkSnapshot(t, old.snapshot, old.expected)
 			if g.IntN(20) == 0 {
 				options.FS = options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: g.IntN(2) * 50, RNG: g.Rand})
+				requireNoError(t, store.Close())
 				store, expected = openStore(t, options), history[savedIndex].expected
 				history, savedIndex = []version{{store.Latest(), expected.clone()}}, 0
 				if !bytes.Equal(store.Metadata(), savedMetadata) {
@@ -146,24 +144,4 @@ func TestImport(t *testing.T) {
 		requireNoError(t, importer.Close())
 		g.checkWritable(t, openStore(t, options), expected)
 	})
-}
-
-// TestCheckpointWritesDeltas changes one entry of a store in memory, and then of one on disk.
-func TestCheckpointWritesDeltas(t *testing.T) {
-	store := openStore(t, Options{FS: vfs.NewMem()})
-	saveNumberKeys(t, store)
-	measureCheckpoint := func(value string) int64 {
-		before, batch := store.GetStatistics().CheckpointedBytes, store.NewBatch()
-		batch.Tree("plain", trie.Plain).Put(getNumberKey(0), trie.NewValue([]byte(value)))
-		snapshot, err := batch.Commit()
-		requireNoError(t, err)
-		requireNoError(t, store.Checkpoint(snapshot, nil))
-		return store.GetStatistics().CheckpointedBytes - before
-	}
-	deltaBytes := measureCheckpoint("a")
-	store.evictPages(0)
-	if wholeBytes := measureCheckpoint("b"); wholeBytes < deltaBytes+7*trie.HashBytes {
-		t.Fatalf("checkpoints wrote %d and then %d bytes, expected the second to add the hashes of the leaf page's 7 siblings", deltaBytes, wholeBytes)
-	}
-	checkDisk(t, store)
 }

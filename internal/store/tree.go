@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 
+	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -12,42 +13,38 @@ type Tree struct {
 	treeState
 	snapshot *Snapshot
 	readers  *readerPool
-	// epoch is the cache epoch that visits record.
-	epoch uint32
-	// sequentialView, unless nil, is tried first for each page that is not in memory, until the next checkpoint.
-	sequentialView *diskView
-	// beforeWait is Prover.BeforeWait.
+	caching  cachingMode
+	// beforeWait, unless nil, is called before each disk read.
 	beforeWait func()
-}
-
-func callBeforeWait(beforeWait func()) {
-	if beforeWait != nil {
-		beforeWait()
-	}
 }
 
 // Get returns the value of key.
 func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
-	leaf, err := t.findLeafPage(t.top, key)
+	leaf, err := t.findLeaf(t.top, key)
 	value = leaf.findValue(key)
 	return value, value != nil, err
 }
 
-// findValue returns the value of key in the leaf page p, or nil. p may be nil.
+// findValue returns the value of key in the leaf p, or nil. p may be nil.
 func (p *page) findValue(key []byte) trie.Value {
-	if p != nil {
-		if index := p.findItem(key); bytes.Equal(p.getKey(index), key) {
-			return p.getValue(index)
-		}
+	if p == nil {
+		return nil
+	}
+	index := p.findItem(key)
+	if p.height == bucketHeight {
+		return record.Find(getPackedEntries(p.getValue(index)), key)
+	}
+	if bytes.Equal(p.getKey(index), key) {
+		return p.getValue(index)
 	}
 	return nil
 }
 
-// findLeafPage returns the leaf page below p that can hold key, or nil if an id shows that none can.
-func (t *Tree) findLeafPage(p *page, key []byte) (_ *page, err error) {
-	for p != nil && p.height > 0 {
+// findLeaf returns the leaf below p that can hold key, or nil if an id shows that none can.
+func (t *Tree) findLeaf(p *page, key []byte) (_ *page, err error) {
+	for p != nil && p.isInner() {
 		index := p.findItem(key)
-		if p.getChildren()[index].Load() == nil && !p.canChildHold(index, key) {
+		if p.getResidentChild(index) == nil && !p.canChildHold(index, key) {
 			return nil, nil
 		}
 		if p, err = t.getChild(p, index); err != nil {
@@ -156,26 +153,8 @@ func (t *Tree) selectKey(r trie.Range, descending bool, offset uint64) ([]byte, 
 	return p.getKey(int(rank)), nil
 }
 
-// loadRange reads the pages of at least minHeight below the inner page p that overlap r.
-func (t *Tree) loadRange(p *page, r trie.Range, minHeight uint16) error {
-	items := p.findSpan(r)
-	for index := items.start; index < items.end; index++ {
-		if p.getSlot(index).childHeight < minHeight {
-			continue
-		}
-		child, err := t.getChild(p, index)
-		if err == nil && child.height > 0 {
-			err = t.loadRange(child, items.getChildRange(index), minHeight)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // listSubtrees cuts the tree into the largest subtrees of pages that hold at most maxBytes or are
-// a leaf page. The items point to no page.
+// a leaf. The items point to no page.
 func (t *Tree) listSubtrees(maxBytes uint64) ([]item, error) {
 	var subtrees []item
 	var memory arena
@@ -183,19 +162,19 @@ func (t *Tree) listSubtrees(maxBytes uint64) ([]item, error) {
 	visit = func(p *page) error {
 		for index := range int(p.count) {
 			total, height := decodeSummary(p.getValue(index)), p.getSlot(index).childHeight
-			if total.byteCount > maxBytes && height > 0 {
+			if total.byteCount > maxBytes && height >= minInnerHeight {
 				child, err := t.getChild(p, index)
 				if err != nil {
 					return err
 				}
-				if height = child.height; height > 0 {
+				if height = child.height; child.isInner() {
 					if err := visit(child); err != nil {
 						return err
 					}
 					continue
 				}
 			}
-			subtrees = append(subtrees, memory.newChildItem(t.kind, p.getKey(index), height, p.getItemHash(index), total))
+			subtrees = append(subtrees, memory.newChildItem(t.kind, p.getKey(index), height, p.getItemHash(index), total, nil))
 		}
 		return nil
 	}

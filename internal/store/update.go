@@ -3,10 +3,10 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -20,30 +20,13 @@ type change struct {
 
 func (c *change) getKey() []byte { return c.data[:c.keyLength:c.keyLength] }
 
-// replacedPage is a page that a commit removed from the latest tree. Its fields save later steps a cache miss.
-type replacedPage struct {
-	header         address
-	allocatedBytes uint32
-	// version is the commit that made the page, or 0 if it was read from disk.
-	version    uint32
-	hashPrefix [4]byte
-	height     uint16
-}
-
-func (r *replacedPage) getPage() *page { return (*page)(r.header.getPointer()) }
-
-func (r *replacedPage) getBlock() block {
-	return block{r.header - address(getHeaderOffset(r.height)), r.allocatedBytes}
-}
-
-// updateSettings is what all updates of one tree in one commit share.
+// updateSettings is what an update passes to its forks.
 type updateSettings struct {
-	base    Tree
-	limits  pageLimits
-	version uint32
-	epoch   uint32
+	base Tree
 	// forkChangeCount is the number of changes from which the children of a page are updated in parallel.
 	forkChangeCount int
+	// keptChanges selects the changes of the current leaf that its next version inherits: all or none.
+	keptChanges uint32
 }
 
 // treeUpdate merges sorted changes into one tree. It copies and hashes each affected page once.
@@ -56,15 +39,14 @@ type treeUpdate struct {
 	items []item
 	// edits is a stack too, with the edits that each level has applied so far.
 	edits     []edit
-	scratch   arena
 	lookahead lookahead
-	stock     blockStock
+	stock     pageStock
+	packer
 
-	replaced []replacedPage
-	// obsoleteKeys are disk keys whose records must be deleted or rewritten whole.
-	obsoleteKeys   [][]byte
-	allocatedBytes int64
-	// forks lists the updates of subtrees, at any depth. The three fields above do not include theirs.
+	// replaced lists the pages that leave the tree, and sealed those that a failure must return to it.
+	replaced []slab.Block
+	sealed   []*page
+	// forks lists the updates of subtrees, at any depth. The other fields do not include theirs.
 	forks []*treeUpdate
 }
 
@@ -74,37 +56,39 @@ func (s *Store) newUpdate(settings updateSettings) *treeUpdate {
 	if !isReused {
 		u = &treeUpdate{}
 	}
-	u.updateSettings, u.stock.pool = settings, s.recycler.pool
+	u.updateSettings, u.stock.Pool = settings, s.recycler.pool
+	u.kind, u.limits, u.allocator = settings.base.kind, s.options.limits, &u.stock
 	return u
 }
 
 // releaseUpdate keeps the buffers of u, and nothing that they point to.
 func (s *Store) releaseUpdate(u *treeUpdate) {
 	clear(u.items[:cap(u.items)])
-	u.scratch.reset()
+	clear(u.sealed)
+	u.packer.reset()
 	u.updateSettings, u.lookahead, u.keys = updateSettings{}, lookahead{}, nil
-	u.items, u.edits, u.replaced, u.obsoleteKeys, u.allocatedBytes, u.forks = u.items[:0], u.edits[:0], u.replaced[:0], nil, 0, nil
+	u.items, u.edits, u.replaced, u.sealed, u.forks = u.items[:0], u.edits[:0], u.replaced[:0], u.sealed[:0], nil
 	s.updates.Put(u)
 }
 
 // apply returns the tree's new top page, or nil if the tree becomes empty.
 func (u *treeUpdate) apply(changes []change) (*page, error) {
 	changes = slices.Clip(changes) // So the capacity of a part of it counts the remaining changes.
-	defer u.stock.returnBlocks()
+	defer u.stock.ReturnBlocks()
 	var err error
 	if u.base.top == nil {
-		err = u.insertEntries(changes)
+		err = u.insertEntries(changes, u.packLeaves)
 	} else {
 		u.base.top.guard.set(guardVisited)
 		_, err = u.updateChild(u.base.top, 0, changes)
 		u.base.top.guard.set(guardSealed)
 	}
 	for err == nil && len(u.items) > 1 {
-		var height uint16
+		height := uint16(minInnerHeight)
 		for index := range u.items {
-			height = max(height, u.items[index].childHeight)
+			height = max(height, min(u.items[index].childHeight+1, topHeight-1))
 		}
-		err = u.packItems(min(height, math.MaxUint16-1)+1, 0)
+		err = u.packItems(height, 0, u.getPackFunction(height))
 	}
 	if err != nil || len(u.items) == 0 {
 		return nil, err
@@ -112,7 +96,7 @@ func (u *treeUpdate) apply(changes []change) (*page, error) {
 	return buildTopPage(u.base.kind, u.items[0]), nil
 }
 
-// updateChild pushes the items that replace a child of parent, and reports whether it changed.
+// updateChild pushes the items that replace a child of the inner page parent, and reports whether it changed.
 func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (bool, error) {
 	if err := u.lookahead.advance(&u.base, cap(changes)); err != nil {
 		return false, err
@@ -121,33 +105,55 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 	if err != nil {
 		return false, err
 	}
-	start := len(u.items)
+	// The changes of a leaf that has been saved whole are in its base.
+	start, base := len(u.items), link(old.base.Load())
+	if u.keptChanges = 0; base.isDelta() {
+		u.keptChanges = allChanges
+	}
 	var outcome mergeOutcome
-	if old.height == 0 {
-		outcome = u.mergeEntries(old, changes)
+	if old.height == leafHeight {
+		u.entries = old.appendItems(u.entries[:0], 0, int(old.count), u.keptChanges)
+		outcome = u.mergeEntries(u.entries, changes)
 	} else if outcome, err = u.mergeChildren(old, changes); err != nil {
 		return false, err
 	}
 	if outcome == unchanged {
-		u.items = parent.appendItems(u.items[:start], index, index+1)
+		u.items = parent.appendItems(u.items[:start], index, index+1, 0)
 		return false, nil
 	}
-	hashPrefix := [4]byte(parent.getItemHash(index)[:])
-	u.replaced = append(u.replaced, replacedPage{getAddress(old), old.allocatedBytes, parent.getSlot(index).version, hashPrefix, old.height})
-	if outcome == patched {
+	if u.replacePage(old); outcome == patched {
 		return true, nil
 	}
-	if err := u.packItems(old.height, start); err != nil {
-		return false, err
+	if err := u.packItems(old.height, start, u.getPackFunction(old.height)); err != nil || old.isInner() {
+		return true, err
 	}
-	// If a page splits, the part that has its id still holds all of its keys.
-	id := parent.getKey(index)
-	if kept := slices.IndexFunc(u.items[start:], func(next item) bool { return bytes.Equal(next.getKey(), id) }); outcome == extended && kept >= 0 {
-		u.items[start+kept].child.baseVersion = old.baseVersion
-	} else {
-		u.obsoleteKeys = append(u.obsoleteKeys, appendPageKey(nil, u.base.name, old.height, id))
+	for _, next := range u.items[start:] {
+		leaf := next.child.getPage()
+		leaf.usage.Store(old.usage.Load())
+		// A delta only adds to its base. So the cleaner finds the leaf by any key of the base, and no deleted key is written again.
+		if base != 0 && len(u.items) == start+1 && leaf.height == old.height && bytes.Equal(next.getKey(), parent.getKey(index)) &&
+			!slices.ContainsFunc(changes, func(c change) bool { return c.deleted }) {
+			leaf.base.Store(uint64(base | deltaFlag))
+		}
 	}
 	return true, nil
+}
+
+// updateGroup is updateChild for a group of a bucket.
+func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ bool, err error) {
+	start := len(u.items)
+	if u.entries, err = u.unpackGroup(u.entries[:0], bucket.getValue(index), bucket.getSlot(index).changes&u.keptChanges); err != nil {
+		return false, err
+	}
+	if u.mergeEntries(u.entries, changes) == unchanged {
+		return false, nil
+	}
+	return true, u.packItems(leafHeight, start, u.packGroup)
+}
+
+func (u *treeUpdate) replacePage(old *page) {
+	u.replaced = append(u.replaced, old.getBlock())
+	u.growth.addPage(old, -1)
 }
 
 // mergeOutcome describes what a merge left on the stack.
@@ -156,45 +162,41 @@ type mergeOutcome int
 const (
 	// unchanged: nothing of use.
 	unchanged mergeOutcome = iota
-	// extended: the page's items, which include every key that it had.
-	extended
-	// restructured: the page's items.
-	restructured
+	// merged: the page's items.
+	merged
 	// patched: the item of the finished page.
 	patched
 )
 
-func (u *treeUpdate) mergeEntries(old *page, changes []change) mergeOutcome {
-	start, next, count, outcome := len(u.items), 0, int(old.count), unchanged
+// mergeEntries pushes the entries of old after changes.
+func (u *treeUpdate) mergeEntries(old []item, changes []change) mergeOutcome {
+	start, outcome := len(u.items), unchanged
 	var gaps gapMarker
 	for index := range changes {
 		change := &changes[index]
 		key := change.getKey()
-		position := next + sort.Search(count-next, func(offset int) bool { return bytes.Compare(old.getKey(next+offset), key) >= 0 })
-		exists := position < count && bytes.Equal(old.getKey(position), key)
-		if change.deleted && !exists || !change.deleted && exists && bytes.Equal(old.getData(position), change.data) {
+		position := sort.Search(len(old), func(index int) bool { return bytes.Compare(old[index].getKey(), key) >= 0 })
+		exists := position < len(old) && bytes.Equal(old[position].getKey(), key)
+		if change.deleted && !exists || !change.deleted && exists && bytes.Equal(old[position].data, change.data) {
 			continue
 		}
-		u.items = old.appendItems(u.items, next, position)
-		entry := u.newEntryItem(change)
-		if next = position; exists {
-			if next++; !hasNewLongPart(old.getValue(position), entry.getValue()) {
-				entry.childHeight = uint16(min(u.version-old.getSlot(position).getLongPartVersion(), math.MaxUint16))
-			}
+		entry := newChangedEntry(change)
+		if u.items, old, outcome = append(u.items, old[:position]...), old[position:], merged; exists {
+			entry.changes, old = old[0].changes|findChangedParts(old[0].getValue(), entry.getValue()), old[1:]
 		}
 		if change.deleted {
-			gaps, outcome = append(gaps, len(u.items)), restructured
+			gaps = append(gaps, len(u.items))
 		} else {
-			u.items, outcome = append(u.items, entry), max(outcome, extended)
+			u.items = append(u.items, entry)
 		}
 	}
-	u.items = old.appendItems(u.items, next, count)
+	u.items = append(u.items, old...)
 	gaps.markNeighbors(u.items, start)
 	return outcome
 }
 
-func (u *treeUpdate) newEntryItem(change *change) item {
-	return item{data: change.data, keyLength: change.keyLength, version: u.version, changed: true}
+func newChangedEntry(change *change) item {
+	return item{data: change.data, keyLength: change.keyLength, changes: allChanges, changed: true}
 }
 
 // gapMarker lists the stack positions at which an item was removed.
@@ -217,32 +219,41 @@ type edit struct {
 
 func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, error) {
 	var err error
-	start, editStart, outcome := len(u.items), len(u.edits), unchanged
+	start, editStart := len(u.items), len(u.edits)
 	if old.guard.set(guardVisited); len(changes) < u.forkChangeCount {
 		err = u.applyEdits(old, changes)
 	} else {
 		err = u.applyEditsInParallel(old, changes)
 	}
-	if err != nil {
+	if u.sealed = append(u.sealed, old); err != nil {
 		return unchanged, err
 	}
 	edits := u.edits[editStart:]
-	u.edits = u.edits[:editStart]
-	for _, next := range edits {
-		if outcome = max(outcome, extended); next.replaces && (next.end != next.start+1 || !bytes.Equal(u.items[next.start].getKey(), old.getKey(next.index))) {
-			outcome = restructured
-		}
-	}
-	if outcome == unchanged {
+	if u.edits = u.edits[:editStart]; len(edits) == 0 {
 		old.guard.unset(guardVisited)
 		return unchanged, nil
 	}
-	if old.guard.set(guardSealed); outcome == extended && u.canPatch(edits) {
+	if old.guard.set(guardSealed); u.canPatch(old, edits) {
 		u.patchPage(old, edits, start)
 		return patched, nil
 	}
 	u.spliceEdits(old, edits, start)
-	return outcome, nil
+	if old.height == bucketHeight {
+		u.dropExpandedGroups(old, u.items[start:])
+	}
+	return merged, nil
+}
+
+// dropExpandedGroups removes the leaf pages that readers have expanded from a sealed bucket.
+func (u *treeUpdate) dropExpandedGroups(bucket *page, groups []item) {
+	for index := range int(bucket.count) {
+		if expanded := bucket.getResidentChild(index); expanded != nil {
+			u.replacePage(expanded)
+		}
+	}
+	for index := range groups {
+		groups[index].child = 0
+	}
 }
 
 // applyEdits pushes the items of each target of changes in old, and the edits that change old.
@@ -268,11 +279,17 @@ func (u *treeUpdate) applyEdits(old *page, changes []change) error {
 
 // applyEdit pushes the items of a target that routeChanges found, and reports whether old changes.
 func (u *treeUpdate) applyEdit(old *page, target edit, changes []change) (bool, error) {
-	if target.replaces {
+	pack, isBucket := u.packLeaves, old.height == bucketHeight
+	switch {
+	case target.replaces && isBucket:
+		return u.updateGroup(old, target.index, changes)
+	case target.replaces:
 		return u.updateChild(old, target.index, changes)
+	case isBucket:
+		pack = u.packGroup
 	}
 	start := len(u.items)
-	err := u.insertEntries(changes)
+	err := u.insertEntries(changes, pack)
 	return len(u.items) > start, err
 }
 
@@ -304,24 +321,22 @@ func countSharedBits(a, b []byte) int {
 	return 8 * min(len(a), len(b))
 }
 
-// canPatch reports whether edits, which keep the ids of the children, also keep the page's nodes.
-// The child of a single entry may change its smallLeafFlag.
-func (u *treeUpdate) canPatch(edits []edit) bool {
-	for _, next := range edits {
-		if !next.replaces || u.items[next.start].getSummary().Count == 1 {
-			return false
-		}
-	}
-	return true
+// canPatch reports whether edits keep the nodes of old and the sizes of its items. The child of a single
+// entry may change its smallLeafFlag.
+func (u *treeUpdate) canPatch(old *page, edits []edit) bool {
+	return old.isInner() && !slices.ContainsFunc(edits, func(next edit) bool {
+		return !next.replaces || next.end != next.start+1 || u.items[next.start].getSummary().Count == 1 ||
+			!bytes.Equal(u.items[next.start].getKey(), old.getKey(next.index))
+	})
 }
 
 // patchPage is the common case of an inner page: a copy with a few children replaced.
 func (u *treeUpdate) patchPage(old *page, edits []edit, start int) {
-	p := old.cloneInner(&u.stock)
+	p := old.clone(&u.stock)
 	var changed uint64
 	for _, next := range edits {
-		source, slot := &u.items[next.start], p.getSlot(next.index)
-		slot.version, slot.childHeight = u.version, source.childHeight
+		source := &u.items[next.start]
+		p.getSlot(next.index).childHeight = source.childHeight
 		copy(p.getData(next.index), source.data)
 		*p.getItemHash(next.index) = *source.hash
 		p.initializeChild(next.index, source.child)
@@ -337,7 +352,7 @@ func (u *treeUpdate) spliceEdits(old *page, edits []edit, start int) {
 	mergedStart, nextIndex := len(u.items), 0
 	var gaps gapMarker
 	for _, next := range edits {
-		u.items = old.appendItems(u.items, nextIndex, next.index)
+		u.items = old.appendItems(u.items, nextIndex, next.index, u.keptChanges)
 		if next.start == next.end {
 			gaps = append(gaps, len(u.items))
 		}
@@ -346,25 +361,24 @@ func (u *treeUpdate) spliceEdits(old *page, edits []edit, start int) {
 			nextIndex++
 		}
 	}
-	u.items = old.appendItems(u.items, nextIndex, int(old.count))
+	u.items = old.appendItems(u.items, nextIndex, int(old.count), u.keptChanges)
 	gaps.markNeighbors(u.items, mergedStart)
 	u.items = append(u.items[:start], u.items[mergedStart:]...)
 }
 
-// insertEntries pushes the leaf pages of a new subtree.
-func (u *treeUpdate) insertEntries(changes []change) error {
+// insertEntries pushes what pack makes of the entries of a new subtree.
+func (u *treeUpdate) insertEntries(changes []change, pack packFunction) error {
 	start := len(u.items)
 	for index := range changes {
 		if !changes[index].deleted {
-			u.items = append(u.items, u.newEntryItem(&changes[index]))
+			u.items = append(u.items, newChangedEntry(&changes[index]))
 		}
 	}
-	return u.packItems(0, start)
+	return u.packItems(leafHeight, start, pack)
 }
 
-// packItems replaces the stack from start with the pages of this height that hold those items.
-// A child that would be alone in an inner page moves up instead.
-func (u *treeUpdate) packItems(height uint16, start int) error {
+// packItems replaces the stack from start, which holds items of a page with this height, with what pack makes of them.
+func (u *treeUpdate) packItems(height uint16, start int, pack packFunction) (err error) {
 	items := u.items[start:]
 	if len(items) == 0 {
 		return nil
@@ -372,26 +386,6 @@ func (u *treeUpdate) packItems(height uint16, start int) error {
 	if err := linkItems(height, items); err != nil {
 		return err
 	}
-	u.items = u.items[:start]
-	for leftBit := int16(noBit); len(items) > 0; {
-		count := u.limits.countGroup(height, items, leftBit)
-		packed := items[0]
-		if height == 0 || count > 1 {
-			p, hash := buildPage(&u.stock, u.base.kind, height, items[:count])
-			p.baseVersion = u.version
-			packed = u.adoptPage(p, &hash)
-		}
-		packed.changed = true
-		leftBit, items = items[count-1].bit, items[count:]
-		u.items = append(u.items, packed)
-	}
-	return nil
-}
-
-func (u *treeUpdate) adoptPage(p *page, hash *trie.Hash) item {
-	p.lastUse.Store(u.epoch)
-	u.allocatedBytes += int64(p.allocatedBytes)
-	result := u.scratch.newPageItem(u.base.kind, p, hash)
-	result.child, result.version = p, u.version
-	return result
+	u.items, err = packAll(u.items[:start], items, noBit, pack)
+	return err
 }

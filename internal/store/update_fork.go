@@ -39,7 +39,7 @@ func (u *treeUpdate) applyEditsInParallel(old *page, changes []change) error {
 			group.Go(func() error {
 				slots.acquire()
 				defer slots.release()
-				defer fork.stock.returnBlocks()
+				defer fork.stock.ReturnBlocks()
 				return fork.applyEdits(old, own)
 			})
 			forks, changes = append(forks, fork), changes[runLength:]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,24 +17,62 @@ import (
 type View struct {
 	snapshot *Snapshot
 	metadata []byte
+	// pages keeps alive the upper pages, which the view caches. Its keys are of type *page.
+	pages     sync.Map
+	closed    chan struct{}
+	closeOnce func()
 }
 
 // OpenView retains the last checkpoint.
 func (s *Store) OpenView() (*View, error) {
-	source, err := s.disk.openView()
-	if err != nil {
-		return nil, err
+	if s.background.Err() != nil {
+		return nil, ErrClosed
 	}
-	trees, metadata, err := s.disk.readState(source)
-	view := &View{snapshot: newSnapshot(s, trees), metadata: metadata}
-	if view.snapshot.view = source; err != nil {
+	state, release := s.segments.Retain()
+	trees, metadata, err := decodeState(state, childForm)
+	view := &View{snapshot: newSnapshot(s, trees), metadata: metadata, closed: make(chan struct{})}
+	view.snapshot.view, view.closeOnce = view, sync.OnceFunc(func() {
+		close(view.closed)
+		s.views.Delete(view)
+		release()
+	})
+	if s.views.Store(view, nil); err != nil {
 		return nil, errors.Join(err, view.Close())
 	}
 	return view, nil
 }
 
+func (s *Store) listViews() (views []*View) {
+	for view := range s.views.Range {
+		views = append(views, view.(*View))
+	}
+	return views
+}
+
 // Close releases the checkpoint. Later reads that need the disk return ErrClosed.
-func (v *View) Close() error { return v.snapshot.store.disk.closeView(v.snapshot.view) }
+func (v *View) Close() error {
+	v.closeOnce()
+	return nil
+}
+
+func (v *View) isClosed() bool {
+	select {
+	case <-v.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+// retainPage caches the child of load if it is one of the few pages above more than a chunk.
+func (v *View) retainPage(load *childLoad) bool {
+	isUpper := load.child.isInner() && decodeSummary(load.parent.getValue(load.index)).byteCount > v.snapshot.store.options.chunkBytes
+	if !isUpper || !load.parent.attachChild(load.index, load.source, load.child) {
+		return false
+	}
+	v.pages.Store(load.child, nil)
+	return true
+}
 
 // Root returns the state root.
 func (v *View) Root() trie.Hash { return v.snapshot.Root() }
@@ -54,18 +93,13 @@ func (v *View) Verify(ctx context.Context) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for name := range v.snapshot.trees {
 		tree := v.Tree(name)
-		subtrees, err := tree.listSubtrees(v.snapshot.store.chunkBytes)
+		subtrees, err := tree.listSubtrees(v.snapshot.store.options.chunkBytes)
 		if err != nil {
 			group.Go(func() error { return err })
 		}
-		for _, subtree := range subtrees {
-			group.Go(func() error {
-				if groupContext.Err() != nil {
-					return nil
-				}
-				return tree.loadRange(buildTopPage(tree.kind, subtree), trie.Range{}, 0)
-			})
-		}
+		visitSubtrees(groupContext, group, subtrees, func(r trie.Range) error {
+			return tree.Scan(r, false, func([]byte, trie.Value) bool { return true })
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("verify checkpoint: %w", err)

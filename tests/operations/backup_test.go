@@ -173,6 +173,6 @@ func TestCheckFindsCorruption(t *testing.T) {
 	requireCommandError(t, "replica is stopped", "check", "--dir", directory)
 	requireNoError(t, f.Stop())
 	requireContains(t, mustRunCommand(t, "check", "--dir", directory), "1 voters of epoch 0 signed", "1001 documents")
-	corruptFiles(t, checkpoint.GetPaths(directory).State+"/*.sst", 2000)
+	corruptFiles(t, checkpoint.GetPaths(directory).State+"/*.segment", 2000)
 	requireCommandError(t, "corrupt", "check", "--dir", directory)
 }

@@ -42,9 +42,9 @@ func TestReplicaRecoversFromDiskFaultUnderLoad(t *testing.T) {
 			requireNoError(t, errors.Join(os.RemoveAll(paths.Data), os.Rename(oldCopy, paths.Data)))
 		},
 		"lost state":     func(t *testing.T, paths checkpoint.Paths, _ string) { requireNoError(t, os.RemoveAll(paths.State)) },
-		"corrupt tables": func(t *testing.T, paths checkpoint.Paths, _ string) { corruptFiles(t, paths.State+"/*.sst", 10) },
+		"corrupt segments": func(t *testing.T, paths checkpoint.Paths, _ string) { corruptFiles(t, paths.State+"/*.segment", 10) },
 		"corrupt store manifest": func(t *testing.T, paths checkpoint.Paths, _ string) {
-			corruptFiles(t, paths.State+"/MANIFEST*", 10)
+			corruptFiles(t, paths.State+"/checkpoint", 10)
 		},
 		"corrupt log": func(t *testing.T, paths checkpoint.Paths, _ string) { corruptFiles(t, paths.Log+"/*", 100) },
 	} {

@@ -7,10 +7,6 @@ import "time"
 // and then every 20 ms. A normal binary contains none of the faulty behavior.
 const FaultsFileName = "faults.json"
 
-// DirectReadsVariable names an environment variable that makes such a binary act as
-// on a machine with no memory for the kernel's page cache, unless it is empty.
-const DirectReadsVariable = "PROOFJOIN_DIRECT_READS"
-
 // Faults describes the misbehavior that a test injects into one replica.
 type Faults struct {
 	// ClockOffset is added to the replica's wall clock.

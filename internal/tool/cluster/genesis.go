@@ -112,7 +112,7 @@ func installGenesis(replicaDirectories []string, position consensus.Position, sh
 	})
 }
 
-// copyStore copies a closed store. Only its tables, which are immutable, can be links.
+// copyStore copies a closed store. Only its segments, which no store changes once it has been closed, can be links.
 func copyStore(source, destination string, shouldLink bool) error {
 	if err := os.MkdirAll(destination, 0o700); err != nil {
 		return err
@@ -126,7 +126,7 @@ func copyStore(source, destination string, shouldLink bool) error {
 		switch {
 		case entry.IsDir():
 			err = copyStore(from, to, shouldLink)
-		case shouldLink && filepath.Ext(from) == ".sst":
+		case shouldLink && filepath.Ext(from) == ".segment":
 			err = os.Link(from, to)
 		default:
 			err = copyFile(from, to)

@@ -73,7 +73,6 @@ func newRunCommand() *cobra.Command {
 	flags.Var(&options.Settings.Memory, "memory", "memory setting of each replica")
 	flags.DurationVar(&options.WriteCost, "write-cost", 0, "time added to the execution of each write; 1ms limits the capacity to under 1,000 writes/s")
 	processorCount := flags.Int("processors", 2, "GOMAXPROCS of each replica")
-	usesDirectReads := flags.Bool("direct-reads", false, "bypass the kernel's page cache, as a replica does whose store exceeds the machine's memory")
 	logRetention := flags.Duration("log-retention", 0, "log retention of each replica; a short one forces state syncs")
 	flags.StringVar(&options.Start.Executable, "binary", "", "proofjoin built with -tags faultinjection (default: build it in this checkout)")
 	flags.StringSliceVar(&options.Kinds, "kinds", injector.ListDefaultKinds(), `kinds of fault; also "overload", "write-overload", and "a/b" for b during a`)
@@ -85,9 +84,6 @@ func newRunCommand() *cobra.Command {
 		}
 		options.ReadRate, options.WriteRate, options.Seed = load.readRate, load.writeRate, load.seed
 		options.Settings.LogRetention, options.Start.Environment = config.Duration(*logRetention), []string{fmt.Sprint("GOMAXPROCS=", *processorCount)}
-		if *usesDirectReads {
-			options.Start.Environment = append(options.Start.Environment, config.DirectReadsVariable+"=1")
-		}
 		if options.FaultCount == 0 {
 			options.FaultCount = len(options.Kinds)
 		}

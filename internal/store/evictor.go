@@ -1,0 +1,182 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"time"
+)
+
+// retryDelay is the pause after a background write has failed.
+const retryDelay = 200 * time.Millisecond
+
+// evictor keeps the pool within its limit. Its clock hand moves through the trees in key order, so the
+// leaves that it writes are adjacent on disk and share few parents. maintenanceMutex guards its fields.
+type evictor struct {
+	store   *Store
+	hand    sweepPosition
+	walk    walk
+	encoder pageEncoder
+	// moves lists, for the current step, a key below each page whose child has a new link on disk.
+	moves      []move
+	lastParent *page
+	// err is the first failed write of the current step.
+	err error
+}
+
+type move struct {
+	treeName string
+	key      []byte
+}
+
+func (s *Store) runEviction(ctx context.Context) {
+	for c := &s.cache; ; {
+		select {
+		case <-c.wake:
+		case <-ctx.Done():
+			return
+		}
+		// Some slack lets the next call start after many pages, not after one.
+		err := s.evictPages(ctx, c.getTargetBytes()-c.limitBytes/256)
+		if c.isBlocked.Swap(err != nil) != (err != nil) && err != nil {
+			s.options.Logger.Error("eviction failed", "error", err)
+		}
+		if s.recycler.pool.GetTotalBytes() > c.limitBytes {
+			s.drainSparseSlabs(ctx)
+		}
+		if err != nil {
+			time.AfterFunc(retryDelay, c.wake.send)
+			sleep(ctx, retryDelay)
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}
+
+// evictPages evicts pages until targetBytes remain. It returns an error if those that it could not write are too many.
+func (s *Store) evictPages(ctx context.Context, targetBytes int64) (err error) {
+	// Every credit ends within this many revolutions, unless the page is in use.
+	const maxRevolutionCount = maxCredit/creditUnit + 3
+	c, e := &s.cache, &s.evictor
+	for revolutionCount := 0; c.residentBytes.Load() > targetBytes && ctx.Err() == nil; {
+		if revolutionCount == maxRevolutionCount {
+			return err
+		}
+		isFinished, stepErr := e.runStep(&e.hand, func(parent *page, index int, child *page) {
+			// Inner pages go only when they leave the leaves too little.
+			if (!child.isInner() || c.innerBytes.Load() > targetBytes*5/8) && c.residentBytes.Load() > targetBytes && child.ageUsage() {
+				e.evictPage(parent, index, child)
+			}
+			if c.residentBytes.Load() <= targetBytes {
+				e.walk.budget = 0
+			}
+		})
+		if stepErr != nil {
+			err = stepErr
+		}
+		if isFinished {
+			revolutionCount++
+		}
+	}
+	return nil
+}
+
+// runStep calls visit for the next pages in memory, after it has dropped the expansions of a bucket.
+func (e *evictor) runStep(position *sweepPosition, visit func(parent *page, index int, child *page)) (isFinished bool, err error) {
+	e.store.maintenanceMutex.Lock()
+	defer e.store.maintenanceMutex.Unlock()
+	e.moves, e.err = e.moves[:0], nil
+	e.walk = walk{visit: func(parent *page, index int, child *page) error {
+		if child == nil {
+			return nil
+		}
+		for group := 0; child.height == bucketHeight && group < int(child.count); group++ {
+			if expanded := child.getResidentChild(group); expanded != nil {
+				e.removePage(child, group, expanded, func() (link, bool) { return 0, true })
+			}
+		}
+		visit(parent, index, child)
+		return nil
+	}}
+	isFinished, _ = e.store.advanceSweep(position, &e.walk) // The walk reads no disk.
+	for _, moved := range e.moves {
+		e.store.markPathUnsaved(moved.treeName, moved.key)
+	}
+	e.walk, e.lastParent = walk{}, nil
+	return isFinished, e.err
+}
+
+// evictPage writes child unless its whole record is on disk, so that a later load takes one read.
+func (e *evictor) evictPage(parent *page, index int, child *page) {
+	if parent.guard.has(guardVisited|guardSealed) || child.hasResidentChild() {
+		return
+	}
+	target, name := link(child.base.Load()), e.walk.tree.name
+	isSaved := target.isOnDisk() && !target.isDelta()
+	if !isSaved {
+		if e.err != nil {
+			return
+		}
+		content, isChildless := e.encoder.encodeChildless(name, child)
+		if !isChildless {
+			return
+		}
+		location, err := e.store.leafStream.Append(content, getTreeTag(name))
+		if target, e.err = newDiskLink(location), err; err != nil {
+			return
+		}
+	}
+	e.store.cache.evictionCount.Add(1)
+	e.store.cache.isComplete.Store(false)
+	if e.removePage(parent, index, child, func() (link, bool) { return target, !child.hasResidentChild() }) && !isSaved {
+		e.recordMove(parent, index)
+	}
+}
+
+func (e *evictor) removePage(parent *page, index int, child *page, getLink func() (link, bool)) bool {
+	if !parent.replaceChild(index, child, getLink) {
+		return false
+	}
+	var growth pageSizes
+	growth.addPage(child, -1)
+	e.store.cache.innerBytes.Add(growth.innerBytes)
+	e.store.cache.residentBytes.Add(growth.totalBytes)
+	e.store.recycler.addEvicted(child)
+	return true
+}
+
+// recordMove marks parent as unsaved, and its ancestors at the end of the step.
+func (e *evictor) recordMove(parent *page, index int) {
+	if parent.base.Store(0); parent != e.lastParent {
+		e.moves, e.lastParent = append(e.moves, move{e.walk.tree.name, bytes.Clone(parent.getKey(index))}), parent
+	}
+}
+
+// drainSparseSlabs copies the pages of nearly empty slabs, which their size class no longer needs, into others.
+func (s *Store) drainSparseSlabs(ctx context.Context) {
+	pool, e := s.recycler.pool, &s.evictor
+	sparse := pool.SelectSparse(s.cache.limitBytes / 32)
+	var position sweepPosition
+	for isFinished := sparse == nil; !isFinished && ctx.Err() == nil; {
+		isFinished, _ = e.runStep(&position, func(parent *page, index int, child *page) {
+			if !sparse[child.slabNumber] {
+				return
+			}
+			if parent.replaceChild(index, child, func() (link, bool) {
+				moved := child.clone(poolAllocator{pool})
+				moved.usage.Store(child.usage.Load())
+				moved.base.Store(child.base.Load())
+				moved.delta.Store(child.delta.Load())
+				return newMemoryLink(moved), true
+			}) {
+				// A checkpoint may be about to save child, and the copy would not learn of that.
+				s.recycler.addEvicted(child)
+				e.recordMove(parent, index)
+			}
+		})
+	}
+}

@@ -1,0 +1,151 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// The manifest is one frame: formatVersion, the number of segments, each one's number, length and tags
+// in ascending order of number, and the caller's state.
+const (
+	formatVersion = 2
+	manifestName  = "checkpoint"
+	segmentSuffix = ".segment"
+	lockName      = "lock.pid"
+)
+
+type manifestEntry struct {
+	number uint32
+	length int64
+	tags   uint64
+}
+
+func getSegmentName(number uint32) string { return fmt.Sprintf("%06d%s", number, segmentSuffix) }
+func isSegmentName(name string) bool      { return strings.HasSuffix(name, segmentSuffix) }
+
+func (s *Set) getPath(number uint32) string {
+	return s.fs.PathJoin(s.directory, getSegmentName(number))
+}
+
+func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
+	handle, err := s.fs.Open(s.fs.PathJoin(s.directory, manifestName))
+	if err != nil {
+		return nil, nil, err
+	}
+	data, err := io.ReadAll(handle)
+	if err = errors.Join(err, handle.Close()); err != nil {
+		return nil, nil, err
+	}
+	if data, err = parseFrame(data); err != nil {
+		return nil, nil, fmt.Errorf("manifest: %w", err)
+	}
+	return parseManifest(data)
+}
+
+func parseManifest(data []byte) ([]manifestEntry, []byte, error) {
+	reader := codec.NewReader(data)
+	if version := reader.ReadUint8(); version != formatVersion {
+		return nil, nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, version, formatVersion)
+	}
+	entries := make([]manifestEntry, reader.ReadCount("segment count", reader.Remaining()))
+	for index := range entries {
+		entries[index] = manifestEntry{uint32(reader.ReadCount("segment number", maxSegmentCount-1)), int64(reader.ReadCount("segment length", 1<<offsetBitCount)), reader.ReadUint64()}
+		if index > 0 && entries[index].number <= entries[index-1].number {
+			reader.Failf("segment %d follows segment %d, expected increasing numbers", entries[index].number, entries[index-1].number)
+		}
+	}
+	state := reader.ReadBytes(reader.Remaining())
+	if err := reader.Finish(); err != nil {
+		return nil, nil, fmt.Errorf("%w: manifest: %w", ErrCorrupt, err)
+	}
+	return entries, state, nil
+}
+
+// Commit makes every record appended so far durable, and then state, atomically. It unlinks the sealed
+// segments in removed, which stay readable until Release. After an error the call can be repeated, and
+// a crash recovers either state or that of the previous commit.
+func (s *Set) Commit(state []byte, removed []uint32) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	for _, stream := range s.listStreams() {
+		if err := stream.flush(false); err != nil {
+			return err
+		}
+	}
+	return classifyError(s.use(func() error {
+		var listed, unlisted []*file
+		s.mutex.Lock()
+		for _, candidate := range *s.files.Load() {
+			switch {
+			case candidate == nil || candidate.isRemoved:
+			case slices.Contains(removed, candidate.number):
+				unlisted = append(unlisted, candidate)
+			default:
+				listed = append(listed, candidate)
+			}
+		}
+		s.mutex.Unlock()
+		manifest := binary.AppendUvarint([]byte{formatVersion}, uint64(len(listed)))
+		for _, next := range listed {
+			if length := next.writtenBytes.Load(); length > next.syncedBytes {
+				if err := next.Sync(); err != nil {
+					return err
+				}
+				next.syncedBytes = length
+			}
+			manifest = binary.AppendUvarint(binary.AppendUvarint(manifest, uint64(next.number)), uint64(next.syncedBytes))
+			manifest = binary.BigEndian.AppendUint64(manifest, next.tags.Load())
+		}
+		if err := s.replaceManifest(appendFrame(nil, append(manifest, state...))); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.committed, s.state = listed, state
+		for _, next := range unlisted {
+			next.isRemoved = true
+		}
+		s.mutex.Unlock()
+		for _, next := range unlisted {
+			_ = s.fs.Remove(s.getPath(next.number)) // The next Open removes one that remains.
+		}
+		return nil
+	}))
+}
+
+// replaceManifest syncs the directory twice, so that the new segments exist before a manifest lists them.
+func (s *Set) replaceManifest(content []byte) error {
+	path := s.fs.PathJoin(s.directory, manifestName)
+	handle, err := s.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = handle.Write(content); err == nil {
+		err = handle.Sync()
+	}
+	if err = errors.Join(err, handle.Close()); err != nil {
+		return err
+	}
+	if err := s.syncDirectory(s.directory); err != nil {
+		return err
+	}
+	if err := s.fs.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return s.syncDirectory(s.directory)
+}
+
+func (s *Set) syncDirectory(path string) error {
+	directory, err := s.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

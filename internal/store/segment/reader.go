@@ -1,0 +1,186 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// MaxBatchLength is the largest number of records that one call of Reader.Read takes.
+	MaxBatchLength = 32
+	// maxReadsInProgress bounds the reads that the kernel holds for one set.
+	maxReadsInProgress = 256
+	// Records that are at most maxGapBytes apart share a read of at most maxMergedBytes.
+	maxGapBytes, maxMergedBytes = 2 * alignment, 128 << 10
+	// retainedBufferBytes is the largest buffer that a Reader keeps.
+	retainedBufferBytes = MaxBatchLength * 3 * alignment
+	// scanBytes is the length of the reads of Scan.
+	scanBytes = 1 << 20
+)
+
+// read is one transfer from a file. Its offset and the length of buffer are aligned.
+type read struct {
+	file   *file
+	offset int64
+	length int
+	buffer []byte
+}
+
+// Reader reads batches of records, on one goroutine at a time. The zero value is ready for use.
+type Reader struct {
+	memory []byte
+	order  []int
+	reads  []read
+	// readIndexes holds the index in reads of each location, or -1.
+	readIndexes [MaxBatchLength]int
+	contents    [MaxBatchLength][]byte
+	submission  submission
+}
+
+// Read returns the content of the record at each location. The reads run concurrently, and the result
+// is valid until the next call.
+func (r *Reader) Read(s *Set, locations []Location) ([][]byte, error) {
+	err := s.use(func() error {
+		if err := r.planReads(s, locations); err != nil {
+			return err
+		}
+		s.readCount.Add(int64(len(r.reads)))
+		return r.runReads(s)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, location := range locations {
+		data := r.contents[index]
+		if readIndex := r.readIndexes[index]; readIndex >= 0 {
+			source := &r.reads[readIndex]
+			data = source.buffer[min(location.getOffset()-source.offset, int64(len(source.buffer))):]
+		}
+		if r.contents[index], err = parseFrame(data); err != nil {
+			return nil, fmt.Errorf("%v: %w", location, err)
+		}
+	}
+	return r.contents[:len(locations)], nil
+}
+
+// Trim drops the references to buffers that only large records needed.
+func (r *Reader) Trim() {
+	clear(r.reads)
+	clear(r.contents[:])
+}
+
+// planReads merges adjacent records into reads, and copies the records that are not written yet.
+func (r *Reader) planReads(s *Set, locations []Location) error {
+	r.order, r.reads = r.order[:0], r.reads[:0]
+	for index := range locations {
+		r.order = append(r.order, index)
+	}
+	slices.SortFunc(r.order, func(a, b int) int { return cmp.Compare(locations[a], locations[b]) })
+	for _, index := range r.order {
+		location := locations[index]
+		source, err := s.findFile(location.GetSegment())
+		if err != nil {
+			return err
+		}
+		if stream := source.stream.Load(); stream != nil && location.getOffset() >= source.writtenBytes.Load() {
+			if r.contents[index], r.readIndexes[index] = stream.copyUnwritten(location), -1; r.contents[index] != nil {
+				continue
+			}
+		}
+		start := location.getOffset() &^ (alignment - 1)
+		end := max(start, min(alignUp(location.getOffset()+int64(location.GetLength())), source.writtenBytes.Load()))
+		last := len(r.reads) - 1
+		if last < 0 || r.reads[last].file != source || start > r.reads[last].offset+int64(r.reads[last].length)+maxGapBytes || end > r.reads[last].offset+maxMergedBytes {
+			r.reads, last = append(r.reads, read{file: source, offset: start}), last+1
+		}
+		r.reads[last].length, r.readIndexes[index] = max(r.reads[last].length, int(end-r.reads[last].offset)), last
+	}
+	totalBytes := 0
+	for index := range r.reads {
+		totalBytes += r.reads[index].length
+	}
+	if r.memory == nil {
+		r.memory = allocateAligned(retainedBufferBytes)
+	}
+	memory := r.memory
+	if totalBytes > cap(memory) {
+		memory = allocateAligned(totalBytes)
+	}
+	for index := range r.reads {
+		length := r.reads[index].length
+		r.reads[index].buffer, memory = memory[:length], memory[length:length]
+	}
+	return nil
+}
+
+// runReads fills the buffers, and shortens those that a file ends in.
+func (r *Reader) runReads(s *Set) error {
+	if len(r.reads) > 0 && r.reads[0].file.Fd() != vfs.InvalidFd {
+		if queue, err := s.getQueue(); err == nil {
+			return queue.run(&r.submission, r.reads)
+		}
+	}
+	for index := range r.reads {
+		next := &r.reads[index]
+		count, err := next.file.ReadAt(next.buffer, next.offset)
+		if next.buffer = next.buffer[:count]; err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Scan calls visit with the records of a sealed segment, in order and about a megabyte at a time.
+func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]byte) error) error {
+	source, err := s.findFile(number)
+	if err != nil {
+		return err
+	}
+	var locations []Location
+	var contents [][]byte
+	memory := allocateAligned(scanBytes)
+	for offset, length := int64(0), source.writtenBytes.Load(); offset < length; {
+		start := offset &^ (alignment - 1)
+		data := memory[:min(int64(cap(memory)), length-start)]
+		s.readCount.Add(1)
+		if err := s.use(func() error {
+			_, err := source.ReadAt(data, start)
+			return err
+		}); errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: segment %d is shorter than %d bytes", ErrCorrupt, number, length)
+		} else if err != nil {
+			return err
+		}
+		locations, contents = locations[:0], contents[:0]
+		for end := start + int64(len(data)); offset < end; {
+			rest := data[offset-start:]
+			if padding := rest[:alignUp(offset)-offset]; len(padding) > 0 && rest[0] == 0 && len(bytes.TrimLeft(padding, "\x00")) == 0 {
+				offset += int64(len(padding))
+				continue
+			}
+			if frameLength := getFrameLength(rest); end < length && frameLength > len(rest) && frameLength <= maxRecordBytes {
+				if frameLength+alignment > cap(memory) {
+					memory = allocateAligned(alignUp(frameLength) + alignment)
+				}
+				break // The next read starts with this record.
+			}
+			content, err := parseFrame(rest)
+			location := newLocation(number, offset, frameHeaderBytes+len(content))
+			if err != nil {
+				return fmt.Errorf("%v: %w", location, err)
+			}
+			locations, contents = append(locations, location), append(contents, content)
+			offset += int64(frameHeaderBytes + len(content))
+		}
+		if err := visit(locations, contents); err != nil {
+			return err
+		}
+	}
+	return nil
+}

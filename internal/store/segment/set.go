@@ -1,0 +1,311 @@
+// Package segment stores records in append-only files, its segments, and finds them by location. It
+// bypasses the kernel's page cache where the file system allows that.
+//
+// One more file, the manifest, lists the segments with their durable lengths and holds the caller's
+// state. Replacing it is the only commit point: Open ignores all that the manifest does not list.
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// file is one segment.
+type file struct {
+	vfs.File
+	number uint32
+	// writtenBytes is the length of the prefix that reads find in the file.
+	writtenBytes atomic.Int64
+	// tags is the union of the tags of the records.
+	tags atomic.Uint64
+	// stream appends to the file. It is nil once all that the file will hold is written.
+	stream atomic.Pointer[Stream]
+
+	// syncedBytes is guarded by Set.commitMutex, and the other two by Set.mutex.
+	syncedBytes    int64
+	referenceCount int
+	isRemoved      bool
+}
+
+// Set is the segments of one directory. Its methods are safe for concurrent use.
+type Set struct {
+	fs        vfs.FS
+	directory string
+	lock      io.Closer
+	// fixedSegmentBytes, unless 0, replaces the length at which a stream starts another segment.
+	fixedSegmentBytes int64
+	// files is indexed by number. Each change replaces the slice.
+	files                   atomic.Pointer[[]*file]
+	diskBytes, writtenBytes atomic.Int64
+	readCount               atomic.Int64
+	getQueue                func() (*readQueue, error)
+	hasQueue                atomic.Bool
+
+	// closeMutex is held for reading during each use of a file, and guards isClosed, as does mutex.
+	closeMutex sync.RWMutex
+	isClosed   bool
+	// commitMutex is held for the whole of a commit.
+	commitMutex sync.Mutex
+	// mutex guards the fields below, and stores to files.
+	mutex   sync.Mutex
+	streams []*Stream
+	// committed and state are the content of the manifest.
+	committed []*file
+	state     []byte
+}
+
+// Open locks directory and opens its segments as of the last commit, or creates an empty set.
+// segmentBytes is 0 outside tests.
+func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Set, error) {
+	s := &Set{fs: fileSystem, directory: directory, fixedSegmentBytes: segmentBytes}
+	s.files.Store(new([]*file))
+	s.getQueue = sync.OnceValues(func() (*readQueue, error) {
+		queue, err := newReadQueue()
+		s.hasQueue.Store(err == nil)
+		return queue, err
+	})
+	err := fileSystem.MkdirAll(directory, 0o700)
+	if err == nil {
+		s.lock, err = fileSystem.Lock(fileSystem.PathJoin(directory, lockName))
+	}
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	if err := s.recoverFiles(); err != nil {
+		return nil, errors.Join(classifyError(err), s.Close())
+	}
+	return s, nil
+}
+
+// recoverFiles opens the listed segments, and removes the others.
+func (s *Set) recoverFiles() error {
+	names, err := s.fs.List(s.directory)
+	if err != nil {
+		return err
+	}
+	unlisted := slices.DeleteFunc(names, func(name string) bool { return !isSegmentName(name) })
+	entries, state, err := s.readManifest()
+	if errors.Is(err, fs.ErrNotExist) && len(unlisted) == 0 {
+		if err := s.syncDirectory(s.fs.PathDir(s.directory)); err != nil {
+			return err
+		}
+		return s.Commit(nil, nil)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: the directory has %d segments: %w", ErrCorrupt, len(unlisted), err)
+	}
+	if err != nil {
+		return err
+	}
+	var files []*file
+	defer func() { s.files.Store(&files) }()
+	isListed := map[string]bool{}
+	for _, entry := range entries {
+		opened, err := s.openFile(entry)
+		if err != nil {
+			return err
+		}
+		files = append(files, make([]*file, int(entry.number)-len(files))...)
+		files, s.committed, isListed[getSegmentName(entry.number)] = append(files, opened), append(s.committed, opened), true
+		s.diskBytes.Add(entry.length)
+	}
+	s.state = state
+	for _, name := range unlisted {
+		if !isListed[name] {
+			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
+		}
+	}
+	return err
+}
+
+func (s *Set) openFile(entry manifestEntry) (*file, error) {
+	handle, err := s.fs.Open(s.getPath(entry.number))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	info, err := handle.Stat()
+	if err == nil && info.Size() < entry.length {
+		err = fmt.Errorf("%w: segment %d has %d bytes, expected at least %d", ErrCorrupt, entry.number, info.Size(), entry.length)
+	}
+	if err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	bypassCache(handle)
+	opened := &file{File: handle, number: entry.number, syncedBytes: entry.length, referenceCount: 1}
+	opened.writtenBytes.Store(entry.length)
+	opened.tags.Store(entry.tags)
+	return opened, nil
+}
+
+// createFile creates the segment with the lowest free number.
+func (s *Set) createFile(stream *Stream) (*file, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil, ErrClosed
+	}
+	number := slices.Index(append(slices.Clip(*s.files.Load()), nil), nil)
+	if number >= maxSegmentCount {
+		return nil, fmt.Errorf("%w: the store has %d segments, which is its limit", ErrDiskFull, number)
+	}
+	handle, err := s.fs.Create(s.getPath(uint32(number)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	bypassCache(handle)
+	created := &file{File: handle, number: uint32(number), referenceCount: 1}
+	created.stream.Store(stream)
+	s.setFileLocked(created.number, created)
+	return created, nil
+}
+
+func (s *Set) setFileLocked(number uint32, value *file) {
+	files := slices.Clone(*s.files.Load())
+	if int(number) == len(files) {
+		files = append(files, nil)
+	}
+	files[number] = value
+	s.files.Store(&files)
+}
+
+func (s *Set) findFile(number uint32) (*file, error) {
+	if files := *s.files.Load(); int(number) < len(files) && files[number] != nil {
+		return files[number], nil
+	}
+	return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, number)
+}
+
+// GetSegmentBytes returns the length at which a stream starts another segment.
+func (s *Set) GetSegmentBytes() int64 {
+	const minBytes, maxBytes, segmentsPerSet = 1 << 20, 256 << 20, 512
+	if s.fixedSegmentBytes != 0 {
+		return s.fixedSegmentBytes
+	}
+	return min(max(s.diskBytes.Load()/segmentsPerSet, minBytes), maxBytes)
+}
+
+// use calls operation unless the set is closed. Calls must not nest.
+func (s *Set) use(operation func() error) error {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.isClosed {
+		return ErrClosed
+	}
+	return operation()
+}
+
+// Info describes a segment.
+type Info struct {
+	Number    uint32
+	ByteCount int64
+	Tags      uint64
+}
+
+// ListSealed returns the segments to which nothing more is appended, and that no commit has removed.
+func (s *Set) ListSealed() (infos []Info) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listed := range *s.files.Load() {
+		if listed != nil && !listed.isRemoved && listed.stream.Load() == nil {
+			infos = append(infos, Info{listed.number, listed.writtenBytes.Load(), listed.tags.Load()})
+		}
+	}
+	return infos
+}
+
+// GetState returns the state of the last commit, which is empty in a new set.
+func (s *Set) GetState() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
+
+// Retain returns the state of the last commit, and keeps its segments readable until release is called.
+func (s *Set) Retain() (state []byte, release func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	retained := s.committed
+	for _, listed := range retained {
+		listed.referenceCount++
+	}
+	return s.state, sync.OnceFunc(func() { s.releaseFiles(retained) })
+}
+
+// Release ends the reads of a segment that a commit has removed. Its space and number become free once
+// no call of Retain holds it.
+func (s *Set) Release(number uint32) { s.releaseFiles([]*file{(*s.files.Load())[number]}) }
+
+func (s *Set) releaseFiles(files []*file) {
+	_ = s.use(func() error {
+		var unused []*file
+		s.mutex.Lock()
+		for _, released := range files {
+			if released.referenceCount--; released.referenceCount == 0 {
+				s.setFileLocked(released.number, nil)
+				unused = append(unused, released)
+			}
+		}
+		s.mutex.Unlock()
+		for _, released := range unused {
+			_ = released.Close() // It holds no live record. Closing frees its blocks, which takes milliseconds.
+			s.diskBytes.Add(-released.writtenBytes.Load())
+		}
+		return nil
+	})
+}
+
+// Statistics holds the size of the segments, and counters since Open.
+type Statistics struct{ DiskBytes, WrittenBytes, ReadCount int64 }
+
+// GetStatistics returns the current statistics.
+func (s *Set) GetStatistics() Statistics {
+	return Statistics{s.diskBytes.Load(), s.writtenBytes.Load(), s.readCount.Load()}
+}
+
+// Close waits for the reads and writes in progress, and commits nothing.
+func (s *Set) Close() (err error) {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	if s.isClosed {
+		return nil
+	}
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	for _, opened := range *s.files.Load() {
+		if opened != nil {
+			err = errors.Join(err, opened.Close())
+		}
+	}
+	if s.hasQueue.Load() {
+		queue, _ := s.getQueue()
+		err = errors.Join(err, queue.close())
+	}
+	return errors.Join(err, s.lock.Close())
+}
+
+// RemoveUncommitted closes the set, and removes the segments that no commit lists.
+func (s *Set) RemoveUncommitted() error {
+	err := s.use(func() (err error) {
+		for _, created := range *s.files.Load() {
+			if created != nil && !slices.Contains(s.committed, created) {
+				err = errors.Join(err, s.fs.Remove(s.getPath(created.number)))
+			}
+		}
+		return err
+	})
+	if errors.Is(err, ErrClosed) {
+		return nil
+	}
+	return errors.Join(err, s.Close())
+}
