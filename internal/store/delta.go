@@ -99,7 +99,8 @@ func (d *itemDecoder) applyDelta(base []item, delta *pageRecord) (_ []item, err 
 		changed, err = d.decodeChangedEntry(previous)
 		entries = append(entries, changed)
 	}
-	if d.groups = append(entries, base...); err == nil {
+	entries = append(entries, base...)
+	if d.groups = entries; err == nil {
 		err = d.list.Err()
 	}
 	if err == nil {

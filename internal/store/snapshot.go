@@ -66,7 +66,7 @@ func (s *Snapshot) Tree(name string) Tree {
 	if s.view != nil {
 		return Tree{treeState: state, snapshot: s, readers: s.store.viewReaders, caching: cacheNever}
 	}
-	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders}
+	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders, caching: cacheWhileCommitting}
 }
 
 // CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.

@@ -65,7 +65,7 @@ func (s *Store) newUpdate(settings updateSettings) *treeUpdate {
 func (s *Store) releaseUpdate(u *treeUpdate) {
 	clear(u.items[:cap(u.items)])
 	clear(u.sealed)
-	u.packer.reset()
+	u.reset()
 	u.updateSettings, u.lookahead, u.keys = updateSettings{}, lookahead{}, nil
 	u.items, u.edits, u.replaced, u.sealed, u.forks = u.items[:0], u.edits[:0], u.replaced[:0], u.sealed[:0], nil
 	s.updates.Put(u)
