@@ -71,7 +71,7 @@ func (b Builder) Where(field string, operator Operator, operand any) Builder {
 // checkLiteral refuses invalid UTF-8, which encoding/json would turn into another string.
 func checkLiteral(field string, literal any) error {
 	for _, value := range query.ListValues(literal) {
-		if text := reflect.ValueOf(value); text.Kind() == reflect.String && !utf8.ValidString(text.String()) {
+		if text := reflect.Indirect(reflect.ValueOf(value)); text.Kind() == reflect.String && !utf8.ValidString(text.String()) {
 			return fmt.Errorf("the operand of field %q is %.64q, expected valid UTF-8", field, value)
 		}
 	}

@@ -3,60 +3,62 @@ package proofjoin
 import (
 	"fmt"
 
+	"github.com/proofjoin/proofjoin/internal/client/structs"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // Fields maps names to values. A value is a string, an integer, a bool, a time.Time, a []string or,
 // in a JSON field, anything that encoding/json marshals; a json.RawMessage is stored byte for byte.
-// An absent field is omitted or nil.
+// A named type stands for its underlying type, and a pointer for its target. An absent field is
+// omitted or nil.
+//
+// Each operation also takes a struct, or a pointer to one, in place of Fields; see DecodeRow.
 type Fields = map[string]any
 
 // Operation is one step of an atomic write. It is checked against the schema when it is written.
 type Operation struct {
 	encoded write.Operation
-	// fields, if not nil, is encoded into the key and body, and expected into a condition.
-	fields, expected Fields
+	// If hasDocument, document is encoded into the key and body, and expected into a condition.
+	hasDocument        bool
+	document, expected any
 }
 
-func newDocumentOperation(kind write.Kind, collection string, fields Fields) Operation {
-	if fields == nil {
-		fields = Fields{}
-	}
-	return Operation{encoded: write.Operation{Kind: kind, Collection: collection}, fields: fields}
+func newDocumentOperation(kind write.Kind, collection string, document any) Operation {
+	return Operation{encoded: write.Operation{Kind: kind, Collection: collection}, hasDocument: true, document: document}
 }
 
 // Put creates or replaces a whole document, so it removes each field that document omits. The cluster
 // sets the collection's block time field, if any.
-func Put(collection string, document Fields) Operation {
+func Put(collection string, document any) Operation {
 	return newDocumentOperation(write.Put, collection, document)
 }
 
 // Update changes the document with the primary key fields in changes. It sets the other fields of
 // changes, removes those that are nil, and keeps all that changes omits. If the document does not
 // exist, the write fails as "condition_failed".
-func Update(collection string, changes Fields) Operation {
+func Update(collection string, changes any) Operation {
 	return Upsert(collection, changes).IfPresent()
 }
 
 // Upsert is Update, except that it creates a missing document, for which changes must have every
 // required field.
-func Upsert(collection string, changes Fields) Operation {
+func Upsert(collection string, changes any) Operation {
 	return newDocumentOperation(write.Update, collection, changes)
 }
 
 // Delete removes the document with the primary key fields in key, if it exists.
-func Delete(collection string, key Fields) Operation {
+func Delete(collection string, key any) Operation {
 	return newDocumentOperation(write.Delete, collection, key)
 }
 
 // Takedown is Delete for a moderator. The key can never be written again.
-func Takedown(collection string, key Fields) Operation {
+func Takedown(collection string, key any) Operation {
 	return newDocumentOperation(write.Takedown, collection, key)
 }
 
 // Check changes nothing. With a condition, it makes the write depend on another document.
-func Check(collection string, key Fields) Operation {
+func Check(collection string, key any) Operation {
 	return newDocumentOperation(write.Check, collection, key)
 }
 
@@ -74,7 +76,7 @@ func (o Operation) IfPresent() Operation {
 
 // IfUnchanged makes the write fail as "condition_failed" unless the operation's document has
 // exactly the fields of document, as an earlier query returned them.
-func (o Operation) IfUnchanged(document Fields) Operation {
+func (o Operation) IfUnchanged(document any) Operation {
 	o.encoded.Condition, o.expected = write.Condition{Kind: write.IfBodyHash}, document
 	return o
 }
@@ -155,7 +157,7 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 		}
 		return encoded, err
 	}
-	if o.fields == nil {
+	if !o.hasDocument {
 		return encoded, nil
 	}
 	collection, err := current.FindCollection(encoded.Collection)
@@ -163,21 +165,29 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 		return encoded, err
 	}
 	if encoded.Condition.Kind == write.IfBodyHash {
-		expected, err := collection.Encode(o.expected)
+		var expected schema.Document
+		fields, err := structs.GetFields(collection, o.expected)
+		if err == nil {
+			expected, err = collection.Encode(fields)
+		}
 		if err != nil {
 			return encoded, fmt.Errorf("condition: %w", err)
 		}
 		encoded.Condition = write.NewBodyCondition(expected.Body)
 	}
+	fields, err := structs.GetFields(collection, o.document)
+	if err != nil {
+		return encoded, err
+	}
 	var document schema.Document
 	var removed []*schema.Field
 	switch encoded.Kind {
 	case write.Put:
-		document, err = collection.Encode(o.fields)
+		document, err = collection.Encode(fields)
 	case write.Update:
-		document, removed, err = collection.EncodePartial(o.fields)
+		document, removed, err = collection.EncodePartial(fields)
 	default:
-		document.Key, err = collection.EncodeKey(o.fields)
+		document.Key, err = collection.EncodeKey(fields)
 	}
 	encoded.Key, encoded.Body = document.Key, document.Body
 	for _, field := range removed {

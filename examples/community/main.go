@@ -24,7 +24,10 @@ func main() {
 	}
 	ctx, session := context.Background(), client.NewSession()
 	if *keyPath != "" {
-		err = writeSampleData(ctx, session, *keyPath)
+		var adminKey *pj.Key
+		if adminKey, err = pj.LoadKey(*keyPath); err == nil {
+			err = writeSampleData(ctx, session, adminKey)
+		}
 	}
 	if err == nil {
 		err = printScreens(ctx, os.Stdout, session, *viewer)
@@ -42,7 +45,9 @@ func printScreens(ctx context.Context, output io.Writer, querier pj.Querier, vie
 			return fmt.Errorf("load screen %q: %w", screen.name, err)
 		}
 		fmt.Fprintf(output, "== %s (height %d, %d proof bytes)\n", screen.name, result.Height, result.ProofBytes)
-		renderScreen(output, screen.name, result)
+		if err := renderScreen(output, screen.name, result); err != nil {
+			return fmt.Errorf("render screen %q: %w", screen.name, err)
+		}
 		result.Release()
 	}
 	return nil

@@ -7,8 +7,16 @@ import (
 	pj "github.com/proofjoin/proofjoin"
 )
 
+// profile is a user with the joins of the profile screen.
+type profile struct {
+	Handle, Bio                   string
+	FollowerCount, FollowingCount int  `proofjoin:",join"`
+	TipCents                      int  `proofjoin:"tips,join"`
+	IsFollowed                    bool `proofjoin:"viewer_follow,join"`
+}
+
 // renderScreen prints a verified result. Users' text is quoted, so it cannot control the terminal.
-func renderScreen(output io.Writer, name string, result *pj.Result) {
+func renderScreen(output io.Writer, name string, result *pj.Result) error {
 	switch name {
 	case "home":
 		fmt.Fprintf(output, "following %d users\n", result.Sibling("follows").Len())
@@ -18,24 +26,27 @@ func renderScreen(output io.Writer, name string, result *pj.Result) {
 		fmt.Fprintln(output, "with the hashtag:")
 		renderPosts(output, "  ", result.Sibling("tagged"))
 	case "profile":
-		user := result.Sibling("user").At(0)
+		user, err := pj.DecodeRow[profile](result.Sibling("user").At(0))
+		if err != nil {
+			return err
+		}
 		fmt.Fprintf(output, "%q %q: %d followers, %d following, %d cents in tips, followed by you: %t\n",
-			user.GetString("handle"), user.GetString("bio"), user.GetJoin("follower_count").Count(),
-			user.GetJoin("following_count").Count(), user.GetJoin("tips").Sum(), user.GetJoin("viewer_follow").Len() > 0)
+			user.Handle, user.Bio, user.FollowerCount, user.FollowingCount, user.TipCents, user.IsFollowed)
 	case "thread":
 		renderPosts(output, "", result.Sibling("post"))
 		for reply := range result.Page().All() {
 			renderPost(output, "  ", reply)
 			renderPosts(output, "    ", reply.GetJoin("replies"))
 		}
-		return
+		return nil
 	case "likes":
 		for like := range result.Page().All() {
 			renderPost(output, "", like.GetJoin("liked").At(0))
 		}
-		return
+		return nil
 	}
 	renderPosts(output, "", result.Page())
+	return nil
 }
 
 func renderPosts(output io.Writer, indent string, posts pj.Rows) {

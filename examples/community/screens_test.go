@@ -9,8 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	pj "github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/tool/cluster"
-	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/proofjointest"
 )
 
 func readFile(t *testing.T, path string) []byte {
@@ -23,11 +22,9 @@ func readFile(t *testing.T, path string) []byte {
 }
 
 func TestScreensOnRunningCluster(t *testing.T) {
-
-	running := clustertest.Start(t, cluster.InitOptions{SchemaJSON: readFile(t, "schema.json")})
-	client, _ := clustertest.OpenClient(t, running, pj.Options{})
-	session := client.NewSession()
-	if err := writeSampleData(t.Context(), session, running.AdminKeyPath()); err != nil {
+	cluster := proofjointest.Start(t, proofjointest.Options{Schema: readFile(t, "schema.json")})
+	session := cluster.Session
+	if err := writeSampleData(t.Context(), session, cluster.AdminKey); err != nil {
 		t.Fatal(err)
 	}
 	var output strings.Builder

@@ -7,9 +7,15 @@ import (
 	pj "github.com/proofjoin/proofjoin"
 )
 
+// tip is a document of the collection tips.
+type tip struct {
+	ID, Owner, Recipient string
+	Cents                int
+}
+
 // listSampleWrites returns the sample data. Posts with greater ids are newer.
 func listSampleWrites() (operations []pj.Operation) {
-	put := func(collection string, document pj.Fields) {
+	put := func(collection string, document any) {
 		operations = append(operations, pj.Put(collection, document))
 	}
 	for id, handle := range map[string]string{"u1": "ada", "u2": "bruno", "u3": "chen", "u4": "dara"} {
@@ -33,18 +39,14 @@ func listSampleWrites() (operations []pj.Operation) {
 	for _, pair := range [][2]string{{"u1", "p01"}, {"u3", "p01"}, {"u1", "p02"}, {"u2", "p07"}, {"u1", "p99"}} {
 		put("likes", pj.Fields{"owner": pair[0], "post": pair[1]})
 	}
-	put("tips", pj.Fields{"id": "t1", "owner": "u1", "recipient": "u2", "cents": 250})
-	put("tips", pj.Fields{"id": "t2", "owner": "u3", "recipient": "u2", "cents": 100})
+	put("tips", tip{ID: "t1", Owner: "u1", Recipient: "u2", Cents: 250})
+	put("tips", tip{ID: "t2", Owner: "u3", Recipient: "u2", Cents: 100})
 	put("moderation", pj.Fields{"post": "p06", "reason": "spam"})
 	return operations
 }
 
 // writeSampleData writes the sample data in one atomic write. The admin may write for any owner.
-func writeSampleData(ctx context.Context, session *pj.Session, adminKeyPath string) error {
-	adminKey, err := pj.LoadKey(adminKeyPath)
-	if err != nil {
-		return err
-	}
+func writeSampleData(ctx context.Context, session *pj.Session, adminKey *pj.Key) error {
 	if _, err := session.Write(ctx, adminKey, listSampleWrites()...); err != nil {
 		return fmt.Errorf("write the sample data: %w", err)
 	}

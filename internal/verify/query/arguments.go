@@ -51,10 +51,10 @@ func (a Arguments) Append(destination []byte) ([]byte, error) {
 	return destination, nil
 }
 
-// ListValues returns the elements of a slice, nothing for nil, and otherwise input alone.
+// ListValues returns the elements of a slice, nothing for nil or a nil pointer, and otherwise input alone.
 func ListValues(input any) []any {
-	list := reflect.ValueOf(input)
-	if input == nil {
+	list := reflect.Indirect(reflect.ValueOf(input))
+	if !list.IsValid() {
 		return nil
 	} else if list.Kind() != reflect.Slice {
 		return []any{input}
@@ -67,6 +67,9 @@ func ListValues(input any) []any {
 }
 
 func formatValue(input any) (string, error) {
+	if pointer := reflect.ValueOf(input); pointer.Kind() == reflect.Pointer && !pointer.IsNil() {
+		return formatValue(pointer.Elem().Interface())
+	}
 	if instant, isTime := input.(time.Time); isTime {
 		return instant.UTC().Truncate(time.Microsecond).Format(time.RFC3339Nano), nil
 	}

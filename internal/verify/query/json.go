@@ -1,6 +1,11 @@
 package query
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"iter"
+
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
 
 // Decode returns a copy of the whole result that encoding/json can print. The key "page" holds
 // Rows.Decode of the page, and "siblings", if there are any, that of each sibling by name.
@@ -68,4 +73,24 @@ func (r Row) decode(decodeRow func(Row) any) any {
 		Rows{r.executor, n, r.index}.decodeInto(object, n.name, decodeRow)
 	}
 	return object
+}
+
+// IsAggregate reports whether the node has Count in place of rows.
+func (r Rows) IsAggregate() bool { return r.node.operator == aggregateOperator }
+
+// HasSum reports whether the node has Sum.
+func (r Rows) HasSum() bool { return r.node.hasSum }
+
+// Collection returns the collection of the row's node.
+func (r Row) Collection() *schema.Collection { return r.node.collection }
+
+// JoinNames iterates over the names that GetJoin accepts.
+func (r Row) JoinNames() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, n := range r.node.joins {
+			if !yield(n.name) {
+				return
+			}
+		}
+	}
 }

@@ -23,10 +23,10 @@ const (
 
 // Encode converts a Go value, or a value from encoding/json, to this type. nil becomes the absent
 // value. An int or a bool may be given as a string, and a timestamp as an RFC 3339 string or as a
-// time.Time, which is truncated to microseconds. A json.RawMessage keeps its exact text. It does not
-// check a field's limits.
+// time.Time, which is truncated to microseconds. A json.RawMessage keeps its exact text. A pointer stands
+// for its target, and a named type for its underlying one. It does not check a field's limits.
 func (t Type) Encode(input any) (Value, error) {
-	if input == nil {
+	if input = t.simplifyInput(input); input == nil {
 		return nil, nil
 	}
 	text, isString := input.(string)
@@ -61,6 +61,25 @@ func (t Type) Encode(input any) (Value, error) {
 		}
 	}
 	return nil, fmt.Errorf("value is %s, expected %v", DescribeInput(input), t)
+}
+
+// simplifyInput follows a pointer, and converts a named string or bool to its underlying type. It leaves
+// that to encoding/json for a JSON field, whose value may have its own marshaler.
+func (t Type) simplifyInput(input any) any {
+	_, isRawPointer := input.(*json.RawMessage)
+	if _, isString := input.(string); isString || t == JSON && !isRawPointer {
+		return input
+	}
+	switch value := reflect.Indirect(reflect.ValueOf(input)); {
+	case !value.IsValid():
+		return nil
+	case value.Kind() == reflect.String && value.Type() != reflect.TypeFor[json.Number]():
+		return value.String()
+	case value.Kind() == reflect.Bool:
+		return value.Bool()
+	default:
+		return value.Interface()
+	}
 }
 
 // DescribeInput returns the type and the start of input for an error message. A value from
@@ -133,7 +152,7 @@ func convertStrings(input any) (Value, bool) {
 		return nil, false
 	}
 	for index := range list.Len() {
-		text, isString := list.Index(index).Interface().(string)
+		text, isString := String.simplifyInput(list.Index(index).Interface()).(string)
 		if !isString {
 			return nil, false
 		}

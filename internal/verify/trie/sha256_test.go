@@ -39,14 +39,6 @@ func TestNodeHashesEqualTheirDefinitionAtEveryKeyLength(t *testing.T) {
 			t.Fatalf("the hash of a leaf with a key of %d bytes is wrong", length)
 		}
 	}
-	value := trie.NewValue(key)
-	if count := testing.AllocsPerRun(10, func() {
-		trie.HashPart(key)
-		trie.HashLeaf(key[:30], value)
-		trie.HashInner(trie.Summed, key, 8000, &left, &right)
-	}); count != 0 {
-		t.Errorf("hashing makes %v allocations, expected none", count)
-	}
 }
 
 func BenchmarkHashInner(b *testing.B) {

@@ -1,0 +1,129 @@
+// Package structs converts between an app's structs and the fields and joins of documents.
+package structs
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// member is an exported field of a struct, or of a struct that it embeds.
+type member struct {
+	reflect.StructField
+	// name is that of the tag, or empty.
+	name                  string
+	isJoin, isZeroOmitted bool
+}
+
+// matches reports whether m stands for the field or join with this name.
+func (m *member) matches(name string) bool {
+	if m.name != "" {
+		return m.name == name
+	}
+	return strings.EqualFold(m.Name, name) || strings.EqualFold(m.Name, strings.ReplaceAll(name, "_", ""))
+}
+
+// findField returns the one field of collection that m stands for.
+func (m *member) findField(collection *schema.Collection) (found *schema.Field, err error) {
+	for _, field := range collection.Fields {
+		if !m.matches(field.Name) {
+			continue
+		}
+		if found != nil {
+			return nil, fmt.Errorf("it matches the fields %q and %q, expected a proofjoin tag that names one", found.Name, field.Name)
+		}
+		found = field
+	}
+	if found == nil {
+		err = fmt.Errorf(`collection %q has no such field; expected a proofjoin tag with a field's name, the option "join", or "-"`, collection.Name)
+	}
+	return found, err
+}
+
+func (m *member) wrapError(structType reflect.Type, err error) error {
+	return fmt.Errorf("field %s of %v: %w", m.Name, structType, err)
+}
+
+// membersByType maps a reflect.Type to its []member.
+var membersByType sync.Map
+
+func listMembers(structType reflect.Type) ([]member, error) {
+	if cached, found := membersByType.Load(structType); found {
+		return cached.([]member), nil
+	}
+	members, err := appendMembers(nil, structType, nil)
+	if err == nil {
+		membersByType.Store(structType, members)
+	}
+	return members, err
+}
+
+// appendMembers appends the members of structType, which is embedded at the index path prefix.
+func appendMembers(members []member, structType reflect.Type, prefix []int) (_ []member, err error) {
+	for field := range structType.Fields() {
+		tag := field.Tag.Get("proofjoin")
+		m := member{StructField: field}
+		m.Index = slices.Concat(prefix, field.Index)
+		name, option, _ := strings.Cut(tag, ",")
+		m.name, m.isJoin, m.isZeroOmitted = name, option == "join", option == "omitzero"
+		switch {
+		case tag == "-":
+		case field.Anonymous && tag == "" && field.Type.Kind() == reflect.Struct:
+			if members, err = appendMembers(members, field.Type, m.Index); err != nil {
+				return nil, err
+			}
+		case option != "" && !m.isJoin && !m.isZeroOmitted:
+			return nil, m.wrapError(structType, fmt.Errorf(`the tag's option is %q, expected "join" or "omitzero"`, option))
+		case field.IsExported():
+			members = append(members, m)
+		}
+	}
+	return members, nil
+}
+
+// GetFields returns the fields of document by name. document is nil, a map with string keys, a struct, or a
+// pointer to a struct.
+func GetFields(collection *schema.Collection, document any) (map[string]any, error) {
+	if fields, isMap := document.(map[string]any); isMap || document == nil {
+		return fields, nil
+	}
+	value, fields := reflect.Indirect(reflect.ValueOf(document)), map[string]any{}
+	if value.Kind() == reflect.Map && value.Type().Key().Kind() == reflect.String {
+		for key, element := range value.Seq2() {
+			fields[key.String()] = element.Interface()
+		}
+		return fields, nil
+	}
+	if value.Kind() != reflect.Struct {
+		return nil, fmt.Errorf("the document is %s, expected Fields, a struct or a pointer to one", schema.DescribeInput(document))
+	}
+	members, err := listMembers(value.Type())
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range members {
+		if m.isJoin {
+			continue
+		}
+		field, err := m.findField(collection)
+		if err != nil {
+			return nil, m.wrapError(value.Type(), err)
+		}
+		switch element := value.FieldByIndex(m.Index); {
+		case fields[field.Name] != nil:
+			return nil, m.wrapError(value.Type(), fmt.Errorf("an earlier one also sets %q", field.Name))
+		case !element.IsZero():
+			fields[field.Name] = element.Interface()
+		case m.isZeroOmitted:
+		case field.Optional && element.Kind() == reflect.Slice:
+			fields[field.Name] = nil
+		default:
+			fields[field.Name] = element.Interface()
+		}
+	}
+	return fields, nil
+}
