@@ -35,9 +35,17 @@ ordinary mix has 4.8 KB a write, and stays one group up to 13,000 writes. A bloc
 
 ## Deletions
 
-A true bound cannot also promise that a deletion fits: 16 referrers with 256 entries of 128 KiB really are 526 MB. To keep deletions
-small, a put would have to be refused by its largest possible pins. For the notes above that allows 27 tags, with `pin_limit` 256 it
-allows no document at all, and stored data would break it anyway. So one deletion in a block is exempt, and is committed in batches.
+A true bound cannot also promise that a deletion fits: 16 referrers with 256 entries of 128 KiB really are 526 MB. So one deletion in a
+block is exempt, and is committed in batches. The fault check then showed the price: a deletion of 271 MB stopped certificates for 4.2 s with
+one core a replica, and `pin_limit` 256 allowed 17 GB.
+
+A deletion can only be kept small by refusing its referrers, by the largest pins that they could ever get.
+
+| Bound | Effect |
+|---|---|
+| Refuse schemas whose worst deletion exceeds 256 MiB | Three paths, 32 tags and strings of the default size are refused, though the first release documents them. |
+| Refuse documents by 256 MiB | That schema allows 10 to 20 tags, and cannot be changed afterwards. |
+| **Refuse documents by 1 GiB, counting only array entries** | That schema is unaffected, and the worst case is seconds and not minutes. |
 
 ## Result
 

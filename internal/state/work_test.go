@@ -142,6 +142,15 @@ func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
 	}
 }
 
+func TestReferrerThatCouldMakeADeletionHugeIsRejected(t *testing.T) {
+	f := newFixture(t, parseSchema(t, strings.Replace(notesSchemaJSON, `"pin_limit": 16`, `"pin_limit": 256`, 1)), state.Options{})
+	// 256 referrers of 32 entries, each of which pins 128 KiB, are just over 1 GiB.
+	f.expectStatus(write.TooExpensive, "bob", f.newNote("short", "bob", 1, 32, "target"))
+	f.expectStatus(write.Applied, "bob", f.newNote("short", "bob", 1, 31, "target"))
+	f.expectStatus(write.TooExpensive, "bob", f.newNote("long", "bob", 128000, 17, "target"))
+	f.expectStatus(write.Applied, "bob", f.newNote("without quote", "bob", 1, 256, nil))
+}
+
 func TestWorkIncludesDocumentsThatAreOnlyRead(t *testing.T) {
 	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: 4 << 10})
 	f.expectStatus(write.Applied, "ann", f.newNote("long", "ann", 100000, 0, nil))
