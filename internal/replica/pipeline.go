@@ -301,7 +301,9 @@ func (p *pipeline) commitGroups(ctx context.Context, input <-chan preparedBlock)
 		if block.group.IsLast() {
 			p.replica.faults.delayWrites(ctx, len(block.writes))
 		}
-		snapshot, effects, err = p.machine.Commit(block.group)
+		if snapshot, effects, err = p.machine.Commit(block.group); err == nil && effects == nil {
+			p.checkpointer.waitForCacheSpace(ctx)
+		}
 		block.commitTime = commitTime + time.Since(start)
 	}
 	return block, snapshot, effects, err

@@ -62,7 +62,11 @@ func (p *publisher) addExecuted(root *Root) {
 			p.replica.setCondition(api.CatchingUp, "")
 		}
 	}
-	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
+	// The next block may have pinned the snapshot before root. If that expired, waitForCacheSpace would wait
+	// for the pin, which only the next commit releases.
+	if oldest := p.getOldestLocked(); oldest != root {
+		p.store.ExpireBefore(oldest.Snapshot)
+	}
 }
 
 // isAbandoned reports whether old should no longer wait for its certificate. A replay executes

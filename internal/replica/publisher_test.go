@@ -53,3 +53,26 @@ func TestExecutionWithoutCertificatesExpiresTheServedRoot(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotThatTheNextBlockMayHavePinnedDoesNotExpire(t *testing.T) {
+	s, err := store.Open(t.TempDir(), store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	p, previous := newPublisher(newServingReplica(), s), s.Latest()
+	commitKey := func(key string) *store.Snapshot {
+		batch := s.NewBatch()
+		batch.Tree("tree", trie.Plain).Put([]byte(key), nil)
+		snapshot, err := batch.Commit()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return snapshot
+	}
+	p.addExecuted(newTestRoot(1, commitKey("executed")))
+	commitKey("next") // A commit frees the expired snapshots.
+	if _, err := previous.Pin(); err != nil {
+		t.Errorf("the snapshot before the only root gives %v, expected it to stay", err)
+	}
+}

@@ -3,6 +3,7 @@ package state
 import (
 	"unsafe"
 
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -56,7 +57,7 @@ type arena struct {
 	valueSlab     slab[schema.Value]
 	byteSlab      slab[byte]
 	referrersSlab slab[referrers]
-	rangeSlab     slab[trie.Range]
+	windowSlab    slab[store.ScanWindow]
 	keySlab       slab[[]byte]
 	// scratch is valid until the next call of a method of execution.
 	scratch []byte
@@ -68,7 +69,7 @@ func (a *arena) reset() {
 	a.valueSlab.reset()
 	a.byteSlab.reset()
 	a.referrersSlab.reset()
-	a.rangeSlab.reset()
+	a.windowSlab.reset()
 	a.keySlab.reset()
 }
 

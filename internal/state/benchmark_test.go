@@ -175,22 +175,24 @@ func BenchmarkExecute(b *testing.B) {
 
 func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 	var cpuTime time.Duration
-	workBytes := 0
+	workBytes, loadCount := 0, int64(0)
 	b.ReportAllocs()
 	for b.Loop() {
 		b.StopTimer()
 		blocks := f.generateBlocks(dataset, warmUpBlockCount+*measuredBlockCount, *blockWriteCount)
 		f.executeUnverified(blocks[:warmUpBlockCount])
 		b.StartTimer()
-		startCPUTime := getProcessCPUTime(b)
+		startCPUTime, startLoadCount := getProcessCPUTime(b), f.store.GetStatistics().PageLoadCount
 		pprof.Do(b.Context(), pprof.Labels("phase", "measured"), func(context.Context) {
 			workBytes += f.executeUnverified(blocks[warmUpBlockCount:])
 		})
 		cpuTime += getProcessCPUTime(b) - startCPUTime
+		loadCount += f.store.GetStatistics().PageLoadCount - startLoadCount
 	}
 	writeCount := float64(b.N * *measuredBlockCount * *blockWriteCount)
 	b.ReportMetric(float64(cpuTime.Microseconds())/writeCount, "cpu-µs/write")
 	b.ReportMetric(float64(workBytes)/writeCount, "work-B/write")
+	b.ReportMetric(float64(loadCount)/writeCount, "loads/write")
 	b.ReportMetric(writeCount/b.Elapsed().Seconds(), "writes/s")
 }
 

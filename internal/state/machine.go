@@ -36,8 +36,6 @@ type Machine struct {
 	// schema and rules are those after the last prepared block.
 	schema *schema.Schema
 	rules  RulesVersion
-	// loadCount is that of the store at the last call of hasReadDisk.
-	loadCount int64
 
 	mutex sync.Mutex
 	// pending holds the submitted groups that are not committed yet, oldest first.

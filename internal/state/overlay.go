@@ -129,11 +129,28 @@ func (t treeView) PrefetchScans(ranges []trie.Range, descending bool, limit int)
 	return t.base.PrefetchScans(ranges, descending, limit)
 }
 
-func (t treeView) Scan(r trie.Range, descending bool, visit func(key []byte, value trie.Value) bool) error {
+func (t treeView) PrefetchWindows(windows []store.ScanWindow, descending bool) error {
+	return t.base.PrefetchWindows(windows, descending)
+}
+
+// ScanFrom reads the skipped entries too if the overlay changes r.
+func (t treeView) ScanFrom(r trie.Range, descending bool, skipCount int, visit func(key []byte, value trie.Value) bool) error {
 	positions := t.changes.findRange(r)
 	if len(positions) == 0 {
-		return t.base.Scan(r, descending, visit)
+		return t.base.ScanFrom(r, descending, skipCount, visit)
 	}
+	return t.scanMerged(r, descending, positions, func(key []byte, value trie.Value) bool {
+		skipCount--
+		return skipCount >= 0 || visit(key, value)
+	})
+}
+
+func (t treeView) Scan(r trie.Range, descending bool, visit func(key []byte, value trie.Value) bool) error {
+	return t.ScanFrom(r, descending, 0, visit)
+}
+
+// scanMerged scans the base together with the changes at positions.
+func (t treeView) scanMerged(r trie.Range, descending bool, positions []int, visit func(key []byte, value trie.Value) bool) error {
 	index, step := 0, 1
 	if descending {
 		index, step = len(positions)-1, -1

@@ -66,7 +66,7 @@ func (b *blockExecution) prepareGroup(g group) *PreparedGroup {
 		e.finishBlock(b.hasNewRules)
 	}
 	// Without a commit to overlap, the group's own commit does these reads as fast.
-	if e.err == nil && previous != nil && e.getWorkBytes() <= b.getMaxGroupBytes() && m.hasReadDisk() {
+	if e.err == nil && previous != nil && e.getWorkBytes() <= b.getMaxGroupBytes() && !m.store.IsResident() {
 		e.prefetchChanges()
 	}
 	prepared.execution = e
@@ -90,12 +90,6 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	m.pending = append(m.pending, g)
 	m.mutex.Unlock()
 	return b.submit(g)
-}
-
-func (m *Machine) hasReadDisk() bool {
-	previousCount := m.loadCount
-	m.loadCount = m.store.GetStatistics().PageLoadCount
-	return m.loadCount != previousCount
 }
 
 // acquirePending returns the last submitted group with a new reference, or nil if it is committed.

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -73,34 +74,28 @@ func (e *execution) getChangedReferrers(p *pin, targetKey []byte) *referrers {
 	return r
 }
 
-// getScanLength returns the number of stored referrers from skipCount on that can pin the target after the group.
-func (r *referrers) getScanLength(p *pin) int { return p.Limit + len(r.removed) - r.skipCount }
-
 // scanReferrers reads, for each of groups, the stored referrers from its skipCount up to the limit, and as
 // many more as it has removed.
 func (e *execution) scanReferrers(p *pin, groups []*referrers) {
-	ranges := e.rangeSlab.allocate(len(groups))
+	tree, windows := e.snapshot.Tree(p.ReverseTree), e.windowSlab.allocate(len(groups))
 	for index, r := range groups {
-		r.stored, r.isScanned, ranges[index].Start = nil, true, r.targetKey
+		r.stored, r.isScanned = nil, true
+		windows[index] = store.ScanWindow{Range: trie.Range{Start: r.targetKey}, SkipCount: r.skipCount, Limit: p.Limit + len(r.removed) - r.skipCount}
 		if end := trie.AppendPrefixEnd(e.scratch[:0], r.targetKey); end != nil {
-			ranges[index].End = e.keepScratch(end)
+			windows[index].Range.End = e.keepScratch(end)
 		}
 	}
-	tree := e.snapshot.Tree(p.ReverseTree)
 	var group errgroup.Group
 	var slabMutex sync.Mutex
-	startChunks(&group, len(ranges), func(start, end int) error {
-		err := tree.PrefetchScans(ranges[start:end], true, p.Limit)
+	startChunks(&group, len(windows), func(start, end int) error {
+		err := tree.PrefetchWindows(windows[start:end], true)
 		buffer := make([][]byte, 0, p.Limit)
 		for index := start; index < end && err == nil; index++ {
-			r := groups[index]
+			r, window := groups[index], &windows[index]
 			buffer = buffer[:0]
-			rank := 0
-			err = tree.Scan(ranges[index], true, func(key []byte, _ trie.Value) bool {
-				if rank++; rank > r.skipCount {
-					buffer = append(buffer, key)
-				}
-				return len(buffer) < r.getScanLength(p)
+			err = tree.ScanFrom(window.Range, true, window.SkipCount, func(key []byte, _ trie.Value) bool {
+				buffer = append(buffer, key)
+				return len(buffer) < window.Limit
 			})
 			if len(buffer) > 0 {
 				slabMutex.Lock()
