@@ -1,7 +1,7 @@
-// Installs the packed tarball in an empty project, and uses it as an app does.
+// Installs the package in an empty project, from its tarball and from a git URL, and uses it as an app does.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { after, test } from "node:test";
@@ -45,10 +45,12 @@ writeFileSync(join(project, "package.json"), '{"type":"module"}');
 writeFileSync(join(project, "app.ts"), APP_SOURCE);
 runInProject("npm", "install", "--prefer-offline", "--no-audit", "--no-fund", `./${tarball}`);
 
-test("an app compiles against the package's types and runs in Node", () => {
+function requireAppOutput(): void {
   runInProject(resolve("node_modules/.bin/tsc"), "--strict", "--module", "nodenext", "--target", "es2022", "app.ts");
   assert.equal(runInProject(process.execPath, "app.js").trim(), EXPECTED_OUTPUT);
-});
+}
+
+test("an app compiles against the package's types and runs in Node", requireAppOutput);
 
 test("its bundle runs without WebAssembly, eval or any global of Node or the DOM beyond the documented ones", async () => {
   const bundle =
@@ -62,4 +64,27 @@ test("its bundle runs without WebAssembly, eval or any global of Node or the DOM
     );
   });
   assert.equal(output, EXPECTED_OUTPUT);
+});
+
+test("the repository's root is the same package, and installs from a git URL", () => {
+  const readManifest = (path: string) => ({
+    ...(JSON.parse(readFileSync(path, "utf8")) as object),
+    scripts: 0,
+    devDependencies: 0,
+    prettier: 0,
+  });
+  assert.deepEqual(readManifest("../../package.json"), readManifest("package.json"));
+
+  // A copy has the changes that are not committed yet.
+  const repository = join(project, "repository");
+  const paths = execFileSync("git", ["ls-files", "package.json", ".gitignore", "sdk/typescript"], { cwd: "../..", encoding: "utf8" });
+  for (const path of paths.trim().split("\n")) cpSync(join("../..", path), join(repository, path));
+  const runGit = (...parameters: string[]) =>
+    runInProject("git", "-C", repository, "-c", "user.name=test", "-c", "user.email=test@example.com", ...parameters);
+  runGit("init", "--quiet");
+  runGit("add", ".");
+  runGit("commit", "--quiet", "--message", "Test");
+  runInProject("npm", "uninstall", "--no-audit", "--no-fund", "proofjoin");
+  runInProject("npm", "install", "--prefer-offline", "--no-audit", "--no-fund", `git+file://${repository}`);
+  requireAppOutput();
 });
