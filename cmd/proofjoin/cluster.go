@@ -38,8 +38,11 @@ func addSettingsFlags(command *cobra.Command, settings *config.Settings) {
 // genesisFlags name the files from which a new cluster is made.
 type genesisFlags struct {
 	schemaPath, importPath, workloadPath string
+	backupPath, backupMembersPath        string
 	scale                                float64
 	identityPaths                        []string
+	// seed is set by apply if there is a backup, until close.
+	seed *cluster.Seed
 }
 
 func newClusterInitCommand() *cobra.Command {
@@ -48,6 +51,7 @@ func newClusterInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "init", Short: "Create the directories, keys and initial state of a cluster", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			defer genesis.close()
 			if err := genesis.apply(command, &options); err != nil {
 				return err
 			}
@@ -81,6 +85,7 @@ func newClusterLoadCommand() *cobra.Command {
 		Use: "load", Short: "Build the initial state of one replica of a cluster that was created with --skip-state", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options := cluster.InitOptions{Progress: command.ErrOrStderr(), Summary: command.OutOrStdout()}
+			defer genesis.close()
 			if err := genesis.apply(command, &options); err != nil {
 				return err
 			}
@@ -104,11 +109,28 @@ func (g *genesisFlags) define(command *cobra.Command) {
 	flags.StringVar(&g.importPath, "import", "", "JSON Lines `file` of initial documents, plain or gzip")
 	flags.StringVar(&g.workloadPath, "workload", "", "workload `file` from which to generate initial documents")
 	flags.Float64Var(&g.scale, "scale", 0, "fraction of the workload's size")
-	command.MarkFlagsMutuallyExclusive("import", "workload")
+	flags.StringVar(&g.backupPath, "backup", "", "backup `file` of another cluster, whose schema and documents the new one starts with")
+	flags.StringVar(&g.backupMembersPath, "backup-members", "", "that cluster's members.json `file`, against which the backup is verified")
+	command.MarkFlagsMutuallyExclusive("import", "workload", "backup")
+	command.MarkFlagsMutuallyExclusive("schema", "backup")
+	command.MarkFlagsRequiredTogether("backup", "backup-members")
 	command.MarkFlagsRequiredTogether("workload", "scale")
 }
 
+func (g *genesisFlags) close() {
+	if g.seed != nil {
+		_ = g.seed.Close() // It only removes temporary files.
+	}
+}
+
+// apply sets options from the flags. The caller calls close, also after an error.
 func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOptions) (err error) {
+	if g.backupPath != "" {
+		if g.seed, err = cluster.OpenSeed(command.Context(), g.backupPath, g.backupMembersPath); err != nil {
+			return err
+		}
+		options.SchemaJSON, options.Genesis = g.seed.SchemaJSON, g.seed.ListShards
+	}
 	for _, path := range g.identityPaths {
 		identity, err := membership.LoadIdentity(path)
 		if err != nil {

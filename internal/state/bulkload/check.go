@@ -25,7 +25,13 @@ type TreeSource interface {
 // fails for a document that has a tombstone or a future block time. It keeps temporary files in
 // temporaryDirectory.
 func Check(ctx context.Context, temporaryDirectory string, dataSchema *schema.Schema, source TreeSource, options Options) (int64, error) {
-	var shards []Shard
+	return deriveTrees(ctx, temporaryDirectory, dataSchema, ListShards(dataSchema, source), options, func(tree derivedTree) error {
+		return compareTree(tree, source.Tree(tree.name))
+	})
+}
+
+// ListShards returns the documents of source, as one shard for each of dataSchema.Collections.
+func ListShards(dataSchema *schema.Schema, source TreeSource) (shards []Shard) {
 	for _, collection := range dataSchema.Collections {
 		shards = append(shards, func(yield func(schema.Document, error) bool) {
 			err := source.Tree(collection.Primary().Tree).Scan(trie.Range{}, false, func(key []byte, value trie.Value) bool {
@@ -36,9 +42,7 @@ func Check(ctx context.Context, temporaryDirectory string, dataSchema *schema.Sc
 			}
 		})
 	}
-	return deriveTrees(ctx, temporaryDirectory, dataSchema, shards, options, func(tree derivedTree) error {
-		return compareTree(tree, source.Tree(tree.name))
-	})
+	return shards
 }
 
 func compareTree(expected derivedTree, stored store.Tree) error {
