@@ -75,7 +75,7 @@ func newRunCommand() *cobra.Command {
 	processorCount := flags.Int("processors", 2, "GOMAXPROCS of each replica")
 	logRetention := flags.Duration("log-retention", 0, "log retention of each replica; a short one forces state syncs")
 	flags.StringVar(&options.Start.Executable, "binary", "", "proofjoin built with -tags faultinjection (default: build it in this checkout)")
-	flags.StringSliceVar(&options.Kinds, "kinds", injector.ListDefaultKinds(), `kinds of fault; also "overload", "write-overload", and "a/b" for b during a`)
+	flags.StringSliceVar(&options.Kinds, "kinds", injector.ListDefaultKinds(), `kinds of fault, or patterns such as "member-*"; also "overload", "write-overload", and "a/b" for b during a`)
 	flags.IntVar(&options.FaultCount, "faults", 0, "number of faults (default: one of each kind)")
 	_ = command.MarkFlagRequired("dir") // The flag exists.
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -84,7 +84,7 @@ func newRunCommand() *cobra.Command {
 		}
 		options.ReadRate, options.WriteRate, options.Seed = load.readRate, load.writeRate, load.seed
 		options.Settings.LogRetention, options.Start.Environment = config.Duration(*logRetention), []string{fmt.Sprint("GOMAXPROCS=", *processorCount)}
-		if options.FaultCount == 0 {
+		if options.Kinds = injector.ExpandKinds(options.Kinds); options.FaultCount == 0 {
 			options.FaultCount = len(options.Kinds)
 		}
 		if err := os.Mkdir(options.Directory, 0o755); err != nil {

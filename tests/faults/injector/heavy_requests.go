@@ -38,6 +38,7 @@ func getHeavyClients() map[string]injectFunc {
 	return map[string]injectFunc{
 		"heavy-displacing-writes": displaceLargeReferrers,
 		"heavy-array-write":       pinInManyEntries,
+		"heavy-array-delete":      deletePinnedNote,
 		"heavy-queries":           repeatLargeQuery(32, 0),
 		"heavy-slow-downloads":    repeatLargeQuery(5, slowReadInterval),
 		"heavy-stalled-uploads":   stallUploads,
@@ -87,7 +88,9 @@ func repeatLargeQuery(connectionCount int, readInterval time.Duration) injectFun
 		body := (&api.QueryRequest{SchemaHash: r.schema.Hash, Template: []byte(largePageTemplate), Arguments: arguments}).Append(nil)
 		client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: connectionCount}}
 		// The query is legal, so a replica without other heavy requests must answer it.
-		err = waitUntil(r.ctx, func() error { return downloadLargeResponse(r.ctx, client, r.manifest.Endpoints[r.order[1]], body, 0) })
+		err = waitUntil(r.ctx, func() error {
+			return downloadLargeResponse(r.ctx, client, r.manifest.Endpoints[r.order[len(r.minority)]], body, 0)
+		})
 		if err != nil {
 			return deletePosts, err
 		}

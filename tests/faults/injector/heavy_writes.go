@@ -64,20 +64,17 @@ func displaceLargeReferrers(r *round) (func() error, error) {
 // pinInManyEntries sends one write below 1 MiB whose short notes each pin a large note of the same write. It
 // may be rejected. Otherwise every note must be deletable.
 func pinInManyEntries(r *round) (func() error, error) {
-	const targetCount, targetBytes, tagCount = 5, 128_000, 256
+	const targetCount, targetBytes = 5, 128_000
 	heavy, err := r.getHeavyClient()
 	if err = errors.Join(err, r.addNotesCollection()); err != nil {
 		return nil, err
 	}
-	var tags, ids []string
-	for index := range tagCount {
-		tags = append(tags, fmt.Sprint(index))
-	}
+	var ids []string
 	var operations []proofjoin.Operation
 	for _, target := range heavy.newIDs(targetCount) {
 		referrers := heavy.newIDs(pinLimit)
 		for _, id := range referrers {
-			operations = append(operations, proofjoin.Put("notes", proofjoin.Fields{"id": id, "owner": heavyAccount, "text": "", "tags": tags, "quote": target}))
+			operations = append(operations, newTaggedNote(id, target, 0))
 		}
 		operations = append(operations, proofjoin.Put("notes", proofjoin.Fields{"id": target, "owner": heavyAccount, "text": strings.Repeat("x", targetBytes)}))
 		ids = append(append(ids, target), referrers...)
@@ -88,6 +85,35 @@ func pinInManyEntries(r *round) (func() error, error) {
 		err = nil
 	}
 	return func() error { return heavy.applyAll(r.ctx, newDeletes("notes", ids), write.MaxOperationCount) }, err
+}
+
+// deletePinnedNote quotes a note from large notes, one in each write, and deletes it. That one operation rewrites all their entries.
+func deletePinnedNote(r *round) (func() error, error) {
+	const referrerBytes = 66_000
+	heavy, err := r.getHeavyClient()
+	if err = errors.Join(err, r.addNotesCollection()); err != nil {
+		return nil, err
+	}
+	target, referrers := heavy.newIDs(1), heavy.newIDs(pinLimit)
+	r.fault.Detail, r.duration = fmt.Sprintf("%d referrers of %d bytes", pinLimit, referrerBytes), r.duration/4
+	operations := []proofjoin.Operation{proofjoin.Put("notes", proofjoin.Fields{"id": target[0], "owner": heavyAccount, "text": "target"})}
+	for _, id := range referrers {
+		operations = append(operations, newTaggedNote(id, target[0], referrerBytes))
+	}
+	heal := func() error { return heavy.applyAll(r.ctx, newDeletes("notes", referrers), 1) }
+	if err := heavy.applyAll(r.ctx, operations, 1); err != nil {
+		return heal, err
+	}
+	return heal, heavy.applyAll(r.ctx, newDeletes("notes", target), 1)
+}
+
+// newTaggedNote returns the put of a note with the most tags, which quotes target.
+func newTaggedNote(id, target string, textBytes int) proofjoin.Operation {
+	tags := make([]string, 256)
+	for index := range tags {
+		tags[index] = fmt.Sprint(index)
+	}
+	return proofjoin.Put("notes", proofjoin.Fields{"id": id, "owner": heavyAccount, "text": strings.Repeat("x", textBytes), "tags": tags, "quote": target})
 }
 
 // addNotesCollection extends the schema of the running cluster, unless it has done so before.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -24,9 +23,6 @@ import (
 // HistoryFileName names the history in Options.Directory.
 const HistoryFileName = "history.jsonl"
 
-// overlapSeparator joins the names of faults that hold at the same time.
-const overlapSeparator = "/"
-
 // warmUpTime lets the clients with wrong clocks exchange their nonces before the first fault.
 const warmUpTime = 2 * time.Second
 
@@ -37,9 +33,10 @@ type Options struct {
 	ReplicaCount int
 	Settings     config.Settings
 	// Start must name a binary that was built with the tag "faultinjection".
-	Start               cluster.StartOptions
-	Dataset             *workload.Dataset
-	ReadRate, WriteRate float64
+	Start   cluster.StartOptions
+	Dataset *workload.Dataset
+	// The rates are those of traffic.Options.
+	ReadRate, WriteRate, SingleReplicaRate float64
 	// WriteCost is added to the execution of each write, so that the write capacity is known and does not depend on the machine.
 	WriteCost time.Duration
 	// Seed fixes the workload, and the order, duration and parameters of the faults.
@@ -51,27 +48,6 @@ type Options struct {
 	Progress io.Writer
 }
 
-// injectFunc starts the fault of r and returns the function that ends it.
-type injectFunc func(r *round) (heal func() error, err error)
-
-func getInjectors() map[string]injectFunc {
-	injectors := map[string]injectFunc{"overload": injectOverload}
-	for _, group := range []map[string]injectFunc{
-		getProcessFaults(), getClockFaults(), getNetworkFaults(), getDiskFaults(), getLies(), getBlockTimeLies(), getMembershipFaults(), getHeavyClients(),
-	} {
-		maps.Copy(injectors, group)
-	}
-	return injectors
-}
-
-// ListKinds returns the names of all faults.
-func ListKinds() []string { return slices.Sorted(maps.Keys(getInjectors())) }
-
-// ListDefaultKinds omits the overloads. They exceed the capacity that the promises assume, and one needs idle cores for its generator.
-func ListDefaultKinds() []string {
-	return slices.DeleteFunc(ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") })
-}
-
 // Run injects the faults and writes the history. An error means that the run could not start or be
 // recorded; whatever goes wrong in the cluster is part of the history.
 func Run(ctx context.Context, options Options) (err error) {
@@ -79,10 +55,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		return fmt.Errorf("the run has %d replicas and %d kinds of fault, expected at least 4 and 1", options.ReplicaCount, len(options.Kinds))
 	}
 	for _, kind := range options.Kinds {
-		for part := range strings.SplitSeq(kind, overlapSeparator) {
-			if getInjectors()[part] == nil {
-				return fmt.Errorf("fault kind is %q, expected one of %s", part, strings.Join(ListKinds(), ", "))
-			}
+		if err := checkKind(kind); err != nil {
+			return err
 		}
 	}
 	b := &testbed{Options: options, network: newNetwork(), checkedLogBytes: make([]int, options.ReplicaCount)}
@@ -97,7 +71,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	trafficOptions := traffic.Options{
 		Manifest: b.manifest, AdminKey: b.adminKey, Dataset: b.Dataset, Seed: b.Seed, ReadRate: b.ReadRate, WriteRate: b.WriteRate,
-		Recorder: b.recorder, StallDirectory: b.Directory,
+		SingleReplicaRate: b.SingleReplicaRate, Recorder: b.recorder, StallDirectory: b.Directory,
 	}
 	for _, proxy := range b.liars {
 		trafficOptions.ProxyEndpoints = append(trafficOptions.ProxyEndpoints, proxy.server.URL)

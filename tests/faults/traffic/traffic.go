@@ -2,6 +2,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// singleReplicaRate is the reads per second, and the writes, of each client that knows one replica.
-	singleReplicaRate = 8
+	// defaultSingleReplicaRate is the default of Options.SingleReplicaRate.
+	defaultSingleReplicaRate = 8
 	// roamingInterval separates the calls of the session that moves between those clients.
 	roamingInterval = 50 * time.Millisecond
 	// finalReadTime is how long reads continue after the last write has its outcome.
@@ -35,6 +36,8 @@ type Options struct {
 	// ReadRate and WriteRate are the arrivals per second of the clients that know every replica.
 	// They do not depend on how long calls take. A read arrival may request several pages.
 	ReadRate, WriteRate float64
+	// SingleReplicaRate, unless 0, is the reads per second, and the writes, of each client that knows one replica.
+	SingleReplicaRate float64
 	// ProxyEndpoints, unless nil, replaces the manifest's endpoints for some of the clients.
 	ProxyEndpoints []string
 	Recorder       *history.Recorder
@@ -80,7 +83,7 @@ func Start(ctx context.Context, options Options) (*Traffic, error) {
 	writeContext, t.stopWrites = context.WithCancel(ctx)
 	t.startArrivals(readContext, &t.readers, t.ReadRate, t.general, t.readPages)
 	t.startArrivals(writeContext, &t.writers, t.WriteRate, t.general, t.sendWrites)
-	totalRate := singleReplicaRate * float64(len(t.singleReplica))
+	totalRate := cmp.Or(t.SingleReplicaRate, defaultSingleReplicaRate) * float64(len(t.singleReplica))
 	t.startArrivals(readContext, &t.readers, totalRate, t.singleReplica, t.readPages)
 	t.startArrivals(writeContext, &t.writers, totalRate, t.singleReplica, t.sendWrites)
 	t.readers.Go(func() { t.roamBetweenReplicas(readContext) })
