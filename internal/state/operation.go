@@ -167,7 +167,7 @@ func (e *execution) mayHaveTombstones(c *collection) bool {
 	if c.mayHaveTombstones == nil {
 		c.mayHaveTombstones = new(false)
 		keys := trie.NewPrefixRange(schema.String.AppendComponent(nil, schema.Value(c.Name)))
-		e.recordError(e.snapshot.Tree(schema.TombstonesName).Scan(keys, false, func([]byte, trie.Value) bool {
+		e.recordError(e.snapshot.Tree(schema.TombstonesName).ScanKeys(keys, false, 0, func([]byte) bool {
 			*c.mayHaveTombstones = true
 			return false
 		}))
@@ -223,7 +223,7 @@ func (e *execution) claimUniqueValues(d *document) *rejection {
 
 // findStoredHolder returns the document that had a key with prefix in index before the block, or nil.
 func (e *execution) findStoredHolder(c *collection, index *schema.Index, prefix []byte) (holder *document) {
-	e.recordError(e.snapshot.Tree(index.Tree).Scan(trie.NewPrefixRange(prefix), false, func(key []byte, _ trie.Value) bool {
+	e.recordError(e.snapshot.Tree(index.Tree).ScanKeys(trie.NewPrefixRange(prefix), false, 0, func(key []byte) bool {
 		holder = e.loadDocument(c, index.AppendPrimaryKey(nil, key))
 		return false
 	}))

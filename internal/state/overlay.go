@@ -133,20 +133,20 @@ func (t treeView) PrefetchWindows(windows []store.ScanWindow, descending bool) e
 	return t.base.PrefetchWindows(windows, descending)
 }
 
-// ScanFrom reads the skipped entries too if the overlay changes r.
-func (t treeView) ScanFrom(r trie.Range, descending bool, skipCount int, visit func(key []byte, value trie.Value) bool) error {
+// ScanKeys reads the skipped entries too if the overlay changes r.
+func (t treeView) ScanKeys(r trie.Range, descending bool, skipCount int, visit func(key []byte) bool) error {
 	positions := t.changes.findRange(r)
 	if len(positions) == 0 {
-		return t.base.ScanFrom(r, descending, skipCount, visit)
+		return t.base.ScanKeys(r, descending, skipCount, visit)
 	}
-	return t.scanMerged(r, descending, positions, func(key []byte, value trie.Value) bool {
+	return t.scanMerged(r, descending, positions, func(key []byte, _ trie.Value) bool {
 		skipCount--
-		return skipCount >= 0 || visit(key, value)
+		return skipCount >= 0 || visit(key)
 	})
 }
 
 func (t treeView) Scan(r trie.Range, descending bool, visit func(key []byte, value trie.Value) bool) error {
-	return t.ScanFrom(r, descending, 0, visit)
+	return t.scanMerged(r, descending, t.changes.findRange(r), visit)
 }
 
 // scanMerged scans the base together with the changes at positions.

@@ -93,7 +93,7 @@ func (e *execution) scanReferrers(p *pin, groups []*referrers) {
 		for index := start; index < end && err == nil; index++ {
 			r, window := groups[index], &windows[index]
 			buffer = buffer[:0]
-			err = tree.ScanFrom(window.Range, true, window.SkipCount, func(key []byte, _ trie.Value) bool {
+			err = tree.ScanKeys(window.Range, true, window.SkipCount, func(key []byte) bool {
 				buffer = append(buffer, key)
 				return len(buffer) < window.Limit
 			})

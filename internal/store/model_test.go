@@ -183,6 +183,14 @@ func (g generator) checkReads(t testing.TB, tree Tree, expected model, treeIndex
 	if !slices.EqualFunc(leaves, expectedLeaves, func(a, b trie.Leaf) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }) {
 		t.Fatalf("ScanFrom(%x, descending %t, skipCount %d) = %x, expected %x", r, descending, skipCount, leaves, expectedLeaves)
 	}
+	var keys [][]byte
+	requireNoError(t, tree.ScanKeys(r, descending, skipCount, func(key []byte) bool {
+		keys = append(keys, key)
+		return len(keys) < limit
+	}))
+	if !slices.EqualFunc(keys, expectedLeaves, func(key []byte, leaf trie.Leaf) bool { return bytes.Equal(key, leaf.Key) }) {
+		t.Fatalf("ScanKeys(%x, descending %t, skipCount %d) = %x, expected the keys of %x", r, descending, skipCount, keys, expectedLeaves)
+	}
 }
 
 // runReads makes the reads that seed determines, and returns their results.

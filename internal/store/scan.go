@@ -1,8 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"math"
+	"slices"
+	"sync"
 
+	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -21,12 +25,19 @@ func (t Tree) ScanFrom(r trie.Range, descending bool, skipCount int, visit func(
 	return scan.run(r, visit)
 }
 
+// ScanKeys is ScanFrom for the keys alone. Like Get, it reads a group in place and does not hash it.
+func (t Tree) ScanKeys(r trie.Range, descending bool, skipCount int, visit func(key []byte) bool) error {
+	scan := scanner{tree: t, descending: descending, skipCount: skipCount, readsGroupsInPlace: true}
+	return scan.run(r, func(key []byte, _ trie.Value) bool { return visit(key) })
+}
+
 // scanner is one scan.
 type scanner struct {
 	tree       Tree
 	descending bool
 	// expectedCount is the number of entries that the caller will still take after skipCount, if it is known.
 	skipCount, expectedCount int
+	readsGroupsInPlace       bool
 }
 
 // maxReadAheadBytes bounds the entries that a scan prefetches at once.
@@ -75,6 +86,12 @@ func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value t
 			}
 			continue
 		}
+		if s.readsGroupsInPlace && p.height == bucketHeight {
+			if more, err = s.scanGroup(p.getValue(index), items.getChildRange(index), visit); !more {
+				return false, err
+			}
+			continue
+		}
 		if s.expectedCount > 0 && s.skipCount == 0 && p.getSlot(index).childHeight < minInnerHeight {
 			if err = s.readAhead(p, &items, step, &window); err != nil {
 				return false, err
@@ -90,6 +107,31 @@ func (s *scanner) scanPage(p *page, r trie.Range, visit func(key []byte, value t
 	}
 	return true, nil
 }
+
+// scanGroup visits the keys of r in the group with this value, without their values.
+func (s *scanner) scanGroup(value []byte, r trie.Range, visit func(key []byte, value trie.Value) bool) (more bool, err error) {
+	groupReader := groupReaders.Get().(*record.Reader)
+	defer groupReaders.Put(groupReader)
+	var memory []byte
+	keys := make([][]byte, 0, maxItemCount)
+	for groupReader.Reset(getPackedEntries(value)); groupReader.Next(); {
+		if key := groupReader.Key; r.Contains(key) {
+			memory = append(memory, key...)
+			keys = append(keys, slices.Clip(memory[len(memory)-len(key):]))
+		}
+	}
+	if err := groupReader.Finish(); err != nil {
+		return false, s.tree.snapshot.recordError(fmt.Errorf("%w: group of tree %q: %w", ErrCorrupt, s.tree.name, err))
+	}
+	if s.descending {
+		slices.Reverse(keys)
+	}
+	skippedCount := min(s.skipCount, len(keys))
+	s.skipCount -= skippedCount
+	return !slices.ContainsFunc(keys[skippedCount:], func(key []byte) bool { return !visit(key, nil) }), nil
+}
+
+var groupReaders = sync.Pool{New: func() any { return new(record.Reader) }}
 
 // leafLookaheadCount is the number of leaves by which prefetches precede a scan. The CPU drops
 // prefetches that arrive faster than memory answers them.

@@ -44,7 +44,7 @@ func (t Tree) PrefetchWindows(windows []ScanWindow, descending bool) error {
 	for range maxPrefetchRoundCount {
 		var unfinished []ScanWindow
 		for _, window := range windows {
-			scan := scanner{t, descending, window.SkipCount, window.Limit}
+			scan := scanner{tree: t, descending: descending, skipCount: window.SkipCount, expectedCount: window.Limit}
 			if !window.Range.IsEmpty() && scan.listMissing(t.top, window.Range, &loads) {
 				unfinished = append(unfinished, window)
 			}
