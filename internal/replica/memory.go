@@ -12,11 +12,11 @@ type memoryShares struct {
 	cacheBytes, windowBytes int64
 }
 
-// divideMemory leaves the store what the base, the client API and garbage do not take. The collector
-// runs more often while connections use their share, so garbage needs little beside that.
+// divideMemory leaves the store what the base and the client API do not take. Garbage uses the share
+// of the client API while that is idle, and the collector runs more often when it is not.
 func divideMemory(settings config.Settings) memoryShares {
-	const garbageDivisor, windowDivisor = 24, 16
+	const windowDivisor = 24
 	memory := int64(settings.Memory)
-	cacheBytes := max(memory-min(memory*3/8, maxBaseBytes)-settings.GetServerBytes()-memory/garbageDivisor, memory/8)
+	cacheBytes := max(memory-min(memory*3/8, maxBaseBytes)-settings.GetServerBytes(), memory/8)
 	return memoryShares{cacheBytes: cacheBytes, windowBytes: cacheBytes / windowDivisor}
 }

@@ -29,6 +29,9 @@ type cache struct {
 // getTargetBytes returns the size above which pages are evicted.
 func (c *cache) getTargetBytes() int64 { return c.limitBytes - c.limitBytes/8 }
 
+// getMaxUsedBytes returns the limit of all pages, which leaves each size class some free blocks.
+func (c *cache) getMaxUsedBytes() int64 { return c.limitBytes - c.limitBytes/64 }
+
 func (c *cache) addSizes(growth pageSizes) {
 	c.innerBytes.Add(growth.innerBytes)
 	if c.residentBytes.Add(growth.totalBytes) > c.getTargetBytes() {
@@ -56,9 +59,9 @@ func (s *Store) shouldCache(mode cachingMode, isExpansion bool) bool {
 		return false
 	case isExpansion:
 		// An expansion saves microseconds, so it must not displace a leaf, which saves a disk read.
-		return c.residentBytes.Load() < c.getTargetBytes()*3/4 && s.recycler.pool.GetUsedBytes() < c.limitBytes
+		return c.residentBytes.Load() < c.getTargetBytes()*3/4 && s.recycler.pool.GetUsedBytes() < c.getMaxUsedBytes()
 	case mode == cacheBelowLimit:
-		return s.recycler.pool.GetUsedBytes() < c.limitBytes
+		return s.recycler.pool.GetUsedBytes() < c.getMaxUsedBytes()
 	default:
 		return mode == cacheAlways || s.recycler.evictedBytes.Load() < c.limitBytes/2
 	}
@@ -71,12 +74,12 @@ func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
 // eviction is behind, or an expired snapshot is pinned. Commits should wait while it does.
 func (s *Store) IsFull() bool {
 	c := &s.cache
-	if s.recycler.pool.GetUsedBytes() <= c.limitBytes {
+	if s.recycler.pool.GetUsedBytes() <= c.getMaxUsedBytes() {
 		return false
 	}
 	isPinned := s.recycler.recycleExpired()
 	c.wake.send()
-	return s.recycler.pool.GetUsedBytes() > c.limitBytes && (isPinned || c.residentBytes.Load() > c.getTargetBytes())
+	return s.recycler.pool.GetUsedBytes() > c.getMaxUsedBytes() && (isPinned || c.residentBytes.Load() > c.getTargetBytes())
 }
 
 // The usage of a page is usedFlag, which each visit sets, and a credit in units of creditUnit.

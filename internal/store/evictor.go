@@ -40,7 +40,7 @@ func (s *Store) runEviction(ctx context.Context) {
 		if c.isBlocked.Swap(err != nil) != (err != nil) && err != nil {
 			s.options.Logger.Error("eviction failed", "error", err)
 		}
-		if s.recycler.pool.GetTotalBytes() > c.limitBytes {
+		if s.isFragmented() {
 			s.drainSparseSlabs(ctx)
 		}
 		if err != nil {
@@ -156,10 +156,16 @@ func (e *evictor) recordMove(parent *page, index int) {
 	}
 }
 
+// isFragmented reports whether free blocks of unsuitable sizes keep the pool above its limit.
+func (s *Store) isFragmented() bool {
+	totalBytes := s.recycler.pool.GetTotalBytes()
+	return totalBytes > s.cache.limitBytes && s.recycler.pool.GetUsedBytes() < s.cache.getMaxUsedBytes()
+}
+
 // drainSparseSlabs copies the pages of nearly empty slabs, which their size class no longer needs, into others.
 func (s *Store) drainSparseSlabs(ctx context.Context) {
 	pool, e := s.recycler.pool, &s.evictor
-	sparse := pool.SelectSparse(s.cache.limitBytes / 32)
+	sparse := pool.SelectSparse(s.cache.limitBytes / 64)
 	var position sweepPosition
 	for isFinished := sparse == nil; !isFinished && ctx.Err() == nil; {
 		isFinished, _ = e.runStep(&position, func(parent *page, index int, child *page) {

@@ -154,7 +154,7 @@ func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) {
 	}
 	next.version, next.supersededBytes = base.version+1, base.supersededBytes+s.recycler.retire(base, updates)
 	s.latest.Store(next)
-	if s.cache.addSizes(growth); s.recycler.pool.GetTotalBytes() > s.cache.limitBytes {
+	if s.cache.addSizes(growth); s.isFragmented() {
 		s.cache.wake.send()
 	}
 }

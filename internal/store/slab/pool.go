@@ -209,8 +209,8 @@ func (p *Pool) freeLocked(freed Block) {
 	}
 }
 
-// SelectSparse stops allocating from the slabs whose blocks fit into the other slabs of their class, if
-// they have at least minBytes together. It returns the numbers of all such slabs that are not empty yet.
+// SelectSparse stops allocating from the slabs whose blocks fit into the other slabs of their class, and
+// returns their numbers. It does nothing and returns nil unless they have at least minBytes together.
 func (p *Pool) SelectSparse(minBytes int64) map[uint32]bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -226,19 +226,17 @@ func (p *Pool) SelectSparse(minBytes int64) map[uint32]bool {
 			selected, classes = append(selected, sparse), append(classes, class)
 		}
 	}
+	if len(selected) == 0 || int64(len(selected)*p.slabBytes) < minBytes {
+		return nil
+	}
 	for index, sparse := range selected {
-		if int64(len(selected)*p.slabBytes) >= minBytes {
-			sparse.isDraining = true
-			p.unlistLocked(sparse, classes[index])
-		}
+		sparse.isDraining = true
+		p.unlistLocked(sparse, classes[index])
 	}
 	// A slab of an earlier call stays selected, because the caller may have missed one of its blocks.
-	var numbers map[uint32]bool
+	numbers := map[uint32]bool{}
 	for _, candidate := range p.slabs {
 		if candidate != nil && candidate.isDraining && len(candidate.free) < int(candidate.capacity) {
-			if numbers == nil {
-				numbers = map[uint32]bool{}
-			}
 			numbers[candidate.number] = true
 		}
 	}
