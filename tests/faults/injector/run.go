@@ -94,7 +94,7 @@ func Run(ctx context.Context, options Options) (err error) {
 // injectFaults stops at the first fault that cannot be injected, or from which a replica does not recover.
 func (b *testbed) injectFaults(ctx context.Context) error {
 	leader, err := b.waitUntilRecovered(ctx)
-	kinds := slices.Clone(b.Kinds)
+	kinds, activity := slices.Clone(b.Kinds), storeActivity{}
 	for index := 0; index < b.FaultCount && err == nil; index++ {
 		random := rand.New(rand.NewPCG(uint64(b.Seed), uint64(index)))
 		if index%len(kinds) == 0 {
@@ -106,9 +106,11 @@ func (b *testbed) injectFaults(ctx context.Context) error {
 			err = fmt.Errorf("fault %s (%s): %w", r.fault.Kind, r.fault.Detail, err)
 		}
 		b.checkLogs(r.expectsErrors)
+		activity.sample(ctx, b.cluster.Replicas)
 		fmt.Fprintf(b.Progress, "%v %d/%d %s (%s): held %v, recovered in %v\n", r.fault.Start, index+1, b.FaultCount, r.fault.Kind, r.fault.Detail,
 			r.fault.End.Sub(r.fault.Start).Round(time.Millisecond), r.fault.Recovered.Sub(r.fault.End).Round(time.Millisecond))
 	}
+	fmt.Fprintln(b.Progress, activity)
 	return err
 }
 
