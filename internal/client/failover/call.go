@@ -66,6 +66,7 @@ type call struct {
 	pool      *Pool
 	request   Request
 	preferred *endpoint
+	start     time.Time
 	// An attempt is sent on finished, unless done is closed because the call has returned.
 	finished chan *attempt
 	done     chan struct{}
@@ -89,7 +90,7 @@ type call struct {
 // allowed, it returns the most informative *Failure; for a call without one, that wraps ctx.Err().
 func (p *Pool) Call(ctx context.Context, request Request) (*Response, error) {
 	p.earnBudget()
-	c := &call{pool: p, request: request, finished: make(chan *attempt), done: make(chan struct{}), hedgeDelay: p.getHedgeDelay(), backoff: minBackoff}
+	c := &call{pool: p, request: request, start: time.Now(), finished: make(chan *attempt), done: make(chan struct{}), hedgeDelay: p.getHedgeDelay(), backoff: minBackoff}
 	defer c.close()
 	if request.Preferred != "" {
 		c.preferred, c.hedgeDelay = p.findByName(request.Preferred), maxHedgeDelay
@@ -151,7 +152,7 @@ func (c *call) requestAttempt() time.Duration {
 	if len(c.attempts)%2 == 0 {
 		target = c.preferred
 	}
-	if target, c.queued = c.pool.acquire(target, c.tried); target != nil {
+	if target, c.queued = c.pool.acquire(target, c.tried, c.start); target != nil {
 		c.startAttempt(target)
 	}
 	return c.hedgeDelay

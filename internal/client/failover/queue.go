@@ -17,6 +17,7 @@ const (
 // waiter is a call that waits because every endpoint that it could use is at Config.MaxInFlight.
 type waiter struct {
 	tried []*endpoint
+	// start is when the call began in a pool that serves the oldest first, and otherwise when it was queued.
 	start time.Time
 	// granted receives one value: an acquired endpoint, or nil if the queue overflowed.
 	granted chan *endpoint
@@ -26,7 +27,7 @@ type waiter struct {
 
 // acquire reserves an attempt at preferred, if that is not nil, or at the best endpoint for a call
 // that has used tried. If there is no capacity, it returns a queued waiter instead.
-func (p *Pool) acquire(preferred *endpoint, tried []*endpoint) (*endpoint, *waiter) {
+func (p *Pool) acquire(preferred *endpoint, tried []*endpoint, callStart time.Time) (*endpoint, *waiter) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	target := preferred
@@ -41,30 +42,47 @@ func (p *Pool) acquire(preferred *endpoint, tried []*endpoint) (*endpoint, *wait
 		p.dequeue(p.queue.Front()).granted <- nil
 	}
 	queued := &waiter{tried: tried, start: time.Now(), granted: make(chan *endpoint, 1)}
-	queued.element = p.queue.PushBack(queued)
+	if p.isOldestFirst() {
+		queued.start = callStart
+	}
+	for earlier := p.queue.Back(); earlier != nil; earlier = earlier.Prev() {
+		if !earlier.Value.(*waiter).start.After(queued.start) {
+			queued.element = p.queue.InsertAfter(queued, earlier)
+			return nil, queued
+		}
+	}
+	queued.element = p.queue.PushFront(queued)
 	return nil, queued
 }
 
-// release ends an attempt, and gives the capacity to the newest waiters. Those still have time to
-// use it, so the calls that succeed in an overload are fast, and so are all new calls after it.
+// isOldestFirst holds for requests that load the whole cluster. It refuses their excess itself, so calls
+// queue here only behind the backlog of an outage, which the oldest have the least time to outlast.
+func (p *Pool) isOldestFirst() bool { return p.config.OverloadBackoff != 0 }
+
+// release ends an attempt, and gives the capacity to the newest waiters, unless isOldestFirst. Those
+// still have time to use it, so the calls that succeed in an overload are fast, and so are all new calls after it.
 func (p *Pool) release(target *endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	target.inFlight.Add(-1)
 	for p.queue.Len() > 0 {
-		newest := p.queue.Back().Value.(*waiter)
-		next := p.choose(newest.tried)
+		element := p.queue.Back()
+		if p.isOldestFirst() {
+			element = p.queue.Front()
+		}
+		served := element.Value.(*waiter)
+		next := p.choose(served.tried)
 		if next == nil {
 			// Repeating an endpoint is better than blocking the queue.
 			if next = p.choose(nil); next == nil {
 				return
 			}
 		}
-		if int(next.inFlight.Load()) > p.config.MaxInFlight/backlogDivisor && time.Since(newest.start) >= backlogAge {
+		if !p.isOldestFirst() && int(next.inFlight.Load()) > p.config.MaxInFlight/backlogDivisor && time.Since(served.start) >= backlogAge {
 			return
 		}
 		next.inFlight.Add(1)
-		p.dequeue(p.queue.Back()).granted <- next
+		p.dequeue(element).granted <- next
 	}
 }
 

@@ -15,7 +15,10 @@ const (
 	// entryOverheadBytes is the memory that a queued write takes beside its data.
 	entryOverheadBytes = 192
 	// backlogBytes is the size of its queued writes above which an account has a backlog.
-	backlogBytes = 8 << 10
+	// After a pause every busy account has that much, and a request waits for the last of its writes. So unless
+	// a write was refused within overloadPeriod, the account must also have 1/backlogShareDivisor of the queue.
+	backlogBytes        = 8 << 10
+	backlogShareDivisor = 4
 
 	// burstWait is how long a write may wait for a block. It absorbs a pause or a load that starts.
 	burstWait = 1500 * time.Millisecond
@@ -85,8 +88,8 @@ type termState struct {
 	proposed      [2]map[uint64]struct{}
 	proposedSince time.Time
 	// lastOverload is the time of the last refusal that was not IsAccountOnly.
-	isOverloaded bool
-	lastOverload time.Time
+	isOverloaded              bool
+	lastOverload, lastRefusal time.Time
 }
 
 type accountState struct {
@@ -175,8 +178,12 @@ func (q *Queue) addRequest(from *request, writes [][]byte) (refusals []Refusal) 
 		}
 	}
 	// The whole request counts toward a backlog, so that its first writes do not pass for a small account's.
+	maxAccountBytes := backlogBytes
+	if from.arrival.Sub(q.lastRefusal) >= overloadPeriod {
+		maxAccountBytes = max(backlogBytes, q.byteCount/backlogShareDivisor)
+	}
 	for _, added := range q.byArrival[firstIndex:] {
-		q.setPriority(added)
+		q.setPriority(added, maxAccountBytes)
 		heap.Push(&q.byPriority, added)
 	}
 	q.hasDeferred = q.hasDeferred || from.isDeferred
@@ -190,11 +197,11 @@ func (q *Queue) isProposed(hash uint64) bool {
 }
 
 // setPriority is start-time fair queuing among the accounts with a backlog.
-func (q *Queue) setPriority(added *entry) {
+func (q *Queue) setPriority(added *entry, maxAccountBytes int) {
 	q.lastSequence++
 	added.sequence = q.lastSequence
 	account := q.accounts[added.accountHash]
-	hasBacklog := account.byteCount > backlogBytes || account.nextOffset != 0
+	hasBacklog := account.byteCount > maxAccountBytes || account.nextOffset != 0
 	switch {
 	case added.request.isDeferred:
 		added.sequence += deferredSequenceOffset
@@ -283,7 +290,8 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 					refusals = append(refusals, Refusal{waiting.request.origin, waiting.index, isAccountOnly})
 				}
 			}
-			if q.remove(queued, true); !isAccountOnly {
+			q.remove(queued, true)
+			if q.lastRefusal = now; !isAccountOnly {
 				q.isOverloaded, q.lastOverload, q.stallCredit = true, now, 0
 			}
 		}

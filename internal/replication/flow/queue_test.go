@@ -194,6 +194,14 @@ func TestQueueAbsorbsTheBacklogOfAStallOnlyBelowTheCapacity(t *testing.T) {
 	}
 }
 
+func TestWithoutARefusalOnlyADominantAccountWaitsForTheOthers(t *testing.T) {
+	d, busy, others := newQueueDriver(), listNames("busy/", 100), listNames("", 400)
+	d.addRequest(slices.Concat(busy, others)...)
+	d.addRequest(listNames("flooder/", 1000)...)
+	d.addRequest("late")
+	d.requireBlock(t, testInterval, len(busy)+len(others)+1, slices.Concat(busy, others, []string{"late"})...)
+}
+
 func TestOneAccountGetsOnlyTheCapacityThatOthersLeave(t *testing.T) {
 	const blockWriteCount = backlogBytes / testWriteBytes / 2
 	d, refusedCount := newQueueDriver(), 0
@@ -215,11 +223,26 @@ func TestOneAccountGetsOnlyTheCapacityThatOthersLeave(t *testing.T) {
 	}
 }
 
+func TestSeveralFloodingAccountsDelayTheOthersOnlyAtFirst(t *testing.T) {
+	const capacity, flooderCount = 40, 8
+	d := newQueueDriver()
+	for number := range 200 {
+		for flooder := range flooderCount {
+			d.addRequest(listNames(fmt.Sprintf("flooder%d/%03d", flooder, number), capacity)...)
+		}
+		user := fmt.Sprint("user", number)
+		d.addRequest(user)
+		if proposed, _ := d.takeAfter(testInterval, capacity); number >= 30 && !slices.Contains(proposed, user) {
+			t.Fatalf("block %d lacks the write of another account, expected it to wait for no flooder after 3s", number)
+		}
+	}
+}
+
 func TestBacklogsShareTheCapacityEqually(t *testing.T) {
 	d := newQueueDriver()
 	d.addRequest(listNames("ann/", 1000)...)
 	d.takeAfter(testInterval, 100)
-	d.addRequest(listNames("bob/", 100)...)
+	d.addRequest(listNames("bob/", 400)...)
 	proposed, _ := d.takeAfter(testInterval, 100)
 	if count := len(slices.DeleteFunc(proposed, func(name string) bool { return name < "bob" })); count != 50 {
 		t.Errorf("the later and smaller backlog has %d of 100 writes, expected 50", count)

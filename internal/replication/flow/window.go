@@ -113,9 +113,10 @@ func (w *Window) AddCertificate(now, interval time.Duration, timestamp int64) {
 	w.byteCount, w.proposalTime, w.certificateTime = w.byteCount-certifiedBytes, newest.proposalTime, now
 
 	// An empty block that waited behind another is certified together with it, or just after it.
-	switch hasWaited := certifiedBytes > 0 || certificateGap <= proposalGap/2; {
+	switch hasWaited := certifiedBytes > 0 || certificateGap <= proposalGap*3/4; {
 	case latency < w.delay || !hasWaited:
-		w.delay = (w.delay + min(latency, maxHorizon)) / 2
+		// Equal gaps also occur by chance, so a block adds no more than the time for which the quorum seemed idle.
+		w.delay += min((min(latency, maxHorizon)-w.delay)/2, certificateGap)
 	case newest.byteCount == 0:
 		w.delay -= w.delay / 8
 	}
