@@ -44,6 +44,8 @@ type Options struct {
 	// Kinds names the faults; "a/b" is b during a. The run injects them in passes, each in a new order, up to FaultCount.
 	Kinds      []string
 	FaultCount int
+	// Interval separates the recovery from the next fault. Near the capacity, the backlog of an outage needs it.
+	Interval time.Duration
 	// Progress receives a line for each fault.
 	Progress io.Writer
 }
@@ -109,6 +111,9 @@ func (b *testbed) injectFaults(ctx context.Context) error {
 		activity.sample(ctx, b.cluster.Replicas)
 		fmt.Fprintf(b.Progress, "%v %d/%d %s (%s): held %v, recovered in %v\n", r.fault.Start, index+1, b.FaultCount, r.fault.Kind, r.fault.Detail,
 			r.fault.End.Sub(r.fault.Start).Round(time.Millisecond), r.fault.Recovered.Sub(r.fault.End).Round(time.Millisecond))
+		if b.Interval > 0 && err == nil && traffic.Sleep(ctx, b.Interval) {
+			leader, err = b.waitUntilRecovered(ctx)
+		}
 	}
 	fmt.Fprintln(b.Progress, activity)
 	return err
