@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type pipeline struct {
 	latest atomic.Pointer[Root]
 	// isPreloaded is set when preload returns.
 	isPreloaded atomic.Bool
+	// unpreparedCount is the number of checked blocks that have not executed.
+	unpreparedCount atomic.Int32
 	// skipsSignatures is set by updateSignatureChecks.
 	skipsSignatures atomic.Bool
 
@@ -59,6 +62,12 @@ type checkedBlock struct {
 	checkTime time.Duration
 	// hasSkippedSignatures means that only the privileged writes were checked.
 	hasSkippedSignatures bool
+	// prefetched, unless nil, is closed when the block's prefetch has ended.
+	prefetched chan struct{}
+}
+
+func (b *checkedBlock) getInput() state.Input {
+	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, Writes: b.writes}
 }
 
 // preparedBlock is a block, or a group of a large one, that has executed and awaits its commit.
@@ -89,7 +98,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 
 	group, groupContext := errgroup.WithContext(ctx)
 	// Machine.Prepare requires that the second channel has no buffer.
-	checked, prepared := make(chan checkedBlock), make(chan preparedBlock)
+	checked, prepared := make(chan checkedBlock, 1), make(chan preparedBlock)
 	group.Go(func() error { return p.checkBlocks(groupContext, checked) })
 	group.Go(func() error { return p.prepareBlocks(groupContext, checked, prepared) })
 	group.Go(func() error { return p.commitBlocks(groupContext, prepared) })
@@ -187,6 +196,8 @@ func (p *pipeline) followLeadership(ctx context.Context) error {
 }
 
 func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) error {
+	var prefetches sync.WaitGroup
+	defer prefetches.Wait()
 	for {
 		block, err := p.node.NextBlock(ctx)
 		if err != nil {
@@ -209,6 +220,15 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		p.parseWrites(&checked)
 		checked.checkTime = time.Since(start)
 		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
+		// A prefetch executes the block once more, which pays only while the block would wait anyway.
+		if p.unpreparedCount.Add(1) > 1 && len(checked.writes) > 0 && !p.store.IsResident() {
+			input, done := checked.getInput(), make(chan struct{})
+			checked.prefetched = done
+			prefetches.Go(func() {
+				defer close(done)
+				p.machine.Prefetch(input)
+			})
+		}
 		select {
 		case output <- checked:
 		case <-ctx.Done():
@@ -241,7 +261,10 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 			p.parseWrites(&block.checkedBlock) // The replica has become a voter since.
 		}
 		start := time.Now()
-		err := p.machine.Prepare(state.Input{Height: block.Height, Timestamp: block.Timestamp, Rules: block.content.Rules, Writes: block.writes}, func(group *state.PreparedGroup) error {
+		if block.prefetched != nil {
+			<-block.prefetched
+		}
+		err := p.machine.Prepare(block.getInput(), func(group *state.PreparedGroup) error {
 			block.group, block.prepareTime = group, block.prepareTime+time.Since(start)
 			select {
 			case output <- block:
@@ -254,6 +277,7 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 		if err != nil {
 			return err
 		}
+		p.unpreparedCount.Add(-1)
 		// A membership change decides which signatures of the next block must be checked.
 		if block.Change != nil {
 			select {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // maxFailedGroupCount bounds the time that a block spends on groups that do not fit. It exceeds the
@@ -17,6 +18,8 @@ type blockExecution struct {
 	Input
 	machine *Machine
 	submit  func(*PreparedGroup) error
+	// schema governs the whole block.
+	schema *schema.Schema
 	// effects are those of the groups so far.
 	effects *Effects
 	// hasNewRules means that Rules differs from that of the previous block.

@@ -28,16 +28,16 @@ type Options struct {
 
 func (o *Options) getMaxGroupBytes() int { return o.MaxBlockWork * WorkUnitBytes }
 
-// Machine executes blocks on a store, of which it is the only writer. One call of Prepare and one of
-// Commit may run at the same time.
+// Machine executes blocks on a store, of which it is the only writer. One call of Prepare, one of
+// Commit and any number of Prefetch may run at the same time.
 type Machine struct {
 	store   *store.Store
 	options Options
-	// schema and rules are those after the last prepared block.
-	schema *schema.Schema
-	rules  RulesVersion
 
 	mutex sync.Mutex
+	// schema and rules are those after the last prepared block. Only Prepare changes them.
+	schema *schema.Schema
+	rules  RulesVersion
 	// pending holds the submitted groups that are not committed yet, oldest first.
 	pending []*PreparedGroup
 	// workspaces are free.

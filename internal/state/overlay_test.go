@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,7 +67,10 @@ func TestOverlappedBlocksGiveTheRootsOfSequentialOnes(t *testing.T) {
 			f, _, _ := newHistory(t, seed, options)
 			// commitPending commits the last submitted group: during the next one for an odd seed, and after it otherwise.
 			commitPending := func() error { return nil }
-			for _, block := range blocks {
+			var prefetches sync.WaitGroup
+			defer prefetches.Wait()
+			for index, block := range blocks {
+				prefetches.Go(func() { f.machine.Prefetch(blocks[min(index+2, len(blocks)-1)].input) })
 				if err := f.machine.Prepare(block.input, func(group *state.PreparedGroup) error {
 					err := commitPending()
 					if commitPending = func() error { return f.commitAndCompare(group, block) }; seed%2 == 1 && err == nil {

@@ -12,7 +12,8 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-func TestPrepareLoadsWhatTheCommitChanges(t *testing.T) {
+// openColdFixture returns a fixture whose leaves are all on disk, and a block for it.
+func openColdFixture(t *testing.T) (*fixture, []*write.Signed) {
 	spec := workload.Default()
 	spec.Writes.Mix = workload.WriteMix{Like: 5, Post: 3, ProfileUpdate: 1, PostDelete: 1}
 	spec.Viral.PostCount = 0
@@ -32,11 +33,33 @@ func TestPrepareLoadsWhatTheCommitChanges(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer opened.Close()
+	t.Cleanup(func() { opened.Close() })
 	f := &fixture{TB: t, store: opened, timestamp: workload.HistoryEnd}
 	f.restartMachine(state.Options{})
-	writes := state.VerifyWrites(f.generateBlocks(dataset, 1, 200)[0].Writes, []byte(testClusterID))
+	return f, state.VerifyWrites(f.generateBlocks(dataset, 1, 200)[0].Writes, []byte(testClusterID))
+}
 
+// requireFewLoads checks that the store has loaded nearly nothing since it had loaded prefetchedCount pages.
+func (f *fixture) requireFewLoads(prefetchedCount int64) {
+	// A commit also reads the neighbor of a leaf that it merges, which no key names.
+	if loadCount := f.store.GetStatistics().PageLoadCount - prefetchedCount; loadCount > prefetchedCount/50 || prefetchedCount < 200 {
+		f.Errorf("%d pages were prefetched and %d loaded later, expected at least 200 and 2%% of that", prefetchedCount, loadCount)
+	}
+}
+
+func TestPrefetchLoadsWhatTheBlockReadsAndChanges(t *testing.T) {
+	f, writes := openColdFixture(t)
+	root := f.store.Latest().Root()
+	if f.machine.Prefetch(state.Input{Height: 1, Timestamp: f.timestamp, Writes: writes}); f.store.Latest().Root() != root {
+		t.Fatal("the prefetch changed the root")
+	}
+	prefetchedCount := f.store.GetStatistics().PageLoadCount
+	f.executeBlock(writes...)
+	f.requireFewLoads(prefetchedCount)
+}
+
+func TestPrepareLoadsWhatTheCommitChanges(t *testing.T) {
+	f, writes := openColdFixture(t)
 	// A block prefetches while it waits for the commit of the one before it.
 	var blocks []*state.PreparedGroup
 	for index, blockWrites := range [][]*write.Signed{nil, writes} {
@@ -48,15 +71,12 @@ func TestPrepareLoadsWhatTheCommitChanges(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	prefetchedCount := opened.GetStatistics().PageLoadCount
+	prefetchedCount := f.store.GetStatistics().PageLoadCount
 	for _, prepared := range blocks {
 		_, effects, err := f.machine.Commit(prepared)
 		if err != nil || slices.ContainsFunc(effects.Outcomes, func(outcome state.Outcome) bool { return outcome.Result.Status != write.Applied }) {
 			t.Fatalf("a write was not applied, with error %v", err)
 		}
 	}
-	// A commit also reads the neighbor of a leaf that it merges, which no key names.
-	if loadCount := opened.GetStatistics().PageLoadCount - prefetchedCount; loadCount > prefetchedCount/50 || prefetchedCount < int64(len(writes)) {
-		t.Errorf("Prepare loaded %d pages and Commit %d, expected at least %d and 2%% of that", prefetchedCount, loadCount, len(writes))
-	}
+	f.requireFewLoads(prefetchedCount)
 }

@@ -5,7 +5,11 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
+
+// maxReusedDocumentCount keeps the workspace of one huge group from holding its memory forever.
+const maxReusedDocumentCount = 1 << 16
 
 // PreparedGroup is a block, or a part of a large one, that has executed and awaits Machine.Commit.
 type PreparedGroup struct {
@@ -29,45 +33,59 @@ func (g *PreparedGroup) IsLast() bool { return g.isLast }
 // block, and only Close may follow.
 func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error {
 	input.Rules = max(input.Rules, m.rules)
-	b := &blockExecution{
-		Input: input, machine: m, submit: submit, hasNewRules: input.Rules != m.rules,
-		effects:            &Effects{Outcomes: make([]Outcome, len(input.Writes)), Schema: m.schema},
-		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(),
-	}
+	b := m.newBlockExecution(input)
+	b.submit, b.hasNewRules = submit, input.Rules != m.rules
 	if err := b.run(); err != nil {
 		return fmt.Errorf("execute block %d: %w", input.Height, err)
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.schema, m.rules = b.effects.Schema, input.Rules
 	return nil
+}
+
+func (m *Machine) newBlockExecution(input Input) *blockExecution {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &blockExecution{
+		Input: input, machine: m, schema: m.schema, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes)), Schema: m.schema},
+		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(),
+	}
 }
 
 // prepareGroup executes g on the result of all submitted groups. The caller submits or releases the result.
 func (b *blockExecution) prepareGroup(g group) *PreparedGroup {
 	m := b.machine
-	prepared, snapshot := &PreparedGroup{referenceCount: 1, blockEffects: b.effects}, view{}
 	previous := m.acquirePending()
-	if previous != nil {
-		defer m.release(previous)
-		if previous.overlay == nil {
-			previous.overlay = newOverlay(previous.workspace)
-		}
-		snapshot.overlay = previous.overlay
+	if previous == nil {
+		return b.executeOnLatest(g, nil) // The group's own commit then reads the leaves of its changes as fast.
 	}
+	defer m.release(previous)
+	if previous.overlay == nil {
+		previous.overlay = newOverlay(previous.workspace)
+	}
+	prepared := b.executeOnLatest(g, previous.overlay)
+	if prepared.err == nil && prepared.getWorkBytes() <= b.getMaxGroupBytes() && !m.store.IsResident() {
+		prepared.prefetchChanges()
+	}
+	return prepared
+}
+
+// executeOnLatest executes g on the store's latest snapshot, below changes, which may be nil.
+func (b *blockExecution) executeOnLatest(g group, changes *overlay) *PreparedGroup {
+	m := b.machine
+	prepared, snapshot := &PreparedGroup{referenceCount: 1, blockEffects: b.effects}, view{overlay: changes}
 	for prepared.pin == nil {
 		snapshot.base = m.store.Latest()
 		prepared.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
 	}
-	e := newExecution(b, g, snapshot, m.takeWorkspace())
+	e := newExecution(b, g, snapshot, m.takeWorkspace(b.schema))
 	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
 	if g.isLast && e.err == nil {
 		e.backfillIndexes()
 	}
 	if e.deriveChanges(); g.isLast && e.err == nil {
 		e.finishBlock(b.hasNewRules)
-	}
-	// Without a commit to overlap, the group's own commit does these reads as fast.
-	if e.err == nil && previous != nil && e.getWorkBytes() <= b.getMaxGroupBytes() && !m.store.IsResident() {
-		e.prefetchChanges()
 	}
 	prepared.execution = e
 	return prepared
@@ -106,17 +124,17 @@ func (m *Machine) acquirePending() *PreparedGroup {
 	return m.pending[0]
 }
 
-func (m *Machine) takeWorkspace() *workspace {
+func (m *Machine) takeWorkspace(s *schema.Schema) *workspace {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for len(m.workspaces) > 0 {
 		last := len(m.workspaces) - 1
 		free := m.workspaces[last]
-		if m.workspaces = slices.Delete(m.workspaces, last, last+1); free.schema == m.schema {
+		if m.workspaces = slices.Delete(m.workspaces, last, last+1); free.schema == s {
 			return free
 		}
 	}
-	return newWorkspace(m.schema)
+	return newWorkspace(s)
 }
 
 // Commit hashes the changes of g, and returns the store's new snapshot. That is the state after a block, and
@@ -137,8 +155,11 @@ func (m *Machine) Commit(g *PreparedGroup) (*store.Snapshot, *Effects, error) {
 func (m *Machine) release(g *PreparedGroup) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if g.referenceCount--; g.referenceCount == 0 {
-		g.pin.Release()
+	if g.referenceCount--; g.referenceCount > 0 {
+		return
+	}
+	g.pin.Release()
+	if g.documentSlab.usedCount*slabChunkLength <= maxReusedDocumentCount {
 		g.reset()
 		m.workspaces = append(m.workspaces, g.workspace)
 	}
