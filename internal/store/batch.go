@@ -146,7 +146,7 @@ func (t *BatchTree) DeleteRange(r trie.Range) error {
 // After an error the store is unchanged. The batch must not be used again.
 func (b *Batch) Commit() (*Snapshot, error) {
 	store := b.base.store
-	if b.base.version == math.MaxUint32 {
+	if b.base.version == math.MaxUint32-1 {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
 	store.commitMutex.Lock()

@@ -71,15 +71,15 @@ func (s *Store) shouldCache(mode cachingMode, isExpansion bool) bool {
 func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
 
 // IsFull reports whether the pages exceed Options.CacheBytes for a cause that passes without a commit:
-// eviction is behind, or an expired snapshot is pinned. Commits should wait while it does.
+// eviction is behind, or a reader or a checkpoint holds an expired snapshot. Commits should wait while it does.
 func (s *Store) IsFull() bool {
 	c := &s.cache
 	if s.recycler.pool.GetUsedBytes() <= c.getMaxUsedBytes() {
 		return false
 	}
-	isPinned := s.recycler.recycleExpired()
+	isDelayed := s.recycler.recycleExpired()
 	c.wake.send()
-	return s.recycler.pool.GetUsedBytes() > c.getMaxUsedBytes() && (isPinned || c.residentBytes.Load() > c.getTargetBytes())
+	return s.recycler.pool.GetUsedBytes() > c.getMaxUsedBytes() && (isDelayed || c.residentBytes.Load() > c.getTargetBytes())
 }
 
 // The usage of a page is usedFlag, which each visit sets, and a credit in units of creditUnit.

@@ -50,16 +50,18 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 	return nil
 }
 
-// savePages appends the unsaved pages of snapshot, and returns its state record. The pin that it holds
-// retains all that later commits replace, so it works in parallel.
+// savePages appends the unsaved pages of snapshot, and returns its state record. Until it returns,
+// the pages of snapshot that later commits replace stay in memory, so it works in parallel.
 func (s *Store) savePages(snapshot *Snapshot, metadata []byte) ([]byte, error) {
 	pin, err := snapshot.Pin()
 	if err != nil {
 		return nil, err
 	}
-	defer pin.Release()
+	s.recycler.holdVersions(snapshot.version + 1)
+	pin.Release()
+	defer s.recycler.holdVersions(0)
 	var forks errgroup.Group
-	forks.SetLimit(min(runtime.GOMAXPROCS(0)/3, maxCheckpointForkCount))
+	forks.SetLimit(min(runtime.GOMAXPROCS(0)/2, maxCheckpointForkCount))
 	roots := map[string]link{}
 	for name, tree := range snapshot.trees {
 		saver := &pageSaver{store: s, treeName: name, tag: getTreeTag(name), forks: &forks}

@@ -164,8 +164,8 @@ func FuzzRecord(f *testing.F) {
 	requireNoError(f, w.visitAll(trie.Range{}))
 	f.Fuzz(func(t *testing.T, content, deltaContent []byte) {
 		_, _, _ = decodeState(content, childForm)
-		whole, _ := parseRecord(content)
-		parsed, err := parseRecord(deltaContent)
+		whole, _ := parseRecord(content, new([]byte))
+		parsed, err := parseRecord(deltaContent, new([]byte))
 		delta := &parsed
 		if err != nil {
 			delta = nil

@@ -44,7 +44,7 @@ func findChangedParts(a, b trie.Value) (mask uint32) {
 
 // encodeDelta returns the delta from base to the leaf p.
 func (e *pageEncoder) encodeDelta(tree string, p *page, base link) []byte {
-	e.startRecord(tree, p.height, true)
+	e.startRecord(tree, p.height, deltaRecord)
 	groupLengths := make([]byte, 0, maxChildCount)
 	for index := 0; p.height == bucketHeight && index < int(p.count); index++ {
 		groupLengths = append(groupLengths, byte(decodeSummary(p.getValue(index)).Count))

@@ -115,20 +115,25 @@ func TestPreloadReadsLeavesOnlyIfAllFit(t *testing.T) {
 func TestCleaningBoundsTheDisk(t *testing.T) {
 	const entryCount = 3000
 	g, store := newGenerator(1), openStore(t, Options{FS: vfs.NewMem(), CacheBytes: 256 << 10, segmentBytes: 64 << 10})
-	putEntries(t, store, 0, entryCount, 1000)
-	initialBytes := store.GetStatistics().DiskBytes
-	for step := 0; store.GetStatistics().WrittenBytes < 8*initialBytes; step++ {
+	random, body := rand.NewChaCha8([32]byte{}), make([]byte, 1000)
+	saveEntries := func(numbers []int) {
 		batch := store.NewBatch()
-		for range 30 {
-			batch.Tree("tree", trie.Plain).Put(binary.BigEndian.AppendUint32(nil, g.Uint32N(entryCount)), trie.NewValue(bytes.Repeat([]byte{byte(step)}, 1000)))
+		for _, number := range numbers {
+			_, _ = random.Read(body)
+			batch.Tree("tree", trie.Plain).Put(binary.BigEndian.AppendUint32(nil, uint32(number)), trie.NewValue(body))
 		}
 		snapshot, err := batch.Commit()
 		requireNoError(t, err)
 		store.ExpireBefore(snapshot)
 		requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, 0))
 		requireNoError(t, store.Checkpoint(snapshot, nil))
-		if store.cleaner.releaseExpired(); store.GetStatistics().DiskBytes > 2*initialBytes {
-			t.Fatalf("statistics are %+v, expected at most twice the initial %d bytes on disk", store.GetStatistics(), initialBytes)
+		store.cleaner.releaseExpired()
+	}
+	saveEntries(g.Perm(entryCount))
+	const maxDiskBytes = 2 * entryCount * 1000
+	for store.GetStatistics().WrittenBytes < 4*maxDiskBytes {
+		if saveEntries(g.Perm(entryCount)[:30]); store.GetStatistics().DiskBytes > maxDiskBytes {
+			t.Fatalf("statistics are %+v, expected at most %d bytes on disk, twice the values", store.GetStatistics(), maxDiskBytes)
 		}
 	}
 	checkDisk(t, store)

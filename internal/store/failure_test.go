@@ -271,7 +271,7 @@ func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
 func TestWrongRecordIsCorruption(t *testing.T) {
 	key := []byte("key")
 	var wrong pageEncoder
-	wrong.startRecord(getTreeName(0), leafHeight, false)
+	wrong.startRecord(getTreeName(0), leafHeight, wholeRecord)
 	wrong.appendEntry(key, trie.NewValue([]byte("wrong")))
 	for _, flags := range []link{0, deltaFlag} {
 		for _, content := range [][]byte{wrong.Bytes, {9}} {

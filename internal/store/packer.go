@@ -60,6 +60,8 @@ type packer struct {
 	kind      trie.Kind
 	limits    pageLimits
 	allocator pageAllocator
+	// version is that of the pages built.
+	version uint32
 	// scratch holds the data of the items, until reset.
 	scratch arena
 	// growth is the size of the pages built, less what the caller subtracts.
@@ -168,6 +170,7 @@ func (k *packer) newPage(height uint16, items []item) item {
 }
 
 func (k *packer) adoptPage(p *page, hash *trie.Hash) item {
+	p.version = k.version
 	p.markUsed()
 	k.growth.addPage(p, 1)
 	return k.scratch.newPageItem(k.kind, p, hash)

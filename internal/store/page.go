@@ -55,9 +55,11 @@ type page struct {
 	guard pageGuard
 	// allocatedBytes and slabNumber describe the page's block. slabNumber is 0 outside the pool.
 	allocatedBytes, slabNumber uint32
-	height                     uint16
-	count                      uint8
-	root                       reference
+	// version is the commit that made the page, or 0 if it was loaded.
+	version uint32
+	height  uint16
+	count   uint8
+	root    reference
 	// hasItemHashes is false for a page of short entries, whose hashes are recomputed on demand.
 	hasItemHashes bool
 }
@@ -127,7 +129,7 @@ func (p *page) getBlock() slab.Block {
 func (p *page) clone(allocator pageAllocator) *page {
 	end := int(p.getSlot(int(p.count)).offset)
 	result := allocatePage(allocator, p.height, end)
-	result.count, result.root, result.hasItemHashes = p.count, p.root, p.hasItemHashes
+	result.version, result.count, result.root, result.hasItemHashes = p.version, p.count, p.root, p.hasItemHashes
 	copy(result.getBytes(headerBytes, end), p.getBytes(headerBytes, end))
 	if p.height > 0 {
 		*(*[childLinkBytes]byte)(unsafe.Pointer(result.getChildren())) = *(*[childLinkBytes]byte)(unsafe.Pointer(p.getChildren()))
@@ -340,6 +342,6 @@ func (p *page) rehash(digest *trie.Digest, kind trie.Kind, position reference, s
 	var left, right trie.Digest
 	p.rehash(&left, kind, node.children[0], start, index+1, changed)
 	p.rehash(&right, kind, node.children[1], index+1, end, changed)
-	*digest = trie.HashInner(kind, p.getKey(index), int(node.bit), &left, &right)
+	digest.SetInner(kind, p.getKey(index), int(node.bit), &left, &right)
 	*p.getNodeHash(index) = digest.Hash
 }

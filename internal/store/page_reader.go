@@ -35,20 +35,23 @@ var pageReaders = sync.Pool{New: func() any { return new(pageReader) }}
 // readBatch reads the children of at most segment.MaxBatchLength loads, and passes each to its load's finish.
 func readBatch(loads []*childLoad) error {
 	store, slots := loads[0].tree.snapshot.store, loads[0].tree.readers.slots
-	slots <- struct{}{}
-	defer func() { <-slots }()
 	r := pageReaders.Get().(*pageReader)
 	defer func() {
 		r.records.Trim()
 		clear(r.deltas)
 		pageReaders.Put(r)
 	}()
+	readRecords := func() ([][]byte, error) {
+		slots <- struct{}{}
+		defer func() { <-slots }()
+		return r.records.Read(store.segments, r.locations)
+	}
 	r.locations, r.deltas = r.locations[:0], r.deltas[:0]
 	for _, load := range loads {
 		r.locations = append(r.locations, load.source.getLocation())
 	}
 	store.pageLoadCount.Add(int64(len(loads)))
-	contents, err := r.records.Read(store.segments, r.locations)
+	contents, err := readRecords()
 	r.deltaMemory.reset()
 	r.locations = r.locations[:0]
 	for index := 0; index < len(contents) && err == nil; index++ {
@@ -58,13 +61,13 @@ func readBatch(loads []*childLoad) error {
 			continue
 		}
 		var delta pageRecord
-		delta, err = parseRecord(append(r.deltaMemory.allocate(len(content)), content...))
+		delta, err = parseRecord(append(r.deltaMemory.allocate(len(content)), content...), &r.expanded)
 		r.deltas, r.locations = append(r.deltas, pendingDelta{load, delta}), append(r.locations, delta.base.getLocation())
 	}
 	if err != nil || len(r.deltas) == 0 {
 		return err
 	}
-	contents, err = r.records.Read(store.segments, r.locations)
+	contents, err = readRecords()
 	for index := 0; index < len(contents) && err == nil; index++ {
 		err = r.finishLoad(r.deltas[index].load, contents[index], &r.deltas[index].record)
 	}
@@ -91,11 +94,11 @@ func (r *pageReader) finishLoad(load *childLoad, content []byte, delta *pageReco
 
 // decodeRecord returns the items of a page with this height.
 func (d *itemDecoder) decodeRecord(kind trie.Kind, height uint16, content []byte, delta *pageRecord) ([]item, error) {
-	whole, err := parseRecord(content)
+	whole, err := parseRecord(content, &d.expanded)
 	if err != nil {
 		return nil, err
 	}
-	if whole.height != height || whole.base != 0 || delta != nil && (delta.height != height || height >= minInnerHeight) {
+	if whole.height != height || whole.kind == deltaRecord || delta != nil && (delta.kind != deltaRecord || delta.height != height || height >= minInnerHeight) {
 		return nil, fmt.Errorf("record has height %d or is a misplaced delta, expected a page of height %d", whole.height, height)
 	}
 	items, err := d.decodeItems(kind, getItemForm(height), whole.list, getMaxItemCount(height))

@@ -6,13 +6,15 @@ import (
 	"hash/fnv"
 	"math"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// The record of a page is twice its height, plus 1 for a delta, the name of its tree, and a record list
-// of its items. See delta.go for a delta. The payload of an item is one of these:
+// The record of a page is its recordType, its height, the name of its tree, and a record list of its
+// items. See delta.go for a delta. The payload of an item is one of these:
 //
 //	entry    its value without hashes
 //	subtree  hash, height, count, bytes, sum
@@ -29,6 +31,19 @@ const (
 	subtreeForm
 )
 
+type recordType uint8
+
+const (
+	wholeRecord recordType = iota
+	deltaRecord
+	// compressedRecord is a whole leaf whose list is compressed with S2. Repeated pins, and the fields
+	// that keys and bodies share, make that an eighth shorter.
+	compressedRecord
+)
+
+// maxListBytes exceeds the list of the largest entry.
+const maxListBytes = 2 * trie.MaxPartCount * trie.MaxPartBytes
+
 func getItemForm(height uint16) itemForm { return itemForm(min(height, minInnerHeight)) }
 
 // getTreeTag returns the segment tag of the records of a tree.
@@ -41,16 +56,12 @@ func getTreeTag(name string) uint64 {
 // pageEncoder encodes records. Each result is valid until the next call.
 type pageEncoder struct {
 	record.Writer
-	payload []byte
-	reader  record.Reader
+	payload, compressed []byte
+	reader              record.Reader
 }
 
-func (e *pageEncoder) startRecord(tree string, height uint16, isDelta bool) {
-	header := 2 * uint64(height)
-	if isDelta {
-		header++
-	}
-	e.Reset(codec.AppendPrefixed(binary.AppendUvarint(e.Bytes[:0], header), tree))
+func (e *pageEncoder) startRecord(tree string, height uint16, kind recordType) {
+	e.Reset(codec.AppendPrefixed(binary.AppendUvarint(append(e.Bytes[:0], byte(kind)), uint64(height)), tree))
 }
 
 func (e *pageEncoder) appendEntry(key []byte, value trie.Value) {
@@ -82,8 +93,14 @@ func (e *pageEncoder) appendItems(p *page, children *[maxChildCount]link) {
 
 // encodePage returns the record of p. children holds the links on disk of an inner page.
 func (e *pageEncoder) encodePage(tree string, p *page, children *[maxChildCount]link) []byte {
-	e.startRecord(tree, p.height, false)
-	e.appendItems(p, children)
+	e.startRecord(tree, p.height, wholeRecord)
+	start := len(e.Bytes)
+	if e.appendItems(p, children); p.isInner() {
+		return e.Bytes
+	}
+	if e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], e.Bytes[start:]); len(e.compressed) < len(e.Bytes)-start {
+		e.Bytes[0], e.Bytes = byte(compressedRecord), append(e.Bytes[:start], e.compressed...)
+	}
 	return e.Bytes
 }
 
@@ -100,6 +117,7 @@ func (e *pageEncoder) encodeChildless(tree string, p *page) (_ []byte, isChildle
 
 // pageRecord is a record whose items are not decoded yet.
 type pageRecord struct {
+	kind   recordType
 	height uint16
 	tree   []byte
 	list   []byte
@@ -108,14 +126,22 @@ type pageRecord struct {
 	groupLengths []byte
 }
 
-func parseRecord(content []byte) (result pageRecord, err error) {
+// parseRecord expands a compressed list into buffer, which it may grow.
+func parseRecord(content []byte, buffer *[]byte) (result pageRecord, err error) {
 	reader := codec.NewReader(content)
-	header := reader.ReadCount("height", 2*topHeight-1)
-	result.height, result.tree = uint16(header/2), reader.ReadPrefixed("tree name", trie.MaxTreeNameBytes)
-	if header%2 == 1 {
+	result.kind, result.height = recordType(reader.ReadCount("record type", int(compressedRecord))), uint16(reader.ReadCount("height", topHeight-1))
+	if result.tree = reader.ReadPrefixed("tree name", trie.MaxTreeNameBytes); result.kind == deltaRecord {
 		result.base, result.groupLengths = newDiskLink(link(reader.ReadUint64()).getLocation()), reader.ReadPrefixed("group lengths", maxChildCount)
 	}
-	if result.list = reader.ReadBytes(reader.Remaining()); reader.Err() != nil {
+	if result.list = reader.ReadBytes(reader.Remaining()); result.kind == compressedRecord {
+		if length, err := s2.DecodedLen(result.list); err != nil || length > maxListBytes {
+			reader.Failf("compressed list has %d bytes (%v), expected at most %d", length, err, maxListBytes)
+		} else if *buffer, err = s2.Decode((*buffer)[:cap(*buffer)], result.list); err != nil {
+			reader.Failf("%v", err)
+		}
+		result.list = *buffer
+	}
+	if reader.Err() != nil {
 		return result, fmt.Errorf("%w: %w", ErrCorrupt, reader.Err())
 	}
 	return result, nil
@@ -124,9 +150,9 @@ func parseRecord(content []byte) (result pageRecord, err error) {
 // itemDecoder turns record lists into items. Its buffers are reusable.
 type itemDecoder struct {
 	packer
-	list  record.Reader
-	items []item
-	value []byte
+	list            record.Reader
+	items           []item
+	value, expanded []byte
 }
 
 // decodeEntryValue returns the value of the current item, which is valid until the next call.

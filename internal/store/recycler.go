@@ -60,20 +60,30 @@ type recycler struct {
 	// retired holds the superseded snapshots that have not expired, oldest first.
 	retired []retiredSnapshot
 	// evicted lists the pages that were evicted since the last commit.
-	evicted []slab.Block
+	evicted []retiredPage
+	// A running checkpoint reads pages whose version is below heldBelow, and held lists those of them that
+	// would otherwise be free.
+	heldBelow uint32
+	held      []slab.Block
+}
+
+// retiredPage is a page that has left the latest tree. Its fields save a cache miss.
+type retiredPage struct {
+	slab.Block
+	version uint32
 }
 
 // retiredSnapshot is a snapshot with the pages that left the tree while it was the latest.
 type retiredSnapshot struct {
 	snapshot *Snapshot
-	blocks   []slab.Block
+	pages    []retiredPage
 }
 
 // addEvicted receives a page that the latest tree does not hold.
 func (r *recycler) addEvicted(p *page) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.evicted = append(r.evicted, p.getBlock())
+	r.evicted = append(r.evicted, retiredPage{p.getBlock(), p.version})
 	r.evictedBytes.Add(int64(p.allocatedBytes))
 }
 
@@ -81,33 +91,51 @@ func (r *recycler) addEvicted(p *page) {
 func (r *recycler) retire(snapshot *Snapshot, updates []*treeUpdate) (byteCount int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	lists := [][]slab.Block{r.evicted}
+	lists := [][]retiredPage{r.evicted}
 	for _, update := range updates {
 		lists = append(lists, update.replaced)
 	}
-	blocks := slices.Concat(lists...)
-	r.retired, r.evicted = append(r.retired, retiredSnapshot{snapshot, blocks}), r.evicted[:0]
+	pages := slices.Concat(lists...)
+	r.retired, r.evicted = append(r.retired, retiredSnapshot{snapshot, pages}), r.evicted[:0]
 	r.evictedBytes.Store(0)
-	for _, retired := range blocks {
+	for _, retired := range pages {
 		byteCount += int64(retired.ByteCount)
 	}
 	return byteCount
 }
 
+// holdVersions keeps the pages that a snapshot below version can reach, and frees those of the previous
+// call. Unlike a pin, it lets the pages of later commits be reused. The version 0 ends the hold.
+func (r *recycler) holdVersions(below uint32) {
+	r.mutex.Lock()
+	held := r.held
+	r.heldBelow, r.held = below, nil
+	r.mutex.Unlock()
+	r.pool.Free(held...)
+}
+
 // recycleExpired frees the pages of the oldest snapshots, up to the first that is still needed. It
-// reports whether only a pin keeps that one.
-func (r *recycler) recycleExpired() (isPinned bool) {
+// reports whether a pin or a hold keeps pages of an expired one.
+func (r *recycler) recycleExpired() (isDelayed bool) {
 	for {
 		r.mutex.Lock()
 		isExpired := len(r.retired) > 0 && r.retired[0].snapshot.version < r.oldestVersion
 		if !isExpired || !r.retired[0].snapshot.pin.readerCount.CompareAndSwap(0, math.MinInt64) {
-			r.mutex.Unlock()
-			return isExpired
+			defer r.mutex.Unlock()
+			return isExpired || len(r.held) > 0
 		}
 		oldest := r.retired[0]
 		r.retired = slices.Delete(r.retired, 0, 1)
 		r.firstVersion.Store(oldest.snapshot.version + 1)
+		free := make([]slab.Block, 0, len(oldest.pages))
+		for _, retired := range oldest.pages {
+			if retired.version < r.heldBelow {
+				r.held = append(r.held, retired.Block)
+			} else {
+				free = append(free, retired.Block)
+			}
+		}
 		r.mutex.Unlock()
-		r.pool.Free(oldest.blocks...)
+		r.pool.Free(free...)
 	}
 }

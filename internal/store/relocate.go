@@ -1,9 +1,10 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
@@ -54,8 +55,11 @@ func (s *Store) appendLiveRecords(live []liveRecord, locations []segment.Locatio
 	defer pin.Release()
 	var tree Tree
 	var items record.Reader
+	var expanded []byte
+	var keys arena
+	searches := make([]referenceSearch, len(contents))
 	for index, content := range contents {
-		parsed, err := parseRecord(content)
+		parsed, err := parseRecord(content, &expanded)
 		if items.Reset(parsed.list); err == nil && !items.Next() {
 			err = fmt.Errorf("%w: record at %v has no item", ErrCorrupt, locations[index])
 		}
@@ -63,92 +67,150 @@ func (s *Store) appendLiveRecords(live []liveRecord, locations []segment.Locatio
 			return nil, err
 		}
 		if tree.snapshot == nil || tree.name != string(parsed.tree) {
-			tree = s.getBackgroundTree(latest, string(parsed.tree))
+			tree = latest.Tree(string(parsed.tree))
 		}
-		candidate := liveRecord{treeName: tree.name, key: items.Key, source: newDiskLink(locations[index])}
-		parent, childIndex, err := tree.findReference(&candidate, true)
-		if err != nil {
-			return nil, err
-		}
-		if parent == nil {
+		key := append(keys.allocate(len(items.Key)), items.Key...)
+		searches[index] = referenceSearch{liveRecord: liveRecord{treeName: tree.name, key: key, source: newDiskLink(locations[index])}, parent: tree.top}
+	}
+	if err := findReferences(searches, func(name string) Tree { return s.getBackgroundTree(latest, name) }); err != nil {
+		return nil, err
+	}
+	for index, search := range searches {
+		if search.parent == nil {
 			continue
 		}
-		if parent.getLink(childIndex) == candidate.source && parsed.height < minInnerHeight {
-			location, err := s.coldStream.Append(content, getTreeTag(tree.name))
+		if search.parent.getLink(search.index) == search.source && !isInnerChild(search.parent, search.index) {
+			location, err := s.coldStream.Append(contents[index], getTreeTag(search.treeName))
 			if err != nil {
 				return nil, err
 			}
-			candidate.target = newDiskLink(location)
-			s.cleaner.cleanedBytes.Add(int64(len(content)))
+			search.target = newDiskLink(location)
+			s.cleaner.cleanedBytes.Add(int64(len(contents[index])))
 		}
-		candidate.key = bytes.Clone(candidate.key)
-		live = append(live, candidate)
+		live = append(live, search.liveRecord)
 	}
 	return live, nil
 }
 
-// findReference returns the position of the page that is saved in the record, or a nil parent. If a
-// commit may be running, it also returns a leaf that the commit has reached, because its next version
-// may inherit a base that the leaf no longer has.
-func (t *Tree) findReference(candidate *liveRecord, mayBeCommitting bool) (parent *page, index int, err error) {
-	for parent = t.top; parent != nil; {
-		index = parent.findItem(candidate.key)
-		target := parent.getLink(index)
-		child := target.getPage()
-		if child == nil {
-			if target == candidate.source {
-				return parent, index, nil
-			}
-			// Only a delta knows its base.
-			if !target.isDelta() && !isInnerChild(parent, index) {
-				break
-			}
-			if child, err = t.loadChild(parent, index); err != nil {
-				return nil, 0, err
+// referenceSearch looks for the page that is saved in a record. It ends with that page at index of
+// parent, or with a nil parent.
+type referenceSearch struct {
+	liveRecord
+	parent *page
+	index  int
+}
+
+// searchGroupLength is the number of searches whose cache misses overlap.
+const searchGroupLength = 16
+
+// findReferences completes searches, which start at their trees' top pages. They advance in turn, so that
+// their cache misses and disk reads overlap.
+func findReferences(searches []referenceSearch, getTree func(name string) Tree) error {
+	var blocked []*referenceSearch
+	for group := range slices.Chunk(searches, searchGroupLength) {
+		var buffer [searchGroupLength]*referenceSearch
+		active := buffer[:0]
+		for index := range group {
+			if group[index].parent != nil {
+				active = append(active, &group[index])
 			}
 		}
-		if link(child.base.Load())&^deltaFlag == candidate.source || link(child.delta.Load())&^deltaFlag == candidate.source {
-			return parent, index, nil
-		}
-		if !child.isInner() {
-			if mayBeCommitting && parent.guard.has(guardVisited|guardSealed) {
-				return parent, index, nil
+		for len(active) > 0 {
+			for _, search := range active {
+				search.index = search.parent.findItem(search.key)
+				if child := search.parent.getResidentChild(search.index); child != nil {
+					child.prefetch(-getHeaderOffset(search.parent.getSlot(search.index).childHeight), searchBytes/2)
+				}
 			}
-			break
+			active = slices.DeleteFunc(active, func(search *referenceSearch) bool {
+				isDone, isBlocked := search.advance(nil)
+				if isBlocked {
+					blocked = append(blocked, search)
+				}
+				return isDone || isBlocked
+			})
 		}
-		parent = child
 	}
-	return nil, 0, nil
+	for len(blocked) > 0 {
+		var loads loadList
+		loadIndexes := make([]int, len(blocked))
+		for index, search := range blocked {
+			loadIndexes[index] = loads.add(new(getTree(search.treeName)), search.parent, search.index)
+		}
+		if err := loadChildren(loads.loads); err != nil {
+			return err
+		}
+		remaining := blocked[:0]
+		for index, search := range blocked {
+			isDone, isBlocked := search.advance(loads.loads[loadIndexes[index]].child)
+			for !isDone && !isBlocked {
+				search.index = search.parent.findItem(search.key)
+				isDone, isBlocked = search.advance(nil)
+			}
+			if isBlocked {
+				remaining = append(remaining, search)
+			}
+		}
+		blocked = remaining
+	}
+	return nil
+}
+
+// advance examines the child at index, which is loaded or nil, and enters it if it is an inner page. A
+// leaf that a commit has reached ends the search too, because its next version may inherit a base that
+// the leaf no longer has.
+func (s *referenceSearch) advance(loaded *page) (isDone, isBlocked bool) {
+	target := s.parent.getLink(s.index)
+	child := cmp.Or(loaded, target.getPage())
+	switch {
+	case child == nil && target == s.source:
+	case child == nil && (target.isDelta() || isInnerChild(s.parent, s.index)):
+		return false, true // Only a delta knows its base.
+	case child == nil:
+		s.parent = nil
+	case link(child.base.Load())&^deltaFlag == s.source || link(child.delta.Load())&^deltaFlag == s.source:
+	case child.isInner():
+		s.parent = child
+		return false, false
+	case !s.parent.guard.has(guardVisited | guardSealed):
+		s.parent = nil
+	}
+	return true, false
 }
 
 // redirectLinks makes the latest tree independent of records. Neither a commit nor an eviction is running.
 func (s *Store) redirectLinks(records []liveRecord) error {
 	latest := s.Latest()
-	var tree Tree
-	for _, live := range records {
-		if tree.snapshot == nil || tree.name != live.treeName {
-			tree = latest.Tree(live.treeName)
-			tree.caching = cacheAlways
-		}
-		parent, index, err := tree.findReference(&live, false)
-		if err != nil {
-			return err
-		}
+	getTree := func(name string) Tree {
+		tree := latest.Tree(name)
+		tree.caching = cacheAlways
+		return tree
+	}
+	searches := make([]referenceSearch, len(records))
+	for index, live := range records {
+		searches[index] = referenceSearch{liveRecord: live, parent: latest.trees[live.treeName].top}
+	}
+	if err := findReferences(searches, getTree); err != nil {
+		return err
+	}
+	for _, search := range searches {
+		parent, index := search.parent, search.index
 		if parent == nil {
 			continue
 		}
-		if live.target == 0 || !parent.getChildren()[index].CompareAndSwap(uint64(live.source), uint64(live.target)) {
+		if search.target == 0 || !parent.getChildren()[index].CompareAndSwap(uint64(search.source), uint64(search.target)) {
 			child := parent.getResidentChild(index)
 			if child == nil {
-				if child, err = tree.loadChild(parent, index); err != nil {
+				var err error
+				if child, err = new(getTree(search.treeName)).loadChild(parent, index); err != nil {
 					return err
 				}
 			}
-			child.delta.CompareAndSwap(uint64(live.source|deltaFlag), 0)
-			child.base.CompareAndSwap(uint64(live.source|deltaFlag), 0)
-			child.base.CompareAndSwap(uint64(live.source), 0)
+			child.delta.CompareAndSwap(uint64(search.source|deltaFlag), 0)
+			child.base.CompareAndSwap(uint64(search.source|deltaFlag), 0)
+			child.base.CompareAndSwap(uint64(search.source), 0)
 		}
-		s.markPathUnsaved(live.treeName, live.key)
+		s.markPathUnsaved(search.treeName, search.key)
 	}
 	return nil
 }

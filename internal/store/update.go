@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -44,7 +43,7 @@ type treeUpdate struct {
 	packer
 
 	// replaced lists the pages that leave the tree, and sealed those that a failure must return to it.
-	replaced []slab.Block
+	replaced []retiredPage
 	sealed   []*page
 	// forks lists the updates of subtrees, at any depth. The other fields do not include theirs.
 	forks []*treeUpdate
@@ -57,7 +56,7 @@ func (s *Store) newUpdate(settings updateSettings) *treeUpdate {
 		u = &treeUpdate{}
 	}
 	u.updateSettings, u.stock.Pool = settings, s.recycler.pool
-	u.kind, u.limits, u.allocator = settings.base.kind, s.options.limits, &u.stock
+	u.kind, u.limits, u.allocator, u.version = settings.base.kind, s.options.limits, &u.stock, settings.base.snapshot.version+1
 	return u
 }
 
@@ -152,7 +151,7 @@ func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ b
 }
 
 func (u *treeUpdate) replacePage(old *page) {
-	u.replaced = append(u.replaced, old.getBlock())
+	u.replaced = append(u.replaced, retiredPage{old.getBlock(), old.version})
 	u.growth.addPage(old, -1)
 }
 

@@ -144,7 +144,7 @@ func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]
 	}
 	var locations []Location
 	var contents [][]byte
-	memory := allocateAligned(scanBytes)
+	memory := allocateAligned(int(min(scanBytes, source.writtenBytes.Load())))
 	for offset, length := int64(0), source.writtenBytes.Load(); offset < length; {
 		start := offset &^ (alignment - 1)
 		data := memory[:min(int64(cap(memory)), length-start)]

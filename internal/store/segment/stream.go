@@ -8,7 +8,7 @@ import (
 )
 
 // writeBytes is the usual length of a write.
-const writeBytes = 512 << 10
+const writeBytes = 1 << 20
 
 // Stream appends records to segments of its own, so that records with similar lifetimes share
 // segments. It is safe for concurrent use, and holds about two writes in memory.
