@@ -29,6 +29,8 @@ type clusterModel struct {
 	getDelay func(time.Duration) time.Duration
 	// blockCost is the execution time that each block with writes takes, whatever its size.
 	blockCost time.Duration
+	// extraStageCount stages precede execution. Each takes 15 ms and half to one and a half times as long as execution.
+	extraStageCount int
 	// isLoadSmooth means that each tick has the same number of arrivals.
 	isLoadSmooth bool
 }
@@ -53,6 +55,7 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 	type event struct{ proposed, time time.Duration }
 	var certificates []event
 	var queue, taken []modelBatch
+	stageEnds := make([]time.Duration, m.extraStageCount)
 	var latencyCounts [500]int // by tick
 	var nextBlock, lastBlock, checked, executed, certified time.Duration
 	interval, isBacklogged, totalCount := cmp.Or(m.interval, 100*time.Millisecond), false, 0
@@ -98,7 +101,13 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 			delay = m.getDelay(now)
 		}
 		checked = max(checked, now+3*time.Millisecond) + time.Duration(writeCount)*12*time.Microsecond
-		if executed = max(executed, checked); m.getPause != nil {
+		prepared := checked
+		for stage := range stageEnds {
+			duration := time.Duration((0.5 + random.Float64()) * float64(writeCount) / m.getCapacity(now) * float64(time.Second))
+			prepared = max(prepared, stageEnds[stage]) + duration + 15*ms*time.Duration(min(writeCount, 1))
+			stageEnds[stage] = prepared
+		}
+		if executed = max(executed, prepared); m.getPause != nil {
 			executed += m.getPause(executed)
 		}
 		executed += time.Duration(float64(writeCount)/m.getCapacity(executed)*float64(time.Second)) + m.blockCost*time.Duration(min(writeCount, 1))

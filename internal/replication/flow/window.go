@@ -17,13 +17,18 @@ import (
 
 const (
 	// The horizon has room for queueIntervals block intervals of execution, of at least minInterval each.
-	// A block spends one in each of transfer, signature checks, execution and hashing.
-	queueIntervals = 4
+	queueIntervals = 3.5
 	minInterval    = 100 * time.Millisecond
 	// maxHorizon leaves time for a read within the promised 3 seconds.
 	maxHorizon = 2500 * time.Millisecond
+	// maxPipelineDelay is the most delay that is assumed without a measurement. The stages of a loaded block,
+	// from the log's sync to the commit of the state, overlap only within the horizon that results, 750 ms.
+	maxPipelineDelay = 250 * time.Millisecond
+	// minProbeDistance is how long after a payload an empty block must be proposed to measure the delay. It
+	// exceeds the interval of the heartbeats with which a follower may learn of a commit.
+	minProbeDistance = 150 * time.Millisecond
 	// The bounds of the rate, in bytes per second.
-	minRate, maxRate = 32 << 10, 64 << 20
+	minRate, maxRate = 40 << 10, 64 << 20
 	// doublingTime is the shortest time in which the rate doubles.
 	doublingTime = 100 * time.Millisecond
 	// maxTrackedBlocks bounds the memory of a leader whose blocks get no certificate.
@@ -37,12 +42,13 @@ const (
 // block cannot be withdrawn, so if execution becomes k times slower than the load, the last block in the
 // window takes k horizons.
 //
-// The horizon is the delay of links and disks, which no smaller window would shorten, plus room for a
-// queue. Only an empty block that waited for no other can raise that delay.
+// The horizon is the delay of links and disks, which no smaller window would shorten, plus room for a queue.
 //
 // Invariants:
-//   - A block limit is 0 or fits the window, and is 0 while a payload is older than the horizon.
+//   - A block limit fits the window, and is 0 while a payload is older than 1.25 horizons.
 //   - With no uncertified payload, the block limit is positive.
+//   - Only an empty block that waited for no payload raises the delay above maxPipelineDelay, so a queue
+//     cannot enlarge the window that admitted it beyond that.
 //
 // Times are monotonic. A Window belongs to one term, and is not safe for concurrent use.
 type Window struct {
@@ -52,50 +58,60 @@ type Window struct {
 	// blocks are uncertified, oldest first, and byteCount is the sum of their payloads.
 	blocks    []proposedBlock
 	byteCount int
-	// proposalTime and certificateTime are those of the newest certified block.
-	proposalTime, certificateTime time.Duration
+	// queueStart is when the oldest uncertified payload became the oldest.
+	queueStart time.Duration
+	// last is the newest certified block, and lastPayload the newest of those with a payload.
+	last, lastPayload certifiedBlock
 }
 
 type proposedBlock struct {
 	timestamp    int64
 	proposalTime time.Duration
-	// queuedBytes is byteCount plus that of the blocks that were uncertified at its proposal.
+	// queuedBytes is byteCount plus that of the blocks that were uncertified at its proposal, on which the
+	// quorum could work from queueStart on.
 	byteCount, queuedBytes int
+	queueStart             time.Duration
 }
+
+type certifiedBlock struct{ proposalTime, certificateTime time.Duration }
 
 // NewWindow starts from blockBytes, the size of the largest recent block of the previous leader.
 func NewWindow(now, interval time.Duration, blockBytes int) Window {
 	rate := float64(blockBytes) / max(interval, minInterval).Seconds()
-	return Window{rate: min(max(rate, minRate), maxRate), proposalTime: now, certificateTime: now}
+	return Window{rate: min(max(rate, minRate), maxRate), last: certifiedBlock{now, now}, lastPayload: certifiedBlock{now, now}}
 }
 
 // getHorizon triples a long delay, because it varies and because the rate grows only by the surplus in each round trip.
 func (w *Window) getHorizon(interval time.Duration) time.Duration {
-	return min(max(w.delay+queueIntervals*max(interval, minInterval), 3*w.delay), maxHorizon)
+	return min(max(w.delay+time.Duration(queueIntervals*float64(max(interval, minInterval))), 3*w.delay), maxHorizon)
 }
 
-// GetBlockLimit returns the payload bytes of the next block, which may exceed them by one write. It is 0
-// or a third to a half of the window: smaller blocks would spend the capacity on their fixed costs, and
-// larger ones would not overlap their stages. While it is 0, the leader must propose an empty block in
-// each interval.
+// GetBlockLimit returns the payload bytes of the next block, which may exceed them by one write. Behind other
+// payloads it is 0 or a fifth to a quarter of the window: smaller blocks would spend the capacity on their fixed
+// costs, and larger ones would not overlap their stages. While it is 0, the leader must propose an empty block
+// in each interval.
 func (w *Window) GetBlockLimit(now, interval time.Duration) int {
 	horizon := w.getHorizon(interval)
-	oldest := slices.IndexFunc(w.blocks, func(block proposedBlock) bool { return block.byteCount > 0 })
-	if oldest >= 0 && now-w.blocks[oldest].proposalTime > horizon {
-		return 0
-	}
 	windowBytes := int(w.rate * horizon.Seconds())
-	if freeBytes := windowBytes - w.byteCount; freeBytes >= windowBytes/3 {
-		return min(freeBytes, windowBytes/2)
+	oldest := slices.IndexFunc(w.blocks, func(block proposedBlock) bool { return block.byteCount > 0 })
+	switch freeBytes := windowBytes - w.byteCount; {
+	case oldest < 0:
+		return windowBytes * 2 / 3 // This lets the rate double.
+	case freeBytes < windowBytes/5 || now-w.blocks[oldest].proposalTime > horizon*5/4:
+		return 0
+	default:
+		return min(freeBytes, windowBytes/4)
 	}
-	return 0
 }
 
 // AddProposal records a block with byteCount bytes of writes. Timestamps must increase.
 func (w *Window) AddProposal(now time.Duration, timestamp int64, byteCount int) {
+	if w.byteCount == 0 {
+		w.queueStart = now
+	}
 	if byteCount > 0 || len(w.blocks) < maxTrackedBlocks {
 		w.byteCount += byteCount
-		w.blocks = append(w.blocks, proposedBlock{timestamp, now, byteCount, w.byteCount})
+		w.blocks = append(w.blocks, proposedBlock{timestamp, now, byteCount, w.byteCount, w.queueStart})
 	}
 }
 
@@ -105,25 +121,36 @@ func (w *Window) AddCertificate(now, interval time.Duration, timestamp int64) {
 		return
 	}
 	var newest proposedBlock
-	certifiedBytes := 0
 	for ; len(w.blocks) > 0 && w.blocks[0].timestamp <= timestamp; w.blocks = w.blocks[1:] {
-		newest, certifiedBytes = w.blocks[0], certifiedBytes+w.blocks[0].byteCount
+		if newest = w.blocks[0]; newest.byteCount > 0 {
+			w.byteCount, w.queueStart, w.lastPayload = w.byteCount-newest.byteCount, now, certifiedBlock{newest.proposalTime, now}
+		}
 	}
-	latency, certificateGap, proposalGap := now-newest.proposalTime, now-w.certificateTime, newest.proposalTime-w.proposalTime
-	w.byteCount, w.proposalTime, w.certificateTime = w.byteCount-certifiedBytes, newest.proposalTime, now
+	w.updateDelay(now, interval, newest)
+	w.updateRate(now, interval, newest)
+	w.last = certifiedBlock{newest.proposalTime, now}
+}
 
-	// An empty block that waited behind another is certified together with it, or just after it.
-	switch hasWaited := certifiedBytes > 0 || certificateGap <= proposalGap*3/4; {
-	case latency < w.delay || !hasWaited:
-		// Equal gaps also occur by chance, so a block adds no more than the time for which the quorum seemed idle.
-		w.delay += min((min(latency, maxHorizon)-w.delay)/2, certificateGap)
-	case newest.byteCount == 0:
-		w.delay -= w.delay / 8
+func (w *Window) updateDelay(now, interval time.Duration, newest proposedBlock) {
+	latency, distance := now-newest.proposalTime, newest.proposalTime-w.lastPayload.proposalTime
+	// An empty block that waited behind a payload is certified soon after it, however much later it was proposed.
+	isMeasurement := distance >= minProbeDistance && now-w.lastPayload.certificateTime > distance/2
+	switch {
+	case latency < w.delay:
+		w.delay = (w.delay + latency) / 2
+	case isMeasurement:
+		// A pause of the replicas looks the same, so one block adds little.
+		w.delay = min(latency, w.delay+distance/2, maxHorizon)
+	case newest.byteCount == 0 || (w.delay < maxPipelineDelay && latency > w.getHorizon(interval)*3/4):
+		w.delay += (min(latency, maxPipelineDelay) - w.delay) / 8
 	}
+}
 
-	// Certificates that arrive together count as one round trip, and a pause of the replicas is no fall of the load.
-	grown := w.rate * math.Exp2(float64(min(latency, certificateGap))/float64(doublingTime))
-	decayed := w.rate * math.Exp(-float64(proposalGap)/float64(2*w.getHorizon(interval)))
-	sample := float64(newest.queuedBytes) / max(latency, interval, minInterval).Seconds()
+func (w *Window) updateRate(now, interval time.Duration, newest proposedBlock) {
+	sample := float64(newest.queuedBytes) / max(now-newest.queueStart, interval, minInterval).Seconds()
+	// Certificates that arrive together count as one round trip.
+	grown := w.rate * math.Exp2(float64(now-max(newest.proposalTime, w.last.certificateTime))/float64(doublingTime))
+	// The time between proposals excludes a pause of the replicas, which is no fall of the load.
+	decayed := w.rate * math.Exp(-float64(newest.proposalTime-w.last.proposalTime)/float64(3*w.getHorizon(interval)))
 	w.rate = max(min(sample, grown, maxRate), decayed, minRate)
 }

@@ -71,8 +71,11 @@ func listOverloads() (scenarios []scenario) {
 	}
 	return append(scenarios, scenario{"overload after slow links have recovered", modelResult{rate: 0.95 * 5000, maxLatency: time.Second}, func(*rand.Rand) clusterModel {
 		return clusterModel{start: 20 * time.Second, end: 30 * time.Second, getLoad: newConstant(10_000.0), getCapacity: newConstant(5000.0), getDelay: newPulse(time.Second, changeTime, time.Second, 4*ms)}
-	}}, scenario{"overload with pauses", modelResult{rate: 0.85 * 5000, maxLatency: 1500 * ms}, func(random *rand.Rand) clusterModel {
-		return clusterModel{start: changeTime, end: 30 * time.Second, getLoad: newConstant(10_000.0), getCapacity: newConstant(5000.0), getPause: newPauses(random, 200*ms, 500*ms)}
+	}}, scenario{"overload of a long pipeline", modelResult{rate: 0.75 * 20_000, maxLatency: 1200 * ms}, func(*rand.Rand) clusterModel {
+		return clusterModel{start: changeTime, end: 30 * time.Second, getLoad: newConstant(25_000.0), getCapacity: newConstant(20_000.0), extraStageCount: 2, getDelay: newConstant(40 * ms)}
+	}}, scenario{"overload with pauses", modelResult{rate: 0.88 * 5000, maxLatency: 1500 * ms}, func(random *rand.Rand) clusterModel {
+		// The pauses take 9% of the time on average.
+		return clusterModel{start: changeTime, end: 90 * time.Second, getLoad: newConstant(10_000.0), getCapacity: newConstant(5000.0), getPause: newPauses(random, 200*ms, 500*ms)}
 	}})
 }
 
@@ -87,6 +90,9 @@ func listDelays() []scenario {
 		}},
 		{"a disk whose speed varies", modelResult{p99: time.Second}, func(random *rand.Rand) clusterModel {
 			return clusterModel{getLoad: newConstant(20_000.0), getCapacity: newVaryingCapacity(random, 16_000, 50_000), blockCost: 15 * ms}
+		}},
+		{"a long pipeline on a disk whose speed varies", modelResult{p99: time.Second}, func(random *rand.Rand) clusterModel {
+			return clusterModel{getLoad: newConstant(20_000.0), getCapacity: newVaryingCapacity(random, 26_000, 50_000), extraStageCount: 2, getDelay: newConstant(40 * ms)}
 		}},
 		{"blocks with a high fixed cost", modelResult{maxWait: time.Second}, func(*rand.Rand) clusterModel {
 			return clusterModel{getLoad: newConstant(5000.0), blockCost: 120 * ms}
@@ -154,5 +160,21 @@ func TestWindowScenarios(t *testing.T) {
 				t.Errorf("expected the limits %+v", limits)
 			}
 		})
+	}
+}
+
+func TestWindowClosesWhileACertificateIsOverdue(t *testing.T) {
+	const interval, smallBytes = 100 * ms, 1000
+	window, proposedCount := NewWindow(0, interval, 8<<20), 0
+	for now := interval; now < time.Hour; now += interval {
+		byteCount := min(window.GetBlockLimit(now, interval), smallBytes)
+		window.AddProposal(now, now.Microseconds(), byteCount)
+		proposedCount += byteCount / smallBytes
+	}
+	if proposedCount < 4 || proposedCount > 10 || len(window.blocks) > maxTrackedBlocks {
+		t.Errorf("%d payloads were proposed without a certificate and %d blocks are tracked, expected 4 to 10 and at most %d", proposedCount, len(window.blocks), maxTrackedBlocks)
+	}
+	if window.AddCertificate(time.Hour, interval, math.MaxInt64); window.GetBlockLimit(time.Hour, interval) <= 0 {
+		t.Error("the window is closed without an uncertified payload")
 	}
 }

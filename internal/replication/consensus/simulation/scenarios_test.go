@@ -259,8 +259,14 @@ func TestDelayOfAllLinksKeepsRootsFresh(t *testing.T) {
 
 // The offered load is unlimited, and the leader's link is the bottleneck.
 func TestOverloadKeepsRootsFresh(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+4; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkLinkOverload(t, seed) })
+	}
+}
+
+func checkLinkOverload(t *testing.T, seed uint64) {
 	const bandwidth, duration = 12_500_000, 20 * time.Second
-	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, bandwidth: bandwidth, keys: newKeyring(t, 4)})
+	c := startSteadyCluster(t, options{seed: seed, voterCount: 4, latency: 2 * time.Millisecond, bandwidth: bandwidth, keys: newKeyring(t, 4)})
 	c.isOverloaded = true
 	var oldest time.Duration
 	c.runUntil(duration, func() bool {
