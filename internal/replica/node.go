@@ -60,7 +60,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		return err
 	}
 	nodeConfig := consensus.Config{
-		Directory: r.paths.Log, Self: r.config.Index, Send: r.faults.wrapSend(r.network.Send),
+		ListFastPeers: r.network.ListFastPeers, Directory: r.paths.Log, Self: r.config.Index, Send: r.faults.wrapSend(r.network.Send),
 		AlterTimestamp: r.faults.alterTimestamp, BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
 	}

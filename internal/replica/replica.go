@@ -158,6 +158,8 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 			relay.ChannelCertifier: func(message relay.Message) {
 				if p := r.pipeline.Load(); p != nil {
 					p.certifier.Receive(message)
+				} else {
+					r.network.Send(certifier.PassOn(r.config.Index, message)...)
 				}
 			},
 			relay.ChannelWrites: r.receiveForwarded,

@@ -16,15 +16,8 @@ const (
 	// costs a pairing check, so the delay doubles with each one up to maxForwardDelay.
 	minForwardDelay = 15 * time.Millisecond
 	maxForwardDelay = 60 * time.Millisecond
-	// childLifetime is the time for which a relay expects more signatures from a sender. It ends
-	// missingChildLifetime after a sum had to go without that sender, because each relay that waits for a
-	// failed child adds its delay to the last signatures of a quorum.
-	childLifetime        = 1500 * time.Millisecond
-	missingChildLifetime = 300 * time.Millisecond
-	// parentCheckInterval is the period at which an open round looks for a change of route.
-	parentCheckInterval = 100 * time.Millisecond
-	// reforwardAge is the greatest age of a sum that is repeated to a new parent.
-	reforwardAge = 1500 * time.Millisecond
+	// childLifetime is the time for which a relay expects more signatures from a sender.
+	childLifetime = 1500 * time.Millisecond
 	// roundLifetime is the time after its last contribution for which a round is kept.
 	roundLifetime = 10 * time.Second
 	maxRounds     = 256
@@ -45,6 +38,8 @@ type collector struct {
 type source struct {
 	replica uint32
 	kind    messageKind
+	// origin tells apart the senders whose sums replica has passed on.
+	origin uint32
 }
 
 type contribution struct {
@@ -65,8 +60,8 @@ type round struct {
 	// forwardAt is when the contributions that the parent lacks are due, or zero if there are none.
 	forwardAt    time.Time
 	forwardDelay time.Duration
-	// parent, in the tree of leader, has been sent the signatures of forwardedCount signers.
-	leader, parent uint32
+	// The last sum that was forwarded toward leader had forwardedCount signers.
+	leader uint32
 	forwardedCount int
 }
 
@@ -119,11 +114,9 @@ func (c *Core) flushRounds(now time.Time) {
 		return
 	}
 	maps.DeleteFunc(c.collector.children, func(_ uint32, expiry time.Time) bool { return now.After(expiry) })
-	parent := c.config.FindNextHop(c.leader)
 	for _, r := range c.collector.rounds {
-		c.forwardRound(now, r, parent)
+		c.forwardRound(now, r)
 	}
-	c.scheduleFlush(now.Add(parentCheckInterval))
 }
 
 // certifyRound sends the round's certificate to all replicas, if the round has a quorum.
@@ -135,39 +128,29 @@ func (c *Core) certifyRound(r *round) {
 	}
 }
 
-// forwardRound sends the round's sum to parent when all children have contributed, or at forwardAt.
-func (c *Core) forwardRound(now time.Time, r *round, parent uint32) {
-	// The old parent may have passed the signatures on. If a new one added them to others too, the leader
-	// could use only one of two large sums.
-	if r.forwardedCount > 0 && r.leader == c.leader && r.parent != parent {
-		parent = c.leader
-	}
-	if r.parent != parent && r.forwardedCount > 0 && now.Sub(r.updatedAt) <= reforwardAge {
+// forwardRound sends the round's sum to the parent when all children have contributed, or at forwardAt.
+// A new leader gets it again. A sum that is lost is not repeated: the next header covers this one, and voters repeat their newest share.
+func (c *Core) forwardRound(now time.Time, r *round) {
+	if r.forwardedCount > 0 && r.leader != c.leader {
 		r.forwardedCount, r.forwardAt = 0, now
 	}
-	r.leader, r.parent = c.leader, parent
-	if r.forwardAt.IsZero() {
+	if r.leader = c.leader; r.forwardAt.IsZero() {
 		return
 	}
 	if now.Before(r.forwardAt) && !c.hasAllChildren(r) {
 		c.scheduleFlush(r.forwardAt)
 		return
 	}
-	for child, expiry := range c.collector.children {
-		if shortened := now.Add(missingChildLifetime); r.contributions[source{child, kindSubtree}] == nil && shortened.Before(expiry) {
-			c.collector.children[child] = shortened
-		}
-	}
 	r.forwardAt, r.forwardDelay = time.Time{}, min(2*r.forwardDelay, maxForwardDelay)
 	if sum, ok := c.sumContributions(r, r.forwardedCount+1); ok {
 		r.forwardedCount = sum.Signers.Count()
-		c.send(parent, (&message{kind: kindSubtree, header: r.header, aggregate: sum}).encode())
+		c.send(c.config.FindNextHop(c.leader), (&message{kind: kindSubtree, leader: c.leader, header: r.header, aggregate: sum}).encode())
 	}
 }
 
 func (c *Core) hasAllChildren(r *round) bool {
 	for child := range c.collector.children {
-		if r.contributions[source{child, kindSubtree}] == nil && !c.collector.suspects[child] {
+		if r.contributions[source{replica: child, kind: kindSubtree}] == nil && !c.collector.suspects[child] {
 			return false
 		}
 	}
@@ -203,7 +186,8 @@ func (r *round) selectDisjoint(minimum int) []*contribution {
 	var selected []*contribution
 	var signers certificate.Bitmap
 	for _, candidate := range slices.SortedFunc(maps.Values(r.contributions), func(a, b *contribution) int {
-		return cmp.Or(cmp.Compare(b.signerCount, a.signerCount), cmp.Compare(a.source.replica, b.source.replica), cmp.Compare(a.source.kind, b.source.kind))
+		return cmp.Or(cmp.Compare(b.signerCount, a.signerCount), cmp.Compare(a.source.replica, b.source.replica),
+			cmp.Compare(a.source.kind, b.source.kind), cmp.Compare(a.source.origin, b.source.origin))
 	}) {
 		if !signers.Overlaps(candidate.aggregate.Signers) {
 			selected = append(selected, candidate)

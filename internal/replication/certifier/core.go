@@ -165,7 +165,10 @@ func (c *Core) Receive(now time.Time, message relay.Message) {
 	case decoded.kind == kindCertificate:
 		err = c.receiveCertificate(decoded.certificate)
 	default:
-		c.receiveAggregate(now, source{message.From, decoded.kind}, &decoded.header, decoded.aggregate)
+		c.receiveAggregate(now, source{message.From, decoded.kind, decoded.origin}, &decoded.header, decoded.aggregate)
+		if !c.hasLeader || c.leader != decoded.leader || c.findSet(decoded.header.Epoch) == nil {
+			c.output.Messages = append(c.output.Messages, PassOn(c.config.Self, message)...)
+		}
 	}
 	if err != nil {
 		c.warn(fmt.Errorf("message from replica %d: %w", message.From, err))

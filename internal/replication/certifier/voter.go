@@ -69,8 +69,7 @@ func (c *Core) flushVoter(now time.Time) {
 		}
 		v.signedHeight = v.record.Height
 	}
-	_, isSigner := c.findOwnPosition(c.last.header.Epoch)
-	if height := c.last.header.Height; isSigner && v.persisting == nil && height > max(v.record.Height, c.certifiedHeight) {
+	if height := c.last.header.Height; v.persisting == nil && height > max(v.record.Height, c.certifiedHeight) && c.isSigner(c.last.header.Epoch) {
 		v.persisting = &Record{FirstHeight: v.record.FirstHeight, Height: height, HeaderHash: c.last.hash}
 		if !v.extendsRecord {
 			v.persisting.FirstHeight = v.record.Height + 1
@@ -87,14 +86,19 @@ func (c *Core) findOwnPosition(epoch uint64) (position int, found bool) {
 	return position, found
 }
 
+func (c *Core) isSigner(epoch uint64) bool {
+	_, found := c.findOwnPosition(epoch)
+	return found
+}
+
 func (c *Core) signHeader(now time.Time, header *certificate.Header) {
 	position, found := c.findOwnPosition(header.Epoch)
 	if !found {
 		return
 	}
 	v := &c.voter
-	v.newest = &message{kind: kindShare, header: *header, aggregate: c.config.Scheme.SignShare(header, position)}
-	c.receiveAggregate(now, source{c.config.Self, kindSubtree}, header, v.newest.aggregate)
+	v.newest = &message{kind: kindShare, origin: c.config.Self, header: *header, aggregate: c.config.Scheme.SignShare(header, position)}
+	c.receiveAggregate(now, source{replica: c.config.Self, kind: kindSubtree}, header, v.newest.aggregate)
 	if now.Before(v.directUntil) {
 		c.sendNewestShare(now)
 	}
@@ -122,15 +126,14 @@ func (c *Core) resendIfStalled(now time.Time) {
 func (c *Core) sendNewestShare(now time.Time) {
 	v := &c.voter
 	v.nextResend = now.Add(resendInterval)
-	_, isSigner := c.findOwnPosition(c.sets[len(c.sets)-1].Epoch())
 	switch {
-	case !isSigner:
+	case !c.isSigner(c.sets[len(c.sets)-1].Epoch()):
 		// A removed voter hears no leader, and the last header of its epoch may need its signature.
 		c.send(relay.Everyone, v.newest.encode())
 	case !c.hasLeader:
 	case c.leader == c.config.Self:
 		// The round may have expired.
-		c.receiveAggregate(now, source{c.config.Self, kindSubtree}, &v.newest.header, v.newest.aggregate)
+		c.receiveAggregate(now, source{replica: c.config.Self, kind: kindSubtree}, &v.newest.header, v.newest.aggregate)
 	default:
 		c.send(c.leader, v.newest.encode())
 	}

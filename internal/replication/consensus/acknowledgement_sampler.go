@@ -22,7 +22,7 @@ type sampledIndexes struct{ used, dropped uint64 }
 // shouldDrop takes an append response of the leader's term. A repeated
 // acknowledgement is used, since the library may have asked for it.
 func (s acknowledgementSampler) shouldDrop(m *message, commitIndex uint64) bool {
-	last, index := s[m.peer], m.entry.index
+	last, index := s[m.peer], m.entry.Index
 	switch {
 	case m.reject:
 		delete(s, m.peer)

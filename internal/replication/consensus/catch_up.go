@@ -60,13 +60,13 @@ type Fetch struct {
 
 // GetIndex returns the index after which the peer needs entries.
 func (f Fetch) GetIndex() uint64 {
-	return f.response.entry.index
+	return f.response.entry.Index
 }
 
 // BuildResponse reads the requested entries. It may run on any goroutine.
 func (f Fetch) BuildResponse(log *raftlog.Log) (relay.Message, error) {
 	var err error
-	f.response.entries, err = log.Read(f.response.entry.index, f.response.senderCommit, fetchBytes)
+	f.response.entries, err = log.Read(f.response.entry.Index, f.response.senderCommit, fetchBytes)
 	if errors.Is(err, raftlog.ErrCompacted) {
 		f.response.reject, err = true, nil
 	}
@@ -94,7 +94,7 @@ func (c *Core) tickCatchUp() {
 	}
 	isLagging := c.position.Index < u.target &&
 		(c.recovery.isJoining || now >= u.sampleTime+lagTimeout || u.target > c.position.Index+windowEntries/2)
-	isPolling := now >= max(c.election.lastHeard, c.recovery.started, u.lastRequest)+pollInterval
+	isPolling := now >= max(c.election.GetLeader().HeardAt, c.recovery.started, u.lastRequest)+pollInterval
 	if c.NeedsStateSync() {
 		isLagging = isLagging && now >= u.lastRequest+pollInterval
 	}
@@ -124,12 +124,20 @@ func (c *Core) requestEntries() {
 	}
 }
 
-// chooseSources returns a few random followers, then the leader.
+// chooseSources returns a few random followers, then the leader. It prefers those that are known to answer,
+// because a quorum may be waiting for this replica while half of the others are cut off.
 func (c *Core) chooseSources() []uint32 {
-	leader, _ := splitRaftID(c.election.leader)
-	peers := slices.DeleteFunc(c.position.Membership.ListReplicas(RoleNonVoter), func(replica uint32) bool {
+	leader := c.election.GetLeader().Peer
+	isExcluded := func(replica uint32) bool {
 		return replica == c.config.Self || (replica == leader && c.hasLeader())
-	})
+	}
+	var peers []uint32
+	if c.config.ListFastPeers != nil {
+		peers = slices.DeleteFunc(c.config.ListFastPeers(), isExcluded)
+	}
+	if len(peers) == 0 {
+		peers = slices.DeleteFunc(c.position.Membership.ListReplicas(RoleNonVoter), isExcluded)
+	}
 	c.config.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), 4)]
 	if c.hasLeader() {
@@ -141,7 +149,7 @@ func (c *Core) chooseSources() []uint32 {
 func (c *Core) handleEntries(m *message) {
 	u := &c.catchUp
 	// An append would end the campaign, although the log already has these entries.
-	if count := len(m.entries); count > 0 && c.isCampaigning() && !c.disk.last.precedes(getEntryID(m.entries[count-1])) {
+	if view, count := c.getElectionView(), len(m.entries); count > 0 && c.election.IsCampaigning(&view) && !c.disk.last.Precedes(getEntryID(m.entries[count-1])) {
 		return
 	}
 	m.entries = c.cutFutureBlocks(m.entries)
@@ -152,16 +160,16 @@ func (c *Core) handleEntries(m *message) {
 	} else if isAwaited && c.now.Monotonic < u.lastRequest+u.backoff/2 {
 		u.backoff /= 2
 	}
-	for len(m.entries) > 0 && m.entry.index < status.GetCommit() {
+	for len(m.entries) > 0 && m.entry.Index < status.GetCommit() {
 		m.entry, m.entries = getEntryID(m.entries[0]), m.entries[1:]
 	}
 	if isAwaited {
 		u.isWaiting = false
-		u.isBehind = len(m.entries) > 0 && m.senderCommit > m.entry.index+uint64(len(m.entries))
-		if m.reject && m.entry.index == c.position.Index {
+		u.isBehind = len(m.entries) > 0 && m.senderCommit > m.entry.Index+uint64(len(m.entries))
+		if m.reject && m.entry.Index == c.position.Index {
 			u.compactedCount++
 		}
-		if m.reject || m.senderCommit <= m.entry.index {
+		if m.reject || m.senderCommit <= m.entry.Index {
 			u.sources = u.sources[1:]
 		}
 	}
@@ -177,12 +185,12 @@ func (c *Core) handleEntries(m *message) {
 // leader, and the library's acknowledgement to that leader is true.
 func (c *Core) appendCommitted(term uint64, previous entryID, entries []*raftpb.Entry) {
 	leader := raft.None
-	if c.election.leaderTerm == term {
-		leader = c.election.leader
+	if c.election.GetLeader().Term == term {
+		leader = c.leaderID
 	}
 	c.step(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(leader), To: new(c.raft.id), Term: new(term),
-		LogTerm: new(previous.term), Index: new(previous.index), Entries: entries, Commit: new(previous.index + uint64(len(entries))),
+		LogTerm: new(previous.Term), Index: new(previous.Index), Entries: entries, Commit: new(previous.Index + uint64(len(entries))),
 	})
 }
 

@@ -3,7 +3,7 @@
 // Core is the deterministic protocol: it takes time, randomness, messages and
 // write completions as inputs and returns its effects as values. Node drives a
 // Core with a real clock, a raftlog.Log and a transport. Around the library,
-// Core adds block timestamps, staggered elections, a start-up check, catch-up
+// Core adds block timestamps, the timers of package election, a start-up check, catch-up
 // from peers, and a new Raft id for a replica that has lost data.
 package consensus
 
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/election"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 )
 
@@ -37,6 +38,8 @@ type CoreConfig struct {
 	// AlterTimestamp, if not nil, replaces the timestamp of each block that this
 	// replica proposes. Only tests set it, to get a dishonest leader.
 	AlterTimestamp func(timestamp int64) int64
+	// ListFastPeers, if not nil, is the method of the relay. A replica that lags fetches from those peers.
+	ListFastPeers func() []uint32
 	// Random must not repeat its output after a restart.
 	Random *rand.Rand
 	Logger *slog.Logger
@@ -68,11 +71,13 @@ type Core struct {
 	// the non-voters.
 	voters       []uint32
 	replicaCount int
+	// leaderID is the Raft id of election.GetLeader.
+	leaderID         uint64
+	nextClockWarning time.Duration
 
 	raft      raftInstance
 	disk      writeQueue
-	election  election
-	campaign  campaign
+	election  *election.Machine
 	proposer  proposer
 	handover  handover
 	recovery  recovery
@@ -86,7 +91,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 	if interval := config.BlockInterval; interval != 0 && (interval < TickInterval || interval > MaxBlockInterval) {
 		return nil, fmt.Errorf("block interval is %v, expected %v to %v", interval, TickInterval, MaxBlockInterval)
 	}
-	c := &Core{config: config, now: now}
+	c := &Core{config: config, now: now, election: election.NewMachine(config.Self)}
 	c.disk.state, c.handover.executedTimestamp = log.GetState(), config.Checkpoint.Timestamp
 	if base := log.GetBase(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {
 		c.position = config.Checkpoint
@@ -112,7 +117,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 		return nil, err
 	}
 	c.resetStorage(uncommitted)
-	c.blockTime.lateIndex = c.disk.last.index // The log does not record when its entries arrived.
+	c.blockTime.lateIndex = c.disk.last.Index // The log does not record when its entries arrived.
 	c.cacheMembership()
 	c.startRecovery()
 	c.Restore(config.Checkpoint)
@@ -122,7 +127,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 // Tick advances the timers.
 func (c *Core) Tick(now Time) {
 	c.setTime(now)
-	c.updateFitness()
+	c.updateLag()
 	if c.raft.node == nil {
 		return
 	}
@@ -130,7 +135,6 @@ func (c *Core) Tick(now Time) {
 		c.tickLeader()
 		return
 	}
-	c.tickCampaign()
 	c.tickElection()
 	c.tickCatchUp()
 	c.tickRecovery()
@@ -157,22 +161,20 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 	case m.kind == kindJoin:
 		c.handleJoin(&m)
 	case m.kind == kindNomination:
-		c.handleNomination(&m)
+		c.consultElection(election.Nomination, &m)
 	case m.kind == kindAppend || m.kind == kindHeartbeat:
 		c.handleLeaderMessage(&m)
 	case !c.isAddressee(&m):
 	case c.isUnneededAcknowledgement(&m):
-	case m.kind == kindPreVote || m.kind == kindVote:
-		c.handleVoteRequest(&m)
-	case m.kind == kindTimeoutNow && (!c.mayCampaign() || !c.isFit() || !c.checkClock(&m)):
-	case m.kind == kindPreVoteResponse && !m.reject && c.election.hasYielded:
-	case m.kind == kindPreVoteResponse && c.hasLeader() && c.now.Monotonic >= c.election.ignoreUntil:
-		// This replica's links are slow too, so it would be no better a leader.
-	case m.kind == kindVoteResponse && !m.reject && m.entry != c.disk.last:
-		// The vote was granted to another log: this replica's before a rollback.
-	case m.kind == kindPreVoteResponse || m.kind == kindVoteResponse:
-		c.recordResponse(&m)
-		fallthrough
+	case m.kind == kindPreVote:
+		c.handleVoteRequest(election.PreVote, &m)
+	case m.kind == kindVote:
+		c.handleVoteRequest(election.Vote, &m)
+	case m.kind == kindPreVoteResponse:
+		c.handleVoteResponse(election.PreVoteResponse, &m)
+	case m.kind == kindVoteResponse:
+		c.handleVoteResponse(election.VoteResponse, &m)
+	case m.kind == kindTimeoutNow && !c.consultElection(election.Transfer, &m):
 	default:
 		c.step(m.toRaft(c.raft.id))
 	}
@@ -186,9 +188,15 @@ func (c *Core) isAddressee(m *message) bool {
 
 // handleLeaderMessage handles an append or a heartbeat.
 func (c *Core) handleLeaderMessage(m *message) {
-	isStorable := c.checkStamps(m)
-	isDropped := m.term >= c.disk.state.Term && c.observeLeader(m)
-	if isDropped || !isStorable || !c.isAddressee(m) || c.isCampaigningAgainst(m.term) {
+	kind, isStorable := election.Heartbeat, c.checkStamps(m)
+	if m.kind == kindAppend {
+		kind = election.Append
+	}
+	isDelivered := c.consultElection(kind, m)
+	if m.term == c.election.GetLeader().Term {
+		c.leaderID, c.catchUp.target = makeRaftID(m.peer, m.fromIncarnation), max(c.catchUp.target, m.senderCommit)
+	}
+	if !isDelivered || !isStorable || !c.isAddressee(m) {
 		return
 	}
 	if m.kind == kindAppend {
@@ -198,9 +206,9 @@ func (c *Core) handleLeaderMessage(m *message) {
 		}
 		return
 	}
-	if m.term >= c.disk.state.Term && m.commit > c.position.Index && !c.hasDurableEntry(entryID{term: m.entry.term, index: m.commit}) {
+	if m.term >= c.disk.state.Term && m.commit > c.position.Index && !c.hasDurableEntry(entryID{Term: m.entry.Term, Index: m.commit}) {
 		// The leader sends only a commit index that this id acknowledged.
-		c.config.Logger.Warn("raft log lacks an entry that this replica acknowledged", "index", m.commit, "term", m.entry.term)
+		c.config.Logger.Warn("raft log lacks an entry that this replica acknowledged", "index", m.commit, "term", m.entry.Term)
 		c.abandonIncarnation()
 		return
 	}

@@ -112,7 +112,7 @@ func makeBlockEntry(timestamp time.Duration) *raftpb.Entry {
 	return &raftpb.Entry{Term: new(uint64(2)), Data: command{kind: commandBlock, timestamp: timestamp.Microseconds()}.encode()}
 }
 
-var genesisEntry = entryID{term: 1, index: 1}
+var genesisEntry = entryID{Term: 1, Index: 1}
 
 func TestNoVoteBeforeAMajorityHasAnswered(t *testing.T) {
 	s := startScriptedCore(t)
@@ -127,11 +127,11 @@ func TestNoVoteBeforeAMajorityHasAnswered(t *testing.T) {
 
 func TestNoSupportForALogBehindTheAnswers(t *testing.T) {
 	s := startScriptedCore(t)
-	committed := entryID{term: 2, index: 9}
+	committed := entryID{Term: 2, Index: 9}
 	s.finishCheck(2, committed)
 	s.advanceTime(3 * time.Second)
 	s.requireSent(kindPreVote, false)
-	s.receive(message{kind: kindVote, term: 3, entry: entryID{term: 2, index: 8}}, 3)
+	s.receive(message{kind: kindVote, term: 3, entry: entryID{Term: 2, Index: 8}}, 3)
 	s.requireSent(kindVoteResponse, false)
 	s.receive(message{kind: kindVote, term: 3, entry: committed}, 2)
 	s.requireSent(kindVoteResponse, true)
@@ -157,7 +157,7 @@ func TestCandidateNeedsADurableTermAndVotesForItsOwnLog(t *testing.T) {
 	s.isDiskBlocked = false
 	s.flush()
 	s.requireSent(kindVote, true)
-	s.receive(message{kind: kindVoteResponse, term: 2, entry: entryID{term: 1, index: 7}}, 1, 2)
+	s.receive(message{kind: kindVoteResponse, term: 2, entry: entryID{Term: 1, Index: 7}}, 1, 2)
 	s.requireSent(kindAppend, false)
 	s.receive(message{kind: kindVoteResponse, term: 2, entry: genesisEntry}, 1, 2)
 	s.requireSent(kindAppend, true)
@@ -189,8 +189,8 @@ func TestLeaderThatDeclaresFalseBlocksCommittedIsReplaced(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		s := startScriptedCore(t)
 		s.finishCheck(1, genesisEntry)
-		for last := genesisEntry; !s.takeSent(kindPreVote); last = (entryID{term: 2, index: last.index + 1}) {
-			s.receive(message{kind: kindAppend, term: 2, entry: last, commit: last.index + 1, senderCommit: last.index + 1, entries: []*raftpb.Entry{makeBlockEntry(offset)}}, 1)
+		for last := genesisEntry; !s.takeSent(kindPreVote); last = (entryID{Term: 2, Index: last.Index + 1}) {
+			s.receive(message{kind: kindAppend, term: 2, entry: last, commit: last.Index + 1, senderCommit: last.Index + 1, entries: []*raftpb.Entry{makeBlockEntry(offset)}}, 1)
 			if s.advanceTime(100 * time.Millisecond); s.now.Monotonic > 2*time.Second {
 				t.Fatalf("no campaign within 2s against a leader whose stamps are off by %v", offset)
 			}
@@ -266,19 +266,19 @@ func TestJoinerIsActiveOnlyOnceItsIDAndTheRemovalOfItsOldIDAreDurable(t *testing
 	s.isDiskBlocked = false
 	requirePhase(PhaseChecking)
 
-	removal := entryID{term: 2, index: 2}
-	entries := []*raftpb.Entry{{Term: &removal.term, Type: raftpb.EntryConfChangeV2.Enum()}}
+	removal := entryID{Term: 2, Index: 2}
+	entries := []*raftpb.Entry{{Term: &removal.Term, Type: raftpb.EntryConfChangeV2.Enum()}}
 	s.receive(message{kind: kindAppend, toIncarnation: 2, term: 2, entry: genesisEntry, entries: entries}, 1)
 	s.isDiskBlocked = true
-	s.receive(message{kind: kindHeartbeat, toIncarnation: 2, term: 2, entry: removal, commit: removal.index}, 1)
+	s.receive(message{kind: kindHeartbeat, toIncarnation: 2, term: 2, entry: removal, commit: removal.Index}, 1)
 	if s.core.position.Membership.IsJoint() {
 		t.Fatal("the configuration is still joint, expected the removal to be applied")
 	}
 	requirePhase(PhaseChecking)
 	s.isDiskBlocked = false
 	requirePhase(PhaseActive)
-	if commit := s.log.GetState().Commit; commit != removal.index {
-		t.Errorf("the stored commit index is %d, expected %d", commit, removal.index)
+	if commit := s.log.GetState().Commit; commit != removal.Index {
+		t.Errorf("the stored commit index is %d, expected %d", commit, removal.Index)
 	}
 }
 
@@ -298,15 +298,15 @@ func TestLaggingReplicaAsksTheLeaderLast(t *testing.T) {
 	}
 }
 
-func TestReplicaThatWasPausedCampaignsLater(t *testing.T) {
-	measureCampaignTime := func(pause time.Duration) time.Duration {
+func TestLaggingReplicaFetchesFromAFastPeer(t *testing.T) {
+	for _, fastPeer := range []uint32{2, 3} {
 		s := startScriptedCore(t)
-		s.finishCheck(1, entryID{})
-		s.now = Time{Monotonic: s.now.Monotonic + pause, Wall: s.now.Wall + pause.Microseconds()}
-		s.waitForPreVote()
-		return s.now.Monotonic
-	}
-	if steady, paused := measureCampaignTime(0), measureCampaignTime(minPause); paused < steady+pausedCampaignDelay-2*TickInterval {
-		t.Errorf("a paused replica campaigned at %v, expected %v after the %v of a steady one", paused, pausedCampaignDelay, steady)
+		s.core.config.ListFastPeers = func() []uint32 { return []uint32{1, fastPeer} }
+		s.finishCheck(1, genesisEntry)
+		s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100}, 1)
+		s.advanceTime(TickInterval)
+		if sources := s.core.catchUp.sources; !s.takeSent(kindFetch) || !slices.Equal(sources, []uint32{fastPeer, 1}) {
+			t.Errorf("sources are %v, expected a fetch from %d and then leader 1", sources, fastPeer)
+		}
 	}
 }

@@ -10,7 +10,7 @@ func ClaimCommit(outgoing relay.Message) relay.Message {
 	if err != nil || m.kind != kindAppend || len(m.entries) == 0 {
 		return outgoing
 	}
-	m.peer, m.commit = outgoing.To, m.entry.index+uint64(len(m.entries))
+	m.peer, m.commit = outgoing.To, m.entry.Index+uint64(len(m.entries))
 	m.senderCommit = m.commit
 	return m.encode(outgoing.From)
 }

@@ -5,27 +5,17 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/proofjoin/proofjoin/internal/replication/election"
 )
 
 const (
-	// A replica is unfit to lead once its execution has been more than
-	// maxExecutionLag behind its log, in block time, for unfitTimeout.
+	// A replica lags once its execution has been more than maxExecutionLag behind
+	// its log, in block time, for lagGracePeriod.
 	maxExecutionLag = 3 * time.Second
-	unfitTimeout    = 200 * time.Millisecond
-	// unfitCampaignDelay lets the other voters campaign first. An unfit voter
-	// must still campaign, because it may have the only complete log.
-	unfitCampaignDelay = time.Second
-	// A replica that has not run for minPause campaigns pausedCampaignDelay later for the next
-	// pauseMemory. One that keeps pausing would be a leader that is too slow to collect signatures,
-	// but not slow enough to be replaced.
-	minPause            = 250 * time.Millisecond
-	pausedCampaignDelay = 500 * time.Millisecond
-	pauseMemory         = time.Second
-	// A replica that has run for less than minPause between two pauses of longPause is unfit for the
-	// next pauseMemory. As a leader, it would be heard just in time, and need several turns for a certificate.
-	longPause = electionTimeout / 2
-	// transferInterval is how long an unfit leader proposes blocks between
-	// two transfers, in case no voter is fit.
+	lagGracePeriod  = 200 * time.Millisecond
+	// transferInterval is how long a lagging leader proposes blocks between
+	// two transfers, in case all voters lag.
 	transferInterval = 500 * time.Millisecond
 )
 
@@ -38,11 +28,8 @@ type handover struct {
 	isRetiring        bool
 	awaitsCertificate bool
 	executedTimestamp int64
-	lastFit           time.Duration
-	// lastUpdate is the time of the last updateFitness, and pausedUntil ends the last pauseMemory.
-	lastUpdate, pausedUntil time.Duration
-	// longPauseEnd is the end of the last longPause, and starvedUntil ends the unfitness after two.
-	longPauseEnd, starvedUntil time.Duration
+	// lastCurrent is when the execution was last within maxExecutionLag.
+	lastCurrent time.Duration
 	// transferEnd is when the running transfer is given up, and nextTransfer
 	// the earliest time of the next one.
 	transferEnd, nextTransfer time.Duration
@@ -61,32 +48,21 @@ func (c *Core) ReportExecuted(timestamp int64) {
 }
 
 // SetAwaitsCertificate tells whether execution waits for the certificate of
-// the last block of an epoch. Such a replica is fit however far its log is
+// the last block of an epoch. Such a replica does not lag, however far its log is
 // ahead: a leader without a state could otherwise hand over to no voter, and
 // nobody would collect that certificate.
 func (c *Core) SetAwaitsCertificate(isWaiting bool) {
 	c.handover.awaitsCertificate = isWaiting
 }
 
-func (c *Core) updateFitness() {
-	h, now := &c.handover, c.now.Monotonic
-	if h.lastUpdate != 0 && now-h.lastUpdate > minPause {
-		h.pausedUntil = now + pauseMemory
-	}
-	if h.lastUpdate != 0 && now-h.lastUpdate > longPause {
-		if h.longPauseEnd != 0 && h.lastUpdate-h.longPauseEnd < minPause {
-			h.starvedUntil = now + pauseMemory
-		}
-		h.longPauseEnd = now
-	}
-	h.lastUpdate = now
-	if now >= h.starvedUntil && (h.awaitsCertificate || c.position.Timestamp-h.executedTimestamp <= maxExecutionLag.Microseconds()) {
-		h.lastFit = now
+func (c *Core) updateLag() {
+	if h := &c.handover; h.awaitsCertificate || c.position.Timestamp-h.executedTimestamp <= maxExecutionLag.Microseconds() {
+		h.lastCurrent = c.now.Monotonic
 	}
 }
 
-func (c *Core) isFit() bool {
-	return c.now.Monotonic < c.handover.lastFit+unfitTimeout
+func (c *Core) isLagging() bool {
+	return c.now.Monotonic >= c.handover.lastCurrent+lagGracePeriod
 }
 
 // isLosingVote reports whether the next change removes or demotes this replica.
@@ -106,7 +82,7 @@ func (c *Core) tickHandover() bool {
 		}
 		c.raft.node.TransferLeader(c.raft.id) // This cancels the transfer.
 	}
-	if !h.isRetiring && (c.isFit() && !c.isLosingVote() || now < h.nextTransfer) {
+	if !h.isRetiring && (!c.isLagging() && !c.isLosingVote() || now < h.nextTransfer) {
 		return false
 	}
 	var candidates []uint64
@@ -118,7 +94,7 @@ func (c *Core) tickHandover() bool {
 	if len(candidates) == 0 {
 		return false
 	}
-	h.transferEnd, h.nextTransfer = now+campaignWindow, now+campaignWindow+transferInterval
+	h.transferEnd, h.nextTransfer = now+election.CampaignWindow, now+election.CampaignWindow+transferInterval
 	c.raft.node.TransferLeader(candidates[c.config.Random.IntN(len(candidates))])
 	return true
 }

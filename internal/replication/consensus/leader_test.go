@@ -78,7 +78,7 @@ func (s *scriptedFollowers) respond(sent relay.Message) {
 	// Each response kind follows its request kind.
 	response := message{kind: request.kind + 1, fromIncarnation: 1, toIncarnation: 1, term: request.term, token: request.token, entry: request.entry}
 	if request.kind == kindAppend {
-		response.entry = entryID{index: request.entry.index + uint64(len(request.entries))}
+		response.entry = entryID{Index: request.entry.Index + uint64(len(request.entries))}
 	}
 	if s.filters[sent.To].isRedundant(s.now.Monotonic, &response, s.core.getAcknowledgementLifetime()) {
 		return
@@ -109,7 +109,7 @@ func TestLeaderMemoryIsBounded(t *testing.T) {
 	s.commitBlocks(10 * windowEntries)
 	first, err := s.core.raft.storage.FirstIndex()
 	requireNoError(t, err)
-	if count := s.core.disk.last.index - first + 1; count > windowEntries {
+	if count := s.core.disk.last.Index - first + 1; count > windowEntries {
 		t.Errorf("leader holds %d entries in memory, expected at most %d", count, windowEntries)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	// The Raft messages. Their fields have the library's meaning, except that
 	// a heartbeat's entry.term is the term of the entry at commit, that a
 	// granted vote repeats the entry of its request, and that the rejection of a
-	// vote or pre-vote gives the voter's last entry.
+	// pre-vote gives the voter's last entry.
 	kindAppend messageKind = iota
 	kindAppendResponse
 	kindHeartbeat
@@ -79,7 +79,7 @@ type message struct {
 
 func (m *message) encode(self uint32) relay.Message {
 	payload := appendUvarints(append(make([]byte, 0, 40), messageVersion, byte(m.kind)),
-		uint64(m.fromIncarnation), uint64(m.toIncarnation), m.term, m.entry.term, m.entry.index, m.commit,
+		uint64(m.fromIncarnation), uint64(m.toIncarnation), m.term, m.entry.Term, m.entry.Index, m.commit,
 		encodeBool(m.reject), m.rejectHint, m.senderCommit, uint64(m.clock), m.token)
 	var bodies [][]byte
 	for _, entry := range m.entries {
@@ -100,7 +100,7 @@ func decodeMessage(input relay.Message) (message, error) {
 	m := message{
 		kind: messageKind(reader.ReadCount("kind", int(kindNomination))), peer: input.From, roundTrip: input.RoundTrip,
 		fromIncarnation: readIncarnation(&reader), toIncarnation: readIncarnation(&reader),
-		term: reader.ReadUvarint(), entry: entryID{term: reader.ReadUvarint(), index: reader.ReadUvarint()},
+		term: reader.ReadUvarint(), entry: entryID{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()},
 		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),
 		senderCommit: reader.ReadUvarint(), clock: int64(reader.ReadUvarint()), token: reader.ReadUvarint(),
 	}
@@ -109,12 +109,12 @@ func decodeMessage(input relay.Message) (message, error) {
 	}
 	previous := m.entry
 	for _, body := range input.Bodies {
-		id := entryID{term: reader.ReadUvarint(), index: previous.index + 1}
+		id := entryID{Term: reader.ReadUvarint(), Index: previous.Index + 1}
 		kind := raftpb.EntryType(reader.ReadCount("entry type", int(raftpb.EntryConfChangeV2)))
-		if !previous.precedes(id) || id.term > m.term {
-			reader.Failf("entry %d has term %d, expected %d to %d", id.index, id.term, previous.term, m.term)
+		if !previous.Precedes(id) || id.Term > m.term {
+			reader.Failf("entry %d has term %d, expected %d to %d", id.Index, id.Term, previous.Term, m.term)
 		}
-		entry := &raftpb.Entry{Index: new(id.index), Term: new(id.term), Type: kind.Enum(), Data: body}
+		entry := &raftpb.Entry{Index: new(id.Index), Term: new(id.Term), Type: kind.Enum(), Data: body}
 		if _, err := decodeCommand(entry); err != nil {
 			reader.Failf("%v", err)
 		}
@@ -135,7 +135,7 @@ func (m *message) toRaft(receiverID uint64) *raftpb.Message {
 	}
 	return &raftpb.Message{
 		Type: getRaftTypes()[m.kind].Enum(), From: new(makeRaftID(m.peer, m.fromIncarnation)), To: new(receiverID),
-		Term: new(m.term), LogTerm: new(m.entry.term), Index: new(m.entry.index), Commit: new(m.commit),
+		Term: new(m.term), LogTerm: new(m.entry.Term), Index: new(m.entry.Index), Commit: new(m.commit),
 		Reject: new(m.reject), RejectHint: new(m.rejectHint), Entries: m.entries, Context: context,
 	}
 }

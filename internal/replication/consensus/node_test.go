@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/election"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 )
 
@@ -317,7 +318,7 @@ func TestRetiringLeaderHandsOverWithoutATimeout(t *testing.T) {
 	runClusterTest(t, func(c *testCluster) {
 		c.executeBlocks(10)
 		leader, start := c.getNode(0).GetStatus().Leader, time.Now()
-		ctx, cancel := context.WithTimeout(context.Background(), electionTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), election.Timeout)
 		defer cancel()
 		c.getNode(leader).Retire(ctx)
 		if status := c.getNode(leader).GetStatus(); !status.HasLeader || status.Leader == leader || time.Since(start) > 5*TickInterval {

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/election"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
@@ -122,19 +123,10 @@ func (p Position) toBase() raftlog.Base {
 	return raftlog.Base{Index: p.Index, Term: p.Term, Data: p.Encode()}
 }
 
-// entryID identifies a Raft entry.
-type entryID struct {
-	term, index uint64
-}
+type entryID = election.EntryID
 
 func (p Position) getEntryID() entryID {
-	return entryID{term: p.Term, index: p.Index}
-}
-
-// precedes reports whether a log that ends at id is less up to date than one
-// that ends at other.
-func (id entryID) precedes(other entryID) bool {
-	return id.term < other.term || (id.term == other.term && id.index < other.index)
+	return entryID{Term: p.Term, Index: p.Index}
 }
 
 func appendUvarints(destination []byte, values ...uint64) []byte {

@@ -34,9 +34,7 @@ type proposer struct {
 // ReportCertified gives the timestamp of the newest block that a quorum has
 // certified, whether or not this replica has executed it. A leader limits its
 // payloads by these reports, so its own execution does not limit the cluster.
-// A follower without them answers every pre-vote.
 func (c *Core) ReportCertified(timestamp int64) {
-	c.election.lastCertificate = c.now.Monotonic
 	c.proposer.window.AddCertificate(c.now.Monotonic, c.getBlockInterval(), timestamp)
 }
 
@@ -52,13 +50,12 @@ func (c *Core) setLeading(isLeader bool) {
 	}
 	c.raft.isLeader = isLeader
 	if !isLeader {
-		c.election.lastContact, c.election.lastProgress = c.now.Monotonic, c.now.Monotonic
+		c.election.StepDown(c.now.Monotonic)
 		return
 	}
-	c.campaign = campaign{}
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
-	p.barrier, p.joins, p.sampler = c.disk.last.index+1, map[uint32]join{}, acknowledgementSampler{}
+	p.barrier, p.joins, p.sampler = c.disk.last.Index+1, map[uint32]join{}, acknowledgementSampler{}
 	p.window, p.lastTimestamp = flow.NewWindow(c.now.Monotonic, c.getBlockInterval(), slices.Max(append([]int{0}, c.raft.windowSizes...))), 0
 }
 
@@ -79,7 +76,7 @@ func (c *Core) tickLeader() {
 		// The window alone paces a backlog, so that the interval limits no throughput.
 		p.nextBlock = min(p.nextBlock, now)
 	}
-	if !c.raft.isLeader || c.tickHandover() || now < p.nextBlock || c.disk.last.index >= c.position.Index+maxUncommittedEntries {
+	if !c.raft.isLeader || c.tickHandover() || now < p.nextBlock || c.disk.last.Index >= c.position.Index+maxUncommittedEntries {
 		return
 	}
 	interval := c.getBlockInterval()
@@ -137,7 +134,7 @@ func (c *Core) proposeConfChange() {
 	default:
 		return
 	}
-	p.barrier = c.disk.last.index + 1
+	p.barrier = c.disk.last.Index + 1
 	// Position.advance derives the actual change from the context.
 	c.fail(c.raft.node.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: proposal.encode()}))
 }

@@ -10,6 +10,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/proofjoin/proofjoin/internal/replication/election"
 )
 
 const (
@@ -29,12 +31,16 @@ type raftInstance struct {
 	node     *raft.RawNode
 	id       uint64
 	isLeader bool
+	// role is that of the last Ready.
+	role election.Role
 	// storage mirrors the end of the durable log.
 	storage *memoryStorage
 	// windowSizes holds the sizes of the committed entries in storage.
 	windowSizes []int
 	// voteRequest is the entry of the vote request that is being handled.
 	voteRequest entryID
+	// ownRequest is the last pre-vote or vote request that was sent.
+	ownRequest message
 }
 
 // memoryStorage never offers a snapshot: state sync happens outside Raft.
@@ -78,18 +84,18 @@ func (c *Core) resetStorage(entries []*raftpb.Entry) {
 }
 
 func getEntryID(entry *raftpb.Entry) entryID {
-	return entryID{term: entry.GetTerm(), index: entry.GetIndex()}
+	return entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
 }
 
 func (c *Core) hasDurableEntry(id entryID) bool {
-	term, err := c.raft.storage.Term(id.index)
-	return err == nil && term == id.term
+	term, err := c.raft.storage.Term(id.Index)
+	return err == nil && term == id.Term
 }
 
 // stopRaft discards the library's state, as a crash would. TakeOutput creates a
 // follower from the durable state once the queued writes have finished.
 func (c *Core) stopRaft() {
-	c.raft.node, c.raft.isLeader = nil, false
+	c.raft.node, c.raft.isLeader, c.raft.role = nil, false, election.Follower
 	c.disk.dropResponses()
 }
 
@@ -135,7 +141,8 @@ func (c *Core) startRaft() {
 		node.ApplyConfChange(&raftpb.ConfChangeV2{})
 	}
 	c.reconfigure(outgoing)
-	c.resetElection()
+	view := c.getElectionView()
+	c.election.Restart(&view)
 }
 
 // reconfigure changes the library's configuration from previous to that of
@@ -174,6 +181,7 @@ func (c *Core) processReady() {
 	for c.raft.node != nil && c.failure == nil && c.raft.node.HasReady() {
 		ready := c.raft.node.Ready()
 		if ready.SoftState != nil {
+			c.raft.role = convertRole(ready.RaftState)
 			c.setLeading(ready.RaftState == raft.StateLeader)
 		}
 		var voteRequests []*raftpb.Message
@@ -211,7 +219,7 @@ func (c *Core) deliver(m *raftpb.Message) {
 	}
 	outgoing := message{
 		kind: messageKind(kind), peer: peer, fromIncarnation: c.disk.state.Incarnation, toIncarnation: incarnation,
-		term: m.GetTerm(), entry: entryID{term: m.GetLogTerm(), index: m.GetIndex()}, commit: m.GetCommit(),
+		term: m.GetTerm(), entry: entryID{Term: m.GetLogTerm(), Index: m.GetIndex()}, commit: m.GetCommit(),
 		reject: m.GetReject(), rejectHint: m.GetRejectHint(), entries: m.GetEntries(),
 	}
 	if c.filter.isRedundant(c.now.Monotonic, &outgoing, c.getAcknowledgementLifetime()) {
@@ -221,7 +229,7 @@ func (c *Core) deliver(m *raftpb.Message) {
 	case kindHeartbeat:
 		outgoing.commit = min(outgoing.commit, c.position.Index)
 		var err error
-		if outgoing.entry.term, err = c.raft.storage.Term(outgoing.commit); err != nil {
+		if outgoing.entry.Term, err = c.raft.storage.Term(outgoing.commit); err != nil {
 			outgoing.commit = 0 // The follower is behind the in-memory window.
 		}
 		fallthrough
@@ -229,7 +237,7 @@ func (c *Core) deliver(m *raftpb.Message) {
 		outgoing.clock, outgoing.senderCommit = c.now.Wall, c.position.Index
 	}
 	if outgoing.kind == kindPreVote || outgoing.kind == kindVote {
-		c.recordRequest(&outgoing)
+		c.raft.ownRequest = outgoing
 	}
 	c.send(&outgoing)
 }
@@ -260,7 +268,7 @@ func (c *Core) applyEntries(m *raftpb.Message) {
 		c.step(response)
 	}
 	c.trimWindow()
-	c.election.failedTerms = 0
+	c.election.Commit()
 	c.updateIncarnation(joins)
 }
 

@@ -154,8 +154,7 @@ func (c *Core) tickRecovery() {
 	member := c.position.Membership.GetMember(c.config.Self)
 	if c.hasLeader() && c.position.Index+windowEntries/2 >= c.catchUp.target && member.Role != RoleNone {
 		r.nextRequest = c.now.Monotonic + joinInterval
-		leader, _ := splitRaftID(c.election.leader)
-		c.send(&message{kind: kindJoin, peer: leader, fromIncarnation: member.Incarnation, token: r.token})
+		c.send(&message{kind: kindJoin, peer: c.election.GetLeader().Peer, fromIncarnation: member.Incarnation, token: r.token})
 	}
 }
 
@@ -167,7 +166,7 @@ func (c *Core) answerQuery(m *message) {
 		return
 	}
 	committed := c.position.getEntryID()
-	if committed.precedes(c.recovery.floor) {
+	if committed.Precedes(c.recovery.floor) {
 		committed = c.recovery.floor
 	}
 	c.send(&message{kind: kindAnswer, peer: m.peer, token: m.token, term: max(c.disk.state.Term, c.recovery.highestTerm), entry: committed})
@@ -179,10 +178,10 @@ func (c *Core) handleAnswer(m *message) {
 		return
 	}
 	r.answered[m.peer], r.highestTerm = true, max(r.highestTerm, m.term)
-	if r.floor.precedes(m.entry) {
+	if r.floor.Precedes(m.entry) {
 		r.floor = m.entry
 	}
-	c.catchUp.target = max(c.catchUp.target, m.entry.index)
+	c.catchUp.target = max(c.catchUp.target, m.entry.Index)
 }
 
 // finishCheck ends the start-up check if enough voters have answered to form a

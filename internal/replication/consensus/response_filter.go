@@ -27,10 +27,10 @@ func (f *responseFilter) isRedundant(now time.Duration, m *message, lifetime tim
 	case m.reject:
 		// The leader probes next, and waits for each response.
 		*f = responseFilter{}
-	case isRecent && m.entry.index == f.index:
+	case isRecent && m.entry.Index == f.index:
 		return true
 	default:
-		*f = responseFilter{term: m.term, index: m.entry.index, expiry: now + lifetime}
+		*f = responseFilter{term: m.term, index: m.entry.Index, expiry: now + lifetime}
 	}
 	return false
 }

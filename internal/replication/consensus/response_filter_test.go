@@ -8,7 +8,7 @@ import (
 func TestResponseFilterDropsOnlyWhatARecentAcknowledgementCovers(t *testing.T) {
 	const lifetime = 100
 	acknowledge := func(term, index uint64) message {
-		return message{kind: kindAppendResponse, term: term, entry: entryID{index: index}}
+		return message{kind: kindAppendResponse, term: term, entry: entryID{Index: index}}
 	}
 	heartbeat := message{kind: kindHeartbeatResponse, term: 2}
 	var filter responseFilter
@@ -26,7 +26,7 @@ func TestResponseFilterDropsOnlyWhatARecentAcknowledgementCovers(t *testing.T) {
 		{120, acknowledge(2, 6), false},
 		{130, message{kind: kindVoteResponse, term: 2}, false},
 		{130, message{kind: kindHeartbeatResponse, term: 3}, false},
-		{140, message{kind: kindAppendResponse, term: 2, entry: entryID{index: 6}, reject: true}, false},
+		{140, message{kind: kindAppendResponse, term: 2, entry: entryID{Index: 6}, reject: true}, false},
 		{150, heartbeat, false},
 		{150, acknowledge(2, 6), false},
 		{160, acknowledge(3, 6), false},

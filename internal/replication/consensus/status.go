@@ -53,14 +53,14 @@ func (c *Core) GetStatus() Status {
 	case c.recovery.isJoining || (!c.recovery.isChecking && c.raft.id != makeRaftID(c.config.Self, status.Incarnation)):
 		// The library starts with a new id once that is durable. A crash before then loses it.
 		status.Phase = PhaseJoining
-	case c.recovery.isChecking || c.position.Index < c.recovery.floor.index || member.Replacing || c.disk.durableCommit < c.recovery.replacementEnd:
+	case c.recovery.isChecking || c.position.Index < c.recovery.floor.Index || member.Replacing || c.disk.durableCommit < c.recovery.replacementEnd:
 		status.Phase = PhaseChecking
 	}
 	if c.raft.isLeader {
 		status.HasLeader, status.Leader = true, c.config.Self
 	} else if c.hasLeader() {
-		status.HasLeader, status.LeaderClockOffset = true, c.election.leaderClockOffset
-		status.Leader, _ = splitRaftID(c.election.leader)
+		leader := c.election.GetLeader()
+		status.HasLeader, status.Leader, status.LeaderClockOffset = true, leader.Peer, leader.ClockOffset
 	}
 	return status
 }

@@ -3,6 +3,8 @@ package consensus
 import (
 	"cmp"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replication/election"
 )
 
 // Time is a reading of a replica's two clocks.
@@ -17,26 +19,10 @@ const (
 	// TickInterval is how often the driver calls Core.Tick.
 	TickInterval = 20 * time.Millisecond
 	// ClockTolerance is how far a leader's clock may be ahead of a follower's.
-	ClockTolerance = 500 * time.Millisecond
-	// MaxClockLag is how far a leader's clock may be behind a follower's,
-	// including the delay of the message that carries the reading. It is also the
-	// greatest age at which a block with nonces may reach a voter that signs it.
-	MaxClockLag          = 2 * time.Second
-	clockWarningInterval = 10 * time.Second
-
-	// electionTimeout is the silence of the leader after which the first
-	// voter campaigns.
-	electionTimeout = time.Second
-	// stallTimeout plus the time between blocks is the same limit for a leader
-	// that is heard but commits nothing.
-	stallTimeout = 1150 * time.Millisecond
-	// leaseMargin is how long before those timeouts a voter starts to grant
-	// pre-votes, since voters hear the leader's last message at different times.
-	leaseMargin = 350 * time.Millisecond
-	// staggerStep is the delay in which the number of campaigning voters doubles.
-	staggerStep = 200 * time.Millisecond
-	// campaignWindow is how long a pre-vote postpones other campaigns.
-	campaignWindow = 500 * time.Millisecond
+	ClockTolerance = election.ClockTolerance
+	// MaxClockLag is how far it may be behind. It is also the greatest age at which
+	// a block with nonces may reach a voter that signs it.
+	MaxClockLag = election.MaxClockLag
 	// quorumTimeout is the period of the leader's CheckQuorum. It exceeds the
 	// time that the relay tree needs to bypass a failed relay.
 	quorumTimeout = 1500 * time.Millisecond
@@ -60,13 +46,6 @@ func (c *Core) getDefaultBlockInterval() time.Duration {
 
 func (c *Core) getHeartbeatInterval() time.Duration {
 	return min(c.getDefaultBlockInterval(), 250*time.Millisecond)
-}
-
-// getMaxMessageDelay is how much longer than usual a message of the leader may take and still count as
-// a contact. It grows with the cluster, whose relay tree is deeper and busier. A block crosses the
-// leader's links five times on its way to a read, so the limit keeps that within 2.5 seconds.
-func (c *Core) getMaxMessageDelay() time.Duration {
-	return min(250*time.Millisecond+time.Duration(c.replicaCount)*time.Millisecond/4, 500*time.Millisecond)
 }
 
 // getAcknowledgementLifetime outlasts the time to the next block, and is well

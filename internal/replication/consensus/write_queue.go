@@ -85,7 +85,8 @@ func (c *Core) queueWrite(m *raftpb.Message, voteRequests []*raftpb.Message) {
 	if m.GetTerm() != 0 {
 		state := c.disk.state
 		if m.GetTerm() != state.Term {
-			c.observeTerm()
+			c.election.StartTerm(c.now.Monotonic, m.GetTerm())
+			c.blockTime.futureTimestamp = 0
 		}
 		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 		c.disk.setState(state)

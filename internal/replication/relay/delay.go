@@ -12,9 +12,10 @@ const (
 	// The baseline is the shortest round trip of any link in the current and the previous baselinePeriod.
 	// A replica whose links all become slow has that long to find a fast extra link.
 	baselinePeriod = 5 * time.Second
-	// A router runs at least every runInterval, so a gap of minStall shows that its own process was late.
+	// A router runs at least every runInterval, so a gap of minPause shows that its own process was late.
+	// No other part of replication detects pauses.
 	runInterval = 100 * time.Millisecond
-	minStall    = 150 * time.Millisecond
+	minPause    = 150 * time.Millisecond
 )
 
 // timestamp counts milliseconds on one router's clock, from 1. Only that router interprets it.
@@ -53,8 +54,9 @@ type delayMeter struct {
 	// shortest and previousShortest are the minima of the two baseline periods.
 	shortest, previousShortest time.Duration
 	periodEnd                  time.Time
-	// ranAt is the router's last activity, and resumedAt the end of its last stall.
+	// ranAt is the router's last activity, and resumedAt the end of its last pause, which lasted for pause.
 	ranAt, resumedAt time.Time
+	pause            time.Duration
 }
 
 func newDelayMeter(now time.Time) delayMeter {
@@ -62,10 +64,19 @@ func newDelayMeter(now time.Time) delayMeter {
 }
 
 func (m *delayMeter) recordActivity(now time.Time) {
-	if now.Sub(m.ranAt) >= minStall {
-		m.resumedAt = now
+	if now.Sub(m.ranAt) >= minPause {
+		m.resumedAt, m.pause = now, now.Sub(m.ranAt)
 	}
 	m.ranAt = now
+}
+
+// getRecentPause returns the length of a pause that has just ended, or 0. A message that is sent then has
+// waited for that long, although no link shows it yet.
+func (m *delayMeter) getRecentPause(now time.Time) time.Duration {
+	if m.recordActivity(now); now.Sub(m.resumedAt) < runInterval/2 {
+		return m.pause
+	}
+	return 0
 }
 
 func (m *delayMeter) getTimestamp(now time.Time) timestamp {

@@ -47,7 +47,7 @@ type Message struct {
 	// Urgent selects the path with the fewest hops, which costs a large cluster more packets.
 	Urgent bool
 	// RoundTrip is set on delivery. It is the longest round trip of any link that the message has crossed,
-	// which also shows a delay of the opposite direction.
+	// which also shows a delay of the opposite direction, or the pause from which the sender had just resumed.
 	RoundTrip time.Duration
 	// Payload crosses a link once for all the messages that are queued together, have equal content,
 	// and share a sender or a receiver.

@@ -157,6 +157,13 @@ func (n *Network) FindNextHop(destination uint32) (hop uint32) {
 	return hop
 }
 
+// ListFastPeers is Router.ListFastPeers.
+func (n *Network) ListFastPeers() []uint32 {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.router.ListFastPeers()
+}
+
 // GetStats returns the current link counts and the traffic since New.
 func (n *Network) GetStats() Stats {
 	n.mutex.Lock()

@@ -59,6 +59,15 @@ type outbox struct {
 	fetchedBodies []*body
 }
 
+// reset empties the outbox for reuse, and returns it.
+func (o *outbox) reset() *outbox {
+	clear(o.groups)
+	clear(o.groupByChecksum)
+	clear(o.groupByPair)
+	*o = outbox{groups: o.groups[:0], groupByChecksum: o.groupByChecksum, groupByPair: o.groupByPair}
+	return o
+}
+
 func (o *outbox) addMessage(from, to uint32, message *content) {
 	pair := [2]uint32{from, to}
 	index, found := o.groupByChecksum[message.checksum]

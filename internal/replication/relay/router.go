@@ -20,10 +20,11 @@ type Router struct {
 	cache    bodyCache
 	fetcher  fetcher
 	// outboxes is in order of creation, so that the output does not depend on map order.
-	outboxes    []*outbox
-	outboxByKey map[outboxKey]*outbox
-	delivered   []Message
-	counters    RouterStats
+	outboxes      []*outbox
+	outboxByKey   map[outboxKey]*outbox
+	spareOutboxes []*outbox
+	delivered     []Message
+	counters      RouterStats
 }
 
 // RouterStats describes a Router. Counters start when it is created.
@@ -72,13 +73,14 @@ func (r *Router) SetMembers(now time.Time, members []uint32) error {
 // Send queues messages from this replica. It skips and reports those above MaxMessageBytes.
 func (r *Router) Send(now time.Time, messages ...Message) error {
 	var failures []error
+	pause := min(r.topology.meter.getRecentPause(now), maxRoundTrip)
 	for _, message := range messages {
 		// The margin keeps the overhead from counting against a payload of exactly the limit.
 		if size := message.countBytes(); size > MaxMessageBytes+targetPacketBytes {
 			failures = append(failures, fmt.Errorf("message to replica %d has %d bytes, expected at most %d", message.To, size, MaxMessageBytes))
 			continue
 		}
-		outgoing := content{channel: message.Channel, bulk: message.Bulk || len(message.Bodies) > 0, urgent: message.Urgent, payload: message.Payload}
+		outgoing := content{channel: message.Channel, bulk: message.Bulk || len(message.Bodies) > 0, urgent: message.Urgent, roundTrip: pause, payload: message.Payload}
 		for _, data := range message.Bodies {
 			outgoing.bodies = append(outgoing.bodies, r.cache.intern(now, data))
 		}
@@ -147,6 +149,11 @@ func (r *Router) FindNextHop(now time.Time, destination uint32) uint32 {
 	return destination
 }
 
+// ListFastPeers returns the adjacent replicas whose links are fast, in ascending order.
+func (r *Router) ListFastPeers() []uint32 {
+	return slices.Clone(r.topology.reach[tierFast].peers)
+}
+
 // GetStats returns the router's link counts and counters.
 func (r *Router) GetStats() RouterStats {
 	stats := r.counters
@@ -174,6 +181,7 @@ func (r *Router) Flush(now time.Time) Output {
 			output.Packets = append(output.Packets, Packet{To: box.link.peer, Bulk: box.bulk, Segments: packet.encode()})
 		})
 		delete(r.outboxByKey, box.outboxKey)
+		r.spareOutboxes = append(r.spareOutboxes, box.reset())
 		return true
 	})
 	output.Deadline = getEarlier(output.Deadline, r.topology.emitStatuses(now, func(peer uint32, status *linkStatus) {
@@ -238,10 +246,8 @@ func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, 
 func (r *Router) selectRoute(now time.Time, to uint32, message *content) (route *link) {
 	switch {
 	case message.hopCount >= maxHops:
-	case message.hopCount >= maxFastHops:
-		route, _ = r.topology.findRoute(now, tierUp, to)
 	case message.urgent:
-		route, _ = r.topology.findRoute(now, tierFast, to)
+		route, _ = r.topology.findRoute(now, to)
 	case message.hopCount == 0 && message.bulk:
 		route = r.topology.findBulkRoute(now, to)
 	default:
@@ -260,7 +266,12 @@ func (r *Router) ensureOutbox(l *link, bulk bool, deadline time.Time) *outbox {
 	key := outboxKey{l, bulk}
 	box := r.outboxByKey[key]
 	if box == nil {
-		box = &outbox{outboxKey: key, deadline: deadline, groupByChecksum: make(map[uint32]int), groupByPair: make(map[[2]uint32]int)}
+		if last := len(r.spareOutboxes) - 1; last >= 0 {
+			box, r.spareOutboxes = r.spareOutboxes[last], r.spareOutboxes[:last]
+		} else {
+			box = &outbox{groupByChecksum: make(map[uint32]int), groupByPair: make(map[[2]uint32]int)}
+		}
+		box.outboxKey, box.deadline = key, deadline
 		r.outboxByKey[key] = box
 		r.outboxes = append(r.outboxes, box)
 	}

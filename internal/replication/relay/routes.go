@@ -9,19 +9,13 @@ import (
 const (
 	// unreachable is the distance to a row that has no path of fewer hops.
 	unreachable = 4
-	// A routing loop can form while link states propagate. After maxFastHops a message no longer avoids
-	// slow links, and after maxHops it is dropped.
-	maxFastHops = unreachable + 2
-	maxHops     = maxFastHops + 4
+	// A routing loop can form while link states propagate, so a message is dropped after maxHops.
+	maxHops = 10
 	// probesPerInterval is the number of extra links opened to an unreachable row per statusInterval.
 	probesPerInterval = 4
 	// maxProbedLinks is about the most extra links that a replica opens at one time. Without it, each
 	// replica on the small side of a partition would dial the whole other side.
 	maxProbedLinks = 64
-	// The search for a faster path to a row that slow links reach waits 1/probeBackoffDivisor of its own
-	// age between attempts, up to maxProbeBackoff. The row may be at a distant site.
-	probeBackoffDivisor = 4
-	maxProbeBackoff     = 30 * time.Second
 )
 
 // tier is a set of links with its own routes. A message takes a route of the first tier that has one.
@@ -53,10 +47,8 @@ type routeKey struct {
 
 // rowProbe is the progress of the search for a member of a distant row.
 type rowProbe struct {
-	nextMember       int
-	probedAt, nextAt time.Time
-	// startedAt is when the row last became distant, or zero.
-	startedAt time.Time
+	nextMember int
+	nextAt     time.Time
 }
 
 func (l *link) isIn(links tier) bool { return l.up && (l.isFast || links == tierUp) }
@@ -78,11 +70,6 @@ func (t *topology) refreshRoutes(now time.Time) {
 			t.announceAt = now.Add(statusChangeDelay)
 		}
 		t.reach[links] = reached
-	}
-	for row, probe := range t.probes {
-		if !t.isDistant(tierFast, row) || t.findRowEntry(tierFast, row) != nil {
-			probe.startedAt = time.Time{}
-		}
 	}
 	t.stale = false
 	clear(t.routes)
@@ -118,16 +105,16 @@ func (t *topology) isDistant(links tier, row int) bool {
 	return t.reach[links].rowDistances[row] >= unreachable-1
 }
 
-// findRoute returns the first link toward destination, or nil, and the tier of that route, which is
-// firstTier or a later one. A link that is down is returned only if it leads to destination itself and
+// findRoute returns the first link toward destination, or nil, and the tier of that route.
+// A link that is down is returned only if it leads to destination itself and
 // nothing else does.
-func (t *topology) findRoute(now time.Time, firstTier tier, destination uint32) (*link, tier) {
+func (t *topology) findRoute(now time.Time, destination uint32) (*link, tier) {
 	if !t.grid.contains(destination) {
 		return nil, tierUp
 	}
 	t.refreshRoutes(now)
 	t.maintainExtraLinks(now, t.grid.getRow(destination))
-	for links := firstTier; links < tierCount; links++ {
+	for links := range tierCount {
 		route, found := t.routes[routeKey{links, destination}]
 		if !found {
 			route = t.computeRoute(links, destination)
@@ -142,19 +129,16 @@ func (t *topology) findRoute(now time.Time, firstTier tier, destination uint32) 
 
 // maintainExtraLinks keeps an extra link to a distant row, and searches until it has a fast one.
 func (t *topology) maintainExtraLinks(now time.Time, row int) {
-	isReached := false
 	for links := range tierCount {
-		isReached = !t.isDistant(links, row)
-		if !isReached {
-			if entry := t.findRowEntry(links, row); entry != nil {
-				entry.neededUntil, isReached = now.Add(extraLinkLifetime), true
-			}
-		}
-		if isReached && links == tierFast {
+		if !t.isDistant(links, row) {
 			return
 		}
+		if entry := t.findRowEntry(links, row); entry != nil {
+			entry.neededUntil = now.Add(extraLinkLifetime)
+			return
+		}
+		t.probeRow(now, row)
 	}
-	t.probeRow(now, row, isReached)
 }
 
 // findRowEntry returns a link of the tier to a member of row, or nil.
@@ -213,7 +197,7 @@ func (t *topology) selectLink(row int, matches func(*link) bool) *link {
 // column passes through one member of that section. That makes the tree deeper and narrower: at
 // 1,000 replicas a relay has 5 or 10 children in place of 31.
 func (t *topology) findTreeRoute(now time.Time, destination uint32) (*link, tier) {
-	route, links := t.findRoute(now, tierFast, destination)
+	route, links := t.findRoute(now, destination)
 	// On a detour, the entry of the section might choose another path, and so form a loop.
 	if route == nil || t.grid.sectionLength == t.grid.width || !route.inGrid || t.grid.getRow(route.peer) != t.grid.getRow(destination) ||
 		(route.peer != destination && (t.grid.areNeighbors(t.self, destination) || !route.leadsTo(tierUp, destination))) {
@@ -247,16 +231,13 @@ func (t *topology) findBulkRoute(now time.Time, destination uint32) *link {
 }
 
 // probeRow opens extra links to the next few members of a row that fast links do not reach.
-func (t *topology) probeRow(now time.Time, row int, hasSlowRoute bool) {
+func (t *topology) probeRow(now time.Time, row int) {
 	probe := t.probes[row]
 	if probe == nil {
 		probe = &rowProbe{nextMember: int(t.self), nextAt: t.firstProbeAt}
 		t.probes[row] = probe
 	}
-	if probe.startedAt.IsZero() {
-		probe.startedAt = now
-	}
-	if now.Before(probe.nextAt) || hasSlowRoute && now.Sub(probe.probedAt) < min(probe.probedAt.Sub(probe.startedAt)/probeBackoffDivisor, maxProbeBackoff) {
+	if now.Before(probe.nextAt) {
 		return
 	}
 	distances := t.reach[tierFast].rowDistances
@@ -265,7 +246,7 @@ func (t *topology) probeRow(now time.Time, row int, hasSlowRoute bool) {
 	if distantRows*int(t.grid.width) > maxProbedLinks {
 		count, interval = 1, extraLinkLifetime*time.Duration(distantRows)/maxProbedLinks
 	}
-	probe.probedAt, probe.nextAt = now, now.Add(interval)
+	probe.nextAt = now.Add(interval)
 	for range min(count, len(members)) {
 		t.ensureLink(now, members[probe.nextMember%len(members)]).neededUntil = now.Add(extraLinkLifetime)
 		probe.nextMember++

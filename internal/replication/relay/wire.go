@@ -68,8 +68,20 @@ type envelope struct {
 	hashes    []bodyHash
 }
 
+// estimateHeadBytes returns a size that the packet without its bodies rarely exceeds.
+func (p *wirePacket) estimateHeadBytes() int {
+	size := 8
+	if p.status != nil {
+		size += 32 + 6*int(p.status.width)
+	}
+	for index := range p.envelopes {
+		size += 24 + len(p.envelopes[index].payload) + len(p.envelopes[index].hashes)*sha256.Size
+	}
+	return size
+}
+
 func (p *wirePacket) encode() [][]byte {
-	head := []byte{0}
+	head := make([]byte, 1, p.estimateHeadBytes())
 	if status := p.status; status != nil {
 		head[0] = flagStatus
 		if status.hearsReceiver {

@@ -220,7 +220,10 @@ func (c *cluster) isBlocked(from, to uint32) bool {
 // sendPacket delivers packet to whichever process runs when it arrives. A dead
 // process sends no reset, so every failure is found by a timeout.
 func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
-	data := bytes.Join(packet.Segments, nil)
+	data := packet.Segments[0]
+	if len(packet.Segments) > 1 {
+		data = bytes.Join(packet.Segments, nil)
+	}
 	sender.packetCount++
 	sender.sentBytes += len(data)
 	c.machines[packet.To].packetCount++
@@ -241,7 +244,7 @@ func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	c.network.lastArrival[link] = arrival
 	deliver := func() {
 		if p := c.machines[link.to].process; p != nil {
-			p.handle(func() { c.check(p.router.Receive(p.getMonotonicTime(), link.from, link.bulk, data)) })
+			p.handleInput(inputRouter, func() { c.check(p.router.Receive(p.getMonotonicTime(), link.from, link.bulk, data)) })
 		}
 	}
 	c.schedule(arrival-c.now+c.drawDuration(0, c.network.reordering), deliver)

@@ -6,35 +6,47 @@ import (
 	"time"
 )
 
+const partitionSpread = 3600 * time.Millisecond
+
+var partitionKinds = []struct {
+	name  string
+	isCut func(hasSenderApplied, hasReceiverApplied bool) bool
+}{
+	{"sender_drops", func(sender, _ bool) bool { return sender }},
+	{"receiver_drops", func(_, receiver bool) bool { return receiver }},
+	{"either_end_drops", func(sender, receiver bool) bool { return sender || receiver }},
+}
+
+// partitionGradually cuts off the largest minority, with the leader, within partitionSpread, and returns it.
+func (c *cluster) partitionGradually(isCut func(hasSenderApplied, hasReceiverApplied bool) bool) []uint32 {
+	minority := c.drawMinority(true)
+	isInMinority, applyTimes := make([]bool, c.voterCount), make([]time.Duration, c.voterCount)
+	for index := range applyTimes {
+		isInMinority[index], applyTimes[index] = slices.Contains(minority, uint32(index)), c.now+c.drawDuration(0, partitionSpread)
+	}
+	c.tracef("partition %v, at the leader from %v", minority, applyTimes[minority[0]])
+	c.network.isBlocked = func(from, to uint32) bool {
+		return isInMinority[from] != isInMinority[to] && isCut(c.now >= applyTimes[from], c.now >= applyTimes[to])
+	}
+	return minority
+}
+
 // Each machine applies the partition at its own time, so routes pass through machines that are cut off a
 // moment later. The larger side is exactly a quorum and is connected throughout, so every gap counts in
 // full, from the last certificate of the old leader.
 func TestGradualPartitionLeavesExactlyAQuorum(t *testing.T) {
-	const spread = 3600 * time.Millisecond
 	voterCount := max(*fleetVoters, 150)
 	keys := newKeyring(t, voterCount)
-	for name, isCut := range map[string]func(hasSenderApplied, hasReceiverApplied bool) bool{
-		"sender_drops":     func(sender, _ bool) bool { return sender },
-		"receiver_drops":   func(_, receiver bool) bool { return receiver },
-		"either_end_drops": func(sender, receiver bool) bool { return sender || receiver },
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, kind := range partitionKinds {
+		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()
 			var gaps []time.Duration
 			var worst serviceTimes
 			for seed := *firstSeed; seed < *firstSeed+*scenarioSeeds; seed++ {
 				c := startSteadyCluster(t, options{seed: seed, voterCount: voterCount, latency: 2 * time.Millisecond, keys: keys})
 				c.runFor(2 * time.Second)
-				minority := c.drawMinority(true)
-				isInMinority, applyTimes := make([]bool, voterCount), make([]time.Duration, voterCount)
-				for index := range applyTimes {
-					isInMinority[index], applyTimes[index] = slices.Contains(minority, uint32(index)), c.now+c.drawDuration(0, spread)
-				}
-				c.tracef("partition %v, at the leader from %v", minority, applyTimes[minority[0]])
-				c.network.isBlocked = func(from, to uint32) bool {
-					return isInMinority[from] != isInMinority[to] && isCut(c.now >= applyTimes[from], c.now >= applyTimes[to])
-				}
-				times := c.measureService(spread+failoverLimit+time.Second, minority)
+				minority := c.partitionGradually(kind.isCut)
+				times := c.measureService(partitionSpread+failoverLimit+time.Second, minority)
 				requireNoViolation(t, c)
 				if times.gap > failoverLimit || times.firstRead > readLimit {
 					t.Errorf("seed %d: %v, expected at most %v and %v", seed, times, failoverLimit, readLimit)

@@ -30,6 +30,14 @@ type applicationState struct {
 	signers *certificate.SignerSet
 }
 
+type inputSet uint8
+
+const (
+	inputConsensus inputSet = 1 << iota
+	inputCertifier
+	inputRouter
+)
+
 // process wires one run of a replica as the server does.
 type process struct {
 	cluster   *cluster
@@ -59,6 +67,9 @@ type process struct {
 	isPaused bool
 	deferred []func()
 	wakeTime time.Duration
+	// inputs holds the cores that must be flushed. The others are flushed at their deadlines.
+	inputs                            inputSet
+	routerDeadline, certifierDeadline time.Time
 }
 
 func (c *cluster) startProcess(m *machine) {
@@ -74,7 +85,7 @@ func (c *cluster) startProcess(m *machine) {
 	}
 	p.core, err = consensus.NewCore(consensus.CoreConfig{
 		Self: m.index, Checkpoint: p.state.position, BuildPayload: c.buildPayload,
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)), Logger: logger,
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)), Logger: logger, ListFastPeers: func() []uint32 { return p.router.ListFastPeers() },
 		AlterTimestamp: func(timestamp int64) int64 { return timestamp + m.stampOffset.Microseconds() },
 	}, p.log, p.readClocks())
 	if err != nil {
@@ -134,7 +145,7 @@ func (p *process) readClocks() consensus.Time {
 }
 
 func (p *process) getMonotonicTime() time.Time {
-	return time.UnixMicro(originMicroseconds).Add(p.cluster.now)
+	return time.Unix(0, originMicroseconds*1000+int64(p.cluster.now))
 }
 
 func (p *process) isLeader() bool {
@@ -147,14 +158,20 @@ func (p *process) isRunning() bool {
 
 // handle runs an event of this process and then all resulting work.
 func (p *process) handle(run func()) {
+	p.handleInput(inputConsensus, run)
+}
+
+// handleInput is handle for an event that gives input to the given cores.
+func (p *process) handleInput(cores inputSet, run func()) {
 	switch {
 	case !p.isRunning():
 	case p.isPaused:
-		p.deferred = append(p.deferred, run)
+		p.deferred = append(p.deferred, func() { p.handleInput(cores, run) })
 	default:
+		p.inputs |= cores
 		run()
-		for p.isRunning() && p.cluster.violation == nil && p.flush() {
-			continue
+		for p.flush(); p.inputs != 0 && p.isRunning() && p.cluster.violation == nil; {
+			p.flush()
 		}
 	}
 }
@@ -171,33 +188,65 @@ func (p *process) repeat(interval time.Duration, run func()) {
 }
 
 // scheduleWake ensures a flush at deadline, unless a tick comes first.
-func (p *process) scheduleWake(deadline time.Time) {
-	delay, now := max(deadline.Sub(p.getMonotonicTime()), time.Microsecond), p.cluster.now
-	if !deadline.IsZero() && delay < consensus.TickInterval && (p.wakeTime <= now || now+delay < p.wakeTime) {
+func (p *process) scheduleWake(current, deadline time.Time) {
+	if deadline.IsZero() {
+		return
+	}
+	delay, now := max(deadline.Sub(current), time.Microsecond), p.cluster.now
+	if delay < consensus.TickInterval && (p.wakeTime <= now || now+delay < p.wakeTime) {
 		p.wakeTime = now + delay
-		p.schedule(delay, func() {})
+		p.cluster.schedule(delay, func() { p.handleInput(0, func() {}) })
 	}
 }
 
-// flush moves the outputs of the three cores, and reports whether it has given
-// them new input.
-func (p *process) flush() bool {
-	p.flushConsensus()
-	p.executeBlocks()
-	hasInput := p.flushCertifier()
-	output := p.router.Flush(p.getMonotonicTime())
+// flush moves the outputs of the cores that have had input or whose deadline has passed, as their drivers do.
+func (p *process) flush() {
+	now := p.getMonotonicTime()
+	if p.takeInput(inputConsensus) {
+		p.flushConsensus()
+		p.executeBlocks()
+	}
+	if p.takeInput(inputCertifier) || !p.certifierDeadline.IsZero() && !now.Before(p.certifierDeadline) {
+		p.flushCertifier()
+	}
+	if p.takeInput(inputRouter) || !now.Before(p.routerDeadline) {
+		p.flushRouter(now)
+	}
+	p.scheduleWake(now, p.certifierDeadline)
+	p.scheduleWake(now, p.routerDeadline)
+}
+
+func (p *process) takeInput(core inputSet) bool {
+	hasInput := p.inputs&core != 0
+	p.inputs &^= core
+	return hasInput
+}
+
+func (p *process) send(messages []relay.Message) {
+	if len(messages) > 0 {
+		p.inputs |= inputRouter
+		p.cluster.check(p.router.Send(p.getMonotonicTime(), messages...))
+	}
+}
+
+func (p *process) flushRouter(now time.Time) {
+	output := p.router.Flush(now)
+	p.routerDeadline = output.Deadline
 	for _, packet := range output.Packets {
 		p.cluster.sendPacket(p.machine, packet)
 	}
 	for _, message := range output.Messages {
-		if message.Channel == relay.ChannelConsensus {
+		switch {
+		case message.Channel == relay.ChannelConsensus:
+			p.inputs |= inputConsensus
 			p.cluster.check(p.core.Receive(p.readClocks(), message))
-		} else if p.certifier != nil {
-			p.certifier.Receive(p.getMonotonicTime(), message)
+		case p.certifier != nil:
+			p.inputs |= inputCertifier
+			p.certifier.Receive(now, message)
+		default:
+			p.send(certifier.PassOn(p.machine.index, message))
 		}
 	}
-	p.scheduleWake(output.Deadline)
-	return hasInput || len(output.Messages) > 0
 }
 
 func (p *process) flushConsensus() {
@@ -210,13 +259,16 @@ func (p *process) flushConsensus() {
 		c.check(err)
 		output.Messages = append(output.Messages, response)
 	}
-	c.check(p.router.Send(p.getMonotonicTime(), output.Messages...))
+	p.send(output.Messages)
 	if output.Write != nil {
 		p.startWrite(output.Write)
 	}
 	previous := p.status
 	p.status = p.core.GetStatus()
 	c.checkStatus(p, previous)
+	if p.status.Phase != previous.Phase || p.status.HasLeader != previous.HasLeader || p.status.Leader != previous.Leader {
+		p.inputs |= inputCertifier
+	}
 }
 
 func (p *process) executeBlocks() {
@@ -243,6 +295,7 @@ func (p *process) executeBlocks() {
 		}
 		c.checkBlock(p, block)
 		p.uncertified = append(p.uncertified, p.state)
+		p.inputs |= inputCertifier
 		p.certifier.Executed(p.state.header, p.state.signers, block.IsLate)
 	}
 }
@@ -257,10 +310,10 @@ func (p *process) startCertifier() {
 	})
 }
 
-func (p *process) flushCertifier() (hasInput bool) {
+func (p *process) flushCertifier() {
 	c, core := p.cluster, p.certifier
-	if core == nil {
-		return false
+	if p.certifierDeadline = (time.Time{}); core == nil {
+		return
 	}
 	if p.status.Phase == consensus.PhaseActive || p.status.Phase == consensus.PhaseRemoved {
 		core.EnableSigning()
@@ -270,11 +323,12 @@ func (p *process) flushCertifier() (hasInput bool) {
 	}
 	output, err := core.Flush(p.getMonotonicTime())
 	c.check(errors.Join(err, errors.Join(output.Warnings...)))
-	c.check(p.router.Send(p.getMonotonicTime(), output.Messages...))
+	p.send(output.Messages)
 	if output.Record != nil {
 		p.schedule(p.drawDiskDelay(), func() {
 			if p.certifier == core {
 				p.machine.disk.record = *output.Record
+				p.inputs |= inputCertifier
 				core.Persisted()
 			}
 		})
@@ -286,13 +340,14 @@ func (p *process) flushCertifier() (hasInput bool) {
 		p.certifiedState, p.uncertified = p.uncertified[index], p.uncertified[index+1:]
 		if p.awaitsTransition && p.certified == p.state.header {
 			p.finishEpoch()
+			p.inputs |= inputConsensus
 		}
 	}
 	if output.QuorumTimestamp != 0 {
+		p.inputs |= inputConsensus
 		p.core.ReportCertified(output.QuorumTimestamp)
 	}
-	p.scheduleWake(output.Deadline)
-	return len(output.Certificates) > 0
+	p.certifierDeadline = output.Deadline
 }
 
 func (p *process) writeCheckpoint() {
@@ -357,9 +412,9 @@ func (p *process) resume() {
 	p.isPaused, p.deferred = false, nil
 	// Timers and sockets wake in no particular order.
 	if p.cluster.random.IntN(2) == 0 {
-		deferred = slices.Insert(deferred, 0, func() { p.core.Tick(p.readClocks()) })
+		p.handle(func() { p.core.Tick(p.readClocks()) })
 	}
 	for _, run := range deferred {
-		p.handle(run)
+		run()
 	}
 }

@@ -85,6 +85,11 @@ func (c *cluster) delayLinks(delay time.Duration, replicas ...uint32) {
 	}
 }
 
+// loseState starts a state sync that outlasts the scenario.
+func (*cluster) loseState(m *machine) {
+	m.process.state, m.process.certifier, m.process.isSyncing = applicationState{}, nil, true
+}
+
 type leaderFault struct {
 	name   string
 	inject func(c *cluster, leader *machine)
@@ -94,11 +99,7 @@ func listLeaderFaults() []leaderFault {
 	faults := []leaderFault{
 		{"crash", (*cluster).crashProcess},
 		{"pause", func(_ *cluster, leader *machine) { leader.process.isPaused = true }},
-		{"lose_state", func(_ *cluster, leader *machine) {
-			// Its state sync outlasts the scenario.
-			p := leader.process
-			p.state, p.certifier, p.isSyncing = applicationState{}, nil, true
-		}},
+		{"lose_state", (*cluster).loseState},
 		{"cannot_send", func(c *cluster, leader *machine) {
 			c.network.isBlocked = func(from, _ uint32) bool { return from == leader.index }
 		}},
