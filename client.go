@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/client/failover"
+	"github.com/proofjoin/proofjoin/internal/client/proofcache"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
@@ -31,6 +32,7 @@ const (
 	DefaultWriteLifetime   = 30 * time.Second
 	DefaultActiveEndpoints = 4
 	DefaultMaxInFlight     = 64
+	DefaultProofCacheBytes = 8 << 20
 )
 
 const (
@@ -77,6 +79,10 @@ type Options struct {
 	// is within the freshness bound, which saves the pairing of each new block, about 1 ms. It is off
 	// because answers get seconds older. Turn it on for a slow device. See journal/client-clock.md.
 	PreferVerifiedRoot bool
+	// ProofCacheBytes limits the memory of recent proofs. A request for a cached page, or for another page
+	// of its query, names what the client holds, and the response leaves that out. A negative value
+	// turns this off.
+	ProofCacheBytes int
 	// ExpectedSchema is the schema that the app was built for, as JSON. If it is the cluster's, the
 	// first response proves its hash instead of carrying it. It is never used unproven.
 	ExpectedSchema []byte
@@ -104,6 +110,7 @@ type Client struct {
 	schema         atomic.Pointer[schemaCache]
 	expectedSchema *schema.Schema
 	plans          query.Cache
+	proofs         *proofcache.Cache
 	batcher        writeBatcher
 	clockTask      backgroundTask
 	epochTask      backgroundTask
@@ -145,6 +152,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	}
 	client := &Client{options: options, trust: trust.NewStore(cluster.ClusterID, signers)}
 	client.batcher.client, client.refreshLock = client, make(chan struct{}, 1)
+	client.proofs = proofcache.New(options.ProofCacheBytes)
 	client.getOptionalExchangeDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(optionalExchangeTimeout) })
 	if options.ExpectedSchema != nil {
 		if client.expectedSchema, err = schema.Parse(options.ExpectedSchema); err != nil {
@@ -201,6 +209,7 @@ func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
 	}
 	o.ActiveEndpoints = cmp.Or(o.ActiveEndpoints, DefaultActiveEndpoints)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, DefaultMaxInFlight)
+	o.ProofCacheBytes = cmp.Or(o.ProofCacheBytes, DefaultProofCacheBytes)
 	o.MaxAge = cmp.Or(o.MaxAge, DefaultMaxAge)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
 	o.WriteLifetime = cmp.Or(o.WriteLifetime, DefaultWriteLifetime)
@@ -261,7 +270,7 @@ func classifyFailure(failure *failover.Failure) error {
 	case failure.Kind == failover.Overloaded:
 		return fmt.Errorf("%w: %w: %w", ErrUnavailable, ErrOverloaded, failure)
 	case failure.Kind == failover.Unreachable:
-	case failure.Kind == failover.Invalid:
+	case failure.Kind == failover.Invalid || failure.Kind == failover.Unmatched:
 		class = ErrInvalidProof
 	case failure.Kind == failover.Incompatible || isRefusal && refusal.Code == api.UpgradeRequired:
 		class = ErrUpgradeRequired

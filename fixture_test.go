@@ -17,6 +17,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -281,7 +282,7 @@ func (c *fakeCluster) serveAt(height uint64) interceptor {
 }
 
 func proveQuery(block *fakeBlock, request *api.QueryRequest) ([]byte, error) {
-	return prove(block, request.Root.KnownHeight, func(prover trie.Reader) error {
+	return prove(block, request.Root.KnownHeight, &request.Held, func(prover trie.Reader) error {
 		var schemaParts trie.PartMask
 		if request.SchemaHash != block.schema.Hash {
 			schemaParts = trie.AllParts
@@ -300,8 +301,9 @@ func proveQuery(block *fakeBlock, request *api.QueryRequest) ([]byte, error) {
 	})
 }
 
-func prove(block *fakeBlock, knownHeight uint64, read func(trie.Reader) error) ([]byte, error) {
-	var prover store.Prover
+func prove(block *fakeBlock, knownHeight uint64, held *api.Fingerprints, read func(trie.Reader) error) ([]byte, error) {
+	var encoder delta.Encoder
+	prover := store.Prover{HeldParts: encoder.Reset(held)}
 	prover.Reset(block.snapshot)
 	if err := read(&prover); err != nil {
 		return nil, err
@@ -310,7 +312,12 @@ func prove(block *fakeBlock, knownHeight uint64, read func(trie.Reader) error) (
 	if knownHeight != block.header.Height {
 		response.Certificate = block.certify()
 	}
-	return prover.AppendProof(response.Append(nil))
+	prefix := response.Append(nil)
+	body, err := prover.AppendProof(prefix)
+	if err != nil {
+		return nil, err
+	}
+	return encoder.Encode(body, len(prefix)), nil
 }
 
 func proveLookup(block *fakeBlock, request *api.ResultsRequest) ([]byte, error) {
@@ -322,7 +329,7 @@ func proveLookup(block *fakeBlock, request *api.ResultsRequest) ([]byte, error) 
 }
 
 func proveResults(block *fakeBlock, knownHeight uint64, keys ...write.ResultKey) ([]byte, error) {
-	return prove(block, knownHeight, func(prover trie.Reader) error {
+	return prove(block, knownHeight, new(api.Fingerprints), func(prover trie.Reader) error {
 		_, err := write.ReadResults(prover, keys, block.header.Timestamp)
 		return err
 	})

@@ -8,10 +8,13 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/client/failover"
+	"github.com/proofjoin/proofjoin/internal/client/proofcache"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // transitMargin is the part of the freshness bound that a request reserves for the way back.
@@ -79,10 +82,29 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	if err := c.prepareScope(scope, &call); err != nil {
 		return nil, err
 	}
+	// A snapshot is for bulk reads, whose pages are not read again.
+	isCached := scope.snapshot == nil && len(request.Template) > 0
+	var page proofcache.Key
+	var base *delta.Base
+	if isCached {
+		page = proofcache.NewKey(request)
+		base = c.proofs.FindBase(page)
+		watchClock := call.OnFailure
+		call.OnFailure = func(failure, worst *failover.Failure) {
+			// Fingerprints can collide, and a replica that predates them refuses them.
+			if refusal, isRefusal := errors.AsType[*api.Refusal](failure); failure.Kind == failover.Unmatched || isRefusal && refusal.Code == api.BadRequest {
+				base = nil
+				c.proofs.Remove(page)
+			}
+			watchClock(failure, worst)
+		}
+	}
 	var result *Result
+	var attempt *readAttempt
 	call.Prepare = func() ([]byte, failover.Verifier) {
-		attempt := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load()}
-		return attempt.encodeRequest(), func(response *failover.Response) (err error) {
+		started := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load(), base: base}
+		return started.encodeRequest(), func(response *failover.Response) (err error) {
+			attempt = started
 			result, err = attempt.verify(ctx, response)
 			return err
 		}
@@ -90,6 +112,9 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	for {
 		if _, err := c.call(ctx, c.readPool, call); err != nil {
 			return nil, err
+		}
+		if isCached {
+			c.proofs.Add(page, attempt.proof, attempt.heldParts)
 		}
 		// A call ends by taking locks, for which a busy process can wait beyond the bound.
 		if scope.snapshot != nil || c.EstimateTime().Sub(result.RootTime) <= scope.maxAge {
@@ -118,11 +143,16 @@ func (c *Client) prepareScope(scope readScope, call *failover.Request) error {
 
 // readAttempt is one request, with what it told the replica that the client already has.
 type readAttempt struct {
-	client  *Client
-	scope   readScope
-	request api.QueryRequest
-	known   *certificate.Header
-	cached  *schemaCache
+	client       *Client
+	scope        readScope
+	request      api.QueryRequest
+	known        *certificate.Header
+	cached       *schemaCache
+	base         *delta.Base
+	requestBytes int
+	// proof and heldParts are the expanded response, once it is verified.
+	proof     []byte
+	heldParts []trie.LongPart
 }
 
 func (a *readAttempt) encodeRequest() []byte {
@@ -142,8 +172,27 @@ func (a *readAttempt) encodeRequest() []byte {
 	} else if expected := a.client.expectedSchema; expected != nil {
 		a.request.SchemaHash = expected.Hash
 	}
+	if a.base != nil {
+		a.request.Held = a.base.Fingerprints
+	}
 	const fixedBytes = 96
-	return a.request.Append(make([]byte, 0, fixedBytes+len(a.request.Template)+len(a.request.Arguments)+len(a.request.Cursor)))
+	r := &a.request
+	body := r.Append(make([]byte, 0, fixedBytes+len(r.Template)+len(r.Arguments)+len(r.Cursor)+len(r.Held.Parts)+len(r.Held.Nodes)))
+	a.requestBytes = len(body)
+	return body
+}
+
+// verifyProof verifies the proof that encoded is or, if isDelta, expands to.
+func (a *readAttempt) verifyProof(encoded []byte, root trie.Hash, proof *trie.Proof) (isDelta bool, err error) {
+	if a.request.Held.IsEmpty() || !delta.IsDelta(encoded) {
+		a.proof = encoded
+		return false, proof.Verify(encoded, root)
+	}
+	if a.proof, err = a.base.Expand(encoded); err != nil {
+		return true, err
+	}
+	a.heldParts = a.base.Parts
+	return true, proof.Verify(a.proof, root, a.heldParts...)
 }
 
 // verify checks the root's age, epoch and height last, so that they hold when the answer is delivered,
@@ -156,11 +205,14 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 			workspace.release()
 		}
 	}()
-	header, proof, err := a.client.openResponse(response.Body(), a.known)
-	if err == nil {
-		err = workspace.proof.Verify(proof, header.StateRoot)
-	}
+	header, encoded, err := a.client.openResponse(response.Body(), a.known)
 	if err != nil {
+		return nil, rejectResponse(err)
+	}
+	isDelta, err := a.verifyProof(encoded, header.StateRoot, &workspace.proof)
+	if err != nil && isDelta {
+		return nil, failover.Fail(failover.Unmatched, err)
+	} else if err != nil {
 		return nil, rejectResponse(err)
 	}
 	cache, err := a.client.resolveSchema(&workspace.proof, a.cached, header.Height)
@@ -170,7 +222,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	result := &Result{schema: cache.schema, header: header, response: response, workspace: workspace}
 	result.Info = Info{
 		Height: header.Height, RootTime: header.Time().UTC(), StateRoot: header.StateRoot,
-		ResponseBytes: len(response.Body()), Endpoint: response.Endpoint,
+		RequestBytes: a.requestBytes, ResponseBytes: len(response.Body()), IsDelta: isDelta, Endpoint: response.Endpoint,
 	}
 	if len(a.request.Template) > 0 {
 		err = result.execute(&a.client.plans, &a.request)

@@ -149,7 +149,7 @@ func TestExpectedSchemaSavesItsTransferOnlyIfItIsTheClusters(t *testing.T) {
 func TestEveryChangedOrTruncatedResponseFails(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.apply(putProfile("ada", "Ada"))
-		session := cluster.openSession(singleAttempt())
+		session := cluster.openSession(proofjoin.Options{MaxAttempts: 1, ProofCacheBytes: -1})
 		info := requireName(t, session, "Ada")
 		time.Sleep(blockInterval)
 		var honest []byte

@@ -19,9 +19,11 @@ type Info struct {
 	Height    uint64
 	RootTime  time.Time
 	StateRoot [32]byte
-	// ResponseBytes is the size of the HTTP body. ProofBytes is that minus the bytes of the
-	// distinct documents in the answer.
-	ResponseBytes, ProofBytes int
+	// RequestBytes and ResponseBytes are the sizes of the HTTP bodies, and DocumentBytes is that of the
+	// distinct documents in the answer. ProofBytes is ResponseBytes minus the documents that it carried.
+	RequestBytes, ResponseBytes, DocumentBytes, ProofBytes int
+	// IsDelta means that the response left out what the client held from an earlier one.
+	IsDelta bool
 	// VerificationTime covers the certificate, if it was new, the hashes and the query's execution.
 	VerificationTime time.Duration
 	// Endpoint is the base URL that answered.
@@ -109,7 +111,10 @@ func (r *Result) execute(plans *query.Cache, request *api.QueryRequest) error {
 	if r.answer, err = r.workspace.executor.Execute(plan, request.Arguments, request.Cursor, &r.workspace.proof); err != nil {
 		return err
 	}
-	r.ProofBytes = r.ResponseBytes - r.answer.CountDocumentBytes()
+	r.DocumentBytes = r.answer.CountDocumentBytes()
+	if r.ProofBytes = r.ResponseBytes - r.DocumentBytes; r.IsDelta {
+		r.ProofBytes = r.ResponseBytes - min(r.DocumentBytes, r.workspace.proof.CountRevealedBytes())
+	}
 	return nil
 }
 

@@ -117,7 +117,8 @@ func (g *generator) openClient(endpoints []string) (*proofjoin.Client, error) {
 	return proofjoin.Open(g.ClusterFile, proofjoin.Options{
 		Endpoints: endpoints, ActiveEndpoints: g.ActiveEndpoints, MaxAttempts: g.MaxAttempts, Transport: &g.transport,
 		MaxAge: time.Duration(g.Dataset.Spec.Reads.MaxRootAgeMilliseconds) * time.Millisecond, Timeout: g.Timeout,
-		OnFailure: func(_ string, err error) { g.recorder.recordFailedAttempt(errors.Is(err, proofjoin.ErrInvalidProof)) },
+		ProofCacheBytes: g.ProofCacheBytes,
+		OnFailure:       func(_ string, err error) { g.recorder.recordFailedAttempt(errors.Is(err, proofjoin.ErrInvalidProof)) },
 	})
 }
 

@@ -85,15 +85,22 @@ type measurement struct {
 	// These cover the verified feeds that were scheduled in the window.
 	PostCount                                    int64
 	ResponseBytes, ProofBytes, VerifyNanoseconds histogram
+	// FirstReadProofBytes covers the first read of each session, and the Refresh fields a page that a session reads again.
+	RequestBytes, FirstReadProofBytes, RefreshRequestBytes, RefreshResponseBytes, RefreshProofBytes histogram
 }
 
 func newMeasurement(duration time.Duration) *measurement {
 	m := &measurement{
-		Scheduled:         newCallStatistics(fineFigures),
-		Seconds:           make([]callStatistics, countSeconds(duration)),
-		ResponseBytes:     newHistogram(fineFigures),
-		ProofBytes:        newHistogram(fineFigures),
-		VerifyNanoseconds: newHistogram(fineFigures),
+		Scheduled:            newCallStatistics(fineFigures),
+		Seconds:              make([]callStatistics, countSeconds(duration)),
+		ResponseBytes:        newHistogram(fineFigures),
+		ProofBytes:           newHistogram(fineFigures),
+		VerifyNanoseconds:    newHistogram(fineFigures),
+		RequestBytes:         newHistogram(fineFigures),
+		FirstReadProofBytes:  newHistogram(fineFigures),
+		RefreshProofBytes:    newHistogram(fineFigures),
+		RefreshRequestBytes:  newHistogram(fineFigures),
+		RefreshResponseBytes: newHistogram(fineFigures),
 	}
 	for index := range m.Seconds {
 		m.Seconds[index] = newCallStatistics(coarseFigures)
@@ -113,6 +120,11 @@ func (m *measurement) merge(other *measurement) {
 	m.ResponseBytes.merge(other.ResponseBytes)
 	m.ProofBytes.merge(other.ProofBytes)
 	m.VerifyNanoseconds.merge(other.VerifyNanoseconds)
+	m.RequestBytes.merge(other.RequestBytes)
+	m.FirstReadProofBytes.merge(other.FirstReadProofBytes)
+	m.RefreshProofBytes.merge(other.RefreshProofBytes)
+	m.RefreshRequestBytes.merge(other.RefreshRequestBytes)
+	m.RefreshResponseBytes.merge(other.RefreshResponseBytes)
 }
 
 func (m *measurement) recordError(err error) {
@@ -131,8 +143,9 @@ type timedCall struct {
 // readCall is one finished feed request. Its own fields are set only if it succeeded.
 type readCall struct {
 	timedCall
-	postCount, responseBytes, proofBytes int
-	rootAge, verifyTime                  time.Duration
+	postCount, requestBytes, responseBytes, proofBytes int
+	isFirstRead, isRefresh                             bool
+	rootAge, verifyTime                                time.Duration
 }
 
 // window collects the measurement of the time from start until end. It is safe for concurrent use.
@@ -176,6 +189,14 @@ func (w *window) recordRead(call readCall) {
 		m.ResponseBytes.record(int64(call.responseBytes))
 		m.ProofBytes.record(int64(call.proofBytes))
 		m.VerifyNanoseconds.record(call.verifyTime.Nanoseconds())
+		m.RequestBytes.record(int64(call.requestBytes))
+		if call.isFirstRead {
+			m.FirstReadProofBytes.record(int64(call.proofBytes))
+		} else if call.isRefresh {
+			m.RefreshProofBytes.record(int64(call.proofBytes))
+			m.RefreshRequestBytes.record(int64(call.requestBytes))
+			m.RefreshResponseBytes.record(int64(call.responseBytes))
+		}
 	}
 	if call.outcome != succeeded || call.finished.Sub(call.scheduled) > latencyTarget {
 		if w.slowReadCount++; w.slowReadCount == w.slowReadLimit {

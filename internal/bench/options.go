@@ -44,9 +44,9 @@ type Options struct {
 	ReadReplicaCount int
 	// Endpoints, unless empty, replaces the cluster file's endpoints for reads and writes.
 	Endpoints []string
-	// ActiveEndpoints and MaxAttempts are the SDK's options of the same names.
-	ActiveEndpoints, MaxAttempts int
-	TLSConfig                    *tls.Config
+	// ActiveEndpoints, MaxAttempts and ProofCacheBytes are the SDK's options of the same names.
+	ActiveEndpoints, MaxAttempts, ProofCacheBytes int
+	TLSConfig                                     *tls.Config
 
 	// OnStart, unless nil, is called once the process is connected, before it sends traffic.
 	OnStart func() error

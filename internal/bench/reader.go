@@ -42,6 +42,8 @@ type readSession struct {
 	// height is that of the previous answer, or 0.
 	height  uint64
 	readyAt time.Time
+	// hasNewestPage means that the session has read the page without a cursor.
+	hasNewestPage bool
 }
 
 func newReader(g *generator, client *proofjoin.Client, arrivals *workload.Arrivals) *reader {
@@ -130,6 +132,9 @@ func (r *reader) sendRead(ctx context.Context, scheduled time.Time, s readSessio
 	}
 	defer feed.Release()
 	call.postCount, call.responseBytes, call.proofBytes = feed.Len(), feed.ResponseBytes, feed.ProofBytes
+	isNewestPage := s.request.Before == workload.Position{}
+	call.requestBytes, call.isFirstRead, call.isRefresh = feed.RequestBytes, s.height == 0, isNewestPage && s.hasNewestPage
+	s.hasNewestPage = s.hasNewestPage || isNewestPage
 	call.rootAge, call.verifyTime = call.finished.Sub(feed.RootTime), feed.VerificationTime
 	r.window.Load().recordRead(call)
 	r.recorder.recordAnswer(s.request, &feed.Info, call.rootAge, s.height, func() reference.Digest {
@@ -171,5 +176,5 @@ func (r *reader) continueSession(s readSession, feed *social.Feed, answered time
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.paused = append(r.paused, readSession{s.session, next, feed.Height, answered.Add(workload.SessionPause)})
+	r.paused = append(r.paused, readSession{s.session, next, feed.Height, answered.Add(workload.SessionPause), s.hasNewestPage})
 }

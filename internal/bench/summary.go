@@ -43,13 +43,21 @@ type Summary struct {
 	RootAgeP99Milliseconds float64 `json:"root_age_p99_ms"`
 	RootAgeMaxMilliseconds float64 `json:"root_age_max_ms"`
 
-	PostsPerPage             float64 `json:"posts_per_page"`
-	ResponseBytesMean        float64 `json:"response_bytes_mean"`
-	ProofBytesMedian         float64 `json:"proof_bytes_median"`
-	ProofBytesMean           float64 `json:"proof_bytes_mean"`
-	ProofBytesP99            float64 `json:"proof_bytes_p99"`
-	VerifyMicrosecondsMedian float64 `json:"verify_us_median"`
-	VerifyMicrosecondsP99    float64 `json:"verify_us_p99"`
+	PostsPerPage               float64 `json:"posts_per_page"`
+	ResponseBytesMean          float64 `json:"response_bytes_mean"`
+	ProofBytesMedian           float64 `json:"proof_bytes_median"`
+	ProofBytesMean             float64 `json:"proof_bytes_mean"`
+	ProofBytesP99              float64 `json:"proof_bytes_p99"`
+	FirstReadProofBytesMean    float64 `json:"first_read_proof_bytes_mean"`
+	FirstReadProofBytesP99     float64 `json:"first_read_proof_bytes_p99"`
+	RequestBytesMean           float64 `json:"request_bytes_mean"`
+	RefreshCount               int64   `json:"refresh_count"`
+	RefreshRequestBytesMean    float64 `json:"refresh_request_bytes_mean"`
+	RefreshResponseBytesMean   float64 `json:"refresh_response_bytes_mean"`
+	RefreshResponseBytesMedian float64 `json:"refresh_response_bytes_median"`
+	RefreshProofBytesMean      float64 `json:"refresh_proof_bytes_mean"`
+	VerifyMicrosecondsMedian   float64 `json:"verify_us_median"`
+	VerifyMicrosecondsP99      float64 `json:"verify_us_p99"`
 
 	ReadCount            int64 `json:"read_count"`
 	WriteCount           int64 `json:"write_count"`
@@ -138,6 +146,10 @@ func (s *Summary) setCallFigures(m *measurement) {
 	s.ProofBytesMedian = m.ProofBytes.percentile(50)
 	s.ProofBytesMean = round(m.ProofBytes.mean())
 	s.ProofBytesP99 = m.ProofBytes.percentile(99)
+	s.FirstReadProofBytesMean, s.FirstReadProofBytesP99 = round(m.FirstReadProofBytes.mean()), m.FirstReadProofBytes.percentile(99)
+	s.RequestBytesMean, s.RefreshCount = round(m.RequestBytes.mean()), m.RefreshResponseBytes.count()
+	s.RefreshRequestBytesMean, s.RefreshResponseBytesMean = round(m.RefreshRequestBytes.mean()), round(m.RefreshResponseBytes.mean())
+	s.RefreshResponseBytesMedian, s.RefreshProofBytesMean = m.RefreshResponseBytes.percentile(50), round(m.RefreshProofBytes.mean())
 	s.VerifyMicrosecondsMedian = m.VerifyNanoseconds.percentile(50) / 1000
 	s.VerifyMicrosecondsP99 = m.VerifyNanoseconds.percentile(99) / 1000
 

@@ -28,6 +28,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	writeRow("write latency", "p50 %.0f ms, p99 %.0f ms, max %.0f ms", s.WriteP50Milliseconds, s.WriteP99Milliseconds, s.WriteMaxMilliseconds)
 	writeRow("root age", "p50 %.0f ms, p99 %.0f ms, max %.0f ms", s.RootAgeP50Milliseconds, s.RootAgeP99Milliseconds, s.RootAgeMaxMilliseconds)
 	writeRow("response", "mean %.0f bytes, %.1f posts", s.ResponseBytesMean, s.PostsPerPage)
+	writeRow("refresh", "mean %.0f bytes, for a request of %.0f bytes", s.RefreshResponseBytesMean, s.RefreshRequestBytesMean)
 	writeRow("proof bytes", "median %.0f, mean %.0f, p99 %.0f", s.ProofBytesMedian, s.ProofBytesMean, s.ProofBytesP99)
 	writeRow("verification", "median %.0f µs, p99 %.0f µs", s.VerifyMicrosecondsMedian, s.VerifyMicrosecondsP99)
 	writeRow("failures", "%d refused and %d timed out of %d calls; %d invalid responses; %d failed attempts",

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -47,6 +48,7 @@ type exchange struct {
 	pool     *sync.Pool
 	prover   store.Prover
 	executor query.Executor
+	encoder  delta.Encoder
 	buffer   []byte
 }
 
@@ -137,6 +139,7 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	defer e.prover.Reset(nil)
 	e.prover.MaxProofBytes, e.prover.BeforeWait = maxBytes, r.connection.beforeWait
 	proven := &r.read
+	e.prover.HeldParts = e.encoder.Reset(&proven.Held)
 	if proven.isResults {
 		err = selectResults(e, proven, root, maxCost)
 	} else {
@@ -147,7 +150,11 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 		if root.Header.Height != proven.Root.KnownHeight {
 			prefix.Certificate = root.EncodedCertificate
 		}
-		destination, err = e.prover.AppendProof(prefix.Append(destination))
+		destination = prefix.Append(destination)
+		proofStart := len(destination)
+		if destination, err = e.prover.AppendProof(destination); err == nil {
+			destination = e.encoder.Encode(destination, proofStart)
+		}
 	}
 	if errors.Is(err, store.ErrProofTooLarge) || len(destination) > maxBytes {
 		return nil, errLargeRead

@@ -19,6 +19,8 @@ type Prover struct {
 	MaxProofBytes int
 	// BeforeWait, unless nil, is called on the calling goroutine before each wait for the disk.
 	BeforeWait func()
+	// HeldParts is as in trie.Writer.
+	HeldParts trie.HeldParts
 
 	snapshot *Snapshot
 	opened   openedSet
@@ -144,5 +146,6 @@ func (p *Prover) AppendProof(destination []byte) ([]byte, error) {
 	}
 	e := &p.encoder
 	e.opened, e.maxBytes = &p.opened, cmp.Or(p.MaxProofBytes, math.MaxInt)
+	e.writer.HeldParts = p.HeldParts
 	return p.snapshot.directory.AppendProof(destination, &e.writer, p.opened.names, e.appendTree)
 }

@@ -9,7 +9,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,8 +89,8 @@ func runWithGo(ctx context.Context, client *proofjoin.Client, input call) outcom
 	if err != nil {
 		return describeError(err)
 	}
-	for name, texts := range input.Parameters {
-		query = query.Bind(name, texts)
+	for _, name := range slices.Sorted(maps.Keys(input.Parameters)) {
+		query = query.Bind(name, input.Parameters[name])
 	}
 	result, err := session.Query(ctx, query.WithLimit(input.Limit).WithOffset(input.Offset).WithCursor(input.Cursor))
 	if err != nil {
@@ -96,7 +98,7 @@ func runWithGo(ctx context.Context, client *proofjoin.Client, input call) outcom
 	}
 	return outcome{
 		Result: must(json.Marshal(result.Decode())), HasMore: result.HasMore(), NextCursor: result.NextCursor(),
-		PreviousCursor: result.PreviousCursor(), DocumentBytes: result.ResponseBytes - result.ProofBytes,
+		PreviousCursor: result.PreviousCursor(), DocumentBytes: result.DocumentBytes,
 	}
 }
 

@@ -150,6 +150,7 @@ func newRandomAttack(seed uint64) tamper.Attack {
 		case choice < 9:
 			return tamper.EditProof(func(proof *tamper.Proof) { weakenProof(proof, random) })(request, upstream)
 		}
+		request.Held = api.Fingerprints{} // The two clients' caches may have evicted different pages.
 		response, err := upstream(request)
 		if err != nil {
 			return response, err

@@ -69,9 +69,9 @@ func newCertifiedState(t testing.TB, dataSchema *schema.Schema, shards []bulkloa
 
 // newSocialState has 3 users, of whom "cy" has no profile, and 24 posts, so that the oldest
 // posts of "ann" do not pin her profile. Post p05 quotes an absent post, and "bob" likes one.
-func newSocialState(t testing.TB) *certifiedState {
+func newSocialState(t testing.TB, further ...schema.Record) *certifiedState {
 	type fields = map[string]any
-	var records []schema.Record
+	records := slices.Clone(further)
 	add := func(collection string, document fields) {
 		records = append(records, schema.Record{Collection: collection, Fields: document})
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 var update = flag.Bool("update", false, "rewrite the files of the directory vectors")
@@ -35,8 +36,13 @@ type vector struct {
 	Expected    outcome             `json:"expected"`
 	// Epoch makes the call repeat until the client has followed the epochs that far.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Held is the end of the query request, with the fingerprints for which the response was made.
+	Held []byte `json:"held,omitempty"`
 	// Then holds the calls that follow on the same client.
 	Then []*vector `json:"then,omitempty"`
+
+	// record, unless nil, makes the response to the first query request.
+	record func(api.QueryRequest) response
 }
 
 type response struct {
@@ -48,7 +54,17 @@ type response struct {
 type player struct{ current atomic.Pointer[vector] }
 
 func (p *player) RoundTrip(request *http.Request) (*http.Response, error) {
-	reply := p.current.Load().Responses[request.URL.Path]
+	v, body := p.current.Load(), must(io.ReadAll(request.Body))
+	if v.record != nil && request.URL.Path == api.QueryPath {
+		var query api.QueryRequest
+		must(0, query.Decode(body))
+		v.Responses, v.record, query.Held = map[string]response{api.QueryPath: v.record(query)}, nil, api.Fingerprints{}
+		v.Held = body[len(query.Append(nil)):]
+	}
+	reply := v.Responses[request.URL.Path]
+	if !bytes.HasSuffix(body, v.Held) {
+		reply = response{}
+	}
 	return &http.Response{
 		StatusCode: cmp.Or(reply.Status, http.StatusServiceUnavailable), ContentLength: int64(len(reply.Body)),
 		Body: io.NopCloser(bytes.NewReader(reply.Body)),
@@ -68,7 +84,12 @@ func getSavedEpoch(client *proofjoin.Client) uint64 {
 
 // run returns the outcome of each step of v. It simulates the time that retries and exchanges wait.
 func (f *vectorFile) run(t *testing.T, v *vector) (outcomes []outcome) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate := synctest.Test
+	if v.record != nil {
+		// A recording reads a store, whose goroutines would outlive the simulation.
+		simulate = func(t *testing.T, test func(*testing.T)) { test(t) }
+	}
+	simulate(t, func(t *testing.T) {
 		var p player
 		options := proofjoin.Options{Transport: &p, Clock: &p, TrustWallClock: true, MaxAttempts: max(v.MaxAttempts, 1), ExpectedSchema: []byte(f.Schema)}
 		client := must(proofjoin.NewClient(f.Cluster, options))
@@ -100,7 +121,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 	for name, generate := range map[string]func(*testing.T) *vectorFile{
 		"feeds": generateFeedVectors, "operators": generateOperatorVectors, "proofs": generateProofVectors,
 		"certificates": generateCertificateVectors, "requests": generateRequestVectors, "receipts": generateReceiptVectors,
-		"sequences": generateSequenceVectors, "cursors": generateCursorVectors,
+		"sequences": generateSequenceVectors, "cursors": generateCursorVectors, "deltas": generateDeltaVectors,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

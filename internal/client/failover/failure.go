@@ -21,6 +21,9 @@ const (
 	Outdated
 	// Behind means that the replica has no acceptable root or result yet.
 	Behind
+	// Unmatched means that a delta failed verification. Two colliding fingerprints also cause that, so the
+	// endpoint is avoided only briefly.
+	Unmatched
 	// Incompatible means that the response has an unknown format version.
 	Incompatible
 	// Invalid means that the response failed verification.
@@ -66,7 +69,7 @@ func (k Kind) getPenalty(failureCount int) time.Duration {
 	switch k {
 	case Invalid, Incompatible:
 		return 30 * time.Second * factor
-	case Unreachable, Refused:
+	case Unreachable, Refused, Unmatched:
 		return 250 * time.Millisecond * factor
 	default:
 		return 100 * time.Millisecond * factor

@@ -75,6 +75,44 @@ type QueryRequest struct {
 	// Arguments and Cursor are opaque here; package query defines them.
 	Arguments []byte
 	Cursor    []byte
+	// Held, unless it is empty, allows a delta in place of the proof.
+	Held Fingerprints
+}
+
+// Limits of Fingerprints.
+const (
+	FingerprintBytes = 6
+	// MaxFingerprintCount limits each of the two lists.
+	MaxFingerprintCount = 4096
+)
+
+// Fingerprints names the long parts and the subtrees that a client holds; see package delta. Each
+// field is a concatenation of fingerprints.
+type Fingerprints struct{ Parts, Nodes []byte }
+
+// IsEmpty reports whether f names nothing.
+func (f *Fingerprints) IsEmpty() bool { return len(f.Parts)+len(f.Nodes) == 0 }
+
+func (f *Fingerprints) append(destination []byte) []byte {
+	if f.IsEmpty() {
+		return destination
+	}
+	for _, list := range [...][]byte{f.Parts, f.Nodes} {
+		destination = append(binary.AppendUvarint(destination, uint64(len(list)/FingerprintBytes)), list...)
+	}
+	return destination
+}
+
+func readFingerprints(reader *codec.Reader) (held Fingerprints) {
+	if reader.Remaining() == 0 {
+		return held
+	}
+	held.Parts = reader.ReadBytes(FingerprintBytes * reader.ReadCount("number of held parts", MaxFingerprintCount))
+	held.Nodes = reader.ReadBytes(FingerprintBytes * reader.ReadCount("number of held nodes", MaxFingerprintCount))
+	if held.IsEmpty() {
+		reader.Failf("both lists of fingerprints are empty, expected them to be omitted")
+	}
+	return held
 }
 
 // Append appends the encoding of r.
@@ -83,7 +121,7 @@ func (r *QueryRequest) Append(destination []byte) []byte {
 	for _, field := range [...][]byte{r.Template, r.Arguments, r.Cursor} {
 		destination = codec.AppendPrefixed(destination, field)
 	}
-	return destination
+	return r.Held.append(destination)
 }
 
 // Decode sets r from data.
@@ -95,6 +133,7 @@ func (r *QueryRequest) Decode(data []byte) error {
 		r.Template = reader.ReadPrefixed("template", MaxRequestBytes)
 		r.Arguments = reader.ReadPrefixed("arguments", MaxRequestBytes)
 		r.Cursor = reader.ReadPrefixed("cursor", MaxRequestBytes)
+		r.Held = readFingerprints(&reader)
 	})
 }
 

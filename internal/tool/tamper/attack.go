@@ -19,6 +19,7 @@ type Attack func(request api.QueryRequest, upstream Upstream) (api.ProofResponse
 // EditProof returns the attack that applies edit to each honest proof.
 func EditProof(edit func(*Proof)) Attack {
 	return func(request api.QueryRequest, upstream Upstream) (api.ProofResponse, error) {
+		request.Held = api.Fingerprints{} // A client accepts a whole proof in place of a delta.
 		response, err := upstream(request)
 		if err != nil {
 			return response, err
@@ -104,8 +105,8 @@ func Replay() Attack {
 	var mutex sync.Mutex
 	responses := map[string]api.ProofResponse{}
 	return func(request api.QueryRequest, upstream Upstream) (api.ProofResponse, error) {
-		// The answer then has its certificate and schema, and suits any client.
-		request.Root, request.SchemaHash = api.RootSelector{}, trie.Hash{}
+		// The answer then has its certificate, its schema and a whole proof, and suits any client.
+		request.Root, request.SchemaHash, request.Held = api.RootSelector{}, trie.Hash{}, api.Fingerprints{}
 		key := string(request.Append(nil))
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -133,6 +134,46 @@ func Rewind() Attack {
 				return response, nil
 			}
 		}
+		return upstream(request)
+	}
+}
+
+// HideChanges answers a request that names what its client holds with the newest certificate and the
+// delta of the root at the request's known height, as if nothing had changed since. Any other request
+// gets an honest answer.
+func HideChanges() Attack {
+	return func(request api.QueryRequest, upstream Upstream) (api.ProofResponse, error) {
+		response, err := upstream(request)
+		if err != nil || request.Held.IsEmpty() {
+			return response, err
+		}
+		request.Root = api.RootSelector{Height: request.Root.KnownHeight}
+		if earlier, err := upstream(request); err == nil {
+			response.Proof = earlier.Proof
+		}
+		return response, nil
+	}
+}
+
+// SwapHeldParts answers as if two of the long parts that the request names had each other's index, so
+// that the client would show one document in place of another.
+func SwapHeldParts() Attack {
+	return func(request api.QueryRequest, upstream Upstream) (api.ProofResponse, error) {
+		if parts := slices.Collect(slices.Chunk(request.Held.Parts, api.FingerprintBytes)); len(parts) >= 2 {
+			middle := len(parts) / 2
+			parts[middle-1], parts[middle] = parts[middle], parts[middle-1]
+			request.Held.Parts = slices.Concat(parts...)
+		}
+		return upstream(request)
+	}
+}
+
+// SwapHeldNodes is SwapHeldParts for subtrees. It reverses their order.
+func SwapHeldNodes() Attack {
+	return func(request api.QueryRequest, upstream Upstream) (api.ProofResponse, error) {
+		nodes := slices.Collect(slices.Chunk(request.Held.Nodes, api.FingerprintBytes))
+		slices.Reverse(nodes)
+		request.Held.Nodes = slices.Concat(nodes...)
 		return upstream(request)
 	}
 }

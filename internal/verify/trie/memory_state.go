@@ -65,10 +65,14 @@ func (s *MemoryState) Root() Hash { return s.directory.Root() }
 
 // AppendProof appends the proof of selections, which are keyed by tree name.
 func (s *MemoryState) AppendProof(destination []byte, selections map[string][]Selection) ([]byte, error) {
-	var writer Writer
+	return s.WriteProof(destination, new(Writer), selections)
+}
+
+// WriteProof is AppendProof through writer.
+func (s *MemoryState) WriteProof(destination []byte, writer *Writer, selections map[string][]Selection) ([]byte, error) {
 	names := slices.Collect(maps.Keys(selections))
-	return s.directory.AppendProof(destination, &writer, names, func(nameIndex int) error {
-		return s.trees[names[nameIndex]].appendProof(&writer, selections[names[nameIndex]])
+	return s.directory.AppendProof(destination, writer, names, func(nameIndex int) error {
+		return s.trees[names[nameIndex]].appendProof(writer, selections[names[nameIndex]])
 	})
 }
 

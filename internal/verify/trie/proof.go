@@ -74,22 +74,18 @@ type decoder struct {
 	treePath, directoryPath [MaxKeyBytes]byte
 	inDirectory             bool
 	kind                    Kind
-	longParts               []decodedPart
+	longParts               []LongPart
+	revealedBytes           int
 	// hashInput holds the padded hash input of the largest leaf.
 	hashInput [3 + MaxKeyBytes + MaxPartCount*(1+HashBytes) + maxPaddingBytes]byte
 }
 
-type decodedPart struct {
-	hash Hash
-	// data is the part, or its hash if it is withheld.
-	data     []byte
-	withheld bool
-}
-
 // Verify decodes data and checks that it is a pruned copy of the state with this root. The proof
 // aliases data, and invalidates the entries that it returned earlier. After an error, every read fails.
-func (p *Proof) Verify(data []byte, root Hash) error {
-	actualRoot, err := p.decode(data)
+//
+// The list of long parts starts with heldParts, which the request has named.
+func (p *Proof) Verify(data []byte, root Hash, heldParts ...LongPart) error {
+	actualRoot, err := p.decode(data, heldParts)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
@@ -100,20 +96,23 @@ func (p *Proof) Verify(data []byte, root Hash) error {
 	return nil
 }
 
+// CountRevealedBytes returns the total length of the long parts that the proof carries itself.
+func (p *Proof) CountRevealedBytes() int { return p.decoder.revealedBytes }
+
 // ComputeRoot returns the root of the proof data, for a caller that authenticates it by another proof.
 func ComputeRoot(data []byte) (Hash, error) {
-	root, err := new(Proof).decode(data)
+	root, err := new(Proof).decode(data, nil)
 	if err != nil {
 		return Hash{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
 	return root, nil
 }
 
-func (p *Proof) decode(data []byte) (Hash, error) {
+func (p *Proof) decode(data []byte, heldParts []LongPart) (Hash, error) {
 	p.verified = false
 	p.directory, p.trees, p.terminals, p.keys, p.parts = p.directory[:0], p.trees[:0], p.terminals[:0], p.keys[:0], p.parts[:0]
 	d := &p.decoder
-	d.reader, d.longParts = codec.NewReader(data), d.longParts[:0]
+	d.reader, d.longParts, d.revealedBytes = codec.NewReader(data), append(d.longParts[:0], heldParts...), 0
 	d.path, d.inDirectory, d.kind = d.directoryPath[:], true, Plain
 	if version := d.reader.ReadUint8(); version != ProofVersion && d.reader.Err() == nil {
 		return Hash{}, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, version, ProofVersion)
@@ -260,7 +259,7 @@ func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
 }
 
 // decodeLongPart returns nil after an error.
-func (d *decoder) decodeLongPart(header int) *decodedPart {
+func (d *decoder) decodeLongPart(header int) *LongPart {
 	if header&1 != 0 && header != hashOnlyPartHeader {
 		if header/2 > len(d.longParts) {
 			d.reader.Failf("part refers to long part %d, expected less than %d", header/2-1, len(d.longParts))
@@ -268,7 +267,7 @@ func (d *decoder) decodeLongPart(header int) *decodedPart {
 		}
 		return &d.longParts[header/2-1]
 	}
-	d.longParts = append(d.longParts, decodedPart{})
+	d.longParts = append(d.longParts, LongPart{})
 	part := &d.longParts[len(d.longParts)-1]
 	if part.withheld = header == hashOnlyPartHeader; part.withheld {
 		part.data = d.reader.ReadBytes(HashBytes)
@@ -276,6 +275,7 @@ func (d *decoder) decodeLongPart(header int) *decodedPart {
 	} else {
 		part.data = d.reader.ReadBytes(header / 2)
 		hashBytes(&part.hash, part.data)
+		d.revealedBytes += len(part.data)
 	}
 	return part
 }

@@ -35,6 +35,10 @@ const hashOnlyPartHeader = 1
 // In each method, knownBits is the length of the node's label: 0 for a root, and otherwise its
 // parent's crit bit plus 1.
 type Writer struct {
+	// HeldParts, unless nil, starts the list of long parts.
+	HeldParts HeldParts
+	heldCount uint32
+
 	buffer []byte
 	// longParts lists the parts longer than MaxInlinePartBytes that the proof holds so far.
 	longParts []writtenPart
@@ -59,7 +63,10 @@ const (
 func (w *Writer) reset(destination []byte) {
 	w.buffer, w.longParts = destination, w.longParts[:0]
 	w.buffer = append(w.buffer, ProofVersion)
-	w.terminalCount, w.keyBytes, w.partCount = 0, 0, 0
+	w.terminalCount, w.keyBytes, w.partCount, w.heldCount = 0, 0, 0, 0
+	if w.HeldParts != nil {
+		w.heldCount = uint32(w.HeldParts.CountParts())
+	}
 	w.resizeSlots(initialSlotCount)
 }
 
@@ -193,9 +200,14 @@ func (w *Writer) appendKeySuffix(knownBits int, key []byte) {
 // addLongPart returns 1 plus the index of an earlier part that can replace this one. If there is
 // none, it lists the part and returns 0.
 func (w *Writer) addLongPart(hash *Hash, reveal bool) uint32 {
+	if w.heldCount > 0 {
+		if index := w.HeldParts.FindPart(hash, reveal); index >= 0 {
+			return uint32(index + 1)
+		}
+	}
 	slot := w.findSlot(hash)
 	if *slot != 0 && (!reveal || w.longParts[*slot-1].revealed) {
-		return *slot
+		return w.heldCount + *slot
 	}
 	w.longParts = append(w.longParts, writtenPart{})
 	added := &w.longParts[len(w.longParts)-1]

@@ -314,6 +314,31 @@ test("a replayed nonce response does not set the clock", async () => {
   await assert.rejects(openClient(options).createSession().fetchSchema(), { code: "clock_skew", message: /does not include the nonce/ });
 });
 
+test("a refresh and a next page leave out what the client holds, within the limit of its cache", async () => {
+  const text = "text ".repeat(40);
+  const posts = Array.from({ length: 60 }, (_, index) =>
+    putPost({ id: `held${100 + index}`, owner: "held", topic: "held", text: `${index} ${text}` }),
+  );
+  await adminSession.write(admin, [putProfile("held", "Held", text.repeat(10)), ...posts]);
+  const query = { topic: "held", viewer: "fan", limit: 30 };
+  const session = openClient().createSession();
+  const first = await readFeed(session, query);
+  const next = await readFeed(session, { ...query, cursor: first.nextCursor });
+  await session.write(admin, [likePost("fan", "held150")]);
+  const refreshed = await readFeed(session, query);
+  const whole = await readFeed(openClient().getSnapshot(refreshed.height), query);
+  assert.deepEqual([refreshed.posts, refreshed.isDelta, whole.isDelta], [whole.posts, true, false]);
+  assert.ok(
+    refreshed.responseBytes < 2000 && next.responseBytes < next.documentBytes + 1000,
+    `${refreshed.responseBytes} and ${next.responseBytes} bytes`,
+  );
+  for (const proofCacheBytes of [0, 30_000]) {
+    const limited = openClient({ proofCacheBytes }).createSession();
+    for (const other of [query, { author: "held", limit: 30 }]) await readFeed(limited, other);
+    assert.equal((await readFeed(limited, query)).isDelta, false);
+  }
+});
+
 test("a verified root is reused while it is fresh, and a snapshot stays at its height", async () => {
   // A nonce exchange verifies a newer root, so it must not happen in the background.
   const client = openClient({ maxAgeMs: 60_000, distrustWallClock: true });

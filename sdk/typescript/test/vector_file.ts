@@ -14,6 +14,7 @@ export interface Vector extends Call {
   responses: Record<string, { status: number; body: string } | undefined>;
   expected: Outcome;
   epoch?: number;
+  held?: string;
   then?: Vector[];
 }
 
@@ -55,7 +56,12 @@ export async function runVector(file: VectorFile, vector: Vector): Promise<Outco
   let step = vector;
   const client = createVectorClient(file, vector, {
     clock: { getWallTime: () => step.now / 1000, getMonotonicTime: () => 0 },
-    fetch: (url) => Promise.resolve(answerFromVector(step, url)),
+    fetch: (url, { body }) => {
+      const hasFingerprints = Buffer.from(body)
+        .toString("binary")
+        .endsWith(atob(step.held ?? ""));
+      return Promise.resolve(hasFingerprints ? answerFromVector(step, url) : new Response(null, { status: 503 }));
+    },
   });
   const getEpoch = () => (JSON.parse(client.createSession().save()) as { signers?: ClusterManifest }).signers?.epoch ?? file.cluster.epoch;
   const outcomes: Outcome[] = [];

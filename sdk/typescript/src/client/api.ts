@@ -39,12 +39,18 @@ export function startRootRequest(root: RootSelector): Writer {
 }
 
 /** Without `query`, the request asks for the schema alone. */
-export function encodeQueryRequest(root: RootSelector, schemaHash: Uint8Array | undefined, query: EncodedQuery | undefined): Uint8Array {
+export function encodeQueryRequest(
+  root: RootSelector,
+  schemaHash: Uint8Array | undefined,
+  query: EncodedQuery | undefined,
+  fingerprints = EMPTY_BYTES,
+): Uint8Array {
   return startRootRequest(root)
     .writeBytes(schemaHash ?? new Uint8Array(32))
     .writePrefixed(query?.template ?? EMPTY_BYTES)
     .writePrefixed(query?.arguments ?? EMPTY_BYTES)
     .writePrefixed(binaryToBytes(query?.cursor ?? ""))
+    .writeBytes(fingerprints)
     .finish();
 }
 

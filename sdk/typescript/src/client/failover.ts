@@ -29,6 +29,9 @@ export interface PoolRequest<T> {
 /** A failed attempt that is not its endpoint's fault, and so is repeated at once. */
 export class OutdatedError extends ProofjoinError {}
 
+/** A delta failed verification. Two colliding fingerprints also cause that, so its endpoint is avoided only briefly. */
+export class UnmatchedError extends ProofjoinError {}
+
 /** Carries an error that no other replica can change out of `verify`, and ends the call. */
 export class FinalError extends Error {
   constructor(readonly error: ProofjoinError) {
@@ -228,7 +231,7 @@ class Call<T> {
     if (!this.worstError || getPrecedence(error) >= getPrecedence(this.worstError)) this.worstError = error;
     if (error instanceof OutdatedError) return 0;
     if (isRefusal && FINAL_REFUSALS.includes(error.code)) this.refusers.push(endpoint);
-    endpoint.penalize(PENALTIES_MS[error.code] ?? DEFAULT_PENALTY_MS);
+    endpoint.penalize(error instanceof UnmatchedError ? UNAVAILABLE_PENALTY_MS : (PENALTIES_MS[error.code] ?? DEFAULT_PENALTY_MS));
     if (this.pool.current === endpoint) this.pool.current = undefined;
     this.pool.options.onFailure?.(endpoint.url, error);
     this.request.onFailure?.(error);

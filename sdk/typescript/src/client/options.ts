@@ -1,5 +1,6 @@
 import type { CryptoProvider } from "../crypto.js";
 import { type ProofjoinError, rejectRequest } from "../errors.js";
+import { checkCount } from "../query/template.js";
 import type { Fetch } from "./failover.js";
 import type { Clock } from "../verifier/freshness.js";
 
@@ -33,6 +34,11 @@ export interface ClientOptions {
    * because each new root costs a pairing. See journal/typescript-verifier.md.
    */
   readonly preferVerifiedRoot?: boolean;
+  /**
+   * Limits the memory of recent proofs. A request for a cached page, or for another page of its query, names what the
+   * client holds, and the response leaves that out. The default is 4 MiB, and 0 turns this off.
+   */
+  readonly proofCacheBytes?: number;
   /** The text of `Session.fetchSchema` that the app has stored. The first response omits it if its hash matches. */
   readonly expectedSchema?: string;
   readonly crypto?: Partial<CryptoProvider>;
@@ -59,6 +65,7 @@ export function resolveLimits(options: ClientOptions) {
     maxAgeMs: checkPositive("maxAgeMs", options.maxAgeMs ?? DEFAULT_MAX_AGE_MS),
     timeoutMs: checkPositive("timeoutMs", options.timeoutMs ?? 10_000, MAX_TIMEOUT_MS),
     maxAttempts: checkPositive("maxAttempts", options.maxAttempts ?? Infinity),
+    proofCacheBytes: checkCount(options.proofCacheBytes ?? 4 << 20, Number.MAX_SAFE_INTEGER, "proofCacheBytes"),
     writeLifetimeMs: checkPositive("writeLifetimeMs", options.writeLifetimeMs ?? 30_000, 40_000),
   };
 }

@@ -10,7 +10,9 @@ import { getPart } from "../verifier/tree.js";
 import { encodeQueryRequest, type RootSelector } from "./api.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
-import { FinalError, OutdatedError } from "./failover.js";
+import { type Base, isDelta } from "./delta.js";
+import { FinalError, OutdatedError, UnmatchedError } from "./failover.js";
+import { ProofCache } from "./proof_cache.js";
 import type { CertifiedHeader } from "../verifier/trust.js";
 
 /** The part of the freshness bound that a request reserves for the way back. */
@@ -26,8 +28,11 @@ export interface ProofInfo {
   readonly stateRoot: string;
   readonly signerCount: number;
   readonly voterCount: number;
+  readonly requestBytes: number;
   readonly responseBytes: number;
-  /** `responseBytes` minus the bytes of the distinct documents in the answer. */
+  /** True if the response left out what the client held from an earlier one. */
+  readonly isDelta: boolean;
+  /** `responseBytes` minus the bytes of the answer's distinct documents that it carried. */
   readonly proofBytes: number;
   /** Covers the certificate, if it was new, the hashes, the query's execution and the decoding of its rows. */
   readonly verificationMs: number;
@@ -71,7 +76,9 @@ export interface VerifiedRead<T> {
   readonly header: CertifiedHeader;
   readonly proof: Proof;
   readonly endpoint: string;
+  readonly requestBytes: number;
   readonly responseBytes: number;
+  readonly isDelta: boolean;
   readonly verificationMs: number;
 }
 
@@ -80,8 +87,10 @@ export class QueryReader {
   /** The proven schema of the greatest height. */
   private cached: { readonly schema: Schema; readonly height: number } | undefined;
   private readonly expected: Schema | undefined;
+  private readonly proofs: ProofCache;
 
   constructor(private readonly connection: Connection) {
+    this.proofs = new ProofCache(connection.limits.proofCacheBytes);
     const json = connection.options.expectedSchema;
     this.expected = json === undefined ? undefined : new Schema(json, connection.crypto.sha256(encodeUtf8(json)));
   }
@@ -127,15 +136,21 @@ export class QueryReader {
     const isFresh = "session" in scope;
     if (isFresh && !scope.isForWrite) connection.clockChecker.prepareRead();
     const encoded = query?.encode();
+    // A snapshot is for bulk reads, whose pages are not read again.
+    const page = isFresh ? encoded : undefined;
+    let nextBase = page && this.proofs.findBase(page);
     const prepare = () => {
+      const base = nextBase;
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = this.cached?.schema ?? this.expected;
       // A request for the schema alone is there to learn something new, so it takes the newest root.
       const root = this.selectRoot(scope, known, query !== undefined);
+      const request = encodeQueryRequest(root, named?.hash, encoded, base?.encodeFingerprints());
       const verify = async (body: Uint8Array, endpoint: string) => {
         const startTime = performance.now();
         const { header, encodedProof } = await connection.openResponse(body, known);
-        const proof = verifyProof(encodedProof, header.stateRoot, connection.crypto.sha256);
+        const usedBase = isDelta(encodedProof) ? base : undefined;
+        const proof = this.verifyEncodedProof(encodedProof, header, usedBase);
         let value: T;
         try {
           value = execute(this.resolveSchema(proof, named, header.height), proof);
@@ -147,12 +162,44 @@ export class QueryReader {
         }
         const verificationMs = performance.now() - startTime;
         await this.acceptHeader(scope, root, header, deadline);
-        return { value, header, proof, endpoint, responseBytes: body.length, verificationMs };
+        if (page) this.proofs.add(page, proof);
+        return {
+          value,
+          header,
+          proof,
+          endpoint,
+          requestBytes: request.length,
+          responseBytes: body.length,
+          isDelta: usedBase !== undefined,
+          verificationMs,
+        };
       };
-      return { body: encodeQueryRequest(root, named?.hash, encoded), verify };
+      return { body: request, verify };
     };
-    const options = isFresh ? { onFailure: connection.clockChecker.createWatcher() } : { preferredEndpoint: scope.leaseEndpoint };
+    const watchClock = connection.clockChecker.createWatcher();
+    const onFailure = (error: ProofjoinError) => {
+      // Fingerprints can collide, and a replica that predates them refuses them.
+      if (page && (error instanceof UnmatchedError || error.code === "invalid_request")) {
+        nextBase = undefined;
+        this.proofs.remove(page);
+      }
+      watchClock(error);
+    };
+    const options = isFresh ? { onFailure } : { preferredEndpoint: scope.leaseEndpoint };
     return connection.readPool.call({ path: "/v1/query", prepare, ...options }, deadline);
+  }
+
+  /** `encoded` is a delta against `base` or, without one, a whole proof. */
+  private verifyEncodedProof(encoded: Uint8Array, { stateRoot }: CertifiedHeader, base: Base | undefined): Proof {
+    const { sha256 } = this.connection.crypto;
+    if (!base) return verifyProof(encoded, stateRoot, sha256);
+    try {
+      return verifyProof(base.expand(encoded), stateRoot, sha256, base.parts);
+    } catch (error) {
+      throw error instanceof ProofjoinError
+        ? new UnmatchedError("invalid_proof", `a delta failed with ${error.message}`, { cause: error })
+        : error;
+    }
   }
 
   private selectRoot(scope: ReadScope, known: CertifiedHeader | undefined, mayPreferKnown: boolean): RootSelector {
@@ -194,14 +241,8 @@ export class QueryReader {
     session.height = height;
   }
 
-  private createResult<Page>({
-    value,
-    header,
-    proof,
-    endpoint,
-    responseBytes,
-    verificationMs,
-  }: VerifiedRead<DecodedAnswer<Page>>): QueryResult<Page> {
+  private createResult<Page>({ value, header, proof, ...transfer }: VerifiedRead<DecodedAnswer<Page>>): QueryResult<Page> {
+    const revealedBytes = proof.longParts.slice(proof.heldCount).reduce((total, { data }) => total + (data?.length ?? 0), 0);
     return {
       ...value,
       height: header.height,
@@ -210,10 +251,8 @@ export class QueryReader {
       stateRoot: bytesToHex(header.stateRoot),
       signerCount: header.signerCount,
       voterCount: header.voterCount,
-      responseBytes,
-      proofBytes: responseBytes - value.documentBytes,
-      verificationMs,
-      endpoint,
+      ...transfer,
+      proofBytes: transfer.responseBytes - (transfer.isDelta ? Math.min(value.documentBytes, revealedBytes) : value.documentBytes),
       describeProof: () =>
         [...proof.trees.values()].map(({ name, byteCount, terminals }) => ({
           name,

@@ -1,6 +1,6 @@
 import { Writer } from "../bytes.js";
 
-const MAX_RESPONSE_BYTES = 64 << 20;
+export const MAX_RESPONSE_BYTES = 64 << 20;
 
 /** The part of a `Response` that the SDK uses. React Native has no `body`. */
 export interface FetchResponse {

@@ -5,9 +5,9 @@ import type { HashFunction } from "../crypto.js";
 import { checkVersion, rejectProof } from "../errors.js";
 import { type Part, PLAIN, SUMMED, type Totals, Tree } from "./tree.js";
 
-const PRUNED = 0;
-const INNER = 1;
-const LEAF = 2;
+export const PRUNED = 0;
+export const INNER = 1;
+export const LEAF = 2;
 const EMPTY_STATE = 3;
 
 const LEAF_TAG = 0x00;
@@ -43,6 +43,10 @@ export class Proof {
     private readonly directory: Tree,
     /** The trees that the proof opens, by name. */
     readonly trees: ReadonlyMap<string, Tree>,
+    /** The encoding, and its list of long parts, of which the first `heldCount` are from an earlier proof. */
+    readonly data: Uint8Array,
+    readonly longParts: readonly Part[],
+    readonly heldCount: number,
   ) {}
 
   /** Returns the tree, which is empty if the directory proves it absent. */
@@ -54,14 +58,14 @@ export class Proof {
   }
 }
 
-/** Decodes `data` and computes its root. */
-export function decodeProof(data: Uint8Array, sha256: HashFunction): Proof {
-  return new ProofDecoder(new Reader(data, "proof"), sha256).decode();
+/** Decodes `data` and computes its root. Its list of long parts starts with `heldParts`, from the `longParts` of other proofs. */
+export function decodeProof(data: Uint8Array, sha256: HashFunction, heldParts: readonly Part[] = []): Proof {
+  return new ProofDecoder(new Reader(data, "proof"), sha256, [...heldParts]).decode();
 }
 
 /** Decodes `data`, and checks that it has `expectedRoot`. */
-export function verifyProof(data: Uint8Array, expectedRoot: Uint8Array, sha256: HashFunction): Proof {
-  const proof = decodeProof(data, sha256);
+export function verifyProof(data: Uint8Array, expectedRoot: Uint8Array, sha256: HashFunction, heldParts?: readonly Part[]): Proof {
+  const proof = decodeProof(data, sha256, heldParts);
   if (!areBytesEqual(proof.root, expectedRoot)) {
     rejectProof(`the proof has root ${bytesToHex(proof.root)}, expected the signed root ${bytesToHex(expectedRoot)}`);
   }
@@ -71,7 +75,6 @@ export function verifyProof(data: Uint8Array, expectedRoot: Uint8Array, sha256: 
 class ProofDecoder {
   private readonly directory = new Tree("$directory", PLAIN);
   private readonly trees = new Map<string, Tree>();
-  private readonly longParts: Part[] = [];
   private readonly preimage = new Uint8Array(MAX_PREIMAGE_BYTES);
   private readonly preimageView = new DataView(this.preimage.buffer);
   /** The label of the current node, for the directory and for a tree below it. */
@@ -84,14 +87,16 @@ class ProofDecoder {
   constructor(
     private readonly reader: Reader,
     private readonly sha256: HashFunction,
+    private readonly longParts: Part[],
   ) {}
 
   decode(): Proof {
+    const heldCount = this.longParts.length;
     checkVersion("the proof", this.reader.readByte());
     const type = this.reader.readByte();
     const root = type === EMPTY_STATE ? this.sha256(Uint8Array.of(EMPTY_STATE_TAG)) : this.decodeTree(this.directory, type).hash;
     this.reader.finish();
-    return new Proof(root, this.directory, this.trees);
+    return new Proof(root, this.directory, this.trees, this.reader.data, this.longParts, heldCount);
   }
 
   /** Uses its own stack, because a tree can be 8,192 levels deep. */

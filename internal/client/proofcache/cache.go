@@ -1,0 +1,115 @@
+// Package proofcache keeps a client's recent proofs, so that a request for the same page or a neighboring
+// one can name what the client holds.
+package proofcache
+
+import (
+	"bytes"
+	"container/list"
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/delta"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const (
+	// maxEntryBytes excludes bulk reads, of whose proofs a request could name only a small share.
+	maxEntryBytes = 1 << 20
+	// entryOverheadBytes and partOverheadBytes cover the lists and the maps.
+	entryOverheadBytes = 1024
+	partOverheadBytes  = 80
+)
+
+// Key identifies a page.
+type Key struct {
+	query  queryKey
+	cursor string
+}
+
+type queryKey struct{ template, arguments string }
+
+// NewKey returns the key of the page that request reads.
+func NewKey(request *api.QueryRequest) Key {
+	return Key{queryKey{string(request.Template), string(request.Arguments)}, string(request.Cursor)}
+}
+
+// Cache holds the last proof of each page, and evicts the oldest. It is safe for concurrent use.
+type Cache struct {
+	capacityBytes int
+	mutex         sync.Mutex
+	usedBytes     int
+	// order holds each *entry, oldest first. pages and newestPages index it.
+	order       list.List
+	pages       map[Key]*list.Element
+	newestPages map[queryKey]*list.Element
+}
+
+type entry struct {
+	key       Key
+	sizeBytes int
+	// getProof is lazy, because most pages are not read again.
+	getProof func() *delta.HeldProof
+}
+
+// New returns a cache that holds about capacityBytes.
+func New(capacityBytes int) *Cache {
+	return &Cache{capacityBytes: capacityBytes, pages: map[Key]*list.Element{}, newestPages: map[queryKey]*list.Element{}}
+}
+
+// FindBase returns the base for a request of the page key: its last proof, or that of another page of
+// its query, or nil.
+func (c *Cache) FindBase(key Key) *delta.Base {
+	c.mutex.Lock()
+	samePage, otherPage := c.pages[key], c.newestPages[key.query]
+	c.mutex.Unlock()
+	switch {
+	case samePage != nil:
+		return samePage.Value.(*entry).getProof().NewRefreshBase()
+	case otherPage != nil:
+		return otherPage.Value.(*entry).getProof().NewOtherPageBase()
+	}
+	return nil
+}
+
+// Add copies the proof of the page key, which trie.Proof.Verify has accepted with heldParts.
+func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart) {
+	sizeBytes := entryOverheadBytes + len(key.query.template) + len(key.query.arguments) + len(key.cursor) + len(proof)
+	for index := range heldParts {
+		sizeBytes += partOverheadBytes + heldParts[index].Len()
+	}
+	if sizeBytes > min(maxEntryBytes, c.capacityBytes) {
+		return
+	}
+	proof = bytes.Clone(proof)
+	added := &entry{key, sizeBytes, sync.OnceValue(func() *delta.HeldProof { return delta.NewHeldProof(proof, heldParts) })}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if replaced := c.pages[key]; replaced != nil {
+		c.remove(replaced)
+	}
+	for c.usedBytes += sizeBytes; c.usedBytes > c.capacityBytes; {
+		c.remove(c.order.Front())
+	}
+	element := c.order.PushBack(added)
+	c.pages[key], c.newestPages[key.query] = element, element
+}
+
+// Remove drops what FindBase returns for key.
+func (c *Cache) Remove(key Key) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element := c.pages[key]; element != nil {
+		c.remove(element)
+	}
+	delete(c.newestPages, key.query)
+}
+
+// remove requires the mutex.
+func (c *Cache) remove(element *list.Element) {
+	removed := c.order.Remove(element).(*entry)
+	c.usedBytes -= removed.sizeBytes
+	delete(c.pages, removed.key)
+	if c.newestPages[removed.key.query] == element {
+		delete(c.newestPages, removed.key.query)
+	}
+}

@@ -1,0 +1,175 @@
+package delta
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// What a client names is its own choice. See journal/refresh-deltas.md.
+const (
+	// maxNamedCount keeps the request of a feed within the 8 KiB that a replica treats as small.
+	maxNamedCount = 1024
+	// minNamedBytes is how many bytes a subtree has to save, beyond its named descendants, to be named itself.
+	minNamedBytes = trie.HashBytes
+	// copyBytes is the typical length of a copy in a delta.
+	copyBytes = 3
+	// A pruned node is in the upper levels if its parent has 1/upperLevelDivisor of the skeleton's bytes.
+	upperLevelDivisor = 32
+)
+
+// Base is what one request names of an earlier proof. It is immutable.
+type Base struct {
+	// Fingerprints goes into the request.
+	Fingerprints api.Fingerprints
+	// Parts holds the named long parts, with which the list of an expanded proof starts.
+	Parts []trie.LongPart
+	// nodes delimits the named subtrees in skeleton.
+	skeleton []byte
+	nodes    []span
+}
+
+// HeldProof is a verified proof, split into its long parts and the rest. It is immutable.
+type HeldProof struct {
+	// parts is in the order of first use. isJoined is parallel to it, and is false for a part that occurs
+	// only as the first of a leaf's several: a row's own body, which no other page repeats.
+	parts    []trie.LongPart
+	isJoined []bool
+	// skeleton is the proof with each long part replaced by its index in parts.
+	skeleton []byte
+}
+
+// NewHeldProof splits a proof that trie.Proof.Verify has accepted with heldParts. It retains no part of proof.
+func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
+	h := new(HeldProof)
+	// listed is the proof's own list. numbers holds 1 plus the index in h.parts of each element, or 0.
+	listed, numbers := slices.Clone(heldParts), make([]int, len(heldParts))
+	var offset int32
+	visitPart := func(encoding span, header int, isRowBody bool) {
+		index := len(listed)
+		switch {
+		case header == withheldHeader:
+			listed, numbers = append(listed, trie.NewWithheldPart(trie.Hash(proof[encoding.start+1:]))), append(numbers, 0)
+		case header&1 == 0:
+			listed, numbers = append(listed, trie.NewRevealedPart(bytes.Clone(proof[int(encoding.end)-header/2:encoding.end]))), append(numbers, 0)
+		default:
+			index = (header - firstIndexHeader) / 2
+		}
+		if numbers[index] == 0 {
+			h.parts, h.isJoined = append(h.parts, listed[index]), append(h.isJoined, false)
+			numbers[index] = len(h.parts)
+		}
+		index = numbers[index] - 1
+		h.isJoined[index] = h.isJoined[index] || !isRowBody
+		h.skeleton = binary.AppendUvarint(append(h.skeleton, proof[offset:encoding.start]...), uint64(firstIndexHeader+2*index))
+		offset = encoding.end
+	}
+	(&scanner{visitPart: visitPart}).scanProof(proof)
+	h.skeleton = append(h.skeleton, proof[offset:]...)
+	return h
+}
+
+// listNodes returns the nodes of the skeleton in postorder.
+func (h *HeldProof) listNodes() []scannedNode {
+	nodes := make([]scannedNode, 0, len(h.skeleton)/16)
+	(&scanner{visitNode: func(node scannedNode) { nodes = append(nodes, node) }}).scanProof(h.skeleton)
+	return nodes
+}
+
+func (h *HeldProof) newBase(parts []trie.LongPart, nodes []scannedNode) *Base {
+	parts = parts[:min(len(parts), maxNamedCount)]
+	nodes = nodes[:min(len(nodes), maxNamedCount-len(parts))]
+	base := &Base{Parts: parts, skeleton: h.skeleton, nodes: make([]span, len(nodes))}
+	encoded := make([]byte, 0, api.FingerprintBytes*(len(parts)+len(nodes)+1))
+	for index := range parts {
+		hash := parts[index].GetHash()
+		encoded = appendFingerprint(encoded, getPartFingerprint(&hash, !parts[index].IsWithheld()))
+	}
+	for index, node := range nodes {
+		base.nodes[index], encoded = node.span, appendFingerprint(encoded, node.fingerprint)
+	}
+	base.Fingerprints.Parts, base.Fingerprints.Nodes = encoded[:api.FingerprintBytes*len(parts)], encoded[api.FingerprintBytes*len(parts):]
+	return base
+}
+
+// NewRefreshBase returns the base for a request of the same page: all parts, and subtrees as small as the limit allows.
+func (h *HeldProof) NewRefreshBase() *Base {
+	nodes := h.listNodes()
+	for minBytes := int32(minNamedBytes); ; minBytes += minBytes / 2 {
+		if named := selectNodes(nodes, minBytes); len(named) <= max(maxNamedCount-len(h.parts), 0) {
+			return h.newBase(h.parts, named)
+		}
+	}
+}
+
+// selectNodes returns each of nodes that would take minBytes in a delta if only its descendants were named.
+func selectNodes(nodes []scannedNode, minBytes int32) []scannedNode {
+	named := make([]scannedNode, 0, len(nodes)/2)
+	var outermost []span
+	for _, node := range nodes {
+		remainingBytes, count := node.end-node.start, len(outermost)
+		for ; count > 0 && outermost[count-1].start >= node.start; count-- {
+			remainingBytes -= outermost[count-1].end - outermost[count-1].start - copyBytes
+		}
+		if remainingBytes >= minBytes {
+			outermost, named = append(outermost[:count], node.span), append(named, node)
+		}
+	}
+	return named
+}
+
+// NewOtherPageBase returns the base for a request of another page of the same query: the joined parts,
+// and the pruned nodes of the upper levels.
+func (h *HeldProof) NewOtherPageBase() *Base {
+	var parts []trie.LongPart
+	for index, isJoined := range h.isJoined {
+		if isJoined {
+			parts = append(parts, h.parts[index])
+		}
+	}
+	// orphans holds the nodes whose parent is still to come.
+	var named, orphans []scannedNode
+	for _, node := range h.listNodes() {
+		for ; len(orphans) > 0 && orphans[len(orphans)-1].start >= node.start; orphans = orphans[:len(orphans)-1] {
+			if child := orphans[len(orphans)-1]; child.isPruned && upperLevelDivisor*int(node.end-node.start) >= len(h.skeleton) {
+				named = append(named, child)
+			}
+		}
+		orphans = append(orphans, node)
+	}
+	return h.newBase(parts, named)
+}
+
+// IsDelta reports whether data is a delta, and not a whole proof.
+func IsDelta(data []byte) bool { return len(data) > 0 && data[0] == Version }
+
+// Expand returns the unverified proof that the delta data encodes against b. Its list of long parts
+// starts with b.Parts. An error wraps trie.ErrInvalidProof.
+func (b *Base) Expand(data []byte) ([]byte, error) {
+	reader := codec.NewReader(data[1:])
+	type instruction struct {
+		literalBytes int
+		source       span
+	}
+	instructions, literalBytes, copiedBytes := make([]instruction, reader.ReadCount("copy count", len(b.nodes))), 0, 0
+	for index := range instructions {
+		next := instruction{reader.ReadCount("literal length", len(data)), b.nodes[reader.ReadCount("node index", len(b.nodes)-1)]}
+		instructions[index], literalBytes, copiedBytes = next, literalBytes+next.literalBytes, copiedBytes+int(next.source.end-next.source.start)
+	}
+	if literalBytes > reader.Remaining() || copiedBytes > api.MaxResponseBytes {
+		reader.Failf("the copies follow %d of %d literal bytes and have %d bytes, expected at most %d", literalBytes, reader.Remaining(), copiedBytes, api.MaxResponseBytes)
+	}
+	if reader.Err() != nil {
+		return nil, fmt.Errorf("%w: delta: %w", trie.ErrInvalidProof, reader.Err())
+	}
+	proof := make([]byte, 0, reader.Remaining()+copiedBytes)
+	for _, next := range instructions {
+		proof = append(append(proof, reader.ReadBytes(next.literalBytes)...), b.skeleton[next.source.start:next.source.end]...)
+	}
+	return append(proof, reader.ReadBytes(reader.Remaining())...), nil
+}
