@@ -113,6 +113,9 @@ func alterAnswers(attack tamper.Attack) lie {
 		if err := request.Decode(body); err != nil || len(request.Template) == 0 {
 			return nil, err
 		}
+		// The attacks edit whole proofs, which a client accepts in place of a delta.
+		request.Held = api.Fingerprints{}
+		body = request.Append(nil)
 		var honest api.ProofResponse
 		altered, err := attack(request, func(forwarded api.QueryRequest) (response api.ProofResponse, err error) {
 			encoded := forwarded.Append(nil)
