@@ -50,6 +50,7 @@ const (
 // Options configures a Client. The zero value is ready to use.
 type Options struct {
 	// Endpoints replaces the base URLs of cluster.json, with those of load balancers, for example.
+	// Without it, the client also learns the URLs of replicas that join.
 	Endpoints []string
 	// ActiveEndpoints is the number of endpoints, chosen at random, that share the requests while
 	// they work. A server-side client with much traffic sets it to the number of endpoints.
@@ -114,6 +115,8 @@ type Client struct {
 	batcher        writeBatcher
 	clockTask      backgroundTask
 	epochTask      backgroundTask
+	// follower is nil if the app has chosen the endpoints.
+	follower *endpointFollower
 	// refreshLock is a mutex of capacity 1 whose wait can time out; see refreshIf.
 	refreshLock chan struct{}
 	// getOptionalExchangeDeadline returns the time of its first call plus optionalExchangeTimeout.
@@ -143,6 +146,7 @@ func NewClient(clusterJSON []byte, options Options) (*Client, error) {
 }
 
 func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
+	followsMembers := len(options.Endpoints) == 0
 	if err := options.applyDefaults(cluster); err != nil {
 		return nil, err
 	}
@@ -154,6 +158,10 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	client.batcher.client, client.refreshLock = client, make(chan struct{}, 1)
 	client.proofs = proofcache.New(options.ProofCacheBytes)
 	client.getOptionalExchangeDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(optionalExchangeTimeout) })
+	if followsMembers {
+		client.follower = &endpointFollower{}
+		client.postponeEndpointRefresh()
+	}
 	if options.ExpectedSchema != nil {
 		if client.expectedSchema, err = schema.Parse(options.ExpectedSchema); err != nil {
 			return nil, fmt.Errorf("ExpectedSchema: %w", err)
@@ -250,6 +258,9 @@ func (c *Client) Close() {
 // call runs request on pool, and gives its error a class.
 func (c *Client) call(ctx context.Context, pool *failover.Pool, request failover.Request) (*failover.Response, error) {
 	response, err := pool.Call(ctx, request)
+	if err == nil {
+		c.refreshEndpointsIfDue()
+	}
 	var failure *failover.Failure
 	if !errors.As(err, &failure) {
 		return response, err

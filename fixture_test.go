@@ -245,6 +245,8 @@ func (c *fakeCluster) serve(request exchange) ([]byte, error) {
 		return proveLookup(c.getBlock(0), decode[api.ResultsRequest](c.t, request.body))
 	case api.NoncePath:
 		return c.serveNonce(request.ctx, decode[api.NonceRequest](c.t, request.body).Nonce)
+	case api.EndpointsPath:
+		return nil, api.Refusef(api.BadRequest, "unknown path")
 	default:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -70,6 +70,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	}
 	for path, handle := range map[string]func(*request) error{
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
+		api.EndpointsPath: s.handleEndpoints,
 	} {
 		s.routes[path] = &route{handle, path == api.QueryPath || path == api.ResultsPath, metrics.newRouteMetrics(path)}
 	}

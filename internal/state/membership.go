@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -11,8 +12,8 @@ import (
 
 // The Plain tree, and the key of its one leaf, that holds the membership document.
 const (
-	membershipTree = "$membership"
-	membershipKey  = "m"
+	membershipTree = api.MembershipTree
+	membershipKey  = api.MembershipKey
 )
 
 // LoadMembership returns the membership document of snapshot, or nil if it has none.

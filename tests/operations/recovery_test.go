@@ -41,7 +41,7 @@ func TestReplicaRecoversFromDiskFaultUnderLoad(t *testing.T) {
 		"old disk": func(t *testing.T, paths checkpoint.Paths, oldCopy string) {
 			requireNoError(t, errors.Join(os.RemoveAll(paths.Data), os.Rename(oldCopy, paths.Data)))
 		},
-		"lost state":     func(t *testing.T, paths checkpoint.Paths, _ string) { requireNoError(t, os.RemoveAll(paths.State)) },
+		"lost state":       func(t *testing.T, paths checkpoint.Paths, _ string) { requireNoError(t, os.RemoveAll(paths.State)) },
 		"corrupt segments": func(t *testing.T, paths checkpoint.Paths, _ string) { corruptFiles(t, paths.State+"/*.segment", 10) },
 		"corrupt store manifest": func(t *testing.T, paths checkpoint.Paths, _ string) {
 			corruptFiles(t, paths.State+"/checkpoint", 10)

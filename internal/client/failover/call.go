@@ -331,7 +331,7 @@ func (c *call) isRefusalFinal() bool {
 			distinctCount++
 		}
 	}
-	return len(c.refusers) >= minRefusalCount && distinctCount >= min(len(c.pool.endpoints)/2+1, maxRefuserCount) &&
+	return len(c.refusers) >= minRefusalCount && distinctCount >= min(len(c.pool.listEndpoints())/2+1, maxRefuserCount) &&
 		(c.preferred == nil || slices.Contains(c.refusers, c.preferred))
 }
 

@@ -63,8 +63,9 @@ type Config struct {
 type Pool struct {
 	config Config
 	// ctx ends all attempts. They do not end with their call; see lingerTimeout.
-	ctx       context.Context
-	endpoints []*endpoint
+	ctx context.Context
+	// endpoints is in random order, and is replaced whole. Its changes hold mutex.
+	endpoints atomic.Pointer[[]*endpoint]
 	origin    time.Time
 	// latency is the moving average of accepted attempts, in nanoseconds, or 0.
 	latency atomic.Int64
@@ -95,31 +96,52 @@ type endpoint struct {
 
 // NewPool returns a pool that works until ctx ends, or an error that names an invalid endpoint.
 func NewPool(ctx context.Context, config Config) (*Pool, error) {
-	if len(config.Endpoints) == 0 {
-		return nil, fmt.Errorf("the list of endpoints is empty")
-	}
 	pool := &Pool{config: config, ctx: ctx, origin: time.Now()}
-	pool.config.ActiveCount = min(max(config.ActiveCount, 1), len(config.Endpoints))
 	pool.budget.Store(maxBudget)
-	for _, index := range rand.Perm(len(config.Endpoints)) {
-		name := config.Endpoints[index]
-		baseURL, err := url.Parse(name)
-		if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
-			return nil, fmt.Errorf("endpoint is %q, expected a URL such as http://host:port", name)
-		}
-		target := &endpoint{name: name, baseURL: baseURL}
-		target.route.Store(rand.Uint32())
-		pool.endpoints = append(pool.endpoints, target)
+	pool.endpoints.Store(new([]*endpoint))
+	if err := pool.SetEndpoints(config.Endpoints); err != nil {
+		return nil, err
 	}
 	return pool, nil
 }
 
+// SetEndpoints replaces Config.Endpoints, and keeps what the pool knows of those that stay. If the set
+// changes, the active endpoints are chosen anew.
+func (p *Pool) SetEndpoints(names []string) error {
+	if len(names) == 0 {
+		return fmt.Errorf("the list of endpoints is empty")
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	endpoints, isChanged := make([]*endpoint, 0, len(names)), len(names) != len(p.listEndpoints())
+	for _, index := range rand.Perm(len(names)) {
+		target := p.findByName(names[index])
+		if target == nil {
+			baseURL, err := url.Parse(names[index])
+			if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
+				return fmt.Errorf("endpoint is %q, expected a URL such as http://host:port", names[index])
+			}
+			target, isChanged = &endpoint{name: names[index], baseURL: baseURL}, true
+			target.route.Store(rand.Uint32())
+		}
+		endpoints = append(endpoints, target)
+	}
+	if isChanged {
+		p.endpoints.Store(&endpoints)
+	}
+	return nil
+}
+
+func (p *Pool) listEndpoints() []*endpoint { return *p.endpoints.Load() }
+
+func (p *Pool) countActive() int { return min(max(p.config.ActiveCount, 1), len(p.listEndpoints())) }
+
 // choose returns an endpoint for the next attempt of a call that has used tried. It prefers the
 // less loaded of two healthy, untried endpoints. It returns nil if all those are at their limit.
 func (p *Pool) choose(tried []*endpoint) *endpoint {
-	now := int64(time.Since(p.origin))
-	firstIndex := rand.IntN(p.config.ActiveCount)
-	secondIndex := (firstIndex + 1 + rand.IntN(max(p.config.ActiveCount-1, 1))) % p.config.ActiveCount
+	now, activeCount := int64(time.Since(p.origin)), p.countActive()
+	firstIndex := rand.IntN(activeCount)
+	secondIndex := (firstIndex + 1 + rand.IntN(max(activeCount-1, 1))) % activeCount
 	target := p.findHealthy(firstIndex, tried, now)
 	if target == nil {
 		return p.findFallback(tried, now)
@@ -128,7 +150,7 @@ func (p *Pool) choose(tried []*endpoint) *endpoint {
 		target = second
 	}
 	for index := 0; target == nil || !p.hasCapacity(target); index++ {
-		if index == p.config.ActiveCount {
+		if index == activeCount {
 			return nil
 		}
 		target = p.findHealthy(index, tried, now)
@@ -139,7 +161,7 @@ func (p *Pool) choose(tried []*endpoint) *endpoint {
 // hasAlternative reports whether a call loses little if target declines its first attempt. A single
 // endpoint may be a load balancer.
 func (p *Pool) hasAlternative(target *endpoint) bool {
-	return p.config.MaxAttempts == 0 && !target.isBusy(int64(time.Since(p.origin))) && (len(p.endpoints) == 1 || p.hasHealthy([]*endpoint{target}))
+	return p.config.MaxAttempts == 0 && !target.isBusy(int64(time.Since(p.origin))) && (len(p.listEndpoints()) == 1 || p.hasHealthy([]*endpoint{target}))
 }
 
 // hasHealthy reports whether a healthy endpoint exists outside tried.
@@ -149,14 +171,15 @@ func (p *Pool) hasHealthy(tried []*endpoint) bool {
 
 // findHealthy tries the active endpoint at index, then its standbys, then all endpoints.
 func (p *Pool) findHealthy(index int, tried []*endpoint, now int64) *endpoint {
-	for ; index < len(p.endpoints); index += p.config.ActiveCount {
-		if target := p.endpoints[index]; target.isHealthy(now) && !slices.Contains(tried, target) {
+	endpoints, activeCount := p.listEndpoints(), p.countActive()
+	for ; index < len(endpoints); index += activeCount {
+		if target := endpoints[index]; target.isHealthy(now) && !slices.Contains(tried, target) {
 			return target
 		}
 	}
-	start := rand.IntN(len(p.endpoints))
-	for offset := range p.endpoints {
-		if target := p.endpoints[(start+offset)%len(p.endpoints)]; target.isHealthy(now) && !slices.Contains(tried, target) {
+	start := rand.IntN(len(endpoints))
+	for offset := range endpoints {
+		if target := endpoints[(start+offset)%len(endpoints)]; target.isHealthy(now) && !slices.Contains(tried, target) {
 			return target
 		}
 	}
@@ -169,9 +192,10 @@ func (p *Pool) findFallback(tried []*endpoint, now int64) *endpoint {
 	var best *endpoint
 	var bestUses int
 	var bestTime int64
-	start := rand.IntN(len(p.endpoints))
-	for offset := range p.endpoints {
-		target, uses := p.endpoints[(start+offset)%len(p.endpoints)], 0
+	endpoints := p.listEndpoints()
+	start := rand.IntN(len(endpoints))
+	for offset := range endpoints {
+		target, uses := endpoints[(start+offset)%len(endpoints)], 0
 		if !p.hasCapacity(target) {
 			continue
 		}
@@ -188,7 +212,7 @@ func (p *Pool) findFallback(tried []*endpoint, now int64) *endpoint {
 }
 
 func (p *Pool) findByName(name string) *endpoint {
-	for _, target := range p.endpoints {
+	for _, target := range p.listEndpoints() {
 		if target.name == name {
 			return target
 		}

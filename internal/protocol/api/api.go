@@ -40,6 +40,8 @@ const (
 	NoncePath = "/v1/nonce"
 	// EpochsPath answers the POST of an EpochsRequest with an EpochsResponse.
 	EpochsPath = "/v1/epochs"
+	// EndpointsPath answers the POST of an EndpointsRequest with an EndpointsResponse.
+	EndpointsPath = "/v1/endpoints"
 	// StatusPath answers a GET with the replica's unverified status, as JSON.
 	StatusPath = "/v1/status"
 )

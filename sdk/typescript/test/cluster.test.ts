@@ -393,3 +393,29 @@ test("a client follows a membership change, and a saved session carries the new 
   const client = openClient({ fetch: withoutEpochs });
   assert.equal((await client.restoreSession(session.save()).query(selectProfile("ann"))).voterCount, 3);
 });
+
+test("a client that uses cluster.json learns of a new replica, and one with its own endpoints does not", async () => {
+  const added = join(directory, "replica-4");
+  execFileSync(EXECUTABLE, ["member", "add", "--dir", added, "--cluster", clusterPath, "--key", join(directory, "admin.key")], {
+    stdio: "pipe",
+  });
+  const original = manifest.endpoints ?? [];
+  const countNewEndpoints = async (options: ClientOptions) => {
+    // A request that follows a failure goes to another endpoint, so a read that always fails reaches all.
+    const origins = new Set<string>();
+    let isFailing = false;
+    const recordOrigin: Fetch = (url, init) => {
+      origins.add(new URL(url).origin);
+      return isFailing ? Promise.reject(new Error("connection reset")) : fetch(url, init);
+    };
+    const session = openClient({ ...options, fetch: recordOrigin, maxAttempts: 20 }).createSession();
+    // The cluster is in a later epoch than the file, so the first answer starts a refresh.
+    await session.write(admin, [putProfile("endpoints", "", "")]);
+    await session.write(admin, [putProfile("endpoints", "again", "")]);
+    isFailing = true;
+    await assert.rejects(session.query(selectProfile("ann"), { signal: AbortSignal.timeout(1000) }));
+    return [...origins].filter((origin) => !original.includes(origin)).length;
+  };
+  assert.equal(await countNewEndpoints({}), 1);
+  assert.equal(await countNewEndpoints({ endpoints: original }), 0);
+});

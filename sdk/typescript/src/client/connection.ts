@@ -4,8 +4,9 @@ import { type Proof, verifyProof } from "../verifier/proof.js";
 import { decodeEpochsResponse, startRequest, startResponse } from "./api.js";
 import { ClockChecker } from "./clock_checker.js";
 import { Deadline, SharedTask } from "./deadline.js";
+import { EndpointFollower } from "./endpoints.js";
 import { EndpointPool } from "./failover.js";
-import { SYSTEM_CLOCK, TimeEstimator } from "../verifier/freshness.js";
+import { type Clock, SYSTEM_CLOCK, TimeEstimator } from "../verifier/freshness.js";
 import { type CallOptions, type ClientOptions, resolveEndpoints, resolveLimits } from "./options.js";
 import { type CertifiedHeader, type ClusterManifest, TrustStore } from "../verifier/trust.js";
 
@@ -19,6 +20,7 @@ export class Connection {
   readonly limits: ReturnType<typeof resolveLimits>;
   readonly crypto: CryptoProvider;
   readonly trust: TrustStore;
+  readonly clock: Clock;
   readonly time: TimeEstimator;
   readonly clockChecker: ClockChecker;
   /** The pools are separate, because a replica that is cut off still serves reads. */
@@ -26,6 +28,8 @@ export class Connection {
   readonly writePool: EndpointPool;
   /** A later epoch is an unverified claim, so the search for it must not divert reads. */
   private readonly epochPool: EndpointPool;
+  /** Undefined if the app has chosen the endpoints. */
+  private readonly follower: EndpointFollower | undefined;
   private readonly deadlines = new Set<Deadline>();
   private isClosed = false;
   private readonly epochTask = this.createTask(EPOCH_TASK_INTERVAL_MS);
@@ -37,7 +41,8 @@ export class Connection {
     this.limits = resolveLimits(options);
     this.crypto = createCryptoProvider(options.crypto);
     this.trust = new TrustStore(manifest, this.crypto, () => void this.epochTask.start((deadline) => this.followEpochs(deadline)));
-    this.time = new TimeEstimator(options.clock ?? SYSTEM_CLOCK);
+    this.clock = options.clock ?? SYSTEM_CLOCK;
+    this.time = new TimeEstimator(this.clock);
     const poolOptions = {
       endpoints: resolveEndpoints(options.endpoints ?? manifest.endpoints ?? [], options.endpointOrder),
       fetch: options.fetch ?? fetch,
@@ -48,6 +53,8 @@ export class Connection {
     this.epochPool = new EndpointPool(this.readPool.options);
     this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS });
     this.clockChecker = new ClockChecker(this);
+    if (!options.endpoints)
+      this.follower = new EndpointFollower(this, manifest.endpoints ?? [], [this.epochPool, this.readPool, this.writePool]);
   }
 
   close(): void {
@@ -72,6 +79,7 @@ export class Connection {
   async verifyResponse(body: Uint8Array, known: CertifiedHeader | undefined): Promise<{ header: CertifiedHeader; proof: Proof }> {
     const { header, encodedProof } = await this.openResponse(body, known);
     this.trust.checkEpoch(header);
+    this.follower?.refreshIfDue();
     return { header, proof: verifyProof(encodedProof, header.stateRoot, this.crypto.sha256) };
   }
 

@@ -91,7 +91,7 @@ interface Attempt<T> {
 
 /** Sends each call to one endpoint while that works, and retries and hedges across the others. */
 export class EndpointPool {
-  readonly endpoints: readonly Endpoint[];
+  endpoints: readonly Endpoint[] = [];
   /** The endpoint that gave the last verified answer. */
   current: Endpoint | undefined;
   latencyMs = INITIAL_LATENCY_MS;
@@ -99,7 +99,13 @@ export class EndpointPool {
   nextDeclineTime = 0;
 
   constructor(readonly options: PoolOptions) {
-    this.endpoints = options.endpoints.map((url) => new Endpoint(url));
+    this.setEndpoints(options.endpoints);
+  }
+
+  /** Replaces the endpoints, and keeps what it knows of those that stay. */
+  setEndpoints(urls: readonly string[]): void {
+    const known = new Map(this.endpoints.map((endpoint) => [endpoint.url, endpoint]));
+    this.endpoints = urls.map((url) => known.get(url) ?? new Endpoint(url));
   }
 
   async call<T>(request: PoolRequest<T>, deadline: Deadline): Promise<T> {

@@ -1,0 +1,72 @@
+package proofjoin
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/client/failover"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const (
+	// endpointRefreshInterval bounds how long an active client misses a change that ends no epoch.
+	endpointRefreshInterval = 5 * time.Minute
+	// endpointRetryInterval is the least time between two refreshes.
+	endpointRetryInterval = time.Second
+)
+
+// endpointFollower keeps the endpoints of cluster.json up to date with the cluster's members.
+type endpointFollower struct {
+	task backgroundTask
+	// epoch and due, which is a reading of Clock.Elapsed, say when the next refresh starts.
+	epoch atomic.Uint64
+	due   atomic.Int64
+	// height is that of the last refresh. Only task uses it.
+	height uint64
+}
+
+// refreshEndpointsIfDue starts a refresh in the background.
+func (c *Client) refreshEndpointsIfDue() {
+	if f := c.follower; f != nil && (c.trust.GetSigners().Epoch() != f.epoch.Load() || int64(c.options.Clock.Elapsed()) >= f.due.Load()) {
+		f.task.start(c.background, endpointRetryInterval, epochTaskTimeout, c.refreshEndpoints)
+	}
+}
+
+func (c *Client) postponeEndpointRefresh() {
+	c.follower.epoch.Store(c.trust.GetSigners().Epoch())
+	c.follower.due.Store(int64(c.options.Clock.Elapsed() + endpointRefreshInterval))
+}
+
+func (c *Client) refreshEndpoints(ctx context.Context) error {
+	f := c.follower
+	// A failure, as with a replica that lacks the path, waits for the next interval too.
+	c.postponeEndpointRefresh()
+	_, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EndpointsPath, Prepare: func() ([]byte, failover.Verifier) {
+		known := c.trust.GetNewest()
+		request := api.EndpointsRequest{Root: api.RootSelector{MinHeight: max(getHeight(known), f.height), KnownHeight: getHeight(known)}}
+		return request.Append(nil), func(reply *failover.Response) error {
+			var response api.EndpointsResponse
+			if err := response.Decode(reply.Body()); err != nil {
+				return rejectResponse(err)
+			}
+			var proof trie.Proof
+			header, err := c.verifyResponse(response.ProofResponse, known, &proof)
+			if err != nil {
+				return err
+			}
+			if header.Height < request.Root.MinHeight {
+				return rejectResponse(ErrStaleRoot)
+			}
+			endpoints, err := response.ListEndpoints(&proof, c.options.Endpoints)
+			if err != nil {
+				return rejectResponse(err)
+			}
+			f.height = header.Height
+			return errors.Join(c.readPool.SetEndpoints(endpoints), c.writePool.SetEndpoints(endpoints), c.clockPool.SetEndpoints(endpoints), c.epochPool.SetEndpoints(endpoints))
+		}
+	}})
+	return err
+}

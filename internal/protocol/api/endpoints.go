@@ -1,0 +1,105 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// The Plain tree, and the key of its one leaf, that holds the membership document.
+const (
+	MembershipTree = "$membership"
+	MembershipKey  = "m"
+)
+
+// Limits of an EndpointsResponse.
+const (
+	maxEndpointCount = 1 << 16
+	maxEndpointBytes = 2048
+)
+
+// EndpointsRequest asks for the proof of the membership document.
+type EndpointsRequest struct{ Root RootSelector }
+
+// Append appends the encoding of r.
+func (r *EndpointsRequest) Append(destination []byte) []byte {
+	return r.Root.append(append(destination, Version))
+}
+
+// Decode sets r from data.
+func (r *EndpointsRequest) Decode(data []byte) error {
+	var reader codec.Reader
+	return decodeMessage(data, &reader, func() { r.Root = readRootSelector(&reader) })
+}
+
+// EndpointsResponse lets a client learn of the replicas that have joined or left.
+type EndpointsResponse struct {
+	// GenesisEndpoints are those of the cluster's first members. They are not proven.
+	GenesisEndpoints [][]byte
+	// ProofResponse is an encoded ProofResponse, and the rest of the message.
+	ProofResponse []byte
+}
+
+// Append appends the encoding of r.
+func (r *EndpointsResponse) Append(destination []byte) []byte {
+	return append(appendList(append(destination, Version), r.GenesisEndpoints), r.ProofResponse...)
+}
+
+// Decode sets r from data.
+func (r *EndpointsResponse) Decode(data []byte) error {
+	var reader codec.Reader
+	return decodeMessage(data, &reader, func() {
+		r.GenesisEndpoints = readList(nil, &reader, "endpoint", maxEndpointCount, maxEndpointBytes)
+		r.ProofResponse = reader.ReadBytes(reader.Remaining())
+	})
+}
+
+// membershipDocument has the keys of the membership document that a client reads.
+type membershipDocument struct {
+	Changes []struct {
+		Member struct {
+			Index          uint32
+			Role, Endpoint string
+		}
+		Replaces *uint32
+	}
+}
+
+// ListEndpoints returns configured with the membership changes in proof applied. If no element of
+// configured is a member's own endpoint, it names load balancers, and is returned as it is.
+func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string) ([]string, error) {
+	entries, err := proof.Lookup(nil, MembershipTree, [][]byte{[]byte(MembershipKey)}, trie.AllParts)
+	if err != nil || entries[0].Key == nil {
+		return configured, err
+	}
+	var document membershipDocument
+	if err := json.Unmarshal(entries[0].GetPart(0), &document); err != nil {
+		return nil, fmt.Errorf("%w: membership document: %w", ErrUnknownVersion, err)
+	}
+	namesMember := slices.ContainsFunc(r.GenesisEndpoints, func(endpoint []byte) bool { return slices.Contains(configured, string(endpoint)) })
+	endpoints, endpointsByIndex := slices.Clone(configured), map[uint32]string{}
+	removeMember := func(index uint32) {
+		if removed, isProven := endpointsByIndex[index]; isProven {
+			endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == removed })
+		}
+	}
+	for _, change := range document.Changes {
+		member := change.Member
+		endpointsByIndex[member.Index], namesMember = member.Endpoint, namesMember || slices.Contains(configured, member.Endpoint)
+		if change.Replaces != nil {
+			removeMember(*change.Replaces)
+		}
+		if member.Role == "removed" {
+			removeMember(member.Index)
+		} else if !slices.Contains(endpoints, member.Endpoint) {
+			endpoints = append(endpoints, member.Endpoint)
+		}
+	}
+	if !namesMember || len(endpoints) == 0 {
+		return configured, nil
+	}
+	return endpoints, nil
+}

@@ -1,0 +1,58 @@
+package api_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// documentReader has one leaf, or none if it is empty.
+type documentReader struct {
+	trie.Reader
+	document string
+}
+
+func (r documentReader) Lookup(_ []trie.Entry, _ string, keys [][]byte, _ trie.PartMask) ([]trie.Entry, error) {
+	if r.document == "" {
+		return []trie.Entry{{}}, nil
+	}
+	return []trie.Entry{{Key: keys[0], Parts: [][]byte{[]byte(r.document)}}}, nil
+}
+
+func TestEndpointsFollowOnlyProvenChanges(t *testing.T) {
+	const (
+		addC     = `{"member":{"index":2,"role":"non-voter","endpoint":"c"}}`
+		addD     = `{"member":{"index":3,"role":"non-voter","endpoint":"d"}}`
+		removeA  = `{"member":{"index":0,"role":"removed","endpoint":"a"}}`
+		cForA    = `{"member":{"index":2,"role":"voter","endpoint":"c"},"replaces":0}`
+		dForC    = `{"member":{"index":3,"role":"voter","endpoint":"d"},"replaces":2}`
+		addAgain = `{"member":{"index":2,"role":"non-voter","endpoint":"a"}}`
+	)
+	var response api.EndpointsResponse
+	if err := response.Decode((&api.EndpointsResponse{GenesisEndpoints: [][]byte{[]byte("a"), []byte("b")}}).Append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		configured, expected string
+		changes              []string
+	}{
+		{"a b", "a b", nil},
+		{"a b", "b c", []string{addC, removeA}},
+		{"a b", "b a", []string{removeA, addAgain}},
+		{"a b", "a b d", []string{addC, cForA, addD, dForC}},
+		{"c", "c d", []string{addC, addD}},
+		{"a", "a", []string{removeA}},
+		{"balancer", "balancer", []string{addC, removeA}},
+	} {
+		var reader documentReader
+		if test.changes != nil {
+			reader.document = `{"version":1,"changes":[` + strings.Join(test.changes, ",") + `]}`
+		}
+		if actual, err := response.ListEndpoints(reader, strings.Fields(test.configured)); err != nil || !slices.Equal(actual, strings.Fields(test.expected)) {
+			t.Errorf("%q after %v is %q with error %v, expected %q", test.configured, test.changes, actual, err, test.expected)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+// Follows the cluster's members, as in docs/spec/http.md, "Endpoints".
+import { decodeUtf8 } from "../bytes.js";
+import { ProofjoinError } from "../errors.js";
+import type { Clock } from "../verifier/freshness.js";
+import type { Proof } from "../verifier/proof.js";
+import { ALL_PARTS, getPart } from "../verifier/tree.js";
+import type { CertifiedHeader, TrustStore } from "../verifier/trust.js";
+import { startResponse, startRootRequest } from "./api.js";
+import type { Deadline, SharedTask } from "./deadline.js";
+import type { EndpointPool } from "./failover.js";
+import { type ClientOptions, resolveEndpoints } from "./options.js";
+
+/** Bounds how long an active client misses a change that ends no epoch. */
+const REFRESH_INTERVAL_MS = 300_000;
+const RETRY_INTERVAL_MS = 1000;
+const MAX_ENDPOINT_COUNT = 1 << 16;
+
+/** The part of a `Connection` that an `EndpointFollower` uses. */
+interface FollowerServices {
+  readonly options: ClientOptions;
+  readonly trust: TrustStore;
+  readonly clock: Clock;
+  createTask(intervalMs: number): SharedTask;
+  verifyResponse(body: Uint8Array, known: CertifiedHeader | undefined): Promise<{ header: CertifiedHeader; proof: Proof }>;
+}
+
+interface MembershipChange {
+  readonly member: { readonly index: number; readonly role: string; readonly endpoint: string };
+  readonly replaces?: number;
+}
+
+/** Returns `configured` with `changes` applied, or as it is if it names only load balancers. */
+function applyChanges(configured: readonly string[], genesis: readonly string[], changes: readonly MembershipChange[]): readonly string[] {
+  const endpoints = new Set(configured);
+  const endpointsByIndex = new Map<number | undefined, string>();
+  for (const { member, replaces } of changes) {
+    endpointsByIndex.set(member.index, member.endpoint);
+    endpoints.delete(endpointsByIndex.get(replaces) ?? "");
+    if (member.role === "removed") endpoints.delete(member.endpoint);
+    else endpoints.add(member.endpoint);
+  }
+  const namesMember = [...genesis, ...endpointsByIndex.values()].some((endpoint) => configured.includes(endpoint));
+  return namesMember && endpoints.size > 0 ? [...endpoints] : configured;
+}
+
+/** Keeps the endpoints of `cluster.json` up to date in `pools`, of which the first carries its requests. */
+export class EndpointFollower {
+  private readonly task: SharedTask;
+  private epoch: number;
+  private dueTime: number;
+  private height = 0;
+
+  constructor(
+    private readonly connection: FollowerServices,
+    private readonly configured: readonly string[],
+    private readonly pools: readonly [EndpointPool, ...EndpointPool[]],
+  ) {
+    this.task = connection.createTask(RETRY_INTERVAL_MS);
+    this.epoch = connection.trust.signers.epoch;
+    this.dueTime = connection.clock.getMonotonicTime() + REFRESH_INTERVAL_MS;
+  }
+
+  refreshIfDue(): void {
+    const { trust, clock } = this.connection;
+    if (trust.signers.epoch !== this.epoch || clock.getMonotonicTime() >= this.dueTime)
+      void this.task.start((deadline) => this.refresh(deadline));
+  }
+
+  private refresh(deadline: Deadline): Promise<void> {
+    const { connection } = this;
+    // A failure, as with a replica that lacks the path, waits for the next interval too.
+    this.epoch = connection.trust.signers.epoch;
+    this.dueTime = connection.clock.getMonotonicTime() + REFRESH_INTERVAL_MS;
+    const prepare = () => {
+      const known = connection.trust.newest;
+      const knownHeight = known?.height ?? 0;
+      const minHeight = Math.max(knownHeight, this.height);
+      const verify = async (body: Uint8Array) => {
+        const reader = startResponse(body);
+        const genesis = Array.from({ length: reader.readUvarint(MAX_ENDPOINT_COUNT) }, () => decodeUtf8(reader.readPrefixed()));
+        const { header, proof } = await connection.verifyResponse(reader.readRest(), known);
+        if (header.height < minHeight)
+          throw new ProofjoinError("stale_root", `the height is ${header.height}, expected at least ${minHeight}`);
+        const entry = proof.getTree("$membership").lookup("m", ALL_PARTS);
+        const { changes } = entry ? (JSON.parse(decodeUtf8(getPart(entry, 0))) as { changes: MembershipChange[] | null }) : {};
+        const endpoints = resolveEndpoints(applyChanges(this.configured, genesis, changes ?? []), connection.options.endpointOrder);
+        this.height = header.height;
+        for (const pool of this.pools) pool.setEndpoints(endpoints);
+      };
+      return { body: startRootRequest({ minHeight, knownHeight }).finish(), verify };
+    };
+    return this.pools[0].call({ path: "/v1/endpoints", prepare }, deadline);
+  }
+}
