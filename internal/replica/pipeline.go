@@ -22,6 +22,14 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
+const (
+	// maxQueuedBlockCount is the buffer between two stages. An overloaded leader proposes empty blocks between
+	// its large ones, and those must not keep the next large one out of a stage.
+	maxQueuedBlockCount = 16
+	// maxUnpreparedCount bounds the memory of parsed writes, and the number of concurrent prefetches.
+	maxUnpreparedCount = 3
+)
+
 // pipeline executes the log on one store. Consecutive blocks are in its stages at the same time:
 // signature checks, execution with its disk reads, hashing and certification.
 type pipeline struct {
@@ -39,8 +47,10 @@ type pipeline struct {
 	latest atomic.Pointer[Root]
 	// isPreloaded is set when preload returns.
 	isPreloaded atomic.Bool
-	// unpreparedCount is the number of checked blocks that have not executed.
-	unpreparedCount atomic.Int32
+	// unprepared has an element for each block with writes from its signature checks until it has executed.
+	unprepared chan struct{}
+	// commitStarts has no buffer. It holds execution until the commit of its last group starts, unless that is empty.
+	commitStarts chan struct{}
 	// skipsSignatures is set by updateSignatureChecks.
 	skipsSignatures atomic.Bool
 
@@ -97,8 +107,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	r.pipeline.Store(p)
 
 	group, groupContext := errgroup.WithContext(ctx)
-	// Machine.Prepare requires that the second channel has no buffer.
-	checked, prepared := make(chan checkedBlock, 1), make(chan preparedBlock)
+	checked, prepared := make(chan checkedBlock, maxQueuedBlockCount), make(chan preparedBlock, maxQueuedBlockCount)
 	group.Go(func() error { return p.checkBlocks(groupContext, checked) })
 	group.Go(func() error { return p.prepareBlocks(groupContext, checked, prepared) })
 	group.Go(func() error { return p.commitBlocks(groupContext, prepared) })
@@ -126,7 +135,8 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 
 func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipeline, error) {
 	p := &pipeline{replica: r, node: node, store: opened.Store, position: opened.metadata.Position, headerHash: opened.metadata.HeaderHash}
-	p.failure = make(chan error, 1)
+	p.failure, p.unprepared = make(chan error, 1), make(chan struct{}, maxUnpreparedCount)
+	p.commitStarts = make(chan struct{})
 	p.publisher = newPublisher(r, p.store)
 	p.checkpointer = newCheckpointer(p)
 	roster := r.roster.Load()
@@ -207,7 +217,6 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 			return err
 		}
 		p.replica.faults.delayBlock(ctx, block.Timestamp)
-		start := time.Now()
 		content := &state.Block{}
 		if len(block.Payload) > 0 {
 			if content, err = state.ParseBlock(block.Payload); err != nil {
@@ -216,12 +225,15 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 				content = &state.Block{}
 			}
 		}
-		checked := checkedBlock{Block: block, content: content}
+		if len(content.Writes) > 0 && !sendUnlessDone(ctx, p.unprepared, struct{}{}) {
+			return nil
+		}
+		checked, start := checkedBlock{Block: block, content: content}, time.Now()
 		p.parseWrites(&checked)
 		checked.checkTime = time.Since(start)
 		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
 		// A prefetch executes the block once more, which pays only while the block would wait anyway.
-		if p.unpreparedCount.Add(1) > 1 && len(checked.writes) > 0 && !p.store.IsResident() {
+		if len(checked.writes) > 0 && len(p.unprepared) > 1 && !p.store.IsResident() {
 			input, done := checked.getInput(), make(chan struct{})
 			checked.prefetched = done
 			prefetches.Go(func() {
@@ -229,11 +241,19 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 				p.machine.Prefetch(input)
 			})
 		}
-		select {
-		case output <- checked:
-		case <-ctx.Done():
+		if !sendUnlessDone(ctx, output, checked) {
 			return nil
 		}
+	}
+}
+
+// sendUnlessDone reports whether channel took value before ctx ended.
+func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) bool {
+	select {
+	case channel <- value:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 
@@ -266,18 +286,18 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 		}
 		err := p.machine.Prepare(block.getInput(), func(group *state.PreparedGroup) error {
 			block.group, block.prepareTime = group, block.prepareTime+time.Since(start)
-			select {
-			case output <- block:
-				start = time.Now()
-				return nil
-			case <-ctx.Done():
+			if !sendUnlessDone(ctx, output, block) || !group.IsEmpty() && !sendUnlessDone(ctx, p.commitStarts, struct{}{}) {
 				return ctx.Err()
 			}
+			start = time.Now()
+			return nil
 		})
 		if err != nil {
 			return err
 		}
-		p.unpreparedCount.Add(-1)
+		if len(block.writes) > 0 {
+			<-p.unprepared
+		}
 		// A membership change decides which signatures of the next block must be checked.
 		if block.Change != nil {
 			select {
@@ -304,11 +324,21 @@ func (p *pipeline) commitBlocks(ctx context.Context, input <-chan preparedBlock)
 		p.updateSignatureChecks()
 		close(block.done)
 		start := time.Now()
-		p.checkpointer.waitForCacheSpace(ctx)
+		p.waitAfterCommit(ctx, block.group)
 		block.commitTime += time.Since(start)
 		if err := p.checkReplaySpeed(&block.checkedBlock, block.getBusyTime()); err != nil {
 			return err
 		}
+	}
+}
+
+// waitAfterCommit does not wait after an empty group. That adds no page, and the next group may have pinned a
+// snapshot from before it, which can have expired.
+func (p *pipeline) waitAfterCommit(ctx context.Context, group *state.PreparedGroup) {
+	if !group.IsEmpty() {
+		p.checkpointer.waitForCacheSpace(ctx)
+	} else if p.store.NeedsCheckpoint() {
+		p.checkpointer.requestCheckpoint()
 	}
 }
 
@@ -321,12 +351,19 @@ func (p *pipeline) commitGroups(ctx context.Context, input <-chan preparedBlock)
 		case <-ctx.Done():
 			return block, nil, nil, ctx.Err()
 		}
+		if !block.group.IsEmpty() {
+			select {
+			case <-p.commitStarts:
+			case <-ctx.Done():
+				return block, nil, nil, ctx.Err()
+			}
+		}
 		start := time.Now()
 		if block.group.IsLast() {
 			p.replica.faults.delayWrites(ctx, len(block.writes))
 		}
 		if snapshot, effects, err = p.machine.Commit(block.group); err == nil && effects == nil {
-			p.checkpointer.waitForCacheSpace(ctx)
+			p.waitAfterCommit(ctx, block.group)
 		}
 		block.commitTime = commitTime + time.Since(start)
 	}

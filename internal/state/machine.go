@@ -38,7 +38,7 @@ type Machine struct {
 	// schema and rules are those after the last prepared block. Only Prepare changes them.
 	schema *schema.Schema
 	rules  RulesVersion
-	// pending holds the submitted groups that are not committed yet, oldest first.
+	// pending holds the submitted groups that are neither empty nor committed, oldest first.
 	pending []*PreparedGroup
 	// workspaces are free.
 	workspaces []*workspace

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -72,6 +73,10 @@ func TestOverlappedBlocksGiveTheRootsOfSequentialOnes(t *testing.T) {
 			for index, block := range blocks {
 				prefetches.Go(func() { f.machine.Prefetch(blocks[min(index+2, len(blocks)-1)].input) })
 				if err := f.machine.Prepare(block.input, func(group *state.PreparedGroup) error {
+					if commitEarlier := commitPending; group.IsEmpty() {
+						commitPending = func() error { return errors.Join(commitEarlier(), f.commitAndCompare(group, block)) }
+						return nil
+					}
 					err := commitPending()
 					if commitPending = func() error { return f.commitAndCompare(group, block) }; seed%2 == 1 && err == nil {
 						var commit errgroup.Group

@@ -22,13 +22,18 @@ type PreparedGroup struct {
 	// executes. Machine.mutex guards it.
 	referenceCount int
 	blockEffects   *Effects
+	isEmpty        bool
 }
 
 // IsLast reports whether g completes its block.
 func (g *PreparedGroup) IsLast() bool { return g.isLast }
 
-// Prepare executes a block, with all its disk reads, and passes each group to submit. submit must lead to
-// a Commit, which may run on another goroutine, and must return only after the Commit of the group before.
+// IsEmpty reports whether the commit of g only prunes. Such a group holds no snapshot and little memory.
+func (g *PreparedGroup) IsEmpty() bool { return g.isEmpty }
+
+// Prepare executes a block, with all its disk reads, and passes each group to submit. The groups go to
+// Commit in order, which may run on another goroutine. Unless a group IsEmpty, submit must return only after
+// the commits of all groups before it.
 // An invalid write is never an error. After an error of Prepare or Commit, the store may hold a part of a
 // block, and only Close may follow.
 func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error {
@@ -104,6 +109,11 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	if b.effects.Schema = g.nextSchema; g.effects.Membership != nil {
 		b.effects.Membership = g.effects.Membership
 	}
+	if g.isEmpty = len(g.results) == 0 && len(g.listChangedTrees()) == 0; g.isEmpty {
+		m.release(g)
+		g.workspace = &workspace{}
+		return b.submit(g)
+	}
 	m.mutex.Lock()
 	m.pending = append(m.pending, g)
 	m.mutex.Unlock()
@@ -143,10 +153,13 @@ func (m *Machine) Commit(g *PreparedGroup) (*store.Snapshot, *Effects, error) {
 	if err := g.commit(m.store); err != nil {
 		return nil, nil, fmt.Errorf("commit block %d: %w", g.height, err)
 	}
-	m.mutex.Lock()
-	m.pending = slices.Delete(m.pending, 0, 1)
-	m.mutex.Unlock()
-	if m.release(g); !g.isLast {
+	if !g.isEmpty {
+		m.mutex.Lock()
+		m.pending = slices.Delete(m.pending, 0, 1)
+		m.mutex.Unlock()
+		m.release(g)
+	}
+	if !g.isLast {
 		return m.store.Latest(), nil, nil
 	}
 	return m.store.Latest(), g.blockEffects, nil
