@@ -8,6 +8,8 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -68,6 +70,10 @@ func listJoinIndexOptions() []joinIndexOption {
 		{"owner_64_quote_4", setPins(64, 4, "by_topic", "by_owner")},
 		{"topic_only", setPins(16, 16, "by_topic")},
 		{"with_primary", setPins(16, 16, "primary", "by_topic", "by_owner")},
+		{"owner_64", setPins(64, 16, "primary", "by_topic", "by_owner")},
+		{"owner_256", setPins(256, 16, "primary", "by_topic", "by_owner")},
+		{"all_64", setPins(64, 64, "primary", "by_topic", "by_owner")},
+		{"all_256", setPins(256, 256, "primary", "by_topic", "by_owner")},
 		{"likes_pin_posts", func(posts, likes *collection) {
 			setPins(16, 16, "by_topic", "by_owner")(posts, likes)
 			likes.Pins = &schema.PinsDefinition{OrderBy: "created_at", Indexes: []string{"by_owner"}, Paths: []schema.PinDefinition{
@@ -88,6 +94,19 @@ func BenchmarkFeed(b *testing.B) {
 			bench := &feedBenchmark{snapshot: loadSnapshot(b, s, must(dataset.Genesis(s, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))))}
 			bench.drawFeeds(s, dataset.NewReads(workload.Process{Count: 1}), 4000)
 			b.Run("prove", bench.measureProver)
+			b.Run("prove_refresh", func(b *testing.B) {
+				bench.measureDelta(b, func(index int) *delta.Base { return delta.NewHeldProof(bench.feeds[index].response, nil).NewRefreshBase() })
+			})
+			b.Run("prove_after_other_page", func(b *testing.B) {
+				bench.measureDelta(b, func(index int) *delta.Base {
+					return delta.NewHeldProof(bench.feeds[max(index-1, 0)].response, nil).NewOtherPageBase()
+				})
+			})
+			b.Run("name_refresh", func(b *testing.B) {
+				for iteration := 0; b.Loop(); iteration++ {
+					delta.NewHeldProof(bench.feeds[iteration%len(bench.feeds)].response, nil).NewRefreshBase()
+				}
+			})
 			b.Run("verify", bench.measureVerifier)
 			b.Run("executor", bench.measureExecutor)
 		})
@@ -152,6 +171,22 @@ func (m *feedBenchmark) measureProver(b *testing.B) {
 	for iteration := 0; b.Loop(); iteration++ {
 		response = m.prove(response[:0], &m.feeds[iteration%len(m.feeds)])
 	}
+}
+
+// measureDelta is measureProver for requests that name the base of each feed.
+func (m *feedBenchmark) measureDelta(b *testing.B, newBase func(feedIndex int) *delta.Base) {
+	held := make([]api.Fingerprints, len(m.feeds))
+	for index := range held {
+		held[index] = newBase(index).Fingerprints
+	}
+	var response []byte
+	var encoder delta.Encoder
+	for iteration := 0; b.Loop(); iteration++ {
+		index := iteration % len(m.feeds)
+		m.prover.HeldParts = encoder.Reset(&held[index])
+		response = encoder.Encode(m.prove(response[:0], &m.feeds[index]), 0)
+	}
+	m.prover.HeldParts = nil
 }
 
 func (m *feedBenchmark) measureVerifier(b *testing.B) {
