@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
@@ -22,6 +21,9 @@ const (
 	// A pruned node is in the upper levels if its parent has 1/upperLevelDivisor of the skeleton's bytes.
 	upperLevelDivisor = 32
 )
+
+// initialPartCount is the capacity that the parts of a feed need.
+const initialPartCount = 256
 
 // Base is what one request names of an earlier proof. It is immutable.
 type Base struct {
@@ -46,9 +48,9 @@ type HeldProof struct {
 
 // NewHeldProof splits a proof that trie.Proof.Verify has accepted with heldParts. It retains no part of proof.
 func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
-	h := new(HeldProof)
+	h := &HeldProof{parts: make([]trie.LongPart, 0, max(len(heldParts), initialPartCount))}
 	// listed is the proof's own list. numbers holds 1 plus the index in h.parts of each element, or 0.
-	listed, numbers := slices.Clone(heldParts), make([]int, len(heldParts))
+	listed, numbers := append(make([]trie.LongPart, 0, len(heldParts)+initialPartCount), heldParts...), make([]int, len(heldParts))
 	var offset int32
 	visitPart := func(encoding span, header int, isRowBody bool) {
 		index := len(listed)
@@ -69,15 +71,29 @@ func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
 		h.skeleton = binary.AppendUvarint(append(h.skeleton, proof[offset:encoding.start]...), uint64(firstIndexHeader+2*index))
 		offset = encoding.end
 	}
-	(&scanner{visitPart: visitPart}).scanProof(proof)
+	s := newScanner(proof)
+	s.visitPart = visitPart
+	s.scanProof()
 	h.skeleton = append(h.skeleton, proof[offset:]...)
 	return h
 }
 
+// scannedNode is a node of a skeleton, with its descendants.
+type scannedNode struct {
+	span
+	fingerprint uint64
+	isPruned    bool
+}
+
 // listNodes returns the nodes of the skeleton in postorder.
 func (h *HeldProof) listNodes() []scannedNode {
-	nodes := make([]scannedNode, 0, len(h.skeleton)/16)
-	(&scanner{visitNode: func(node scannedNode) { nodes = append(nodes, node) }}).scanProof(h.skeleton)
+	s := newScanner(h.skeleton)
+	s.scanProof()
+	subtrees, nodes := computeSubtrees(nil, h.skeleton, s.starts), make([]scannedNode, len(s.starts))
+	for position, index := range s.postorder {
+		start, found := s.starts[index], &subtrees[index]
+		nodes[position] = scannedNode{span{int32(start.GetOffset()), found.end}, found.state >> droppedBits, start.GetForm() == trie.NodeForm(trie.PrunedNode)}
+	}
 	return nodes
 }
 

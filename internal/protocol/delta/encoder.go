@@ -14,21 +14,17 @@ const minCopyBytes = 8
 // Encoder turns a replica's proof into a delta. The zero value is ready for Reset.
 type Encoder struct {
 	parts, nodes fingerprintTable
-	scanner      scanner
-	// copies holds the outermost matching subtrees among those scanned so far, in order.
-	copies []copiedNode
-	header []byte
+	// starts is the writer's log, and subtrees is parallel to it.
+	starts   []trie.NodeStart
+	subtrees []subtree
+	copies   []byte
 }
 
-type copiedNode struct {
-	span
-	index int
-}
-
-// Reset starts a response. It returns the value for trie.Writer.HeldParts, which is nil if held names no part.
+// Reset starts a response. It returns the value for trie.Writer.HeldParts, which is nil if held names nothing.
 func (e *Encoder) Reset(held *api.Fingerprints) trie.HeldParts {
 	e.parts.reset(held.Parts)
-	if e.nodes.reset(held.Nodes); e.parts.count == 0 {
+	e.nodes.reset(held.Nodes)
+	if e.starts = e.starts[:0]; held.IsEmpty() {
 		return nil
 	}
 	return e
@@ -46,43 +42,36 @@ func (e *Encoder) FindPart(hash *trie.Hash, needsData bool) int {
 	return index
 }
 
+// GetNodeLog implements trie.HeldParts.
+func (e *Encoder) GetNodeLog() *[]trie.NodeStart {
+	if e.nodes.count == 0 {
+		return nil
+	}
+	return &e.starts
+}
+
 // Encode replaces the proof response[start:], which was written with the result of Reset, by its delta.
 // It works in place, and leaves response as it is if the request named nothing.
 func (e *Encoder) Encode(response []byte, start int) []byte {
 	if e.parts.count+e.nodes.count == 0 {
 		return response
 	}
-	proof := response[start:]
-	if e.copies = e.copies[:0]; e.nodes.count > 0 {
-		if e.scanner.visitNode == nil {
-			e.scanner.visitNode = e.matchNode
+	e.subtrees, e.copies = computeSubtrees(e.subtrees, response, e.starts), e.copies[:0]
+	// The literal bytes so far end at length, and the next ones start at offset.
+	length, offset, copyCount := start, start, 0
+	for index := 0; index < len(e.starts) && copyCount < e.nodes.count; {
+		node, nodeStart := &e.subtrees[index], e.starts[index].GetOffset()
+		named := e.nodes.find(node.state >> droppedBits)
+		if named < 0 || int(node.end)-nodeStart < minCopyBytes {
+			index++
+			continue
 		}
-		e.scanner.scanProof(proof)
+		e.copies = binary.AppendUvarint(binary.AppendUvarint(e.copies, uint64(nodeStart-offset)), uint64(named))
+		length += copy(response[length:], response[offset:nodeStart])
+		index, offset, copyCount = int(node.endIndex), int(node.end), copyCount+1
 	}
-	e.header = binary.AppendUvarint(append(e.header[:0], Version), uint64(len(e.copies)))
-	length, offset := 0, int32(0)
-	for _, copied := range e.copies {
-		e.header = binary.AppendUvarint(binary.AppendUvarint(e.header, uint64(copied.start-offset)), uint64(copied.index))
-		length, offset = length+copy(proof[length:], proof[offset:copied.start]), copied.end
-	}
-	if len(e.copies) == 0 {
-		length = len(proof)
-	} else {
-		length += copy(proof[length:], proof[offset:])
-	}
-	return slices.Insert(response[:start+length], start, e.header...)
-}
-
-func (e *Encoder) matchNode(node scannedNode) {
-	index := e.nodes.find(node.fingerprint)
-	if index < 0 || node.end-node.start < minCopyBytes {
-		return
-	}
-	count := len(e.copies)
-	for count > 0 && e.copies[count-1].start >= node.start {
-		count--
-	}
-	if count < e.nodes.count {
-		e.copies = append(e.copies[:count], copiedNode{node.span, index})
-	}
+	length += copy(response[length:], response[offset:])
+	var header [1 + binary.MaxVarintLen16]byte
+	e.copies = slices.Insert(e.copies, 0, binary.AppendUvarint(append(header[:0], Version), uint64(copyCount))...)
+	return slices.Insert(response[:length], start, e.copies...)
 }

@@ -46,6 +46,41 @@ func mixBytes(state uint64, data []byte) uint64 {
 	return mix(state, word)
 }
 
+// subtree describes a node with its descendants.
+type subtree struct {
+	// state has the fingerprint in its high bits.
+	state uint64
+	// endIndex is the index of the first node after the descendants, and end its offset.
+	endIndex, end int32
+}
+
+// computeSubtrees returns an element for each of starts, which lists the nodes of data in preorder. It
+// reuses the memory of destination.
+func computeSubtrees(destination []subtree, data []byte, starts []trie.NodeStart) []subtree {
+	subtrees := slices.Grow(destination[:0], len(starts))[:len(starts)]
+	for index, end := len(starts)-1, len(data); index >= 0; index-- {
+		start, form := starts[index].GetOffset(), starts[index].GetForm()
+		node := subtree{endIndex: int32(index + 1), end: int32(end)}
+		switch form {
+		case trie.NodeForm(trie.InnerNode):
+			left := &subtrees[index+1]
+			right := &subtrees[left.endIndex]
+			node = subtree{mix(mix(mixBytes(uint64(trie.InnerNode), data[start:end]), left.state), right.state), right.endIndex, right.end}
+		case trie.NodeForm(trie.PrunedNode):
+			node.state = mix(uint64(end-start), binary.LittleEndian.Uint64(data[start:]))
+		case trie.NodeForm(trie.LeafNode):
+			node.state = mixBytes(uint64(trie.LeafNode), data[start:end])
+		case trie.DirectoryLeafForm:
+			root := &subtrees[index+1]
+			node = subtree{mix(mixBytes(uint64(trie.LeafNode), data[start:end]), root.state), root.endIndex, root.end}
+		case trie.LongLeafForm:
+			// A skeleton has only references to long parts, so this leaf matches nothing.
+		}
+		subtrees[index], end = node, start
+	}
+	return subtrees
+}
+
 // getPartFingerprint returns the first bytes of hash, with the last bit set if the part is revealed.
 func getPartFingerprint(hash *trie.Hash, isRevealed bool) uint64 {
 	fingerprint := binary.BigEndian.Uint64(hash[:]) >> droppedBits &^ 1

@@ -9,20 +9,13 @@ import (
 // span delimits bytes of a proof.
 type span struct{ start, end int32 }
 
-// scannedNode is a node with its whole subtree.
-type scannedNode struct {
-	span
-	fingerprint uint64
-	isPruned    bool
-}
-
-// scanner lists the nodes and long parts of a proof, which a trie.Writer has written or a trie.Proof
-// has verified. It checks nothing.
+// scanner lists the nodes and long parts of a proof that a trie.Proof has verified. It checks nothing.
 type scanner struct {
 	data   []byte
 	offset int
-	// visitNode, unless nil, is called for each node after its children.
-	visitNode func(scannedNode)
+	// starts is what a trie.Writer would have logged for a skeleton. postorder holds the indexes into it in that order.
+	starts    []trie.NodeStart
+	postorder []int32
 	// visitPart, unless nil, is called for each long part, with the span of its header and content.
 	// isFirstOfSeveral gives its position in its leaf.
 	visitPart func(encoding span, header int, isFirstOfSeveral bool)
@@ -31,12 +24,16 @@ type scanner struct {
 // directoryKind stands for the directory where a tree has its kind.
 const directoryKind = trie.Summed + 1
 
-func (s *scanner) scanProof(data []byte) {
+func newScanner(data []byte) *scanner {
+	const initialNodeCount = 1024
+	return &scanner{data: data, starts: make([]trie.NodeStart, 0, initialNodeCount), postorder: make([]int32, 0, initialNodeCount)}
+}
+
+func (s *scanner) scanProof() {
 	const rootOffset = 2
-	if s.data, s.offset = data, rootOffset; len(data) > rootOffset {
-		s.scanNode(trie.NodeType(data[1]), directoryKind, 0)
+	if s.offset = rootOffset; len(s.data) > rootOffset {
+		s.scanNode(trie.NodeType(s.data[1]), directoryKind, 0)
 	}
-	s.data = nil
 }
 
 func (s *scanner) readUvarint() int {
@@ -49,67 +46,50 @@ func (s *scanner) readUvarint() int {
 	return int(value)
 }
 
-// scanNode returns the node's state, of which its fingerprint is the high bits.
-func (s *scanner) scanNode(nodeType trie.NodeType, kind trie.Kind, knownBits int) (state uint64) {
-	start := s.offset
+func (s *scanner) scanNode(nodeType trie.NodeType, kind trie.Kind, knownBits int) {
+	index := len(s.starts)
+	s.starts = append(s.starts, trie.NewNodeStart(s.offset, trie.NodeForm(nodeType)))
 	switch {
 	case nodeType == trie.PrunedNode:
-		if s.offset += trie.HashBytes; kind != directoryKind {
-			for range kind {
-				s.readUvarint()
-			}
+		s.offset += trie.HashBytes
+		for range kind % directoryKind {
+			s.readUvarint()
 		}
-		state = mix(uint64(s.offset-start), binary.LittleEndian.Uint64(s.data[start:]))
 	case nodeType == trie.InnerNode:
 		header := uint(s.readUvarint())
 		bit := knownBits + int(header/9)
 		if bit > knownBits {
 			s.offset += (bit+7)>>3 - knownBits>>3
 		}
-		state = mixBytes(uint64(nodeType), s.data[start:s.offset])
-		state = mix(state, s.scanNode(trie.NodeType(header/3%3), kind, bit+1))
-		state = mix(state, s.scanNode(trie.NodeType(header%3), kind, bit+1))
+		s.scanNode(trie.NodeType(header/3%3), kind, bit+1)
+		s.scanNode(trie.NodeType(header%3), kind, bit+1)
 	case kind == directoryKind:
+		s.starts[index] = trie.NewNodeStart(s.offset, trie.DirectoryLeafForm)
 		keyBytes := s.readUvarint()
 		s.offset += keyBytes + 2
-		state = mixBytes(uint64(nodeType), s.data[start:s.offset])
-		state = mix(state, s.scanNode(trie.NodeType(s.data[s.offset-1]), trie.Kind(s.data[s.offset-2]), 0))
+		s.scanNode(trie.NodeType(s.data[s.offset-1]), trie.Kind(s.data[s.offset-2]), 0)
 	default:
-		// A skeleton has only indexes of long parts, so a leaf that carries one matches nothing.
-		if s.scanLeaf() {
-			state = 0
-		} else {
-			state = mixBytes(uint64(nodeType), s.data[start:s.offset])
-		}
+		s.scanLeaf()
 	}
-	if s.visitNode != nil {
-		s.visitNode(scannedNode{span{int32(start), int32(s.offset)}, state >> droppedBits, nodeType == trie.PrunedNode})
-	}
-	return state
+	s.postorder = append(s.postorder, int32(index))
 }
 
-// scanLeaf reports whether the leaf holds the bytes or the hash of a long part.
-func (s *scanner) scanLeaf() (hasLongPart bool) {
+func (s *scanner) scanLeaf() {
 	keyBytes := s.readUvarint()
 	s.offset += keyBytes
 	partCount := s.readUvarint()
 	for index := range partCount {
 		start := s.offset
 		header := s.readUvarint()
-		switch {
-		case header&1 == 0:
-			if s.offset += header / 2; header <= 2*trie.MaxInlinePartBytes {
-				continue
-			}
-			hasLongPart = true
-		case header == withheldHeader:
-			s.offset, hasLongPart = s.offset+trie.HashBytes, true
+		if header&1 == 0 {
+			s.offset += header / 2
+		} else if header == withheldHeader {
+			s.offset += trie.HashBytes
 		}
-		if s.visitPart != nil {
+		if s.visitPart != nil && (header&1 != 0 || header > 2*trie.MaxInlinePartBytes) {
 			s.visitPart(span{int32(start), int32(s.offset)}, header, index == 0 && partCount > 1)
 		}
 	}
-	return hasLongPart
 }
 
 // The part header withheldHeader precedes a hash, and firstIndexHeader+2*i refers to long part i.

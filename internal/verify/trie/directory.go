@@ -64,6 +64,7 @@ func (d *Directory) AppendProof(destination []byte, writer *Writer, names []stri
 		},
 		appendLeaf: func(leaf *staticNode, knownBits int) error {
 			tree := &d.trees[leaf.leafIndex]
+			writer.logNode(writer.Len(), DirectoryLeafForm)
 			writer.appendKeySuffix(knownBits, leaf.key)
 			writer.buffer = append(writer.buffer, byte(tree.Kind))
 			if nameIndex := slices.Index(names, tree.Name); nameIndex >= 0 {

@@ -23,10 +23,3 @@ func (p *LongPart) IsWithheld() bool { return p.withheld }
 
 // Len returns the length of the part, or of its hash if it is withheld.
 func (p *LongPart) Len() int { return len(p.data) }
-
-// HeldParts is a server's view of the parts with which a client starts its list.
-type HeldParts interface {
-	CountParts() int
-	// FindPart returns the index of the part with this hash, or -1. Unless needsData, it may be withheld.
-	FindPart(hash *Hash, needsData bool) int
-}

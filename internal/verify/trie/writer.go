@@ -38,6 +38,7 @@ type Writer struct {
 	// HeldParts, unless nil, starts the list of long parts.
 	HeldParts HeldParts
 	heldCount uint32
+	nodeLog   *[]NodeStart
 
 	buffer []byte
 	// longParts lists the parts longer than MaxInlinePartBytes that the proof holds so far.
@@ -64,10 +65,17 @@ func (w *Writer) reset(destination []byte) {
 	w.buffer, w.longParts = destination, w.longParts[:0]
 	w.buffer = append(w.buffer, ProofVersion)
 	w.terminalCount, w.keyBytes, w.partCount, w.heldCount = 0, 0, 0, 0
-	if w.HeldParts != nil {
-		w.heldCount = uint32(w.HeldParts.CountParts())
+	if w.nodeLog = nil; w.HeldParts != nil {
+		w.heldCount, w.nodeLog = uint32(w.HeldParts.CountParts()), w.HeldParts.GetNodeLog()
 	}
 	w.resizeSlots(initialSlotCount)
+}
+
+// logNode records that a node starts at offset.
+func (w *Writer) logNode(offset int, form NodeForm) {
+	if w.nodeLog != nil {
+		*w.nodeLog = append(*w.nodeLog, NewNodeStart(offset, form))
+	}
 }
 
 // checkLimits fails if a verifier would refuse the output for its size.
@@ -92,6 +100,7 @@ func (w *Writer) AppendRootType(root NodeType) {
 // further bytes. Its left and right child follow.
 func (w *Writer) AppendInner(knownBits, bit int, key []byte, left, right NodeType) {
 	const wordBytes = 8
+	w.logNode(len(w.buffer), NodeForm(InnerNode))
 	// Only for PrunedNode does the subtraction wrap around.
 	prunedCount := int((left-1)>>7 + (right-1)>>7)
 	w.terminalCount, w.keyBytes = w.terminalCount+1, w.keyBytes+prunedCount*(bit>>3+1)
@@ -113,7 +122,7 @@ func (w *Writer) AppendInner(knownBits, bit int, key []byte, left, right NodeTyp
 // AppendHash is AppendPruned for a Plain tree.
 func (w *Writer) AppendHash(hash *Hash) {
 	length := len(w.buffer)
-	if length+HashBytes > cap(w.buffer) {
+	if w.logNode(length, NodeForm(PrunedNode)); length+HashBytes > cap(w.buffer) {
 		w.buffer = append(w.buffer, hash[:]...)
 		return
 	}
@@ -144,6 +153,7 @@ func IsSmallLeafLength(knownBits, leafBytes int) bool { return 2+leafBytes-known
 
 // AppendLeaf appends a leaf. It withholds the long parts that are not in revealed.
 func (w *Writer) AppendLeaf(knownBits int, key []byte, value Value, revealed PartMask) {
+	nodeOffset, longPartCount := len(w.buffer), len(w.longParts)
 	w.appendKeySuffix(knownBits, key)
 	// No part is longer than in value, and the spare bytes let a short copy have a fixed length.
 	countOffset := len(w.buffer)
@@ -177,6 +187,11 @@ func (w *Writer) AppendLeaf(knownBits int, key []byte, value Value, revealed Par
 		}
 	}
 	output[countOffset], w.buffer, w.partCount = byte(partCount), output[:length], w.partCount+partCount
+	if len(w.longParts) == longPartCount {
+		w.logNode(nodeOffset, NodeForm(LeafNode))
+	} else {
+		w.logNode(nodeOffset, LongLeafForm)
+	}
 }
 
 const spareBytes = 8
