@@ -92,7 +92,7 @@ func (h *HeldProof) listNodes() []scannedNode {
 	subtrees, nodes := computeSubtrees(nil, h.skeleton, s.starts), make([]scannedNode, len(s.starts))
 	for position, index := range s.postorder {
 		start, found := s.starts[index], &subtrees[index]
-		nodes[position] = scannedNode{span{int32(start.GetOffset()), found.end}, found.state >> droppedBits, start.GetForm() == trie.NodeForm(trie.PrunedNode)}
+		nodes[position] = scannedNode{span{int32(start.GetOffset()), found.end}, getNodeFingerprint(found.state, start), start.GetForm() == trie.NodeForm(trie.PrunedNode)}
 	}
 	return nodes
 }

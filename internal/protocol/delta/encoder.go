@@ -17,7 +17,14 @@ type Encoder struct {
 	// starts is the writer's log, and subtrees is parallel to it.
 	starts   []trie.NodeStart
 	subtrees []subtree
-	copies   []byte
+	matches  []match
+	header   []byte
+}
+
+// match is a node of the proof whose fingerprint the request has at index.
+type match struct {
+	span
+	index int
 }
 
 // Reset starts a response. It returns the value for trie.Writer.HeldParts, which is nil if held names nothing.
@@ -56,22 +63,53 @@ func (e *Encoder) Encode(response []byte, start int) []byte {
 	if e.parts.count+e.nodes.count == 0 {
 		return response
 	}
-	e.subtrees, e.copies = computeSubtrees(e.subtrees, response, e.starts), e.copies[:0]
+	if e.matches = e.matches[:0]; e.nodes.hasLastBit {
+		e.matchSubtrees(response)
+	} else {
+		e.matchPrunedNodes(response)
+	}
+	e.matches = e.matches[:min(len(e.matches), e.nodes.count)]
+	e.header = binary.AppendUvarint(append(e.header[:0], Version), uint64(len(e.matches)))
+	offset := start
+	for _, next := range e.matches {
+		e.header = binary.AppendUvarint(binary.AppendUvarint(e.header, uint64(int(next.start)-offset)), uint64(next.index))
+		offset = int(next.end)
+	}
 	// The literal bytes so far end at length, and the next ones start at offset.
-	length, offset, copyCount := start, start, 0
-	for index := 0; index < len(e.starts) && copyCount < e.nodes.count; {
-		node, nodeStart := &e.subtrees[index], e.starts[index].GetOffset()
-		named := e.nodes.find(node.state >> droppedBits)
-		if named < 0 || int(node.end)-nodeStart < minCopyBytes {
-			index++
-			continue
-		}
-		e.copies = binary.AppendUvarint(binary.AppendUvarint(e.copies, uint64(nodeStart-offset)), uint64(named))
-		length += copy(response[length:], response[offset:nodeStart])
-		index, offset, copyCount = int(node.endIndex), int(node.end), copyCount+1
+	length := start
+	offset = start
+	for _, next := range e.matches {
+		length, offset = length+copy(response[length:], response[offset:next.start]), int(next.end)
 	}
 	length += copy(response[length:], response[offset:])
-	var header [1 + binary.MaxVarintLen16]byte
-	e.copies = slices.Insert(e.copies, 0, binary.AppendUvarint(append(header[:0], Version), uint64(copyCount))...)
-	return slices.Insert(response[:length], start, e.copies...)
+	return slices.Insert(response[:length], start, e.header...)
+}
+
+// matchSubtrees lists the outermost named nodes.
+func (e *Encoder) matchSubtrees(response []byte) {
+	e.subtrees = computeSubtrees(e.subtrees, response, e.starts)
+	for index := 0; index < len(e.starts); {
+		node, start := &e.subtrees[index], int32(e.starts[index].GetOffset())
+		if named := e.nodes.find(getNodeFingerprint(node.state, e.starts[index])); named >= 0 && node.end-start >= minCopyBytes {
+			e.matches, index = append(e.matches, match{span{start, node.end}, named}), int(node.endIndex)
+		} else {
+			index++
+		}
+	}
+}
+
+// matchPrunedNodes is matchSubtrees for a request that names only pruned nodes, as that of a next page does.
+func (e *Encoder) matchPrunedNodes(response []byte) {
+	for index, start := range e.starts {
+		if start.GetForm() != trie.NodeForm(trie.PrunedNode) {
+			continue
+		}
+		end := len(response)
+		if index+1 < len(e.starts) {
+			end = e.starts[index+1].GetOffset()
+		}
+		if named := e.nodes.find(getNodeFingerprint(mixPruned(response[start.GetOffset():end]), start)); named >= 0 {
+			e.matches = append(e.matches, match{span{int32(start.GetOffset()), int32(end)}, named})
+		}
+	}
 }

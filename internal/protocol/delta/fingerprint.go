@@ -46,9 +46,17 @@ func mixBytes(state uint64, data []byte) uint64 {
 	return mix(state, word)
 }
 
+func mixPruned(encoding []byte) uint64 {
+	return mix(uint64(len(encoding)), binary.LittleEndian.Uint64(encoding))
+}
+
+// getNodeFingerprint returns the high bits of state, with the last bit set unless the node is pruned.
+func getNodeFingerprint(state uint64, start trie.NodeStart) uint64 {
+	return state>>droppedBits&^1 | uint64(min(start.GetForm(), 1))
+}
+
 // subtree describes a node with its descendants.
 type subtree struct {
-	// state has the fingerprint in its high bits.
 	state uint64
 	// endIndex is the index of the first node after the descendants, and end its offset.
 	endIndex, end int32
@@ -67,7 +75,7 @@ func computeSubtrees(destination []subtree, data []byte, starts []trie.NodeStart
 			right := &subtrees[left.endIndex]
 			node = subtree{mix(mix(mixBytes(uint64(trie.InnerNode), data[start:end]), left.state), right.state), right.endIndex, right.end}
 		case trie.NodeForm(trie.PrunedNode):
-			node.state = mix(uint64(end-start), binary.LittleEndian.Uint64(data[start:]))
+			node.state = mixPruned(data[start:end])
 		case trie.NodeForm(trie.LeafNode):
 			node.state = mixBytes(uint64(trie.LeafNode), data[start:end])
 		case trie.DirectoryLeafForm:
@@ -100,6 +108,8 @@ type fingerprintTable struct {
 	// A slot is a fingerprint above its index plus 1, or 0. A collision takes the next slot.
 	slots []uint64
 	mask  uint64
+	// hasLastBit means that the last bit of some fingerprint is set.
+	hasLastBit bool
 }
 
 // A fingerprint that finds no slot within maxProbeCount is ignored, which bounds the time that a
@@ -107,7 +117,7 @@ type fingerprintTable struct {
 const maxProbeCount = 8
 
 func (t *fingerprintTable) reset(encoded []byte) {
-	const slotsPerFingerprint = 4
+	const slotsPerFingerprint = 8 // Each probe beyond the first is a mispredicted branch.
 	t.count = len(encoded) / api.FingerprintBytes
 	slotCount := 1
 	for slotCount < slotsPerFingerprint*t.count {
@@ -115,13 +125,17 @@ func (t *fingerprintTable) reset(encoded []byte) {
 	}
 	t.slots, t.mask = slices.Grow(t.slots[:0], slotCount+maxProbeCount)[:slotCount+maxProbeCount], uint64(slotCount-1)
 	clear(t.slots)
+	var union uint64
 	for index := range t.count {
 		data := encoded[index*api.FingerprintBytes:]
 		fingerprint := uint64(binary.BigEndian.Uint16(data))<<32 | uint64(binary.BigEndian.Uint32(data[2:]))
-		if free := slices.Index(t.getSlots(fingerprint), 0); free >= 0 {
-			t.getSlots(fingerprint)[free] = fingerprint<<droppedBits | uint64(index+1)
+		slots := t.getSlots(fingerprint)
+		if free := slices.Index(slots, 0); free >= 0 {
+			slots[free] = fingerprint<<droppedBits | uint64(index+1)
 		}
+		union |= fingerprint
 	}
+	t.hasLastBit = union&1 != 0
 }
 
 func (t *fingerprintTable) getSlots(fingerprint uint64) []uint64 {

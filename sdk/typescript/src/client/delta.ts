@@ -49,8 +49,8 @@ export class Base {
         .writeByte(((prefix[FINGERPRINT_BYTES - 1] as number) & 0xfe) | (data ? 1 : 0));
     }
     writer.writeUvarint(this.nodes.length);
-    for (const { state } of this.nodes) {
-      const fingerprint = Number(state >> 16n);
+    for (const { state, isPruned } of this.nodes) {
+      const fingerprint = 2 * Number(state >> 17n) + (isPruned ? 0 : 1);
       for (let scale = 256 ** (FINGERPRINT_BYTES - 1); scale >= 1; scale /= 256) writer.writeByte(Math.floor(fingerprint / scale) % 256);
     }
     return writer.finish();

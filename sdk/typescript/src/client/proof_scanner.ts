@@ -8,7 +8,7 @@ const HASH_BYTES = 32;
 /** Stands for the directory where a tree has its kind. */
 const DIRECTORY_KIND = 3;
 
-/** A node with its whole subtree. The high 48 bits of `state` are its fingerprint. */
+/** A node with its whole subtree. `state` and `isPruned` give its fingerprint. */
 export interface ScannedNode {
   readonly start: number;
   readonly end: number;
