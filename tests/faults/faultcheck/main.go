@@ -73,6 +73,8 @@ func newRunCommand() *cobra.Command {
 	flags.Var(&options.Settings.Memory, "memory", "memory setting of each replica")
 	flags.DurationVar(&options.WriteCost, "write-cost", 0, "time added to the execution of each write; 1ms limits the capacity to under 1,000 writes/s")
 	flags.DurationVar(&options.Interval, "interval", 0, "time from each recovery to the next fault")
+	flags.Float64Var(&options.SingleReplicaRate, "single-replica-rate", 8, "reads per second, and writes, of each client that knows one replica")
+	flags.DurationVar((*time.Duration)(&options.Settings.BlockInterval), "block-interval", 0, "time between blocks (default: by the number of replicas)")
 	processorCount := flags.Int("processors", 2, "GOMAXPROCS of each replica")
 	logRetention := flags.Duration("log-retention", 0, "log retention of each replica; a short one forces state syncs")
 	flags.StringVar(&options.Start.Executable, "binary", "", "proofjoin built with -tags faultinjection (default: build it in this checkout)")

@@ -73,6 +73,8 @@ type Read struct {
 	StateRoot uint64           `json:"state_root,omitempty"`
 	Digest    reference.Digest `json:"digest,omitzero"`
 	HasMore   bool             `json:"has_more,omitempty"`
+	// IsDelta means that the response left out what the client held from an earlier one.
+	IsDelta bool `json:"delta,omitempty"`
 }
 
 // The values of Write.Outcome other than the reason of a rejection.

@@ -24,6 +24,8 @@ type Report struct {
 	// AuditedCount is the number of written documents, and MinorityWriteCount that of the writes
 	// that were sent to replicas without a quorum.
 	AnswerCount, AppliedCount, AuditedCount, MinorityWriteCount int
+	// DeltaCount of the answers came as deltas.
+	DeltaCount int
 	// CoveredCallCount is the number of calls that promise 6 covers. The durations are theirs.
 	CoveredCallCount, FailedCallCount int
 	ReadDuration, WriteDuration       Distribution
@@ -126,7 +128,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(table, "Writes by outcome\t%v\n", r.Outcomes)
 	fmt.Fprintf(table, "1: written documents audited\t%d\n", r.AuditedCount)
 	fmt.Fprintf(table, "1: proposal to verified read\t%v\n", r.Visibility)
-	fmt.Fprintf(table, "2, 4: answers checked\t%d\n", r.AnswerCount)
+	fmt.Fprintf(table, "2, 4: answers checked\t%d, of which %d deltas\n", r.AnswerCount, r.DeltaCount)
 	fmt.Fprintf(table, "3: root age\t%v\n", r.RootAge)
 	fmt.Fprintf(table, "5: writes sent to a minority\t%d\n", r.MinorityWriteCount)
 	fmt.Fprintf(table, "6: failed calls with a quorum\t%d of %d\n", r.FailedCallCount, r.CoveredCallCount)

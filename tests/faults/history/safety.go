@@ -64,6 +64,9 @@ func (c *checker) checkAnswers() {
 		c.dataset.ApplyWrite(model, write.Height, int64(write.BlockTime), write.Write)
 	}
 	for _, read := range c.answers {
+		if read.IsDelta {
+			c.report.DeltaCount++
+		}
 		query := read.Request.Query()
 		query.Limit++
 		entries := model.ReadFeed(read.Height, query).Entries

@@ -96,7 +96,10 @@ func deletePinnedNote(r *round) (func() error, error) {
 	}
 	target, referrers := heavy.newIDs(1), heavy.newIDs(pinLimit)
 	r.fault.Detail, r.duration = fmt.Sprintf("%d referrers of %d bytes", pinLimit, referrerBytes), r.duration/4
-	operations := []proofjoin.Operation{proofjoin.Put("notes", proofjoin.Fields{"id": target[0], "owner": heavyAccount, "text": "target"})}
+	if err := heavy.tryWrite(r.ctx, []proofjoin.Operation{proofjoin.Put("notes", proofjoin.Fields{"id": target[0], "owner": heavyAccount, "text": ""})}); err != nil {
+		return nil, err
+	}
+	var operations []proofjoin.Operation
 	for _, id := range referrers {
 		operations = append(operations, newTaggedNote(id, target[0], referrerBytes))
 	}

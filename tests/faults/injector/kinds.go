@@ -31,7 +31,7 @@ func ListKinds() []string { return slices.Sorted(maps.Keys(getInjectors())) }
 // capacity that the promises assume, and one needs idle cores for its generator.
 func ListDefaultKinds() []string {
 	return append(
-		slices.DeleteFunc(ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") || kind == "heavy-array-delete" }),
+		slices.DeleteFunc(ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") }),
 		"kill/lag-all", "kill/heavy-displacing-writes", "partition-minority/empty-disk", "slow-links/member-replace-kill-all",
 		"heavy-queries/interrupted-sync", "heavy-slow-downloads/partition-inbound", "heavy-stalled-uploads/member-replace-kill-leader",
 	)

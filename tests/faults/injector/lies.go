@@ -75,7 +75,41 @@ func getLies() map[string]injectFunc {
 	} {
 		lies["lie-"+name] = tellLie(0, func(*round) (lie, error) { return alterAnswers(attack), nil })
 	}
+	for name, attack := range map[string]tamper.Attack{
+		"hide-changes": tamper.HideChanges(), "swap-parts": tamper.SwapHeldParts(), "swap-nodes": tamper.SwapHeldNodes(),
+	} {
+		lies["lie-delta-"+name] = tellLie(time.Second, func(*round) (lie, error) { return alterDeltas(attack), nil })
+	}
 	return lies
+}
+
+// alterDeltas returns the lie that applies attack to each query that names what its client holds. A response counts
+// as altered if it differs from the honest one under the same root.
+func alterDeltas(attack tamper.Attack) lie {
+	return lie{path: api.QueryPath, respond: func(body []byte, forward forwardFunc) ([]byte, error) {
+		var request api.QueryRequest
+		if err := request.Decode(body); err != nil || request.Held.IsEmpty() {
+			return nil, err
+		}
+		upstream := func(forwarded api.QueryRequest) (api.ProofResponse, error) {
+			return fetchProof(forward, api.QueryPath, forwarded.Append(nil))
+		}
+		altered, err := attack(request, upstream)
+		if err != nil {
+			return nil, err
+		}
+		if request.Root = (api.RootSelector{Height: request.Root.KnownHeight}); len(altered.Certificate) > 0 {
+			decoded, err := certificate.Decode(altered.Certificate)
+			if err != nil {
+				return nil, err
+			}
+			request.Root.Height = decoded.Header.Height
+		}
+		if honest, err := upstream(request); err != nil || bytes.Equal(honest.Proof, altered.Proof) {
+			return nil, err
+		}
+		return altered.Append(nil), nil
+	}}
 }
 
 // giveOldRootToSlowClock starts clients by whose clocks a replayed root is new. Each also knows an honest replica.

@@ -19,6 +19,9 @@ import (
 const (
 	// One read in bypassDivisor bypasses the join index.
 	bypassDivisor = 8
+	// One feed in refreshDivisor is read again after refreshDelay, which the replica answers with a delta.
+	refreshDivisor = 4
+	refreshDelay   = 150 * time.Millisecond
 	// One like in toggleDivisor is followed at once, in its session, by an unlike and another like.
 	toggleDivisor = 16
 	// resolveTimeout is a write's lifetime plus the retention of its result.
@@ -40,9 +43,17 @@ func (t *Traffic) endCall(call *history.Call, err error) {
 
 func (t *Traffic) drawRequest() workload.Request { return t.reads.DrawSession(time.Since(t.start)) }
 
-// readPages reads a feed and the pages that its viewer requests next.
-func (t *Traffic) readPages(c *client) {
-	for request, hasNext := t.drawRequest(), true; hasNext; {
+// readFeedSession reads a feed and the pages that its viewer requests next, and sometimes refreshes the first page.
+func (t *Traffic) readFeedSession(c *client) {
+	request := t.drawRequest()
+	if t.readPages(c, request); rand.IntN(refreshDivisor) == 0 {
+		time.Sleep(refreshDelay)
+		t.readFeed(c.getSession(request.Viewer), request)
+	}
+}
+
+func (t *Traffic) readPages(c *client, request workload.Request) {
+	for hasNext := true; hasNext; {
 		entries := t.readFeed(c.getSession(request.Viewer), request)
 		if len(entries) == 0 {
 			return
@@ -72,7 +83,7 @@ func (t *Traffic) readFeed(s *session, request workload.Request) []reference.Ent
 	defer feed.Release()
 	entries := feedcheck.ConvertFeed(feed)
 	read.Height, read.BlockTime, read.StateRoot = feed.Height, history.Time(feed.RootTime.UnixMicro()), binary.BigEndian.Uint64(feed.StateRoot[:])
-	read.Digest, read.HasMore = reference.ComputeDigest(entries), feed.HasMore()
+	read.Digest, read.HasMore, read.IsDelta = reference.ComputeDigest(entries), feed.HasMore(), feed.IsDelta
 	return entries
 }
 

@@ -177,7 +177,7 @@ func (t *Traffic) CallFromNewClient(replica int, clockOffset time.Duration) erro
 	}
 	const readCount = 8
 	for range readCount {
-		t.readPages(created)
+		t.readFeedSession(created)
 	}
 	t.writers.Go(func() {
 		defer created.Close()
@@ -229,7 +229,7 @@ func (t *Traffic) StartSparseClients() (stop func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.readers.Go(func() {
 		var calls sync.WaitGroup
-		t.startArrivals(ctx, &calls, sparseClientCount*sparseReadRate, clients, t.readPages)
+		t.startArrivals(ctx, &calls, sparseClientCount*sparseReadRate, clients, t.readFeedSession)
 		calls.Wait()
 		for _, opened := range clients {
 			opened.Close()

@@ -81,10 +81,10 @@ func Start(ctx context.Context, options Options) (*Traffic, error) {
 	var readContext, writeContext context.Context
 	readContext, t.stopReads = context.WithCancel(ctx)
 	writeContext, t.stopWrites = context.WithCancel(ctx)
-	t.startArrivals(readContext, &t.readers, t.ReadRate, t.general, t.readPages)
+	t.startArrivals(readContext, &t.readers, t.ReadRate, t.general, t.readFeedSession)
 	t.startArrivals(writeContext, &t.writers, t.WriteRate, t.general, t.sendWrites)
 	totalRate := cmp.Or(t.SingleReplicaRate, defaultSingleReplicaRate) * float64(len(t.singleReplica))
-	t.startArrivals(readContext, &t.readers, totalRate, t.singleReplica, t.readPages)
+	t.startArrivals(readContext, &t.readers, totalRate, t.singleReplica, t.readFeedSession)
 	t.startArrivals(writeContext, &t.writers, totalRate, t.singleReplica, t.sendWrites)
 	t.readers.Go(func() { t.roamBetweenReplicas(readContext) })
 	t.readers.Go(func() {
