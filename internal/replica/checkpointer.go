@@ -21,7 +21,7 @@ const checkpointPollInterval = 10 * time.Millisecond
 // maxReplayTime is the time spent on blocks after which they are checkpointed, so it is about how
 // long a restart replays them. Frequent checkpoints repeat the upper pages, so light
 // traffic gets few. See journal/checkpoint-schedule.md.
-const maxReplayTime = 4 * time.Second
+const maxReplayTime = 8 * time.Second
 
 // checkpointer writes the state to disk beside execution, and lets consensus truncate the log.
 type checkpointer struct {

@@ -35,7 +35,7 @@ func (r *Replica) openStore() (*openedStore, error) {
 	if _, err := os.Stat(r.paths.State); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	opened, err := store.Open(r.paths.State, store.Options{CacheBytes: r.memory.cacheBytes, Logger: r.logger})
+	opened, err := store.Open(r.paths.State, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}

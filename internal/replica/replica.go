@@ -59,7 +59,6 @@ type Replica struct {
 	paths     checkpoint.Paths
 	config    *config.Replica
 	settings  config.Settings
-	memory    memoryShares
 	keys      *membership.Keys
 	genesis   *checkpoint.Chain
 	logger    *slog.Logger
@@ -117,11 +116,10 @@ func New(options Options) (*Replica, error) {
 		return nil, err
 	}
 	settings := options.Config.WithDefaults()
-	memory := divideMemory(settings)
 	r := &Replica{
-		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings, memory: memory,
+		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings,
 		logger: options.Logger, faults: newFaultInjector(options.Directory), queue: flow.NewQueue(max(int(settings.Memory/queueMemoryDivisor), minQueueBytes)), leaderReads: newLeaderReadLimit(),
-		window: newWindow(time.Duration(settings.SnapshotRetention), memory.windowBytes),
+		window: newWindow(time.Duration(settings.SnapshotRetention), settings.GetCacheBytes()/windowCacheDivisor),
 		intake: newIntake(roster.ClusterID), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}
 	r.roster.Store(roster)

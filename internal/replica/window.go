@@ -18,6 +18,10 @@ import (
 // minWindowLength is the number of roots that the window retains whatever their size.
 const minWindowLength = 2
 
+// windowCacheDivisor gives the share of the cache that only old roots may retain. That is a sixth of what
+// the store reserves for old snapshots. The rest is for those that await a certificate, and for checkpoints.
+const windowCacheDivisor = 48
+
 // Root is the state after one block. It is immutable.
 type Root struct {
 	Header   certificate.Header

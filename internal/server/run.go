@@ -28,7 +28,7 @@ const (
 )
 
 // unmanagedMemoryDivisor reserves a part of the memory setting for what the Go runtime does not
-// count: the executable, the kernel's memory for the process, and mapped buffers.
+// count beside the cache: the executable, the kernel's memory for the process, and mapped buffers.
 const unmanagedMemoryDivisor = 16
 
 // Run serves the replica in directory until ctx ends, and then drains and stops it. It changes the
@@ -40,13 +40,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 	}
 	replicaConfig.Settings = replicaConfig.WithDefaults()
 	logger = logger.With("replica", replicaConfig.Index)
-	// An allocation beyond the machine's memory would end the process.
-	if heapBytes := int64(min(replicaConfig.Memory, config.GetDefaultMemory(1)*3/2)); heapBytes >= heap.LargeBytes {
-		if err := heap.UseHugePages(heapBytes); err != nil {
-			logger.Info("the heap uses small pages", "reason", err)
-		}
-	}
-	configureGarbageCollector(ctx, replicaConfig.Memory)
+	configureGarbageCollector(ctx, replicaConfig.Settings)
 
 	clients, clientErr := listenForClients(directory, replicaConfig)
 	peerListener, peerErr := net.Listen("tcp", replicaConfig.PeerListen)
@@ -74,12 +68,13 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 }
 
 // configureGarbageCollector leaves alone what the environment sets.
-func configureGarbageCollector(ctx context.Context, memory config.ByteSize) {
+func configureGarbageCollector(ctx context.Context, settings config.Settings) {
+	memory := int64(settings.Memory)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		go heap.LimitMemory(ctx, int64(memory-memory/unmanagedMemoryDivisor))
+		go heap.LimitMemory(ctx, memory-settings.GetCacheBytes()-min(memory/unmanagedMemoryDivisor, settings.GetTransferBytes()))
 	}
 	if os.Getenv("GOGC") == "" {
-		go heap.LimitHeadroom(ctx, max(int64(memory/headroomMemoryDivisor), minHeadroomBytes))
+		go heap.LimitHeadroom(ctx, max(memory/headroomMemoryDivisor, minHeadroomBytes))
 	}
 }
 

@@ -68,9 +68,6 @@ func openDataset(b *testing.B, name string, listShards func(*schema.Schema) ([]b
 			b.Fatal(err)
 		}
 	}
-	if err := heap.UseHugePages(*benchmarkCache); err != nil {
-		b.Log(err)
-	}
 	go heap.LimitHeadroom(b.Context(), 512<<20)
 	store, err := store.Open(directory, store.Options{CacheBytes: *benchmarkCache})
 	if err != nil {

@@ -159,7 +159,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	var group errgroup.Group
 	for index, tree := range trees {
 		updates[index] = store.newUpdate(updateSettings{
-			base: tree.base, forkChangeCount: store.options.forkChangeCount,
+			base: tree.base, treeTag: getTreeTag(tree.base.name), forkChangeCount: store.options.forkChangeCount,
 		})
 		group.Go(func() (err error) {
 			store.commitSlots.acquire()

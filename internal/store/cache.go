@@ -74,12 +74,15 @@ func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
 // eviction is behind, or a reader or a checkpoint holds an expired snapshot. Commits should wait while it does.
 func (s *Store) IsFull() bool {
 	c := &s.cache
-	if s.recycler.pool.GetUsedBytes() <= c.getMaxUsedBytes() {
+	isOverLimit := func() bool {
+		return s.recycler.pool.GetUsedBytes() > c.getMaxUsedBytes() || s.recycler.pool.GetTotalBytes() > c.limitBytes
+	}
+	if !isOverLimit() {
 		return false
 	}
 	isDelayed := s.recycler.recycleExpired()
 	c.wake.send()
-	return s.recycler.pool.GetUsedBytes() > c.getMaxUsedBytes() && (isDelayed || c.residentBytes.Load() > c.getTargetBytes())
+	return isOverLimit() && (isDelayed || c.residentBytes.Load() > c.getTargetBytes())
 }
 
 // The usage of a page is usedFlag, which each visit sets, and a credit in units of creditUnit.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"sync"
 
@@ -51,25 +52,32 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 }
 
 // savePages appends the unsaved pages of snapshot, and returns its state record. Until it returns,
-// the pages of snapshot that later commits replace stay in memory, so it works in parallel.
+// the pages of snapshot that later commits replace stay in memory, so it works in parallel and
+// releases them tree by tree.
 func (s *Store) savePages(snapshot *Snapshot, metadata []byte) ([]byte, error) {
 	pin, err := snapshot.Pin()
 	if err != nil {
 		return nil, err
 	}
-	s.recycler.holdVersions(snapshot.version + 1)
+	s.recycler.holdPages(snapshot.version+1, math.MaxUint64)
 	pin.Release()
-	defer s.recycler.holdVersions(0)
+	defer s.recycler.holdPages(0, 0)
 	var forks errgroup.Group
 	forks.SetLimit(min(runtime.GOMAXPROCS(0)/2, maxCheckpointForkCount))
 	roots := map[string]link{}
-	for name, tree := range snapshot.trees {
-		saver := &pageSaver{store: s, treeName: name, tag: getTreeTag(name), forks: &forks}
+	for trees := sortTrees(snapshot.trees); len(trees) > 0; trees = trees[1:] {
+		var remainingTags uint64
+		for _, remaining := range trees {
+			remainingTags |= getTreeTag(remaining.name)
+		}
+		s.recycler.holdPages(snapshot.version+1, remainingTags)
+		tree := trees[0]
+		saver := &pageSaver{store: s, treeName: tree.name, tag: getTreeTag(tree.name), forks: &forks}
 		var children [maxChildCount]link
 		if err := saver.saveChildren(tree.top, &children); err != nil {
 			return nil, err
 		}
-		roots[name] = children[0]
+		roots[tree.name] = children[0]
 	}
 	return encodeState(snapshot.trees, func(tree treeState) link { return roots[tree.name] }, metadata), nil
 }

@@ -41,7 +41,7 @@ func (s *Store) runEviction(ctx context.Context) {
 			s.options.Logger.Error("eviction failed", "error", err)
 		}
 		if s.isFragmented() {
-			s.drainSparseSlabs(ctx)
+			s.drainSparseSlabs(ctx, c.getMaxUsedBytes()-c.limitBytes/32)
 		}
 		if err != nil {
 			time.AfterFunc(retryDelay, c.wake.send)
@@ -145,7 +145,7 @@ func (e *evictor) removePage(parent *page, index int, child *page, getLink func(
 	growth.addPage(child, -1)
 	e.store.cache.innerBytes.Add(growth.innerBytes)
 	e.store.cache.residentBytes.Add(growth.totalBytes)
-	e.store.recycler.addEvicted(child)
+	e.store.recycler.addEvicted(e.walk.tree.name, child)
 	return true
 }
 
@@ -156,20 +156,20 @@ func (e *evictor) recordMove(parent *page, index int) {
 	}
 }
 
-// isFragmented reports whether free blocks of unsuitable sizes keep the pool above its limit.
+// isFragmented reports whether the pool is close to its limit, and holds free blocks of the wrong sizes.
 func (s *Store) isFragmented() bool {
 	totalBytes := s.recycler.pool.GetTotalBytes()
-	return totalBytes > s.cache.limitBytes && s.recycler.pool.GetUsedBytes() < s.cache.getMaxUsedBytes()
+	return totalBytes > s.cache.getMaxUsedBytes() && totalBytes-s.recycler.pool.GetUsedBytes() > s.cache.limitBytes/32
 }
 
-// drainSparseSlabs copies the pages of nearly empty slabs, which their size class no longer needs, into others.
-func (s *Store) drainSparseSlabs(ctx context.Context) {
+// drainSparseSlabs copies the pages of the emptiest slabs into others, until the pool has targetBytes.
+func (s *Store) drainSparseSlabs(ctx context.Context, targetBytes int64) {
 	pool, e := s.recycler.pool, &s.evictor
-	sparse := pool.SelectSparse(s.cache.limitBytes / 64)
+	sparse := pool.Reclaim(targetBytes)
 	var position sweepPosition
 	for isFinished := sparse == nil; !isFinished && ctx.Err() == nil; {
 		isFinished, _ = e.runStep(&position, func(parent *page, index int, child *page) {
-			if !sparse[child.slabNumber] {
+			if int(child.slabNumber) >= len(sparse) || !sparse[child.slabNumber] {
 				return
 			}
 			if parent.replaceChild(index, child, func() (link, bool) {
@@ -180,7 +180,7 @@ func (s *Store) drainSparseSlabs(ctx context.Context) {
 				return newMemoryLink(moved), true
 			}) {
 				// A checkpoint may be about to save child, and the copy would not learn of that.
-				s.recycler.addEvicted(child)
+				s.recycler.addEvicted(e.walk.tree.name, child)
 				e.recordMove(parent, index)
 			}
 		})

@@ -76,7 +76,7 @@ func TestConcurrentUse(t *testing.T) {
 	runUntilCanceled("clean", func(t *testing.T) {
 		schedule.cleanSegments(t, store, 2)
 		store.cleaner.releaseExpired()
-		store.drainSparseSlabs(t.Context())
+		store.drainSparseSlabs(t.Context(), 0)
 		requireNoError(t, store.evictPages(t.Context(), int64(schedule.IntN(2)*schedule.IntN(40<<10))))
 	})
 	for range 100 {

@@ -178,6 +178,6 @@ func (l *childLoad) publishChild() {
 		l.child = other
 	} else {
 		child.guard.set(guardSealed)
-		snapshot.store.recycler.addEvicted(child)
+		snapshot.store.recycler.addEvicted(l.tree.name, child)
 	}
 }

@@ -3,7 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/fnv"
+	"hash/crc32"
 	"math"
 
 	"github.com/klauspost/compress/s2"
@@ -48,9 +48,7 @@ func getItemForm(height uint16) itemForm { return itemForm(min(height, minInnerH
 
 // getTreeTag returns the segment tag of the records of a tree.
 func getTreeTag(name string) uint64 {
-	hash := fnv.New32a()
-	_, _ = hash.Write([]byte(name))
-	return 1 << (hash.Sum32() % 64)
+	return 1 << (crc32.ChecksumIEEE([]byte(name)) % 64)
 }
 
 // pageEncoder encodes records. Each result is valid until the next call.

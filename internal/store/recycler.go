@@ -61,16 +61,18 @@ type recycler struct {
 	retired []retiredSnapshot
 	// evicted lists the pages that were evicted since the last commit.
 	evicted []retiredPage
-	// A running checkpoint reads pages whose version is below heldBelow, and held lists those of them that
-	// would otherwise be free.
+	// A running checkpoint reads pages whose version is below heldBelow and whose tree has one of heldTags.
+	// held lists those of them that would otherwise be free.
 	heldBelow uint32
-	held      []slab.Block
+	heldTags  uint64
+	held      []retiredPage
 }
 
 // retiredPage is a page that has left the latest tree. Its fields save a cache miss.
 type retiredPage struct {
 	slab.Block
 	version uint32
+	treeTag uint64
 }
 
 // retiredSnapshot is a snapshot with the pages that left the tree while it was the latest.
@@ -80,10 +82,10 @@ type retiredSnapshot struct {
 }
 
 // addEvicted receives a page that the latest tree does not hold.
-func (r *recycler) addEvicted(p *page) {
+func (r *recycler) addEvicted(treeName string, p *page) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.evicted = append(r.evicted, retiredPage{p.getBlock(), p.version})
+	r.evicted = append(r.evicted, retiredPage{p.getBlock(), p.version, getTreeTag(treeName)})
 	r.evictedBytes.Add(int64(p.allocatedBytes))
 }
 
@@ -104,14 +106,33 @@ func (r *recycler) retire(snapshot *Snapshot, updates []*treeUpdate) (byteCount 
 	return byteCount
 }
 
-// holdVersions keeps the pages that a snapshot below version can reach, and frees those of the previous
-// call. Unlike a pin, it lets the pages of later commits be reused. The version 0 ends the hold.
-func (r *recycler) holdVersions(below uint32) {
+// holdPages keeps the pages that the snapshots below a version can reach in the trees with one of tags, and
+// frees the others that an earlier call kept. Unlike a pin, it lets the pages of later commits be reused.
+func (r *recycler) holdPages(belowVersion uint32, tags uint64) {
 	r.mutex.Lock()
 	held := r.held
-	r.heldBelow, r.held = below, nil
+	r.heldBelow, r.heldTags, r.held = belowVersion, tags, nil
+	r.unlockAndFree(held)
+}
+
+// unlockAndFree frees the pages that are not to be held. The caller holds the mutex.
+func (r *recycler) unlockAndFree(pages []retiredPage) {
+	free := pages[:0]
+	for _, retired := range pages {
+		if retired.version < r.heldBelow && retired.treeTag&r.heldTags != 0 {
+			r.held = append(r.held, retired)
+		} else {
+			free = append(free, retired)
+		}
+	}
 	r.mutex.Unlock()
-	r.pool.Free(held...)
+	var buffer [256]slab.Block
+	for group := range slices.Chunk(free, len(buffer)) {
+		for index := range group {
+			buffer[index] = group[index].Block
+		}
+		r.pool.Free(buffer[:len(group)]...)
+	}
 }
 
 // recycleExpired frees the pages of the oldest snapshots, up to the first that is still needed. It
@@ -127,15 +148,6 @@ func (r *recycler) recycleExpired() (isDelayed bool) {
 		oldest := r.retired[0]
 		r.retired = slices.Delete(r.retired, 0, 1)
 		r.firstVersion.Store(oldest.snapshot.version + 1)
-		free := make([]slab.Block, 0, len(oldest.pages))
-		for _, retired := range oldest.pages {
-			if retired.version < r.heldBelow {
-				r.held = append(r.held, retired.Block)
-			} else {
-				free = append(free, retired.Block)
-			}
-		}
-		r.mutex.Unlock()
-		r.pool.Free(free...)
+		r.unlockAndFree(oldest.pages)
 	}
 }

@@ -18,6 +18,8 @@ type liveRecord struct {
 	source link
 	// target is the link of a copy of the record, or 0 if its page is to be written from memory.
 	target link
+	// isBlocked means that a turn has found a page on the path missing from memory.
+	isBlocked bool
 }
 
 // cleanSegment removes every reference of the latest tree to a sealed segment. It copies the leaves that
@@ -30,23 +32,39 @@ func (s *Store) cleanSegment(ctx context.Context, info segment.Info) error {
 		}
 		return err
 	})
-	// Each turn delays a commit by about a millisecond.
-	const recordsPerTurn = 2048
 	for isFinished := false; !isFinished && err == nil; {
-		turn := live[:min(len(live), recordsPerTurn)]
-		live, isFinished = live[len(turn):], len(turn) == len(live)
-		s.commitMutex.Lock()
-		s.maintenanceMutex.Lock()
-		if err = s.redirectLinks(turn); err == nil && isFinished {
-			s.cleaner.addCleaned(info, s.Latest().version)
+		if live, err = s.redirectTurn(info, live); err == nil && len(live) > 0 {
+			err = ctx.Err()
 		}
-		s.maintenanceMutex.Unlock()
-		s.commitMutex.Unlock()
+		isFinished = len(live) == 0
 	}
 	if err != nil {
 		return s.Latest().recordError(fmt.Errorf("clean segment %d: %w", info.Number, err))
 	}
 	return nil
+}
+
+// redirectTurn redirects some of records, and returns the others. A turn delays a commit by a few
+// milliseconds, so the pages that it needs from disk are read before it, while the evictor pauses.
+func (s *Store) redirectTurn(info segment.Info, records []liveRecord) (remaining []liveRecord, err error) {
+	const maxTurnLength, maxBlockedTurnLength = 4096, 256
+	turn := records[:min(len(records), maxTurnLength)]
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if len(turn) > 0 && turn[0].isBlocked {
+		turn = turn[:min(len(turn), maxBlockedTurnLength)]
+		latest, pin := s.pinLatest()
+		err = completeSearches(advanceInMemory(startSearches(latest, turn)), latest, cacheAlways)
+		if pin.Release(); err != nil {
+			return nil, err
+		}
+	}
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if remaining = slices.Concat(records[len(turn):], s.redirectLinks(turn)); len(remaining) == 0 {
+		s.cleaner.addCleaned(info, s.Latest().version)
+	}
+	return remaining, nil
 }
 
 // appendLiveRecords appends the records that are or may become live. A dead record stays dead.
@@ -72,7 +90,7 @@ func (s *Store) appendLiveRecords(live []liveRecord, locations []segment.Locatio
 		key := append(keys.allocate(len(items.Key)), items.Key...)
 		searches[index] = referenceSearch{liveRecord: liveRecord{treeName: tree.name, key: key, source: newDiskLink(locations[index])}, parent: tree.top}
 	}
-	if err := findReferences(searches, func(name string) Tree { return s.getBackgroundTree(latest, name) }); err != nil {
+	if err := completeSearches(advanceInMemory(searches), latest, cacheBelowLimit); err != nil {
 		return nil, err
 	}
 	for index, search := range searches {
@@ -98,15 +116,25 @@ type referenceSearch struct {
 	liveRecord
 	parent *page
 	index  int
+	// needsPage means that the page must be in memory.
+	needsPage bool
+}
+
+// startSearches returns the searches for records that are to be redirected.
+func startSearches(snapshot *Snapshot, records []liveRecord) []referenceSearch {
+	searches := make([]referenceSearch, len(records))
+	for index, live := range records {
+		searches[index] = referenceSearch{liveRecord: live, parent: snapshot.trees[live.treeName].top, needsPage: live.target == 0}
+	}
+	return searches
 }
 
 // searchGroupLength is the number of searches whose cache misses overlap.
 const searchGroupLength = 16
 
-// findReferences completes searches, which start at their trees' top pages. They advance in turn, so that
-// their cache misses and disk reads overlap.
-func findReferences(searches []referenceSearch, getTree func(name string) Tree) error {
-	var blocked []*referenceSearch
+// advanceInMemory advances searches in turn from their trees' top pages, so that their cache misses
+// overlap. It returns those that need a page from disk.
+func advanceInMemory(searches []referenceSearch) (blocked []*referenceSearch) {
 	for group := range slices.Chunk(searches, searchGroupLength) {
 		var buffer [searchGroupLength]*referenceSearch
 		active := buffer[:0]
@@ -131,11 +159,18 @@ func findReferences(searches []referenceSearch, getTree func(name string) Tree) 
 			})
 		}
 	}
+	return blocked
+}
+
+// completeSearches completes blocked searches with concurrent reads.
+func completeSearches(blocked []*referenceSearch, snapshot *Snapshot, caching cachingMode) error {
 	for len(blocked) > 0 {
 		var loads loadList
 		loadIndexes := make([]int, len(blocked))
 		for index, search := range blocked {
-			loadIndexes[index] = loads.add(new(getTree(search.treeName)), search.parent, search.index)
+			tree := snapshot.store.getBackgroundTree(snapshot, search.treeName)
+			tree.caching = caching
+			loadIndexes[index] = loads.add(&tree, search.parent, search.index)
 		}
 		if err := loadChildren(loads.loads); err != nil {
 			return err
@@ -163,8 +198,8 @@ func (s *referenceSearch) advance(loaded *page) (isDone, isBlocked bool) {
 	target := s.parent.getLink(s.index)
 	child := cmp.Or(loaded, target.getPage())
 	switch {
-	case child == nil && target == s.source:
-	case child == nil && (target.isDelta() || isInnerChild(s.parent, s.index)):
+	case child == nil && target == s.source && !s.needsPage:
+	case child == nil && (target == s.source || target.isDelta() || isInnerChild(s.parent, s.index)):
 		return false, true // Only a delta knows its base.
 	case child == nil:
 		s.parent = nil
@@ -178,39 +213,28 @@ func (s *referenceSearch) advance(loaded *page) (isDone, isBlocked bool) {
 	return true, false
 }
 
-// redirectLinks makes the latest tree independent of records. Neither a commit nor an eviction is running.
-func (s *Store) redirectLinks(records []liveRecord) error {
-	latest := s.Latest()
-	getTree := func(name string) Tree {
-		tree := latest.Tree(name)
-		tree.caching = cacheAlways
-		return tree
-	}
-	searches := make([]referenceSearch, len(records))
-	for index, live := range records {
-		searches[index] = referenceSearch{liveRecord: live, parent: latest.trees[live.treeName].top}
-	}
-	if err := findReferences(searches, getTree); err != nil {
-		return err
+// redirectLinks makes the latest tree independent of records, except those that need a page from disk,
+// which it returns. Neither a commit nor an eviction is running.
+func (s *Store) redirectLinks(records []liveRecord) (blocked []liveRecord) {
+	searches := startSearches(s.Latest(), records)
+	for _, search := range advanceInMemory(searches) {
+		search.isBlocked, search.parent = true, nil
+		blocked = append(blocked, search.liveRecord)
 	}
 	for _, search := range searches {
 		parent, index := search.parent, search.index
 		if parent == nil {
 			continue
 		}
-		if search.target == 0 || !parent.getChildren()[index].CompareAndSwap(uint64(search.source), uint64(search.target)) {
-			child := parent.getResidentChild(index)
-			if child == nil {
-				var err error
-				if child, err = new(getTree(search.treeName)).loadChild(parent, index); err != nil {
-					return err
-				}
-			}
+		if search.target != 0 {
+			parent.getChildren()[index].CompareAndSwap(uint64(search.source), uint64(search.target))
+		}
+		if child := parent.getResidentChild(index); child != nil {
 			child.delta.CompareAndSwap(uint64(search.source|deltaFlag), 0)
 			child.base.CompareAndSwap(uint64(search.source|deltaFlag), 0)
 			child.base.CompareAndSwap(uint64(search.source), 0)
 		}
 		s.markPathUnsaved(search.treeName, search.key)
 	}
-	return nil
+	return blocked
 }

@@ -78,7 +78,7 @@ type Store struct {
 	recycler recycler
 	evictor  evictor
 	cleaner  cleaner
-	// maintenanceMutex is held while the evictor or the cleaner changes links. It follows commitMutex.
+	// maintenanceMutex is held while the evictor or the cleaner changes links. It precedes commitMutex.
 	maintenanceMutex sync.Mutex
 	// background ends with stopBackground, and workers counts the goroutines that use it.
 	background     context.Context

@@ -21,7 +21,8 @@ func (c *change) getKey() []byte { return c.data[:c.keyLength:c.keyLength] }
 
 // updateSettings is what an update passes to its forks.
 type updateSettings struct {
-	base Tree
+	base    Tree
+	treeTag uint64
 	// forkChangeCount is the number of changes from which the children of a page are updated in parallel.
 	forkChangeCount int
 	// keptChanges selects the changes of the current leaf that its next version inherits: all or none.
@@ -151,7 +152,7 @@ func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ b
 }
 
 func (u *treeUpdate) replacePage(old *page) {
-	u.replaced = append(u.replaced, retiredPage{old.getBlock(), old.version})
+	u.replaced = append(u.replaced, retiredPage{old.getBlock(), old.version, u.treeTag})
 	u.growth.addPage(old, -1)
 }
 

@@ -74,8 +74,16 @@ func (s Settings) GetServerBytes() int64 {
 	return s.GetTransferBytes() + 2*s.GetSmallReadBytes() + int64(s.MaxConnections)*connectionBytes
 }
 
+// GetCacheBytes returns the share of Memory for the store's pages. It needs the defaults. Garbage uses the
+// share of the client API while that is idle, and the collector runs more often when it is not.
+func (s Settings) GetCacheBytes() int64 {
+	// The base is for the buffers of a few blocks, goroutine stacks and the runtime.
+	const maxBaseBytes = 256 << 20
+	return max(int64(s.Memory-min(s.Memory*3/8, maxBaseBytes))-s.GetServerBytes(), int64(s.Memory/8))
+}
+
 // GetDefaultMemory divides half of this machine's memory, or of the container's limit, among
-// replicaCount replicas. The other half is for the page cache.
+// replicaCount replicas.
 func GetDefaultMemory(replicaCount int) ByteSize {
 	const mebibyte = 1 << 20
 	return max(GetTotalMemory()/2/ByteSize(replicaCount)/mebibyte*mebibyte, MinMemory)

@@ -1,3 +1,4 @@
+// Package heap paces the garbage collector.
 package heap
 
 import (
@@ -10,13 +11,13 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	// maxGarbagePercent is the GOGC of a small heap.
-	maxGarbagePercent = 300
+	maxGarbagePercent = 400
 )
 
 // LimitHeadroom starts a collection after about headroomBytes of garbage, until ctx ends.
 //
-// GOGC alone would allow garbage in proportion to the live data. That is mostly slabs, which cost a
-// collection almost nothing, so the memory would be wasted, and each allocation would miss the caches.
+// GOGC alone would allow garbage in proportion to the live data. That is small beside the cache, which
+// is outside the heap, so collections would be needlessly frequent.
 func LimitHeadroom(ctx context.Context, headroomBytes int64) {
 	pollLiveBytes(ctx, func(liveBytes int64) int { return getGarbagePercent(liveBytes, headroomBytes) }, debug.SetGCPercent)
 }

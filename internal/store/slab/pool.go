@@ -1,18 +1,19 @@
-// Package slab provides the memory of cached pages. It cuts it from byte slices, its slabs, so the
-// garbage collector marks one object for hundreds of pages and scans none. In return, each block must
-// be freed exactly once. See journal/page-memory.md.
+// Package slab provides the memory of cached pages. It cuts it from slabs that the garbage collector
+// does not manage, so each block must be freed exactly once. A block is valid while its Pool is reachable.
+// See journal/page-memory.md.
 package slab
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 )
 
-// Address is a pointer into a slab that the garbage collector does not follow. The Pool keeps the
-// slab alive, and heap objects never move.
+// Address is a pointer into a slab that the garbage collector does not follow. Heap objects
+// never move, so it may point to one that something else keeps alive.
 type Address uintptr
 
 // GetAddress returns the address of pointer.
@@ -22,7 +23,7 @@ func GetAddress[T any](pointer *T) Address { return Address(unsafe.Pointer(point
 func (a Address) GetPointer() unsafe.Pointer { return *(*unsafe.Pointer)(unsafe.Pointer(&a)) }
 
 // Blocks up to maxClassBytes have a size class for each multiple of classStepBytes. A larger block is
-// a slab by itself.
+// a slab by itself, on the Go heap.
 const (
 	classStepBytes = 64
 	maxClassBytes  = 8 << 10
@@ -45,39 +46,36 @@ type Block struct {
 // slab holds blocks of one size.
 type slab struct {
 	memory []byte
-	// free lists the offsets of the free blocks, in units of classStepBytes.
-	free                         []uint16
-	number, capacity, blockBytes uint32
-	// position is the slab's index in Pool.partial, or -1. A slab that is being drained has free blocks and -1.
-	position   int32
-	isDraining bool
+	// freeCount is scratch space of Reclaim. In a slab that is being drained, it counts the free blocks.
+	freeCount, capacity int32
 }
 
-// Pool allocates blocks. An empty slab serves any class, and is dropped while the pool is above its
-// limit. Take never fails: the caller keeps the pool within the limit by freeing blocks, and by moving
-// those of the slabs that SelectSparse names.
+// Pool allocates blocks. Take never fails: the caller keeps the pool within its limit by freeing blocks,
+// and by calling Reclaim, because a free block serves only its own class.
 type Pool struct {
-	slabBytes  int
-	limitBytes int64
+	slabBytes int
 	// totalBytes is the size of all slabs, and usedBytes that of the taken blocks.
 	totalBytes, usedBytes atomic.Int64
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// slabs is indexed by number, and has nil at each of unusedNumbers.
-	slabs         []*slab
+	// slabs and isDraining are indexed by number. The slabs at unusedNumbers have no memory.
+	slabs         []slab
+	isDraining    []bool
 	unusedNumbers []uint32
-	// partial holds the slabs of each class from which blocks are taken.
-	partial [classCount][]*slab
-	empty   []*slab
+	// free holds the free blocks of each class, except those of the slabs that are being drained.
+	free    [classCount][]Block
+	mapping *mapping
 }
 
-// NewPool returns an empty pool.
+// NewPool returns an empty pool for about limitBytes.
 func NewPool(limitBytes int64) *Pool {
-	// Each class has a partly used slab, and each slab costs every collection about a microsecond.
-	const minSlabBytes, maxSlabBytes, slabsPerPool = 4 * maxClassBytes, 2 << 20, 16384
-	slabBytes := min(max(limitBytes/slabsPerPool, minSlabBytes), maxSlabBytes) &^ (maxClassBytes - 1)
-	return &Pool{slabBytes: int(slabBytes), limitBytes: limitBytes, slabs: []*slab{nil}}
+	// Each class has a partly used slab. The smallest is a multiple of every kernel's page size.
+	const minSlabBytes, maxSlabBytes, slabsPerPool = 64 << 10, 2 << 20, 16384
+	slabBytes := min(max(limitBytes/slabsPerPool, minSlabBytes), maxSlabBytes) &^ (minSlabBytes - 1)
+	pool := &Pool{slabBytes: int(slabBytes), slabs: []slab{{}}, isDraining: []bool{false}, mapping: &mapping{usesHugePages: limitBytes >= minHugePagesBytes}}
+	runtime.AddCleanup(pool, (*mapping).unmap, pool.mapping)
+	return pool
 }
 
 // GetTotalBytes returns the size of all slabs.
@@ -94,162 +92,129 @@ func (p *Pool) Take(blockBytes int) Block {
 }
 
 // takeBlocks fills a prefix of destination, and returns its length, which is at least 1.
-func (p *Pool) takeBlocks(destination []Block, blockBytes int) int {
+func (p *Pool) takeBlocks(destination []Block, blockBytes int) (count int) {
 	class := getClass(blockBytes)
+	var ownMemory []byte
+	if class >= classCount {
+		ownMemory = make([]byte, blockBytes)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if class >= classCount {
-		own := p.addSlabLocked(blockBytes)
-		p.usedBytes.Add(int64(blockBytes))
-		destination[0] = Block{GetAddress(&own.memory[0]), own.number, uint32(blockBytes)}
-		return 1
-	}
-	if len(p.partial[class]) == 0 {
-		p.listLocked(p.cutSlabLocked(blockBytes), class)
-	}
-	source := p.partial[class][len(p.partial[class])-1]
-	start, count := GetAddress(&source.memory[0]), min(len(destination), len(source.free))
-	for index, offset := range source.free[len(source.free)-count:] {
-		destination[index] = Block{start + Address(offset)*classStepBytes, source.number, uint32(blockBytes)}
-	}
-	if source.free = source.free[:len(source.free)-count]; len(source.free) == 0 {
-		p.unlistLocked(source, class)
+	if ownMemory != nil {
+		destination[0], count = Block{GetAddress(&ownMemory[0]), p.addSlabLocked(ownMemory, blockBytes), uint32(blockBytes)}, 1
+	} else {
+		if len(p.free[class]) == 0 {
+			memory := p.mapping.takeSlab(p.slabBytes)
+			number := p.addSlabLocked(memory, blockBytes)
+			for offset := 0; offset+blockBytes <= len(memory); offset += blockBytes {
+				p.free[class] = append(p.free[class], Block{GetAddress(&memory[offset]), number, uint32(blockBytes)})
+			}
+		}
+		free := p.free[class]
+		count = copy(destination, free[max(0, len(free)-len(destination)):])
+		p.free[class] = free[:len(free)-count]
 	}
 	p.usedBytes.Add(int64(count * blockBytes))
 	return count
 }
 
-// cutSlabLocked returns an unlisted slab of free blocks of this size.
-func (p *Pool) cutSlabLocked(blockBytes int) (result *slab) {
-	if last := len(p.empty) - 1; last >= 0 {
-		result = p.empty[last]
-		p.empty = slices.Delete(p.empty, last, last+1)
-	} else {
-		result = p.addSlabLocked(p.slabBytes)
-	}
-	result.capacity, result.blockBytes, result.isDraining = uint32(p.slabBytes/blockBytes), uint32(blockBytes), false
-	result.free = slices.Grow(result.free[:0], int(result.capacity))
-	for index := int(result.capacity) - 1; index >= 0; index-- {
-		result.free = append(result.free, uint16(index*blockBytes/classStepBytes))
-	}
-	return result
-}
-
-// addSlabLocked unlocks the mutex while it allocates, because zeroing new memory takes page faults.
-func (p *Pool) addSlabLocked(byteCount int) *slab {
-	p.totalBytes.Add(int64(byteCount))
-	p.dropSurplusLocked()
-	p.mutex.Unlock()
-	added := &slab{memory: make([]byte, byteCount), position: -1}
-	p.mutex.Lock()
+func (p *Pool) addSlabLocked(memory []byte, blockBytes int) (number uint32) {
 	if last := len(p.unusedNumbers) - 1; last >= 0 {
-		added.number, p.unusedNumbers = p.unusedNumbers[last], p.unusedNumbers[:last]
+		number, p.unusedNumbers = p.unusedNumbers[last], p.unusedNumbers[:last]
 	} else {
-		added.number, p.slabs = uint32(len(p.slabs)), append(p.slabs, nil)
+		number, p.slabs, p.isDraining = uint32(len(p.slabs)), append(p.slabs, slab{}), append(p.isDraining, false)
 	}
-	p.slabs[added.number] = added
-	return added
+	p.slabs[number] = slab{memory: memory, capacity: int32(len(memory) / blockBytes)}
+	p.totalBytes.Add(int64(len(memory)))
+	return number
 }
 
-func (p *Pool) dropSurplusLocked() {
-	for last := len(p.empty) - 1; last >= 0 && p.totalBytes.Load() > p.limitBytes; last-- {
-		p.dropSlabLocked(p.empty[last])
-		p.empty = slices.Delete(p.empty, last, last+1)
+func (p *Pool) dropSlabLocked(number uint32) {
+	dropped := p.slabs[number]
+	if dropped.capacity > 1 {
+		p.mapping.releaseSlab(dropped.memory)
 	}
-}
-
-func (p *Pool) dropSlabLocked(dropped *slab) {
-	p.slabs[dropped.number], p.unusedNumbers = nil, append(p.unusedNumbers, dropped.number)
+	p.slabs[number], p.isDraining[number], p.unusedNumbers = slab{}, false, append(p.unusedNumbers, number)
 	p.totalBytes.Add(-int64(len(dropped.memory)))
-}
-
-func (p *Pool) listLocked(listed *slab, class int) {
-	listed.position, p.partial[class] = int32(len(p.partial[class])), append(p.partial[class], listed)
-}
-
-func (p *Pool) unlistLocked(listed *slab, class int) {
-	partial := p.partial[class]
-	last := len(partial) - 1
-	partial[listed.position], partial[last].position = partial[last], listed.position
-	listed.position, partial[last], p.partial[class] = -1, nil, partial[:last]
 }
 
 // Free takes back blocks that no goroutine can reach.
 func (p *Pool) Free(blocks ...Block) {
-	// Short turns let concurrent calls of Take proceed.
-	const blocksPerLock = 256
-	for group := range slices.Chunk(blocks, blocksPerLock) {
-		var byteCount int64
-		p.mutex.Lock()
-		for _, freed := range group {
-			p.freeLocked(freed)
-			byteCount += int64(freed.ByteCount)
-		}
-		p.usedBytes.Add(-byteCount)
-		p.mutex.Unlock()
-	}
-}
-
-func (p *Pool) freeLocked(freed Block) {
-	owner, class := p.slabs[freed.Slab], getClass(int(freed.ByteCount))
-	if class >= classCount {
-		p.dropSlabLocked(owner)
-		return
-	}
-	owner.free = append(owner.free, uint16((freed.Start-GetAddress(&owner.memory[0]))/classStepBytes))
-	switch {
-	case len(owner.free) == int(owner.capacity):
-		if owner.position >= 0 {
-			p.unlistLocked(owner, class)
-		}
-		p.empty = append(p.empty, owner)
-		p.dropSurplusLocked()
-	case owner.position < 0 && !owner.isDraining:
-		p.listLocked(owner, class)
-	}
-}
-
-// SelectSparse stops allocating from the slabs whose blocks fit into the other slabs of their class, and
-// returns their numbers. It does nothing and returns nil unless they have at least minBytes together.
-func (p *Pool) SelectSparse(minBytes int64) map[uint32]bool {
+	var byteCount int64
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var selected []*slab
-	var classes []int
-	for class, partial := range p.partial {
-		freeCount := 0
-		for _, candidate := range partial {
-			freeCount += len(candidate.free)
+	for _, freed := range blocks {
+		if class := getClass(int(freed.ByteCount)); class < classCount && !p.isDraining[freed.Slab] {
+			p.free[class] = append(p.free[class], freed)
+		} else if p.slabs[freed.Slab].freeCount++; p.slabs[freed.Slab].freeCount == p.slabs[freed.Slab].capacity {
+			p.dropSlabLocked(freed.Slab)
 		}
-		count := freeCount / (p.slabBytes / ((class + 1) * classStepBytes))
-		for _, sparse := range slices.SortedFunc(slices.Values(partial), func(a, b *slab) int { return cmp.Compare(len(b.free), len(a.free)) })[:count] {
-			selected, classes = append(selected, sparse), append(classes, class)
-		}
+		byteCount += int64(freed.ByteCount)
 	}
-	if len(selected) == 0 || int64(len(selected)*p.slabBytes) < minBytes {
-		return nil
-	}
-	for index, sparse := range selected {
-		sparse.isDraining = true
-		p.unlistLocked(sparse, classes[index])
-	}
-	// A slab of an earlier call stays selected, because the caller may have missed one of its blocks.
-	numbers := map[uint32]bool{}
-	for _, candidate := range p.slabs {
-		if candidate != nil && candidate.isDraining && len(candidate.free) < int(candidate.capacity) {
-			numbers[candidate.number] = true
-		}
-	}
-	return numbers
+	p.usedBytes.Add(-byteCount)
 }
 
-// ClearFreeBlocks zeroes every free block, so that a test fails if it reads a page that was freed too early.
+// Reclaim gives up slabs until at most targetBytes remain, or the free blocks of no class fill one. It
+// prefers the emptiest. One that has taken blocks is drained: it is dropped once the caller has moved
+// or freed those. The result is indexed by number and marks all slabs that are being drained, or is nil
+// if this call added none.
+func (p *Pool) Reclaim(targetBytes int64) []bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	excessBytes := p.totalBytes.Load() - targetBytes
+	for number, isDraining := range p.isDraining {
+		if isDraining {
+			excessBytes -= int64(p.slabBytes)
+		} else {
+			p.slabs[number].freeCount = 0
+		}
+	}
+	type candidate struct {
+		number uint32
+		class  int
+	}
+	var candidates []candidate
+	// spareCounts holds the free blocks of each class that no selected slab has or needs.
+	var spareCounts [classCount]int32
+	for class := 0; class < classCount && excessBytes > 0; class++ {
+		spareCounts[class] = int32(len(p.free[class]))
+		for _, free := range p.free[class] {
+			if p.slabs[free.Slab].freeCount++; p.slabs[free.Slab].freeCount == 1 {
+				candidates = append(candidates, candidate{free.Slab, class})
+			}
+		}
+	}
+	getFreeBytes := func(c candidate) int { return int(p.slabs[c.number].freeCount) * (c.class + 1) }
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(getFreeBytes(b), getFreeBytes(a)) })
+	var selected []uint32
+	for _, next := range candidates {
+		if capacity := p.slabs[next.number].capacity; excessBytes > 0 && spareCounts[next.class] >= capacity {
+			spareCounts[next.class], excessBytes = spareCounts[next.class]-capacity, excessBytes-int64(p.slabBytes)
+			p.isDraining[next.number], selected = true, append(selected, next.number)
+		}
+	}
+	for class := 0; class < classCount && len(selected) > 0; class++ {
+		p.free[class] = slices.DeleteFunc(p.free[class], func(free Block) bool { return p.isDraining[free.Slab] })
+	}
+	needsMoves := false
+	for _, number := range selected {
+		if p.slabs[number].freeCount == p.slabs[number].capacity {
+			p.dropSlabLocked(number)
+		} else {
+			needsMoves = true
+		}
+	}
+	if !needsMoves {
+		return nil
+	}
+	return slices.Clone(p.isDraining)
+}
+
+// ClearFreeBlocks zeroes the free blocks, so that a test fails if it reads a page that was freed too early.
 func (p *Pool) ClearFreeBlocks() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, owner := range p.slabs {
-		for index := 0; owner != nil && index < len(owner.free); index++ {
-			clear(owner.memory[int(owner.free[index])*classStepBytes:][:owner.blockBytes])
-		}
+	for _, free := range slices.Concat(p.free[:]...) {
+		clear(unsafe.Slice((*byte)(free.Start.GetPointer()), free.ByteCount))
 	}
 }

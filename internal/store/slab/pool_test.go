@@ -34,8 +34,8 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 		blocks = append(blocks, taken)
 	}
 	stock.ReturnBlocks()
-	if pool.Free(blocks...); pool.GetUsedBytes() != 0 || pool.GetTotalBytes() > 1<<20 {
-		t.Errorf("an empty pool has %d used and %d total bytes, expected 0 and at most its limit", pool.GetUsedBytes(), pool.GetTotalBytes())
+	if pool.Free(blocks...); pool.Reclaim(0) != nil || pool.GetUsedBytes() != 0 || pool.GetTotalBytes() != 0 {
+		t.Errorf("an empty pool has %d used and %d total bytes, expected none", pool.GetUsedBytes(), pool.GetTotalBytes())
 	}
 }
 
@@ -51,14 +51,14 @@ func TestMovingSparseBlocksFreesTheirSlabs(t *testing.T) {
 		}
 	}
 	pool.Free(freed...)
-	sparse := pool.SelectSparse(0)
+	sparse := pool.Reclaim(limitBytes)
 	for _, block := range kept {
 		if sparse[block.Slab] {
 			pool.Take(blockBytes)
 			pool.Free(block)
 		}
 	}
-	if pool.GetTotalBytes() > limitBytes || pool.SelectSparse(0) != nil {
+	if pool.GetTotalBytes() > limitBytes || pool.Reclaim(limitBytes) != nil {
 		t.Errorf("the pool has %d bytes for %d used ones, expected at most %d and no sparse slab", pool.GetTotalBytes(), pool.GetUsedBytes(), limitBytes)
 	}
 }

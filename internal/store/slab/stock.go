@@ -1,7 +1,7 @@
 package slab
 
 // stockLength is the number of blocks of one class that a Stock takes from its pool at once.
-const stockLength = 4
+const stockLength = 8
 
 // Stock allocates many blocks on one goroutine.
 type Stock struct {

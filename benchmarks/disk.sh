@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Runs one replica whose data exceeds its memory, and prints its rates and disk use for each interval.
+#
+#   benchmarks/disk.sh DIRECTORY [bench flags]
+#
+# DIRECTORY is loaded on first use. A later run continues on the changed data, and so needs --samples 0.
+# CGROUP names a cgroup that already has the memory limit; the replica joins it.
+set -euo pipefail
+directory=$1
+shift
+: "${PROOFJOIN:=proofjoin}" "${GENERATOR:=$PROOFJOIN}" "${WORKLOAD:=workloads/large-app.json}" "${SCALE:=0.05}" "${MEMORY:=6100MiB}"
+: "${REPLICA_CPUS:=0-9}" "${GENERATOR_CPUS:=10-15}" "${BASE_PORT:=20000}" "${INTERVAL:=30}" "${CGROUP:=}"
+
+if [[ ! -d $directory ]]; then
+  "$PROOFJOIN" cluster init --dir "$directory" --replicas 1 --workload "$WORKLOAD" --scale "$SCALE" --memory "$MEMORY" --base-port "$BASE_PORT" >/dev/null
+fi
+(
+  [[ -z $CGROUP ]] || echo "$BASHPID" >"$CGROUP/cgroup.procs"
+  exec taskset -c "$REPLICA_CPUS" "$PROOFJOIN" serve --dir "$directory/replica-0" 2>>"$directory/serve.log"
+) &
+replica_id=$!
+
+print_intervals() {
+  while sleep "$INTERVAL" && curl -s "http://127.0.0.1:$((BASE_PORT + 2))/metrics"; do
+    echo "end $SECONDS"
+  done | awk -W interactive '
+    function delta(name) { return current[name] - previous[name] }
+    { sub(/^proofjoin_/, ""); current[$1] = $2 }
+    $1 == "end" {
+      if ((writes = delta("writes_executed_total")) > 0) {
+        printf "%4d s: %5d writes/s, %.1f cores, %.2f reads and %.1f KB written a write, %.1f GB on disk, %d MB resident\n",
+          $2, writes / delta("end"), delta("process_cpu_seconds_total") / delta("end"), delta("store_reads_total") / writes,
+          delta("store_written_bytes_total") / writes / 1e3, current["store_disk_bytes"] / 1e9, current["process_resident_memory_bytes"] / 1e6
+      }
+      for (name in current) previous[name] = current[name]
+    }' 2>/dev/null
+}
+print_intervals >&2 &
+trap 'kill "$replica_id"; wait "$replica_id"' EXIT
+
+taskset -c "$GENERATOR_CPUS" "$GENERATOR" bench --cluster "$directory/cluster.json" --key "$directory/admin.key" \
+  --workload "$WORKLOAD" --scale "$SCALE" "$@"

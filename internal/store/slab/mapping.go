@@ -1,0 +1,51 @@
+package slab
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// minHugePagesBytes is the limit of a pool from which huge pages are worth their granularity.
+const minHugePagesBytes = 256 << 20
+
+// mapping provides the memory of slabs from outside the Go heap. The garbage collector would pace itself
+// by their size, and zero each one again. The Pool's mutex guards it.
+type mapping struct {
+	usesHugePages bool
+	regions       [][]byte
+	// unused is the rest of the last region, and released holds slabs that were returned to the kernel.
+	unused   []byte
+	released [][]byte
+}
+
+// takeSlab panics if the process has no address space left, as make does.
+func (m *mapping) takeSlab(slabBytes int) (memory []byte) {
+	const slabsPerRegion = 256
+	if last := len(m.released) - 1; last >= 0 {
+		memory, m.released = m.released[last], m.released[:last]
+		return memory
+	}
+	if len(m.unused) == 0 {
+		region, err := unix.Mmap(-1, 0, slabsPerRegion*slabBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+		if err != nil {
+			panic(fmt.Sprintf("map %d bytes for pages: %v", slabsPerRegion*slabBytes, err))
+		}
+		if m.regions, m.unused = append(m.regions, region), region; m.usesHugePages {
+			adviseHugePages(region)
+		}
+	}
+	memory, m.unused = m.unused[:slabBytes:slabBytes], m.unused[slabBytes:]
+	return memory
+}
+
+func (m *mapping) releaseSlab(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_DONTNEED) // It fails only for an invalid range.
+	m.released = append(m.released, memory)
+}
+
+func (m *mapping) unmap() {
+	for _, region := range m.regions {
+		_ = unix.Munmap(region)
+	}
+}
