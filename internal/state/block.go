@@ -73,7 +73,7 @@ func ParseBlock(data []byte) (*Block, error) {
 	return block, nil
 }
 
-// VerifyWrites parses the writes of a block and verifies their signatures, on up to GOMAXPROCS
+// VerifyWrites parses the writes of a block and verifies their signatures, on several
 // goroutines. The result has one element for each write, which is nil if the write is malformed or
 // its signature is invalid. It reads no state, so it can run ahead of Machine.Execute.
 func VerifyWrites(writes [][]byte, clusterID []byte) []*write.Signed {
@@ -93,7 +93,8 @@ func VerifyPrivilegedWrites(writes [][]byte, clusterID []byte) []*write.Signed {
 func verifySelected(writes [][]byte, clusterID []byte, isSelected func(*write.Signed) bool) []*write.Signed {
 	verified := make([]*write.Signed, len(writes))
 	batchCount := (len(writes) + signatureBatchSize - 1) / signatureBatchSize
-	workerCount := min(batchCount, runtime.GOMAXPROCS(0))
+	// While all processors are busy, the Go scheduler polls the network only every 10 ms, which each read would notice.
+	workerCount := min(batchCount, max(1, runtime.GOMAXPROCS(0)*3/4))
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
