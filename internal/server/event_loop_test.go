@@ -39,7 +39,7 @@ func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
 		h.loop = newEventLoop(polled, h, maxActiveCount)
 		requireOutcome := func(age time.Duration, expected bool) {
 			t.Helper()
-			h.loop.enqueue(&request{connection: &connection{}, arrival: time.Now().Add(-age)})
+			h.loop.enqueue(&request{connection: &connection{}, enqueueTime: time.Now().Add(-age)})
 			if actual := <-h.outcomes; actual != expected {
 				t.Fatalf("with a lag of %s, a read of age %s executes: %v, expected %v", lag, age, actual, expected)
 			}
@@ -50,7 +50,7 @@ func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
 			requireOutcome(futureAge, true)
 		}
 		requireOutcome(maxQueueTimeout, false)
-		h.loop.enqueue(&request{connection: &connection{}, arrival: time.Now().Add(-futureAge)})
+		h.loop.enqueue(&request{connection: &connection{}, enqueueTime: time.Now().Add(-futureAge)})
 		select {
 		case <-h.outcomes:
 			t.Fatalf("with a lag of %s, more than %d reads execute", lag, expectedActiveCount)

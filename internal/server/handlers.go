@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -44,6 +45,7 @@ func (s *server) admitRead(r *request) error {
 	if r.read.Root.Lease {
 		r.read.Root.Height = root.Header.Height // Later selections must find this lease.
 	}
+	r.enqueueTime = time.Now()
 	s.loop.enqueue(r)
 	return errQueued
 }

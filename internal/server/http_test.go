@@ -113,6 +113,12 @@ func testHTTP(t *testing.T, settings config.Settings, tlsConfig *tls.Config) {
 			c.requireSameProof(expected)
 			c.requireSameProof(expected)
 		},
+		"a body that arrives later than a queued read times out": func(c *testClient) {
+			c.send(strings.TrimSuffix(request, body))
+			time.Sleep(minQueueTimeout + 10*time.Millisecond)
+			c.send(body)
+			c.requireSameProof(expected)
+		},
 		"a chunked body with a trailer": func(c *testClient) {
 			c.send(fmt.Sprintf("POST /v1/query HTTP/1.1\r\nHost: test\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n%s\r\n%x\r\n%s\r\n0\r\nNote: a\r\n\r\n%s",
 				body[:1], len(body)-1, body[1:], request))

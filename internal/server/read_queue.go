@@ -38,7 +38,7 @@ func (q *readQueue) pop(now time.Time, mayExecute bool) (r *request, hasTimedOut
 	if q.getLength() == 0 {
 		return nil, false
 	}
-	age := now.Sub(q.reads[q.head].arrival)
+	age := now.Sub(q.reads[q.head].enqueueTime)
 	hasTimedOut = age >= min(max(time.Duration(q.getLength()/q.processorCount)*refusalInterval, minQueueTimeout), maxQueueTimeout)
 	switch last := len(q.reads) - 1; {
 	case hasTimedOut || mayExecute && age <= newestFirstDelay:

@@ -12,7 +12,7 @@ import (
 func describePops(maxCount int, ages ...time.Duration) string {
 	now, queue, indexes := time.Now(), readQueue{processorCount: 1}, map[*request]int{}
 	for index, age := range ages {
-		r := &request{arrival: now.Add(-age)}
+		r := &request{enqueueTime: now.Add(-age)}
 		indexes[r] = index
 		queue.push(r)
 	}

@@ -22,9 +22,10 @@ const smallBodyBytes = 8 << 10
 type request struct {
 	connection *connection
 	reader     *bufio.Reader
-	arrival    time.Time
-	header     fasthttp.RequestHeader
-	uri        fasthttp.URI
+	// arrival is the time of the first byte.
+	arrival, enqueueTime time.Time
+	header               fasthttp.RequestHeader
+	uri                  fasthttp.URI
 	// route is nil unless the request is a POST to the binary API.
 	route *route
 	// body aliases the reader's buffer if bodyReservation is nil.
