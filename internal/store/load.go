@@ -97,8 +97,10 @@ func loadChildren(loads []childLoad) error {
 		return nil
 	}
 	tree := &reads[0].tree
-	if tree.beforeWait != nil {
-		tree.beforeWait()
+	if tree.beforeRead != nil {
+		if err := tree.beforeRead(reads); err != nil {
+			return err
+		}
 	}
 	if tree.snapshot.view != nil && tree.snapshot.view.isClosed() {
 		return ErrClosed

@@ -14,9 +14,9 @@ type openedSet struct {
 	tops  []pageIndex
 	// pages[noPage] is unused.
 	pages []openedPage
-	// hasReadDisk means that a page was missing from memory. beforeWait sets it.
+	// hasReadDisk means that a page was missing from memory. beforeRead sets it.
 	hasReadDisk bool
-	beforeWait  func()
+	beforeRead  func([]*childLoad) error
 }
 
 // pageIndex is an index into openedSet.pages.
@@ -50,7 +50,7 @@ func (s *openedSet) reset() {
 
 func (s *openedSet) newTree(snapshot *Snapshot, name string) Tree {
 	tree := snapshot.Tree(name)
-	if tree.beforeWait = s.beforeWait; snapshot.view == nil {
+	if tree.beforeRead = s.beforeRead; snapshot.view == nil {
 		tree.readers, tree.caching = snapshot.store.proverReaders, cacheBelowLimit
 	}
 	return tree

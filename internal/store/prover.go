@@ -17,57 +17,60 @@ import (
 type Prover struct {
 	// MaxProofBytes, unless 0, makes AppendProof fail with ErrProofTooLarge once its output is longer.
 	MaxProofBytes int
+	// MaxLoadBytes, unless 0, makes a call fail with ErrProofTooLarge before the entries that the proof has read from
+	// disk exceed it. They stay in memory until Reset, whether or not the cache has room.
+	MaxLoadBytes int
 	// BeforeWait, unless nil, is called on the calling goroutine before each wait for the disk.
 	BeforeWait func()
 	// HeldParts is as in trie.Writer.
 	HeldParts trie.HeldParts
+
+	loadedBytes uint64
 
 	snapshot *Snapshot
 	opened   openedSet
 	searches searchBatch
 	parts    [][]byte
 	encoder  proofEncoder
+	// collector is set during Scan.
+	collector entryCollector
 }
 
 var (
-	_ trie.Reader     = (*Prover)(nil)
-	_ trie.Prefetcher = (*Prover)(nil)
+	_ trie.Reader          = (*Prover)(nil)
+	_ trie.Prefetcher      = (*Prover)(nil)
+	_ trie.StreamingReader = (*Prover)(nil)
 )
 
 // Reset starts a new proof. Call Reset(nil) before a prover is pooled, so that it retains no pages.
 func (p *Prover) Reset(snapshot *Snapshot) {
 	clear(p.parts)
-	p.snapshot, p.parts = snapshot, p.parts[:0]
-	if p.opened.reset(); p.opened.beforeWait == nil {
-		p.opened.beforeWait = p.recordWait
+	p.snapshot, p.parts, p.loadedBytes = snapshot, p.parts[:0], 0
+	if p.opened.reset(); p.opened.beforeRead == nil {
+		p.opened.beforeRead = p.recordReads
 	}
 	p.searches.reset()
 }
 
-func (p *Prover) recordWait() {
+func (p *Prover) recordReads(reads []*childLoad) error {
+	for _, read := range reads {
+		if read.parent.getSlot(read.index).childHeight < minInnerHeight {
+			p.loadedBytes += decodeSummary(read.parent.getValue(read.index)).byteCount
+		}
+	}
+	if p.MaxLoadBytes != 0 && p.loadedBytes > uint64(p.MaxLoadBytes) {
+		return fmt.Errorf("%w: it needs %d bytes from disk, expected at most %d", ErrProofTooLarge, p.loadedBytes, p.MaxLoadBytes)
+	}
 	if p.opened.hasReadDisk = true; p.BeforeWait != nil {
 		p.BeforeWait()
 	}
+	return nil
 }
 
 func (p *Prover) newEntry(key []byte, value trie.Value) trie.Entry {
 	start := len(p.parts)
 	p.parts = value.AppendData(p.parts)
 	return trie.Entry{Key: key, Parts: p.parts[start:len(p.parts):len(p.parts)]}
-}
-
-// Scan implements trie.Reader.
-func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, descending bool, limit int, parts trie.PartMask) ([]trie.Entry, error) {
-	if limit <= 0 || r.IsEmpty() {
-		return destination, nil
-	}
-	top := p.opened.selectTree(p.snapshot, tree)
-	if top == noPage {
-		return destination, nil
-	}
-	scan := provenScan{scanner{tree: *p.opened.getTree(top), descending: descending, expectedCount: limit}, p, parts, destination}
-	err := scan.scanPage(top, r)
-	return scan.entries, err
 }
 
 // HasReadDisk implements trie.Prefetcher.

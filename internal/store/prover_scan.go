@@ -12,7 +12,42 @@ type provenScan struct {
 	scanner
 	prover  *Prover
 	parts   trie.PartMask
+	visitor trie.EntryVisitor
+	// The first nextBytes of next, the leaf after the one being read, are still to be prefetched.
+	next      *page
+	nextBytes int
+}
+
+// entryCollector is the visitor of Prover.Scan.
+type entryCollector struct {
+	prover  *Prover
 	entries []trie.Entry
+}
+
+// VisitEntry implements trie.EntryVisitor.
+func (c *entryCollector) VisitEntry(key []byte, value trie.Value) {
+	c.entries = append(c.entries, c.prover.newEntry(key, value))
+}
+
+// Scan implements trie.Reader.
+func (p *Prover) Scan(destination []trie.Entry, tree string, r trie.Range, descending bool, limit int, parts trie.PartMask) ([]trie.Entry, error) {
+	p.collector = entryCollector{p, destination}
+	err := p.VisitScan(&p.collector, tree, r, descending, limit, parts)
+	destination, p.collector = p.collector.entries, entryCollector{}
+	return destination, err
+}
+
+// VisitScan implements trie.StreamingReader.
+func (p *Prover) VisitScan(visitor trie.EntryVisitor, tree string, r trie.Range, descending bool, limit int, parts trie.PartMask) error {
+	if limit <= 0 || r.IsEmpty() {
+		return nil
+	}
+	top := p.opened.selectTree(p.snapshot, tree)
+	if top == noPage {
+		return nil
+	}
+	scan := provenScan{scanner: scanner{tree: *p.opened.getTree(top), descending: descending, expectedCount: limit}, prover: p, parts: parts, visitor: visitor}
+	return scan.scanPage(top, r)
 }
 
 // usualInnerBytes is the length of a full inner page with short keys, from its header on.
@@ -51,13 +86,42 @@ func (s *provenScan) scanPage(current pageIndex, r trie.Range) error {
 	return nil
 }
 
+// readEntries prefetches a share of the next leaf for each entry. A burst of prefetches would stall the
+// processor until memory has answered most of them.
 func (s *provenScan) readEntries(leaf *openedPage, items *span, count int) {
+	shareBytes := s.nextBytes/max(count, 1) + 1
 	for step := range count {
+		if s.nextBytes > 0 {
+			s.next.prefetch(step*shareBytes, (step+1)*shareBytes)
+		}
 		index := s.getIndex(items, step)
 		leaf.revealParts(index, s.parts)
-		s.entries = append(s.entries, s.prover.newEntry(leaf.page.getKey(index), leaf.page.getValue(index)))
+		s.visitor.VisitEntry(leaf.page.getKey(index), leaf.page.getValue(index))
 	}
-	s.expectedCount -= count
+	s.expectedCount, s.nextBytes = s.expectedCount-count, 0
+}
+
+// prepareLeaf loads the leaf at step, unless that has been done, and selects the one that readEntries prefetches.
+func (s *provenScan) prepareLeaf(parent *page, items *span, step int, window *leafWindow) error {
+	getLeaf := func(step int) (leaf *page, byteCount int) {
+		index := s.getIndex(items, step)
+		if leaf = parent.getResidentChild(index); leaf == nil {
+			return nil, 0
+		}
+		return leaf, getPrefetchedLeafBytes(decodeSummary(parent.getValue(index)))
+	}
+	if step >= window.headerEnd {
+		if err := s.loadHeaders(parent, items, step, window); err != nil {
+			return err
+		}
+		if leaf, byteCount := getLeaf(step); leaf != nil {
+			leaf.prefetch(0, byteCount)
+		}
+	}
+	if step+1 < window.headerEnd {
+		s.next, s.nextBytes = getLeaf(step + 1)
+	}
+	return nil
 }
 
 // scanChildren scans stepCount children, and lowers stepCount if the scan ends before the last.
@@ -70,7 +134,7 @@ func (s *provenScan) scanChildren(current pageIndex, items *span, stepCount *int
 			if s.prefetchInnerChild(p, index); p.getSlot(index).childHeight == minInnerHeight && s.expectedCount > 1 && step+1 < *stepCount {
 				s.prefetchInnerChild(p, s.getIndex(items, step+1))
 			}
-		} else if err := s.readAhead(p, items, step, &window); err != nil {
+		} else if err := s.prepareLeaf(p, items, step, &window); err != nil {
 			return err
 		}
 		child, err := s.prover.opened.openChild(current, index, &window)

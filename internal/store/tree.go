@@ -14,8 +14,8 @@ type Tree struct {
 	snapshot *Snapshot
 	readers  *readerPool
 	caching  cachingMode
-	// beforeWait, unless nil, is called before each disk read.
-	beforeWait func()
+	// beforeRead, unless nil, is called before each batch of disk reads, which its error cancels.
+	beforeRead func([]*childLoad) error
 }
 
 // Get returns the value of key.

@@ -104,6 +104,8 @@ type Executor struct {
 	ranges   []trie.Range
 	sums     []trie.Aggregate
 	heads    []head
+
+	joinProver joinProver
 }
 
 // Execute runs a query against reader. The result aliases the reader's entries, and is valid until
@@ -131,6 +133,9 @@ func (e *Executor) runQuery(plan *Plan, arguments, cursor []byte, reader trie.Re
 	e.reader = reader
 	// A top-level node runs once, for a parent row that exists and is never read.
 	parents := []row{{parts: [][]byte{}}}
+	if streaming, canStream := reader.(trie.StreamingReader); e.isProving && canStream && plan.joinSteps != nil {
+		return e.joinProver.prove(e, streaming, &parents[0])
+	}
 	for _, n := range plan.roots {
 		if err := e.runNode(n, parents); err != nil {
 			return err

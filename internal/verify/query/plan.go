@@ -19,6 +19,8 @@ type Plan struct {
 	// roots lists the siblings, then the page.
 	roots      []*node
 	parameters []*parameter
+	// joinSteps is nil unless a joinProver can prove the plan.
+	joinSteps []*joinStep
 }
 
 // operator is the way in which a node reads its index.
@@ -92,6 +94,7 @@ func NewPlan(s *schema.Schema, template []byte) (*Plan, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
 	p.planJoinIndex()
+	p.joinSteps = p.planJoinSteps()
 	return p.Plan, nil
 }
 

@@ -35,13 +35,8 @@ func (e *Executor) runScan(n *node, state *nodeState, parents []row) error {
 	s := scan{e, n, state, n.descending != from.isBackward()}
 	for index := range parents {
 		start := len(state.rows)
-		e.openStreams(n, state, &parents[index])
-		if from.flags&hasPositionFlag != 0 {
-			s.advanceStreams(from.position)
-		} else if !from.isBackward() && offset > 0 && len(state.streams) > 0 {
-			if err := s.skipOffset(offset); err != nil {
-				return err
-			}
+		if err := s.seekStreams(&parents[index], from, offset); err != nil {
+			return err
 		}
 		examined, err := s.readRows(limit)
 		if err != nil {
@@ -57,6 +52,17 @@ func (e *Executor) runScan(n *node, state *nodeState, parents []row) error {
 			slices.Reverse(state.rows[start:])
 		}
 		state.spans = append(state.spans, span{int32(start), int32(len(state.rows)), examined.hasMore && len(state.rows)-start < limit})
+	}
+	return nil
+}
+
+// seekStreams opens the streams for parent, at the position of from or else at offset.
+func (s scan) seekStreams(parent *row, from cursor, offset uint64) error {
+	s.openStreams(s.node, s.state, parent)
+	if from.flags&hasPositionFlag != 0 {
+		s.advanceStreams(from.position)
+	} else if !from.isBackward() && offset > 0 && len(s.state.streams) > 0 {
+		return s.skipOffset(offset)
 	}
 	return nil
 }
@@ -107,15 +113,20 @@ func (s scan) readRows(limit int) (examined extent, err error) {
 	return examined, err
 }
 
+// countColumnsBeforeKey reports whether the primary key is the end of the index key, as it usually is, and then
+// returns the number of columns before it.
+func (n *node) countColumnsBeforeKey() (leadingCount int, endsWithKey bool) {
+	leadingCount = len(n.index.Columns) - len(n.collection.PrimaryKey)
+	return leadingCount, n.index.Sum == nil && slices.EqualFunc(n.index.Columns[leadingCount:], n.collection.PrimaryKey,
+		func(column schema.Column, field *schema.Field) bool { return column.Field == field })
+}
+
 func (s scan) appendRows(rows []row, entries []trie.Entry) []row {
 	provenBy := fromSecondary
 	if s.index.Number == 0 {
 		provenBy = fromPrimary
 	}
-	// Usually the primary key is the end of the index key, and needs no copy.
-	leadingCount := len(s.index.Columns) - len(s.collection.PrimaryKey)
-	endsWithKey := s.index.Sum == nil && slices.EqualFunc(s.index.Columns[leadingCount:], s.collection.PrimaryKey,
-		func(column schema.Column, field *schema.Field) bool { return column.Field == field })
+	leadingCount, endsWithKey := s.countColumnsBeforeKey()
 	for _, entry := range entries {
 		var key []byte
 		if start := len(s.arena); endsWithKey {

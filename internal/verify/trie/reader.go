@@ -58,6 +58,17 @@ type Prefetcher interface {
 	PrefetchScans(tree string, ranges []Range, descending bool, limit int) error
 }
 
+// StreamingReader is a Reader whose scan overlaps its cache misses with the caller's work on the entries.
+type StreamingReader interface {
+	// VisitScan is Scan, except that it passes each entry to visitor, which must not call the reader.
+	VisitScan(visitor EntryVisitor, tree string, r Range, descending bool, limit int, parts PartMask) error
+}
+
+// EntryVisitor receives the entries of a scan. Both arguments are valid as long as an Entry is.
+type EntryVisitor interface {
+	VisitEntry(key []byte, value Value)
+}
+
 // Selection is a non-empty range that a proof must cover.
 //
 // A proof opens exactly the nodes whose label some selection opens, and the leaves for which
