@@ -90,9 +90,9 @@ func (s *server) proveLarge(r *request) error {
 		}
 	}
 	if maxBytes < api.MaxResponseBytes {
-		return api.Refusef(api.TooLarge, "the response has more than %d bytes, which is the limit of a replica with a memory setting of %s", maxBytes, s.settings.Memory)
+		return api.Refusef(api.TooLarge, "the response, or what it needs from disk, has more than %d bytes, which is the limit of a replica with a memory setting of %s", maxBytes, s.settings.Memory)
 	}
-	return api.Refusef(api.TooLarge, "the response has more than %d bytes", maxBytes)
+	return api.Refusef(api.TooLarge, "the response, or what it needs from disk, has more than %d bytes", maxBytes)
 }
 
 // attemptLargeProof builds the response outside the Go heap, where only the pages that it fills are
@@ -137,7 +137,8 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	defer pin.Release()
 	e.prover.Reset(root.Snapshot)
 	defer e.prover.Reset(nil)
-	e.prover.MaxProofBytes, e.prover.BeforeWait = maxBytes, r.connection.beforeWait
+	// The leaves of a small proof also hold entries that it does not reveal.
+	e.prover.MaxProofBytes, e.prover.MaxLoadBytes, e.prover.BeforeWait = maxBytes, maxBytes+smallResponseBytes, r.connection.beforeWait
 	proven := &r.read
 	e.prover.HeldParts = e.encoder.Reset(&proven.Held)
 	if proven.isResults {

@@ -27,9 +27,8 @@ const (
 	minHeadroomBytes      = 256 << 20
 )
 
-// unmanagedMemoryDivisor reserves a part of the memory setting for what the Go runtime does not
-// count beside the cache: the executable, the kernel's memory for the process, and mapped buffers.
-const unmanagedMemoryDivisor = 16
+// unmanagedBytes is for the executable and the kernel's memory for the process, or a sixteenth of a smaller setting.
+const unmanagedBytes = 48 << 20
 
 // Run serves the replica in directory until ctx ends, and then drains and stops it. It changes the
 // settings of the garbage collector, so a process calls it once.
@@ -71,7 +70,8 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 func configureGarbageCollector(ctx context.Context, settings config.Settings) {
 	memory := int64(settings.Memory)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		go heap.LimitMemory(ctx, memory-settings.GetCacheBytes()-min(memory/unmanagedMemoryDivisor, settings.GetTransferBytes()))
+		// The Go runtime counts neither the cache nor the large responses.
+		go heap.LimitMemory(ctx, memory-settings.GetCacheBytes()-settings.GetTransferBytes()-min(memory/16, unmanagedBytes))
 	}
 	if os.Getenv("GOGC") == "" {
 		go heap.LimitHeadroom(ctx, max(memory/headroomMemoryDivisor, minHeadroomBytes))

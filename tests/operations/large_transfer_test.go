@@ -3,6 +3,7 @@ package operations
 import (
 	"bufio"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"net"
@@ -16,16 +17,18 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
 	largeTransferMemory = 512 << 20
-	// A query for all blobs has a response of 33 MB.
-	blobCount, blobBytes = 330, 100_000
-	blobSchema           = `{"version":1,"collections":[{"name":"blobs","primary_key":["id"],"write":{"roles":["admin"]},
+	// A query for largeRowCount blobs has a response of 33 MB.
+	largeRowCount, blobBytes = 330, 100_000
+	blobSchema               = `{"version":1,"collections":[{"name":"blobs","primary_key":["id"],"write":{"roles":["admin"]},
 		"fields":[{"name":"id","type":"int"},{"name":"text","type":"string","max_bytes":100000}]}]}`
 )
 
@@ -35,26 +38,50 @@ type largeTransferFixture struct {
 	address string
 }
 
-func startLargeTransferFixture(t *testing.T) *largeTransferFixture {
-	running := clustertest.Start(t, cluster.InitOptions{Replicas: 1, SchemaJSON: []byte(blobSchema), Settings: config.Settings{Memory: largeTransferMemory}})
-	loader := &largeTransferFixture{fixture: newFixture(t, running, proofjoin.Options{})}
-	var group sync.WaitGroup
-	for first := 0; first < blobCount; first += 10 {
-		group.Go(func() {
-			if err := loader.writeBlobs(first, 10, blobBytes); err != nil {
-				t.Errorf("load the blobs: %v", err)
+func startLargeTransferFixture(t *testing.T, blobCount int) *largeTransferFixture {
+	generateBlobs := func(dataSchema *schema.Schema, _ ed25519.PrivateKey) ([]bulkload.Shard, error) {
+		return []bulkload.Shard{func(yield func(schema.Document, error) bool) {
+			for id := range blobCount {
+				if !yield(dataSchema.Encode(schema.Record{Collection: "blobs", Fields: newBlob(id, blobBytes)})) {
+					return
+				}
 			}
-		})
+		}}, nil
 	}
-	group.Wait()
+	running := clustertest.Start(t, cluster.InitOptions{
+		Replicas: 1, SchemaJSON: []byte(blobSchema), Genesis: generateBlobs, Settings: config.Settings{Memory: largeTransferMemory},
+	})
+	monitorMemory(t, running.Replicas[0])
 	return &largeTransferFixture{newFixture(t, running, proofjoin.Options{MaxAttempts: 1}), loadConfig(t, running.Replicas[0]).ClientListen}
 }
 
-func (f *largeTransferFixture) writeBlobs(firstID, count, textBytes int) error {
+// monitorMemory fails the test if the replica exceeds its memory setting before the test ends.
+func monitorMemory(t *testing.T, replica *cluster.Process) {
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() {
+		var peakBytes uint64
+		for ; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			status, _ := replica.FetchStatus(t.Context()) // A failure shows in the other calls.
+			peakBytes = max(peakBytes, status.ResidentBytes)
+		}
+		t.Logf("the replica had up to %d MiB resident", peakBytes>>20)
+		if peakBytes == 0 || peakBytes > largeTransferMemory {
+			t.Errorf("the replica had up to %d resident bytes, expected 1 to its memory setting of %d", peakBytes, largeTransferMemory)
+		}
+	})
+}
+
+func newBlob(id, textBytes int) proofjoin.Fields {
+	return proofjoin.Fields{"id": id, "text": fmt.Sprintf("%08d", id) + strings.Repeat("x", textBytes-8)}
+}
+
+// writeBlobs writes ids that no query reaches.
+func (f *largeTransferFixture) writeBlobs(count, textBytes int) error {
+	const firstID = 1 << 20
 	var operations []proofjoin.Operation
 	for id := firstID; id < firstID+count; id++ {
-		text := fmt.Sprintf("%08d", id) + strings.Repeat("x", textBytes-8)
-		operations = append(operations, proofjoin.Put("blobs", proofjoin.Fields{"id": id, "text": text}))
+		operations = append(operations, proofjoin.Put("blobs", newBlob(id, textBytes)))
 	}
 	_, err := f.session.Write(f.t.Context(), f.key, operations...)
 	return err
@@ -72,32 +99,27 @@ func (f *largeTransferFixture) readBlobs(count int) error {
 	return nil
 }
 
-// requireSmallerCalls makes reads and writes of up to 1 MB, and checks the replica's memory between them.
+// requireSmallerCalls makes reads and writes of up to 1 MB.
 func (f *largeTransferFixture) requireSmallerCalls() {
 	f.t.Helper()
 	for range 3 {
 		for name, call := range map[string]func() error{
-			"write of 100 bytes": func() error { return f.writeBlobs(blobCount, 1, 100) },
-			"write of 500 KB":    func() error { return f.writeBlobs(blobCount, 5, blobBytes) },
+			"write of 100 bytes": func() error { return f.writeBlobs(1, 100) },
+			"write of 500 KB":    func() error { return f.writeBlobs(5, blobBytes) },
 			"read of 100 KB":     func() error { return f.readBlobs(1) },
 			"read of 1 MB":       func() error { return f.readBlobs(10) },
 		} {
 			if err := call(); err != nil {
 				f.t.Fatalf("%s: %v", name, err)
 			}
-			status, err := f.Replicas[0].FetchStatus(f.t.Context())
-			requireNoError(f.t, err)
-			if status.ResidentBytes > largeTransferMemory {
-				f.t.Fatalf("the replica has %d resident bytes, expected at most its memory setting of %d", status.ResidentBytes, largeTransferMemory)
-			}
 		}
 	}
 }
 
 // startClients calls use with a new connection from each of count goroutines, again whenever it
-// returns, until stop is called.
-func (f *largeTransferFixture) startClients(count int, use func(net.Conn)) (stop func()) {
-	ctx, cancel := context.WithCancel(f.t.Context())
+// returns, until the test ends.
+func (f *largeTransferFixture) startClients(count int, use func(net.Conn)) {
+	ctx := f.t.Context()
 	var group sync.WaitGroup
 	for range count {
 		group.Go(func() {
@@ -114,18 +136,14 @@ func (f *largeTransferFixture) startClients(count int, use func(net.Conn)) (stop
 			}
 		})
 	}
-	stop = func() {
-		cancel()
-		group.Wait()
-	}
-	f.t.Cleanup(stop)
-	return stop
+	f.t.Cleanup(group.Wait)
 }
 
-func (f *largeTransferFixture) encodeQuery(rowCount int) []byte {
+func (f *largeTransferFixture) encodeQuery(firstID, rowCount int) []byte {
 	arguments, err := query.Arguments{Limit: rowCount}.Append(nil)
 	requireNoError(f.t, err)
-	body := (&api.QueryRequest{Template: []byte(`{"collection":"blobs"}`), Arguments: arguments}).Append(nil)
+	template := fmt.Appendf(nil, `{"collection":"blobs","where":[{"field":"id","op":"ge","value":%d}]}`, firstID)
+	body := (&api.QueryRequest{Template: template, Arguments: arguments}).Append(nil)
 	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", api.QueryPath, len(body), body)
 }
 
@@ -140,31 +158,38 @@ func (f *largeTransferFixture) waitForCount(description string, count *atomic.In
 }
 
 func TestLargeQueriesLeaveMemoryAndProcessorsToSmallerCalls(t *testing.T) {
-	f := startLargeTransferFixture(t)
-	request := f.encodeQuery(blobCount)
-	var answerCount atomic.Int64
-	stop := f.startClients(128, func(connection net.Conn) {
-		_, _ = connection.Write(request) // An error ends the read below.
+	t.Run("from memory", func(t *testing.T) { testLargeQueries(t, largeRowCount, 128) })
+	t.Run("from disk", func(t *testing.T) { testLargeQueries(t, 12*largeRowCount, 24) })
+}
+
+func testLargeQueries(t *testing.T, blobCount, connectionCount int) {
+	f := startLargeTransferFixture(t, blobCount)
+	var requests [][]byte
+	for firstID := 0; firstID < blobCount; firstID += largeRowCount {
+		requests = append(requests, f.encodeQuery(firstID, largeRowCount))
+	}
+	var requestCount, answerCount atomic.Int64
+	f.startClients(connectionCount, func(connection net.Conn) {
+		_, _ = connection.Write(requests[requestCount.Add(1)%int64(len(requests))]) // An error ends the read below.
 		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 		if err != nil {
 			return
 		}
 		defer response.Body.Close()
-		if length, err := io.Copy(io.Discard, response.Body); err == nil && length > blobCount*blobBytes {
+		if length, err := io.Copy(io.Discard, response.Body); err == nil && length > largeRowCount*blobBytes {
 			answerCount.Add(1)
 		}
 	})
 	f.waitForCount("large queries are answered", &answerCount, 3)
 	f.requireSmallerCalls()
-	stop()
 }
 
 func TestSlowDownloadsDoNotFailSmallerCalls(t *testing.T) {
-	f := startLargeTransferFixture(t)
+	f := startLargeTransferFixture(t, largeRowCount)
 	// Responses of 33 MB and of 5 MB can together fill the memory of the transfers.
 	var receivedBytes atomic.Int64
-	for rowCount, connectionCount := range map[int]int{blobCount: 5, 50: 20} {
-		request := f.encodeQuery(rowCount)
+	for rowCount, connectionCount := range map[int]int{largeRowCount: 5, 50: 20} {
+		request := f.encodeQuery(0, rowCount)
 		f.startClients(connectionCount, func(connection net.Conn) {
 			_, err := connection.Write(request)
 			// The rate is 1 MB/s.
@@ -180,10 +205,10 @@ func TestSlowDownloadsDoNotFailSmallerCalls(t *testing.T) {
 }
 
 func TestDownloadsThatAreNeverReadDoNotFailOtherCalls(t *testing.T) {
-	f := startLargeTransferFixture(t)
+	f := startLargeTransferFixture(t, largeRowCount)
 	// Each connection asks for more responses of 400 KB than the kernel buffers.
 	const connectionCount = 200
-	requests := []byte(strings.Repeat(string(f.encodeQuery(4)), 20))
+	requests := []byte(strings.Repeat(string(f.encodeQuery(0, 4)), 20))
 	var sentCount atomic.Int64
 	f.startClients(connectionCount, func(connection net.Conn) {
 		_, err := connection.Write(requests)
@@ -198,7 +223,7 @@ func TestDownloadsThatAreNeverReadDoNotFailOtherCalls(t *testing.T) {
 }
 
 func TestStalledUploadsDoNotFailOtherCalls(t *testing.T) {
-	f := startLargeTransferFixture(t)
+	f := startLargeTransferFixture(t, largeRowCount)
 	incomplete := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", api.WritePath, api.MaxRequestBytes, make([]byte, api.MaxRequestBytes-1))
 	const connectionCount = 24
 	var sentCount atomic.Int64
