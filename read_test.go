@@ -280,6 +280,8 @@ func TestHeightNeverDecreases(t *testing.T) {
 func TestAnswerThatAConcurrentCallOvertakesIsNotDelivered(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(singleAttempt())
+		// Otherwise both calls would wait for the same nonce exchange.
+		requireName(t, session, "")
 		cluster.intercept(func(request exchange) ([]byte, error) {
 			body, err := cluster.serve(request)
 			time.Sleep(2 * time.Second)

@@ -47,9 +47,12 @@ type Cache struct {
 type entry struct {
 	key       Key
 	sizeBytes int
-	// getProof is lazy, because most pages are not read again.
-	getProof func() *delta.HeldProof
+	// proof is split only for a request, because most pages are not read again.
+	proof     []byte
+	heldParts []trie.LongPart
 }
+
+func (e *entry) splitProof() *delta.HeldProof { return delta.NewHeldProof(e.proof, e.heldParts) }
 
 // New returns a cache that holds about capacityBytes.
 func New(capacityBytes int) *Cache {
@@ -64,9 +67,9 @@ func (c *Cache) FindBase(key Key) *delta.Base {
 	c.mutex.Unlock()
 	switch {
 	case samePage != nil:
-		return samePage.Value.(*entry).getProof().NewRefreshBase()
+		return samePage.Value.(*entry).splitProof().NewRefreshBase()
 	case otherPage != nil:
-		return otherPage.Value.(*entry).getProof().NewOtherPageBase()
+		return otherPage.Value.(*entry).splitProof().NewOtherPageBase()
 	}
 	return nil
 }
@@ -80,8 +83,7 @@ func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart) {
 	if sizeBytes > min(maxEntryBytes, c.capacityBytes) {
 		return
 	}
-	proof = bytes.Clone(proof)
-	added := &entry{key, sizeBytes, sync.OnceValue(func() *delta.HeldProof { return delta.NewHeldProof(proof, heldParts) })}
+	added := &entry{key, sizeBytes, bytes.Clone(proof), heldParts}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if replaced := c.pages[key]; replaced != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
@@ -22,8 +23,11 @@ const (
 	upperLevelDivisor = 32
 )
 
-// initialPartCount is the capacity that the parts of a feed need.
-const initialPartCount = 256
+// The capacities that most feeds need.
+const (
+	initialPartCount     = 256
+	initialSkeletonBytes = 16 << 10
+)
 
 // Base is what one request names of an earlier proof. It is immutable.
 type Base struct {
@@ -38,44 +42,65 @@ type Base struct {
 
 // HeldProof is a verified proof, split into its long parts and the rest. It is immutable.
 type HeldProof struct {
-	// parts is in the order of first use. isJoined is parallel to it, and is false for a part that occurs
-	// only as the first of a leaf's several: a row's own body, which no other page repeats.
-	parts    []trie.LongPart
-	isJoined []bool
+	proof []byte
+	// parts is in the order of first use.
+	parts []usedPart
 	// skeleton is the proof with each long part replaced by its index in parts.
 	skeleton []byte
 }
 
-// NewHeldProof splits a proof that trie.Proof.Verify has accepted with heldParts. It retains no part of proof.
+// usedPart is a long part that is copied and hashed only if a request names it.
+type usedPart struct {
+	// held is nil if the proof carries the part or its hash, in content.
+	held       *trie.LongPart
+	content    span
+	isWithheld bool
+	// isJoined is false for a part that occurs only as the first of a leaf's several: a row's own body,
+	// which no other page repeats.
+	isJoined bool
+}
+
+// NewHeldProof splits a proof that trie.Proof.Verify has accepted with heldParts. It aliases both. The Parts of
+// its bases do not, so a chain of deltas retains no earlier proof.
 func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
-	h := &HeldProof{parts: make([]trie.LongPart, 0, max(len(heldParts), initialPartCount))}
-	// listed is the proof's own list. numbers holds 1 plus the index in h.parts of each element, or 0.
-	listed, numbers := append(make([]trie.LongPart, 0, len(heldParts)+initialPartCount), heldParts...), make([]int, len(heldParts))
+	h := &HeldProof{proof: proof, parts: make([]usedPart, 0, initialPartCount), skeleton: make([]byte, 0, min(len(proof), initialSkeletonBytes))}
+	// numbers holds, for each element of the proof's own list, 1 plus its index in h.parts, or 0.
+	numbers := make([]int32, len(heldParts), len(heldParts)+initialPartCount)
 	var offset int32
-	visitPart := func(encoding span, header int, isRowBody bool) {
-		index := len(listed)
+	s := newScanner(proof)
+	s.visitPart = func(encoding span, header int, isRowBody bool) {
+		listIndex := (header - firstIndexHeader) / 2
 		switch {
 		case header == withheldHeader:
-			listed, numbers = append(listed, trie.NewWithheldPart(trie.Hash(proof[encoding.start+1:]))), append(numbers, 0)
+			h.parts = append(h.parts, usedPart{content: span{encoding.end - trie.HashBytes, encoding.end}, isWithheld: true})
+			listIndex, numbers = len(numbers), append(numbers, int32(len(h.parts)))
 		case header&1 == 0:
-			listed, numbers = append(listed, trie.NewRevealedPart(bytes.Clone(proof[int(encoding.end)-header/2:encoding.end]))), append(numbers, 0)
-		default:
-			index = (header - firstIndexHeader) / 2
+			h.parts = append(h.parts, usedPart{content: span{encoding.end - int32(header/2), encoding.end}})
+			listIndex, numbers = len(numbers), append(numbers, int32(len(h.parts)))
+		case numbers[listIndex] == 0:
+			h.parts = append(h.parts, usedPart{held: &heldParts[listIndex]})
+			numbers[listIndex] = int32(len(h.parts))
 		}
-		if numbers[index] == 0 {
-			h.parts, h.isJoined = append(h.parts, listed[index]), append(h.isJoined, false)
-			numbers[index] = len(h.parts)
-		}
-		index = numbers[index] - 1
-		h.isJoined[index] = h.isJoined[index] || !isRowBody
+		index := numbers[listIndex] - 1
+		h.parts[index].isJoined = h.parts[index].isJoined || !isRowBody
 		h.skeleton = binary.AppendUvarint(append(h.skeleton, proof[offset:encoding.start]...), uint64(firstIndexHeader+2*index))
 		offset = encoding.end
 	}
-	s := newScanner(proof)
-	s.visitPart = visitPart
 	s.scanProof()
 	h.skeleton = append(h.skeleton, proof[offset:]...)
 	return h
+}
+
+// copyPart returns a part that retains no buffer of a response.
+func (h *HeldProof) copyPart(part *usedPart) trie.LongPart {
+	switch content := h.proof[part.content.start:part.content.end]; {
+	case part.held != nil:
+		return *part.held
+	case part.isWithheld:
+		return trie.NewWithheldPart(trie.Hash(content))
+	default:
+		return trie.NewRevealedPart(bytes.Clone(content))
+	}
 }
 
 // scannedNode is a node of a skeleton, with its descendants.
@@ -97,14 +122,15 @@ func (h *HeldProof) listNodes() []scannedNode {
 	return nodes
 }
 
-func (h *HeldProof) newBase(parts []trie.LongPart, nodes []scannedNode) *Base {
+func (h *HeldProof) newBase(parts []usedPart, nodes []scannedNode) *Base {
 	parts = parts[:min(len(parts), maxNamedCount)]
 	nodes = nodes[:min(len(nodes), maxNamedCount-len(parts))]
-	base := &Base{Parts: parts, skeleton: h.skeleton, nodes: make([]span, len(nodes))}
+	base := &Base{Parts: make([]trie.LongPart, len(parts)), skeleton: h.skeleton, nodes: make([]span, len(nodes))}
 	encoded := make([]byte, 0, api.FingerprintBytes*(len(parts)+len(nodes)+1))
 	for index := range parts {
-		hash := parts[index].GetHash()
-		encoded = appendFingerprint(encoded, getPartFingerprint(&hash, !parts[index].IsWithheld()))
+		base.Parts[index] = h.copyPart(&parts[index])
+		hash := base.Parts[index].GetHash()
+		encoded = appendFingerprint(encoded, getPartFingerprint(&hash, !base.Parts[index].IsWithheld()))
 	}
 	for index, node := range nodes {
 		base.nodes[index], encoded = node.span, appendFingerprint(encoded, node.fingerprint)
@@ -142,12 +168,7 @@ func selectNodes(nodes []scannedNode, minBytes int32) []scannedNode {
 // NewOtherPageBase returns the base for a request of another page of the same query: the joined parts,
 // and the pruned nodes of the upper levels.
 func (h *HeldProof) NewOtherPageBase() *Base {
-	var parts []trie.LongPart
-	for index, isJoined := range h.isJoined {
-		if isJoined {
-			parts = append(parts, h.parts[index])
-		}
-	}
+	parts := slices.DeleteFunc(slices.Clone(h.parts), func(part usedPart) bool { return !part.isJoined })
 	// orphans holds the nodes whose parent is still to come.
 	var named, orphans []scannedNode
 	for _, node := range h.listNodes() {

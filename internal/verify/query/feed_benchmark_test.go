@@ -95,7 +95,9 @@ func BenchmarkFeed(b *testing.B) {
 			bench.drawFeeds(s, dataset.NewReads(workload.Process{Count: 1}), 4000)
 			b.Run("prove", bench.measureProver)
 			b.Run("prove_refresh", func(b *testing.B) {
-				bench.measureDelta(b, func(index int) *delta.Base { return delta.NewHeldProof(bench.feeds[index].response, nil).NewRefreshBase() })
+				bench.measureDelta(b, func(index int) *delta.Base {
+					return delta.NewHeldProof(bench.feeds[index].response, nil).NewRefreshBase()
+				})
 			})
 			b.Run("prove_after_other_page", func(b *testing.B) {
 				bench.measureDelta(b, func(index int) *delta.Base {
