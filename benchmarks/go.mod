@@ -10,7 +10,7 @@ require (
 )
 
 require (
-	github.com/coocood/freecache v1.2.8 // indirect
+	github.com/cloudflare/circl v1.6.5 // indirect
 	github.com/munnerz/goautoneg v0.0.0-20191010083416-a7dc8b61c822 // indirect
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a // indirect
 )
