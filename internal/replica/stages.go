@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/store"
+)
+
+const (
+	// maxQueuedBlockCount is the buffer between two stages. An overloaded leader proposes empty blocks between
+	// its large ones, and those must not keep the next large one out of a stage.
+	maxQueuedBlockCount = 16
+	// maxUnpreparedCount bounds the memory of parsed writes, and the number of concurrent prefetches.
+	maxUnpreparedCount = 3
+)
+
+// checkedBlock is a committed block whose signatures have been checked.
+type checkedBlock struct {
+	consensus.Block
+	content   *state.Block
+	writes    []*write.Signed
+	checkTime time.Duration
+	// hasSkippedSignatures means that only the privileged writes were checked.
+	hasSkippedSignatures bool
+	// prefetched, unless nil, is closed when the block's prefetch has ended.
+	prefetched chan struct{}
+}
+
+func (b *checkedBlock) getInput() state.Input {
+	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, Writes: b.writes}
+}
+
+// preparedBlock is a block, or a group of a large one, that has executed and awaits its commit.
+type preparedBlock struct {
+	checkedBlock
+	group *state.PreparedGroup
+	// prepareTime and commitTime cover the groups so far.
+	prepareTime, commitTime time.Duration
+	// done is closed when finishBlock has succeeded.
+	done chan struct{}
+}
+
+// getBusyTime returns the time of the slowest stage, since a replay overlaps them.
+func (b *preparedBlock) getBusyTime() time.Duration {
+	return max(b.checkTime, b.prepareTime, b.commitTime)
+}
+
+func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) error {
+	var prefetches sync.WaitGroup
+	defer prefetches.Wait()
+	for {
+		block, err := p.node.NextBlock(ctx)
+		if err != nil {
+			return err
+		}
+		if err := p.waitForClock(ctx, time.UnixMicro(block.Timestamp)); err != nil {
+			return err
+		}
+		p.replica.faults.delayBlock(ctx, block.Timestamp)
+		content := &state.Block{}
+		if len(block.Payload) > 0 {
+			if content, err = state.ParseBlock(block.Payload); err != nil {
+				// Only a faulty leader proposes this. Every replica executes it as an empty block.
+				p.replica.logger.Warn("ignored the content of a malformed block", "height", block.Height, "error", err)
+				content = &state.Block{}
+			}
+		}
+		if len(content.Writes) > 0 && !sendUnlessDone(ctx, p.unprepared, struct{}{}) {
+			return nil
+		}
+		checked, start := checkedBlock{Block: block, content: content}, time.Now()
+		p.parseWrites(&checked)
+		checked.checkTime = time.Since(start)
+		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
+		// A prefetch executes the block once more, which pays only while the block would wait anyway.
+		if len(checked.writes) > 0 && len(p.unprepared) > 1 && !p.store.IsResident() {
+			input, done := checked.getInput(), make(chan struct{})
+			checked.prefetched = done
+			prefetches.Go(func() {
+				defer close(done)
+				p.machine.Prefetch(input)
+			})
+		}
+		if !sendUnlessDone(ctx, output, checked) {
+			return nil
+		}
+	}
+}
+
+// sendUnlessDone reports whether channel took value before ctx ended.
+func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) bool {
+	select {
+	case channel <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// waitForClock keeps the replica from signing a header from the future, which would stay fresh for
+// too long.
+func (p *pipeline) waitForClock(ctx context.Context, blockTime time.Time) error {
+	for blockTime.Sub(p.replica.faults.readClock()) > consensus.ClockTolerance {
+		if !sleep(ctx, consensus.TickInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// prepareBlocks executes each block while the one before it is hashed.
+func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock, output chan<- preparedBlock) error {
+	for {
+		block := preparedBlock{done: make(chan struct{})}
+		select {
+		case block.checkedBlock = <-input:
+		case <-ctx.Done():
+			return nil
+		}
+		if block.hasSkippedSignatures && !p.skipsSignatures.Load() {
+			p.parseWrites(&block.checkedBlock) // The replica has become a voter since.
+		}
+		start := time.Now()
+		if block.prefetched != nil {
+			<-block.prefetched
+		}
+		err := p.machine.Prepare(block.getInput(), func(group *state.PreparedGroup) error {
+			block.group, block.prepareTime = group, block.prepareTime+time.Since(start)
+			if !sendUnlessDone(ctx, output, block) || !group.IsEmpty() && !sendUnlessDone(ctx, p.commitStarts, struct{}{}) {
+				return ctx.Err()
+			}
+			start = time.Now()
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if len(block.writes) > 0 {
+			<-p.unprepared
+		}
+		// A membership change decides which signatures of the next block must be checked.
+		if block.Change != nil {
+			select {
+			case <-block.done:
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	}
+}
+
+func (p *pipeline) commitBlocks(ctx context.Context, input <-chan preparedBlock) error {
+	for {
+		if err := p.advanceMembership(ctx); err != nil {
+			return err
+		}
+		block, snapshot, effects, err := p.commitGroups(ctx, input)
+		if err != nil {
+			return err
+		}
+		if err := p.finishBlock(ctx, &block, snapshot, effects); err != nil {
+			return fmt.Errorf("block %d: %w", block.Height, err)
+		}
+		p.updateSignatureChecks()
+		close(block.done)
+		start := time.Now()
+		p.waitAfterCommit(ctx, block.group)
+		block.commitTime += time.Since(start)
+		if err := p.checkReplaySpeed(&block.checkedBlock, block.getBusyTime()); err != nil {
+			return err
+		}
+	}
+}
+
+// waitAfterCommit does not wait after an empty group. That adds no page, and the next group may have pinned a
+// snapshot from before it, which can have expired.
+func (p *pipeline) waitAfterCommit(ctx context.Context, group *state.PreparedGroup) {
+	if !group.IsEmpty() {
+		p.checkpointer.waitForCacheSpace(ctx)
+	} else if p.store.NeedsCheckpoint() {
+		p.checkpointer.requestCheckpoint()
+	}
+}
+
+// commitGroups commits the next block.
+func (p *pipeline) commitGroups(ctx context.Context, input <-chan preparedBlock) (block preparedBlock, snapshot *store.Snapshot, effects *state.Effects, err error) {
+	for effects == nil && err == nil {
+		commitTime := block.commitTime
+		select {
+		case block = <-input:
+		case <-ctx.Done():
+			return block, nil, nil, ctx.Err()
+		}
+		if !block.group.IsEmpty() {
+			select {
+			case <-p.commitStarts:
+			case <-ctx.Done():
+				return block, nil, nil, ctx.Err()
+			}
+		}
+		start := time.Now()
+		if block.group.IsLast() {
+			p.replica.faults.delayWrites(ctx, len(block.writes))
+		}
+		if snapshot, effects, err = p.machine.Commit(block.group); err == nil && effects == nil {
+			p.waitAfterCommit(ctx, block.group)
+		}
+		block.commitTime = commitTime + time.Since(start)
+	}
+	return block, snapshot, effects, err
+}
