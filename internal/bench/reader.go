@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -153,10 +154,11 @@ func (r *reader) sendRead(ctx context.Context, scheduled time.Time, s readSessio
 
 func (r *reader) offerPageToWriter(viewer int, feed *social.Feed) {
 	unliked := make([]workload.PostNumber, 0, social.MaxFeedLimit)
-	for index := range feed.Len() {
-		if entry := feed.GetEntry(index); !entry.ViewerLiked() {
-			// A cluster that was not freshly loaded may hold posts that no generator created.
-			if number := workload.ParsePostID(entry.ID()); number != 0 {
+	for post := range feed.Page().All() {
+		if post.GetJoin("viewer_like").Len() == 0 {
+			// A cluster that was not freshly loaded may hold posts that no generator created. The key of a post is its
+			// ID and a terminator, and needs no allocation.
+			if number := workload.ParsePostID(bytes.TrimSuffix(post.Key(), []byte{0})); number != 0 {
 				unliked = append(unliked, number)
 			}
 		}

@@ -43,7 +43,7 @@ var postIDDigits = func() (digits [256]int8) {
 }()
 
 // ParsePostID is the inverse of [PostNumber.ID]. It returns zero for an ID that no generator produces.
-func ParsePostID(id string) PostNumber {
+func ParsePostID[Text string | []byte](id Text) PostNumber {
 	if len(id) != postIDLength {
 		return 0
 	}
