@@ -104,8 +104,8 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipel
 		return nil, fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	}
 	p.initialChain = p.chain
-	if p.position.Timestamp != 0 {
-		r.queue.ReportCertificate(time.UnixMicro(p.position.Timestamp)) // The downtime of a restart may be a stall of the cluster.
+	if committed := node.GetStatus().Timestamp; committed != 0 {
+		r.queue.ReportCertificate(time.UnixMicro(committed)) // The downtime of a restart may be a stall of the cluster.
 	}
 	p.updateSignatureChecks()
 	p.checkpointer.setStored(opened.metadata.Certificate, p.position, p.chain)

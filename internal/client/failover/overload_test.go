@@ -160,3 +160,31 @@ func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
 		}
 	})
 }
+
+// The backlog of an outage is six times the limit of attempts, and new calls take 70% of the capacity.
+func TestQueuedWritesAreSentOldestFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 500 * time.Millisecond
+		replicas := new(fleet)
+		pool, err := failover.NewPool(t.Context(), failover.Config{
+			Endpoints: []string{"http://r0"}, ActiveCount: 1, MaxInFlight: maxInFlight, Transport: replicas,
+			MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		replicas.setFault(1, answerAfter(roundTrip, "valid", nil))
+		var calls sync.WaitGroup
+		for number := range 30 * maxInFlight {
+			calls.Go(func() {
+				if start := time.Now(); call(t.Context(), pool, "") != nil || time.Since(start) > 7*roundTrip {
+					t.Errorf("call %d failed or took %v, expected a result within %v", number, time.Since(start), 7*roundTrip)
+				}
+			})
+			if number >= 6*maxInFlight {
+				time.Sleep(roundTrip * 10 / 7 / maxInFlight)
+			}
+		}
+		calls.Wait()
+	})
+}

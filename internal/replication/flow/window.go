@@ -139,8 +139,7 @@ func (w *Window) updateDelay(now, interval time.Duration, newest proposedBlock) 
 	case latency < w.delay:
 		w.delay = (w.delay + latency) / 2
 	case isMeasurement:
-		// A pause of the replicas looks the same, so one block adds little.
-		w.delay = min(latency, w.delay+distance/2, maxHorizon)
+		w.delay = min(latency, maxHorizon)
 	case newest.byteCount == 0 || (w.delay < maxPipelineDelay && latency > w.getHorizon(interval)*3/4):
 		w.delay += (min(latency, maxPipelineDelay) - w.delay) / 8
 	}
