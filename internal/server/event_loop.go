@@ -10,10 +10,10 @@ const (
 	// batchLength reads execute between two turns of the new requests and of the process's other work.
 	// Half of it is the length of the queue, for each worker, above which another worker starts.
 	batchLength = 16
-	// Above busyLag of execution, the replica declines the requests that allow it. That is below the queue that the
-	// leader permits, so a voter that the quorum needs loses its clients before writes are refused. Each busyLag
-	// also halves the number of reads that execute at once, which compete with execution for cores and the disk.
-	busyLag = 150 * time.Millisecond
+	// busyLag of execution is more than the leader's window lets a replica of the quorum reach, also with its data on
+	// disk. Above it, the replica declines the requests that allow it, and each further tenth of it halves the number
+	// of reads that execute at once, which compete with execution for cores and the disk.
+	busyLag = time.Second
 )
 
 // eventLoop receives requests and executes reads, on as few goroutines as the load needs: waking a thread
@@ -138,7 +138,7 @@ func (l *eventLoop) takeRead() (r *request, hasTimedOut, isSleeper bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queue.getLength() > 0 {
-		activeLimit := max(2, l.maxActiveCount>>max(0, l.handler.getExecutionLag()/busyLag))
+		activeLimit := max(2, l.maxActiveCount>>max(0, (l.handler.getExecutionLag()-busyLag)/(busyLag/10)))
 		if r, hasTimedOut = l.queue.pop(time.Now(), l.activeCount < activeLimit); r != nil {
 			if !hasTimedOut {
 				l.activeCount++

@@ -29,7 +29,7 @@ func (h *diskHandler) answerRead(r *request, hasTimedOut bool) {
 
 func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
 	const maxActiveCount = 16
-	for lag, expectedActiveCount := range map[time.Duration]int{0: maxActiveCount, 2 * busyLag: maxActiveCount / 4, time.Hour: 2} {
+	for lag, expectedActiveCount := range map[time.Duration]int{0: maxActiveCount, busyLag: maxActiveCount, busyLag * 12 / 10: maxActiveCount / 4, time.Hour: 2} {
 		polled, err := newPoller()
 		requireNoError(t, err)
 		defer polled.close()
