@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/social"
@@ -83,5 +84,29 @@ func ExampleSession_Resolve() {
 		fmt.Println("never applied:", rejected.Reason)
 	} else if err == nil {
 		fmt.Println("applied at height", receipt.Height)
+	}
+}
+
+func ExampleDecodeRows() {
+	type Post struct {
+		ID, Owner, Topic, Text string
+		CreatedAt              time.Time
+		Quote                  *string
+		Author                 *social.Profile `proofjoin:",join"`
+		LikeCount              int             `proofjoin:"likes,join"`
+	}
+	var (
+		ctx     context.Context
+		session *proofjoin.Session
+		key     *proofjoin.Key
+		result  *proofjoin.Result
+	)
+	posts, err := proofjoin.DecodeRows[Post](result.Page())
+	if err != nil {
+		log.Fatal(err)
+	}
+	posts[0].Text = "edited"
+	if _, err := session.Write(ctx, key, proofjoin.Update("posts", posts[0])); err != nil {
+		log.Fatal(err)
 	}
 }

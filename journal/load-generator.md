@@ -60,6 +60,17 @@ profile are more reliable than times.
 | A write | 51 µs at 10,000 writes/s | No maps for fields or for a session's only write; one reused proof for receipts; keys derived before the start | 43 µs in the next run, about half of it the signature |
 | The model's index of the dataset | 9.2 s on 3 vCPUs at scale 0.02 | Enumerate the likes once instead of twice, and drop the sort | 7.3 s, with 4 more bytes a like while it is built |
 
+Together, in cores of the generator, in three alternating runs against the same new replica:
+
+| Load | `cc41a0b` | After | After, with the SDK's proof cache |
+|---|---|---|---|
+| 2,000 feeds/s on 2 vCPUs | 1.15, 1.10, 1.14 | 0.97, 1.03, 0.94 | 1.17, 1.21, 1.16 |
+| 12,000 writes/s on 1 vCPU | 0.59, 0.70, 0.70 | | 0.58, 0.55, 0.53 |
+
+So a feed became only 13% cheaper, and the proof cache, which came later and is on by default, takes that back: it copies every response and scans it again
+for a refresh, and saves 18% of the response bytes. `--proof-cache-bytes -1` turns it off. Without it, `perf` puts 55% of a feed in verification, 17% in
+the HTTP exchange and 9% in the scheduler.
+
 What did not help:
 
 - **Another Ed25519 library.** One signature takes 14 µs with curve25519-voi, and 29 µs with circl or the standard library.

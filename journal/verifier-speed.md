@@ -38,4 +38,7 @@ keys. These were measured together, not one by one.
 | Alternating, second pair | 173 | 118 | 1.47 |
 | Both at once on one vCPU, so under the same interference | 206 | 168 | 1.23 |
 
+Later pairs gave 1.23 to 1.31. In the load generator, where other work runs between two feeds, the median fell from 276-285 to 226-251 µs. A build
+with profile-guided optimization, from a profile of the generator, was slower than one without: 198 to 216 µs against 165 to 175. The cause was not established.
+
 The target is missed. The block function now has over 40% of the time, and no other function has more than 4%.

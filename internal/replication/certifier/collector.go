@@ -61,7 +61,7 @@ type round struct {
 	forwardAt    time.Time
 	forwardDelay time.Duration
 	// The last sum that was forwarded toward leader had forwardedCount signers.
-	leader uint32
+	leader         uint32
 	forwardedCount int
 }
 
