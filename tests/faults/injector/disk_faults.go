@@ -18,13 +18,14 @@ import (
 
 func getDiskFaults() map[string]injectFunc {
 	return map[string]injectFunc{
-		"empty-disk":       applyToMinority(emptyDisk),
-		"interrupted-sync": applyToMinority(interruptSync),
-		"old-disk":         applyToMinority(rollBackDisk),
-		"corrupt-state":    applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.State })),
-		"corrupt-log":      applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.Log })),
-		"corrupt-signed":   applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.Signed })),
-		"full-disk":        fillDisk,
+		"empty-disk":         applyToMinority(emptyDisk),
+		"interrupted-sync":   applyToMinority(interruptSync),
+		"old-disk":           applyToMinority(rollBackDisk),
+		"corrupt-state":      applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.State })),
+		"corrupt-checkpoint": applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return filepath.Join(paths.State, "checkpoint") })),
+		"corrupt-log":        applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.Log })),
+		"corrupt-signed":     applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.Signed })),
+		"full-disk":          fillDisk,
 		// A write that only a minority had stored when it was acknowledged would be lost here.
 		"kill-all-empty-disk": func(r *round) (func() error, error) {
 			heal, err := killAll(r)

@@ -148,7 +148,7 @@ func (v *replacement) removeIsolatedVoter(remove func() error) error {
 		return err
 	}
 	defer stopSparse()
-	v.network.isolateMember(v.memberIndexes[v.replica])
+	v.network.editMember(v.memberIndexes[v.replica], func(edited *member) { edited.isIsolated = true })
 	for _, step := range []func() error{v.promote, remove, v.waitForSurvivors} {
 		if err := step(); err != nil {
 			return err

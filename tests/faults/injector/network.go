@@ -25,11 +25,15 @@ type linkState struct {
 	delay     time.Duration
 }
 
+// noReplica is the replica index of a member that has no endpoint of the manifest yet. It is in no minority.
+const noReplica = -1
+
 // member is one end of a link.
 type member struct {
 	// replica is the index that getState takes, and address is where the member listens for its peers.
-	replica    int
-	address    string
+	replica int
+	address string
+	// isIsolated blocks its links, whatever getState returns.
 	isIsolated bool
 }
 
@@ -78,13 +82,12 @@ func (n *network) resetConnections() {
 	n.connections, n.closeConnections = context.WithCancel(n.ctx)
 }
 
-// isolateMember blocks the links of a member permanently.
-func (n *network) isolateMember(index uint32) {
+func (n *network) editMember(index uint32, edit func(*member)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	isolated := n.members[index]
-	isolated.isIsolated = true
-	n.members[index] = isolated
+	edited := n.members[index]
+	edit(&edited)
+	n.members[index] = edited
 }
 
 // addMember returns the addresses through which member from reaches each index below memberCount, also one that is added later.
