@@ -1,5 +1,7 @@
 # Backpressure on writes
 
+The [last section](#one-window-one-queue-one-refusal) describes today's design. The others describe cc41a0b and how it came about.
+
 ## Problem
 
 Raft commits faster than replicas execute. Without a limit, a write overload ages the roots until reads fail too, and
@@ -226,3 +228,95 @@ refused only the flooder, and ended the throttle. That repeated every 6 to 10 s.
 The throttle now excludes the refused account for 10 s and continues for the others. Never ending it gave the others as little as 11% of the blocks, at three quarters of the capacity. Returning the credit of refused
 writes still admitted 2.6 to 5.5 for each proposed one. In the last row the credit meets the others' demand, so the throttle still ends at times; the test uses 80 instead of 60, which gives 1.5.
 A request that mixes the flooder's writes with others is admitted whole. None of this was measured on a real cluster.
+
+## One window, one queue, one refusal
+
+**Problem.** By cc41a0b a write crossed a count of held writes, a throttle with excluded accounts, the pool's size, its waits on a clock of their own, the pacer with
+probes and a detector of constant delays, and a load limiter that existed to repair the pacer. The pool sorted all of its writes for each full block. And 5 s without
+a quorum at 70% of the capacity failed 6 to 7% of the writes of a 26 s run. Commit 1a132af replaced the limiters with package `flow`; its parent has the old code.
+
+**Method.** The model of `pacer_model_test.go` became `flow/model_test.go`. It keeps the old scenarios and their limits, and gains 9. The old pacer ran in the same model.
+The constants were chosen by a random search on 25 of the test's 100 seeds, so the margins are thin, and the table also gives 2,000 seeds. Real runs had 4 voters and the generator on 3 pinned
+vCPUs of a 32-vCPU AMD EPYC KVM guest at a load average of 25 to 39.
+
+### The window
+
+The old design needed two limiters because its window followed the capacity. One that follows the certified rate is the lower of load and capacity by itself. What remains is
+to tell a slow link from a queue. An empty block does that without a probing state: behind a queue its certificate follows its predecessor's at once, and behind a delay it keeps its distance.
+
+| Worst of 100 seeds, and of 2,000 | Old | New |
+|---|---|---|
+| Capacity falls to 1/6 of the load, worst of five cases: latency | 2.7 s, 3.2 s | 2.95 s, 3.5 s |
+| The same, 2 s after slow links have recovered | **7.5 s**, 12.0 s | 2.6 s, 3.2 s |
+| 120 ms of fixed cost in each block, 5,000 writes/s offered: rate | **1,899/s** | no refusal |
+| 1,000 voters, 5,000 writes/s: refusals | **9,028** | 0 |
+| Four stages on a disk whose speed varies, 20,000 writes/s: p99 | **1.48 s** | 0.60 s |
+| Those stages in an overload, nominally 20,000/s: rate | 13,301/s | 15,039/s |
+| One stage in an overload: latency | 0.58 s | 0.75 s |
+| Execution becomes 0.4 to 0.9 s late: wait | 0.38 s | 0.94 s |
+
+The new window is worse in the first row and the last two. On the real cluster, three times a capacity of 950/s gave a write p50 of 0.80 to 0.82 s before and 1.11 s after, at the same executed rate.
+
+What failed on the way:
+
+- **Any empty block as a measurement.** Followers learn of a commit from a heartbeat when the link is full, so a block that had waited kept its distance of 100 ms by chance. The delay then fed on
+  the queue, and voters deposed the leader in 5 of 6 seeds of `TestOverloadKeepsRootsFresh`. I had landed this because the one seed of that test passed. It now runs four.
+- **A distance of 250 ms**, alone or with a pause that forces it, fixed that and never learned a real delay: 2,184 and 2,387 of 5,500 writes/s under jitter. 150 ms does both.
+- **A cap on each step of the delay** fixed nothing that the distance does not, and made two scenarios worse on 2,000 seeds. It was removed.
+- **Blocks of half the window** left the slowest stage of the real pipeline 67% busy while writes were refused. They became a quarter, in a longer horizon.
+
+Each rule switched off in turn, with the worst scenario that then misses its limit:
+
+| Without | Scenario | Result |
+|---|---|---|
+| The limit on bytes | Slowdown by 6 | 13.7 s to a certificate |
+| The stop for an overdue certificate | The same | 3.5 s |
+| The cap on the rate's growth | Slowdown by 6 just after an overload | 7.8 s |
+| The fall of the delay | Slowdown after slow links have recovered | 19.7 s |
+| The measurement of the delay | Links that become slow | 496 of 5,000 writes/s |
+| Three times the delay as the horizon | Certificates of 0.5 to 1.5 s | 279 of 5,500 writes/s |
+| The slow decay of the rate | Links that become slow | 6,925 refusals |
+| The assumed delay under a backlog | Blocks with a high fixed cost | 166 of 5,000 writes/s |
+| The smallest block | The same | 197 writes/s |
+| The largest block | Four stages on a varying disk | 12,731 of 20,000 writes/s |
+| The larger block when nothing is uncertified | A load that starts | 1,049 of 30,000 writes/s |
+| The next block as soon as there is room | Four stages on a varying disk | 4,737 writes/s |
+| The start from the previous leader's blocks | 1,000 voters | 1,599 refusals |
+| The least distance of a measurement, with no cap on its step | A saturated link, in the simulation | Root ages of up to 11 s |
+
+Removed with no scenario missing a limit: the probe, the detector of constant delays, the commit latency, the second limit, and the two periods of rate samples.
+
+### The queue and the gate
+
+| Without | What fails |
+|---|---|
+| The longer wait after a stall | `TestQueueAbsorbsTheBacklogOfAStallOnlyBelowTheCapacity`: refusals at 70% of the capacity |
+| The wait of 200 ms | `TestOverloadedQueueFillsEachBlockAndRefusesTheRestQuickly`. This is a latency limit and no promise. |
+| Backlogs | `TestOneAccountGetsOnlyTheCapacityThatOthersLeave` |
+| The lower threshold after a refusal | `TestSeveralFloodingAccountsDelayTheOthersOnlyAtFirst` |
+| The gate's limit for one account | `TestFloodingAccountLimitsNoOtherAccount` |
+| The gate's request without credit | `TestGateFollowsResultsAndOpensAfterTheOverload`: it never opens |
+| The gate prolonging itself | The same test. The real run that needed it, and the one that needed the gate, are in [One queue, at the leader](#one-queue-at-the-leader). |
+
+Removed: the pool's own clock, the drop of abandoned writes, the postponing of late ones, the second kind of refusal message, the 10 s exclusion and the count of held writes.
+
+### Recovery from an outage
+
+A capacity of 1,780/s, 1,250/s offered, two voters paused for 5 s, without and with the leader among them, one run each. The backlog needs 14 s to drain and a call has 10 s, so nothing may starve.
+
+| Version | Failed writes |
+|---|---|
+| The old limiters | 2,371 and 1,886 of 32,616 |
+| `flow`, with the longer wait after a stall, at 1,330/s | 4,698 and 3,173 of 40,046; the old limiters 3,306 and 3,483 |
+| The SDK sends its oldest queued write first | 2,230 and 1,768 of 30,087 |
+| A backlog must also be a quarter of the queue | 0 and 0 of 30,087 |
+
+I had expected the leader's wait to be the whole cause, and it changed nothing by itself. The backlog was in the SDK, whose queue served the newest call first. That suits reads, but the cluster
+refuses excess writes itself. Then most failures said "2 of 12 are pending": after a stall every busy account had 8 KiB, so it got no capacity, and each request waited for its last write. The same
+held back whole requests after short pauses, so the share applies whenever nothing has been refused.
+
+Killing the two voters instead makes an outage of 7 to 9 s on these cores, and 8 to 15% of the writes still failed at 4,900/s. Delaying the SDK's hedges while its calls queue gave 11% and 32%, so it was not kept.
+
+### The cost of intake
+
+In a profile of a one-core leader at 8,000 writes/s, half of which it took from clients, signatures were 34% of the CPU time, `SubmitWrites` 2.3% and the queue 1.4%. So nothing else in this path was worth optimizing.
