@@ -235,7 +235,7 @@ A request that mixes the flooder's writes with others is admitted whole. None of
 probes and a detector of constant delays, and a load limiter that existed to repair the pacer. The pool sorted all of its writes for each full block. And 5 s without
 a quorum at 70% of the capacity failed 6 to 7% of the writes of a 26 s run. Commit 1a132af replaced the limiters with package `flow`; its parent has the old code.
 
-**Method.** The model of `pacer_model_test.go` became `flow/model_test.go`. It keeps the old scenarios and their limits, and gains 9. The old pacer ran in the same model.
+**Method.** The model of `pacer_model_test.go` became `flow/model_test.go`. It keeps the old scenarios and their limits, and gains 10. The old pacer ran in the same model.
 The constants were chosen by a random search on 25 of the test's 100 seeds, so the margins are thin, and the table also gives 2,000 seeds. Real runs had 4 voters and the generator on 3 pinned
 vCPUs of a 32-vCPU AMD EPYC KVM guest at a load average of 25 to 39.
 
@@ -264,6 +264,9 @@ What failed on the way:
 - **A distance of 250 ms**, alone or with a pause that forces it, fixed that and never learned a real delay: 2,184 and 2,387 of 5,500 writes/s under jitter. 150 ms does both.
 - **A cap on each step of the delay** fixed nothing that the distance does not, and made two scenarios worse on 2,000 seeds. It was removed.
 - **Blocks of half the window** left the slowest stage of the real pipeline 67% busy while writes were refused. They became a quarter, in a longer horizon.
+- **A lowest rate of 40 KiB/s** let the longer horizon double the smallest window. Writes of 25 ms each then took 2.6 s to a certificate, and now 1.9 s.
+
+A step from 0 to 5,000 writes/s on 1,000 voters refuses 11,407 writes with the old limiters and 15,300 now. Neither can grow faster than its round trips, and a larger first window would break the promise for expensive writes.
 
 Each rule switched off in turn, with the worst scenario that then misses its limit:
 

@@ -81,9 +81,13 @@ func NewWindow(now, interval time.Duration, blockBytes int) Window {
 	return Window{rate: min(max(rate, minRate), maxRate), last: certifiedBlock{now, now}, lastPayload: certifiedBlock{now, now}}
 }
 
+func getQueueTime(interval time.Duration) time.Duration {
+	return time.Duration(queueIntervals * float64(max(interval, minInterval)))
+}
+
 // getHorizon triples a long delay, because it varies and because the rate grows only by the surplus in each round trip.
 func (w *Window) getHorizon(interval time.Duration) time.Duration {
-	return min(max(w.delay+time.Duration(queueIntervals*float64(max(interval, minInterval))), 3*w.delay), maxHorizon)
+	return min(max(w.delay+getQueueTime(interval), 3*w.delay), maxHorizon)
 }
 
 // GetBlockLimit returns the payload bytes of the next block, which may exceed them by one write. Behind other
@@ -151,5 +155,10 @@ func (w *Window) updateRate(now, interval time.Duration, newest proposedBlock) {
 	grown := w.rate * math.Exp2(float64(now-max(newest.proposalTime, w.last.certificateTime))/float64(doublingTime))
 	// The time between proposals excludes a pause of the replicas, which is no fall of the load.
 	decayed := w.rate * math.Exp(-float64(newest.proposalTime-w.last.proposalTime)/float64(3*w.getHorizon(interval)))
-	w.rate = max(min(sample, grown, maxRate), decayed, minRate)
+	lowest := float64(minRate)
+	if w.delay <= maxPipelineDelay {
+		// An assumed delay does not enlarge the smallest window, whose writes may be expensive.
+		lowest *= float64(getQueueTime(interval)) / float64(w.getHorizon(interval))
+	}
+	w.rate = max(min(sample, grown, maxRate), decayed, lowest)
 }

@@ -57,7 +57,9 @@ func listSlowdowns() (scenarios []scenario) {
 			return clusterModel{start: changeTime, end: 25 * time.Second, getLoad: newConstant(lightLoad), getCapacity: newPulse(changeTime, slowdownTime, modelCapacity, lightLoad/factor)}
 		}})
 	}
-	return append(scenarios, scenario{"new leader of an overloaded cluster", modelResult{maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
+	return append(scenarios, scenario{"overload by writes of 25 ms each", modelResult{maxLatency: 2200 * ms}, func(*rand.Rand) clusterModel {
+		return clusterModel{end: time.Minute, getLoad: newPulse(time.Second, endTime, 100.0, 0), getCapacity: newConstant(40.0)}
+	}}, scenario{"new leader of an overloaded cluster", modelResult{maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
 		return clusterModel{end: changeTime, getLoad: newPulse(tickInterval, 6*tickInterval, 20*lightLoad, lightLoad), getCapacity: newConstant(lightLoad / 3.5)}
 	}})
 }
