@@ -44,6 +44,29 @@ from the largest blocks of an overload. Now the unit of the pipeline is a part o
 To see what `TestOverlappedBlocksGiveTheRootsOfSequentialOnes` can detect, I disabled one part of the overlay at a time. Of 30
 histories, 29 failed without its results, 30 without single lookups, 20 without descending scans and 13 without ascending ones.
 
+## Several prefetches at once
+
+With the reads inside that stage, it was the limit on disk: 62 ms for a block of 900 writes and 2,370 leaves. They form about 15 dependent rounds.
+
+| Round | Leaves | ms |
+|---|--:|--:|
+| Accounts and named documents | 507 | 11 |
+| Liked posts | 272 | 12 |
+| Referrers and targets of the three pin paths | 290 | 14 |
+| The other changed entries | 1,290 | 22 |
+
+The small rounds cannot fill a disk's queue. So the dry run came back in another role: a block that finds an earlier one unexecuted starts one at
+once, and up to three run together. In one overloaded run each at scale 0.004 and `--memory 900MiB`, that gave 4,467 writes/s for 3,868, and a
+write p99 of 2.4 s for 7.1 s, at 4% more CPU a write. Three contended cores limited both.
+
+## Empty blocks drained the pipeline
+
+In that run a third of the writes were refused while each stage was only half busy. A trace of the blocks showed why. An overloaded leader proposes
+a large block when its window has room, and empty ones in between. The stages were joined without a buffer, so an empty block waited for the
+previous commit, and the next large block waited behind it. Large blocks never overlapped exactly when it mattered, which the benchmark without
+empty blocks could not show. Now a block without changes takes no slot, and the commit stage was 94% busy in the same overload. The rates of those
+two runs say nothing, because other load changed the CPU time of a write by a quarter between them.
+
 ## Signatures on a non-voting replica
 
 A non-voting replica serves only roots that voters have certified, so their checks cover it. Two things act before a certificate.

@@ -68,6 +68,13 @@ p99 had no margin: under 20,000 writes/s it was 101,887 to 102,911 bytes in five
 entries for a p99 that is 31% smaller. An app whose users rarely open their liked posts can remove `"primary"` from
 `pins.indexes`. One that is short of bandwidth should use limit 64: 8% more entries for a mean proof that is 26% smaller.
 
+## The authors' limit on the segment store
+
+A new post no longer reads its author's pinning posts, only the one that it displaces. That saved 0.14 of 3.80 leaf reads a write at limit 16, and I
+expected it to make higher limits cheap. It did not: their cost is the profile edits, 1.4% of the writes, each of which rewrites up to the limit
+of cold posts in three trees. Limits 16, 64 and 256 read 3.06, 3.68 and 5.44 leaves a write, and the limit stays 16.
+[join-index.md](../docs/join-index.md#the-pin-limit-for-authors) has the proof sizes.
+
 ## With data on disk
 
 The choice again, at scale 0.005 with direct reads and a cache of 5 to 7% of the files: 1,200 writes/s and 150 feeds/s for 42 s, with the viral post scaled

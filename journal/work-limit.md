@@ -50,12 +50,18 @@ A deletion can only be kept small by refusing its referrers, by the largest pins
 ## Result
 
 One replica with `--memory 1GiB` stores 16,000 posts of 16 KiB. One account then writes and deletes 16,000 empty posts that quote
-the same 1,000 targets, in writes of 1,000 and then of 250 operations, while another writes likes in a loop. One run each on 3 cores
+the same 1,000 targets, in writes of 1,000 and then of 250 operations, while another writes likes in a loop. The runs were on 3 cores
 of a 32-vCPU AMD EPYC KVM guest with other load.
 
 | | Peak resident memory | Slowest write of the other account |
 |---|--:|--:|
-| First release | 3,261 MiB | 7.0 s |
-| Measured work, on the same store | 1,240 MiB | 1.5 s |
+| First release | 3,382 MiB | 5.4 s |
+| Measured work, 256 MiB a block for any account | 1,494 MiB | not comparable |
+| **Also 32 MiB of a split block for each account**, two runs | 1,052 and 1,051 MiB | 0.9 and 0.7 s |
 
-The writes of 1,000 posts are now `too_expensive`. The peak before the empty posts was 970 MiB in both runs.
+The pages that a block replaces stay until a later root is served, so memory follows the limit of a block after all. A lower limit would have
+held the workload of large profiles below 20,000 writes/s. Its work comes from thousands of accounts and this case's from one, hence the share.
+Eight accounts together can still reach the second row.
+
+The writes of 1,000 posts are now `too_expensive`. I first measured 3 s for the other account, and looked for the cause in the leader's queue.
+Both accounts had used one client, and a client of its own removed the delay.

@@ -26,7 +26,9 @@ type blockExecution struct {
 	hasNewRules bool
 
 	remainingWorkBytes, failedGroupCount int
-	// deferredAccounts have had a write that did not fit. Their later writes are deferred without an attempt.
+	// accountWorkBytes is nil until the block is split; see chargeAccounts.
+	accountWorkBytes map[string]int
+	// deferredAccounts have had a write that did not fit, or their share of the block. Their later writes are deferred without an attempt.
 	deferredAccounts map[string]bool
 	// hasOversizedDeletion means that the block has applied its one deletion above the work limit.
 	hasOversizedDeletion bool
@@ -55,7 +57,7 @@ func (b *blockExecution) run() error {
 	if err := b.executeGroup(whole); !errors.Is(err, errWorkLimit) {
 		return err
 	}
-	b.deferredAccounts = map[string]bool{}
+	b.deferredAccounts, b.accountWorkBytes = map[string]bool{}, map[string]int{}
 	if err := b.splitRange(0, len(b.Writes)); err != nil {
 		return err
 	}
@@ -110,6 +112,26 @@ func (b *blockExecution) executeSingleWrite(position int) error {
 	err := b.executeWithoutLimit(single)
 	b.deferredAccounts[signed.Account] = true
 	return err
+}
+
+// chargeAccounts divides the work of an accepted group among its operations. An account stops after half the
+// limit of a group, so that only many accounts together reach the limit of a block, whose replaced pages
+// stay in memory until the next root is served.
+func (b *blockExecution) chargeAccounts(g group, workBytes int) {
+	operationCounts, totalCount := map[string]int{}, 0
+	for position := g.start; position < g.end; position++ {
+		// An account is charged only for writes that it has signed and that this block executed.
+		if result := b.effects.Outcomes[position].Result; result.Height == b.Height && result.Status.IsStored() && result.Status != write.UnknownKey {
+			signed := b.Writes[position]
+			operationCounts[signed.Account] += len(signed.Operations)
+			totalCount += len(signed.Operations)
+		}
+	}
+	for account, count := range operationCounts {
+		if b.accountWorkBytes[account] += workBytes * count / totalCount; b.accountWorkBytes[account] > b.machine.options.getMaxGroupBytes()/2 {
+			b.deferredAccounts[account] = true
+		}
+	}
 }
 
 // isSingleDeletion reports whether signed is never too expensive. Other accounts decide what refers to a

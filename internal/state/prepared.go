@@ -103,7 +103,9 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 		m.release(g)
 		return err
 	}
-	b.remainingWorkBytes -= g.getWorkBytes()
+	if b.remainingWorkBytes -= g.getWorkBytes(); b.accountWorkBytes != nil {
+		b.chargeAccounts(g.group, g.getWorkBytes())
+	}
 	b.effects.WorkBytes += g.getWorkBytes()
 	b.effects.Deferred = append(b.effects.Deferred, g.effects.Deferred...)
 	if b.effects.Schema = g.nextSchema; g.effects.Membership != nil {

@@ -104,13 +104,30 @@ func TestWorkIncludesDisplacedReferrers(t *testing.T) {
 	}
 	f := newFixture(t, s, state.Options{MaxBlockWork: maxBlockWork}, documents...)
 	effects, _, byteCount := f.measureBlock(append(writes, seed.signWrite("bob", f.newLike("bob", "p")))...)
-	if limit := maxBlockWork * state.BlockWorkFactor * state.WorkUnitBytes; byteCount > limit || byteCount < limit/2 {
-		t.Errorf("the block rewrote %d bytes, expected %d to %d", byteCount, limit/2, limit)
+	if limit := maxBlockWork * state.WorkUnitBytes * 3 / 2; byteCount > limit || byteCount < limit/4 {
+		t.Errorf("the block rewrote %d bytes, expected %d to %d", byteCount, limit/4, limit)
 	}
 	if status := effects.Outcomes[len(writes)].Result.Status; status != write.Applied {
 		t.Errorf("the status of another account's write is %v, expected applied", status)
 	}
 	f.checkRoot()
+}
+
+func TestManyAccountsShareTheLimitOfABlock(t *testing.T) {
+	const maxBlockWork, accountCount = 1 << 10, 200
+	s := parseSchema(t, notesSchemaJSON)
+	seed := newFixture(t, s, state.Options{})
+	var accounts []schema.Document
+	var writes []*write.Signed
+	for index := range accountCount {
+		owner := fmt.Sprint("u", index)
+		accounts = append(accounts, (&write.Account{Owner: owner, Keys: derivePublicKeys(owner)}).Encode(s))
+		writes = append(writes, seed.signWrite(owner, seed.newNote(owner, owner, 8000, 0, nil)))
+	}
+	_, _, byteCount := newFixture(t, s, state.Options{MaxBlockWork: maxBlockWork}, accounts...).measureBlock(writes...)
+	if limit := maxBlockWork * state.BlockWorkFactor * state.WorkUnitBytes; byteCount > limit || byteCount < limit*3/4 {
+		t.Errorf("the block rewrote %d bytes, expected %d to %d", byteCount, limit*3/4, limit)
+	}
 }
 
 func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
