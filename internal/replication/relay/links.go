@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -14,6 +16,9 @@ const (
 	statusAdvance = 200 * time.Millisecond
 	// statusChangeDelay collects changes of the links before the neighbors are told.
 	statusChangeDelay = 25 * time.Millisecond
+	// announcementRate, per second, and announcementBurst limit those extra statuses. Links change when CPU time
+	// is short, so without a limit the statuses of a large grid keep its links changing.
+	announcementRate, announcementBurst = 50, 256
 	// linkTimeout is the silence after which a monitored link is down: two statuses and some slack.
 	linkTimeout = 800 * time.Millisecond
 	// idleStatusInterval and idleLinkTimeout apply to the other links. Their statuses keep the network
@@ -111,7 +116,8 @@ type topology struct {
 	reportedPeer uint32
 	reportedAt   time.Time
 	// announceAt, unless zero, is when all links get a status, because its content has changed.
-	announceAt time.Time
+	announceAt    time.Time
+	announcements *rate.Limiter
 	// No timer of any link is due before nextCheck.
 	nextCheck time.Time
 }
@@ -286,6 +292,10 @@ func (t *topology) updateMonitoring(now time.Time) {
 func (t *topology) updateStatuses(now time.Time) {
 	t.refreshRoutes(now)
 	if t.announceAt.IsZero() || now.Before(t.announceAt) {
+		return
+	}
+	if !t.announcements.AllowN(now, min(len(t.links), announcementBurst)) {
+		t.announceAt = now.Add(statusChangeDelay)
 		return
 	}
 	for _, l := range t.links {

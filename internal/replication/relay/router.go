@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // bundleDelayPerColumn times the grid width is how long a relay holds a message to a single receiver,
@@ -51,7 +53,10 @@ type Output struct {
 // NewRouter returns the router of replica self among members, in any order.
 func NewRouter(now time.Time, self uint32, members []uint32) (*Router, error) {
 	router := &Router{
-		topology:    topology{self: self, meter: newDelayMeter(now), routes: make(map[routeKey]*link)},
+		topology: topology{
+			self: self, meter: newDelayMeter(now), routes: make(map[routeKey]*link),
+			announcements: rate.NewLimiter(announcementRate, announcementBurst),
+		},
 		cache:       bodyCache{byHash: make(map[bodyHash]*body), byFingerprint: make(map[fingerprint]*body)},
 		fetcher:     fetcher{requestedAt: make(map[bodyHash]time.Time)},
 		outboxByKey: make(map[outboxKey]*outbox),

@@ -137,7 +137,11 @@ func (t *topology) maintainExtraLinks(now time.Time, row int) {
 			entry.neededUntil = now.Add(extraLinkLifetime)
 			return
 		}
-		t.probeRow(now, row)
+		// A wide grid has so many paths that a row without a fast one shows a lack of CPU time, on this
+		// replica or everywhere. Handshakes would add to that.
+		if links == tierUp || t.grid.width <= maxUndividedWidth {
+			t.probeRow(now, row)
+		}
 	}
 }
 
