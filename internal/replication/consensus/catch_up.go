@@ -16,9 +16,8 @@ const (
 	// fetchBytes is the size at which a response to a fetch ends.
 	fetchBytes = 2 << 20
 	// fetchTimeout is how long a replica waits before it asks another peer.
-	// Responses that arrive later extend it by up to maxFetchBackoff.
-	fetchTimeout    = 600 * time.Millisecond
-	maxFetchBackoff = 10 * time.Second
+	// A response that arrives later is still used.
+	fetchTimeout = 600 * time.Millisecond
 	// lagTimeout is how long a follower waits for the leader to send a
 	// committed entry before it fetches that entry.
 	lagTimeout = 400 * time.Millisecond
@@ -45,8 +44,6 @@ type catchUp struct {
 	// isWaiting means that a request to sources[0] was sent at lastRequest.
 	isWaiting   bool
 	lastRequest time.Duration
-	// backoff keeps repeated requests from filling a slow link with duplicates.
-	backoff time.Duration
 	// isBehind means that sources[0] has more entries than it sent.
 	isBehind       bool
 	compactedCount int
@@ -89,7 +86,7 @@ func (c *Core) tickCatchUp() {
 	if c.position.Index >= u.sampledTarget {
 		u.sampledTarget, u.sampleTime = u.target, now
 	}
-	if u.isWaiting && now >= u.lastRequest+fetchTimeout+u.backoff {
+	if u.isWaiting && now >= u.lastRequest+fetchTimeout {
 		u.isWaiting, u.sources = false, u.sources[1:]
 	}
 	isLagging := c.position.Index < u.target &&
@@ -155,11 +152,6 @@ func (c *Core) handleEntries(m *message) {
 	m.entries = c.cutFutureBlocks(m.entries)
 	status := c.raft.node.BasicStatus()
 	isAwaited := u.isWaiting && m.peer == u.sources[0]
-	if !isAwaited && len(m.entries) > 0 {
-		u.backoff = min(u.backoff+fetchTimeout, maxFetchBackoff)
-	} else if isAwaited && c.now.Monotonic < u.lastRequest+u.backoff/2 {
-		u.backoff /= 2
-	}
 	for len(m.entries) > 0 && m.entry.Index < status.GetCommit() {
 		m.entry, m.entries = getEntryID(m.entries[0]), m.entries[1:]
 	}

@@ -14,6 +14,9 @@ type responseFilter struct {
 	// expiry is the monotonic time from which every response is sent again, in
 	// case that acknowledgement or a later append was lost.
 	expiry time.Duration
+	// If the last response rejected rejectedIndex, it is not repeated before rejectionExpiry.
+	rejectedIndex   uint64
+	rejectionExpiry time.Duration
 }
 
 // isRedundant reports whether to drop the outgoing message m. An
@@ -25,8 +28,12 @@ func (f *responseFilter) isRedundant(now time.Duration, m *message, lifetime tim
 		return isRecent
 	case m.kind != kindAppendResponse:
 	case m.reject:
-		// The leader probes next, and waits for each response.
-		*f = responseFilter{}
+		// The leader probes next, and waits for each response. It repeats one probe without end if this
+		// replica has lost an entry that it acknowledged, so a repeated rejection is left to the next heartbeat.
+		if m.entry.Index == f.rejectedIndex && now < f.rejectionExpiry {
+			return true
+		}
+		*f = responseFilter{rejectedIndex: m.entry.Index, rejectionExpiry: now + TickInterval}
 	case isRecent && m.entry.Index == f.index:
 		return true
 	default:

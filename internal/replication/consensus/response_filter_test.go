@@ -36,3 +36,17 @@ func TestResponseFilterDropsOnlyWhatARecentAcknowledgementCovers(t *testing.T) {
 		}
 	}
 }
+
+func TestResponseFilterEndsAnExchangeOfEqualRejections(t *testing.T) {
+	var filter responseFilter
+	for _, step := range []struct {
+		now      time.Duration
+		index    uint64
+		expected bool
+	}{{0, 9, false}, {time.Millisecond, 9, true}, {time.Millisecond, 8, false}, {100 * time.Millisecond, 8, false}} {
+		rejection := message{kind: kindAppendResponse, term: 2, entry: entryID{Index: step.index}, reject: true}
+		if actual := filter.isRedundant(step.now, &rejection, time.Second); actual != step.expected {
+			t.Errorf("%+v: dropped is %t", step, actual)
+		}
+	}
+}

@@ -160,3 +160,26 @@ func TestUniformDelayKeepsTheTree(t *testing.T) {
 		})
 	}
 }
+
+// On machines that lack CPU time, links keep changing between slow and fast. The statuses and the handshakes
+// that follow must not add more load than the monitoring of all links does.
+func TestChangingLinksCauseBoundedTraffic(t *testing.T) {
+	const count, duration = 256, 8 * time.Second
+	r := newReplication(t, count, 1)
+	r.ColdDelay = 0
+	r.GetDelay = func(_, _ uint32) time.Duration { return time.Duration(r.Random.Int64N(int64(250 * time.Millisecond))) }
+	r.replicateFor(3 * time.Second)
+	for _, replica := range r.Replicas {
+		replica.Traffic = relaytest.Traffic{}
+	}
+	r.replicateFor(duration)
+	var packetCount, linkCount int
+	for _, replica := range r.Replicas {
+		packetCount, linkCount = packetCount+replica.Traffic.SentPackets, linkCount+replica.Router.GetStats().Links
+	}
+	// A replica has 30 links in the grid, whose monitoring takes 100 packets a second.
+	rate, links := float64(packetCount)/count/duration.Seconds(), float64(linkCount)/count
+	if t.Logf("a replica sends %.0f packets/s on %.1f links", rate, links); rate > 120 || links > 31 {
+		t.Error("expected at most 120 packets/s and 31 links")
+	}
+}
