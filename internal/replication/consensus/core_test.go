@@ -163,6 +163,18 @@ func TestCandidateNeedsADurableTermAndVotesForItsOwnLog(t *testing.T) {
 	s.requireSent(kindAppend, true)
 }
 
+func TestNewLeaderSendsAVoterWhatItsLogLacks(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.receive(message{kind: kindAppend, term: 2, entry: genesisEntry, entries: []*raftpb.Entry{makeBlockEntry(0), makeBlockEntry(0)}}, 1)
+	s.waitForPreVote()
+	s.receive(message{kind: kindPreVoteResponse, term: 3}, 2, 3)
+	s.receive(message{kind: kindVoteResponse, term: 3, entry: entryID{Term: 2, Index: 3}, rejectHint: 2}, 2, 3)
+	if !slices.ContainsFunc(s.sent, func(m message) bool { return m.kind == kindAppend && m.entry.Index == 2 && len(m.entries) == 2 }) {
+		t.Errorf("the leader sent %+v, expected an append of 2 entries after index 2", s.sent)
+	}
+}
+
 func TestWrongClocksAreRefused(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Hour, -10 * time.Second, 0, 10 * time.Second, time.Hour} {
 		s := startScriptedCore(t)

@@ -68,6 +68,7 @@ func (c *Core) consultElection(kind election.Kind, m *message) bool {
 func (c *Core) runAction(action election.Action) {
 	switch action {
 	case election.Campaign:
+		c.raft.shorterVoters = nil
 		c.fail(c.raft.node.Campaign())
 		c.processReady()
 	case election.Nominate:
@@ -99,15 +100,32 @@ func (c *Core) handleVoteRequest(kind election.Kind, m *message) {
 func (c *Core) handleVoteResponse(kind election.Kind, m *message) {
 	// A vote for another log was granted to this replica before a rollback.
 	if isForOtherLog := kind == election.VoteResponse && !m.reject && m.entry != c.disk.last; !isForOtherLog && c.consultElection(kind, m) {
+		if kind == election.VoteResponse && !m.reject && m.term == c.disk.state.Term && m.rejectHint < m.entry.Index {
+			c.raft.shorterVoters = append(c.raft.shorterVoters, *m)
+		}
 		c.step(m.toRaft(c.raft.id))
 	}
 }
 
-// observeResponse binds a granted vote to the log that it was granted to, and adds this replica's last
-// entry to the rejection of a pre-vote.
+// skipProbes tells a new leader where the shorter logs of its voters end, as their rejections of its first
+// append would a round trip later. A rejection only makes the library send earlier entries.
+func (c *Core) skipProbes() {
+	for _, vote := range c.raft.shorterVoters {
+		rejection := message{
+			kind: kindAppendResponse, peer: vote.peer, fromIncarnation: vote.fromIncarnation, term: vote.term,
+			entry: entryID{Index: vote.entry.Index}, reject: true, rejectHint: vote.rejectHint,
+		}
+		c.step(rejection.toRaft(c.raft.id))
+	}
+	c.raft.shorterVoters = nil
+}
+
+// observeResponse binds a granted vote to the log that it was granted to. It adds the end of this replica's
+// log to that vote, and to the rejection of a pre-vote.
 func (c *Core) observeResponse(response *raftpb.Message) {
 	if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
 		response.LogTerm, response.Index = new(c.raft.voteRequest.Term), new(c.raft.voteRequest.Index)
+		response.RejectHint = new(c.disk.last.Index)
 		c.election.GrantVote(c.now.Monotonic)
 	}
 	if response.GetType() == raftpb.MsgPreVoteResp && response.GetReject() {

@@ -17,7 +17,8 @@ type messageKind uint8
 const (
 	// The Raft messages. Their fields have the library's meaning, except that
 	// a heartbeat's entry.term is the term of the entry at commit, that a
-	// granted vote repeats the entry of its request, and that the rejection of a
+	// granted vote repeats the entry of its request and has the voter's last index in rejectHint,
+	// and that the rejection of a
 	// pre-vote gives the voter's last entry.
 	kindAppend messageKind = iota
 	kindAppendResponse

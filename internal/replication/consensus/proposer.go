@@ -53,6 +53,7 @@ func (c *Core) setLeading(isLeader bool) {
 		c.election.StepDown(c.now.Monotonic)
 		return
 	}
+	c.skipProbes()
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins, p.sampler = c.disk.last.Index+1, map[uint32]join{}, acknowledgementSampler{}

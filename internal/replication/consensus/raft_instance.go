@@ -41,6 +41,8 @@ type raftInstance struct {
 	voteRequest entryID
 	// ownRequest is the last pre-vote or vote request that was sent.
 	ownRequest message
+	// shorterVoters holds the granted votes of the current campaign whose logs are shorter than this one.
+	shorterVoters []message
 }
 
 // memoryStorage never offers a snapshot: state sync happens outside Raft.
