@@ -104,3 +104,79 @@ The fast voters are then exactly a quorum, and have from 1.0 to 1.6 s after the 
 
 **Not solved.** With all of these, 3 of 8,000 schedules miss the limit. In seeds 5102 (3.5 s) and 6689 (3.9 s), the leader's links had 396 and 261 ms, the election failed, and the appends that the voters had dropped meanwhile
 had to be sent again over those links. In 3314 (3.1 s) the election succeeded, and the new leader took 1.5 s to its first own certificate over round trips of 80 ms. These times start at the proposal, which is earlier than promise 1 requires.
+
+## One state machine, and each mechanism switched off in turn
+
+**Problem.** The sections above added a rule for nearly every failed seed. The rules read each other's fields across four files, and several seemed to exist only to repair another.
+
+**Method.** The rules moved into package `election`. Then each mechanism of elections, consensus, the relay and the certifier was switched off alone, in an uncommitted build.
+Each variant ran the packages' tests and the scenarios of `TestTimeLimits` with many seeds: 1,000 of `slow_leader`, 320 of `busy_minority`, 144 of `gradual_partition`, 120 of
+`stateless_minority` and 80 of `wrong_clock_in_quorum`, or a quarter of that where marked ¼. With nothing switched off they missed 3 s in 1, 2, 2, 0 and 0 runs. Differences of one or
+two runs are noise. The removed mechanisms are all in commit cc41a0b.
+
+| Mechanism | Without it | Kept |
+|---|---|---|
+| Late messages are no contact | `slow_leader` 79 (¼); `TestFailoverTime` | yes |
+| The round trip counts as a delay | `TestLeaderWithSlowInboundLinksIsReplaced` | yes |
+| An overdue echo raises that round trip | A delay toward the leader misses 3 s in 6 of 160 runs, against 0 | yes |
+| A lease needs half the delay limit (new) | `slow_leader` 5; `TestSlowMinorityIsBypassed` | yes |
+| A campaign keeps the delay from becoming the baseline | `slow_leader` 3, up to 5.7 s; one failover of 4.3 s | yes |
+| A candidate ignores its old leader | `slow_leader` 212 (¼) | yes |
+| Appends are withheld after the deadline | `slow_leader` 60 (¼) | yes |
+| Fetched entries do not end a campaign | `slow_leader` 15 | yes |
+| The timeout on commits | `TestFailoverTime` | yes |
+| Yielding | `slow_leader` 35 (¼) | yes |
+| Postponement | `slow_leader` 92 | yes |
+| The stagger | `wrong_clock_in_quorum` 9 | yes, with a quarter of its step |
+| Repeated requests | `gradual_partition` 4; `TestSlowLeaderOfDistantVotersIsReplaced` | yes |
+| Nomination | `gradual_partition` 7, `slow_leader` 6 | yes |
+| No nomination during another campaign | `slow_leader` 9 | yes |
+| A longer pause between campaigns while the leader is heard | `wrong_clock_in_quorum` 36 | yes |
+| Backoff after failed terms | `slow_disks` takes 18.5 s on average, not 7.3 | yes |
+| A lagging voter campaigns later | `stateless_minority` 11 | yes |
+| A lagging leader hands over | `TestFailoverTime` | yes |
+| Resignation after a clock step | 5 of 1,000 random schedules stop | yes |
+| Short paths during an election | One crash of 30% of 150 voters in 24 takes 3.1 s | yes |
+| A follower reports what it fetched | 3 of 1,000 random schedules stop | yes |
+| Fetches go to peers with fast links (new) | `gradual_partition` 8 | yes |
+| The response filter | No promise breaks below 150 voters. It halves the leader's packets (`fleet.md`). | yes |
+| Routes around slow links | `slow_leader` 112 (¼) | yes |
+| Extra links | `TestBareMajorityStaysConnectedInAnyPartition` | yes |
+| An overdue echo makes a link slow | `slow_leader` 13 | yes |
+| Neighbors report slow peers | `TestFailedRelaysAreBypassed` | yes |
+| The fetch of a missing body | 18 of 1,000 random schedules stop | yes |
+| Idle links, sections, a relay for the leader's row | The tests of packet and copy counts | yes |
+| A slow last hop is left to the row | Nothing. It saves a busy leader 40% of its bytes (`relay-tree.md`). | yes |
+| The relay's pause detection | One `busy_minority` run takes 4.3 s | yes, as the only one |
+| Direct signatures after a stall | `TestInvalidSharesAreExcluded`; `stateless_minority` 41 | yes |
+| Repeated signatures | `TestLastBlockIsCertifiedAfterAnyMinorityFails` | yes |
+| Sums are repeated to a new leader | 40 ms more in each failover. Runs over 2.7 s rise from 7 to 11 of 400. | yes |
+| The relay's resends | Nothing, and they multiplied in a routing loop (seed 20124) | no |
+| The lease ends without certificates | `gradual_partition` 3 of 216 against 1, which had another cause (below) | no |
+| Nomination after a real vote | Nothing | no |
+| Pre-vote responses are ignored while the leader is heard | Nothing | no |
+| Half the stagger against a late leader | Replaced by a shorter step for all | no |
+| A paused voter campaigns later; a leader with two long pauses hands over | `TestLeaderThatKeepsPausingIsReplaced` takes 3.2 s. The relay now reports a pause as a delay. | no |
+| Backoff of fetches | Nothing. It caused 9 failures in 100,000 schedules: a replica waited 10 s for a dead peer. | no |
+| Backoff of extra links; a hop limit for fast routes | Nothing | no |
+| Sums are repeated after a change of route; a shorter wait for missing children | Nothing | no |
+
+Two mechanisms stay for their cost and not for a promise: the response filter and the last hop. The acknowledgement sampler, which acts only from 100 voters on, was not switched off.
+
+**Wrong guess: what is harmless alone can go together.** Each of seven election rules changed almost nothing alone. Without all of them, `slow_leader` missed 72 of 1,000. The baseline accepts
+a delay after 1.6 s, and two of the rules had each made up for the other's absence in that short time. The table was therefore taken from the simplified code.
+
+**The misses had other causes than the rules that had been added for them.** The traces showed four:
+
+- With a delay near the limit, some voters campaigned and withheld their acknowledgements while the others kept their leases. A lease now needs half the limit.
+- After a partition, a new leader could not commit for 2.5 s: its quorum needed a voter that was fetching from one unreachable peer after another.
+- A relay without a state or a leader dropped the signatures of its subtree. It now passes them on.
+- A new leader spent a round trip on finding where its voters' logs end. Each vote now says so. Runs over 2.7 s fell from 7 to 0 of 400.
+
+For the last, I first prepended the uncommitted entries to the library's probe. That made `slow_leader` miss 77 of 250, because the library ignores an append that starts below its commit index. With that
+fixed, `gradual_partition` was 0.4 s slower, probably because the leader took the rejections of the altered probe for stale ones.
+
+**Result.** Of 100,000 schedules, 28 miss a time limit (before: 55 of 90,000), and one failover takes over 6 s (seed 54000: a vote request had no route for 1.1 s, and the next vote was split).
+The message budget also found that a follower with a rolled-back log traded one rejection with its leader at the speed of the link. It now repeats a rejection only after a tick.
+
+These figures of cc41a0b's simulation were not repeated: a gradual partition of 400 voters had a median gap of 1.4 s and a maximum of 2.6 s, and a failover of 1,000 voters with round trips of 80 ms took 2.2 to 2.9 s.

@@ -170,3 +170,30 @@ partition was applied machine by machine, from 85.1 to 88.7. A temporary test in
 So the slow onset can explain most of the 3.9 s, though no seed reached it. My guess is that routes keep passing through machines that are cut off a moment later, and one lost
 vote fails a round. The 2.8 s at the end did not reproduce. The real leader then sent 8 to 9 MB/s in place of 0.7, and 109 warnings in those seconds name messages that were delayed. The simulation has
 no CPU cost, so relays that are busy catching up are the suspect: that build did not bypass a slow relay.
+
+## A rehearsal of 1,000 voters at 5,000 writes/s
+
+Four replicas ran on one-core guests, and only they could lead. The other 996 ran on 15 or 19 guests of 8 cores, each with its own TLS connections, relay, Raft log and signatures. In that uncommitted build,
+each guest executed the blocks once. Its other voters signed those headers after a delay of 0.3 µs for each byte of the block, which is about 110 µs a write. Every answer was verified, but none was compared with the model.
+
+**The cluster did not start.** The routing around slow links had never run at this size. The start-up checks made the guests busy, which made links slow, and the relay's two reactions kept them busy:
+
+| Build | Connections of a replica | Packets that it sends a second | Result after 25 s |
+|---|--:|--:|---|
+| Every row without a fast path starts handshakes, with no backoff | 700 to 890 | | No leader |
+| A wide grid opens extra links only to unreachable rows | 80 to 230 | 700 to 1,300 | Three leaders and no block |
+| Announcements of changes are also limited to 50 a second | 110 to 200 | about 450 | Serving after 10 s |
+
+A shared guest has an eighth of the CPU time for each voter that a one-core machine has, so a real fleet might have started. It would have had the same feedback under overload.
+
+| 19 guests, one run of 12 to 20 s each | Acknowledged a second | Write p99, max | Root age p99 | Failed writes |
+|---|--:|---|--:|--:|
+| 2,500 writes/s; a generator of 150 feeds/s on each one-core guest | 2,497 | 1.7 s, 1.9 s | 1.5 s | 0 |
+| 5,000 writes/s; no reads on those guests | 4,752 | 2.7 s, 2.9 s | 1.99 s | 0 |
+| 2,500 writes/s; the leader is killed | 2,459 | 3.6 s, 4.4 s | 2.7 s | 0 |
+
+The failover left a gap of 2.5 s between certificates, with three possible successors. An earlier run on 15 guests, which were 80% busy and had a longer signing delay, acknowledged only 1,768 of 5,000.
+
+**What limits it now is execution.** At 5,000 writes/s, a one-core follower spent 0.44 of its core: 0.20 on the trees, 0.11 on signatures and under 0.05 on the relay and certificates. The leader spent 0.60, of which the library's
+`maybeCommit` was 0.09, and its guest was 97% busy with the tunnel and the host's share. In the first row the generators and reads filled the cores: three of the four guests had a read p99 of 2.9 to 9.8 s, and two had failed reads
+in the hundreds. So one core holds 5,000 writes/s, or 150 feeds/s with its own generator and somewhat under 2,500 writes/s, but not both.

@@ -82,3 +82,18 @@ My first guess was the new nominations, because the trace showed pre-votes that 
 
 A replica now stores its commit index after each configuration entry. A rejoining replica also reported itself active while the configuration was still joint, which told an operator
 too early that another loss was tolerable. It now waits for the end of the change and for that write. The others fetch committed entries from it, so its copy suffices.
+
+## Replay or state sync
+
+**Problem.** A replica that executes only a little faster than the log grows needed 65 s to catch up, where a state sync took 2.5 s.
+
+Both ways leave the blocks that arrive meanwhile, so the sync is faster exactly if it ends before the replay of the present backlog would. The replica knows that backlog in blocks, and the time of its recent blocks.
+It does not know the speed of a sync before it has done one, so it assumes a fifth of the 250 MB/s of `state-sync.md`, plus 4 s.
+
+| Option | Why not |
+|---|---|
+| A fixed lag from which to sync | Wrong for a large store, whose sync takes hours, and for a backlog of empty blocks. |
+| Run both, and take the first to finish | Not built. It needs no estimate, but two stores' memory. |
+| Estimate, close the store and make one attempt (**chosen**) | After a failure the replica opens its own store again, and the next attempt needs twice the backlog. |
+
+The replica must also be 4 s behind the newest certificate. That shows that a newer state exists, and that the quorum does not need this replica's signature.

@@ -81,6 +81,8 @@ and searches for extra ones. Three sites with round trips of 80 or 150 ms change
 With real processes on 12 vCPUs, `faultcheck run --faults 58 --replicas 12` with the kinds of fault of that time now gives 1.42 s for seed 206 and 1.38 s for seed 306, with no failed call. Sections and
 one-core machines have run this only in the simulation.
 
+The resends and the backoff of this section were later removed; see `elections.md`.
+
 ## Real processes
 
 With 60 processes on one overloaded machine (load average 70 to 140 on 32 vCPUs), 200 feeds/s and 1,000 writes/s, one
