@@ -230,10 +230,8 @@ func newTransport(tlsConfig *tls.Config, connectionCount int) *http.Transport {
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: DefaultTimeout,
 		// Concurrent calls each need a connection; keeping them all avoids reconnecting under load.
-		MaxIdleConnsPerHost: connectionCount,
-		IdleConnTimeout:     50 * time.Second,
-		// Replicas do not compress.
-		DisableCompression:     true,
+		MaxIdleConnsPerHost:    connectionCount,
+		IdleConnTimeout:        50 * time.Second,
 		MaxResponseHeaderBytes: 64 << 10,
 	}
 	// A dial outlives its request, so it needs its own timeout. In a browser, a dialer would disable fetch.
