@@ -149,3 +149,30 @@ The same build runs with and without the refusal, alternately:
 
 So this shows that the change costs nothing at the target's write rate, and not that it fixes the run of 60. The small voter used 3.5 of its 6 cores, where the
 slowest of the 60 had used 6.8 of 8.
+
+The threshold is now 1 s. With the data on disk, a lag of 300 to 700 ms is normal, and shedding from 150 ms left so few reads active that 8% of the feeds timed out on a replica
+whose cores and disk had room. The cost is that `busy` no longer relieves a voter that the quorum needs, because the leader's window keeps its lag below that.
+
+## Large requests and slow clients
+
+The probe above has since been replaced by the [event loop's queue](event-loop.md).
+
+**Problem.** Admission counted reads. With 512 MiB of memory, 128 connections that repeated a query of 33 MB, five that downloaded it at 1 MB/s, or 24 stalled uploads of
+4 MiB each made the first small write fail. One counter of unsent bytes refused every proof, receipts included, and nothing limited what was being built.
+
+| Option | Why not |
+|---|---|
+| Refuse a large request at once when its pool is full | Its client repeats it at once, and each attempt costs a search. A few slow clients then hold the pool for good |
+| Stream the proof | A slow client would pin its snapshot, and with it every page that later blocks replace |
+| Build first, and reserve the exact size | It needs 64 MiB of scratch for each builder, and a query of 1 MB waits behind all larger ones, whose size is unknown |
+| Evict by bytes times seconds | Two honest downloads of one size would evict each other |
+| **Reserve 2, 8, 32 and 64 MiB in turn, smallest first; evict what is twice the size or stalled** (chosen) | The failed attempts are wasted, and a flood can starve the largest |
+
+These were rejected by reasoning, not built. What the measurements added:
+
+- **A mapping for each large response** frees its memory with its reservation, where garbage would wait for a collection. Filling 8 MiB took 7 to 8 ms in small pages
+  and 0.8 ms in huge ones.
+- **The size of the response was not a bound on memory.** From disk, a scan loaded all its entries before the encoder met its limit, and 128 connections took the replica to
+  915 MiB. The prover now checks the sizes in the parent pages before each read: 534 MiB. The rest was the heap's limit, which did not leave room for the mappings: 450 MiB.
+- With those 128 connections from disk, on 3 vCPUs, only three large queries were answered in about 25 s, because the first attempts of new ones always go first. Smaller calls did not fail.
+- The kernel buffered megabytes for each client that did not read. `TCP_NOTSENT_LOWAT` limits that to about 128 KiB.

@@ -120,3 +120,22 @@ about 60% of a load generator's 460 µs for each feed, and `net/http` is most of
 On a quiet machine, a feed is built 21 times as fast as by the best verified peer, and 5.1 times as fast as by unverified Pebble. The
 second target, 8, would need 22 µs in place of 35, and no function of the profile has more than a seventh. The earlier ratios, 15 and
 4.6, were measured under heavy load, so they do not show the gain; the alternating runs above do.
+
+## The join prover
+
+The executor and the splitting of entries were a quarter of the time to build a feed. A prototype had gained 15 µs with a prover for feeds alone. A scratch program
+ran the variants on one store in turns of 50 of 6,000 recorded requests, at scale 0.001, and compared their proofs. The machine's speed drifted between 63 and
+128 µs a feed, and the ratios by about one point. Each is the time relative to the executor's, in three passes.
+
+| Change, with those above it | All | Topics | Authors | Liked posts |
+|---|--:|--:|--:|--:|
+| Follow each row's pins at once, and keep no rows | 0.97 | 0.98 | 0.95 | 0.96 |
+| Do so during the scan, entry by entry | 0.92 | 0.92 | 0.88 | 0.96 |
+| Prefetch one leaf ahead, not two | 0.91 | 0.91 | 0.87 | 0.96 |
+| **Prefetch a share of that leaf for each entry** | **0.83** | **0.83** | **0.78** | **0.95** |
+
+- **I expected the first row to be the gain**, and it is the smallest. The scan was waiting for memory: 50 KB of leaves arrive at about 5 GB/s, and a burst of a hundred
+  prefetches stalls the processor until most are answered. The join prover matters because it gives the processor work to do between small bursts.
+- No gain: sorting the viewer's like keys or all looked-up keys (1.00), shares of the leaf after the next (1.02), and smaller batches of the searches' prefetches (1.00).
+- **Pages of liked posts stay at 2.4 times the mean.** They are 100 lookups of posts, so their time is in the searches and in encoding those paths. Pins in the
+  index of likes would remove both, at a cost for every like; that was not built.
