@@ -157,7 +157,7 @@ two runs are noise. The removed mechanisms are all in commit cc41a0b.
 | Pre-vote responses are ignored while the leader is heard | Nothing | no |
 | Half the stagger against a late leader | Replaced by a shorter step for all | no |
 | A paused voter campaigns later; a leader with two long pauses hands over | `TestLeaderThatKeepsPausingIsReplaced` takes 3.2 s. The relay now reports a pause as a delay. | no |
-| Backoff of fetches | Nothing. It caused 9 failures in 100,000 schedules: a replica waited 10 s for a dead peer. | no |
+| Backoff of fetches | Nothing. With it, 9 of 100,000 schedules missed the 6 s for progress. In the three that I traced, a replica was waiting for a dead peer. | no |
 | Backoff of extra links; a hop limit for fast routes | Nothing | no |
 | Sums are repeated after a change of route; a shorter wait for missing children | Nothing | no |
 

@@ -104,20 +104,42 @@ func TestLaggingReplicaSyncsOnceTheLogIsTruncated(t *testing.T) {
 	requireContains(t, f.Replicas[1].ReadLogTail(), "state sync finished")
 }
 
-// The peers keep their logs, but the replica would need 100 s to execute its backlog.
-func TestReplicaFarBehindSyncsInPlaceOfTheReplay(t *testing.T) {
-	t.Parallel()
+// startWithLongBacklog restarts replica 1 with 50 writes to replay, each of which takes writeCost. The peers
+// keep their logs. It returns a certified height that is 5 s after those writes.
+func startWithLongBacklog(t *testing.T, writeCost time.Duration) (*fixture, uint64) {
 	f := startFixture(t, cluster.InitOptions{})
 	f.Replicas[1].Kill()
 	for range 50 {
 		f.mustWriteProfiles(1)
 	}
-	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{WriteCost: 2 * time.Second}))
+	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{WriteCost: writeCost}))
 	height := f.waitForStatus(0, "is 5 s ahead", func(status api.Status) bool { return status.CertifiedHeight > f.session.Height()+20 }).CertifiedHeight
 	requireNoError(t, f.Replicas[1].Start())
+	return f, height
+}
+
+func TestReplicaFarBehindSyncsInPlaceOfTheReplay(t *testing.T) {
+	t.Parallel()
+	f, height := startWithLongBacklog(t, 2*time.Second)
 	f.waitForStatus(1, "has caught up", func(status api.Status) bool { return status.CertifiedHeight >= height })
 	requireContains(t, f.Replicas[1].ReadLogTail(), "in place of the replay", "state sync finished")
 	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{}))
+	f.requireAcknowledged(1)
+}
+
+// The peers stop while the replica executes its first write, so its sync finds no source.
+func TestReplayContinuesAfterAFailedSync(t *testing.T) {
+	t.Parallel()
+	f, height := startWithLongBacklog(t, 6*time.Second)
+	fetched := f.waitForStatus(1, "has the log", func(status api.Status) bool { return status.CommittedHeight > height }).CommittedHeight
+	f.waitForStatus(1, "has heard a certificate", func(status api.Status) bool { return status.CommittedHeight > fetched+2 })
+	for _, index := range []int{0, 2, 3} {
+		f.Replicas[index].Kill()
+	}
+	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{}))
+	f.waitForStatus(1, "has replayed its log", func(status api.Status) bool { return status.ExecutedHeight >= height })
+	requireContains(t, f.Replicas[1].ReadLogTail(), "the replay continues")
+	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(1)
 }
 
