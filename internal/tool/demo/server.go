@@ -37,8 +37,8 @@ func (d *Demo) Serve(ctx context.Context, listener net.Listener, output io.Write
 		return err
 	}
 	app := &socialApp{session: client.NewSession(), admin: admin, dataset: d.Dataset}
-	if err := app.seedPosts(ctx); err != nil {
-		return fmt.Errorf("write the first posts: %w", err)
+	if err := app.importSampleData(ctx); err != nil {
+		return fmt.Errorf("import the sample data: %w", err)
 	}
 	handler, err := d.newHandler(app)
 	if err != nil {
@@ -81,7 +81,7 @@ func (d *Demo) newHandler(app *socialApp) (http.Handler, error) {
 	files, err := fs.Sub(webFiles, "web")
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /config.json", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, map[string]any{"cluster": json.RawMessage(d.Manifest.Marshal()), "topics": app.listTopics()})
+		writeJSON(writer, map[string]any{"cluster": json.RawMessage(d.Manifest.Marshal()), "topics": listTopics()})
 	})
 	mux.HandleFunc("POST /sign-up", app.serveSignUp)
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

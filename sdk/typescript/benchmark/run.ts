@@ -50,7 +50,7 @@ async function measureFrameGaps(): Promise<number[]> {
     const page = await openSlowPage();
     await page.goto(demo.match);
     await page.getByText("Omit", { exact: true }).click();
-    await page.locator(".refusal").waitFor();
+    await page.locator(".refusal:visible").waitFor();
     return await page.evaluate(async (durationMs) => {
       const gaps: number[] = [];
       for (let last = performance.now(), end = last + durationMs; last < end; last = performance.now()) {

@@ -1,185 +1,113 @@
-// The page of `proofjoin demo --serve`. It only renders; worker.ts holds the client and the key.
-import type { FeedQuery } from "../src/social.js";
+// The page of `proofjoin demo --serve`. It only renders; worker.ts signs and verifies.
+import type { Receipt } from "../src/index.js";
+import { signIn } from "./account.js";
+import { renderAttackResult } from "./attack_result.js";
+import { Composer } from "./composer.js";
 import { createElement, findElement } from "./dom.js";
-import { PostView } from "./post_view.js";
-import { ProofView } from "./proof_view.js";
-import type { VerifiedPage, WorkerApi, WorkerReply, WorkerRequest } from "./protocol.js";
+import { ErrorList } from "./error_list.js";
+import type { Attack } from "./protocol.js";
+import { formatRoute, getRouteLabel, parseRoute, type Route } from "./route.js";
+import { PRELOAD_PIXELS, Timeline } from "./timeline.js";
+import { callWorker } from "./worker_client.js";
 
 const PAGE_SIZE = 20;
 const REFRESH_INTERVAL_MS = 1500;
 const AGE_INTERVAL_MS = 250;
-/** How far below the viewport the next page is loaded. */
-const PRELOAD_PIXELS = 600;
 
-const worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
-const attacks = findElement("#attacks", HTMLFieldSetElement);
-const composer = findElement("#composer", HTMLFormElement);
-const textArea = findElement("textarea", HTMLTextAreaElement, composer);
-const postButton = findElement("button", HTMLButtonElement, composer);
-const errorBanner = findElement("#error", HTMLElement);
+const attackSwitch = findElement("#attacks", HTMLFieldSetElement);
+const attackResult = findElement("#attack-result", HTMLElement);
 const endMarker = findElement("#end", HTMLElement);
+const navigation = findElement("#feeds", HTMLElement);
 const pageList = findElement("#pages", HTMLElement);
-const timelineList = findElement("#timelines", HTMLElement);
+const receiptStatus = findElement("#receipt", HTMLElement);
+const errors = new ErrorList(findElement("#errors", HTMLElement));
+const composer = new Composer(findElement("#composer", HTMLFormElement), errors, (draft) => sendWrite(callWorker("writePost", draft)));
 
-function callWorker<Method extends keyof WorkerApi>(
-  method: Method,
-  ...parameters: Parameters<WorkerApi[Method]>
-): ReturnType<WorkerApi[Method]> {
-  const { port1, port2 } = new MessageChannel();
-  worker.postMessage({ method, parameters } satisfies WorkerRequest, [port2]);
-  return new Promise((resolve, reject) => {
-    port1.onmessage = ({ data }: MessageEvent<WorkerReply>) => {
-      port1.close();
-      if ("error" in data) reject(new Error(data.error));
-      else resolve(data.value as never);
-    };
-  }) as ReturnType<WorkerApi[Method]>;
-}
-
-function showError(error: unknown): void {
-  errorBanner.textContent = error instanceof Error ? error.message : String(error);
-  errorBanner.hidden = false;
-}
-
-/** One request's posts beside their proof. */
-class PageView {
-  nextCursor: string | null = null;
-  readonly proof = new ProofView();
-  private readonly postList = createElement("div", { className: "card" });
-  private posts = new Map<string, PostView>();
-  readonly element = createElement("section", { className: "page" }, this.proof.element, this.postList);
-
-  /** `cursor` is the one with which the page was read. */
-  constructor(public cursor: string | null) {}
-
-  update(page: VerifiedPage, pageNumber: number): void {
-    this.nextCursor = page.nextCursor;
-    this.proof.update(page, pageNumber);
-    const previous = this.posts;
-    this.posts = new Map();
-    for (const post of page.posts) {
-      if (post.deleted) continue;
-      const view =
-        previous.get(post.id) ?? new PostView((isLiked) => sendWrite(() => callWorker("setLike", post.id, isLiked)).catch(showError));
-      view.update(post);
-      this.posts.set(post.id, view);
-    }
-    const elements = [...this.posts.values()].map(({ element }) => element);
-    if (elements.length === 0) elements.push(createElement("p", { className: "empty" }, "It is proven that there are no posts here."));
-    const { children } = this.postList;
-    if (elements.length !== children.length || elements.some((element, index) => element !== children[index]))
-      this.postList.replaceChildren(...elements);
-  }
-}
-
-/** The pages of one feed. Each page starts at the cursor that the page before it returned last. */
-class Timeline {
-  private readonly pages: PageView[] = [];
-  /** Settles when the last requested refresh has. */
-  private queue = Promise.resolve();
-  readonly element = createElement("div", {});
-
-  constructor(readonly query: FeedQuery) {}
-
-  refresh(): Promise<void> {
-    return (this.queue = this.queue
-      .then(() => this.readPages())
-      .catch(showError)
-      .then(updateStatus));
-  }
-
-  /** Brings the age of each page up to date. Only a fresh last page of this feed proves its end. */
-  updateStatus(): void {
-    const areFresh = this.pages.map(({ proof }) => proof.updateAge());
-    const isEndProven = areFresh.at(-1) && !this.pages.at(-1)?.nextCursor;
-    endMarker.textContent = isEndProven ? "The end of this feed is proven too." : "Verifying…";
-  }
-
-  /** Reads each page that is in view or whose cursor has moved, and further ones until the viewport is full. */
-  private async readPages(): Promise<void> {
-    let cursor: string | null = null;
-    for (let index = 0; this.element.isConnected; index++) {
-      let view = this.pages[index];
-      const { top, bottom } = (view?.element ?? endMarker).getBoundingClientRect();
-      if (!view && top > innerHeight + PRELOAD_PIXELS) return;
-      if (view?.cursor !== cursor || (bottom > 0 && top < innerHeight)) {
-        const attack = findElement("input:checked", HTMLInputElement, attacks).value;
-        const page = await callWorker("readPage", { ...this.query, limit: PAGE_SIZE, cursor }, attack);
-        view ??= this.appendPage(cursor);
-        view.cursor = cursor;
-        view.update(page, index + 1);
-        errorBanner.hidden = true;
-      }
-      cursor = view.nextCursor;
-      if (!cursor) {
-        for (const removed of this.pages.splice(index + 1)) removed.element.remove();
-        return;
-      }
-    }
-  }
-
-  private appendPage(cursor: string | null): PageView {
-    const view = new PageView(cursor);
-    this.pages.push(view);
-    this.element.append(view.element);
-    return view;
-  }
-}
-
-let timeline = new Timeline({});
-
-function updateStatus(): void {
-  timeline.updateStatus();
-}
-
-setInterval(updateStatus, AGE_INTERVAL_MS);
-const topics = await callWorker("listTopics").catch((error: unknown) => {
-  showError(error);
-  return [];
+const { clusterId, topics } = await callWorker("describeApp").catch((error: unknown) => {
+  errors.show("start", "The demo could not start.", error, { Retry: location.reload.bind(location) });
+  throw error;
 });
-const signUp = callWorker("signUp");
+const [defaultTopic] = topics;
+const signedIn = signIn(clusterId, errors);
+let account: string | undefined;
+let timeline = openTimeline();
 
-function addTimelineButton(label: string, query: FeedQuery): HTMLButtonElement {
-  const button = createElement("button", {}, label);
-  button.addEventListener("click", () => {
-    for (const other of timelineList.children) other.ariaCurrent = String(other === button);
-    timeline = new Timeline(query);
-    pageList.replaceChildren(timeline.element);
-    updateStatus();
-    void timeline.refresh();
+/** Replaces the pages with those of the feed that the URL selects. */
+function openTimeline(): Timeline {
+  const route = parseRoute(location.hash, defaultTopic);
+  const opened = new Timeline({
+    endMarker,
+    setLike,
+    async readPage(cursor) {
+      if ("liked" in route) await signedIn;
+      const attack = findElement("input:checked", HTMLInputElement, attackSwitch).value as Attack | "";
+      return callWorker("readPage", { ...route, limit: PAGE_SIZE, cursor }, attack);
+    },
+    onPage(page) {
+      errors.clear("read");
+      attackResult.replaceChildren(...renderAttackResult(page));
+    },
+    onError(error) {
+      errors.show("read", "The feed could not be verified. Retrying…", error);
+      attackResult.replaceChildren();
+    },
   });
-  return timelineList.appendChild(button);
+  pageList.replaceChildren(opened.element);
+  attackResult.replaceChildren();
+  updateControls();
+  opened.updateStatus();
+  void opened.refresh();
+  return opened;
+}
+
+/** Brings the links, the title and the composer in line with the URL and the account. */
+function updateControls(): void {
+  const current = parseRoute(location.hash, defaultTopic);
+  const routes: Route[] = [...topics.map((topic) => ({ topic })), { liked: true }, ...(account ? [{ author: account }] : []), current];
+  const links = [...new Map(routes.map((route) => [formatRoute(route), route]))].map(([href, route]) => {
+    const label = "author" in route && route.author === account ? "Mine" : getRouteLabel(route);
+    return createElement("a", { href, ariaCurrent: route === current ? "page" : null }, label);
+  });
+  navigation.replaceChildren(...links);
+  document.title = `${getRouteLabel(current)} · proofjoin demo`;
+  composer.update(account, "topic" in current ? current.topic : defaultTopic);
 }
 
 /** Shows the receipt, and then the feed under a root that includes the write. */
-async function sendWrite(write: () => ReturnType<WorkerApi["setLike"]>): Promise<void> {
-  await signUp;
-  const { height } = await write();
-  findElement("#receipt", HTMLElement).textContent = `✓ Signed in this browser. The receipt is verified at height ${height}.`;
+async function sendWrite(write: Promise<Receipt>): Promise<void> {
+  receiptStatus.textContent = "Sending…";
+  const { height } = await write.finally(() => (receiptStatus.textContent = ""));
+  receiptStatus.textContent = `✓ Signed in this browser. The receipt is verified at height ${height}.`;
   await timeline.refresh();
 }
 
-composer.addEventListener("submit", (event) => {
-  event.preventDefault();
-  postButton.disabled = true;
-  const writePost = async () => {
-    const receipt = await callWorker("writePost", timeline.query.topic ?? topics[0] ?? "", textArea.value);
-    composer.reset();
-    return receipt;
-  };
-  void sendWrite(writePost)
-    .catch(showError)
-    .finally(() => (postButton.disabled = false));
+async function setLike(postId: string, isLiked: boolean): Promise<void> {
+  const actionId = `like:${postId}`;
+  errors.clear(actionId);
+  await signedIn;
+  try {
+    await sendWrite(callWorker("setLike", postId, isLiked));
+  } catch (error) {
+    errors.show(actionId, "Your change to a like is not confirmed.", error, {
+      Retry: () => setLike(postId, isLiked),
+      Dismiss: () => undefined,
+    });
+  }
+}
+
+void signedIn.then((name) => {
+  account = name;
+  updateControls();
 });
-attacks.addEventListener("change", () => void timeline.refresh());
+addEventListener("hashchange", () => {
+  scrollTo(0, 0);
+  timeline = openTimeline();
+});
+attackSwitch.addEventListener("change", () => void timeline.refresh());
 new IntersectionObserver(() => void timeline.refresh(), { rootMargin: `${PRELOAD_PIXELS}px` }).observe(endMarker);
-topics.map((topic) => addTimelineButton(`#${topic}`, { topic }))[0]?.click();
-signUp.then((account) => {
-  addTimelineButton("Liked", { liked: true });
-  addTimelineButton("Mine", { author: account });
-  textArea.placeholder = `Write a post as @${account}`;
-  postButton.disabled = false;
-}, showError);
+setInterval(() => {
+  timeline.updateStatus();
+}, AGE_INTERVAL_MS);
 
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));

@@ -1,18 +1,27 @@
 import type { JoinedPost, Post } from "../src/social.js";
 import { createElement } from "./dom.js";
+import { formatRoute } from "./route.js";
+
+export type LikeHandler = (postId: string, isLiked: boolean) => Promise<void>;
 
 /** One post. It keeps its like button across updates, so that a refresh takes neither a click nor the focus. */
 export class PostView {
   private readonly avatar = createElement("div", { className: "avatar", ariaHidden: "true" });
   private readonly content = createElement("div", {});
   private readonly likeButton = createElement("button", { className: "like", title: "Like" });
+  private readonly topicLink = createElement("a", { className: "topic", dir: "auto" });
   private renderedContent = "";
-  readonly element = createElement("article", { className: "post" }, this.avatar, createElement("div", {}, this.content, this.likeButton));
+  readonly element = createElement(
+    "article",
+    { className: "post" },
+    this.avatar,
+    createElement("div", {}, this.content, createElement("footer", {}, this.likeButton, this.topicLink)),
+  );
 
-  constructor(setLike: (isLiked: boolean) => Promise<void>) {
+  constructor(postId: string, setLike: LikeHandler) {
     this.likeButton.addEventListener("click", () => {
       this.likeButton.disabled = true;
-      void setLike(this.likeButton.ariaPressed !== "true").finally(() => (this.likeButton.disabled = false));
+      void setLike(postId, this.likeButton.ariaPressed !== "true").finally(() => (this.likeButton.disabled = false));
     });
   }
 
@@ -22,6 +31,8 @@ export class PostView {
     const content = JSON.stringify(post, (key, value: unknown) => (key === "like_count" || key === "viewer_liked" ? undefined : value));
     if (content === this.renderedContent) return;
     this.renderedContent = content;
+    this.topicLink.textContent = `#${post.topic}`;
+    this.topicLink.href = formatRoute({ topic: post.topic });
     this.avatar.textContent = Array.from(getAuthorName(post))[0]?.toUpperCase() ?? "";
     this.avatar.style.setProperty(
       "--hue",
@@ -42,7 +53,7 @@ function renderContent(post: JoinedPost): (Node | string)[] {
     createElement(
       "div",
       { className: "byline" },
-      createElement("bdi", { className: "name" }, getAuthorName(post)),
+      createElement("a", { className: "name", dir: "auto", href: formatRoute({ author: post.owner }) }, getAuthorName(post)),
       createElement("bdi", {}, `@${post.owner}`),
       createElement("time", { dateTime: post.created_at }, time),
     ),

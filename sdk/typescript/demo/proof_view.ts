@@ -1,34 +1,32 @@
 import type { TreeOutline } from "../src/index.js";
+import { renderAttackResult } from "./attack_result.js";
 import { createElement } from "./dom.js";
-import { MAX_AGE_MS, type Refusal, type VerifiedPage } from "./protocol.js";
-
-const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
-const DRAWING_WIDTH = 400;
-const MAX_DRAWING_HEIGHT = 76;
-const MAX_LEVEL_HEIGHT = 9;
-const MAX_TERMINAL_SPACING = 26;
-const MARGIN = 5;
-const REFUSAL_TITLES: Partial<Record<Refusal["code"], string>> = { invalid_proof: "invalid proof", stale_root: "old root" };
+import { formatBytes } from "./format.js";
+import { renderGlossary } from "./glossary.js";
+import { MAX_AGE_MS, type VerifiedPage } from "./protocol.js";
+import { drawTree } from "./tree_drawing.js";
 
 /** The card that says how one page was proven. */
 export class ProofView {
   private shown: { page: VerifiedPage; pageNumber: number; wallTime: number; monotonicTime: number } | undefined;
   private readonly verdict = createElement("p", {});
   private readonly age = createElement("span", {});
-  private readonly verdicts = createElement("div", { className: "trees" });
-  private readonly metrics = createElement("dl", {});
+  private readonly attackResult = createElement("div", { className: "attack-result" });
+  private readonly metrics = createElement("dl", { className: "metrics" });
   private readonly trees = createElement("div", { className: "trees" });
   readonly element = createElement(
     "aside",
     { className: "proof card" },
-    this.verdicts,
+    this.attackResult,
+    this.verdict,
     this.metrics,
     createElement(
       "details",
       { open: matchMedia("(min-width: 821px)").matches },
-      createElement("summary", {}, "The merged proof, by index"),
+      createElement("summary", {}, "The response, by index"),
       this.trees,
     ),
+    renderGlossary(),
   );
 
   /** Shows the root's present age, and withdraws the verdict once that exceeds the freshness bound. Reports whether it does not. */
@@ -50,76 +48,41 @@ export class ProofView {
   update(page: VerifiedPage, pageNumber: number): void {
     this.shown = { page, pageNumber, wallTime: Date.now(), monotonicTime: performance.now() };
     this.updateAge();
-    this.verdicts.replaceChildren(...page.refusals.map(renderRefusal), this.verdict);
+    this.attackResult.replaceChildren(...renderAttackResult(page));
     const metrics = {
       Height: page.height.toLocaleString("en"),
       "Root age": this.age,
       Signers: `${page.signerCount} of ${page.voterCount}`,
-      Proof: formatBytes(page.proofBytes),
-      Documents: formatBytes(page.documentBytes),
       Verification: `${page.verificationMs.toFixed(1)} ms`,
+      Documents: formatBytes(page.documentBytes),
+      "+ Proof": formatBytes(page.proofBytes),
+      "= Response": formatBytes(page.responseBytes),
     };
     this.metrics.replaceChildren(
       ...Object.entries(metrics).map(([name, value]) =>
         createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
       ),
     );
-    const legend = createElement(
-      "p",
-      { className: "legend" },
-      createElement("b", {}, "●"),
-      " revealed entry \u2003 ■ subtree sent as its hash",
-    );
-    this.trees.replaceChildren(...[...page.trees].sort((left, right) => right.byteCount - left.byteCount).map(renderTree), legend);
+    const legend = createElement("p", { className: "legend" }, createElement("b", {}, "●"), " revealed entry \u2003 ■ pruned subtree");
+    this.trees.replaceChildren(...renderResponseParts(page), legend);
   }
 }
 
-function formatBytes(byteCount: number): string {
-  return `${byteCount.toLocaleString("en")} B`;
-}
-
-function renderRefusal({ replica, code, message }: Refusal): HTMLElement {
-  const title = `✕ Refused replica ${replica}: ${REFUSAL_TITLES[code] ?? code}`;
-  const detail = message.slice(message.indexOf(": ") + 2).replace(/([0-9a-f]{8})[0-9a-f]{56}/g, "$1…");
-  return createElement("div", { className: "refusal" }, createElement("strong", {}, title), createElement("p", {}, detail));
+/** Returns a row for each part of the response. Their sizes add up to `responseBytes`. */
+function renderResponseParts({ trees, responseBytes }: VerifiedPage): HTMLElement[] {
+  const otherBytes = trees.reduce((remainder, { byteCount }) => remainder - byteCount, responseBytes);
+  return [
+    ...[...trees].sort((left, right) => right.byteCount - left.byteCount).map(renderTree),
+    createElement("figure", {}, renderCaption("Root paths and any new certificate", "", otherBytes)),
+  ];
 }
 
 function renderTree(tree: TreeOutline): HTMLElement {
-  const hashCount = tree.terminals.filter(({ isPruned }) => isPruned).length;
-  const summary = `${tree.terminals.length - hashCount} revealed · ${hashCount} pruned · ${formatBytes(tree.byteCount)}`;
-  const caption = createElement("figcaption", {}, createElement("code", {}, tree.name), createElement("span", {}, summary));
-  return createElement("figure", {}, caption, drawTree(tree));
+  const prunedCount = tree.terminals.filter(({ isPruned }) => isPruned).length;
+  const detail = `${tree.terminals.length - prunedCount} revealed · ${prunedCount} pruned`;
+  return createElement("figure", {}, renderCaption(createElement("code", {}, tree.name), detail, tree.byteCount), drawTree(tree));
 }
 
-/** Rebuilds the binary tree from the depths of its terminals: two adjacent nodes of one depth are siblings. */
-function drawTree({ name, terminals }: TreeOutline): SVGElement {
-  const maxDepth = Math.max(...terminals.map(({ depth }) => depth));
-  const levelHeight = Math.min(MAX_LEVEL_HEIGHT, MAX_DRAWING_HEIGHT / maxDepth);
-  const spacing = Math.min(MAX_TERMINAL_SPACING, (DRAWING_WIDTH - 2 * MARGIN) / terminals.length);
-  const getY = (depth: number) => MARGIN + depth * levelHeight;
-  const paths = { edges: "", hashes: "", leaves: "" };
-  const stack: { x: number; depth: number }[] = [];
-  for (const [index, { depth, isPruned }] of terminals.entries()) {
-    let node = { x: DRAWING_WIDTH / 2 + (index - (terminals.length - 1) / 2) * spacing, depth };
-    paths[isPruned ? "hashes" : "leaves"] += `M${node.x} ${getY(depth)}h0.01`;
-    for (let left = stack.at(-1); left?.depth === node.depth; left = stack.at(-1)) {
-      stack.pop();
-      paths.edges += `M${left.x} ${getY(left.depth)}V${getY(left.depth - 1)}H${node.x}V${getY(left.depth)}`;
-      node = { x: (left.x + node.x) / 2, depth: left.depth - 1 };
-    }
-    stack.push(node);
-  }
-  const drawing = createSvgElement("svg", {
-    viewBox: `0 0 ${DRAWING_WIDTH} ${getY(maxDepth) + MARGIN}`,
-    role: "img",
-    "aria-label": `The proof of ${name}`,
-  });
-  drawing.append(...Object.entries(paths).map(([className, d]) => createSvgElement("path", { class: className, d })));
-  return drawing;
-}
-
-function createSvgElement(tag: string, attributes: Record<string, string>): SVGElement {
-  const element = document.createElementNS(SVG_NAMESPACE, tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  return element;
+function renderCaption(name: Node | string, detail: string, byteCount: number): HTMLElement {
+  return createElement("figcaption", {}, name, createElement("span", {}, detail), createElement("b", {}, formatBytes(byteCount)));
 }

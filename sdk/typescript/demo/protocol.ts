@@ -1,9 +1,17 @@
 // The messages between the page and the worker that verifies for it.
 import type { ErrorCode, Receipt, TreeOutline } from "../src/index.js";
-import type { Feed, FeedQuery } from "../src/social.js";
+import type { Draft, Feed, FeedQuery } from "../src/social.js";
 
 /** The freshness bound of the worker's reads and of what the page shows as verified. */
 export const MAX_AGE_MS = 5000;
+
+/** The ways in which replica 0 can lie. */
+export type Attack = "omit" | "inject" | "swap" | "replay";
+
+export type PostDraft = Pick<Draft, "id" | "topic" | "text">;
+
+/** The first topic is the default one. */
+export type Topics = readonly [string, ...string[]];
 
 /** An answer that the SDK refused, and then asked another replica for. */
 export interface Refusal {
@@ -13,18 +21,22 @@ export interface Refusal {
 }
 
 export interface VerifiedPage extends Omit<Feed, "describeProof"> {
+  readonly attack: Attack | "";
   readonly replica: number;
   readonly trees: readonly TreeOutline[];
   readonly refusals: readonly Refusal[];
 }
 
 export interface WorkerApi {
-  listTopics(): Promise<readonly string[]>;
-  /** Returns the name of the new account. */
+  describeApp(): Promise<{ clusterId: string; topics: Topics }>;
+  /** Creates an account with a profile, and returns the text of its key file. */
   signUp(): Promise<string>;
-  /** `attack` is the way in which replica 0 lies, or "". */
-  readPage(query: FeedQuery, attack: string): Promise<VerifiedPage>;
-  writePost(topic: string, text: string): Promise<Receipt>;
+  /** Makes later calls read and sign as the account of a key file, and returns its name. */
+  loadKey(keyText: string): Promise<string>;
+  /** With an `attack` of "", replica 0 is honest. */
+  readPage(query: FeedQuery, attack: Attack | ""): Promise<VerifiedPage>;
+  /** Repeating it with the same `draft.id` leaves one post. */
+  writePost(draft: PostDraft): Promise<Receipt>;
   setLike(postId: string, isLiked: boolean): Promise<Receipt>;
 }
 
