@@ -63,6 +63,9 @@ The released version and this one, which also has the new store and the [join pr
 
 At 2,500 plain feeds/s, p99.9 rose from 1.5-3.4 ms to 7.7-9.4 ms. The cause was not found.
 
+With 3,000 writes/s beside 2,500 feeds/s, in a replica's first 10 s, the whole process gained nothing: 299, 340 and 365 µs for a feed and its 1.2 writes, against 290, 346
+and 323. A tenth of each feed then went into expanding packed groups of likes. Read p99.9 was 8 to 13 ms against 17 to 23.
+
 ## The tail under writes
 
 While every processor is busy, the runtime polls the network only every 10 ms. The commit already left a quarter of them free, and the check of signatures did not.
@@ -82,3 +85,7 @@ A spare processor has the best p99. It needs a second notion of the processor co
 With the SDK's batches of about 40 writes, HTTP and the receipt take under 1 µs a write, and the lookup of its account 2. A write in its own request is another matter:
 of its 200 µs, a quarter is the signature, a sixth the scheduler, an eighth the send, an eighth the goroutine and its stack, and 3% the receipt's proof.
 Reusing goroutines gave 207, 176 and 171 µs against 200, 179 and 188, and 3% for feeds from disk, which is within the noise. It was dropped.
+
+Such a write costs a context switch more than with fasthttp's server, 2.0 against 1.3, because the loop wakes a thread for its goroutine. In six pairs of runs at 2,000 writes/s,
+the median was 205 µs against the released version's 187. Starting those goroutines together every 4 ms removed the switch, but gave 177, 194 and 218 µs against 183, 213
+and 213, for 3 ms more latency and another constant. It was dropped too.
