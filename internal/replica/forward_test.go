@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replication/flow"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// openTestRequest returns a request with a write of ann and one of bob.
+func openTestRequest() (*forwardedRequests, *forwardedRequest) {
+	forwarded := &forwardedRequests{byID: map[uint64]*forwardedRequest{}}
+	return forwarded, forwarded.open([][]byte{codec.AppendPrefixed([]byte{write.Version}, "ann"), codec.AppendPrefixed([]byte{write.Version}, "bob")})
+}
+
+func TestRefusalReachesItsRequestAndTheGate(t *testing.T) {
+	for code, expected := range map[byte]struct {
+		indexes       []int
+		isAnnAdmitted bool
+	}{2: {[]int{1}, false}, 3: {[]int{1}, true}, 4: {nil, true}} {
+		forwarded, request := openTestRequest()
+		gate, start, reader := &flow.Gate{}, time.Now(), codec.NewReader(append(binary.BigEndian.AppendUint64(nil, request.id), code))
+		forwarded.addRefusals(&reader, gate)
+		indexes, isAnnAdmitted := forwarded.takeRefusals(request), gate.Admit(start, request.writes[:1])
+		if !slices.Equal(indexes, expected.indexes) || isAnnAdmitted != expected.isAnnAdmitted {
+			t.Errorf("code %d refuses the indexes %v, and admission of the other account is %v, expected %+v", code, indexes, isAnnAdmitted, expected)
+		}
+	}
+}
+
+func FuzzRefusals(f *testing.F) {
+	f.Add([]byte{3})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		forwarded, request := openTestRequest()
+		reader := codec.NewReader(append(binary.BigEndian.AppendUint64(nil, request.id), data...))
+		forwarded.addRefusals(&reader, &flow.Gate{})
+		if indexes := forwarded.takeRefusals(request); slices.ContainsFunc(indexes, func(index int) bool { return index >= len(request.writes) }) {
+			t.Errorf("the refused indexes are %v, expected less than %d", indexes, len(request.writes))
+		}
+	})
+}
