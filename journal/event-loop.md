@@ -61,7 +61,8 @@ The released version and this one, which also has the new store and the [join pr
 | TLS, 2,500 feeds/s | 245, 266, 254 | 209, 230, 219 | 1.3-1.6 and 1.4-1.8 |
 | TLS, 4,000 feeds/s | 243, 253, 243 | 209, 206, 197 | 2.2-4.1 and 2.6-4.5 |
 
-At 2,500 plain feeds/s, p99.9 rose from 1.5-3.4 ms to 7.7-9.4 ms. The cause was not found.
+At 2,500 plain feeds/s, p99.9 rose from 1.5-3.4 ms to 7.7-9.4 ms. An execution trace shows the only worker running for 8 to 10 ms without a wait, about once a second,
+while nothing else polls. That is the price of few workers. I suspect the first touch of a huge page, and did not confirm it.
 
 With 3,000 writes/s beside 2,500 feeds/s, in a replica's first 10 s, the whole process gained nothing: 299, 340 and 365 µs for a feed and its 1.2 writes, against 290, 346
 and 323. A tenth of each feed then went into expanding packed groups of likes. Read p99.9 was 8 to 13 ms against 17 to 23.
