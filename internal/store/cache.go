@@ -23,7 +23,14 @@ type cache struct {
 	// evictionCount counts the evicted pages, and isBlocked means that the last eviction could not write one.
 	evictionCount atomic.Int64
 	isBlocked     atomic.Bool
-	wake          signal
+	// isDraining is set while pages are moved out of sparse slabs.
+	isDraining atomic.Bool
+	wake       signal
+}
+
+func (c *cache) recordEviction() {
+	c.evictionCount.Add(1)
+	c.isComplete.Store(false)
 }
 
 // getTargetBytes returns the size above which pages are evicted.
@@ -59,37 +66,39 @@ func (s *Store) shouldCache(mode cachingMode, isExpansion bool) bool {
 		return false
 	case isExpansion:
 		// An expansion saves microseconds, so it must not displace a leaf, which saves a disk read.
-		return c.residentBytes.Load() < c.getTargetBytes()*3/4 && s.recycler.pool.GetUsedBytes() < c.getMaxUsedBytes()
+		return c.residentBytes.Load() < c.getTargetBytes()*3/4 && !s.isOverLimit()
 	case mode == cacheBelowLimit:
-		return s.recycler.pool.GetUsedBytes() < c.getMaxUsedBytes()
+		return !s.isOverLimit()
 	default:
 		return mode == cacheAlways || s.recycler.evictedBytes.Load() < c.limitBytes/2
 	}
+}
+
+func (s *Store) isOverLimit() bool {
+	return s.recycler.pool.GetUsedBytes() > s.cache.getMaxUsedBytes() || s.recycler.pool.GetTotalBytes() > s.cache.limitBytes
 }
 
 // IsResident reports whether every page is in memory, so that a prefetch would read nothing.
 func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
 
 // IsFull reports whether the pages exceed Options.CacheBytes for a cause that passes without a commit:
-// eviction is behind, or a reader or a checkpoint holds an expired snapshot. Commits should wait while it does.
+// eviction or draining is behind, or a reader or a checkpoint holds an expired snapshot. Commits should wait while it does.
 func (s *Store) IsFull() bool {
 	c := &s.cache
-	isOverLimit := func() bool {
-		return s.recycler.pool.GetUsedBytes() > c.getMaxUsedBytes() || s.recycler.pool.GetTotalBytes() > c.limitBytes
-	}
-	if !isOverLimit() {
+	if !s.isOverLimit() {
 		return false
 	}
 	isDelayed := s.recycler.recycleExpired()
 	c.wake.send()
-	return isOverLimit() && (isDelayed || c.residentBytes.Load() > c.getTargetBytes())
+	return s.isOverLimit() && (isDelayed || c.isDraining.Load() || c.residentBytes.Load() > c.getTargetBytes())
 }
 
 // The usage of a page is usedFlag, which each visit sets, and a credit in units of creditUnit.
 const (
 	usedFlag   = 1
 	creditUnit = 2
-	maxCredit  = 4 * creditUnit
+	// A revolution of the clock hand in which a page is used, however often, earns it gainedCredit.
+	gainedCredit, maxCredit = 3 * creditUnit, 12 * creditUnit
 )
 
 func (p *page) markUsed() {
@@ -98,16 +107,17 @@ func (p *page) markUsed() {
 	}
 }
 
-// ageUsage is one pass of a clock hand over p, and reports whether p should go. A page gains credit for
-// each revolution in which it is used, however often, and spends it in those in which it is not.
-func (p *page) ageUsage() bool {
+// ageUsage is one pass of the clock hand over p. It reports whether p has been unused since the last one,
+// and whether that has used up its credit.
+func (p *page) ageUsage() (isIdle, isExhausted bool) {
 	switch usage := p.usage.Load(); {
 	case usage&usedFlag != 0:
-		p.usage.Store(min(usage-usedFlag+creditUnit, maxCredit))
-	case usage > creditUnit:
+		p.usage.Store(min(usage-usedFlag+gainedCredit, maxCredit))
+		return false, false
+	case usage > 0:
 		p.usage.Store(usage - creditUnit)
+		return true, false
 	default:
-		return true
+		return true, true
 	}
-	return false
 }

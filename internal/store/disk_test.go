@@ -68,7 +68,9 @@ func TestMissedLeafTakesOneRead(t *testing.T) {
 	saveNumberKeys(t, store)
 	saveCounts(t, store, 0)
 	saveCounts(t, store, 1)
-	requireNoError(t, store.evictPages(t.Context(), 2*store.GetStatistics().InnerBytes))
+	requireNoError(t, store.evictPages(t.Context(), 0))
+	_, err := store.preloadPages(t.Context(), isInnerChild)
+	requireNoError(t, err)
 	requireNoError(t, store.Checkpoint(store.Latest(), nil))
 	for tree, key := range map[string][]byte{"counted": {0, 0, 0, 9}, "plain": getNumberKey(9)} {
 		before := store.GetStatistics().ReadCount
@@ -77,6 +79,20 @@ func TestMissedLeafTakesOneRead(t *testing.T) {
 			t.Errorf("a lookup in tree %q returned %t, %v after %d reads, expected an entry after 1", tree, found, err, readCount)
 		}
 	}
+}
+
+// TestCompactPagesReplaceDiskReads shrinks the cache to where only compact pages fit, and changes them all.
+func TestCompactPagesReplaceDiskReads(t *testing.T) {
+	options := Options{FS: vfs.NewMem()}
+	store := openStore(t, options)
+	for count := range byte(4) {
+		saveCounts(t, store, count)
+		requireNoError(t, store.evictPages(t.Context(), store.GetStatistics().ResidentBytes*7/8))
+	}
+	if actual := store.GetStatistics(); actual.ReadCount != 0 || store.IsResident() {
+		t.Errorf("statistics are %+v and IsResident is %t, expected no read and false", actual, store.IsResident())
+	}
+	requireCounts(t, reopenStore(t, store, options), 3)
 }
 
 // TestOperatingSystemFiles uses direct and asynchronous reads where they exist.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -88,7 +89,7 @@ func loadChildren(loads []childLoad) error {
 		if load.prepare(); load.source.isOnDisk() {
 			reads = append(reads, load)
 		} else if load.child == nil {
-			if err := expandGroup(load); err != nil {
+			if err := expandChild(load); err != nil {
 				return load.tree.snapshot.recordError(err)
 			}
 		}
@@ -108,6 +109,7 @@ func loadChildren(loads []childLoad) error {
 	if len(reads) <= segment.MaxBatchLength {
 		return tree.snapshot.recordError(readBatch(reads))
 	}
+	slices.SortFunc(reads, func(a, b *childLoad) int { return cmp.Compare(a.source, b.source) })
 	var group errgroup.Group
 	group.SetLimit(cap(tree.readers.slots))
 	for batch := range slices.Chunk(reads, segment.MaxBatchLength) {
@@ -174,6 +176,10 @@ func (l *childLoad) publishChild() {
 	if isAttached {
 		var growth pageSizes
 		growth.addPage(child, 1)
+		if compact := l.source.getCompact(); compact != nil {
+			growth.addPage(&compact.page, -1)
+			snapshot.store.recycler.addEvicted(l.tree.name, &compact.page)
+		}
 		snapshot.store.cache.addSizes(growth)
 	} else if other := l.holder.getResidentChild(l.holderIndex); other != nil {
 		snapshot.store.recycler.pool.Free(child.getBlock())

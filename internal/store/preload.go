@@ -11,7 +11,7 @@ import (
 )
 
 // preloadTaskBytes is the data size of the subtrees that Preload reads from one snapshot.
-const preloadTaskBytes = 4 << 20
+const preloadTaskBytes = 8 << 20
 
 // Preload reads the inner pages, and then the leaves if all fit in the cache. It only saves later reads
 // their latency, so run it in the background.
@@ -47,14 +47,32 @@ func (s *Store) preloadPages(ctx context.Context, shouldLoad func(parent *page, 
 			group.Go(func() error { return err })
 		}
 		visitSubtrees(groupContext, group, subtrees, func(r trie.Range) error {
-			latest, pin := s.pinLatest()
-			defer pin.Release()
-			if w := (walk{tree: s.getBackgroundTree(latest, size.Name), shouldLoad: shouldLoad}); hasRoom() {
-				return w.visitAll(r)
+			// A later snapshot has the pages that were loaded through it, so each level takes the latest.
+			var err error
+			for isFinished := false; !isFinished && err == nil && hasRoom() && ctx.Err() == nil; {
+				latest, pin := s.pinLatest()
+				isFinished, err = loadLevel(s.getBackgroundTree(latest, size.Name), r, shouldLoad)
+				pin.Release()
 			}
-			return nil
+			return err
 		})
 	}
 	err = cmp.Or(group.Wait(), ctx.Err())
 	return err == nil && hasRoom(), err
+}
+
+// loadLevel loads the selected children in r of all pages in memory at once, so that those that are adjacent
+// on disk share reads. It is finished unless that has brought an inner page into the cache.
+func loadLevel(tree Tree, r trie.Range, shouldLoad func(parent *page, index int) bool) (isFinished bool, err error) {
+	var loads []childLoad
+	w := walk{tree: tree, visit: func(parent *page, index int, child *page) error {
+		if child == nil && shouldLoad(parent, index) {
+			loads = append(loads, childLoad{tree: tree, parent: parent, index: index})
+		}
+		return nil
+	}}
+	if err = w.visitAll(r); err == nil {
+		err = loadChildren(loads)
+	}
+	return !slices.ContainsFunc(loads, func(load childLoad) bool { return load.isCached && load.child != nil && load.child.isInner() }), err
 }

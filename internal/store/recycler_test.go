@@ -29,7 +29,7 @@ func checkBlocks(t *testing.T, store *Store) {
 	var addChildren func(p *page)
 	addChildren = func(p *page) {
 		for index := 0; p.height > 0 && index < int(p.count); index++ {
-			if child := p.getResidentChild(index); child != nil {
+			if child := p.getLink(index).getHeader(); child != nil {
 				if flags := child.guard.flags.Load(); flags != 0 || isListed[child] {
 					t.Fatalf("a page of the latest tree has the guard flags %b or two parents, expected none and one", flags)
 				}
@@ -218,6 +218,20 @@ func TestSlabsFollowTheSizesOfThePages(t *testing.T) {
 		}
 	}
 	checkBlocks(t, store)
+}
+
+func TestStoreIsFullWhileAnExpiredSnapshotIsPinned(t *testing.T) {
+	const cacheBytes = 8 << 20
+	store := openStore(t, Options{FS: vfs.NewMem(), CacheBytes: cacheBytes})
+	pin, err := store.Latest().Pin()
+	requireNoError(t, err)
+	for step := 0; store.GetStatistics().SlabBytes <= cacheBytes; step++ {
+		putEntries(t, store, 0, 200, 2000+step%2)
+	}
+	wasFull := store.IsFull()
+	if pin.Release(); !wasFull || store.IsFull() {
+		t.Errorf("IsFull was %t with the pin and is %t without it, expected true and false", wasFull, store.IsFull())
+	}
 }
 
 func TestReadsWithoutCommitsTakeBoundedMemory(t *testing.T) {

@@ -91,6 +91,13 @@ func (p *Pool) Take(blockBytes int) Block {
 	return taken[0]
 }
 
+// HasFreeBlock reports whether Take of this rounded size would add no slab.
+func (p *Pool) HasFreeBlock(blockBytes int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return getClass(blockBytes) < classCount && len(p.free[getClass(blockBytes)]) > 0
+}
+
 // takeBlocks fills a prefix of destination, and returns its length, which is at least 1.
 func (p *Pool) takeBlocks(destination []Block, blockBytes int) (count int) {
 	class := getClass(blockBytes)
