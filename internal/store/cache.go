@@ -36,6 +36,9 @@ func (c *cache) recordEviction() {
 // getTargetBytes returns the size above which pages are evicted.
 func (c *cache) getTargetBytes() int64 { return c.limitBytes - c.limitBytes/8 }
 
+// isBehind reports whether pages arrive faster than their credits end, and take memory from old snapshots.
+func (c *cache) isBehind() bool { return c.residentBytes.Load() > c.getTargetBytes()+c.limitBytes/64 }
+
 // getMaxUsedBytes returns the limit of all pages, which leaves each size class some free blocks.
 func (c *cache) getMaxUsedBytes() int64 { return c.limitBytes - c.limitBytes/64 }
 

@@ -42,7 +42,9 @@ func (s *Store) runEviction(ctx context.Context) {
 		if c.isBlocked.Swap(err != nil) != (err != nil) && err != nil {
 			s.options.Logger.Error("eviction failed", "error", err)
 		}
-		s.drainIfFragmented(ctx)
+		if s.isFragmented() {
+			s.drainSparseSlabs(ctx, c.getMaxUsedBytes()-c.limitBytes/32)
+		}
 		if err != nil {
 			time.AfterFunc(retryDelay, c.wake.send)
 			sleep(ctx, retryDelay)
@@ -69,7 +71,7 @@ func (s *Store) evictPages(ctx context.Context, targetBytes int64) (err error) {
 		isFinished, stepErr := e.runStep(&e.hand, func(parent *page, index int, child *page) {
 			// Inner pages go only when they leave the leaves too little.
 			if (!child.isInner() || c.innerBytes.Load() > targetBytes/2) && c.residentBytes.Load() > targetBytes {
-				if isIdle, isExhausted := child.ageUsage(); isExhausted {
+				if isIdle, isExhausted := child.ageUsage(); isExhausted || isIdle && c.isBehind() {
 					e.evictPage(parent, index, child)
 				} else if isIdle {
 					e.compactPage(parent, index, child)
@@ -79,7 +81,7 @@ func (s *Store) evictPages(ctx context.Context, targetBytes int64) (err error) {
 				e.walk.budget = 0
 			}
 		})
-		if s.drainIfFragmented(ctx); stepErr != nil {
+		if stepErr != nil {
 			err = stepErr
 		}
 		if isFinished {
@@ -128,14 +130,18 @@ func (e *evictor) encodeChild(parent, child *page) (content []byte, isRemovable 
 	return e.encoder.encodeChildless(e.walk.tree.name, child)
 }
 
-// compactPage replaces a saved page with its compact form.
+// compactPage replaces a saved page with its compact form, or evicts it if the pool has no room for that.
 func (e *evictor) compactPage(parent *page, index int, child *page) {
 	if e.link.getCompact() != nil || child.getSavedLink() == 0 || child.hasResidentChild() {
 		return
 	}
 	content, isRemovable := e.encodeChild(parent, child)
 	pool := e.store.recycler.pool
-	if !isRemovable || pool.GetTotalBytes() > e.store.cache.getMaxUsedBytes() && !pool.HasFreeBlock(getCompactBytes(child, content)) {
+	if !isRemovable {
+		return
+	}
+	if pool.GetTotalBytes() > e.store.cache.getMaxUsedBytes() && !pool.HasFreeBlock(getCompactBytes(child, content)) {
+		e.evictPage(parent, index, child)
 		return
 	}
 	e.store.cache.recordEviction()
@@ -193,12 +199,6 @@ func (e *evictor) recordMove(parent *page, index int) {
 func (s *Store) isFragmented() bool {
 	totalBytes := s.recycler.pool.GetTotalBytes()
 	return totalBytes > s.cache.getMaxUsedBytes() && totalBytes-s.recycler.pool.GetUsedBytes() > s.cache.limitBytes/32
-}
-
-func (s *Store) drainIfFragmented(ctx context.Context) {
-	if s.isFragmented() {
-		s.drainSparseSlabs(ctx, s.cache.getMaxUsedBytes()-s.cache.limitBytes/32)
-	}
 }
 
 // drainSparseSlabs copies the pages of the emptiest slabs into others, until the pool has targetBytes.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
@@ -33,6 +34,10 @@ func (s *Store) cleanSegment(ctx context.Context, info segment.Info) error {
 		return err
 	})
 	for isFinished := false; !isFinished && err == nil; {
+		// A turn pauses the evictor, and may load pages.
+		for s.cache.isBehind() && !s.cache.isBlocked.Load() && ctx.Err() == nil {
+			sleep(ctx, time.Millisecond)
+		}
 		if live, err = s.redirectTurn(info, live); err == nil && len(live) > 0 {
 			err = ctx.Err()
 		}
