@@ -23,14 +23,7 @@ type cache struct {
 	// evictionCount counts the evicted pages, and isBlocked means that the last eviction could not write one.
 	evictionCount atomic.Int64
 	isBlocked     atomic.Bool
-	// isDraining is set while pages are moved out of sparse slabs.
-	isDraining atomic.Bool
-	wake       signal
-}
-
-func (c *cache) recordEviction() {
-	c.evictionCount.Add(1)
-	c.isComplete.Store(false)
+	wake          signal
 }
 
 // getTargetBytes returns the size above which pages are evicted.
@@ -85,7 +78,7 @@ func (s *Store) isOverLimit() bool {
 func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
 
 // IsFull reports whether the pages exceed Options.CacheBytes for a cause that passes without a commit:
-// eviction or draining is behind, or a reader or a checkpoint holds an expired snapshot. Commits should wait while it does.
+// eviction is behind, or a reader or a checkpoint holds an expired snapshot. Commits should wait while it does.
 func (s *Store) IsFull() bool {
 	c := &s.cache
 	if !s.isOverLimit() {
@@ -93,15 +86,14 @@ func (s *Store) IsFull() bool {
 	}
 	isDelayed := s.recycler.recycleExpired()
 	c.wake.send()
-	return s.isOverLimit() && (isDelayed || c.isDraining.Load() || c.residentBytes.Load() > c.getTargetBytes())
+	return s.isOverLimit() && (isDelayed || c.residentBytes.Load() > c.getTargetBytes())
 }
 
 // The usage of a page is usedFlag, which each visit sets, and a credit in units of creditUnit.
 const (
 	usedFlag   = 1
 	creditUnit = 2
-	// A revolution of the clock hand in which a page is used, however often, earns it gainedCredit.
-	gainedCredit, maxCredit = 3 * creditUnit, 12 * creditUnit
+	maxCredit  = 4 * creditUnit
 )
 
 func (p *page) markUsed() {
@@ -110,17 +102,16 @@ func (p *page) markUsed() {
 	}
 }
 
-// ageUsage is one pass of the clock hand over p. It reports whether p has been unused since the last one,
-// and whether that has used up its credit.
-func (p *page) ageUsage() (isIdle, isExhausted bool) {
+// ageUsage is one pass of a clock hand over p, and reports whether p should go. A page gains credit for
+// each revolution in which it is used, however often, and spends it in those in which it is not.
+func (p *page) ageUsage(ignoresCredit bool) bool {
 	switch usage := p.usage.Load(); {
 	case usage&usedFlag != 0:
-		p.usage.Store(min(usage-usedFlag+gainedCredit, maxCredit))
-		return false, false
-	case usage > 0:
+		p.usage.Store(min(usage-usedFlag+creditUnit, maxCredit))
+	case usage > creditUnit && !ignoresCredit:
 		p.usage.Store(usage - creditUnit)
-		return true, false
 	default:
-		return true, true
+		return true
 	}
+	return false
 }

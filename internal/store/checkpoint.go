@@ -98,13 +98,13 @@ type pageSaver struct {
 func (v *pageSaver) saveChildren(p *page, children *[maxChildCount]link) error {
 	for index := range int(p.count) {
 		if children[index] = p.getLink(index); !children[index].isOnDisk() {
-			children[index].getHeader().prefetch(0, headerBytes)
+			children[index].getPage().prefetch(0, headerBytes)
 		}
 	}
 	var unsaved [maxChildCount]*page
 	for index := range int(p.count) {
-		if child := children[index].getHeader(); child != nil {
-			if children[index] = child.getSavedLink(); children[index] == 0 { // A compact page is saved.
+		if child := children[index].getPage(); child != nil {
+			if children[index] = child.getSavedLink(); children[index] == 0 {
 				unsaved[index] = child
 				child.prefetch(-getHeaderOffset(child.height), min(int(child.allocatedBytes), usualInnerBytes))
 			}

@@ -194,9 +194,8 @@ func (s *Store) measureLiveBytes(ctx context.Context) (map[uint32]int64, error) 
 		}
 	}
 	w := walk{shouldLoad: isInnerChild, visit: func(parent *page, index int, child *page) error {
-		target := parent.getLink(index)
-		if child = cmp.Or(child, target.getHeader()); child == nil {
-			addRecord(target)
+		if child == nil {
+			addRecord(parent.getLink(index))
 		} else if base := link(child.base.Load()); base.isDelta() {
 			addRecord(base)
 			addRecord(link(child.delta.Load()))

@@ -81,20 +81,6 @@ func TestMissedLeafTakesOneRead(t *testing.T) {
 	}
 }
 
-// TestCompactPagesReplaceDiskReads shrinks the cache to where only compact pages fit, and changes them all.
-func TestCompactPagesReplaceDiskReads(t *testing.T) {
-	options := Options{FS: vfs.NewMem()}
-	store := openStore(t, options)
-	for count := range byte(4) {
-		saveCounts(t, store, count)
-		requireNoError(t, store.evictPages(t.Context(), store.GetStatistics().ResidentBytes*7/8))
-	}
-	if actual := store.GetStatistics(); actual.ReadCount != 0 || store.IsResident() {
-		t.Errorf("statistics are %+v and IsResident is %t, expected no read and false", actual, store.IsResident())
-	}
-	requireCounts(t, reopenStore(t, store, options), 3)
-}
-
 // TestOperatingSystemFiles uses direct and asynchronous reads where they exist.
 func TestOperatingSystemFiles(t *testing.T) {
 	directory := t.TempDir()

@@ -16,8 +16,6 @@ type evictor struct {
 	hand    sweepPosition
 	walk    walk
 	encoder pageEncoder
-	// link is that of the page that the walk is visiting. A reader may replace it if it is compact.
-	link link
 	// moves lists, for the current step, a key below each page whose child has a new link on disk.
 	moves      []move
 	lastParent *page
@@ -43,7 +41,8 @@ func (s *Store) runEviction(ctx context.Context) {
 			s.options.Logger.Error("eviction failed", "error", err)
 		}
 		if s.isFragmented() {
-			s.drainSparseSlabs(ctx, c.getMaxUsedBytes()-c.limitBytes/32)
+			// The moved pages take memory twice until their snapshots expire, so one pass moves few.
+			s.drainSparseSlabs(ctx, s.recycler.pool.GetTotalBytes()-c.limitBytes/128)
 		}
 		if err != nil {
 			time.AfterFunc(retryDelay, c.wake.send)
@@ -70,12 +69,8 @@ func (s *Store) evictPages(ctx context.Context, targetBytes int64) (err error) {
 		}
 		isFinished, stepErr := e.runStep(&e.hand, func(parent *page, index int, child *page) {
 			// Inner pages go only when they leave the leaves too little.
-			if (!child.isInner() || c.innerBytes.Load() > targetBytes/2) && c.residentBytes.Load() > targetBytes {
-				if isIdle, isExhausted := child.ageUsage(); isExhausted || isIdle && c.isBehind() {
-					e.evictPage(parent, index, child)
-				} else if isIdle {
-					e.compactPage(parent, index, child)
-				}
+			if (!child.isInner() || c.innerBytes.Load() > targetBytes*5/8) && c.residentBytes.Load() > targetBytes && child.ageUsage(c.isBehind()) {
+				e.evictPage(parent, index, child)
 			}
 			if c.residentBytes.Load() <= targetBytes {
 				e.walk.budget = 0
@@ -91,15 +86,13 @@ func (s *Store) evictPages(ctx context.Context, targetBytes int64) (err error) {
 	return nil
 }
 
-// runStep calls visit for the next pages in memory, with the header of a compact one. It first drops the
-// expanded groups of a bucket.
+// runStep calls visit for the next pages in memory, after it has dropped the expansions of a bucket.
 func (e *evictor) runStep(position *sweepPosition, visit func(parent *page, index int, child *page)) (isFinished bool, err error) {
 	e.store.maintenanceMutex.Lock()
 	defer e.store.maintenanceMutex.Unlock()
 	e.moves, e.err = e.moves[:0], nil
 	e.walk = walk{visit: func(parent *page, index int, child *page) error {
-		e.link = parent.getLink(index)
-		if child = e.link.getHeader(); child == nil {
+		if child == nil {
 			return nil
 		}
 		for group := 0; child.height == bucketHeight && group < int(child.count); group++ {
@@ -118,59 +111,28 @@ func (e *evictor) runStep(position *sweepPosition, visit func(parent *page, inde
 	return isFinished, e.err
 }
 
-// encodeChild returns the whole record of a child, unless a commit has reached it or it has children in memory.
-func (e *evictor) encodeChild(parent, child *page) (content []byte, isRemovable bool) {
-	if parent.guard.has(guardVisited | guardSealed) {
-		return nil, false
-	}
-	if compact := e.link.getCompact(); compact != nil {
-		return compact.getRecord(), true
-	}
-	child.prefetch(0, int(min(child.allocatedBytes, maxReadAheadBytes)))
-	return e.encoder.encodeChildless(e.walk.tree.name, child)
-}
-
-// compactPage replaces a saved page with its compact form, or evicts it if the pool has no room for that.
-func (e *evictor) compactPage(parent *page, index int, child *page) {
-	if e.link.getCompact() != nil || child.getSavedLink() == 0 || child.hasResidentChild() {
-		return
-	}
-	content, isRemovable := e.encodeChild(parent, child)
-	pool := e.store.recycler.pool
-	if !isRemovable {
-		return
-	}
-	if pool.GetTotalBytes() > e.store.cache.getMaxUsedBytes() && !pool.HasFreeBlock(getCompactBytes(child, content)) {
-		e.evictPage(parent, index, child)
-		return
-	}
-	e.store.cache.recordEviction()
-	compact := newCompactPage(poolAllocator{pool}, child, content)
-	if e.removePage(parent, index, child, func() (link, bool) { return newCompactLink(compact), !child.hasResidentChild() }) {
-		e.store.cache.residentBytes.Add(int64(compact.allocatedBytes))
-	} else {
-		pool.Free(compact.getBlock())
-	}
-}
-
 // evictPage writes child unless its whole record is on disk, so that a later load takes one read.
 func (e *evictor) evictPage(parent *page, index int, child *page) {
-	target := link(child.base.Load())
-	isSaved := target.isOnDisk() && !target.isDelta()
-	if child.hasResidentChild() || !isSaved && e.err != nil {
+	if parent.guard.has(guardVisited|guardSealed) || child.hasResidentChild() {
 		return
 	}
+	target, name := link(child.base.Load()), e.walk.tree.name
+	isSaved := target.isOnDisk() && !target.isDelta()
 	if !isSaved {
-		content, isRemovable := e.encodeChild(parent, child)
-		if !isRemovable {
+		if e.err != nil {
 			return
 		}
-		location, err := e.store.leafStream.Append(content, getTreeTag(e.walk.tree.name))
+		content, isChildless := e.encoder.encodeChildless(name, child)
+		if !isChildless {
+			return
+		}
+		location, err := e.store.leafStream.Append(content, getTreeTag(name))
 		if target, e.err = newDiskLink(location), err; err != nil {
 			return
 		}
 	}
-	e.store.cache.recordEviction()
+	e.store.cache.evictionCount.Add(1)
+	e.store.cache.isComplete.Store(false)
 	if e.removePage(parent, index, child, func() (link, bool) { return target, !child.hasResidentChild() }) && !isSaved {
 		e.recordMove(parent, index)
 	}
@@ -195,18 +157,16 @@ func (e *evictor) recordMove(parent *page, index int) {
 	}
 }
 
-// isFragmented reports whether the pool is close to its limit, and holds free blocks of the wrong sizes.
+// isFragmented reports whether the pool has grown beyond its limit although it holds many free blocks.
 func (s *Store) isFragmented() bool {
 	totalBytes := s.recycler.pool.GetTotalBytes()
-	return totalBytes > s.cache.getMaxUsedBytes() && totalBytes-s.recycler.pool.GetUsedBytes() > s.cache.limitBytes/32
+	return totalBytes > s.cache.getMaxUsedBytes()+s.cache.limitBytes/128 && totalBytes-s.recycler.pool.GetUsedBytes() > s.cache.limitBytes/32
 }
 
 // drainSparseSlabs copies the pages of the emptiest slabs into others, until the pool has targetBytes.
 func (s *Store) drainSparseSlabs(ctx context.Context, targetBytes int64) {
 	pool, e := s.recycler.pool, &s.evictor
 	sparse := pool.Reclaim(targetBytes)
-	s.cache.isDraining.Store(sparse != nil)
-	defer s.cache.isDraining.Store(false)
 	var position sweepPosition
 	for isFinished := sparse == nil; !isFinished && ctx.Err() == nil; {
 		isFinished, _ = e.runStep(&position, func(parent *page, index int, child *page) {
@@ -214,13 +174,10 @@ func (s *Store) drainSparseSlabs(ctx context.Context, targetBytes int64) {
 				return
 			}
 			if parent.replaceChild(index, child, func() (link, bool) {
-				if compact := e.link.getCompact(); compact != nil {
-					moved := compact.clone(poolAllocator{pool})
-					moved.copyState(child)
-					return newCompactLink(moved), true
-				}
 				moved := child.clone(poolAllocator{pool})
-				moved.copyState(child)
+				moved.usage.Store(child.usage.Load())
+				moved.base.Store(child.base.Load())
+				moved.delta.Store(child.delta.Load())
 				return newMemoryLink(moved), true
 			}) {
 				// A checkpoint may be about to save child, and the copy would not learn of that.

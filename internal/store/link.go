@@ -5,7 +5,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
 
-// link says where a child is: the address of its page, that of its compact page with compactFlag, the location of its record with onDiskFlag, or
+// link says where a child is: the address of its page, the location of its record with onDiskFlag, or
 // 0 for a group that exists only packed in its bucket.
 type link uint64
 
@@ -26,17 +26,14 @@ func (l link) isDelta() bool                 { return l&linkFlags == linkFlags }
 func (l link) getLocation() segment.Location { return segment.Location(l &^ linkFlags) }
 
 // getPage returns the page in memory, or nil.
-func (l link) getPage() *page {
-	return (*page)(slab.Address(l & link(int64(l&linkFlags-1)>>63)).GetPointer())
-}
+func (l link) getPage() *page { return (*page)(slab.Address(l & (l&onDiskFlag - 1)).GetPointer()) }
 
 func (p *page) getLink(index int) link           { return link(p.getChildren()[index].Load()) }
 func (p *page) getResidentChild(index int) *page { return p.getLink(index).getPage() }
 
-// hasResidentChild reports whether a child is in memory, in either form.
 func (p *page) hasResidentChild() bool {
 	for index := 0; p.height > leafHeight && index < int(p.count); index++ {
-		if p.getLink(index).getHeader() != nil {
+		if p.getResidentChild(index) != nil {
 			return true
 		}
 	}
@@ -62,11 +59,6 @@ func (p *page) getSavedLink() link {
 	default:
 		return 0
 	}
-}
-
-// isSavedIn reports whether the record with this link is the base or the delta of p.
-func (p *page) isSavedIn(record link) bool {
-	return link(p.base.Load())&^deltaFlag == record || link(p.delta.Load())&^deltaFlag == record
 }
 
 // markPathUnsaved marks the inner pages of the latest tree that lead to key, from the bottom up.

@@ -89,7 +89,7 @@ func loadChildren(loads []childLoad) error {
 		if load.prepare(); load.source.isOnDisk() {
 			reads = append(reads, load)
 		} else if load.child == nil {
-			if err := expandChild(load); err != nil {
+			if err := expandGroup(load); err != nil {
 				return load.tree.snapshot.recordError(err)
 			}
 		}
@@ -176,10 +176,6 @@ func (l *childLoad) publishChild() {
 	if isAttached {
 		var growth pageSizes
 		growth.addPage(child, 1)
-		if compact := l.source.getCompact(); compact != nil {
-			growth.addPage(&compact.page, -1)
-			snapshot.store.recycler.addEvicted(l.tree.name, &compact.page)
-		}
 		snapshot.store.cache.addSizes(growth)
 	} else if other := l.holder.getResidentChild(l.holderIndex); other != nil {
 		snapshot.store.recycler.pool.Free(child.getBlock())

@@ -8,18 +8,17 @@ import (
 
 // pageAllocator is a source of memory for pages.
 type pageAllocator interface {
-	// allocateBlock returns blockBytes bytes, a size from slab.Round, with undefined content.
-	allocateBlock(blockBytes int) (start unsafe.Pointer, slabNumber uint32)
+	// allocateBlock returns at least blockBytes bytes, a size from slab.Round, with undefined content.
+	allocateBlock(blockBytes int) (start unsafe.Pointer, block slab.Block)
 }
 
 // allocatePage returns a page of byteCount bytes, header included, without items and children.
 func allocatePage(allocator pageAllocator, height uint16, byteCount int) *page {
 	offset := getHeaderOffset(height)
-	blockBytes := slab.Round(offset + byteCount)
-	start, slabNumber := allocator.allocateBlock(blockBytes)
+	start, block := allocator.allocateBlock(slab.Round(offset + byteCount))
 	clear(unsafe.Slice((*byte)(start), offset+headerBytes))
 	p := (*page)(unsafe.Add(start, offset))
-	p.height, p.allocatedBytes, p.slabNumber = height, uint32(blockBytes), slabNumber
+	p.height, p.allocatedBytes, p.slabNumber = height, block.ByteCount, block.Slab
 	return p
 }
 
@@ -27,28 +26,28 @@ func allocatePage(allocator pageAllocator, height uint16, byteCount int) *page {
 // child of such a page needs another reference.
 type heapAllocator struct{}
 
-func (heapAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, uint32) {
-	return unsafe.Pointer(unsafe.SliceData(make([]byte, blockBytes))), 0
+func (heapAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, slab.Block) {
+	return unsafe.Pointer(unsafe.SliceData(make([]byte, blockBytes))), slab.Block{ByteCount: uint32(blockBytes)}
 }
 
 // poolAllocator allocates the pages of the cache.
 type poolAllocator struct{ *slab.Pool }
 
-func (a poolAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, uint32) {
+func (a poolAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, slab.Block) {
 	taken := a.Take(blockBytes)
-	return taken.Start.GetPointer(), taken.Slab
+	return taken.Start.GetPointer(), taken
 }
 
 // pageStock allocates many pages of the cache on one goroutine. A free block is in no CPU cache, so it
 // prefetches the next one of each size.
 type pageStock struct{ slab.Stock }
 
-func (s *pageStock) allocateBlock(blockBytes int) (unsafe.Pointer, uint32) {
+func (s *pageStock) allocateBlock(blockBytes int) (unsafe.Pointer, slab.Block) {
 	taken, next := s.Take(blockBytes)
 	if next != 0 {
 		prefetchLines(uintptr(next), blockBytes)
 	}
-	return taken.Start.GetPointer(), taken.Slab
+	return taken.Start.GetPointer(), taken
 }
 
 // temporaryAllocator allocates pages that stay valid until its next reset.
@@ -58,10 +57,10 @@ type temporaryAllocator struct {
 	blocks [][]byte
 }
 
-func (a *temporaryAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, uint32) {
+func (a *temporaryAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, slab.Block) {
 	block := a.memory.allocate(blockBytes)
 	a.blocks = append(a.blocks, block)
-	return unsafe.Pointer(unsafe.SliceData(block)), 0
+	return unsafe.Pointer(unsafe.SliceData(block)), slab.Block{ByteCount: uint32(blockBytes)}
 }
 
 func (a *temporaryAllocator) reset() {

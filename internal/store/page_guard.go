@@ -52,8 +52,7 @@ func (p *page) attachChild(index int, old link, child *page) bool {
 	return p.getChildren()[index].CompareAndSwap(uint64(old), uint64(newMemoryLink(child)))
 }
 
-// replaceChild removes child, the child at index, from the latest tree, unless a commit has reached p
-// or a reader has expanded child.
+// replaceChild removes child, the child at index, from the latest tree, unless a commit has reached p.
 // getLink sees the final links of child, and returns the link that takes its position, or false.
 // The caller holds maintenanceMutex.
 func (p *page) replaceChild(index int, child *page, getLink func() (link, bool)) bool {
@@ -61,9 +60,6 @@ func (p *page) replaceChild(index int, child *page, getLink func() (link, bool))
 		return false
 	}
 	defer p.guard.unset(guardLocked)
-	if p.getLink(index).getHeader() != child {
-		return false
-	}
 	child.guard.set(guardSealed)
 	next, isReplaced := getLink()
 	if isReplaced {

@@ -111,47 +111,22 @@ func (d *itemDecoder) decodeRecord(kind trie.Kind, height uint16, content []byte
 	return items, err
 }
 
-// expandChild builds the page of a compact page or of a group.
-func expandChild(load *childLoad) (err error) {
+// expandGroup builds the leaf page of a group.
+func expandGroup(load *childLoad) (err error) {
 	r := pageReaders.Get().(*pageReader)
 	defer pageReaders.Put(r)
-	if compact := load.source.getCompact(); compact != nil {
-		err = r.expandCompactPage(load, compact)
-	} else {
-		err = r.expandGroup(load)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: page %x of tree %q: %w", ErrCorrupt, load.parent.getKey(load.index), load.tree.name, err)
-	}
-	load.publishChild()
-	return nil
-}
-
-func (r *pageReader) expandCompactPage(load *childLoad, compact *compactPage) error {
-	compact.prefetch(0, int(min(compact.allocatedBytes, maxReadAheadBytes)))
-	height := load.holder.getSlot(load.holderIndex).childHeight
-	items, err := r.decodeRecord(load.tree.kind, height, compact.getRecord(), nil)
-	if err != nil {
-		return err
-	}
-	for index := range int(compact.count) {
-		items[index].changes = compact.getChanges(index)
-	}
-	if err = load.buildChild(&r.scratch, height, items); err == nil {
-		load.child.copyState(&compact.page)
-	}
-	return err
-}
-
-func (r *pageReader) expandGroup(load *childLoad) (err error) {
 	r.scratch.reset()
 	if r.entries, err = r.unpackCheckedGroup(r.entries[:0], load.holder.getValue(load.holderIndex)); err == nil {
 		err = linkItems(leafHeight, r.entries)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = load.buildChild(&r.scratch, leafHeight, r.entries)
 	}
-	return load.buildChild(&r.scratch, leafHeight, r.entries)
+	if err != nil {
+		return fmt.Errorf("%w: group %x of tree %q: %w", ErrCorrupt, load.parent.getKey(load.index), load.tree.name, err)
+	}
+	load.publishChild()
+	return nil
 }
 
 // unpackCheckedGroup is unpackGroup without changes that also checks each key and value.

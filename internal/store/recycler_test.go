@@ -29,7 +29,7 @@ func checkBlocks(t *testing.T, store *Store) {
 	var addChildren func(p *page)
 	addChildren = func(p *page) {
 		for index := 0; p.height > 0 && index < int(p.count); index++ {
-			if child := p.getLink(index).getHeader(); child != nil {
+			if child := p.getResidentChild(index); child != nil {
 				if flags := child.guard.flags.Load(); flags != 0 || isListed[child] {
 					t.Fatalf("a page of the latest tree has the guard flags %b or two parents, expected none and one", flags)
 				}

@@ -121,7 +121,7 @@ type referenceSearch struct {
 	liveRecord
 	parent *page
 	index  int
-	// needsPage means that the page must be expanded in memory, unless a copy of the record can replace it.
+	// needsPage means that the page must be in memory.
 	needsPage bool
 }
 
@@ -129,7 +129,7 @@ type referenceSearch struct {
 func startSearches(snapshot *Snapshot, records []liveRecord) []referenceSearch {
 	searches := make([]referenceSearch, len(records))
 	for index, live := range records {
-		searches[index] = referenceSearch{liveRecord: live, parent: snapshot.trees[live.treeName].top, needsPage: true}
+		searches[index] = referenceSearch{liveRecord: live, parent: snapshot.trees[live.treeName].top, needsPage: live.target == 0}
 	}
 	return searches
 }
@@ -202,21 +202,13 @@ func completeSearches(blocked []*referenceSearch, snapshot *Snapshot, caching ca
 func (s *referenceSearch) advance(loaded *page) (isDone, isBlocked bool) {
 	target := s.parent.getLink(s.index)
 	child := cmp.Or(loaded, target.getPage())
-	switch compact := target.getCompact(); {
-	case child == nil && compact != nil:
-		// A compact page never changes, so one that is to be marked is expanded first.
-		if isInnerChild(s.parent, s.index) || compact.isSavedIn(s.source) && s.needsPage {
-			return false, true
-		}
-		if !compact.isSavedIn(s.source) {
-			s.parent = nil
-		}
-	case child == nil && target == s.source && (!s.needsPage || s.target != 0):
+	switch {
+	case child == nil && target == s.source && !s.needsPage:
 	case child == nil && (target == s.source || target.isDelta() || isInnerChild(s.parent, s.index)):
 		return false, true // Only a delta knows its base.
 	case child == nil:
 		s.parent = nil
-	case child.isSavedIn(s.source):
+	case link(child.base.Load())&^deltaFlag == s.source || link(child.delta.Load())&^deltaFlag == s.source:
 	case child.isInner():
 		s.parent = child
 		return false, false

@@ -116,8 +116,8 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	s.latest.Store(newSnapshot(s, trees))
 	s.metadata.Store(&metadata)
-	s.recycler.pool, s.evictor.store = slab.NewPool(options.CacheBytes), s
 	s.cache.limitBytes, s.cache.wake = options.CacheBytes, newSignal()
+	s.recycler.pool, s.evictor.store = slab.NewPool(s.cache.getMaxUsedBytes()), s
 	s.cache.isComplete.Store(len(trees) == 0)
 	s.cleaner.store, s.cleaner.wake, s.cleaner.cleaned, s.cleaner.purged = s, newSignal(), map[uint32]cleanedSegment{}, map[uint32]bool{}
 	s.background, s.stopBackground = context.WithCancel(context.Background())

@@ -13,9 +13,9 @@ import (
 // it marks no page in memory as used.
 type walk struct {
 	tree Tree
-	// shouldLoad, unless nil, selects the children, compact or on disk, that the walk loads.
+	// shouldLoad, unless nil, selects the children on disk that the walk reads.
 	shouldLoad func(parent *page, index int) bool
-	// visit, unless nil, receives a nil child if that is compact or on disk only.
+	// visit, unless nil, receives a nil child if that is on disk only.
 	visit func(parent *page, index int, child *page) error
 	// budget is the number of visits after which the walk stops.
 	budget int
@@ -47,8 +47,8 @@ func (w *walk) visitRange(p *page, r trie.Range) (rest []byte, err error) {
 			loads = append(loads, childLoad{tree: w.tree, parent: p, index: index})
 		} else if children[index] != nil && isInnerChild(p, index) {
 			children[index].prefetch(-childLinkBytes, searchBytes)
-		} else if header := p.getLink(index).getHeader(); header != nil {
-			header.prefetch(0, headerBytes)
+		} else if children[index] != nil {
+			children[index].prefetch(0, headerBytes)
 		}
 	}
 	if err := loadChildren(loads); err != nil {

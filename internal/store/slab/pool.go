@@ -50,10 +50,11 @@ type slab struct {
 	freeCount, capacity int32
 }
 
-// Pool allocates blocks. Take never fails: the caller keeps the pool within its limit by freeing blocks,
-// and by calling Reclaim, because a free block serves only its own class.
+// Pool allocates blocks. At its limit, it gives out a larger block rather than add a slab. Take never fails, so
+// the caller keeps the pool within the limit by freeing blocks, and calls Reclaim if only small ones are free.
 type Pool struct {
-	slabBytes int
+	slabBytes  int
+	limitBytes int64
 	// totalBytes is the size of all slabs, and usedBytes that of the taken blocks.
 	totalBytes, usedBytes atomic.Int64
 
@@ -73,7 +74,7 @@ func NewPool(limitBytes int64) *Pool {
 	// Each class has a partly used slab. The smallest is a multiple of every kernel's page size.
 	const minSlabBytes, maxSlabBytes, slabsPerPool = 64 << 10, 2 << 20, 16384
 	slabBytes := min(max(limitBytes/slabsPerPool, minSlabBytes), maxSlabBytes) &^ (minSlabBytes - 1)
-	pool := &Pool{slabBytes: int(slabBytes), slabs: []slab{{}}, isDraining: []bool{false}, mapping: &mapping{usesHugePages: limitBytes >= minHugePagesBytes}}
+	pool := &Pool{slabBytes: int(slabBytes), limitBytes: limitBytes, slabs: []slab{{}}, isDraining: []bool{false}, mapping: &mapping{usesHugePages: limitBytes >= minHugePagesBytes}}
 	runtime.AddCleanup(pool, (*mapping).unmap, pool.mapping)
 	return pool
 }
@@ -84,18 +85,11 @@ func (p *Pool) GetTotalBytes() int64 { return p.totalBytes.Load() }
 // GetUsedBytes returns the size of the taken blocks.
 func (p *Pool) GetUsedBytes() int64 { return p.usedBytes.Load() }
 
-// Take returns a block of this rounded size, with undefined content.
+// Take returns a block of at least this rounded size, with undefined content.
 func (p *Pool) Take(blockBytes int) Block {
 	var taken [1]Block
 	p.takeBlocks(taken[:], blockBytes)
 	return taken[0]
-}
-
-// HasFreeBlock reports whether Take of this rounded size would add no slab.
-func (p *Pool) HasFreeBlock(blockBytes int) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return getClass(blockBytes) < classCount && len(p.free[getClass(blockBytes)]) > 0
 }
 
 // takeBlocks fills a prefix of destination, and returns its length, which is at least 1.
@@ -110,6 +104,11 @@ func (p *Pool) takeBlocks(destination []Block, blockBytes int) (count int) {
 	if ownMemory != nil {
 		destination[0], count = Block{GetAddress(&ownMemory[0]), p.addSlabLocked(ownMemory, blockBytes), uint32(blockBytes)}, 1
 	} else {
+		if len(p.free[class]) == 0 && p.totalBytes.Load() >= p.limitBytes {
+			if offset := slices.IndexFunc(p.free[class:min(2*class, classCount)], func(free []Block) bool { return len(free) > 0 }); offset > 0 {
+				class += offset
+			}
+		}
 		if len(p.free[class]) == 0 {
 			memory := p.mapping.takeSlab(p.slabBytes)
 			number := p.addSlabLocked(memory, blockBytes)
@@ -121,7 +120,7 @@ func (p *Pool) takeBlocks(destination []Block, blockBytes int) (count int) {
 		count = copy(destination, free[max(0, len(free)-len(destination)):])
 		p.free[class] = free[:len(free)-count]
 	}
-	p.usedBytes.Add(int64(count * blockBytes))
+	p.usedBytes.Add(int64(count) * int64(destination[0].ByteCount))
 	return count
 }
 

@@ -39,6 +39,19 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 	}
 }
 
+func TestPoolAtItsLimitGivesOutLargerBlocks(t *testing.T) {
+	const limitBytes = 1 << 20
+	pool := NewPool(limitBytes)
+	var blocks []Block
+	for pool.GetUsedBytes() < limitBytes {
+		blocks = append(blocks, pool.Take(2048))
+	}
+	pool.Free(blocks[:10]...)
+	if taken := pool.Take(1280); taken.ByteCount != 2048 || pool.GetTotalBytes() != limitBytes {
+		t.Errorf("the block has %d bytes and the pool %d, expected 2048 and %d", taken.ByteCount, pool.GetTotalBytes(), limitBytes)
+	}
+}
+
 func TestMovingSparseBlocksFreesTheirSlabs(t *testing.T) {
 	const limitBytes, blockBytes = 1 << 20, 1024
 	pool := NewPool(limitBytes)
