@@ -173,15 +173,18 @@ func (s *Store) drainSparseSlabs(ctx context.Context, targetBytes int64) {
 			if int(child.slabNumber) >= len(sparse) || !sparse[child.slabNumber] {
 				return
 			}
-			if parent.replaceChild(index, child, func() (link, bool) {
-				moved := child.clone(poolAllocator{pool})
+			var moved *page
+			if e.removePage(parent, index, child, func() (link, bool) {
+				moved = child.clone(poolAllocator{pool})
 				moved.usage.Store(child.usage.Load())
 				moved.base.Store(child.base.Load())
 				moved.delta.Store(child.delta.Load())
 				return newMemoryLink(moved), true
 			}) {
+				var growth pageSizes
+				growth.addPage(moved, 1)
+				s.cache.addSizes(growth)
 				// A checkpoint may be about to save child, and the copy would not learn of that.
-				s.recycler.addEvicted(e.walk.tree.name, child)
 				e.recordMove(parent, index)
 			}
 		})

@@ -36,6 +36,7 @@ func (s *Store) cleanSegment(ctx context.Context, info segment.Info) error {
 	for isFinished := false; !isFinished && err == nil; {
 		// A turn pauses the evictor, and may load pages.
 		for s.cache.isBehind() && !s.cache.isBlocked.Load() && ctx.Err() == nil {
+			s.cache.wake.send()
 			sleep(ctx, time.Millisecond)
 		}
 		if live, err = s.redirectTurn(info, live); err == nil && len(live) > 0 {
