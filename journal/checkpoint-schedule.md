@@ -38,3 +38,7 @@ Snapshots share pages, so a retained height costs the pages that later blocks re
 those bytes as well as by time. A reader that needs minutes, such as an export, a backup or a state sync, gets a lease instead:
 the replica checkpoints that root and serves it from a Pebble snapshot. One mechanism serves all three. It also lets a syncing
 replica use several peers without agreed checkpoint heights: it asks each to lease the same recent height.
+
+## Later
+
+Without compaction, the cost of a checkpoint is the inner pages that it repeats, and the bound is now 8 s of work; see [state-store.md](state-store.md).

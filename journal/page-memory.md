@@ -113,3 +113,7 @@ A real replica with a cache of 171 MiB has slabs of 64 KiB, and gains less. One 
 
 In the steady state, compaction writes about five bytes for each byte of a checkpoint and takes a fifth of the replica's CPU time. Half of that is the
 kernel filling its page cache. Direct writes were not tried. Larger batches would rewrite less, and would exceed the target for disk use.
+
+## Later
+
+The slabs have since left the Go heap and got a hard limit; see [state-store.md](state-store.md).

@@ -20,7 +20,7 @@ const connectionBytes = 16 << 10
 // default, and replicas of one cluster may differ in any but BlockInterval.
 type Settings struct {
 	// Memory is the target size of the process. It bounds the caches and sets
-	// the garbage collector's limit. Default: half of the machine's memory.
+	// the garbage collector's limit. Default: three quarters of the machine's memory.
 	Memory ByteSize `json:"memory,omitzero"`
 	// BlockInterval is the time between the blocks that this replica proposes
 	// as leader. The default depends on the number of replicas.
@@ -82,11 +82,11 @@ func (s Settings) GetCacheBytes() int64 {
 	return max(int64(s.Memory-min(s.Memory*3/8, maxBaseBytes))-s.GetServerBytes(), int64(s.Memory/8))
 }
 
-// GetDefaultMemory divides half of this machine's memory, or of the container's limit, among
+// GetDefaultMemory divides three quarters of this machine's memory, or of the container's limit, among
 // replicaCount replicas.
 func GetDefaultMemory(replicaCount int) ByteSize {
 	const mebibyte = 1 << 20
-	return max(GetTotalMemory()/2/ByteSize(replicaCount)/mebibyte*mebibyte, MinMemory)
+	return max(GetTotalMemory()/4*3/ByteSize(replicaCount)/mebibyte*mebibyte, MinMemory)
 }
 
 // GetTotalMemory returns the memory limit of the process's cgroup, or else the machine's memory. It is
