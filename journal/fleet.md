@@ -184,7 +184,8 @@ each guest executed the blocks once. Its other voters signed those headers after
 | A wide grid opens extra links only to unreachable rows | 80 to 230 | 700 to 1,300 | Three leaders and no block |
 | Announcements of changes are also limited to 50 a second | 110 to 200 | about 450 | Serving after 10 s |
 
-A shared guest has an eighth of the CPU time for each voter that a one-core machine has, so a real fleet might have started. It would have had the same feedback under overload.
+A shared guest has an eighth of the CPU time for each voter that a one-core machine has, so a real fleet might have started. It would have had the same feedback under overload. The limit had a burst of
+256 statuses in these runs. That delayed routes in a simulated gradual partition of 400 voters (worst gap 2.9 s in 9 runs, against 2.6 s with no limit), and 1,024 does not.
 
 | 19 guests, one run of 12 to 20 s each | Acknowledged a second | Write p99, max | Root age p99 | Failed writes |
 |---|--:|---|--:|--:|

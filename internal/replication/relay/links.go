@@ -18,7 +18,7 @@ const (
 	statusChangeDelay = 25 * time.Millisecond
 	// announcementRate, per second, and announcementBurst limit those extra statuses. Links change when CPU time
 	// is short, so without a limit the statuses of a large grid keep its links changing.
-	announcementRate, announcementBurst = 50, 256
+	announcementRate, announcementBurst = 50, 1024
 	// linkTimeout is the silence after which a monitored link is down: two statuses and some slack.
 	linkTimeout = 800 * time.Millisecond
 	// idleStatusInterval and idleLinkTimeout apply to the other links. Their statuses keep the network
