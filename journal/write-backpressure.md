@@ -318,7 +318,18 @@ I had expected the leader's wait to be the whole cause, and it changed nothing b
 refuses excess writes itself. Then most failures said "2 of 12 are pending": after a stall every busy account had 8 KiB, so it got no capacity, and each request waited for its last write. The same
 held back whole requests after short pauses, so the share applies whenever nothing has been refused.
 
-Killing the two voters instead makes an outage of 7 to 9 s on these cores, and 8 to 15% of the writes still failed at 4,900/s. Delaying the SDK's hedges while its calls queue gave 11% and 32%, so it was not kept.
+Killing the two voters instead makes an outage of 7 to 9 s on these cores, and 8 to 15% of the writes still failed at 4,900/s.
+
+Without a `write_cost`, at 4,900/s of about 7,000/s and with the leader paused, the first run had no failure, and I took that for the result. Four more failed 0.14%, 12%, 15% and 22% of the writes. Each write was
+forwarded up to three times, and the extra signature checks and proofs lowered the capacity to about the load, so the backlog stayed until the longer wait had decayed and the leader refused it all.
+
+| Version, with that decay at 50 ms a second in place of 200 ms | Failed writes of 126,836, alternating |
+|---|---|
+| Hedges after 1 s | 12,936 and 8,995 |
+| Hedges after 3.5 s while calls queue (chosen) | 26 and 0 |
+
+Two more runs of that version failed 0 writes, and 613 with the leader not paused, so the target of 0.1% is not met in every run on these shared cores.
+I had tried and dropped that delay earlier, on runs with killed voters, where the length of the outage hid its effect. The slower decay was not measured alone against the faster one.
 
 ### The cost of intake
 

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	// An attempt that has run for freeHedgeDelay is presumed lost, so its hedge needs no budget.
 	freeHedgeDelay = time.Second
 	maxHedgeDelay  = 2 * time.Second
+	// backlogHedgeDelay replaces freeHedgeDelay while writes queue. It exceeds the time for which a replica holds one.
+	backlogHedgeDelay = api.WriteWaitSeconds*time.Second + 500*time.Millisecond
 	// lingerTimeout is how long an attempt may outlive its call. Canceling an HTTP/1.1 request
 	// closes its connection, and reconnecting for each lost hedge turns an overload into a collapse.
 	lingerTimeout = 2 * time.Second
@@ -193,6 +197,9 @@ func (c *call) handleTimer() time.Duration {
 	switch c.next {
 	case hedge:
 		untilFree := freeHedgeDelay - time.Since(c.attempts[len(c.attempts)-1].start)
+		if c.pool.isOldestFirst() && c.pool.isSaturated() {
+			untilFree += backlogHedgeDelay - freeHedgeDelay
+		}
 		c.hedgeDelay = min(2*c.hedgeDelay, maxHedgeDelay)
 		if !c.hasAttemptsLeft() {
 			return c.hedgeDelay

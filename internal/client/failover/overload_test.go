@@ -188,3 +188,38 @@ func TestQueuedWritesAreSentOldestFirst(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+// Each hedge costs a replica the signature checks of its writes, which takes capacity from the backlog.
+func TestWritesAreNotHedgedWhileOthersQueueAndAReplicaMayHoldThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas := new(fleet)
+		pool, err := failover.NewPool(t.Context(), failover.Config{
+			Endpoints: []string{"http://r0"}, ActiveCount: 1, MaxInFlight: maxInFlight, Transport: replicas,
+			MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var requestCount, finishedCount atomic.Int64
+		replicas.setFault(1, func(request *http.Request) (string, error) {
+			requestCount.Add(1)
+			return answerAfter(2*time.Second, "valid", nil)(request)
+		})
+		var calls sync.WaitGroup
+		// The calls arrive at twice the rate at which attempts end, so all but the last have a queue behind them.
+		const callCount = 4 * maxInFlight
+		for range callCount {
+			calls.Go(func() {
+				if call(t.Context(), pool, "") == nil {
+					finishedCount.Add(1)
+				}
+			})
+			time.Sleep(time.Second / maxInFlight)
+		}
+		time.Sleep(2 * time.Second)
+		if count := requestCount.Load(); count > 4*maxInFlight || finishedCount.Load() < 2*maxInFlight {
+			t.Errorf("after 6s, %d requests have finished %d calls, expected no hedge and %d calls", count, finishedCount.Load(), 2*maxInFlight)
+		}
+		calls.Wait()
+	})
+}

@@ -28,9 +28,9 @@ const (
 	overloadPeriod = time.Second
 	// A time of minStall or more without a certificate is added to burstWait, up to maxStall. Their sum
 	// is within the timeout of a client's call. The addition decays by 1/stallDecayDivisor of the elapsed
-	// time, so a load of up to 80% of the capacity recovers from a stall without a refusal.
+	// time, so a load of up to 95% of the capacity recovers from a stall without a refusal.
 	minStall, maxStall = time.Second, 7 * time.Second
-	stallDecayDivisor  = 5
+	stallDecayDivisor  = 20
 	// duplicatePeriod is the least time after its proposal for which a write is ignored if it arrives again.
 	// A replica that has executed a write does not forward it.
 	duplicatePeriod = 5 * time.Second

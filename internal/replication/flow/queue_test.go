@@ -187,7 +187,7 @@ func TestQueueAbsorbsTheBacklogOfAStallOnlyBelowTheCapacity(t *testing.T) {
 			_, refused := d.takeAfter(testInterval, capacity)
 			refusedCount += len(refused)
 		}
-		if (refusedCount > 0) != isRefusalExpected || len(d.byHash) > 3*capacity {
+		if (refusedCount > 0) != isRefusalExpected || len(d.byHash) > load*int(overloadWait/testInterval+1) {
 			t.Errorf("at a load of %d for a capacity of %d, %d writes were refused and %d remain, expected refusals to be %v and no backlog",
 				load, capacity, refusedCount, len(d.byHash), isRefusalExpected)
 		}
