@@ -115,9 +115,10 @@ func (w *worker) run() {
 			l.handler.serveConnection(c)
 			continue
 		}
-		if w.readCount == batchLength {
-			// The Go scheduler has no priorities, so this is what gives reads the lowest.
-			runtime.Gosched()
+		// Execution is a chain of short steps, each of which can wait for a batch. Yielding more often refuses
+		// nothing and leaves no processor idle, so it starts long before busyLag.
+		if w.readCount == batchLength || w.readCount >= batchLength/8 && l.handler.getExecutionLag() > busyLag/4 {
+			l.poller.yield()
 			w.poll(false)
 			continue
 		}

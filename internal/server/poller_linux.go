@@ -16,6 +16,9 @@ type poller struct {
 	descriptor int
 	file       *os.File
 	raw        syscall.RawConn
+	// yieldFile is an eventfd in the runtime's poller.
+	yieldFile *os.File
+	yieldRaw  syscall.RawConn
 
 	// sleeperEvents belongs to the one worker that sleeps. pollForSleeper fills it, and is allocated once.
 	sleeperEvents  eventBuffer
@@ -40,11 +43,38 @@ func newPoller() (*poller, error) {
 	}
 	p := &poller{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "poller"), sockets: map[int32]*socket{}}
 	p.pollForSleeper = p.sleeperEvents.poll
-	p.raw, err = p.file.SyscallConn()
-	return p, err
+	yieldDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, fmt.Errorf("create the eventfd of the event loop: %w", err)
+	}
+	p.yieldFile = os.NewFile(uintptr(yieldDescriptor), "yield")
+	// Only a nil file has an error.
+	p.raw, _ = p.file.SyscallConn()
+	p.yieldRaw, _ = p.yieldFile.SyscallConn()
+	return p, nil
 }
 
-func (p *poller) close() { p.file.Close() }
+func (p *poller) close() {
+	p.file.Close()
+	p.yieldFile.Close()
+}
+
+// yield gives reads the lowest priority, which the Go scheduler lacks: it returns once the runtime has polled the
+// network, which it does when nothing else is runnable, and otherwise every 10 ms. After runtime.Gosched, the worker
+// itself would be runnable, and each message of a peer would wait those 10 ms.
+func (p *poller) yield() {
+	isSignaled := false
+	// An error means that the poller is closed.
+	_ = p.yieldRaw.Read(func(descriptor uintptr) (isDone bool) {
+		if isSignaled {
+			return true
+		}
+		increment := uint64(1)
+		_, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+		isSignaled = true
+		return errno != 0
+	})
+}
 
 // poll does not block, and reports whether it has found an event.
 func (b *eventBuffer) poll(descriptor uintptr) bool {

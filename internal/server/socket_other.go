@@ -5,6 +5,7 @@ package server
 import (
 	"errors"
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -17,6 +18,8 @@ type poller struct{ closed chan struct{} }
 func newPoller() (*poller, error) { return &poller{make(chan struct{})}, nil }
 
 func (p *poller) close() { close(p.closed) }
+
+func (p *poller) yield() { runtime.Gosched() }
 
 func (p *poller) appendReady(ready []*connection, mayBlock bool) (_ []*connection, isOpen bool) {
 	if mayBlock {
