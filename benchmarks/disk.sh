@@ -8,12 +8,13 @@
 set -euo pipefail
 directory=$1
 shift
-: "${PROOFJOIN:=proofjoin}" "${GENERATOR:=$PROOFJOIN}" "${WORKLOAD:=workloads/large-app.json}" "${SCALE:=0.05}" "${MEMORY:=6100MiB}"
+: "${PROOFJOIN:=proofjoin}" "${GENERATOR:=$PROOFJOIN}" "${WORKLOAD:=workloads/large-app.json}" "${SCALE:=0.05}" "${MEMORY:=6000MiB}"
 : "${REPLICA_CPUS:=0-9}" "${GENERATOR_CPUS:=10-15}" "${BASE_PORT:=20000}" "${INTERVAL:=30}" "${CGROUP:=}"
 
 if [[ ! -d $directory ]]; then
   "$PROOFJOIN" cluster init --dir "$directory" --replicas 1 --workload "$WORKLOAD" --scale "$SCALE" --memory "$MEMORY" --base-port "$BASE_PORT" >/dev/null
 fi
+SECONDS=0
 (
   [[ -z $CGROUP ]] || echo "$BASHPID" >"$CGROUP/cgroup.procs"
   exec taskset -c "$REPLICA_CPUS" "$PROOFJOIN" serve --dir "$directory/replica-0" 2>>"$directory/serve.log"
@@ -38,5 +39,10 @@ print_intervals() {
 print_intervals >&2 &
 trap 'kill "$replica_id"; wait "$replica_id"' EXIT
 
+until curl -sf "http://127.0.0.1:$BASE_PORT/ready" >/dev/null; do
+  kill -0 "$replica_id"
+  sleep 0.2
+done
+echo "ready after $SECONDS s" >&2
 taskset -c "$GENERATOR_CPUS" "$GENERATOR" bench --cluster "$directory/cluster.json" --key "$directory/admin.key" \
   --workload "$WORKLOAD" --scale "$SCALE" "$@"

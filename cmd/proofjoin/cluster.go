@@ -29,7 +29,7 @@ func newClusterCommand() *cobra.Command {
 // addSettingsFlags defines the flags that set a new replica's config.Settings.
 func addSettingsFlags(command *cobra.Command, settings *config.Settings) {
 	flags := command.Flags()
-	flags.Var(&settings.Memory, "memory", "memory of each replica, such as 16GiB (default: half of a host's, divided among its replicas)")
+	flags.Var(&settings.Memory, "memory", "memory of each replica, such as 16GiB (default: three quarters of a host's, divided among its replicas)")
 	flags.Lookup("memory").DefValue = "0"
 	flags.StringVar(&settings.TLSCertificateFile, "tls-certificate", "", "PEM `file` for HTTPS, as a path on each host, absolute or within the replica's directory")
 	flags.StringVar(&settings.TLSKeyFile, "tls-key", "", "PEM `file` of that certificate's key")

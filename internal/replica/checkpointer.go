@@ -61,11 +61,13 @@ func (c *checkpointer) addReplayTime(duration time.Duration) {
 	}
 }
 
-// waitForCacheSpace pauses execution while the pages exceed their memory. That happens only if the disk
-// is full or slower than the writes.
+// waitForCacheSpace pauses execution while the pages exceed their memory. That happens if the disk is
+// full or slower than the writes, or if certificates are late.
 func (c *checkpointer) waitForCacheSpace(ctx context.Context) {
-	for hasSpace := false; !hasSpace; hasSpace = !c.pipeline.store.IsFull() || !sleep(ctx, checkpointPollInterval) {
-		if c.pipeline.store.NeedsCheckpoint() {
+	p := c.pipeline
+	isFull := func() bool { return p.store.IsFull() || p.store.IsOverLimit() && p.publisher.expectsCertificates() }
+	for hasSpace := false; !hasSpace; hasSpace = !isFull() || !sleep(ctx, checkpointPollInterval) {
+		if p.store.NeedsCheckpoint() {
 			c.requestCheckpoint()
 		}
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +13,10 @@ import (
 // maxCertificateDelay is how long, in block time, an executed root waits for its certificate. It
 // bounds the memory of a replay, whose old roots get none.
 const maxCertificateDelay = 4 * time.Second
+
+// maxCertificateWait is the age of the newest root up to which execution may wait for its certificate to
+// free memory. After an election only a later block may get one, and that must still take under 3 s.
+const maxCertificateWait = 2 * time.Second
 
 // publisher pairs executed roots with their certificates, and adds them to the window once the
 // replica has caught up.
@@ -69,6 +72,15 @@ func (p *publisher) addExecuted(root *Root) {
 	}
 }
 
+// expectsCertificates reports whether several roots await certificates that will probably come without
+// another block. Those let the older snapshots expire.
+func (p *publisher) expectsCertificates() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := len(p.uncertified)
+	return count > minWindowLength && p.replica.faults.readClock().Sub(p.uncertified[count-1].Header.Time()) < maxCertificateWait
+}
+
 // isAbandoned reports whether old should no longer wait for its certificate. A replay executes
 // maxCertificateDelay of blocks at once, so its roots also go when they exceed their memory.
 func (p *publisher) isAbandoned(old, newest *Root) bool {
@@ -85,7 +97,10 @@ func (p *publisher) getOldestLocked() *Root {
 	if served := p.replica.window.current.Load().roots; len(served) > 0 {
 		return served[0]
 	}
-	return cmp.Or(p.certified, p.uncertified[0])
+	if p.certified != nil {
+		return p.certified
+	}
+	return p.uncertified[0]
 }
 
 // addCertificate receives a verified certificate of an executed header, from one goroutine.
@@ -121,6 +136,7 @@ func (p *publisher) publishLocked(root *Root) {
 		p.replica.setCondition(api.Serving, "")
 	}
 	p.replica.window.publish(root)
+	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
 	p.replica.metrics.certificationSeconds.Observe(p.replica.faults.readClock().Sub(root.Header.Time()).Seconds())
 }
 

@@ -76,3 +76,25 @@ func TestSnapshotThatTheNextBlockMayHavePinnedDoesNotExpire(t *testing.T) {
 		t.Errorf("the snapshot before the only root gives %v, expected it to stay", err)
 	}
 }
+
+func TestExecutionWaitsOnlyForCertificatesOfSeveralRecentRoots(t *testing.T) {
+	for name, test := range map[string]struct {
+		rootCount int
+		age       time.Duration
+		expected  bool
+	}{
+		"several recent roots": {minWindowLength + 1, -time.Hour, true},
+		"too few to expire":    {minWindowLength, -time.Hour, false},
+		"before an election":   {minWindowLength + 1, maxCertificateWait, false},
+	} {
+		p := newPublisher(newServingReplica(), nil)
+		for range test.rootCount {
+			root := &Root{}
+			root.Header.Timestamp = time.Now().Add(-test.age).UnixMicro()
+			p.uncertified = append(p.uncertified, root)
+		}
+		if actual := p.expectsCertificates(); actual != test.expected {
+			t.Errorf("%s: expectsCertificates is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

@@ -18,8 +18,8 @@ import (
 // minWindowLength is the number of roots that the window retains whatever their size.
 const minWindowLength = 2
 
-// windowCacheDivisor gives the share of the cache that only old roots may retain. That is a sixth of what
-// the store reserves for old snapshots. The rest is for those that await a certificate, and for checkpoints.
+// windowCacheDivisor gives the share of the cache that only old roots may retain. The rest of what
+// the store reserves for old snapshots is for those that await a certificate, and for checkpoints.
 const windowCacheDivisor = 48
 
 // Root is the state after one block. It is immutable.

@@ -26,8 +26,11 @@ type cache struct {
 	wake          signal
 }
 
-// getTargetBytes returns the size above which pages are evicted.
-func (c *cache) getTargetBytes() int64 { return c.limitBytes - c.limitBytes/8 }
+// getTargetBytes returns the size above which pages are evicted. What old snapshots hold grows with the
+// write rate and not with the cache: at 20,000 writes/s it reaches about 800 MB during a checkpoint.
+func (c *cache) getTargetBytes() int64 {
+	return c.limitBytes - min(c.limitBytes/6, 1<<30+c.limitBytes/32)
+}
 
 // isBehind reports whether pages arrive faster than their credits end, and take memory from old snapshots.
 func (c *cache) isBehind() bool { return c.residentBytes.Load() > c.getTargetBytes()+c.limitBytes/64 }
@@ -62,15 +65,16 @@ func (s *Store) shouldCache(mode cachingMode, isExpansion bool) bool {
 		return false
 	case isExpansion:
 		// An expansion saves microseconds, so it must not displace a leaf, which saves a disk read.
-		return c.residentBytes.Load() < c.getTargetBytes()*3/4 && !s.isOverLimit()
+		return c.residentBytes.Load() < c.getTargetBytes()*3/4 && !s.IsOverLimit()
 	case mode == cacheBelowLimit:
-		return !s.isOverLimit()
+		return !s.IsOverLimit()
 	default:
 		return mode == cacheAlways || s.recycler.evictedBytes.Load() < c.limitBytes/2
 	}
 }
 
-func (s *Store) isOverLimit() bool {
+// IsOverLimit reports whether the pages exceed Options.CacheBytes, for whatever cause.
+func (s *Store) IsOverLimit() bool {
 	return s.recycler.pool.GetUsedBytes() > s.cache.getMaxUsedBytes() || s.recycler.pool.GetTotalBytes() > s.cache.limitBytes
 }
 
@@ -81,12 +85,12 @@ func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
 // eviction is behind, or a reader or a checkpoint holds an expired snapshot. Commits should wait while it does.
 func (s *Store) IsFull() bool {
 	c := &s.cache
-	if !s.isOverLimit() {
+	if !s.IsOverLimit() {
 		return false
 	}
 	isDelayed := s.recycler.recycleExpired()
 	c.wake.send()
-	return s.isOverLimit() && (isDelayed || c.residentBytes.Load() > c.getTargetBytes())
+	return s.IsOverLimit() && (isDelayed || c.residentBytes.Load() > c.getTargetBytes())
 }
 
 // The usage of a page is usedFlag, which each visit sets, and a credit in units of creditUnit.

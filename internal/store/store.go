@@ -28,7 +28,7 @@ const DefaultCacheBytes = 1 << 30
 
 // Options configures a store. The zero value is valid.
 type Options struct {
-	// CacheBytes bounds the memory of all pages. 0 selects DefaultCacheBytes. An eighth of it is for the
+	// CacheBytes bounds the memory of all pages. 0 selects DefaultCacheBytes. Up to a sixth is for the
 	// pages that only older snapshots hold, which the caller limits through ExpireBefore and IsFull.
 	CacheBytes int64
 	// FS is the file system; nil selects the operating system's. Tests pass vfs.NewMem().
