@@ -5,11 +5,12 @@
 #
 # DIRECTORY is loaded on first use. A later run continues on the changed data, and so needs --samples 0.
 # CGROUP names a cgroup that already has the memory limit; the replica joins it.
+# After STOP_SIGNAL=KILL, the next run reports the time of a recovery under load.
 set -euo pipefail
 directory=$1
 shift
 : "${PROOFJOIN:=proofjoin}" "${GENERATOR:=$PROOFJOIN}" "${WORKLOAD:=workloads/large-app.json}" "${SCALE:=0.05}" "${MEMORY:=6000MiB}"
-: "${REPLICA_CPUS:=0-9}" "${GENERATOR_CPUS:=10-15}" "${BASE_PORT:=20000}" "${INTERVAL:=30}" "${CGROUP:=}"
+: "${REPLICA_CPUS:=0-9}" "${GENERATOR_CPUS:=10-15}" "${BASE_PORT:=20000}" "${INTERVAL:=30}" "${CGROUP:=}" "${STOP_SIGNAL:=TERM}"
 
 if [[ ! -d $directory ]]; then
   "$PROOFJOIN" cluster init --dir "$directory" --replicas 1 --workload "$WORKLOAD" --scale "$SCALE" --memory "$MEMORY" --base-port "$BASE_PORT" >/dev/null
@@ -37,7 +38,7 @@ print_intervals() {
     }' 2>/dev/null
 }
 print_intervals >&2 &
-trap 'kill "$replica_id"; wait "$replica_id"' EXIT
+trap 'kill -s "$STOP_SIGNAL" "$replica_id"; wait "$replica_id" || true' EXIT
 
 until curl -sf "http://127.0.0.1:$BASE_PORT/ready" >/dev/null; do
   kill -0 "$replica_id"
