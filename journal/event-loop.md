@@ -45,19 +45,20 @@ hook before a disk read, and the socket before it waits for a client, so `crypto
 code. A prover that returns an error instead would repeat its work for nearly every feed when the data is on disk.
 
 **One queue for all workers**, which start only while it is long. That keeps the work on few cores, and a worker that the kernel has descheduled delays no connection
-of its own. The queue replaced the probe, the dispatcher and six of the twelve constants of admission. `BenchmarkOverload` keeps 93 to 104% of the capacity at 1,000
-connections and 81 to 98% at 4,000, in four runs; it kept 94% and 91% in one run before.
+of its own. The queue replaced the probe, the dispatcher and six of the twelve constants of admission. `BenchmarkOverload` keeps 88 to 97% of the capacity at 1,000
+connections and 88 to 115% at 4,000, in three runs; it kept 94% and 91% in one run before.
 
 **The probe had a second job that I missed.** It also made reads wait for the runtime's network poll, and shrank their batches while execution lagged. The first loop only called
 `runtime.Gosched` after 16 reads. `BenchmarkOverload` has no writes and did not show the loss; the fault check's read overload did, with four one-processor replicas and the generator on 3 vCPUs:
 
-| One run each | Root age p99, s | Write p99, s | Mean goodput |
+| | Root age p99, s | Write p99, s | Mean goodput |
 |---|--:|--:|---|
 | The released version | 1.0 | 1.4 | 92%, 92% |
 | `runtime.Gosched`, two runs | 2.6, 2.2 | 4.8, 3.5 | 86% and 73%, which failed the check; 110% |
 | Wait for the runtime's poll | 1.8 | 8.2, and 20 calls failed | 85% |
-| **That, after every 2 reads from 250 ms of lag** (chosen) | 0.8 | 1.1 | 102% |
+| **That, after every 2 reads from 250 ms of lag** (chosen), two runs | 0.8, 1.8 | 1.1, 2.2 | 102%; 87%, which failed the check with 69% in its worst phase |
 
+The generator takes half of those vCPUs, and the capacity drifted by up to 80% within a run, so these few runs do not show that the loss is fully repaired.
 The shorter batch was not measured without the wait for the poll.
 
 A bug of the first version: a read's age in the queue counted from its first byte, so a body that took over 500 ms to arrive was always refused.
