@@ -198,8 +198,8 @@ func completeSearches(blocked []*referenceSearch, snapshot *Snapshot, caching ca
 }
 
 // advance examines the child at index, which is loaded or nil, and enters it if it is an inner page. A
-// leaf that a commit has reached ends the search too, because its next version may inherit a base that
-// the leaf no longer has.
+// leaf that a commit has reached, or that has been moved, ends the search too: its successor may have
+// inherited a base that the leaf no longer has.
 func (s *referenceSearch) advance(loaded *page) (isDone, isBlocked bool) {
 	target := s.parent.getLink(s.index)
 	child := cmp.Or(loaded, target.getPage())
@@ -213,7 +213,7 @@ func (s *referenceSearch) advance(loaded *page) (isDone, isBlocked bool) {
 	case child.isInner():
 		s.parent = child
 		return false, false
-	case !s.parent.guard.has(guardVisited | guardSealed):
+	case !s.parent.guard.has(guardVisited|guardSealed) && !child.guard.has(guardSealed):
 		s.parent = nil
 	}
 	return true, false
