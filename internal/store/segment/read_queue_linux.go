@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -14,11 +15,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bypassCache selects direct I/O. A file system that refuses it keeps using the kernel's cache.
-func bypassCache(handle vfs.File) {
-	if fd := handle.Fd(); fd != vfs.InvalidFd {
-		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
+// bypassCache selects direct I/O, and returns the unit of a read, which divides alignment. A file system
+// that refuses direct I/O keeps using the kernel's cache.
+func bypassCache(handle vfs.File) (readUnit int64) {
+	fd := handle.Fd()
+	if fd == vfs.InvalidFd {
+		return alignment
 	}
+	_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
+	// Whole sectors of 4 KiB would nearly triple the bytes of a usual record. Older kernels leave both fields 0.
+	var status unix.Statx_t
+	_ = unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	return min(cmp.Or(int64(max(status.Dio_offset_align, status.Dio_mem_align)), alignment), alignment)
 }
 
 // readQueue runs direct reads through Linux's asynchronous I/O. A goroutine that blocks in pread holds

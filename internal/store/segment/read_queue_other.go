@@ -14,7 +14,7 @@ type (
 	submission struct{}
 )
 
-func bypassCache(vfs.File)                       {}
+func bypassCache(vfs.File) int64                 { return alignment }
 func newReadQueue() (*readQueue, error)          { return nil, errors.ErrUnsupported }
 func (*readQueue) close() error                  { return nil }
 func (*readQueue) run(*submission, []read) error { return errors.ErrUnsupported }

@@ -17,9 +17,9 @@ const (
 	// maxReadsInProgress bounds the reads that the kernel holds for one set.
 	maxReadsInProgress = 256
 	// Records that are at most maxGapBytes apart share a read of at most maxMergedBytes.
-	maxGapBytes, maxMergedBytes = 2 * alignment, 128 << 10
+	maxGapBytes, maxMergedBytes = alignment, 128 << 10
 	// retainedBufferBytes is the largest buffer that a Reader keeps.
-	retainedBufferBytes = MaxBatchLength * 3 * alignment
+	retainedBufferBytes = MaxBatchLength * 2 * alignment
 	// scanBytes is the length of the reads of Scan.
 	scanBytes = 1 << 20
 )
@@ -93,8 +93,8 @@ func (r *Reader) planReads(s *Set, locations []Location) error {
 				continue
 			}
 		}
-		start := location.getOffset() &^ (alignment - 1)
-		end := max(start, min(alignUp(location.getOffset()+int64(location.GetLength())), source.writtenBytes.Load()))
+		start, end := location.getOffset()&-source.readUnit, (location.getOffset()+int64(location.GetLength())+source.readUnit-1)&-source.readUnit
+		end = max(start, min(end, source.writtenBytes.Load()))
 		last := len(r.reads) - 1
 		if last < 0 || r.reads[last].file != source || start > r.reads[last].offset+int64(r.reads[last].length)+maxGapBytes || end > r.reads[last].offset+maxMergedBytes {
 			r.reads, last = append(r.reads, read{file: source, offset: start}), last+1
@@ -103,7 +103,7 @@ func (r *Reader) planReads(s *Set, locations []Location) error {
 	}
 	totalBytes := 0
 	for index := range r.reads {
-		totalBytes += r.reads[index].length
+		totalBytes += alignUp(r.reads[index].length)
 	}
 	if r.memory == nil {
 		r.memory = allocateAligned(retainedBufferBytes)
@@ -114,7 +114,7 @@ func (r *Reader) planReads(s *Set, locations []Location) error {
 	}
 	for index := range r.reads {
 		length := r.reads[index].length
-		r.reads[index].buffer, memory = memory[:length], memory[length:length]
+		r.reads[index].buffer, memory = memory[:length], memory[alignUp(length):alignUp(length)]
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ import (
 type file struct {
 	vfs.File
 	number uint32
+	// readUnit divides the address, offset and length of each read of records.
+	readUnit int64
 	// writtenBytes is the length of the prefix that reads find in the file.
 	writtenBytes atomic.Int64
 	// tags is the union of the tags of the records.
@@ -140,8 +142,7 @@ func (s *Set) openFile(entry manifestEntry) (*file, error) {
 	if err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
-	bypassCache(handle)
-	opened := &file{File: handle, number: entry.number, syncedBytes: entry.length, referenceCount: 1}
+	opened := &file{File: handle, readUnit: bypassCache(handle), number: entry.number, syncedBytes: entry.length, referenceCount: 1}
 	opened.writtenBytes.Store(entry.length)
 	opened.tags.Store(entry.tags)
 	return opened, nil
@@ -162,8 +163,7 @@ func (s *Set) createFile(stream *Stream) (*file, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	bypassCache(handle)
-	created := &file{File: handle, number: uint32(number), referenceCount: 1}
+	created := &file{File: handle, readUnit: bypassCache(handle), number: uint32(number), referenceCount: 1}
 	created.stream.Store(stream)
 	s.setFileLocked(created.number, created)
 	return created, nil

@@ -14,16 +14,18 @@ const minHugePagesBytes = 256 << 20
 type mapping struct {
 	usesHugePages bool
 	regions       [][]byte
-	// unused is the rest of the last region, and released holds slabs that were returned to the kernel.
-	unused   []byte
-	released [][]byte
+	// unused is the rest of the last region.
+	unused []byte
+	// idle holds the slabs that the pool has given back. The first releasedCount were returned to the kernel.
+	idle          [][]byte
+	releasedCount int
 }
 
 // takeSlab panics if the process has no address space left, as make does.
 func (m *mapping) takeSlab(slabBytes int) (memory []byte) {
 	const slabsPerRegion = 256
-	if last := len(m.released) - 1; last >= 0 {
-		memory, m.released = m.released[last], m.released[:last]
+	if last := len(m.idle) - 1; last >= 0 {
+		memory, m.idle, m.releasedCount = m.idle[last], m.idle[:last], min(m.releasedCount, last)
 		return memory
 	}
 	if len(m.unused) == 0 {
@@ -39,9 +41,12 @@ func (m *mapping) takeSlab(slabBytes int) (memory []byte) {
 	return memory
 }
 
-func (m *mapping) releaseSlab(memory []byte) {
-	_ = unix.Madvise(memory, unix.MADV_DONTNEED) // It fails only for an invalid range.
-	m.released = append(m.released, memory)
+// releaseIdle returns idle slabs to the kernel until at most keptBytes remain. Each splits a huge page, which
+// slows every later access to it.
+func (m *mapping) releaseIdle(keptBytes int64) {
+	for ; m.releasedCount < len(m.idle) && int64((len(m.idle)-m.releasedCount)*len(m.idle[0])) > keptBytes; m.releasedCount++ {
+		_ = unix.Madvise(m.idle[m.releasedCount], unix.MADV_DONTNEED) // It fails only for an invalid range.
+	}
 }
 
 func (m *mapping) unmap() {

@@ -131,17 +131,22 @@ func (p *Pool) addSlabLocked(memory []byte, blockBytes int) (number uint32) {
 		number, p.slabs, p.isDraining = uint32(len(p.slabs)), append(p.slabs, slab{}), append(p.isDraining, false)
 	}
 	p.slabs[number] = slab{memory: memory, capacity: int32(len(memory) / blockBytes)}
-	p.totalBytes.Add(int64(len(memory)))
+	p.addTotalLocked(len(memory))
 	return number
+}
+
+// addTotalLocked keeps idle slabs resident while all memory is within a sixty-fourth above the limit.
+func (p *Pool) addTotalLocked(byteCount int) {
+	p.mapping.releaseIdle(p.limitBytes + p.limitBytes/64 - p.totalBytes.Add(int64(byteCount)))
 }
 
 func (p *Pool) dropSlabLocked(number uint32) {
 	dropped := p.slabs[number]
 	if dropped.capacity > 1 {
-		p.mapping.releaseSlab(dropped.memory)
+		p.mapping.idle = append(p.mapping.idle, dropped.memory)
 	}
 	p.slabs[number], p.isDraining[number], p.unusedNumbers = slab{}, false, append(p.unusedNumbers, number)
-	p.totalBytes.Add(-int64(len(dropped.memory)))
+	p.addTotalLocked(-len(dropped.memory))
 }
 
 // Free takes back blocks that no goroutine can reach.
