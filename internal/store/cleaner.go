@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
@@ -169,17 +171,21 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 	slices.SortFunc(candidates, func(a, b segment.Info) int { return cmp.Compare(getUtilization(a), getUtilization(b)) })
 	// Going a little further spreads the cost of the measurement.
 	excessBytes := sealedBytes - totalLiveBytes - getAllowance(totalLiveBytes)*15/16
+	// One segment at a time would leave the cleaner waiting for a busy disk, and fall behind the writes.
+	const maxConcurrentCount = 3
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCount)
 	for _, info := range candidates {
-		if excessBytes <= 0 {
+		if excessBytes <= 0 || groupContext.Err() != nil {
 			break
 		}
-		if err := c.store.cleanSegment(ctx, info); err != nil {
-			return err
-		}
 		excessBytes -= info.ByteCount - liveBytes[info.Number]
-		c.releaseExpired()
+		group.Go(func() error {
+			defer c.releaseExpired()
+			return c.store.cleanSegment(groupContext, info)
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 // measureLiveBytes returns about the size of the records that the latest tree refers to, by segment.
