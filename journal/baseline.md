@@ -68,7 +68,7 @@ and 9,291 feeds/s, with a write p99 of 795, 938 and 465 ms. The baseline's 338 a
 feeds per CPU second agree with the figures above. In the run with 38, the cold replicas still refused writes when the search began, so
 every rate from 125 feeds/s up had already failed by the time they recovered.
 
-[performance.md](../docs/performance.md#against-the-baseline) has the repetition against 5e0c62b, after the leader's pacer changed: it
+[performance.md](first-version-results.md#against-the-baseline) has the repetition against 5e0c62b, after the leader's pacer changed: it
 acknowledged the offered 20,000 writes/s to within 0.6%, with a write p99 of 754, 309 and 676 ms, and no call failed in any trial. Its first run
 ended at 2,527 feeds/s while the vCPUs waited 626 s for their host, against 12,354 and 10,598 with 140 and 23 s; the host is the likely cause, but no
 run isolated it. The ratio of the medians rose from 4.9 to 6.4 mostly because the baseline's fell from 328 to 266, so the rise from 1,604

@@ -52,6 +52,10 @@ So the inner pages take 1.5 GB, not the 0.85 GB that was expected, and a third o
 | Free lists by size class, without touching the slab | `takeBlocks` and its lock had taken 6% of the CPU time |
 | A checkpoint after 8 s of work instead of 4 | Inner pages fell from 4.6 to 2.9 KB a write, while the rate also rose by 40%. A restart after `kill -9` at 14,000 writes/s took 21 s |
 | Prefetch of the next blocks, a longer window, and no empty blocks between full ones ([block-pipeline.md](block-pipeline.md)) | Together from 10,000 to 14,000 writes/s, all that was offered. Execution had been 67% busy and waiting for rounds of reads |
+| Execution waits for late certificates while the cache is over its limit | Two runs had been killed for memory. The likely cause is the pages that uncertified blocks retain; it was not caught in the act. No run has been killed since |
+| Drained slabs stay resident | After five minutes, 5.1 instead of 2.2 GB of the cache had huge pages. The gain in time was hidden by a slower disk |
+| Reads in units of 512 bytes | The mean read fell from 8.7 to 7.2 KB, with the cleaner's megabytes included |
+| Three segments are cleaned at once | One at a time had fallen behind by 50 MB/s while a read took 2.3 ms |
 | Reads are shed only above 1 s of lag | Read p99 fell from 3.6 s to 76 ms. A lag of 300 to 700 ms is normal with the data on disk, and had left 2 to 10 reads active |
 
 ## What failed
