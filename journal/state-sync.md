@@ -36,7 +36,7 @@ The second also has a smaller block cache, and may have had a quieter host.
 
 ## At 101 million documents
 
-On a quieter host, with the receiver on 6 vCPUs, the copy ran at 250 MB/s for both 2 and 20 GB ([storage.md](../docs/storage.md#state-sync)). The receiver's profile is flat:
+On a quieter host, with the receiver on 6 vCPUs, the copy ran at 250 MB/s for both 2 and 20 GB. The receiver's profile is flat:
 SHA-256 30%, the rest of building pages 13%, encoding and writing tables 20%, the network 7%. Removing all but the hashes would reach about 800 MB/s on those cores, so
 no single change reaches the target, and none was made. The catch-up again took longer than the copy. Under a cap of a tenth of the data, the new replica replayed
 3,400 to 4,800 writes/s against 2,400 arriving, and needed 99 s after a copy of 82 s.

@@ -29,6 +29,9 @@ func bypassCache(handle vfs.File) (readUnit int64) {
 	return min(cmp.Or(int64(max(status.Dio_offset_align, status.Dio_mem_align)), alignment), alignment)
 }
 
+// maxReadsInProgress bounds the reads that the kernel holds for one set.
+const maxReadsInProgress = 256
+
 // readQueue runs direct reads through Linux's asynchronous I/O. A goroutine that blocks in pread holds
 // its processor until the runtime hands that to another thread, which takes about as long as the read.
 type readQueue struct {

@@ -14,8 +14,6 @@ import (
 const (
 	// MaxBatchLength is the largest number of records that one call of Reader.Read takes.
 	MaxBatchLength = 32
-	// maxReadsInProgress bounds the reads that the kernel holds for one set.
-	maxReadsInProgress = 256
 	// Records that are at most maxGapBytes apart share a read of at most maxMergedBytes.
 	maxGapBytes, maxMergedBytes = alignment, 128 << 10
 	// retainedBufferBytes is the largest buffer that a Reader keeps.
