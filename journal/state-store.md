@@ -44,7 +44,7 @@ So the inner pages take 1.5 GB, not the 0.85 GB that was expected, and a third o
 
 | Change | Its effect |
 |---|---|
-| The first version (8b27c82) | 8,500 writes/s beside 2,500 feeds/s, 3.0 reads and 10 KB a write, 225 B a document |
+| The first build (8b27c82) | 8,500 writes/s beside 2,500 feeds/s, 3.0 reads and 10 KB a write, 225 B a document |
 | S2 on whole leaves | 225 to 200.5 B a document, for 2 to 5 µs a leaf to write and up to 1.5 µs to read |
 | The cleaner reads the deltas of a megabyte in batches | After a restart it had copied 0.1 KB a write, and the disk grew by 80 MB/s. Then it kept up |
 | Slabs outside the Go heap | Collections fell from 60 to 5 in 10 s, and from 15% of the CPU time to under 1%. The runtime keeps 3% below its limit, which was most of the room for garbage |
