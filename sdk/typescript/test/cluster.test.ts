@@ -379,7 +379,7 @@ test("an app's own hash and signature functions are used", async () => {
   await assert.rejects(refusing.createSession().fetchSchema(), { code: "invalid_proof" });
 });
 
-// This test is the last, because it changes the voters.
+// These two tests are the last, because they change the members.
 test("a client follows a membership change, and a saved session carries the new voters", async () => {
   const session = openClient({ preferVerifiedRoot: false }).createSession();
   assert.equal((await session.query(selectProfile("ann"))).voterCount, 4);
@@ -400,17 +400,28 @@ test("a client that uses cluster.json learns of a new replica, and one with its 
     stdio: "pipe",
   });
   const original = manifest.endpoints ?? [];
+  // A receipt from each remaining voter shows that it serves a root with the new member.
+  for (const endpoint of original.slice(0, 3)) {
+    const session = openClient({ endpoints: [endpoint] }).createSession();
+    await session.write(admin, [putProfile("endpoints", endpoint, "")]);
+  }
   const countNewEndpoints = async (options: ClientOptions) => {
     // A request that follows a failure goes to another endpoint, so a read that always fails reaches all.
     const origins = new Set<string>();
     let isFailing = false;
-    const recordOrigin: Fetch = (url, init) => {
+    let endpointResponseCount = 0;
+    const recordOrigin: Fetch = async (url, init) => {
       origins.add(new URL(url).origin);
-      return isFailing ? Promise.reject(new Error("connection reset")) : fetch(url, init);
+      if (isFailing) throw new Error("connection reset");
+      const response = await fetch(url, init);
+      if (response.ok && url.includes("/v1/endpoints")) endpointResponseCount++;
+      return response;
     };
     const session = openClient({ ...options, fetch: recordOrigin, maxAttempts: 20 }).createSession();
     // The cluster is in a later epoch than the file, so the first answer starts a refresh.
     await session.write(admin, [putProfile("endpoints", "", "")]);
+    // The refresh runs in the background, and takes longer if it first asks the removed replica.
+    for (let pollCount = 0; !options.endpoints && endpointResponseCount === 0 && pollCount < 200; pollCount++) await sleep(50);
     await session.write(admin, [putProfile("endpoints", "again", "")]);
     isFailing = true;
     await assert.rejects(session.query(selectProfile("ann"), { signal: AbortSignal.timeout(1000) }));
