@@ -106,7 +106,8 @@ func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *op
 				return err
 			}
 		}
-		fetcher, start := r.newFetcher(), time.Now()
+		fetcher := r.newFetcher()
+		r.hasTriedSync = true
 		result, err := r.syncState(ctx, fetcher, isOptional)
 		if err != nil {
 			return fmt.Errorf("state sync: %w", err)
@@ -116,7 +117,7 @@ func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *op
 		}
 		node.Restore(store.metadata.Position, result.Sources...)
 		if renewLog = nil; result.Metadata != nil {
-			r.minSyncTime, renewLog = 2*time.Since(start), func(ctx context.Context) { fetcher.Renew(ctx, result) }
+			renewLog = func(ctx context.Context) { fetcher.Renew(ctx, result) }
 		}
 	}
 }

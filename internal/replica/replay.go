@@ -37,18 +37,22 @@ func (m *replayMeter) addBlock(busyTime time.Duration) (meanTime time.Duration) 
 // checkReplaySpeed takes a block that has just been executed in busyTime. It returns errReplayIsSlower if
 // a state sync would end before the replay of the committed blocks. Either leaves the same new blocks.
 func (p *pipeline) checkReplaySpeed(block *checkedBlock, busyTime time.Duration) error {
-	r, meanTime := p.replica, p.replay.addBlock(busyTime)
+	r := p.replica
 	// A replica that the quorum needs is never behind the newest certificate.
-	if meanTime == 0 || time.UnixMicro(r.quorumTimestamp.Load()).Sub(time.UnixMicro(block.Timestamp)) <= api.MaxReadyRootAge {
+	if lag := time.UnixMicro(r.quorumTimestamp.Load()).Sub(time.UnixMicro(block.Timestamp)); lag <= api.MaxReadyRootAge {
+		r.hasTriedSync = r.hasTriedSync && lag < 0
 		return nil
 	}
+	// Blocks on a cold cache overstate the cost of the rest, and each sync leaves another cold cache.
+	if r.hasTriedSync || !p.isPreloaded.Load() {
+		return nil
+	}
+	meanTime := p.replay.addBlock(busyTime)
 	replayTime := meanTime * time.Duration(max(p.node.GetStatus().Height, block.Height)-block.Height)
-	syncTime := max(syncSetupTime+time.Duration(p.store.GetStatistics().DiskBytes/syncBytesPerSecond)*time.Second, r.minSyncTime)
+	syncTime := syncSetupTime + time.Duration(p.store.GetStatistics().DiskBytes/syncBytesPerSecond)*time.Second
 	if replayTime <= syncTime {
 		return nil
 	}
 	r.logger.Info("trying a state sync in place of the replay", "replay_time", replayTime, "sync_time", syncTime)
-	// If it fails, the next attempt needs a longer backlog.
-	r.minSyncTime = 2 * replayTime
 	return errReplayIsSlower
 }

@@ -77,9 +77,9 @@ type Replica struct {
 	forwarded   forwardedRequests
 	// quorumTimestamp is that of the newest certificate, which may be ahead of this replica's execution.
 	quorumTimestamp atomic.Int64
-	// minSyncTime is a lower bound of the expected duration of a state sync, from the last attempt. The
+	// hasTriedSync means that the replica has not caught up since its last attempt of a state sync. The
 	// executing goroutine and followLog use it in turn.
-	minSyncTime time.Duration
+	hasTriedSync bool
 
 	// hasDivergedWithoutChecks makes the next pipelines check all signatures. It changes only between two.
 	hasDivergedWithoutChecks bool
