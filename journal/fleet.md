@@ -198,3 +198,20 @@ The failover left a gap of 2.5 s between certificates, with three possible succe
 **What limits it now is execution.** At 5,000 writes/s, a one-core follower spent 0.44 of its core: 0.20 on the trees, 0.11 on signatures and under 0.05 on the relay and certificates. The leader spent 0.60, of which the library's
 `maybeCommit` was 0.09, and its guest was 97% busy with the tunnel and the host's share. In the first row the generators and reads filled the cores: three of the four guests had a read p99 of 2.9 to 9.8 s, and two had failed reads
 in the hundreds. So one core holds 5,000 writes/s, or 150 feeds/s with its own generator and somewhat under 2,500 writes/s, but not both.
+
+## 1,000 real voters
+
+`docs/fleet.md` has the three runs, of commit e662928. They cost 427 core-hours, of which starting the machines was 182. An earlier build had held 200 writes/s; its reports are in commit cc41a0b.
+
+**The rehearsal was too hopeful.** It acknowledged 4,752 writes/s, and the fleet 2,353 with five leaders in a minute. The rehearsal's quorum was of fast guests, and its leader shared its core with no generator. The fleet's run also began
+while about 100 restarted replicas were still recovering, so it does not show the capacity of a healthy fleet. The first 24 s of `1000-target` look like the window's slow start, at a certificate latency of over 1 s, but I did not confirm that.
+
+**The choice between replay and state sync made restarts much slower.** Its first sample is one second of execution after the store has opened. On a cold cache and a shared core, that was one or two blocks, and it put the replay at 40 to 210 s.
+The sync took 22 s in the median and left another cold cache, with a backlog of 22 s. So 300 restarted replicas started over 1,000 syncs, up to six each, and served after 129 s in the median. The tests had a constant cost for each write, and no cold start.
+A replica now measures only after its preload, and syncs once for a backlog. That has not run on the fleet, and no test reproduces the loop.
+
+**The partition therefore had no quorum of signers.** Its 501 voters elected a leader, but 109 of them did not serve yet. I had placed the partition 67 s after the restart, going by the 9 to 49 s that 400 voters had needed before that change.
+The run says nothing about a partition of a healthy fleet.
+
+**A false alarm of the history check.** The first merge of the fault run reported four lost writes. Generators on the small side had read their writes back so late that the next run had overwritten those profiles. With that run's writes in the
+model there are none. Eighty of its generators had been too late to start and sent nothing, so I merged with a build that accepts the other 920 as complete.

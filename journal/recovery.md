@@ -94,6 +94,6 @@ It does not know the speed of a sync before it has done one, so it assumes a fif
 |---|---|
 | A fixed lag from which to sync | Wrong for a large store, whose sync takes hours, and for a backlog of empty blocks. |
 | Run both, and take the first to finish | Not built. It needs no estimate, but two stores' memory. |
-| Estimate, close the store and make one attempt (**chosen**) | After a failure the replica opens its own store again, and the next attempt needs twice the backlog. |
+| Estimate, close the store and make one attempt (**chosen**) | After a failure the replica opens its own store again. It makes no second attempt until it has caught up: repeated ones [looped on a cold cache](fleet.md#1000-real-voters). |
 
 The replica must also be 4 s behind the newest certificate. That shows that a newer state exists, and that the quorum does not need this replica's signature.
