@@ -263,7 +263,7 @@ At 153e8b7, which has that fix and a change of the pacer, 24 `slow-links-inbound
 Before it, at 699259b, seeds 9301 to 9304 had passed 520 faults on 4 and 6 voters, and both overload runs had failed: `write-overload` with seed 9305 took 3.2 to 3.5 s from three blocks to a read, and
 `overload` with seed 9306 as described above. At aec7ae3, seed 9405 passed 130 faults on 12 voters, with 0 of 248,497 calls failed and a longest gap of 1.5 s.
 
-All 15 runs at 5e0c62b passed, and none was repeated. [The docs](../docs/promises.md#results) have the figures. Up to five local runs shared the guest and its disk, on disjoint vCPUs. The two runs on separate machines took about 6.3 core-hours.
+All 15 runs at 5e0c62b passed, and none was repeated. The figures end this section. Up to five local runs shared the guest and its disk, on disjoint vCPUs. The two runs on separate machines took about 6.3 core-hours.
 
 | Run that had failed | Before | Now |
 |---|---|---|
@@ -288,3 +288,131 @@ What is closest to a limit, or has none:
 - **The longest gaps, 2.0 to 2.2 s, are in `partition-inbound` and `slow-links-inbound`.**
 - **After all 60 voters lost power**, the first new height was seen 3.8 s after the last of them was started, and all served within 6.2 s. No promise limits that time.
 - The old disk on separate machines belonged to the leader, and that replica logged no new Raft id. So that run did not exercise the rejoining after a detected rollback.
+
+### Figures
+
+At commit 5e0c62b, **903 faults on 4 to 60 voters kept all six promises**, and 7 of 1,674,098 calls failed while a quorum was connected. Each run was made once.
+
+| Run | Voters | Faults | Answers | Applied writes | 1: longest time to a read | 3: oldest root | 5: writes to a minority | 6: failed calls | 6: longest gap |
+|---|---|---|---|---|---|---|---|---|---|
+| Seed 9501 | 4 | 195 | 118,204 | 213,796 | 1.8 s | 5.00 s | 9,520 | 0 of 265,590 | 1.9 s |
+| Seed 9504, without cgo | 4 | 130 | 97,024 | 178,229 | 1.4 s | 5.00 s | 9,741 | 0 of 218,235 | 1.7 s |
+| Seed 9502 | 6 | 195 | 139,782 | 239,562 | 1.9 s | 4.99 s | 11,686 | 7 of 282,650 | 2.0 s |
+| Seed 9503 | 12 | 195 | 195,895 | 300,839 | 1.9 s | 5.00 s | 13,962 | 0 of 315,938 | 1.9 s |
+| Seed 206 | 12 | 58 | 66,903 | 100,728 | 2.2 s | 4.95 s | 7,104 | 0 of 104,238 | 2.2 s |
+| Seed 306 | 12 | 58 | 65,246 | 96,631 | 1.5 s | 5.00 s | 6,807 | 0 of 100,676 | 1.6 s |
+| Seed 9505, slow links | 12 | 48 | 70,917 | 106,258 | 2.2 s | 4.91 s | 0 | 0 of 115,933 | 2.2 s |
+| Separate machines | 6 | 17 | 90,911 | 121,191 | 1.1 s | 4.76 s | 6,177 | 0 of 169,607 | 1.3 s |
+| Separate machines | 60 | 7 | 131,450 | 128,543 | 1.6 s | 5.00 s | 5,305 | 0 of 101,231 | 1.4 s |
+
+- **Each seed** is `faultcheck run --faults F --replicas N --seed S` on 4 to 8 pinned vCPUs of a 32-vCPU AMD EPYC KVM guest, with other such runs on the rest.
+  For seed 9505, `--kinds` names the four `slow-links` kinds. For seeds 206 and 306, it names all default kinds, in their order, except `lag-all`, `lag-quorum`, the two `lie-busy` kinds and the three variants of `slow-links`.
+- **The separate machines** are AMD EPYC guests about 2 ms apart and a recorder, with `record --read-rate 200 --write-rate 400` and `check --margin 500ms`.
+  Their power loss drops unsynced writes.
+- **The 6 voters** have 2 vCPUs each. Their faults were power loss (each pair, and all twice), minority, one-way and even partitions, each pair's disks capped at 20
+  operations a second and all at 400, an old and an empty disk, a paused leader, and 2% packet loss.
+- **The 60 voters** have one vCPU each. A random 29 had links of 0.6 and of 1.1 s each way to the others, for 12 s, each with and without the leader among them. The other faults were a
+  partition of the leader and 28 others from exactly a quorum, the leader's power loss, and that of all.
+
+These runs stress capacity, each with four voters on 8 pinned vCPUs of the same guest, at the same commit. All pass.
+
+| Run | Arguments of `faultcheck run` | Result |
+|---|---|---|
+| Small cache | `--kinds empty-disk,kill,corrupt-state,kill-all,lag --faults 10 --scale 0.2 --memory 128MiB --seed 5` | 0 of 34,406 calls fail. The longest time to a read is 0.1 s, and the longest gap 1.1 s. |
+| Record cache and direct reads | The same with `--direct-reads` | 0 of 34,478; 0.6 s; 1.2 s |
+| State sync under writes | `--kinds empty-disk --faults 3 --scale 0.1 --memory 2GiB --write-rate 5000 --seed 7` | 0 of 111,526; 1.1 s; 1.1 s. Recovery takes up to 3.8 s. |
+| Read overload | `--kinds overload --faults 3 --processors 1 --seed 9306` | Mean goodput is 94, 99 and 99% of 8,400 to 10,200 feeds/s, with no election. About 1% of the excess gets a typed refusal. The rest gets no response, because the kernel refuses connections beyond `max_connections`. |
+| Write overload | `--kinds write-overload`, with `--faults 3 --seed 9305` and `--faults 12 --seed 9507` | No read fails. The longest time to a read is 1.3 and 1.6 s. |
+
+**Limits of these results:**
+
+- **One fix followed them**, to the recovery from a lost disk (1c9e710). With it, 40 disk and crash faults each on 4 and 6 voters (seeds 9601 and 9602) passed, with 0 of 117,277 calls failing.
+  The runs above, and those on separate machines, were not repeated.
+- **The load is light**: about 350 to 900 writes/s in the first table. A partition that leaves exactly a quorum of a large cluster under its full load is in [fleet.md](../docs/fleet.md).
+- **Writes beyond the capacity are refused**, and a steeper loss of capacity than that of `write-overload` can exceed promise 1's 3 s. So can
+  slow links at the largest minority, in [rare simulated schedules](../docs/replication.md#simulation). [replication.md](../docs/replication.md#limits) has both limits.
+- **State sync at 20,000 writes/s was not repeated** at this commit. Before commit 1db3cf8, four 8-vCPU guests kept the promises under `record --scale 0.1 --write-rate 20000 --duration 80s`,
+  while two followers in turn lost power and their disks. They answered 3.7 and 4.7 s after their start.
+
+## Membership changes, false block times and heavy clients
+
+Seven bugs had been found by other means while the check passed, because it never changed the voters, never let a leader lie about block time, and had only
+well-behaved clients. Each new fault had to fail on cc41a0b before it counted. Those runs had 4 voters on 4 shared vCPUs, 512 MiB each, and 100 writes/s (20 in the two removals that halt).
+
+| Fault | On cc41a0b |
+|---|---|
+| `lie-time-frozen`, `-slow`, `-lagging` | 803, 699 and 116 stale answers, up to 10.8 s old |
+| `lie-time-future-committed` | Every replica stopped for good. This had only been found by reading. |
+| `lie-time-future` | Passes: followers already dropped an uncommitted block from the future |
+| `lie-old-root-one-endpoint` | 8 of 8 clients accepted a stale root |
+| `member-remove-kill-after-success`, `-erasure` | The survivors stayed `catching-up` |
+| `member-remove-kill-leader`, `-kill-all`, `-isolated`, `-long-outage` | Pass |
+| `heavy-array-write` | No certificate for 50 s, 5,255 MiB resident |
+| `heavy-displacing-writes` | No certificate for 3.6 s, 1,042 MiB |
+| `heavy-queries`, `heavy-slow-downloads`, `heavy-stalled-uploads` | 50%, 84% and 15% of the other clients' calls failed; 1,288 MiB in the first |
+
+`member-remove-long-outage` was meant to keep a client asking the removed replica for epochs. Four forms of it passed on cc41a0b, with reads of up to 7 s. The likely reason is that
+a replica that holds lagging reads has requests in flight, and is then not preferred. `TestRemovedReplicaDoesNotKeepAClientInItsEpoch` is the only test that fails for that bug.
+
+### Faults that first passed on the broken build
+
+- **The crash after a removal** passed 9 times. Killing only the survivors left the removed voter to supply the transition. With it killed too, the survivors had stored the transition within the
+  command's poll interval. Delaying the removed voter's links only cost it the leadership. A delay of 500 ms before the survivors' checkpoint, in the fault injection build, failed 2 of 2.
+- **The old root for one endpoint** passed because the lie itself was weak: a cancelled request reset the replayed height, so the root was newer than the slow clock. `lie-old-root` had the same flaw.
+- **The 33 MB query** returned 16 MB, because a proof holds equal parts once and all texts were equal. The fault now fails unless the response has 32 MB.
+- **Stalled uploads** only block bodies above 8 KiB, which single writes never reach. Bursts of 128 writes now run beside each heavy client.
+
+### A replica is an endpoint
+
+Clients learn no new endpoint, and every other fault addresses replicas by index. So each membership fault is a whole replacement, after which the new voter restarts on the old one's client address. Any fault can follow
+any number of replacements, and then also tests the chain of epochs. An outage inside a replacement is a fault of its own in the history; otherwise the whole replacement would be exempt from promise 6.
+
+### What the new faults found in the fixes
+
+1. **A late leader set right clocks back.** Voters accept a block that is 2 s late, and a client with a bound of 1 s took an offset above half its bound for its own error. It then accepted roots of 2.3 s.
+   A nonce no longer moves a clock that is within 2.5 s. A wrong clock can still end 2 s slow, so the check allows that, for wrong clocks and during that lie only.
+2. **The pacer matched certificates to proposals by its own clock**, so that leader also stalled writes: 41 of 10,775 calls failed.
+3. **One delete stopped certificates for 4.2 s.** No deletion may be refused, and 16 referrers of 66 KB with 256 array entries each are 271 MB. With the segment store it takes 2.0 s, and a put is refused if one deletion could exceed 1 GiB.
+   A deletion near that limit was not run, and would take about four times as long.
+4. **The cleaner read from disk while it held the commit lock.** With 128 MiB, certificates once stopped for 3.9 s at 150 writes/s, and 45 blocks then followed in 0.3 s, which starved CPUs do not do. In a run at 1,200 writes/s, three goroutine dumps of stalled replicas
+   all showed the cleaner in a serial page load under that lock. After the fix, 21 faults with 148 MB of cleaning had no execution stall of 1.2 s.
+
+### Runs that failed for lack of capacity
+
+| Run | Result | Evidence |
+|---|---|---|
+| 12 voters on 2 vCPUs, 200 writes/s in all | 48% of the calls failed | The violations began 24 s before the first fault. CI's run therefore has 32 writes/s and blocks of 200 ms. |
+| 12 voters on 2 vCPUs, membership faults, seed 15 | 24 of 9,411 calls failed; 4.4 s to a read | Five replicas started at once, and the recorder itself stalled for 0.5 s. The same seed on 4 vCPUs, 12 commits later: none failed, 1.3 s, no stall. |
+| About 85% of the write capacity, outages in direct succession | 27% failed | Outages took half of the time, so the load exceeded the capacity. `--interval` now lets the backlog drain. |
+| 128 MiB, 600 writes/s, one vCPU a replica, seed 14 | 2,200 of 126,845 failed; 3.1 s to a read | After one `kill-all`, the replay of 150 to 260 blocks from a cold cache took 5.8 s, and the next fault killed the leader during the backlog. This is a limit of the product, and in the docs. |
+
+### Changes to the check
+
+A new member first shared the slow links of the voter that it was to replace, and could not complete a state sync over a round trip of 2 s. No promise covers that, and the fault could not end before it had. It now has links of its own.
+CI's run became six, with the former kinds, seed and limits. Each must reach 99.9% by itself.
+
+### Near the capacity, and with power loss
+
+With `--write-cost`, 60% of the capacity passed 10 faults on 2 vCPUs. At 77% (seed 36), 3,055 of 62,296 calls failed there, most after a `kill-all`: the replay took 5.4 s, the next 4 s committed half of the capacity, and the next fault met the backlog.
+The recorder stalled 30 times. The same seed on 8 idle vCPUs failed none of 54,273, with 2.8 s to the first certificate. So the CPU decided it, and the margin is a few seconds of replay.
+
+On four separate machines, a probe of the capacity offered 20,000 writes/s for 16 s, of which about 6,500 applied. Replicas with 256 MiB then had 562 to 799 MiB resident. `write-overload` offers only a few hundred writes a second, and does not show that.
+At 4,400 writes/s through power losses, the peaks were 351 to 494 MiB. `record` cannot see a replica's memory, so neither figure is a verdict of the check.
+
+### The last check found a deadlock
+
+At 9d81592, the third fault of the small-cache run left a restarted replica executing nothing, for good. Plain kills reproduced it within four faults, in 2 of 2 runs, and both goroutine dumps showed the commit stage waiting for cache space.
+Commit 7fc5469 had made the arrival of a certificate expire old snapshots. The first certificate after a replay expired the one that the next block had already pinned, and only that block's commit would have released it. Another caller had a guard for exactly this.
+No run with 512 MiB showed it, because it needs a cache over its limit. 029099f has the fix.
+
+| Run | Commit | vCPUs | Result |
+|---|---|---|---|
+| Small cache, seed 37 | 9d81592 | 5 | The deadlock |
+| The same, 24 faults | With a first form of the fix | 6, beside a second such run | 1,131 of 189,605 calls failed, first after a `kill-all` in which the recorder's disk stalled for 1.9 s |
+| `kill` and `terminate` with a small cache, seed 41 | 9d81592; with that fix | 6 | The deadlock in the first fault; 24 faults without a failed call |
+| Small cache, seed 37 | 029099f | 12 | None of 170,477 failed |
+| Near the capacity, seed 36 | 9d81592 | 3 | 214 of 118,904 failed, first after a `kill-all` in which the recorder stalled for 1.3 s |
+| The same | 029099f | 8 | None of 110,907 failed |
+| Heavy clients, seed 32 | 9d81592 | 4 | `heavy-array-delete` stopped certificates for 4.2 s, with no stall of the recorder. Two earlier runs had 2.0 and 2.2 s. It stays in the default run, and is a known limit. |
+
+Of the rows in [the docs](../docs/promises.md#results), the small cache and the run near the capacity are from 029099f, the 12 voters with heavy clients from d706703, and the separate machines from 5e1c4ae. The rest are from 9d81592.
