@@ -93,7 +93,7 @@ Of the CPU time at 10,000 writes/s, the commit took 26%, feeds 15%, loads 14%, s
 On an idle machine at 9d81592, 20,000 offered writes/s gave 12,557, 14,106 and 16,261 acknowledged, against 6,071 to 7,968 for the store over Pebble
 ([storage.md](../docs/storage.md#measurements)). The first run executed 19,000 writes/s until the files reached 30 GB. Then the cleaner started, bytes written rose from 7 to 11 to 14 KB a write,
 and the rate fell. Across all runs, the 30 s intervals with at most 2.55 reads a write executed about 19,000 writes/s or more, and those with about 3 or more executed 16,000 or fewer.
-So the disk is the likely limit, and no profile was taken there. Up to a fifth of the executed writes were acknowledged too late for their calls: under this overload the queue is too long.
+So the disk is the likely limit, and no profile was taken there. Up to a quarter of the executed writes were acknowledged too late for their calls: under this overload the queue is too long.
 
 ## Not tried
 
