@@ -40,14 +40,18 @@ func (s *Store) runEviction(ctx context.Context) {
 		if c.isBlocked.Swap(err != nil) != (err != nil) && err != nil {
 			s.options.Logger.Error("eviction failed", "error", err)
 		}
-		if s.isFragmented() {
-			// The moved pages take memory twice until their snapshots expire, so one pass moves few.
-			s.drainSparseSlabs(ctx, s.recycler.pool.GetTotalBytes()-c.limitBytes/128)
-		}
+		s.reduceFragmentation(ctx)
 		if err != nil {
 			time.AfterFunc(retryDelay, c.wake.send)
 			sleep(ctx, retryDelay)
 		}
+	}
+}
+
+func (s *Store) reduceFragmentation(ctx context.Context) {
+	if s.isFragmented() {
+		// The moved pages take memory twice until their snapshots expire, so one pass moves few.
+		s.drainSparseSlabs(ctx, s.recycler.pool.GetTotalBytes()-s.cache.limitBytes/128)
 	}
 }
 

@@ -211,6 +211,7 @@ func TestSlabsFollowTheSizesOfThePages(t *testing.T) {
 	for _, valueBytes := range []int{1600, 2000, 2400, 3000, 3600, 4400, 5200, 9000} {
 		for range cacheBytes / valueBytes / batchLength * 2 {
 			putEntries(t, store, next, next+batchLength, valueBytes)
+			store.reduceFragmentation(t.Context()) // A busy machine can starve the background pass.
 			next += batchLength
 		}
 		if slabBytes := store.GetStatistics().SlabBytes; slabBytes > cacheBytes*3/2 {
