@@ -95,6 +95,10 @@ On an idle machine at 9d81592, 20,000 offered writes/s gave 12,557, 14,106 and 1
 and the rate fell. Across all runs, the 30 s intervals with at most 2.55 reads a write executed about 19,000 writes/s or more, and those with about 3 or more executed 16,000 or fewer.
 So the disk is the likely limit, and no profile was taken there. Up to a quarter of the executed writes were acknowledged too late for their calls: under this overload the queue is too long.
 
+A run at 2e9fa25 offered 12,000 writes/s and 2,500 feeds/s for seven minutes, with 10 vCPUs for the replica, while test suites used the other vCPUs and the same disk. It held the rate
+for four minutes, at 2.8 reads a write. Then reads rose to 3.4 a write and the rate fell to 9,200. In the five measured minutes, 3.3% of the calls failed and read p99 was 1.2 s.
+Whether the other work or the age of the store caused the decline is unknown. Only a long run on an idle machine can tell.
+
 ## Not tried
 
 | Option | Expected gain |
