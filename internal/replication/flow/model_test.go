@@ -31,6 +31,8 @@ type clusterModel struct {
 	blockCost time.Duration
 	// extraStageCount stages precede execution. Each takes 15 ms and half to one and a half times as long as execution.
 	extraStageCount int
+	// writeBytes, unless 0, replaces modelWriteBytes.
+	writeBytes int
 	// isLoadSmooth means that each tick has the same number of arrivals.
 	isLoadSmooth bool
 }
@@ -59,7 +61,8 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 	var latencyCounts [500]int // by tick
 	var nextBlock, lastBlock, checked, executed, certified time.Duration
 	interval, isBacklogged, totalCount := cmp.Or(m.interval, 100*time.Millisecond), false, 0
-	window := NewWindow(0, interval, int(m.getLoad(0)*interval.Seconds())*modelWriteBytes)
+	writeBytes := cmp.Or(m.writeBytes, modelWriteBytes)
+	window := NewWindow(0, interval, int(m.getLoad(0)*interval.Seconds())*writeBytes)
 	for now := tickInterval; now < m.end; now += tickInterval {
 		for ; len(certificates) > 0 && certificates[0].time <= now; certificates = certificates[1:] {
 			window.AddCertificate(certificates[0].time, interval, certificates[0].proposed.Microseconds())
@@ -74,7 +77,7 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		if now < nextBlock && (!isBacklogged || window.GetBlockLimit(now, interval) == 0) {
 			continue
 		}
-		maxCount := (window.GetBlockLimit(now, interval) + modelWriteBytes - 1) / modelWriteBytes
+		maxCount := (window.GetBlockLimit(now, interval) + writeBytes - 1) / writeBytes
 		writeCount, refusedCount := 0, 0
 		for taken = taken[:0]; len(queue) > 0 && writeCount < maxCount; {
 			oldest := &queue[0]
@@ -94,7 +97,7 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 			continue
 		}
 		lastBlock = now
-		window.AddProposal(now, now.Microseconds(), writeCount*modelWriteBytes)
+		window.AddProposal(now, now.Microseconds(), writeCount*writeBytes)
 
 		delay := 4 * time.Millisecond
 		if m.getDelay != nil {

@@ -177,7 +177,10 @@ func TestQueueDetectsAnOverloadWhileBlocksAreRare(t *testing.T) {
 func TestQueueAbsorbsTheBacklogOfAStallOnlyBelowTheCapacity(t *testing.T) {
 	const capacity, stall = 20, 6 * time.Second
 	for load, isRefusalExpected := range map[int]bool{capacity * 7 / 10: false, capacity * 12 / 10: true} {
-		d, refusedCount := newQueueDriver(), 0
+		d, refusedCount, maxRemaining := newQueueDriver(), 0, 0
+		if isRefusalExpected {
+			maxRemaining = 3*load - 1 // A block takes some of the writes of the last 200 ms.
+		}
 		d.takeAfter(0, capacity)
 		d.now = d.now.Add(stall)
 		d.Clear()
@@ -187,9 +190,9 @@ func TestQueueAbsorbsTheBacklogOfAStallOnlyBelowTheCapacity(t *testing.T) {
 			_, refused := d.takeAfter(testInterval, capacity)
 			refusedCount += len(refused)
 		}
-		if (refusedCount > 0) != isRefusalExpected || len(d.byHash) > load*int(overloadWait/testInterval+1) {
-			t.Errorf("at a load of %d for a capacity of %d, %d writes were refused and %d remain, expected refusals to be %v and no backlog",
-				load, capacity, refusedCount, len(d.byHash), isRefusalExpected)
+		if (refusedCount > 0) != isRefusalExpected || len(d.byHash) > maxRemaining {
+			t.Errorf("at a load of %d for a capacity of %d, %d writes were refused and %d remain, expected refusals to be %v and at most %d",
+				load, capacity, refusedCount, len(d.byHash), isRefusalExpected, maxRemaining)
 		}
 	}
 }
@@ -238,14 +241,17 @@ func TestSeveralFloodingAccountsDelayTheOthersOnlyAtFirst(t *testing.T) {
 	}
 }
 
+// Without a refusal, an account with under a quarter of the queue has no backlog, and so waits for none.
 func TestBacklogsShareTheCapacityEqually(t *testing.T) {
-	d := newQueueDriver()
-	d.addRequest(listNames("ann/", 1000)...)
-	d.takeAfter(testInterval, 100)
-	d.addRequest(listNames("bob/", 400)...)
-	proposed, _ := d.takeAfter(testInterval, 100)
-	if count := len(slices.DeleteFunc(proposed, func(name string) bool { return name < "bob" })); count != 50 {
-		t.Errorf("the later and smaller backlog has %d of 100 writes, expected 50", count)
+	for queuedCount, expected := range map[int]int{100: 100, 400: 50} {
+		d := newQueueDriver()
+		d.addRequest(listNames("ann/", 1000)...)
+		d.takeAfter(testInterval, 100)
+		d.addRequest(listNames("bob/", queuedCount)...)
+		proposed, _ := d.takeAfter(testInterval, 100)
+		if count := len(slices.DeleteFunc(proposed, func(name string) bool { return name < "bob" })); count != expected {
+			t.Errorf("the later account with %d queued writes has %d of a block's 100, expected %d", queuedCount, count, expected)
+		}
 	}
 }
 

@@ -59,6 +59,8 @@ func listSlowdowns() (scenarios []scenario) {
 	}
 	return append(scenarios, scenario{"overload by writes of 25 ms each", modelResult{maxLatency: 2200 * ms}, func(*rand.Rand) clusterModel {
 		return clusterModel{end: time.Minute, getLoad: newPulse(time.Second, endTime, 100.0, 0), getCapacity: newConstant(40.0)}
+	}}, scenario{"from 1s after a slowdown by 3", modelResult{maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
+		return clusterModel{start: changeTime + time.Second, end: time.Minute, getLoad: newConstant(3 * 555.0), getCapacity: newPulse(changeTime, endTime, 555, modelCapacity)}
 	}}, scenario{"new leader of an overloaded cluster", modelResult{maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
 		return clusterModel{end: changeTime, getLoad: newPulse(tickInterval, 6*tickInterval, 20*lightLoad, lightLoad), getCapacity: newConstant(lightLoad / 3.5)}
 	}})
@@ -66,9 +68,13 @@ func listSlowdowns() (scenarios []scenario) {
 
 // listOverloads returns scenarios in which the window must keep the replicas busy and the latency short.
 func listOverloads() (scenarios []scenario) {
-	for _, capacity := range []float64{1100, 11_000, 75_000} {
+	// These are 0.2, 2 and 20 MB/s. The model checks at most 83,000 signatures a second, so the last has larger writes.
+	for capacity, writeBytes := range map[float64]int{1100: 180, 11_000: 180, 75_000: 270} {
 		scenarios = append(scenarios, scenario{fmt.Sprintf("overload at a capacity of %v", capacity), modelResult{rate: 0.95 * capacity, maxLatency: time.Second}, func(*rand.Rand) clusterModel {
-			return clusterModel{interval: 120 * ms, start: changeTime, end: 30 * time.Second, getLoad: newPulse(time.Second, endTime, 10*capacity, 0), getCapacity: newConstant(capacity), getDelay: newConstant(20 * ms)}
+			return clusterModel{
+				interval: 120 * ms, start: changeTime, end: 30 * time.Second, writeBytes: writeBytes,
+				getLoad: newPulse(time.Second, endTime, 10*capacity, 0), getCapacity: newConstant(capacity), getDelay: newConstant(20 * ms),
+			}
 		}})
 	}
 	return append(scenarios, scenario{"overload after slow links have recovered", modelResult{rate: 0.95 * 5000, maxLatency: time.Second}, func(*rand.Rand) clusterModel {

@@ -44,11 +44,11 @@ func (r *replication) countSlowLinks() (count int) {
 	return count
 }
 
-// Forwarded writes are the bulk messages to the leader. Those of the first second meet slow relays, and are
-// left to their clients' hedges.
+// Forwarded writes are the bulk messages to the leader. Those of the first second meet slow relays, so they
+// arrive in time only together with their clients' hedges.
 func TestSlowMinorityDelaysNoOtherReplica(t *testing.T) {
 	runAtSizes(t, []int{12, 60, 200}, func(t *testing.T, count int) {
-		const onsetDuration, settledLimit = 1500 * time.Millisecond, 150 * time.Millisecond
+		const onsetLimit, settledLimit, hedgeDelay = 1500 * time.Millisecond, 150 * time.Millisecond, 750 * time.Millisecond
 		for seed := range uint64(600 / count) {
 			r := newReplication(t, count, seed)
 			r.ColdDelay = 0
@@ -56,17 +56,20 @@ func TestSlowMinorityDelaysNoOtherReplica(t *testing.T) {
 			ranks := r.Random.Perm(count)
 			leader, isFast := uint32(slices.Index(ranks, 0)), func(id uint32) bool { return ranks[id] <= count/2 }
 			r.delayLinks([]time.Duration{200 * time.Millisecond, 600 * time.Millisecond, 1100 * time.Millisecond}[seed%3], isFast)
-			for _, limit := range []time.Duration{onsetDuration, settledLimit} {
+			for _, limit := range []time.Duration{onsetLimit, settledLimit} {
 				senders := map[uint32]bool{}
 				r.Deliver = func(message relay.Message) {
 					if isFast(message.From) && string(message.Payload) == limit.String() {
 						senders[message.From] = true
 					}
 				}
-				for id := range uint32(count) {
-					r.Send(id, relay.Message{To: leader, Channel: relay.ChannelWrites, Bulk: true, Payload: []byte(limit.String())})
+				for elapsed := time.Duration(0); elapsed < limit; elapsed += hedgeDelay {
+					for id := range uint32(count) {
+						r.Send(id, relay.Message{To: leader, Channel: relay.ChannelWrites, Bulk: true, Payload: []byte(limit.String())})
+					}
+					r.RunFor(min(hedgeDelay, limit))
 				}
-				if r.RunFor(limit); limit == settledLimit && len(senders) != count/2+1 {
+				if len(senders) != count/2+1 {
 					t.Fatalf("seed %d: the writes of %d fast replicas arrived within %v, expected %d", seed, len(senders), limit, count/2+1)
 				}
 				r.expectReplication(leader, 2*bypassTimeout, isFast)

@@ -158,16 +158,18 @@ func TestSlowLeaderKeepsTheTimeLimits(t *testing.T) {
 	for _, voterCount := range []int{4, max(*fleetVoters, 60)} {
 		keys := newKeyring(t, voterCount)
 		for delay := 200 * time.Millisecond; delay <= 500*time.Millisecond; delay += 50 * time.Millisecond {
-			t.Run(fmt.Sprintf("%d_voters/%v", voterCount, delay), func(t *testing.T) {
-				t.Parallel()
-				c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: voterCount, latency: 2 * time.Millisecond, keys: keys})
-				leader := c.findLeader().index
-				c.delayLinks(delay, leader)
-				times := c.measureService(6*time.Second, []uint32{leader})
-				if requireNoViolation(t, c); times.gap > failoverLimit || times.lastRead > readLimit {
-					t.Errorf("%v, expected at most %v and %v", times, failoverLimit, readLimit)
-				}
-			})
+			for _, roundTrip := range []time.Duration{4 * time.Millisecond, 80 * time.Millisecond} {
+				t.Run(fmt.Sprintf("%d_voters/%v/%v", voterCount, roundTrip, delay), func(t *testing.T) {
+					t.Parallel()
+					c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: voterCount, latency: roundTrip / 2, keys: keys})
+					leader := c.findLeader().index
+					c.delayLinks(delay, leader)
+					times := c.measureService(6*time.Second, []uint32{leader})
+					if requireNoViolation(t, c); times.gap > failoverLimit || times.lastRead > readLimit {
+						t.Errorf("%v, expected at most %v and %v", times, failoverLimit, readLimit)
+					}
+				})
+			}
 		}
 	}
 }
