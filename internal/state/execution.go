@@ -28,6 +28,7 @@ type execution struct {
 	effects Effects
 	// The work so far is the sum of work, in units, and workBytes. RulesVersion1 counts only the first.
 	work, workBytes int
+	changedJobKinds jobKindSet
 	// undoLog reverts the current write.
 	undoLog []undoRecord
 

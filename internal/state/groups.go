@@ -24,6 +24,8 @@ type blockExecution struct {
 	effects *Effects
 	// hasNewRules means that Rules differs from that of the previous block.
 	hasNewRules bool
+	// jobKinds includes each kind that has a leaf in jobsTree.
+	jobKinds jobKindSet
 
 	remainingWorkBytes, failedGroupCount int
 	// accountWorkBytes is nil until the block is split; see chargeAccounts.
@@ -43,6 +45,9 @@ type group struct {
 	isLast bool
 	// isDeferred and isTooExpensive decide each write that could execute.
 	isDeferred, isTooExpensive bool
+	// jobKind, if not 0, makes the group a step of jobs, without writes. An itemLimit of 0 selects the stored one.
+	jobKind   jobKind
+	itemLimit int
 }
 
 func (b *blockExecution) getMaxGroupBytes() int {
@@ -53,6 +58,9 @@ func (b *blockExecution) run() error {
 	whole := group{end: len(b.Writes), maxWorkBytes: b.getMaxGroupBytes(), isLast: true}
 	if b.Rules == RulesVersion1 {
 		return b.executeWithoutLimit(whole) // See applyWithinEstimate.
+	}
+	if err := b.runJobs(); err != nil {
+		return err
 	}
 	if err := b.executeGroup(whole); !errors.Is(err, errWorkLimit) {
 		return err

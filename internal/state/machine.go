@@ -35,9 +35,10 @@ type Machine struct {
 	options Options
 
 	mutex sync.Mutex
-	// schema and rules are those after the last prepared block. Only Prepare changes them.
-	schema *schema.Schema
-	rules  RulesVersion
+	// schema, rules and jobKinds are those after the last prepared block. Only Prepare changes them.
+	schema   *schema.Schema
+	rules    RulesVersion
+	jobKinds jobKindSet
 	// pending holds the submitted groups that are neither empty nor committed, oldest first.
 	pending []*PreparedGroup
 	// workspaces are free.
@@ -89,7 +90,7 @@ func NewMachine(store *store.Store, options Options) (*Machine, error) {
 	if options.MaxBlockWork == 0 {
 		options.MaxBlockWork = DefaultMaxBlockWork
 	}
-	return &Machine{store: store, options: options, schema: current, rules: rules}, nil
+	return &Machine{store: store, options: options, schema: current, rules: rules, jobKinds: allJobKinds}, nil
 }
 
 // LoadSchema parses the schema that snapshot holds.
@@ -107,7 +108,7 @@ func LoadSchema(snapshot *store.Snapshot) (*schema.Schema, error) {
 // ListUnderivedTrees returns the names of the Plain trees that are neither the schema nor a function
 // of the documents. They are empty at genesis.
 func ListUnderivedTrees() []string {
-	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree}
+	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree, jobsTree}
 }
 
 // GetSchema returns the schema after the last prepared block. It must not be called during Prepare.

@@ -45,7 +45,7 @@ func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error 
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.schema, m.rules = b.effects.Schema, input.Rules
+	m.schema, m.rules, m.jobKinds = b.effects.Schema, input.Rules, b.jobKinds
 	return nil
 }
 
@@ -54,7 +54,7 @@ func (m *Machine) newBlockExecution(input Input) *blockExecution {
 	defer m.mutex.Unlock()
 	return &blockExecution{
 		Input: input, machine: m, schema: m.schema, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes)), Schema: m.schema},
-		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(),
+		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(), jobKinds: m.jobKinds,
 	}
 }
 
@@ -85,6 +85,10 @@ func (b *blockExecution) executeOnLatest(g group, changes *overlay) *PreparedGro
 		prepared.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
 	}
 	e := newExecution(b, g, snapshot, m.takeWorkspace(b.schema))
+	if prepared.execution = e; g.jobKind != 0 {
+		e.executeStep()
+		return prepared
+	}
 	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
 	if g.isLast && e.err == nil {
 		e.backfillIndexes()
@@ -92,7 +96,6 @@ func (b *blockExecution) executeOnLatest(g group, changes *overlay) *PreparedGro
 	if e.deriveChanges(); g.isLast && e.err == nil {
 		e.finishBlock(b.hasNewRules)
 	}
-	prepared.execution = e
 	return prepared
 }
 
@@ -106,6 +109,7 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	if b.remainingWorkBytes -= g.getWorkBytes(); b.accountWorkBytes != nil {
 		b.chargeAccounts(g.group, g.getWorkBytes())
 	}
+	b.jobKinds |= g.changedJobKinds
 	b.effects.WorkBytes += g.getWorkBytes()
 	b.effects.Deferred = append(b.effects.Deferred, g.effects.Deferred...)
 	if b.effects.Schema = g.nextSchema; g.effects.Membership != nil {

@@ -1,0 +1,157 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// A job is work that is too large for one block. Before its writes, each block executes one step for each
+// kind of job, as a group of its own. The work of a step is measured like that of writes, and sets the
+// number of items of the next one.
+
+// jobsTree maps a jobKind and a name to the state of a job, and a jobKind alone to its item limit.
+const jobsTree = "$jobs"
+
+const (
+	// jobWorkDivisor is the ratio of a group's work limit to the work at which a step aims.
+	jobWorkDivisor = 16
+	// jobWorkFactor bounds both the work of a step, relative to that target, and the change of the item limit.
+	jobWorkFactor = 4
+	// initialItemLimit is the item limit of the first step.
+	initialItemLimit = 256
+)
+
+// jobKind is the first byte of the key of a job. 0 is no kind.
+type jobKind uint8
+
+const (
+	schemaJob jobKind = 1 + iota
+	jobKindEnd
+)
+
+// jobKindSet has one bit for each jobKind.
+type jobKindSet uint8
+
+const allJobKinds jobKindSet = 1<<jobKindEnd - 1
+
+// job is one job during a step.
+type job struct {
+	name []byte
+	// state is opaque. The step replaces it, with nil if the job is finished.
+	state []byte
+	// remainingItemCount is the number of documents or keys that the step may still process.
+	remainingItemCount int
+}
+
+// continueJob processes items of j, which has the kind of the group, until it is finished or has none remaining.
+func (e *execution) continueJob(j *job) {
+	switch e.jobKind {
+	case schemaJob:
+		j.state = nil
+	default:
+		e.recordError(fmt.Errorf("job kind is %d, expected less than %d", e.jobKind, jobKindEnd))
+	}
+}
+
+func getJobKey(kind jobKind, name []byte) []byte { return append([]byte{byte(kind)}, name...) }
+
+// setJob stores the state of a job, whose name is not empty, or deletes the job if state is nil. A rollback
+// of the current write reverts that.
+func (e *execution) setJob(kind jobKind, name, state []byte) { //nolint:unused // No write starts a job yet.
+	e.writeLeaf(jobsTree, getJobKey(kind, name), state)
+	e.changedJobKinds |= 1 << kind
+	changes := e.leafChanges[jobsTree]
+	last := len(changes.keys) - 1
+	e.undoLog = append(e.undoLog, undoRecord{revert: func() { changes.keys, changes.data = changes.keys[:last], changes.data[:last] }})
+}
+
+// runJobs executes one step for each kind that may have jobs.
+func (b *blockExecution) runJobs() error {
+	// A step is not work of the writes.
+	defer func(remaining int) { b.remainingWorkBytes, b.effects.WorkBytes = remaining, 0 }(b.remainingWorkBytes)
+	for kind := jobKind(1); kind < jobKindEnd; kind++ {
+		if b.jobKinds&(1<<kind) != 0 {
+			if err := b.runStep(kind); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// runStep retries with fewer items while the work is too far above its target. A single item has no limit.
+func (b *blockExecution) runStep(kind jobKind) error {
+	step := group{jobKind: kind, maxWorkBytes: jobWorkFactor * b.machine.options.getStepWorkBytes()}
+	for {
+		prepared := b.prepareGroup(step)
+		if prepared.err == nil && len(prepared.listChangedTrees()) == 0 {
+			b.jobKinds &^= 1 << kind
+			b.machine.release(prepared)
+			return nil
+		}
+		itemLimit := prepared.itemLimit
+		if err := b.submitGroup(prepared); !errors.Is(err, errWorkLimit) {
+			return err
+		}
+		if step.itemLimit = max(itemLimit/jobWorkFactor, 1); step.itemLimit == 1 {
+			step.maxWorkBytes = math.MaxInt
+		}
+	}
+}
+
+func (o *Options) getStepWorkBytes() int { return o.getMaxGroupBytes() / jobWorkDivisor }
+
+// executeStep continues the jobs of the group's kind in the order of their names, and derives the changes.
+// It changes nothing only if the kind has no leaf.
+func (e *execution) executeStep() {
+	limitKey := getJobKey(e.jobKind, nil)
+	storedLimit := e.readLeaf(jobsTree, limitKey)
+	if e.itemLimit == 0 {
+		if e.itemLimit = int(schema.DecodeCount(storedLimit)); storedLimit == nil {
+			e.itemLimit = initialItemLimit
+		}
+	}
+	keys := trie.NewPrefixRange(limitKey)
+	keys.Start = getJobKey(e.jobKind, []byte{0})
+	remainingItemCount := e.itemLimit
+	e.recordError(e.snapshot.Tree(jobsTree).Scan(keys, false, func(key []byte, value trie.Value) bool {
+		j := job{name: bytes.Clone(key[1:]), state: bytes.Clone(value.GetPart(0).Data), remainingItemCount: remainingItemCount}
+		e.continueJob(&j)
+		e.writeLeaf(jobsTree, getJobKey(e.jobKind, j.name), j.state)
+		remainingItemCount = min(j.remainingItemCount, remainingItemCount-1)
+		return remainingItemCount > 0 && e.err == nil
+	}))
+	e.deriveChanges()
+	if itemCount := e.itemLimit - remainingItemCount; itemCount > 0 {
+		nextLimit := min(itemCount*e.options.getStepWorkBytes()/e.getWorkBytes(), itemCount*jobWorkFactor)
+		if remainingItemCount > 0 {
+			nextLimit = e.itemLimit // The jobs ended before they measured the limit.
+		}
+		e.writeLeaf(jobsTree, limitKey, schema.AppendCount(nil, uint64(max(nextLimit, 1))))
+	} else if storedLimit != nil {
+		e.writeLeaf(jobsTree, limitKey, nil)
+	}
+}
+
+// scanItems visits the leaves of a tree in keys, one for each remaining item of j. It returns the key at
+// which the scan continues, or nil at the end of keys.
+func (e *execution) scanItems(j *job, treeName string, keys trie.Range, visit func(key []byte, value trie.Value)) (nextKey []byte) { //nolint:unused // No job scans yet.
+	tree := e.snapshot.Tree(treeName)
+	e.recordError(tree.PrefetchScans([]trie.Range{keys}, false, j.remainingItemCount+1))
+	e.recordError(tree.Scan(keys, false, func(key []byte, value trie.Value) bool {
+		if j.remainingItemCount <= 0 || e.err != nil {
+			nextKey = bytes.Clone(key)
+			return false
+		}
+		j.remainingItemCount--
+		e.addWorkBytes(readOverheadBytes + len(value))
+		visit(key, value)
+		return true
+	}))
+	return nextKey
+}
