@@ -146,7 +146,7 @@ func (c *fakeCluster) produceBlock() {
 	if len(c.blocks) > 0 {
 		block.header.Timestamp = max(block.header.Timestamp, c.blocks[len(c.blocks)-1].header.Timestamp+1)
 	}
-	snapshot, _, err := c.machine.Execute(block.header.Height, block.header.Timestamp, state.VerifyWrites(c.writes, c.manifest.ClusterID[:]))
+	snapshot, _, err := c.machine.Execute(block.header.Height, block.header.Timestamp, state.VerifyWrites(c.writes, write.NewVerifier(c.manifest.ClusterID[:], 0)))
 	if err != nil {
 		c.t.Error(err)
 		return

@@ -37,6 +37,7 @@ type signaturePrefix [ed25519.SignatureSize / 2]byte
 // checked once although it comes back in a block.
 type intake struct {
 	clusterID certificate.ClusterID
+	verifier  *write.Verifier
 	requests  chan *intakeRequest
 	stopped   chan struct{}
 	// unauthorized limits the writes that will probably be rejected for their key.
@@ -54,9 +55,10 @@ type intakeRequest struct {
 	verified chan []*write.Signed
 }
 
-func newIntake(clusterID certificate.ClusterID) *intake {
+func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
 	return &intake{
-		clusterID: clusterID, requests: make(chan *intakeRequest, 1024), stopped: make(chan struct{}),
+		clusterID: clusterID, verifier: write.NewVerifier(clusterID[:], keyCacheBytes),
+		requests: make(chan *intakeRequest, 1024), stopped: make(chan struct{}),
 		verified: make(map[signaturePrefix]*write.Signed), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
@@ -79,7 +81,7 @@ func (i *intake) run(ctx context.Context) {
 		for _, request := range batch {
 			encoded = append(encoded, request.encoded...)
 		}
-		verified := state.VerifyWrites(encoded, i.clusterID[:])
+		verified := state.VerifyWrites(encoded, i.verifier)
 		for _, request := range batch {
 			count := len(request.encoded)
 			request.verified <- verified[:count:count]
@@ -176,7 +178,7 @@ func (i *intake) verifyBlock(encoded [][]byte) []*write.Signed {
 		}
 	}
 	i.mutex.Unlock()
-	verified := state.VerifyWrites(unknown, i.clusterID[:])
+	verified := state.VerifyWrites(unknown, i.verifier)
 	for index := range writes {
 		if writes[index] == nil {
 			writes[index], verified = verified[0], verified[1:]

@@ -30,7 +30,7 @@ func signWrite(t *testing.T, key *manifest.Key) *write.Signed {
 }
 
 func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
-	i := newIntake(certificate.ClusterID{})
+	i := newIntake(certificate.ClusterID{}, 0)
 	go i.run(t.Context())
 	own, foreign := signWrite(t, manifest.GenerateKey("ann")).Bytes, signWrite(t, manifest.GenerateKey("bob")).Bytes
 	held, err := i.hold([][]byte{own})
@@ -51,7 +51,7 @@ func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
 }
 
 func TestIntakeRefusesWritesBeyondItsLimit(t *testing.T) {
-	i := newIntake(certificate.ClusterID{})
+	i := newIntake(certificate.ClusterID{}, 0)
 	_, err := i.hold(make([][]byte, maxUnverifiedWriteCount+1))
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.Overloaded {
 		t.Errorf("hold returned %v, expected Overloaded", err)

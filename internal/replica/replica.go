@@ -120,7 +120,7 @@ func New(options Options) (*Replica, error) {
 		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings,
 		logger: options.Logger, faults: newFaultInjector(options.Directory), queue: flow.NewQueue(max(int(settings.Memory/queueMemoryDivisor), minQueueBytes)), leaderReads: newLeaderReadLimit(),
 		window: newWindow(time.Duration(settings.SnapshotRetention), settings.GetCacheBytes()/windowCacheDivisor),
-		intake: newIntake(roster.ClusterID), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
+		intake: newIntake(roster.ClusterID, settings.GetKeyCacheBytes()), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}
 	r.roster.Store(roster)
 	r.settledChangeCount = roster.GetSettledChangeCount()

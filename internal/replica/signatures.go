@@ -22,7 +22,7 @@ func (p *pipeline) updateSignatureChecks() {
 // parseWrites sets the writes of block, with the checks that the replica makes now.
 func (p *pipeline) parseWrites(block *checkedBlock) {
 	if block.hasSkippedSignatures = p.skipsSignatures.Load(); block.hasSkippedSignatures {
-		block.writes = state.VerifyPrivilegedWrites(block.content.Writes, p.replica.intake.clusterID[:])
+		block.writes = state.VerifyPrivilegedWrites(block.content.Writes, p.replica.intake.verifier)
 	} else {
 		block.writes = p.replica.intake.verifyBlock(block.content.Writes)
 	}

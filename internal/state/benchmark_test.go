@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -144,17 +145,23 @@ func (f *fixture) generateBlocks(dataset *workload.Dataset, blockCount, writeCou
 	return blocks
 }
 
+func loadWorkload(b *testing.B) *workload.Spec {
+	if *workloadFile == "" {
+		return workload.Default()
+	}
+	spec, err := workload.Load(*workloadFile)
+	if err != nil {
+		b.Fatal(err)
+	}
+	return spec
+}
+
 // BenchmarkExecute parses and executes blocks of a workload, without signature verification
 // and checkpoints. One iteration is a run of -blocks blocks.
 func BenchmarkExecute(b *testing.B) {
 	for _, name := range []string{"mix", "likes"} {
 		b.Run(name, func(b *testing.B) {
-			spec, err := workload.Default(), error(nil)
-			if *workloadFile != "" {
-				if spec, err = workload.Load(*workloadFile); err != nil {
-					b.Fatal(err)
-				}
-			}
+			spec := loadWorkload(b)
 			if name == "likes" {
 				spec.Writes.Mix = workload.WriteMix{Like: 1}
 			}
@@ -270,19 +277,31 @@ func BenchmarkHotTarget(b *testing.B) {
 	}
 }
 
+// BenchmarkVerifyWrites checks each block of a workload without a key cache and with one of 128 MiB.
 func BenchmarkVerifyWrites(b *testing.B) {
-	f := newDefaultFixture(b)
-	var writes [][]byte
-	for index := range *blockWriteCount {
-		owner := fmt.Sprint("u", index)
-		writes = append(writes, f.signWrite(owner, f.newLike(owner, "p")).Bytes)
+	dataset, err := workload.NewDataset(loadWorkload(b), *benchmarkScale)
+	if err != nil {
+		b.Fatal(err)
 	}
-	b.ReportAllocs()
-	startCPUTime := getProcessCPUTime(b)
+	f := newFixture(b, parseSchema(b, socialschema.JSON), state.Options{})
+	f.timestamp = workload.HistoryEnd
+	blocks := f.generateBlocks(dataset, warmUpBlockCount+*measuredBlockCount, *blockWriteCount)
+	var cpuTimes [2]time.Duration
 	for b.Loop() {
-		if state.VerifyWrites(writes, []byte(testClusterID))[0] == nil {
-			b.Fatal("a valid write was rejected")
+		verifiers := []*write.Verifier{write.NewVerifier([]byte(testClusterID), 0), write.NewVerifier([]byte(testClusterID), 128<<20)}
+		for blockIndex, block := range blocks {
+			for index, verifier := range verifiers {
+				startCPUTime := getProcessCPUTime(b)
+				if slices.Contains(state.VerifyWrites(block.Writes, verifier), nil) {
+					b.Fatal("a valid write was rejected")
+				}
+				if blockIndex >= warmUpBlockCount {
+					cpuTimes[index] += getProcessCPUTime(b) - startCPUTime
+				}
+			}
 		}
 	}
-	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N*len(writes)), "cpu-µs/write")
+	for index, unit := range []string{"uncached-µs/write", "cached-µs/write"} {
+		b.ReportMetric(float64(cpuTimes[index].Microseconds())/float64(b.N**measuredBlockCount**blockWriteCount), unit)
+	}
 }

@@ -76,21 +76,21 @@ func ParseBlock(data []byte) (*Block, error) {
 // VerifyWrites parses the writes of a block and verifies their signatures, on several
 // goroutines. The result has one element for each write, which is nil if the write is malformed or
 // its signature is invalid. It reads no state, so it can run ahead of Machine.Execute.
-func VerifyWrites(writes [][]byte, clusterID []byte) []*write.Signed {
-	return verifySelected(writes, clusterID, func(*write.Signed) bool { return true })
+func VerifyWrites(writes [][]byte, verifier *write.Verifier) []*write.Signed {
+	return verifySelected(writes, verifier, func(*write.Signed) bool { return true })
 }
 
 // VerifyPrivilegedWrites is VerifyWrites, except that it assumes a valid signature on each write that changes
 // only ordinary documents. A forged write can then give a wrong root, but no key, role, schema or member.
-func VerifyPrivilegedWrites(writes [][]byte, clusterID []byte) []*write.Signed {
-	return verifySelected(writes, clusterID, func(signed *write.Signed) bool {
+func VerifyPrivilegedWrites(writes [][]byte, verifier *write.Verifier) []*write.Signed {
+	return verifySelected(writes, verifier, func(signed *write.Signed) bool {
 		return slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool {
 			return !operation.Kind.IsDocumentOperation() || operation.Collection == schema.AccountsName
 		})
 	})
 }
 
-func verifySelected(writes [][]byte, clusterID []byte, isSelected func(*write.Signed) bool) []*write.Signed {
+func verifySelected(writes [][]byte, verifier *write.Verifier, isSelected func(*write.Signed) bool) []*write.Signed {
 	verified := make([]*write.Signed, len(writes))
 	batchCount := (len(writes) + signatureBatchSize - 1) / signatureBatchSize
 	// While all processors are busy, the Go scheduler polls the network only every 10 ms, which each read would notice.
@@ -100,7 +100,7 @@ func verifySelected(writes [][]byte, clusterID []byte, isSelected func(*write.Si
 		workers.Go(func() {
 			for batch := worker; batch < batchCount; batch += workerCount {
 				start, end := batch*len(writes)/batchCount, (batch+1)*len(writes)/batchCount
-				verifyBatch(verified[start:end], writes[start:end], clusterID, isSelected)
+				verifyBatch(verified[start:end], writes[start:end], verifier, isSelected)
 			}
 		})
 	}
@@ -108,7 +108,7 @@ func verifySelected(writes [][]byte, clusterID []byte, isSelected func(*write.Si
 	return verified
 }
 
-func verifyBatch(verified []*write.Signed, writes [][]byte, clusterID []byte, isSelected func(*write.Signed) bool) {
+func verifyBatch(verified []*write.Signed, writes [][]byte, verifier *write.Verifier, isSelected func(*write.Signed) bool) {
 	selected, indexes := make([]*write.Signed, 0, len(writes)), make([]int, 0, len(writes))
 	for index, data := range writes {
 		// A malformed write stays nil.
@@ -116,7 +116,7 @@ func verifyBatch(verified []*write.Signed, writes [][]byte, clusterID []byte, is
 			selected, indexes = append(selected, verified[index]), append(indexes, index)
 		}
 	}
-	for position, isValid := range write.VerifySignatures(selected, clusterID) {
+	for position, isValid := range verifier.VerifySignatures(selected) {
 		if !isValid {
 			verified[indexes[position]] = nil
 		}

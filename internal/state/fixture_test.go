@@ -27,6 +27,8 @@ const (
 	writeLifetime = 10 * time.Second
 )
 
+var testVerifier = write.NewVerifier([]byte(testClusterID), 1<<20)
+
 type fields = map[string]any
 
 // fixture is a machine on an in-memory store, with the accounts admin, moderator, registrar, ann, bob and cat.

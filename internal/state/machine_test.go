@@ -130,7 +130,7 @@ func TestInvalidSignatureRecordsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	var ignored []int
-	for position, outcome := range f.executeBlock(state.VerifyWrites(parsed.Writes, []byte(testClusterID))...).Outcomes {
+	for position, outcome := range f.executeBlock(state.VerifyWrites(parsed.Writes, testVerifier)...).Outcomes {
 		if errors.Is(outcome.Reason, state.ErrInvalidSignature) {
 			ignored = append(ignored, position)
 		}
@@ -317,7 +317,7 @@ func TestWorkLimitDefersAndRejects(t *testing.T) {
 		if len(deferred) == len(pending) || blockCount == 1 && len(deferred) == 0 {
 			t.Fatalf("block %d deferred %d of %d writes", blockCount, len(deferred), len(pending))
 		}
-		pending = state.VerifyWrites(deferred, []byte(testClusterID))
+		pending = state.VerifyWrites(deferred, testVerifier)
 	}
 	if count := f.countLeaves("likes"); count != 30 {
 		t.Errorf("found %d likes, expected 30", count)

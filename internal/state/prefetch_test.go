@@ -36,7 +36,7 @@ func openColdFixture(t *testing.T) (*fixture, []*write.Signed) {
 	t.Cleanup(func() { opened.Close() })
 	f := &fixture{TB: t, store: opened, timestamp: workload.HistoryEnd}
 	f.restartMachine(state.Options{})
-	return f, state.VerifyWrites(f.generateBlocks(dataset, 1, 200)[0].Writes, []byte(testClusterID))
+	return f, state.VerifyWrites(f.generateBlocks(dataset, 1, 200)[0].Writes, testVerifier)
 }
 
 // requireFewLoads checks that the store has loaded nearly nothing since it had loaded prefetchedCount pages.

@@ -151,7 +151,7 @@ func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
 		if expected := min(tagCount, 1); len(effects.Deferred) != expected {
 			t.Errorf("with %d tags, %d writes were deferred, expected %d", tagCount, len(effects.Deferred), expected)
 		}
-		f.executeBlock(state.VerifyWrites(effects.Deferred, []byte(testClusterID))...)
+		f.executeBlock(state.VerifyWrites(effects.Deferred, testVerifier)...)
 		if f.readBody("notes", "deleted") != nil || f.readBody("notes", "taken down") != nil || f.readBody("notes", "other") == nil {
 			t.Errorf("with %d tags, a write was not applied", tagCount)
 		}

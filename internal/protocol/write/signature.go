@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
@@ -41,19 +40,4 @@ func (k PublicKey) Validate() error {
 		return fmt.Errorf("public key %s has small order", k)
 	}
 	return nil
-}
-
-// VerifySignatures reports for each write whether its own public key signed it for clusterID, by the
-// rules of ZIP-215. The answer for a write does not depend on the others. Batches of a thousand
-// writes take about 40% of the time of single verifications.
-func VerifySignatures(writes []*Signed, clusterID []byte) []bool {
-	options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
-	verifier := voi.NewBatchVerifierWithCapacity(len(writes)).ForceNoPublicKeyExpansion()
-	var message []byte
-	for _, signed := range writes {
-		message = signed.AppendMessage(message[:0], clusterID)
-		verifier.AddWithOptions(signed.PublicKey[:], message, signed.GetSignature(), options)
-	}
-	_, valid := verifier.Verify(nil)
-	return valid
 }

@@ -91,10 +91,10 @@ func TestEveryModifiedByteIsRejected(t *testing.T) {
 			writes = append(writes, signed)
 		}
 	}
-	if valid := write.VerifySignatures(writes, getClusterID()); !valid[0] || slices.Contains(valid[1:], true) {
+	if valid := write.NewVerifier(getClusterID(), 0).VerifySignatures(writes); !valid[0] || slices.Contains(valid[1:], true) {
 		t.Errorf("valid signatures are %v, expected only the first", valid)
 	}
-	if write.VerifySignatures(writes[:1], make([]byte, 32))[0] {
+	if write.NewVerifier(make([]byte, 32), 0).VerifySignatures(writes[:1])[0] {
 		t.Error("the signature is valid for another cluster")
 	}
 }

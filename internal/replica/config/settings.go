@@ -74,12 +74,15 @@ func (s Settings) GetServerBytes() int64 {
 	return s.GetTransferBytes() + 2*s.GetSmallReadBytes() + int64(s.MaxConnections)*connectionBytes
 }
 
+// GetKeyCacheBytes returns the share of Memory for the decompressed keys of frequent signers.
+func (s Settings) GetKeyCacheBytes() int64 { return int64(min(s.Memory/128, 256<<20)) }
+
 // GetCacheBytes returns the share of Memory for the store's pages. It needs the defaults. Garbage uses the
 // share of the client API while that is idle, and the collector runs more often when it is not.
 func (s Settings) GetCacheBytes() int64 {
 	// The base is for the buffers of a few blocks, goroutine stacks and the runtime.
 	const maxBaseBytes = 256 << 20
-	return max(int64(s.Memory-min(s.Memory*3/8, maxBaseBytes))-s.GetServerBytes(), int64(s.Memory/8))
+	return max(int64(s.Memory-min(s.Memory*3/8, maxBaseBytes))-s.GetServerBytes()-s.GetKeyCacheBytes(), int64(s.Memory/8))
 }
 
 // GetDefaultMemory divides three quarters of this machine's memory, or of the container's limit, among
