@@ -134,7 +134,7 @@ func (s *Snapshot) recordError(err error) error {
 func (l *childLoad) prepare() {
 	l.holder, l.holderIndex = l.parent, l.index
 	isSealed := l.parent.guard.has(guardSealed)
-	if isSealed && l.parent.isInner() && l.tree.caching != cacheNever {
+	if isSealed && l.tree.caching != cacheNever {
 		// Readers use snapshots that are a few commits old, and would otherwise never fill the cache.
 		isSealed = !l.findLatestHolder()
 	}
@@ -145,12 +145,13 @@ func (l *childLoad) prepare() {
 	l.isCached = !isSealed && l.tree.snapshot.store.shouldCache(l.tree.caching, l.source == 0)
 }
 
-// findLatestHolder moves the load to the inner page of the latest tree that has the same child, if that is in memory.
+// findLatestHolder moves the load to the page of the latest tree that has the same child, if that is in memory.
+// A group stays a group, which needs no disk read.
 func (l *childLoad) findLatestHolder() bool {
 	id, hash := l.parent.getKey(l.index), l.parent.getItemHash(l.index)
-	for p := l.tree.snapshot.store.Latest().trees[l.tree.name].top; p != nil && p.isInner(); {
+	for p := l.tree.snapshot.store.Latest().trees[l.tree.name].top; p != nil && p.height > leafHeight; {
 		index := p.findItem(id)
-		if *p.getItemHash(index) == *hash {
+		if *p.getItemHash(index) == *hash && p.isInner() == l.parent.isInner() {
 			l.holder, l.holderIndex = p, index
 			return true
 		}

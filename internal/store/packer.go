@@ -67,6 +67,9 @@ type packer struct {
 	// growth is the size of the pages built, less what the caller subtracts.
 	growth pageSizes
 
+	// unusedExpansions lists those of the groups that have become leaf pages.
+	unusedExpansions []*page
+
 	entries, groups []item
 	reader          record.Reader
 	writer          record.Writer
@@ -77,7 +80,7 @@ func (k *packer) reset() {
 	clear(k.groups[:cap(k.groups)])
 	k.scratch.reset()
 	k.reader.Reset(nil)
-	k.reader.Payload, k.growth = nil, pageSizes{}
+	k.reader.Payload, k.growth, k.unusedExpansions = nil, pageSizes{}, k.unusedExpansions[:0]
 }
 
 // getPackFunction returns the function that packs the items of a page with this height into pages.
@@ -114,6 +117,9 @@ func (k *packer) packChildren(height uint16, output, children []item, leftBit in
 		if err != nil {
 			return output, 1, err
 		}
+		if expanded := lone.child.getPage(); expanded != nil {
+			k.unusedExpansions = append(k.unusedExpansions, expanded)
+		}
 		k.entries[len(k.entries)-1].bit = lone.bit
 		lone = k.newPage(leafHeight, k.entries)
 	}
@@ -129,6 +135,10 @@ func (k *packer) packGroup(output, entries []item, leftBit int16) ([]item, int, 
 
 func (k *packer) newGroup(entries []item) item {
 	digest := hashItems(k.kind, leafHeight, entries)
+	return k.newHashedGroup(entries, &digest)
+}
+
+func (k *packer) newHashedGroup(entries []item, digest *trie.Digest) item {
 	total, last := summary{Aggregate: digest.Aggregate}, &entries[len(entries)-1]
 	var changes uint32
 	k.writer.Reset(k.writer.Bytes[:0])

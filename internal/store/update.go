@@ -127,6 +127,7 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 	if err := u.packItems(old.height, start, u.getPackFunction(old.height)); err != nil || old.isInner() {
 		return true, err
 	}
+	u.retireUnusedExpansions()
 	for _, next := range u.items[start:] {
 		leaf := next.child.getPage()
 		leaf.usage.Store(old.usage.Load())
@@ -137,18 +138,6 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 		}
 	}
 	return true, nil
-}
-
-// updateGroup is updateChild for a group of a bucket.
-func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ bool, err error) {
-	start := len(u.items)
-	if u.entries, err = u.unpackGroup(u.entries[:0], bucket.getValue(index), bucket.getSlot(index).changes&u.keptChanges); err != nil {
-		return false, err
-	}
-	if u.mergeEntries(u.entries, changes) == unchanged {
-		return false, nil
-	}
-	return true, u.packItems(leafHeight, start, u.packGroup)
 }
 
 func (u *treeUpdate) replacePage(old *page) {
@@ -239,21 +228,9 @@ func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, e
 	}
 	u.spliceEdits(old, edits, start)
 	if old.height == bucketHeight {
-		u.dropExpandedGroups(old, u.items[start:])
+		u.retireChangedExpansions(old, edits)
 	}
 	return merged, nil
-}
-
-// dropExpandedGroups removes the leaf pages that readers have expanded from a sealed bucket.
-func (u *treeUpdate) dropExpandedGroups(bucket *page, groups []item) {
-	for index := range int(bucket.count) {
-		if expanded := bucket.getResidentChild(index); expanded != nil {
-			u.replacePage(expanded)
-		}
-	}
-	for index := range groups {
-		groups[index].child = 0
-	}
 }
 
 // applyEdits pushes the items of each target of changes in old, and the edits that change old.
