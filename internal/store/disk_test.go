@@ -81,6 +81,26 @@ func TestMissedLeafTakesOneRead(t *testing.T) {
 	}
 }
 
+// TestCommitAfterPrefetchReadsNothing includes new keys beside a leaf, which a lookup rules out without a read.
+func TestCommitAfterPrefetchReadsNothing(t *testing.T) {
+	runSeeds(t, 16, func(t *testing.T, g generator) {
+		options := g.drawOptions()
+		options.CacheBytes = 0
+		store := loadStore(t, options, g.drawModel(500))
+		batch, keys := store.NewBatch(), make([][]byte, 20)
+		for index := range keys {
+			keys[index] = g.drawKey()
+			batch.Tree(getTreeName(0), trie.Kind(0)).Put(keys[index], g.drawValue())
+		}
+		requireNoError(t, store.Latest().Tree(getTreeName(0)).Prefetch(keys))
+		before := store.GetStatistics().PageLoadCount
+		_, err := batch.Commit()
+		if loadCount := store.GetStatistics().PageLoadCount - before; err != nil || loadCount != 0 {
+			t.Errorf("the commit returned %v after %d loads, expected no error and no load", err, loadCount)
+		}
+	})
+}
+
 // TestOperatingSystemFiles uses direct and asynchronous reads where they exist.
 func TestOperatingSystemFiles(t *testing.T) {
 	directory := t.TempDir()

@@ -17,30 +17,40 @@ const (
 	prefetchPages
 )
 
-// Prefetch loads the pages that hold keys, with concurrent disk reads.
+// Prefetch loads the pages that a commit of keys will change, with concurrent disk reads.
 func (t Tree) Prefetch(keys [][]byte) error {
-	return t.findLeaves(keys, make([]*page, len(keys)), prefetchItem)
+	return t.findLeaves(keys, make([]*page, len(keys)), (*page).canChildReceive)
 }
 
-// findLeaves sets each element of leaves as findLeaf would for the key with the same index.
-func (t *Tree) findLeaves(keys [][]byte, leaves []*page, mode prefetchMode) error {
+// childFilter reports whether a descent for key needs the child at index of p, to which its crit bits lead.
+type childFilter func(p *page, index int, key []byte) bool
+
+// canChildReceive reports whether a commit passes key to the child at index. Unlike canChildHold, it admits
+// a key outside the child's id, such as one with a later timestamp than all of the child's.
+func (p *page) canChildReceive(index int, key []byte) bool {
+	return countSharedBits(key, p.getKey(index)) >= p.getLabelBits(index)
+}
+
+// findLeaves sets each element of leaves to the leaf of the key with the same index, or to nil if
+// needsChild rejects a page on disk.
+func (t *Tree) findLeaves(keys [][]byte, leaves []*page, needsChild childFilter) error {
 	if t.top == nil {
 		clear(leaves)
 		return nil
 	}
-	if t.descendInMemory(keys, leaves, mode) {
+	if t.descendInMemory(keys, leaves) {
 		return nil
 	}
-	return t.descendOnDisk(keys, leaves)
+	return t.descendOnDisk(keys, leaves, needsChild)
 }
 
 // descendInMemory sets each element of pages to the last page in memory on the path of its key, and
 // reports whether all are leaves.
-func (t *Tree) descendInMemory(keys [][]byte, pages []*page, mode prefetchMode) bool {
+func (t *Tree) descendInMemory(keys [][]byte, pages []*page) bool {
 	isComplete := true
 	for start := 0; start < len(keys); start += lookupGroupSize {
 		end := min(start+lookupGroupSize, len(keys))
-		isComplete = t.descendGroup(keys[start:end], pages[start:end], mode) && isComplete
+		isComplete = t.descendGroup(keys[start:end], pages[start:end], prefetchItem) && isComplete
 	}
 	return isComplete
 }
@@ -112,7 +122,7 @@ func (t *Tree) descendSharedPath(keys [][]byte) *page {
 }
 
 // descendOnDisk finishes the descents of pages, with one round of concurrent reads for each missing level.
-func (t *Tree) descendOnDisk(keys [][]byte, pages []*page) error {
+func (t *Tree) descendOnDisk(keys [][]byte, pages []*page, needsChild childFilter) error {
 	var loads loadList
 	// loadIndexes holds the load that each descent waits for, or -1.
 	loadIndexes := make([]int, len(keys))
@@ -124,7 +134,7 @@ func (t *Tree) descendOnDisk(keys [][]byte, pages []*page) error {
 				if child := p.getResidentChild(index); child != nil {
 					p = child
 					p.markUsed()
-				} else if p.canChildHold(index, keys[keyIndex]) {
+				} else if needsChild(p, index, keys[keyIndex]) {
 					loadIndexes[keyIndex] = loads.add(t, p, index)
 				} else {
 					p = nil
@@ -176,7 +186,7 @@ func (l *lookahead) advance(tree *Tree, remainingCount int) error {
 // misses and disk reads overlap.
 func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, error) {
 	leaves := make([]*page, len(keys))
-	if err := t.findLeaves(keys, leaves, prefetchItem); err != nil {
+	if err := t.findLeaves(keys, leaves, (*page).canChildHold); err != nil {
 		return destination, err
 	}
 	for keyIndex, leaf := range leaves {

@@ -37,7 +37,7 @@ func (t Tree) PrefetchWindows(windows []ScanWindow, descending bool) error {
 			bounds[index] = getPredecessorBound(window.Range.End)
 		}
 	}
-	if t.descendInMemory(bounds, make([]*page, len(windows)), prefetchItem); t.snapshot.store.IsResident() {
+	if t.descendInMemory(bounds, make([]*page, len(windows))); t.snapshot.store.IsResident() {
 		return nil
 	}
 	var loads loadList
