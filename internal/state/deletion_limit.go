@@ -1,49 +1,114 @@
 package state
 
 import (
-	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"fmt"
+	"slices"
+
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// maxDeletionArrayBytes bounds the entries of one collection's array indexes that the deletion of a pinned
-// document rewrites. No deletion is refused, so the limit applies when a referrer is stored.
-const maxDeletionArrayBytes = 1 << 30
+const (
+	// MaxDeletionBytes bounds the work of one delete or takedown. No deletion is refused, so the limit applies to schemas.
+	MaxDeletionBytes = BlockWorkFactor * DefaultMaxBlockWork * WorkUnitBytes
+	// maxFixedWriteBytes bounds the work of a write that is independent of the schema: its account, its usage,
+	// a tombstone, its result and those of the writes that it supersedes.
+	maxFixedWriteBytes = 128 << 10
+)
 
-// checkArrayEntries rejects a document whose entries in the array indexes that carry pins could exceed its
-// share of maxDeletionArrayBytes. Other accounts decide what it pins, so each pin counts at its largest.
-func (e *execution) checkArrayEntries(c *collection, body []byte, values []schema.Value) *rejection {
-	if e.rules < RulesVersion2 || len(c.pins) == 0 {
-		return nil
+// CheckDeletionWork fails if next lets the deletion of one document exceed MaxDeletionBytes. previous is nil, or
+// the schema that next replaces. A collection that exceeds the limit there is exempt, so that its schema can still change.
+func CheckDeletionWork(previous, next *schema.Schema) error {
+	for _, c := range next.Collections {
+		if previous != nil {
+			if stored, err := previous.FindCollection(c.Name); err == nil && GetMaxDeletionBytes(stored) > MaxDeletionBytes {
+				continue
+			}
+		}
+		if workBytes := GetMaxDeletionBytes(c); workBytes > MaxDeletionBytes {
+			return fmt.Errorf("%w: deleting one document of %q can rewrite %d MiB, expected at most %d; lower pin_limit, max_bytes or max_items, "+
+				"or name fewer indexes in pins.indexes", schema.ErrInvalidSchema, c.Name, (workBytes-1)>>20+1, MaxDeletionBytes>>20)
+		}
 	}
-	entryCount := 0
-	for _, index := range c.Indexes {
-		for _, column := range index.Columns {
-			if index.CarriesPins && column.Field.Type == schema.StringArray {
-				for range values[column.Field.Number].Elements() {
-					entryCount++
-				}
+	return nil
+}
+
+// GetMaxDeletionBytes bounds the work of a write that deletes one document of c.
+func GetMaxDeletionBytes(c *schema.Collection) int {
+	workBytes := maxFixedWriteBytes + getMaxRewriteBytes(c)
+	for _, p := range c.Pins {
+		// The next referrer of the document's target takes its position.
+		workBytes += countPaths(p) * getMaxPinChangeBytes(c)
+	}
+	for _, p := range c.PinnedBy {
+		// Each referrer also leaves the longer paths, where another takes its position.
+		workBytes += p.Limit * countPaths(p) * getMaxPinChangeBytes(p.Collection)
+	}
+	for _, embedded := range c.EmbeddedIn {
+		workBytes += getMaxRewriteBytes(embedded.Collection)
+		for _, p := range embedded.Collection.PinnedBy {
+			workBytes += p.Limit * getMaxPinChangeBytes(p.Collection)
+		}
+	}
+	return workBytes
+}
+
+// countPaths returns the number of pin paths that start with p, itself included.
+func countPaths(p *schema.Pin) (pathCount int) {
+	for _, other := range p.Collection.Pins {
+		for ; other != nil; other = other.Parent {
+			if other == p {
+				pathCount++
 			}
 		}
 	}
-	if entryCount <= 1 {
-		return nil
-	}
-	referrerCount, pinBytes := 0, 0
-	for _, p := range c.pins {
-		first := p.Pin
-		for first.Parent != nil {
-			first = first.Parent
+	return pathCount
+}
+
+// getMaxPinChangeBytes bounds the work of reading a document of c and changing its pins.
+func getMaxPinChangeBytes(c *schema.Collection) int {
+	workBytes := readOverheadBytes + getMaxValueBytes(c.Primary()) + 2*len(c.Pins)*(WorkUnitBytes+trie.MaxKeyBytes)
+	for _, index := range c.Indexes {
+		if !index.CarriesPins {
+			continue
 		}
-		if referrerCount += p.Limit * p.pathCount; values[first.Field.Number] != nil {
-			pinBytes += getMaxCoreBytes(p.Target)
+		entryCount, keyBytes := getMaxEntries(index)
+		valueBytes := getMaxValueBytes(index)
+		workBytes += entryCount * (WorkUnitBytes + keyBytes)
+		if findPinnedArray(index) != nil {
+			workBytes += min(entryCount*valueBytes, MaxArrayPinBytes+entryCount*index.PartCount*(1+longPartOverheadBytes)) + valueBytes
+		} else if workBytes += valueBytes; index == c.PinIndex && index.Number != 0 {
+			workBytes += valueBytes
 		}
 	}
-	if pinBytes == 0 {
-		return nil
+	return workBytes
+}
+
+// getMaxRewriteBytes bounds the work of deleting a document of c, or of changing an embedded value of it,
+// without the work for other documents except the reads of its targets.
+func getMaxRewriteBytes(c *schema.Collection) int {
+	workBytes := getMaxPinChangeBytes(c) + getMaxCoreBytes(c)
+	for _, p := range c.Pins {
+		workBytes += readOverheadBytes + getMaxValueBytes(p.Target.Primary())
 	}
-	entryBytes := WorkUnitBytes + len(body) + getMaxCoreBytes(c.Collection) - getMaxBodyBytes(c.Collection) + pinBytes
-	if maxCount := max(maxDeletionArrayBytes/referrerCount/entryBytes, 1); entryCount > maxCount {
-		return rejectf(write.TooExpensive, "the document has %d array entries that carry pins, expected at most %d", entryCount, maxCount)
+	for _, index := range c.Indexes {
+		entryCount, keyBytes := getMaxEntries(index)
+		entriesBytes := entryCount * (WorkUnitBytes + keyBytes + getMaxCoreBytes(c))
+		// An entry that is ordered by a count moves, which deletes it and writes it again.
+		if workBytes += entriesBytes; slices.ContainsFunc(index.Columns, func(column schema.Column) bool { return column.Count != nil }) {
+			workBytes += entriesBytes + max(getMaxValueBytes(index), MaxArrayPinBytes)
+		}
 	}
-	return nil
+	return workBytes
+}
+
+// getMaxEntries bounds the number of entries that one document has in index, and the length of their keys.
+func getMaxEntries(index *schema.Index) (entryCount, keyBytes int) {
+	entryCount = 1
+	for _, column := range index.Columns {
+		// Each byte may be escaped, and a component may have a presence byte and a terminator.
+		elementCount, elementBytes := getMaxElements(column.Field)
+		entryCount, keyBytes = entryCount*elementCount, keyBytes+2*elementBytes+2
+	}
+	return entryCount, keyBytes
 }

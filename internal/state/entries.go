@@ -39,6 +39,9 @@ func (e *execution) listEntryChanges() {
 	if e.recordError(splits.Wait()); e.err != nil {
 		return
 	}
+	if e.findOmittedPins(); e.err != nil {
+		return
+	}
 	var workBytes atomic.Int64
 	remainingBytes := int64(e.getRemainingWorkBytes())
 	e.runWriters(func(c *collection, writer *entryWriter) {
@@ -77,13 +80,15 @@ type entryWriter struct {
 	// keys[i] gets the current version of documents[i], or is deleted if that is nil.
 	keys      [][]byte
 	documents []*document
+	// omissions has the documents that are too large for pins in an array index; see MaxArrayPinBytes.
+	omissions map[*document]pinOmission
 
 	keyMemory               slab[byte]
 	storedKeys, currentKeys keyBuilder
 }
 
 func newEntryWriter(index *schema.Index) *entryWriter {
-	w := &entryWriter{index: index, keyParts: 1 << schema.BodyPart}
+	w := &entryWriter{index: index, keyParts: 1 << schema.BodyPart, omissions: map[*document]pinOmission{}}
 	for _, column := range index.Columns {
 		if column.Count != nil {
 			w.keyParts |= 1 << column.Count.Part
@@ -94,19 +99,21 @@ func newEntryWriter(index *schema.Index) *entryWriter {
 
 func (w *entryWriter) reset() {
 	w.keys, w.documents = w.keys[:0], w.documents[:0]
+	clear(w.omissions)
 	w.keyMemory.reset()
 }
 
 // addChanges adds the changes of the entries of d, and returns their work. A backfill has its own limit.
 func (w *entryWriter) addChanges(d *document) (workBytes int) {
 	index := w.index
-	hasChanged := d.havePartsChanged(0, index.PartCount)
+	storedParts, currentParts := w.getParts(d)
+	hasChanged := len(storedParts) != len(currentParts) || d.havePartsChanged(0, len(currentParts))
 	if !hasChanged && (!d.isBackfilled || !index.Backfilling) {
 		return 0
 	}
 	currentKeys := w.currentKeys.buildKeys(index, d, &d.current)
 	storedKeys := currentKeys
-	storedBytes, currentBytes := getValueBytes(d.stored.parts[:index.PartCount]), getValueBytes(d.current.parts[:index.PartCount])
+	storedBytes, currentBytes := getValueBytes(storedParts), getValueBytes(currentParts)
 	if d.changedParts&w.keyParts != 0 {
 		storedKeys = w.storedKeys.buildKeys(index, d, &d.stored)
 	}
@@ -137,7 +144,7 @@ func (w *entryWriter) appendValue(destination []byte, position int) trie.Value {
 	if d == nil {
 		return nil
 	}
-	parts := d.current.parts[:w.index.PartCount]
+	_, parts := w.getParts(d)
 	return trie.AppendValue(slices.Grow(destination, getValueBytes(parts)), parts...)
 }
 

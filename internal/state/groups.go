@@ -12,6 +12,9 @@ import (
 // depth of the splits, so that the first write of a block always gets a result.
 const maxFailedGroupCount = 64
 
+// splitPartCount is more than 2, because each level of splits executes the writes once more.
+const splitPartCount = 4
+
 // blockExecution is the state of one block while it executes. Nearly every block is one group. One that
 // exceeds the work limit of a group is split recursively, and each part that fits is a group.
 type blockExecution struct {
@@ -75,8 +78,8 @@ func (b *blockExecution) run() error {
 // splitRange executes writes that do not fit together. A block of even writes within its limit is split once.
 func (b *blockExecution) splitRange(start, end int) error {
 	b.failedGroupCount++
-	for part := range BlockWorkFactor {
-		if err := b.executeRange(start+(end-start)*part/BlockWorkFactor, start+(end-start)*(part+1)/BlockWorkFactor); err != nil {
+	for part := range splitPartCount {
+		if err := b.executeRange(start+(end-start)*part/splitPartCount, start+(end-start)*(part+1)/splitPartCount); err != nil {
 			return err
 		}
 	}
@@ -100,7 +103,10 @@ func (b *blockExecution) executeRange(start, end int) error {
 }
 
 func (b *blockExecution) executeSingleWrite(position int) error {
-	single := group{start: position, end: position + 1, maxWorkBytes: b.machine.options.getMaxGroupBytes()}
+	signed, single := b.Writes[position], group{start: position, end: position + 1, maxWorkBytes: b.machine.options.getMaxGroupBytes()}
+	if isSingleDeletion(signed) {
+		single.maxWorkBytes *= BlockWorkFactor
+	}
 	prepared := b.prepareGroup(single)
 	isOversized := errors.Is(prepared.err, errWorkLimit)
 	if !isOversized && (prepared.err != nil || prepared.getWorkBytes() <= b.remainingWorkBytes) {
@@ -108,7 +114,6 @@ func (b *blockExecution) executeSingleWrite(position int) error {
 	}
 	b.machine.release(prepared)
 	b.failedGroupCount++
-	signed := b.Writes[position]
 	switch {
 	case !isOversized, isSingleDeletion(signed) && b.hasOversizedDeletion:
 		single.isDeferred = true
@@ -143,9 +148,10 @@ func (b *blockExecution) chargeAccounts(g group, workBytes int) {
 }
 
 // isSingleDeletion reports whether signed is never too expensive. Other accounts decide what refers to a
-// document, and must not be able to prevent its removal.
+// document, and must not be able to prevent its removal. It exceeds the limit of a block only with a schema
+// or with entries that RulesVersion1 stored; see CheckDeletionWork and MaxArrayPinBytes.
 func isSingleDeletion(signed *write.Signed) bool {
-	return len(signed.Operations) == 1 && (signed.Operations[0].Kind == write.Delete || signed.Operations[0].Kind == write.Takedown)
+	return signed != nil && len(signed.Operations) == 1 && (signed.Operations[0].Kind == write.Delete || signed.Operations[0].Kind == write.Takedown)
 }
 
 // executeWithoutLimit executes g, and leaves the remaining work to the other groups.

@@ -139,9 +139,6 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 			source.mayHaveTombstones = new(true)
 		}
 	}
-	if rejected := e.checkArrayEntries(c, body, values); rejected != nil {
-		return rejected
-	}
 	e.setBody(d, body, values)
 	return e.claimUniqueValues(d)
 }

@@ -44,15 +44,7 @@ type referrer struct {
 }
 
 func newPin(definition *schema.Pin) *pin {
-	p := &pin{Pin: definition, referrers: map[string]*referrers{}}
-	for _, other := range definition.Collection.Pins {
-		for ; other != nil; other = other.Parent {
-			if other == definition {
-				p.pathCount++
-			}
-		}
-	}
-	return p
+	return &pin{Pin: definition, pathCount: countPaths(definition), referrers: map[string]*referrers{}}
 }
 
 // getReferrers returns the one referrers of this block for targetKey, which it retains.

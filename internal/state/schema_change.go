@@ -27,6 +27,9 @@ func (e *execution) changeSchema(operation *write.Operation) *rejection {
 	if err == nil {
 		next, err = e.nextSchema.PrepareChange(next)
 	}
+	if err == nil && e.rules >= RulesVersion2 {
+		err = CheckDeletionWork(e.nextSchema, next)
+	}
 	if err != nil {
 		return &rejection{write.InvalidSchema, err}
 	}

@@ -15,7 +15,7 @@ const (
 	// DefaultMaxBlockWork is the work limit, in units, of a group and so of one write. It bounds memory.
 	DefaultMaxBlockWork = 1 << 18
 	// BlockWorkFactor multiplies that limit for all groups of a block together. It bounds time.
-	BlockWorkFactor = 4
+	BlockWorkFactor = 2
 	// WorkUnitBytes is the size of a unit. Each operation and each changed entry costs one beyond its bytes.
 	WorkUnitBytes = 256
 	// readOverheadBytes is the work of reading a document, beyond its bytes.
@@ -88,12 +88,25 @@ func getValueBytes(parts []trie.Part) int {
 	return byteCount
 }
 
+// getMaxElements bounds the number and the size of the elements of field. A scalar is one element.
+func getMaxElements(field *schema.Field) (elementCount, elementBytes int) {
+	const maxNumberBytes = 8
+	switch field.Type {
+	case schema.StringArray:
+		return field.MaxItems, field.MaxBytes
+	case schema.String, schema.JSON:
+		return 1, field.MaxBytes
+	}
+	return 1, maxNumberBytes
+}
+
 // getMaxBodyBytes bounds the part that holds a body of c.
 func getMaxBodyBytes(c *schema.Collection) int {
-	const maxScalarBytes, maxLengthBytes = 8, 3
+	const maxLengthBytes = 3
 	byteCount := 1
 	for _, field := range c.Fields {
-		byteCount += maxLengthBytes + max(field.MaxItems, 1)*(maxLengthBytes+max(field.MaxBytes, maxScalarBytes))
+		elementCount, elementBytes := getMaxElements(field)
+		byteCount += maxLengthBytes + elementCount*(maxLengthBytes+elementBytes)
 	}
 	return longPartOverheadBytes + min(byteCount, schema.MaxBodyBytes)
 }

@@ -72,10 +72,10 @@ func (f *fixture) newNote(id, owner string, textBytes, tagCount int, quote any) 
 
 func TestWorkIncludesReferrersOfTheSameBlock(t *testing.T) {
 	for _, isOneWrite := range []bool{true, false} {
-		f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{})
+		f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: 8 << 10})
 		var operations []write.Operation
 		for index := range 16 {
-			operations = append(operations, f.newNote(fmt.Sprint(index), "ann", 1, 256, "target"))
+			operations = append(operations, f.newNote(fmt.Sprint(index), "ann", 1, 1, "target"))
 		}
 		target := f.newNote("target", "ann", 128000, 0, nil)
 		writes := []*write.Signed{f.signWrite("ann", operations...), f.signWrite("ann", target)}
@@ -84,7 +84,7 @@ func TestWorkIncludesReferrersOfTheSameBlock(t *testing.T) {
 		}
 		outcomes := f.executeBlock(append(writes, f.signWrite("bob", f.newNote("other", "bob", 1, 1, nil)))...).Outcomes
 		if status, otherStatus := outcomes[len(writes)-1].Result.Status, outcomes[len(writes)].Result.Status; status != write.TooExpensive || otherStatus != write.Applied {
-			t.Errorf("with isOneWrite %t, statuses are %v and %v, expected too_expensive for 526 MB of pins, and applied", isOneWrite, status, otherStatus)
+			t.Errorf("with isOneWrite %t, statuses are %v and %v, expected too_expensive for 4 MB of pins, and applied", isOneWrite, status, otherStatus)
 		}
 	}
 }
@@ -131,10 +131,10 @@ func TestManyAccountsShareTheLimitOfABlock(t *testing.T) {
 }
 
 func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
-	// With 4 tags, the deletion of a target exceeds this limit, and each referrer fits it.
-	const maxBlockWork = 8 << 10
-	for _, tagCount := range []int{0, 4} {
-		f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: []int{0, maxBlockWork}[min(tagCount, 1)]})
+	// With 1 tag, the deletion of a target exceeds the limit of a block, and each referrer fits that of a write.
+	const maxBlockWork = 4 << 10
+	for _, tagCount := range []int{0, 1} {
+		f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: []int{0, maxBlockWork}[tagCount]})
 		for _, target := range []string{"deleted", "taken down"} {
 			f.expectStatus(write.Applied, "ann", f.newNote(target, "ann", 1, 0, nil))
 			for index := range 16 {
@@ -148,8 +148,8 @@ func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
 			f.signWrite("ann", newKeyOperation(write.Delete, "notes", "deleted")),
 			f.signWrite("moderator", newKeyOperation(write.Takedown, "notes", "taken down")),
 			f.signWrite("cat", f.newNote("other", "cat", 1, 1, nil)))
-		if expected := min(tagCount, 1); len(effects.Deferred) != expected {
-			t.Errorf("with %d tags, %d writes were deferred, expected %d", tagCount, len(effects.Deferred), expected)
+		if len(effects.Deferred) != tagCount {
+			t.Errorf("with %d tags, %d writes were deferred, expected %d", tagCount, len(effects.Deferred), tagCount)
 		}
 		f.executeBlock(state.VerifyWrites(effects.Deferred, testVerifier)...)
 		if f.readBody("notes", "deleted") != nil || f.readBody("notes", "taken down") != nil || f.readBody("notes", "other") == nil {
@@ -157,15 +157,6 @@ func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
 		}
 		f.checkRoot()
 	}
-}
-
-func TestReferrerThatCouldMakeADeletionHugeIsRejected(t *testing.T) {
-	f := newFixture(t, parseSchema(t, strings.Replace(notesSchemaJSON, `"pin_limit": 16`, `"pin_limit": 256`, 1)), state.Options{})
-	// 256 referrers of 32 entries, each of which pins 128 KiB, are just over 1 GiB.
-	f.expectStatus(write.TooExpensive, "bob", f.newNote("short", "bob", 1, 32, "target"))
-	f.expectStatus(write.Applied, "bob", f.newNote("short", "bob", 1, 31, "target"))
-	f.expectStatus(write.TooExpensive, "bob", f.newNote("long", "bob", 128000, 17, "target"))
-	f.expectStatus(write.Applied, "bob", f.newNote("without quote", "bob", 1, 256, nil))
 }
 
 func TestWorkIncludesDocumentsThatAreOnlyRead(t *testing.T) {

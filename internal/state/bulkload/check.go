@@ -25,6 +25,7 @@ type TreeSource interface {
 // fails for a document that has a tombstone or a future block time. It keeps temporary files in
 // temporaryDirectory.
 func Check(ctx context.Context, temporaryDirectory string, dataSchema *schema.Schema, source TreeSource, options Options) (int64, error) {
+	options.stored = source
 	return deriveTrees(ctx, temporaryDirectory, dataSchema, ListShards(dataSchema, source), options, func(tree derivedTree) error {
 		return compareTree(tree, source.Tree(tree.name))
 	})

@@ -56,6 +56,8 @@ type derivation struct {
 	tables  []*table
 	consume func(derivedTree) error
 	now     time.Time
+	// stored is the state that Check compares with, or nil.
+	stored TreeSource
 
 	documentCount atomic.Int64
 	onProgress    func(Progress)
@@ -69,7 +71,7 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	d := &derivation{
-		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, onProgress: options.OnProgress,
+		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, stored: options.stored, onProgress: options.OnProgress,
 		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)),
 	}
 	for _, collection := range dataSchema.Collections {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/extsort"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -53,7 +54,14 @@ func (d *derivation) deriveSecondaryIndexes(t *table) error {
 		var keyBuffer, stripped []byte
 		for documents.readNextValues() {
 			keys, keyBuffer = index.AppendKeys(keys[:0], keyBuffer[:0], documents.values, documents.parts)
-			stripped = appendStripped(stripped[:0], documents.parts[:index.PartCount])
+			if len(keys) == 0 {
+				continue
+			}
+			parts, err := d.selectParts(index, documents, keys[0])
+			if err != nil {
+				return err
+			}
+			stripped = appendStripped(stripped[:0], parts)
 			for _, key := range keys {
 				writer.Add(key, stripped)
 			}
@@ -64,6 +72,25 @@ func (d *derivation) deriveSecondaryIndexes(t *table) error {
 		}
 		return d.consumeIndex(index, visitSorted(entries))
 	})
+}
+
+// selectParts returns the parts of the entries in index of the cursor's document, one of which has key.
+func (d *derivation) selectParts(index *schema.Index, document *cursor, key []byte) ([][]byte, error) {
+	parts, partBytes := document.parts[:index.PartCount], 0
+	for _, part := range parts {
+		partBytes += len(part)
+	}
+	if !state.OmitsPins(index, document.values, partBytes) {
+		return parts, nil
+	}
+	corePartCount := 1 + len(index.Collection.Embedded)
+	if d.stored != nil {
+		// Rules version 1 omitted no pins, and its entries stay until they are rewritten.
+		if value, _, err := d.stored.Tree(index.Tree).Get(key); err != nil || len(value.AppendParts(nil)) > corePartCount {
+			return parts, err
+		}
+	}
+	return parts[:corePartCount], nil
 }
 
 func visitSorted(sorter *extsort.Sorter) strippedEntries {

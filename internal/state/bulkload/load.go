@@ -37,6 +37,9 @@ type Options struct {
 	// SortBufferBytes is the size of one sort buffer, of which each core uses about three.
 	// 0 selects 16 MiB.
 	SortBufferBytes int
+
+	// stored is set by Check.
+	stored TreeSource
 }
 
 // Result describes a loaded state.

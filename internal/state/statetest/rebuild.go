@@ -146,8 +146,12 @@ func (r *rebuild) addIndex(index *schema.Index) {
 	var leaves []trie.Leaf
 	for _, document := range r.rows[index.Collection] {
 		keys, _ := index.AppendKeys(nil, nil, document.values, document.parts)
+		parts := document.parts[:index.PartCount]
+		if state.OmitsPins(index, document.values, len(bytes.Join(parts, nil))) {
+			parts = parts[:1+len(index.Collection.Embedded)]
+		}
 		for _, key := range keys {
-			leaves = append(leaves, trie.Leaf{Key: key, Value: trie.NewValue(document.parts[:index.PartCount]...)})
+			leaves = append(leaves, trie.Leaf{Key: key, Value: trie.NewValue(parts...)})
 		}
 	}
 	r.addTree(index.Tree, index.Kind, leaves)

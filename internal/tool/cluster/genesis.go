@@ -15,6 +15,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social/socialschema"
@@ -48,7 +49,11 @@ func (o *InitOptions) parseSchema() (*schema.Schema, error) {
 	if o.SchemaJSON == nil {
 		return schema.Parse([]byte(socialschema.JSON))
 	}
-	return schema.Parse(o.SchemaJSON)
+	dataSchema, err := schema.Parse(o.SchemaJSON)
+	if err != nil {
+		return nil, err
+	}
+	return dataSchema, state.CheckDeletionWork(nil, dataSchema)
 }
 
 // createGenesisState loads the initial documents once, and installs them in each of directories.

@@ -1,0 +1,110 @@
+package state_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/state/bulkload"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/social/socialschema"
+)
+
+// checkIndexes runs the check of an operator, which accepts the entries of all rules versions.
+func (f *fixture) checkIndexes() {
+	f.Helper()
+	if _, err := bulkload.Check(f.Context(), f.TempDir(), f.machine.GetSchema(), f.store.Latest(), bulkload.Options{}); err != nil {
+		f.Fatalf("height %d: %v", f.height, err)
+	}
+}
+
+// addLargeReferrers stores the note "target", and 16 notes that quote it and have 64 entries of 8 KB each.
+func (f *fixture) addLargeReferrers() {
+	f.expectStatus(write.Applied, "ann", f.newNote("target", "ann", 1, 0, nil))
+	for index := range 16 {
+		f.expectStatus(write.Applied, "bob", f.newNote(fmt.Sprint(index), "bob", 8000, 64, "target"))
+	}
+}
+
+func TestDeletionRewritesNoArrayEntriesOfLargeReferrers(t *testing.T) {
+	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{})
+	f.addLargeReferrers()
+	if _, _, byteCount := f.measureBlock(f.signWrite("ann", newKeyOperation(write.Delete, "notes", "target"))); byteCount > 16*9000 || f.readBody("notes", "target") != nil {
+		t.Errorf("the deletion rewrote %d bytes, expected only one entry of each referrer", byteCount)
+	}
+	f.checkRoot()
+}
+
+func TestArrayEntriesOfRulesVersion1KeepNoDeletedTarget(t *testing.T) {
+	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: 32 << 10})
+	f.rules = state.RulesVersion1
+	f.addLargeReferrers()
+	f.checkIndexes()
+	f.rules = state.RulesVersion2
+	f.expectStatus(write.Applied, "moderator", newKeyOperation(write.Takedown, "notes", "target"))
+	f.checkRoot()
+}
+
+func TestSchemaThatAllowsAHugeDeletionIsRefused(t *testing.T) {
+	withLimit := func(text string, limit int) *schema.Schema {
+		return parseSchema(t, strings.ReplaceAll(text, `"pin_limit": 16`, fmt.Sprint(`"pin_limit": `, limit)))
+	}
+	huge := withLimit(notesSchemaJSON, 256)
+	if err := state.CheckDeletionWork(nil, huge); !errors.Is(err, schema.ErrInvalidSchema) {
+		t.Errorf("the error for pin_limit 256 is %v, expected ErrInvalidSchema", err)
+	}
+	for _, pair := range [][2]*schema.Schema{{nil, withLimit(notesSchemaJSON, 64)}, {nil, withLimit(socialschema.JSON, 256)}, {huge, huge}} {
+		if err := state.CheckDeletionWork(pair[0], pair[1]); err != nil {
+			t.Error(err)
+		}
+	}
+	f := newFixture(t, parseSchema(t, socialschema.JSON), state.Options{})
+	extended := f.machine.GetSchema().CopyDefinition()
+	extended.Collections = append(extended.Collections, huge.CopyDefinition().Collections...)
+	proposed, err := schema.Compile(extended)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.expectStatus(write.InvalidSchema, "admin", write.Operation{Kind: write.SetSchema, Body: proposed.JSON})
+}
+
+// The documents are near their largest size, so that the entries of many cross MaxArrayPinBytes in both directions.
+func TestDeletionStaysWithinTheBoundOfItsSchema(t *testing.T) {
+	const maxTextBytes, maxTagCount = 16 << 10, 6
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 2))
+			collectionCount := 1 + random.IntN(2)
+			definition := drawJoinSchema(t, random, collectionCount).CopyDefinition()
+			for _, c := range definition.Collections {
+				c.Fields[len(c.Fields)-2].MaxBytes, c.Fields[len(c.Fields)-1].MaxItems = maxTextBytes, maxTagCount
+			}
+			s, err := schema.Compile(definition)
+			if err != nil {
+				t.Fatal(err)
+			}
+			f := newFixture(t, s, state.Options{})
+			for range 100 {
+				c, drawID := s.Collections[len(s.Collections)-1-random.IntN(collectionCount)], func() string { return fmt.Sprint(min(random.IntN(10), random.IntN(10))) }
+				if random.IntN(4) > 0 {
+					f.expectStatus(write.Applied, "admin", f.newPut(c.Name, fields{
+						"id": fmt.Sprint(random.IntN(10)), "a": drawID(), "b": drawID(), "rank": random.IntN(5),
+						"text": strings.Repeat("x", maxTextBytes>>random.IntN(2)), "tags": strings.Split("abcdef", "")[random.IntN(maxTagCount):],
+					}))
+					continue
+				}
+				effects := f.executeBlock(f.signWrite("admin", newKeyOperation(write.Delete, c.Name, drawID())))
+				if status, limit := effects.Outcomes[0].Result.Status, state.GetMaxDeletionBytes(c); status != write.Applied || effects.WorkBytes > limit {
+					t.Fatalf("height %d: a deletion has status %v and %d bytes of work, expected applied and at most %d", f.height, status, effects.WorkBytes, limit)
+				}
+			}
+			f.checkRoot()
+			f.checkIndexes()
+		})
+	}
+}
