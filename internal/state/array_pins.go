@@ -99,3 +99,23 @@ func (w *entryWriter) getParts(d *document) (stored, current []trie.Part) {
 	}
 	return stored, current
 }
+
+// startArrayPinsJobs starts, for each collection that RulesVersion1 may have given large entries with pins, the
+// job that rewrites them. The job's name is that of the collection, and its state is a byte and the next primary key.
+func (e *execution) startArrayPinsJobs() {
+	for _, c := range e.collections {
+		if slices.ContainsFunc(c.Indexes, func(index *schema.Index) bool { return findPinnedArray(index) != nil }) && e.hasKeyIn(c.Primary().Tree, trie.Range{}) {
+			e.setJob(arrayPinsJob, []byte(c.Name), []byte{0})
+		}
+	}
+}
+
+func (e *execution) continueArrayPinsJob(j *job) {
+	c, keys := e.collectionsByName[string(j.name)], trie.Range{Start: j.state[1:]}
+	if j.state = nil; c == nil {
+		return
+	}
+	if nextKey := e.scanItems(j, c.Primary().Tree, keys, func(key []byte, _ trie.Value) { e.loadDocument(c, key).markDirty() }); nextKey != nil {
+		j.state = append([]byte{0}, nextKey...)
+	}
+}

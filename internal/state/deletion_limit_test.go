@@ -49,6 +49,21 @@ func TestArrayEntriesOfRulesVersion1KeepNoDeletedTarget(t *testing.T) {
 	f.checkRoot()
 }
 
+func TestUpgradeRemovesLargeArrayPinsInBoundedSteps(t *testing.T) {
+	// A referrer's entries have 0.5 MB, and a step aims at that.
+	const maxBlockWork, maxStepBytes = 32 << 10, 2 << 20
+	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: maxBlockWork})
+	f.rules = state.RulesVersion1
+	f.addLargeReferrers()
+	f.rules = state.RulesVersion2
+	for f.executeBlock(); f.countLeaves("$jobs") > 0; f.restartMachine(state.Options{MaxBlockWork: maxBlockWork}) {
+		if _, _, byteCount := f.measureBlock(); byteCount > maxStepBytes {
+			t.Fatalf("height %d rewrote %d bytes, expected at most %d", f.height, byteCount, maxStepBytes)
+		}
+	}
+	f.checkRoot()
+}
+
 func TestSchemaThatAllowsAHugeDeletionIsRefused(t *testing.T) {
 	withLimit := func(text string, limit int) *schema.Schema {
 		return parseSchema(t, strings.ReplaceAll(text, `"pin_limit": 16`, fmt.Sprint(`"pin_limit": `, limit)))

@@ -62,6 +62,15 @@ func (e *execution) readLeaf(treeName string, key []byte) []byte {
 	return e.readValue(treeName, key).GetPart(0).Data
 }
 
+// hasKeyIn reports whether the tree with this name has a key in keys.
+func (e *execution) hasKeyIn(treeName string, keys trie.Range) (isFound bool) {
+	e.recordError(e.snapshot.Tree(treeName).ScanKeys(keys, false, 0, func([]byte) bool {
+		isFound = true
+		return false
+	}))
+	return isFound
+}
+
 // leafChanges holds the changes of a Plain tree that is not an index. keys[i] gets one part that holds
 // data[i], or is deleted if that is nil.
 type leafChanges struct{ keys, data [][]byte }
@@ -106,6 +115,7 @@ func (e *execution) finishBlock(hasNewRules bool) {
 	defer func(workBytes int) { e.workBytes = workBytes }(e.workBytes)
 	if e.maxWorkBytes = math.MaxInt; hasNewRules {
 		e.writeRulesVersion()
+		e.startArrayPinsJobs()
 	}
 	if e.nextSchema != e.schema {
 		e.writeLeaf(schema.Tree, []byte(schema.TreeKey), e.nextSchema.JSON)

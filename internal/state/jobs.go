@@ -14,7 +14,7 @@ import (
 // kind of job, as a group of its own. The work of a step is measured like that of writes, and sets the
 // number of items of the next one.
 
-// jobsTree maps a jobKind and a name to the state of a job, and a jobKind alone to its item limit.
+// jobsTree maps a jobKind and a name, as a key component, to the state of a job. The empty name has the kind's item limit.
 const jobsTree = "$jobs"
 
 const (
@@ -31,6 +31,7 @@ type jobKind uint8
 
 const (
 	schemaJob jobKind = 1 + iota
+	arrayPinsJob
 	jobKindEnd
 )
 
@@ -53,16 +54,20 @@ func (e *execution) continueJob(j *job) {
 	switch e.jobKind {
 	case schemaJob:
 		j.state = nil
+	case arrayPinsJob:
+		e.continueArrayPinsJob(j)
 	default:
 		e.recordError(fmt.Errorf("job kind is %d, expected less than %d", e.jobKind, jobKindEnd))
 	}
 }
 
-func getJobKey(kind jobKind, name []byte) []byte { return append([]byte{byte(kind)}, name...) }
+func getJobKey(kind jobKind, name []byte) []byte {
+	return schema.String.AppendComponent([]byte{byte(kind)}, name)
+}
 
 // setJob stores the state of a job, whose name is not empty, or deletes the job if state is nil. A rollback
 // of the current write reverts that.
-func (e *execution) setJob(kind jobKind, name, state []byte) { //nolint:unused // No write starts a job yet.
+func (e *execution) setJob(kind jobKind, name, state []byte) {
 	e.writeLeaf(jobsTree, getJobKey(kind, name), state)
 	e.changedJobKinds |= 1 << kind
 	changes := e.leafChanges[jobsTree]
@@ -116,11 +121,10 @@ func (e *execution) executeStep() {
 			e.itemLimit = initialItemLimit
 		}
 	}
-	keys := trie.NewPrefixRange(limitKey)
-	keys.Start = getJobKey(e.jobKind, []byte{0})
+	keys := trie.Range{Start: trie.AppendPrefixEnd(nil, limitKey), End: []byte{byte(e.jobKind + 1)}}
 	remainingItemCount := e.itemLimit
 	e.recordError(e.snapshot.Tree(jobsTree).Scan(keys, false, func(key []byte, value trie.Value) bool {
-		j := job{name: bytes.Clone(key[1:]), state: bytes.Clone(value.GetPart(0).Data), remainingItemCount: remainingItemCount}
+		j := job{name: bytes.Clone(schema.String.DecodeComponent(key[1:])), state: bytes.Clone(value.GetPart(0).Data), remainingItemCount: remainingItemCount}
 		e.continueJob(&j)
 		e.writeLeaf(jobsTree, getJobKey(e.jobKind, j.name), j.state)
 		remainingItemCount = min(j.remainingItemCount, remainingItemCount-1)
@@ -140,7 +144,7 @@ func (e *execution) executeStep() {
 
 // scanItems visits the leaves of a tree in keys, one for each remaining item of j. It returns the key at
 // which the scan continues, or nil at the end of keys.
-func (e *execution) scanItems(j *job, treeName string, keys trie.Range, visit func(key []byte, value trie.Value)) (nextKey []byte) { //nolint:unused // No job scans yet.
+func (e *execution) scanItems(j *job, treeName string, keys trie.Range, visit func(key []byte, value trie.Value)) (nextKey []byte) {
 	tree := e.snapshot.Tree(treeName)
 	e.recordError(tree.PrefetchScans([]trie.Range{keys}, false, j.remainingItemCount+1))
 	e.recordError(tree.Scan(keys, false, func(key []byte, value trie.Value) bool {

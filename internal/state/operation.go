@@ -162,12 +162,8 @@ func (e *execution) requestTombstone(d *document) {
 // mayHaveTombstones returns false if c has no tombstone, which spares each new document a lookup.
 func (e *execution) mayHaveTombstones(c *collection) bool {
 	if c.mayHaveTombstones == nil {
-		c.mayHaveTombstones = new(false)
 		keys := trie.NewPrefixRange(schema.String.AppendComponent(nil, schema.Value(c.Name)))
-		e.recordError(e.snapshot.Tree(schema.TombstonesName).ScanKeys(keys, false, 0, func([]byte) bool {
-			*c.mayHaveTombstones = true
-			return false
-		}))
+		c.mayHaveTombstones = new(e.hasKeyIn(schema.TombstonesName, keys))
 	}
 	return *c.mayHaveTombstones
 }
