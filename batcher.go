@@ -17,6 +17,9 @@ import (
 const (
 	// batchDelay is how long a write waits for others to share its request. A block takes far longer.
 	batchDelay = 5 * time.Millisecond
+	// maxBatchDelay replaces it while an earlier request waits for an endpoint. The requests then grow, so that
+	// a backlog reaches the leader, which refuses an excess. A queue here would last until the calls time out.
+	maxBatchDelay = 200 * time.Millisecond
 	// A batch is sent as soon as it reaches one of these sizes. With one more write of
 	// write.MaxBytes, it is still within the limits of package api.
 	maxBatchCount = 1024
@@ -50,6 +53,8 @@ type writeBatcher struct {
 	mutex      sync.Mutex
 	batch      []*submission
 	batchBytes int
+	batchStart time.Time
+	timer      *time.Timer
 }
 
 func (b *writeBatcher) enqueue(pending *PendingWrite) *submission {
@@ -60,13 +65,19 @@ func (b *writeBatcher) enqueue(pending *PendingWrite) *submission {
 	if len(b.batch) >= maxBatchCount || b.batchBytes >= maxBatchBytes {
 		b.flush()
 	} else if len(b.batch) == 1 {
-		time.AfterFunc(batchDelay, func() {
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			b.flush()
-		})
+		b.batchStart, b.timer = time.Now(), time.AfterFunc(batchDelay, b.handleTimer)
 	}
 	return added
+}
+
+func (b *writeBatcher) handleTimer() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if time.Since(b.batchStart) < maxBatchDelay && b.client.writePool.IsSaturated() {
+		b.timer.Reset(batchDelay)
+	} else {
+		b.flush()
+	}
 }
 
 // flush requires the mutex.

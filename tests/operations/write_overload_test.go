@@ -172,3 +172,18 @@ func TestLaggingLeaderFailsNoWrite(t *testing.T) {
 		})
 	}
 }
+
+// A queue in the client would hide an overload from the leader, and send writes just before their calls time out.
+func TestClientAtItsLimitOfRequestsSendsLargerOnes(t *testing.T) {
+	t.Parallel()
+	const writeCount, rate = 900, 300
+	f := startFixture(t, cluster.InitOptions{})
+	keys := f.createAccounts(500)
+	for _, process := range f.Replicas {
+		requireNoError(t, process.SetFaults(config.Faults{ExecutionDelay: 700 * time.Millisecond}))
+	}
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{MaxInFlight: 1})
+	if count := f.offerWrites(client, keys, writeCount, rate, "").acknowledgedCount.Load(); count != writeCount {
+		t.Errorf("%d writes were acknowledged, expected all %d", count, writeCount)
+	}
+}

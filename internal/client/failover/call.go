@@ -197,7 +197,8 @@ func (c *call) handleTimer() time.Duration {
 	switch c.next {
 	case hedge:
 		untilFree := freeHedgeDelay - time.Since(c.attempts[len(c.attempts)-1].start)
-		if c.pool.isOldestFirst() && c.pool.isSaturated() {
+		hasBacklog := c.pool.hasWriteBacklog()
+		if hasBacklog {
 			untilFree += backlogHedgeDelay - freeHedgeDelay
 		}
 		c.hedgeDelay = min(2*c.hedgeDelay, maxHedgeDelay)
@@ -205,7 +206,7 @@ func (c *call) handleTimer() time.Duration {
 			return c.hedgeDelay
 		}
 		// While calls queue, an attempt is slow because of the load, and a hedge would displace a call.
-		if untilFree > 0 && (c.pool.isSaturated() || !c.pool.spendBudget()) {
+		if untilFree > 0 && (hasBacklog || c.pool.IsSaturated() || !c.pool.spendBudget()) {
 			return min(c.hedgeDelay, untilFree)
 		}
 	case retry:

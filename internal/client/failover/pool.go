@@ -73,8 +73,9 @@ type Pool struct {
 	// successCount counts accepted attempts.
 	successCount atomic.Uint64
 	// mutex guards queue, which holds each *waiter, oldest first, and the changes of endpoint.inFlight.
-	mutex sync.Mutex
-	queue list.List
+	mutex      sync.Mutex
+	queue      list.List
+	lastQueued time.Time
 	// mutex also guards the times of the first and the last refusal of the current overload.
 	overloadStart, lastOverload time.Time
 }

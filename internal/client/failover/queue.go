@@ -43,7 +43,7 @@ func (p *Pool) acquire(preferred *endpoint, tried []*endpoint, callStart time.Ti
 	}
 	queued := &waiter{tried: tried, start: time.Now(), granted: make(chan *endpoint, 1)}
 	if p.isOldestFirst() {
-		queued.start = callStart
+		p.lastQueued, queued.start = queued.start, callStart
 	}
 	for earlier := p.queue.Back(); earlier != nil; earlier = earlier.Prev() {
 		if !earlier.Value.(*waiter).start.After(queued.start) {
@@ -107,10 +107,19 @@ func (p *Pool) dequeue(element *list.Element) *waiter {
 	return queued
 }
 
-func (p *Pool) isSaturated() bool {
+// IsSaturated reports whether a call waits for an endpoint.
+func (p *Pool) IsSaturated() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.queue.Len() > 0
+}
+
+// hasWriteBacklog reports whether a call of a pool that isOldestFirst has had to wait within backlogAge. Its
+// queue is often empty even then, because the writes that arrive meanwhile share one call.
+func (p *Pool) hasWriteBacklog() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isOldestFirst() && (p.queue.Len() > 0 || time.Since(p.lastQueued) < backlogAge)
 }
 
 func (p *Pool) hasCapacity(target *endpoint) bool {
