@@ -39,6 +39,18 @@ func (r *Replica) GetExecutionLag() time.Duration {
 	return lag - lag/time.Duration(committed.Height-executed.Height)
 }
 
+// GetExcessLag returns the part of the execution lag that the leader's window does not correct: the block time
+// by which execution is behind the newest certificate, or the lag above maxOverloadLag if that is more.
+func (r *Replica) GetExcessLag() time.Duration {
+	// maxOverloadLag is what a write overload causes on the replicas of the quorum, if their disks also pause.
+	const maxOverloadLag = 1500 * time.Millisecond
+	lag := r.GetExecutionLag()
+	if p := r.pipeline.Load(); p != nil && lag > 0 {
+		return max(min(lag, time.UnixMicro(r.quorumTimestamp.Load()).Sub(p.latest.Load().Header.Time())), lag-maxOverloadLag, 0)
+	}
+	return 0
+}
+
 // GetStatus returns the status, without the fields that describe the process and the HTTP server.
 func (r *Replica) GetStatus() api.Status {
 	current := r.condition.Load()

@@ -11,9 +11,11 @@ const (
 	// Half of it is the length of the queue, for each worker, above which another worker starts.
 	batchLength = 16
 	// busyLag of execution is more than the leader's window lets a replica of the quorum reach, also with its data on
-	// disk. Above it, the replica declines the requests that allow it, and each further tenth of it halves the number
-	// of reads that execute at once, which compete with execution for cores and the disk.
+	// disk. Above it, the replica declines the requests that allow it.
 	busyLag = time.Second
+	// Above maxExcessLag, each further halvingLag halves the number of reads that execute at once, which compete with
+	// execution for cores and the disk. A write overload alone causes no excess lag, so it does not slow the reads.
+	maxExcessLag, halvingLag = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
 // eventLoop receives requests and executes reads, on as few goroutines as the load needs: waking a thread
@@ -44,6 +46,7 @@ type loopHandler interface {
 	// answerRead takes over a queued read. Unless that has timed out, it calls eventLoop.finishRead.
 	answerRead(r *request, hasTimedOut bool)
 	getExecutionLag() time.Duration
+	getExcessLag() time.Duration
 }
 
 // worker is the state of a goroutine that runs the loop.
@@ -139,7 +142,7 @@ func (l *eventLoop) takeRead() (r *request, hasTimedOut, isSleeper bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queue.getLength() > 0 {
-		activeLimit := max(2, l.maxActiveCount>>max(0, (l.handler.getExecutionLag()-busyLag)/(busyLag/10)))
+		activeLimit := max(2, l.maxActiveCount>>max(0, (l.handler.getExcessLag()-maxExcessLag)/halvingLag))
 		if r, hasTimedOut = l.queue.pop(time.Now(), l.activeCount < activeLimit); r != nil {
 			if !hasTimedOut {
 				l.activeCount++

@@ -17,7 +17,9 @@ type diskHandler struct {
 
 func (h *diskHandler) serveConnection(*connection) {}
 
-func (h *diskHandler) getExecutionLag() time.Duration { return time.Duration(h.lag.Load()) }
+func (h *diskHandler) getExecutionLag() time.Duration { return 2*busyLag + h.getExcessLag() }
+
+func (h *diskHandler) getExcessLag() time.Duration { return time.Duration(h.lag.Load()) }
 
 func (h *diskHandler) answerRead(r *request, hasTimedOut bool) {
 	if h.outcomes <- !hasTimedOut; !hasTimedOut {
@@ -29,7 +31,7 @@ func (h *diskHandler) answerRead(r *request, hasTimedOut bool) {
 
 func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
 	const maxActiveCount = 16
-	for lag, expectedActiveCount := range map[time.Duration]int{0: maxActiveCount, busyLag: maxActiveCount, busyLag * 12 / 10: maxActiveCount / 4, time.Hour: 2} {
+	for lag, expectedActiveCount := range map[time.Duration]int{0: maxActiveCount, maxExcessLag: maxActiveCount, maxExcessLag + 2*halvingLag: maxActiveCount / 4, time.Hour: 2} {
 		polled, err := newPoller()
 		requireNoError(t, err)
 		defer polled.close()

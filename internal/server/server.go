@@ -85,6 +85,9 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 // getExecutionLag implements loopHandler.
 func (s *server) getExecutionLag() time.Duration { return s.replica.GetExecutionLag() }
 
+// getExcessLag implements loopHandler.
+func (s *server) getExcessLag() time.Duration { return s.replica.GetExcessLag() }
+
 // handleOther answers what is not a POST to the binary API.
 func (s *server) handleOther(r *request) {
 	var body bytes.Buffer
