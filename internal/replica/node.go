@@ -24,6 +24,10 @@ const syncRetryDelay = 250 * time.Millisecond
 // retireTimeout bounds the wait for a successor, after which an election is no slower.
 const retireTimeout = time.Second
 
+// The leader's blocks take at most this share of its memory setting. The execution of a write, and the pages that it
+// replaces, take about 200 times its size until its block is certified, and several blocks are in progress at once.
+const blockMemoryDivisor = 4096
+
 // openedStore is a store with the metadata of the checkpoint at which it was opened.
 type openedStore struct {
 	*store.Store
@@ -63,6 +67,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		ListFastPeers: r.network.ListFastPeers, Directory: r.paths.Log, Self: r.config.Index, Send: r.faults.wrapSend(r.network.Send),
 		AlterTimestamp: r.faults.alterTimestamp, BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
+		MaxBlockBytes: int(r.settings.Memory / blockMemoryDivisor),
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position
