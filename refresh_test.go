@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/proofjoin/proofjoin"
@@ -88,6 +89,25 @@ func TestProofCacheEvictsTheOldestPageAndCanBeOff(t *testing.T) {
 				t.Errorf("with a cache of %d bytes IsDelta is %t, expected %t", capacityBytes, feed.IsDelta, expected)
 			}
 		}
+	})
+}
+
+func TestProofCacheReusesOnlyUnreferencedEntries(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		query := cluster.applyLongPosts()
+		client := cluster.openClient(proofjoin.Options{ProofCacheBytes: 40_000, OnFailure: func(_ string, err error) { t.Error(err) }})
+		var readers sync.WaitGroup
+		for range 8 {
+			readers.Go(func() {
+				for index := range 40 {
+					page := social.FeedQuery{Topic: query.Topic, Limit: query.Limit + index%3}
+					if feed, err := social.ReadFeed(t.Context(), client.NewSession(), page); err != nil || feed.Len() != page.Limit {
+						t.Errorf("error is %v, expected a feed of %d posts", err, page.Limit)
+					}
+				}
+			})
+		}
+		readers.Wait()
 	})
 }
 

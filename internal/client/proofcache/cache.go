@@ -3,9 +3,10 @@
 package proofcache
 
 import (
-	"bytes"
+	"cmp"
 	"container/list"
 	"sync"
+	"sync/atomic"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
@@ -18,6 +19,8 @@ const (
 	// entryOverheadBytes and partOverheadBytes cover the lists and the maps.
 	entryOverheadBytes = 1024
 	partOverheadBytes  = 80
+	// The capacity of an entry's proof is a multiple of sizeClassBytes.
+	sizeClassBytes = 2 << 10
 )
 
 // Key identifies a page.
@@ -50,9 +53,28 @@ type entry struct {
 	// proof is split only for a request, because most pages are not read again.
 	proof     []byte
 	heldParts []trie.LongPart
+	// referenceCount counts the cache and each call of FindBase that reads the entry.
+	referenceCount atomic.Int32
 }
 
-func (e *entry) splitProof() *delta.HeldProof { return delta.NewHeldProof(e.proof, e.heldParts) }
+// freeEntries holds the unreferenced entries by size class. Their proofs would otherwise be most of what a client allocates.
+var freeEntries [maxEntryBytes/sizeClassBytes + 1]sync.Pool
+
+func acquireEntry(sizeClass int) *entry {
+	e, isReused := freeEntries[sizeClass].Get().(*entry)
+	if !isReused {
+		e = &entry{proof: make([]byte, 0, sizeClass*sizeClassBytes)}
+	}
+	e.referenceCount.Store(1)
+	return e
+}
+
+func (e *entry) release() {
+	if e.referenceCount.Add(-1) == 0 {
+		e.key, e.heldParts = Key{}, nil
+		freeEntries[cap(e.proof)/sizeClassBytes].Put(e)
+	}
+}
 
 // New returns a cache that holds about capacityBytes.
 func New(capacityBytes int) *Cache {
@@ -62,28 +84,43 @@ func New(capacityBytes int) *Cache {
 // FindBase returns the base for a request of the page key: its last proof, or that of another page of
 // its query, or nil.
 func (c *Cache) FindBase(key Key) *delta.Base {
-	c.mutex.Lock()
-	samePage, otherPage := c.pages[key], c.newestPages[key.query]
-	c.mutex.Unlock()
-	switch {
-	case samePage != nil:
-		return samePage.Value.(*entry).splitProof().NewRefreshBase()
-	case otherPage != nil:
-		return otherPage.Value.(*entry).splitProof().NewOtherPageBase()
+	found := c.findEntry(key)
+	if found == nil {
+		return nil
 	}
-	return nil
+	defer found.release()
+	held := delta.NewHeldProof(found.proof, found.heldParts)
+	if found.key == key {
+		return held.NewRefreshBase()
+	}
+	return held.NewOtherPageBase()
+}
+
+// findEntry returns an entry that the caller must release, or nil.
+func (c *Cache) findEntry(key Key) *entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	element := cmp.Or(c.pages[key], c.newestPages[key.query])
+	if element == nil {
+		return nil
+	}
+	found := element.Value.(*entry)
+	found.referenceCount.Add(1)
+	return found
 }
 
 // Add copies the proof of the page key, which trie.Proof.Verify has accepted with heldParts.
 func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart) {
-	sizeBytes := entryOverheadBytes + len(key.query.template) + len(key.query.arguments) + len(key.cursor) + len(proof)
+	sizeClass := (len(proof) + sizeClassBytes - 1) / sizeClassBytes
+	sizeBytes := entryOverheadBytes + len(key.query.template) + len(key.query.arguments) + len(key.cursor) + sizeClass*sizeClassBytes
 	for index := range heldParts {
 		sizeBytes += partOverheadBytes + heldParts[index].Len()
 	}
 	if sizeBytes > min(maxEntryBytes, c.capacityBytes) {
 		return
 	}
-	added := &entry{key, sizeBytes, bytes.Clone(proof), heldParts}
+	added := acquireEntry(sizeClass)
+	added.key, added.sizeBytes, added.proof, added.heldParts = key, sizeBytes, append(added.proof[:0], proof...), heldParts
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if replaced := c.pages[key]; replaced != nil {
@@ -114,4 +151,5 @@ func (c *Cache) remove(element *list.Element) {
 	if c.newestPages[removed.key.query] == element {
 		delete(c.newestPages, removed.key.query)
 	}
+	removed.release()
 }
