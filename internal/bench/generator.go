@@ -89,13 +89,15 @@ func newGenerator(options *Options) (*generator, error) {
 		return nil, fmt.Errorf("read replica count is %d, expected at most the cluster's %d", options.ReadReplicaCount, len(cluster.Endpoints))
 	}
 	g := &generator{Options: options, recorder: newRecorder(options.countOwnSamples()), transport: transport.Transport{TLSConfig: options.TLSConfig}}
-	writeClient, err := g.openClient(options.Endpoints)
+	writeClient, err := g.openClient(options.Endpoints, proofjoin.DefaultMaxInFlight)
 	if err != nil {
 		return nil, err
 	}
 	readClient := writeClient
 	if options.ReadReplicaCount > 0 {
-		if readClient, err = g.openClient(cluster.Endpoints[:options.ReadReplicaCount]); err != nil {
+		// The reading replicas share the connections of all, or the SDK's limit would bound the rate before they do.
+		maxInFlight := proofjoin.DefaultMaxInFlight * len(cluster.Endpoints) / options.ReadReplicaCount
+		if readClient, err = g.openClient(cluster.Endpoints[:options.ReadReplicaCount], maxInFlight); err != nil {
 			writeClient.Close()
 			return nil, err
 		}
@@ -113,12 +115,12 @@ func newGenerator(options *Options) (*generator, error) {
 	return g, nil
 }
 
-func (g *generator) openClient(endpoints []string) (*proofjoin.Client, error) {
+func (g *generator) openClient(endpoints []string, maxInFlight int) (*proofjoin.Client, error) {
 	return proofjoin.Open(g.ClusterFile, proofjoin.Options{
 		Endpoints: endpoints, ActiveEndpoints: g.ActiveEndpoints, MaxAttempts: g.MaxAttempts, Transport: &g.transport,
 		MaxAge: time.Duration(g.Dataset.Spec.Reads.MaxRootAgeMilliseconds) * time.Millisecond, Timeout: g.Timeout,
-		ProofCacheBytes: g.ProofCacheBytes,
-		OnFailure:       func(_ string, err error) { g.recorder.recordFailedAttempt(errors.Is(err, proofjoin.ErrInvalidProof)) },
+		ProofCacheBytes: g.ProofCacheBytes, MaxInFlight: maxInFlight,
+		OnFailure: func(_ string, err error) { g.recorder.recordFailedAttempt(errors.Is(err, proofjoin.ErrInvalidProof)) },
 	})
 }
 
