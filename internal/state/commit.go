@@ -69,6 +69,7 @@ func (e *execution) commit(target *store.Store) error {
 		}
 		if isFirst {
 			e.writeResults(batch)
+			e.recordError(e.writeChangeStream(batch, target.Latest()))
 		}
 		if writers.Wait(); e.err != nil {
 			return e.err

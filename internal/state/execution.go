@@ -119,5 +119,6 @@ func (e *execution) finishBlock(hasNewRules bool) {
 	}
 	if e.nextSchema != e.schema {
 		e.writeLeaf(schema.Tree, []byte(schema.TreeKey), e.nextSchema.JSON)
+		e.recordSchemaChange()
 	}
 }

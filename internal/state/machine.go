@@ -13,6 +13,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -106,9 +107,9 @@ func LoadSchema(snapshot *store.Snapshot) (*schema.Schema, error) {
 }
 
 // ListUnderivedTrees returns the names of the Plain trees that are neither the schema nor a function
-// of the documents. They are empty at genesis.
+// of the documents. At genesis, they hold at most the status of the change stream.
 func ListUnderivedTrees() []string {
-	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree, jobsTree}
+	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree, jobsTree, changes.Tree}
 }
 
 // GetSchema returns the schema after the last prepared block. It must not be called during Prepare.

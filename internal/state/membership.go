@@ -26,10 +26,11 @@ func LoadMembership(snapshot *store.Snapshot) ([]byte, error) {
 }
 
 // ReplaceMembership commits document as the membership document, outside of any block, for a restore.
-func ReplaceMembership(target *store.Store, document []byte) (*store.Snapshot, error) {
+func ReplaceMembership(target *store.Store, document []byte) error {
 	batch := target.NewBatch()
 	batch.Tree(membershipTree, trie.Plain).Put([]byte(membershipKey), trie.NewValue(document))
-	return batch.Commit()
+	_, err := batch.Commit()
+	return err
 }
 
 // changeMembership applies an admin's SetMembership. It is its write's only operation and has no

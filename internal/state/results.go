@@ -100,10 +100,12 @@ func (e *execution) applyAtomically(author *author, signed *write.Signed) (opera
 
 // applyOperations reverts all operations if one is rejected. Their work stays.
 func (e *execution) applyOperations(author *author, operations []write.Operation) (int, *rejection) {
+	recordCount := len(e.records)
 	for index := 0; index < len(operations) && e.err == nil; index++ {
 		e.addWorkBytes(WorkUnitBytes)
 		if rejected := e.applyOperation(author, &operations[index]); rejected != nil {
 			e.rollBack()
+			e.records = e.records[:recordCount]
 			return index, rejected
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -18,8 +19,11 @@ func getTakedownKey(c *schema.Collection) []byte {
 }
 
 func (e *execution) takeDownDocument(d *document) {
+	recordCount := len(e.records)
 	e.addTombstone(d, true)
 	e.setBody(d, nil, nil)
+	e.records = e.records[:recordCount] // The takedown stands for the deletion, also of an absent document.
+	e.recordChange(changes.Takedown, d.collection.Collection, d.key)
 	e.recordTakedown(d.collection)
 }
 
@@ -42,6 +46,11 @@ func (e *execution) writeTakedowns() {
 // after afterHeight, up to snapshot, whose schema is s.
 func ListTreesToPurge(snapshot *store.Snapshot, s *schema.Schema, afterHeight uint64) ([]string, error) {
 	var trees []string
+	if status, _, err := loadChangeStatus(snapshot, 0); err != nil {
+		return nil, err
+	} else if status.PurgeHeight > afterHeight {
+		trees = append(trees, changes.Tree)
+	}
 	for _, c := range s.Collections {
 		value, _, err := snapshot.Tree(takedownsTree).Get(getTakedownKey(c))
 		if err != nil {

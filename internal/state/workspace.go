@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -18,6 +19,8 @@ type workspace struct {
 	// results holds the results that the block stores.
 	results         map[write.ResultKey]write.Result
 	embeddedChanges []embeddedChange
+	// records holds what the group adds to the change stream, in order.
+	records []changes.Record
 	// named has an element for each document operation that loadNamedDocuments has seen.
 	named []namedDocument
 	// required lists the documents that loadRequired has yet to read.
@@ -61,6 +64,7 @@ func (w *workspace) reset() {
 	}
 	clear(w.results)
 	w.embeddedChanges, w.required = w.embeddedChanges[:0], w.required[:0]
+	w.records = w.records[:0]
 	clear(w.named)
 	w.named = w.named[:0]
 	for _, changes := range w.leafChanges {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -30,6 +31,8 @@ type Progress struct {
 type Options struct {
 	// Metadata is stored with the checkpoint that Load writes.
 	Metadata []byte
+	// StartsChangeStream makes Load add an empty change stream, which is then complete from the first block.
+	StartsChangeStream bool
 	// Now, unless zero, is the latest block time that a document may have.
 	Now time.Time
 	// OnProgress, if not nil, is called repeatedly, from one goroutine at a time.
@@ -62,6 +65,11 @@ func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shar
 	defer loader.Close()
 	if err := loader.Tree(schema.Tree, trie.Plain).Add([]byte(schema.TreeKey), trie.NewValue(dataSchema.JSON)); err != nil {
 		return Result{}, err
+	}
+	if options.StartsChangeStream {
+		if err := loader.Tree(changes.Tree, trie.Plain).Add([]byte(changes.StatusKey), changes.Status{}.NewValue()); err != nil {
+			return Result{}, err
+		}
 	}
 	documentCount, err := deriveTrees(ctx, directory, dataSchema, shards, options, func(tree derivedTree) error {
 		return tree.visitEntries(loader.Tree(tree.name, tree.kind).Add)

@@ -77,7 +77,7 @@ func createGenesisState(ctx context.Context, directories []string, options InitO
 	start := time.Now()
 	onProgress, finishProgress := newLoadProgress(progress, "loading")
 	result, err = bulkload.Load(ctx, checkpoint.GetPaths(directories[0]).Incoming, dataSchema, shards, bulkload.Options{
-		Metadata: (&checkpoint.Metadata{Position: position}).Encode(), Now: start, OnProgress: onProgress,
+		Metadata: (&checkpoint.Metadata{Position: position}).Encode(), StartsChangeStream: true, Now: start, OnProgress: onProgress,
 	})
 	finishProgress()
 	if err != nil {

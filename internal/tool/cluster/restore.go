@@ -111,7 +111,10 @@ func restoreReplicas(ctx context.Context, reader *statesync.BackupReader, roster
 // Clients may have followed every change in roster, so the later ones are added to the backup's state.
 // It uses no field of backup.Position that the backup's certificate does not cover.
 func writeRestoredCheckpoint(store *store.Store, backup *checkpoint.Metadata, roster *membership.Roster, genesis *checkpoint.Chain) (position consensus.Position, err error) {
-	snapshot, err := mergeChanges(store, roster)
+	if err := mergeChanges(store, roster); err != nil {
+		return position, err
+	}
+	snapshot, err := state.RestartChangeStream(store, roster.RestoreHeight)
 	if err != nil {
 		return position, err
 	}
@@ -141,27 +144,27 @@ func writeRestoredCheckpoint(store *store.Store, backup *checkpoint.Metadata, ro
 	return position, store.Checkpoint(snapshot, (&checkpoint.Metadata{Position: position, Transitions: transitions}).Encode())
 }
 
-// mergeChanges gives the longer list of changes to both the store and roster, and returns the resulting state.
-func mergeChanges(store *store.Store, roster *membership.Roster) (*store.Snapshot, error) {
+// mergeChanges gives the longer list of changes to both the store and roster.
+func mergeChanges(store *store.Store, roster *membership.Roster) error {
 	document, err := state.LoadMembership(store.Latest())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	changes, err := membership.DecodeChanges(document)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for index := range min(len(changes), len(roster.Changes)) {
 		if !changes[index].IsEqual(roster.Changes[index]) {
-			return nil, fmt.Errorf("membership change %d of the backup differs from that in %s", index+1, membership.RosterFileName)
+			return fmt.Errorf("membership change %d of the backup differs from that in %s", index+1, membership.RosterFileName)
 		}
 	}
 	if len(changes) >= len(roster.Changes) {
 		roster.Changes = changes
-		return store.Latest(), nil
+		return nil
 	}
 	if document, err = membership.EncodeChanges(roster.Changes); err != nil {
-		return nil, err
+		return err
 	}
 	return state.ReplaceMembership(store, document)
 }

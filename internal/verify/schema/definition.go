@@ -2,8 +2,9 @@ package schema
 
 // Definition is the JSON form of a schema. docs/spec/schema.md defines each key.
 type Definition struct {
-	Version     int                    `json:"version"`
-	Collections []CollectionDefinition `json:"collections"`
+	Version      int                    `json:"version"`
+	Collections  []CollectionDefinition `json:"collections"`
+	ChangeStream ChangeStreamDefinition `json:"change_stream,omitzero"`
 }
 
 // CollectionDefinition declares a collection.

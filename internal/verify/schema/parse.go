@@ -99,7 +99,7 @@ func (c compiler) compileSchema() error {
 			}
 		}
 	}
-	return nil
+	return c.checkChangeStream()
 }
 
 // checkNewName checks that name is valid and that find does not know it yet.
