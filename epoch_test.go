@@ -104,31 +104,45 @@ func TestTimeFromRetiredVotersIsDiscardedAfterTheEpochChange(t *testing.T) {
 	})
 }
 
+// A client chooses endpoints at random, and only some orders of choices make it prefer the removed replica.
 func TestRemovedReplicaDoesNotKeepAClientInItsEpoch(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		session := cluster.openSession(proofjoin.Options{})
-		requireName(t, session, "")
-		// The outage gives the remaining replicas longer penalties than the removed one.
+		sessions := make([]*proofjoin.Session, 32)
+		for index := range sessions {
+			sessions[index] = cluster.openSession(proofjoin.Options{})
+			requireName(t, sessions[index], "")
+		}
 		cluster.intercept(func(exchange) ([]byte, error) { return nil, errors.New("connection refused") })
 		cluster.intercept(func(request exchange) ([]byte, error) {
 			if request.path == api.EpochsPath {
 				return new(api.EpochsResponse).Append(nil), nil
 			}
-			return nil, api.Refusef(api.Lagging, "the replica was removed")
+			return nil, api.Refusef(api.Unavailable, "the replica was removed")
 		}, "r0")
 		cluster.changeVoters(2)
 		var calls sync.WaitGroup
 		var failureCount atomic.Int32
-		const outage, interval = 13 * time.Second, 600 * time.Millisecond
-		for elapsed := time.Duration(0); elapsed < 2*outage; elapsed += interval {
-			if elapsed >= outage {
+		const outage, interval = 13 * time.Second, 200 * time.Millisecond
+		for elapsed := time.Duration(0); elapsed < outage+6*time.Second; elapsed += interval {
+			switch elapsed {
+			case outage:
+				// While the first requests for the epochs fail, each certificate adds to the penalty of its sender.
+				cluster.intercept(func(request exchange) ([]byte, error) {
+					if request.path == api.EpochsPath {
+						return nil, errors.New("connection reset")
+					}
+					return cluster.serve(request)
+				}, "r1", "r2", "r3")
+			case outage + 2*time.Second:
 				cluster.intercept(nil, "r1", "r2", "r3")
 			}
-			calls.Go(func() {
-				if _, _, err := readName(t.Context(), session); err != nil && elapsed >= outage {
-					failureCount.Add(1)
-				}
-			})
+			for _, session := range sessions {
+				calls.Go(func() {
+					if _, _, err := readName(t.Context(), session); err != nil && elapsed >= outage {
+						failureCount.Add(1)
+					}
+				})
+			}
 			time.Sleep(interval)
 		}
 		if calls.Wait(); failureCount.Load() > 0 {

@@ -351,8 +351,7 @@ well-behaved clients. Each new fault had to fail on cc41a0b before it counted. T
 | `heavy-displacing-writes` | No certificate for 3.6 s, 1,042 MiB |
 | `heavy-queries`, `heavy-slow-downloads`, `heavy-stalled-uploads` | 50%, 84% and 15% of the other clients' calls failed; 1,288 MiB in the first |
 
-`member-remove-long-outage` was meant to keep a client asking the removed replica for epochs. Four forms of it passed on cc41a0b, with reads of up to 7 s. The likely reason is that
-a replica that holds lagging reads has requests in flight, and is then not preferred. `TestRemovedReplicaDoesNotKeepAClientInItsEpoch` is the only test that fails for that bug.
+`member-remove-long-outage` was meant to keep a client asking the removed replica for epochs. Four forms of it passed on cc41a0b, with reads of up to 7 s. [regression-tests.md](regression-tests.md#the-client-that-stays-in-its-epoch) says why.
 
 ### Faults that first passed on the broken build
 
