@@ -29,6 +29,8 @@ type clusterModel struct {
 	getDelay func(time.Duration) time.Duration
 	// blockCost is the execution time that each block with writes takes, whatever its size.
 	blockCost time.Duration
+	// cleanupShare is the greatest time for which execution pauses after it has finished a block, relative to the block's.
+	cleanupShare float64
 	// extraStageCount stages precede execution. Each takes 15 ms and half to one and a half times as long as execution.
 	extraStageCount int
 	// writeBytes, unless 0, replaces modelWriteBytes.
@@ -113,8 +115,12 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		if executed = max(executed, prepared); m.getPause != nil {
 			executed += m.getPause(executed)
 		}
-		executed += time.Duration(float64(writeCount)/m.getCapacity(executed)*float64(time.Second)) + m.blockCost*time.Duration(min(writeCount, 1))
+		executionTime := time.Duration(float64(writeCount)/m.getCapacity(executed)*float64(time.Second)) + m.blockCost*time.Duration(min(writeCount, 1))
+		executed += executionTime
 		certified = max(certified, executed+delay)
+		if m.cleanupShare > 0 {
+			executed += time.Duration(random.Float64() * m.cleanupShare * float64(executionTime))
+		}
 		certificates = append(certificates, event{now, certified})
 		if now < m.start {
 			continue

@@ -138,7 +138,11 @@ func (w *Window) AddCertificate(now, interval time.Duration, timestamp int64) {
 func (w *Window) updateDelay(now, interval time.Duration, newest proposedBlock) {
 	latency, distance := now-newest.proposalTime, newest.proposalTime-w.lastPayload.proposalTime
 	// An empty block that waited behind a payload is certified soon after it, however much later it was proposed.
-	isMeasurement := distance >= minProbeDistance && now-w.lastPayload.certificateTime > distance/2
+	// Work that a payload leaves behind also separates the two, but not the empty blocks that follow it.
+	hasKeptDistance := func(earlier certifiedBlock) bool {
+		return now-earlier.certificateTime > (newest.proposalTime-earlier.proposalTime)/2
+	}
+	isMeasurement := distance >= minProbeDistance && hasKeptDistance(w.lastPayload) && w.last != w.lastPayload && hasKeptDistance(w.last)
 	switch {
 	case latency < w.delay:
 		w.delay = (w.delay + latency) / 2

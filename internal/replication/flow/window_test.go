@@ -81,6 +81,8 @@ func listOverloads() (scenarios []scenario) {
 		return clusterModel{start: 20 * time.Second, end: 30 * time.Second, getLoad: newConstant(10_000.0), getCapacity: newConstant(5000.0), getDelay: newPulse(time.Second, changeTime, time.Second, 4*ms)}
 	}}, scenario{"overload of a long pipeline", modelResult{rate: 0.75 * 20_000, maxLatency: 1200 * ms}, func(*rand.Rand) clusterModel {
 		return clusterModel{start: changeTime, end: 30 * time.Second, getLoad: newConstant(25_000.0), getCapacity: newConstant(20_000.0), extraStageCount: 2, getDelay: newConstant(40 * ms)}
+	}}, scenario{"overload with a wait for memory after each block", modelResult{rate: 0.9 * 8000, maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
+		return clusterModel{start: changeTime, end: 30 * time.Second, getLoad: newConstant(20_000.0), getCapacity: newConstant(16_000.0), cleanupShare: 2}
 	}}, scenario{"overload with pauses", modelResult{rate: 0.88 * 5000, maxLatency: 1500 * ms}, func(random *rand.Rand) clusterModel {
 		// The pauses take 9% of the time on average.
 		return clusterModel{start: changeTime, end: 90 * time.Second, getLoad: newConstant(10_000.0), getCapacity: newConstant(5000.0), getPause: newPauses(random, 200*ms, 500*ms)}
