@@ -65,7 +65,7 @@ func (p *pipeline) purgeTrees(ctx context.Context, last purgeRecord) (purgeRecor
 	if err != nil {
 		return last, err
 	}
-	trees, err := state.ListTreesToPurge(root.Snapshot, root.Schema, last.Height)
+	trees, err := state.ListTreesToPurge(root.Snapshot, last.Height)
 	pin.Release()
 	if err != nil || len(trees) == 0 {
 		return last, err

@@ -35,7 +35,7 @@ func (e *execution) recordBodyChange(d *document) {
 func (e *execution) recordSchemaChange() {
 	for _, c := range e.schema.Collections {
 		_, err := e.schema.FindCollection(c.Name)
-		if _, nextErr := e.nextSchema.FindCollection(c.Name); err == nil && nextErr != nil {
+		if _, nextErr := e.nextCatalog.Active.FindCollection(c.Name); err == nil && nextErr != nil {
 			e.recordChange(changes.Drop, c, nil)
 		}
 	}
@@ -79,7 +79,7 @@ func (e *execution) writeChangeStream(batch *store.Batch, latest *store.Snapshot
 
 // pruneChanges deletes at most maxLeafCount leaves of stored that are beyond the retention, oldest first.
 func (e *execution) pruneChanges(tree *store.BatchTree, stored store.Tree, status *changes.Status, maxLeafCount int) (err error) {
-	maxAge, maxCount := e.nextSchema.GetChangeRetention()
+	maxAge, maxCount := e.nextCatalog.Active.GetChangeRetention()
 	scanErr := stored.Scan(changes.NewRange(changes.Position{}), false, func(key []byte, value trie.Value) bool {
 		var leaf changes.Summary
 		leaf, err = changes.ParseSummary(key, value.GetPart(0).Data)

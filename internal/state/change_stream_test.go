@@ -197,7 +197,7 @@ func TestChangeStreamHoldsNoBodyAndPurgesTakenDownKeys(t *testing.T) {
 	takedownHeight := f.height
 	f.timestamp += time.Minute.Microseconds()
 	f.executeBlock()
-	trees, err := state.ListTreesToPurge(f.store.Latest(), f.machine.GetSchema(), takedownHeight)
+	trees, err := state.ListTreesToPurge(f.store.Latest(), takedownHeight)
 	if err != nil || !slices.Equal(trees, []string{changes.Tree}) || hasText("removed key") {
 		t.Fatalf("the trees to purge are %v with error %v, expected the stream without the key", trees, err)
 	}

@@ -17,7 +17,7 @@ import (
 // checkIndexes runs the check of an operator, which accepts the entries of all rules versions.
 func (f *fixture) checkIndexes() {
 	f.Helper()
-	if _, err := bulkload.Check(f.Context(), f.TempDir(), f.machine.GetSchema(), f.store.Latest(), bulkload.Options{}); err != nil {
+	if _, err := bulkload.Check(f.Context(), f.TempDir(), f.loadCatalog(), f.store.Latest(), bulkload.Options{}); err != nil {
 		f.Fatalf("height %d: %v", f.height, err)
 	}
 }

@@ -37,7 +37,7 @@ type document struct {
 	isRequired bool
 	// isCharged means, under RulesVersion1, that the block's work includes the rewrites for a change of an embedded count.
 	isCharged bool
-	// isBackfilled means that this block adds the document to the indexes that are Backfilling.
+	// isBackfilled means that the scan of a schema change visits the document in this group.
 	isBackfilled bool
 }
 

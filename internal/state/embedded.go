@@ -8,12 +8,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// GetCountsTree returns the name of the Plain tree that holds an embedded count for the documents
-// that are absent. It maps a primary key to one part, the count, and omits counts of 0.
-func GetCountsTree(embedded *schema.Embedded) string {
-	return "$counts/" + embedded.Collection.Name + "/" + embedded.Name
-}
-
 // embeddedChange changes one embedded value of target: a count by delta, or a record to the body of source.
 type embeddedChange struct {
 	embedded       *schema.Embedded
@@ -61,13 +55,20 @@ func (e *execution) listEmbeddedChanges() {
 	}
 	for _, c := range e.collections {
 		for _, embedded := range c.EmbeddedIn {
+			isBuilding := embedded == e.builtEmbedded
+			getTargetKey := func(d *document, v *version) []byte {
+				if isBuilding && !e.isScanned(d, v) {
+					return nil
+				}
+				return e.getReference(d, v, embedded.By)
+			}
 			for _, d := range c.dirty {
-				if !d.hasBodyChanged() {
+				if !d.hasBodyChanged() && (!isBuilding || !d.isBackfilled) {
 					continue
 				}
 				if !embedded.IsCount {
 					addChange(embedded, d, d.key, 0)
-				} else if storedKey, currentKey := e.getReference(d, &d.stored, embedded.By), e.getReference(d, &d.current, embedded.By); !bytes.Equal(storedKey, currentKey) {
+				} else if storedKey, currentKey := getTargetKey(d, &d.stored), getTargetKey(d, &d.current); !bytes.Equal(storedKey, currentKey) {
 					addChange(embedded, d, storedKey, -1)
 					addChange(embedded, d, currentKey, 1)
 				}
@@ -92,7 +93,7 @@ func (e *execution) loadEmbeddedOfAbsent(c *collection, documents []*document) {
 	e.addWorkBytes(e.runLookups(lists...))
 }
 
-// writeCountsOfAbsent maintains the tree of the count in part; see GetCountsTree.
+// writeCountsOfAbsent maintains the tree of the count in part; see Embedded.GetCountsTree.
 func (e *execution) writeCountsOfAbsent(c *collection, part int, treeName string) {
 	for _, d := range c.dirty {
 		if d.stored.body != nil && d.current.body != nil {

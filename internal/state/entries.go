@@ -77,6 +77,8 @@ type entryWriter struct {
 	index *schema.Index
 	// keyParts is the set of parts on which the keys depend.
 	keyParts trie.PartMask
+	// isRewritten means that a scan writes the entries of each document, whether or not they changed.
+	isRewritten bool
 	// keys[i] gets the current version of documents[i], or is deleted if that is nil.
 	keys      [][]byte
 	documents []*document
@@ -88,7 +90,7 @@ type entryWriter struct {
 }
 
 func newEntryWriter(index *schema.Index) *entryWriter {
-	w := &entryWriter{index: index, keyParts: 1 << schema.BodyPart, omissions: map[*document]pinOmission{}}
+	w := &entryWriter{index: index, isRewritten: index.Backfilling, keyParts: 1 << schema.BodyPart, omissions: map[*document]pinOmission{}}
 	for _, column := range index.Columns {
 		if column.Count != nil {
 			w.keyParts |= 1 << column.Count.Part
@@ -103,12 +105,12 @@ func (w *entryWriter) reset() {
 	w.keyMemory.reset()
 }
 
-// addChanges adds the changes of the entries of d, and returns their work. A backfill has its own limit.
+// addChanges adds the changes of the entries of d, and returns their work.
 func (w *entryWriter) addChanges(d *document) (workBytes int) {
 	index := w.index
 	storedParts, currentParts := w.getParts(d)
 	hasChanged := len(storedParts) != len(currentParts) || d.havePartsChanged(0, len(currentParts))
-	if !hasChanged && (!d.isBackfilled || !index.Backfilling) {
+	if !hasChanged && (!d.isBackfilled || !w.isRewritten) {
 		return 0
 	}
 	currentKeys := w.currentKeys.buildKeys(index, d, &d.current)
@@ -126,9 +128,6 @@ func (w *entryWriter) addChanges(d *document) (workBytes int) {
 	}
 	for _, key := range currentKeys {
 		workBytes += w.addChange(key, d) + currentBytes
-	}
-	if !hasChanged {
-		return 0
 	}
 	return workBytes
 }

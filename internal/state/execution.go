@@ -3,7 +3,7 @@ package state
 import (
 	"math"
 
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -18,9 +18,12 @@ type execution struct {
 	deferredAccounts map[string]bool
 	// snapshot is the state before the group, and the only source of reads.
 	snapshot view
-	// nextSchema is the schema of the resulting state. That of the workspace governs the whole block.
-	nextSchema *schema.Schema
+	// nextCatalog is that of the resulting state. That of the workspace governs the whole block.
+	nextCatalog *catalog.Catalog
 	*workspace
+	// scan is the position of the schema job before the group. Only a step of that job sets nextScan.
+	scan     scanPosition
+	nextScan *scanPosition
 
 	// usage caches the operation counts of limited accounts in the current window.
 	usage map[string]int
@@ -39,7 +42,7 @@ type execution struct {
 func newExecution(b *blockExecution, g group, snapshot view, w *workspace) *execution {
 	return &execution{
 		group: g, options: &b.machine.options, height: b.Height, timestamp: b.Timestamp, rules: b.Rules, deferredAccounts: b.deferredAccounts,
-		snapshot: snapshot, nextSchema: b.effects.Schema, workspace: w, usage: map[string]int{},
+		snapshot: snapshot, nextCatalog: b.nextCatalog, scan: b.scan, workspace: w, usage: map[string]int{},
 	}
 }
 
@@ -71,13 +74,22 @@ func (e *execution) hasKeyIn(treeName string, keys trie.Range) (isFound bool) {
 	return isFound
 }
 
-// leafChanges holds the changes of a Plain tree that is not an index. keys[i] gets one part that holds
+// leafChanges holds the changes of a tree that is not an index. keys[i] gets one part that holds
 // data[i], or is deleted if that is nil.
-type leafChanges struct{ keys, data [][]byte }
+type leafChanges struct {
+	keys, data [][]byte
+	// kind is Plain, except for a dropped index.
+	kind trie.Kind
+	// hasValues means that each element of data is a whole trie.Value.
+	hasValues bool
+}
 
 func (l *leafChanges) appendValue(destination []byte, position int) trie.Value {
 	if l.data[position] == nil {
 		return nil
+	}
+	if l.hasValues {
+		return append(destination, l.data[position]...)
 	}
 	return trie.AppendValue(destination, trie.NewPart(l.data[position]))
 }
@@ -116,9 +128,10 @@ func (e *execution) finishBlock(hasNewRules bool) {
 	if e.maxWorkBytes = math.MaxInt; hasNewRules {
 		e.writeRulesVersion()
 		e.startArrayPinsJobs()
+		e.restartBackfills()
 	}
-	if e.nextSchema != e.schema {
-		e.writeLeaf(schema.Tree, []byte(schema.TreeKey), e.nextSchema.JSON)
+	if e.nextCatalog != e.catalog {
+		e.writeCatalog()
 		e.recordSchemaChange()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
@@ -206,6 +207,15 @@ func (f *fixture) readResult(signed *write.Signed) write.Result {
 		f.Fatal(err)
 	}
 	return results[0]
+}
+
+func (f *fixture) loadCatalog() *catalog.Catalog {
+	f.Helper()
+	loaded, err := state.LoadCatalog(f.store.Latest())
+	if err != nil {
+		f.Fatal(err)
+	}
+	return loaded
 }
 
 func (f *fixture) checkRoot() {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"math"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // maxFailedGroupCount bounds the time that a block spends on groups that do not fit. It exceeds the
@@ -21,8 +21,10 @@ type blockExecution struct {
 	Input
 	machine *Machine
 	submit  func(*PreparedGroup) error
-	// schema governs the whole block.
-	schema *schema.Schema
+	// catalog governs the whole block, and nextCatalog is that after the groups so far.
+	catalog, nextCatalog *catalog.Catalog
+	// scan is the position of the schema job, whose step precedes the writes.
+	scan scanPosition
 	// effects are those of the groups so far.
 	effects *Effects
 	// hasNewRules means that Rules differs from that of the previous block.

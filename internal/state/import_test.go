@@ -56,7 +56,7 @@ func TestImportedTombstoneNeverCoexistsWithItsDocument(t *testing.T) {
 	if tombstone := f.readFields(schema.TombstonesName, "posts", hashPostKey("absent")); tombstone["takedown"] != true {
 		t.Errorf("tombstone is %v, expected it to remain a takedown", tombstone)
 	}
-	if trees, err := state.ListTreesToPurge(f.store.Latest(), f.machine.GetSchema(), 0); err != nil || len(trees) == 0 {
+	if trees, err := state.ListTreesToPurge(f.store.Latest(), 0); err != nil || len(trees) == 0 {
 		t.Errorf("trees to purge are %v with error %v, expected those of the posts", trees, err)
 	}
 	f.checkRoot()

@@ -53,7 +53,7 @@ type job struct {
 func (e *execution) continueJob(j *job) {
 	switch e.jobKind {
 	case schemaJob:
-		j.state = nil
+		e.continueSchemaJob(j)
 	case arrayPinsJob:
 		e.continueArrayPinsJob(j)
 	default:

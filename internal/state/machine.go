@@ -8,9 +8,9 @@ package state
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
@@ -36,8 +36,8 @@ type Machine struct {
 	options Options
 
 	mutex sync.Mutex
-	// schema, rules and jobKinds are those after the last prepared block. Only Prepare changes them.
-	schema   *schema.Schema
+	// catalog, rules and jobKinds are those after the last prepared block. Only Prepare changes them.
+	catalog  *catalog.Catalog
 	rules    RulesVersion
 	jobKinds jobKindSet
 	// pending holds the submitted groups that are neither empty nor committed, oldest first.
@@ -55,7 +55,7 @@ type Effects struct {
 	Deferred [][]byte
 	// Membership is the new membership document, or nil if it did not change.
 	Membership []byte
-	// Schema is that of the snapshot.
+	// Schema is the public one of the snapshot.
 	Schema *schema.Schema
 	// WorkBytes is the work of the writes that have a result.
 	WorkBytes int
@@ -80,7 +80,7 @@ var (
 
 // NewMachine returns a machine that continues from the latest snapshot of store, which has a schema.
 func NewMachine(store *store.Store, options Options) (*Machine, error) {
-	current, err := LoadSchema(store.Latest())
+	current, err := LoadCatalog(store.Latest())
 	if err != nil {
 		return nil, err
 	}
@@ -91,19 +91,16 @@ func NewMachine(store *store.Store, options Options) (*Machine, error) {
 	if options.MaxBlockWork == 0 {
 		options.MaxBlockWork = DefaultMaxBlockWork
 	}
-	return &Machine{store: store, options: options, schema: current, rules: rules, jobKinds: allJobKinds}, nil
+	return &Machine{store: store, options: options, catalog: current, rules: rules, jobKinds: allJobKinds}, nil
 }
 
-// LoadSchema parses the schema that snapshot holds.
+// LoadSchema returns the public schema of snapshot.
 func LoadSchema(snapshot *store.Snapshot) (*schema.Schema, error) {
-	value, found, err := snapshot.Tree(schema.Tree).Get([]byte(schema.TreeKey))
+	loaded, err := LoadCatalog(snapshot)
 	if err != nil {
-		return nil, fmt.Errorf("read the schema: %w", err)
+		return nil, err
 	}
-	if !found {
-		return nil, fmt.Errorf("the state has no tree %q", schema.Tree)
-	}
-	return schema.Parse(value.GetPart(0).Data)
+	return loaded.Public, nil
 }
 
 // ListUnderivedTrees returns the names of the Plain trees that are neither the schema nor a function
@@ -112,8 +109,8 @@ func ListUnderivedTrees() []string {
 	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree, jobsTree, changes.Tree}
 }
 
-// GetSchema returns the schema after the last prepared block. It must not be called during Prepare.
-func (m *Machine) GetSchema() *schema.Schema { return m.schema }
+// GetSchema returns the public schema after the last prepared block. It must not be called during Prepare.
+func (m *Machine) GetSchema() *schema.Schema { return m.catalog.Public }
 
 // Input is a block that is ready to execute. Heights and timestamps strictly increase.
 type Input struct {

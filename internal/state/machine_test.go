@@ -274,7 +274,7 @@ func TestTakedownIsPermanentAndRemovesEveryCopy(t *testing.T) {
 		return trees
 	}
 	listTreesToPurge := func(afterHeight uint64) []string {
-		trees, err := state.ListTreesToPurge(f.store.Latest(), f.machine.GetSchema(), afterHeight)
+		trees, err := state.ListTreesToPurge(f.store.Latest(), afterHeight)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,9 +1,6 @@
 package state
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -41,7 +38,8 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 	if rejected := e.authorizeDocumentOperation(author, operation.Kind, d, values); rejected != nil {
 		return rejected
 	}
-	if !operation.Condition.Holds(d.current.body) {
+	// A client that predates placeholders sees their values.
+	if !operation.Condition.Holds(d.current.body) && !operation.Condition.Holds(e.getVisibleBody(d)) {
 		return rejectf(write.ConditionFailed, "the condition on a document of %q does not hold", c.Name)
 	}
 	switch operation.Kind {
@@ -99,6 +97,9 @@ func (a *author) ownsDocument(d *document, values []schema.Value) bool {
 
 func (e *execution) putDocument(author *author, d *document, operation *write.Operation, values []schema.Value) *rejection {
 	c, body := d.collection, operation.Body
+	if e.rules >= RulesVersion2 && c.HasDroppedValue(values) {
+		return rejectf(write.InvalidDocument, "the document has a value for a dropped field of %q", c.Name)
+	}
 	if operation.Kind == write.Update {
 		if rejected := e.mergeStoredValues(d, operation.Removed, values); rejected != nil {
 			return rejected
@@ -180,56 +181,4 @@ func (e *execution) setTombstone(source *collection, tombstone *document, isTake
 	}
 	e.setBody(tombstone, e.schema.Tombstones.AppendBody(nil, values[:]), nil)
 	source.mayHaveTombstones = new(true)
-}
-
-// uniqueClaim is the values of the declared fields of a unique index.
-type uniqueClaim struct {
-	index  *schema.Index
-	prefix string
-}
-
-// claimUniqueValues checks that no other document has the values of d in a unique index.
-func (e *execution) claimUniqueValues(d *document) *rejection {
-	c := d.collection
-	for _, index := range c.Indexes {
-		if !index.Unique {
-			continue
-		}
-		for _, key := range e.getUniqueKeys(index, d) {
-			e.addWorkBytes(readOverheadBytes + len(key))
-			prefix := index.GetDeclaredPrefix(key)
-			claim := uniqueClaim{index, string(prefix)}
-			claimant := c.uniqueClaims[claim]
-			holder := claimant
-			if holder == nil {
-				holder = e.findStoredHolder(c, index, prefix)
-			}
-			if holder != nil && holder != d && e.hasKeyWithPrefix(holder, index, prefix) {
-				return rejectf(write.UniqueViolation, "another document of %q has the same values in unique index %q", c.Name, index.Name)
-			}
-			c.uniqueClaims[claim] = d
-			e.undoLog = append(e.undoLog, undoRecord{revert: func() { c.uniqueClaims[claim] = claimant }})
-		}
-	}
-	return nil
-}
-
-// findStoredHolder returns the document that had a key with prefix in index before the block, or nil.
-func (e *execution) findStoredHolder(c *collection, index *schema.Index, prefix []byte) (holder *document) {
-	e.recordError(e.snapshot.Tree(index.Tree).ScanKeys(trie.NewPrefixRange(prefix), false, 0, func(key []byte) bool {
-		holder = e.loadDocument(c, index.AppendPrimaryKey(nil, key))
-		return false
-	}))
-	return holder
-}
-
-// getUniqueKeys returns the current keys of d in a unique index, which has no embedded count.
-func (e *execution) getUniqueKeys(index *schema.Index, d *document) [][]byte {
-	e.getValues(d, &d.current)
-	var builder keyBuilder
-	return builder.buildKeys(index, d, &d.current)
-}
-
-func (e *execution) hasKeyWithPrefix(d *document, index *schema.Index, prefix []byte) bool {
-	return slices.ContainsFunc(e.getUniqueKeys(index, d), func(key []byte) bool { return bytes.HasPrefix(key, prefix) })
 }

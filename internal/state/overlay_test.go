@@ -66,32 +66,36 @@ func TestOverlappedBlocksGiveTheRootsOfSequentialOnes(t *testing.T) {
 			}
 			blocks := recordHistory(t, seed, options)
 			f, _, _ := newHistory(t, seed, options)
-			// commitPending commits the last submitted group: during the next one for an odd seed, and after it otherwise.
-			commitPending := func() error { return nil }
-			var prefetches sync.WaitGroup
-			defer prefetches.Wait()
-			for index, block := range blocks {
-				prefetches.Go(func() { f.machine.Prefetch(blocks[min(index+2, len(blocks)-1)].input) })
-				if err := f.machine.Prepare(block.input, func(group *state.PreparedGroup) error {
-					if commitEarlier := commitPending; group.IsEmpty() {
-						commitPending = func() error { return errors.Join(commitEarlier(), f.commitAndCompare(group, block)) }
-						return nil
-					}
-					err := commitPending()
-					if commitPending = func() error { return f.commitAndCompare(group, block) }; seed%2 == 1 && err == nil {
-						var commit errgroup.Group
-						commit.Go(commitPending)
-						commitPending = commit.Wait
-					}
-					return err
-				}); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if err := commitPending(); err != nil {
-				t.Fatal(err)
-			}
+			f.replayOverlapped(blocks, seed%2 == 1)
 		})
+	}
+}
+
+// replayOverlapped commits each group during the next one if isConcurrent, and after it otherwise.
+func (f *fixture) replayOverlapped(blocks []recordedBlock, isConcurrent bool) {
+	commitPending := func() error { return nil }
+	var prefetches sync.WaitGroup
+	defer prefetches.Wait()
+	for index, block := range blocks {
+		prefetches.Go(func() { f.machine.Prefetch(blocks[min(index+2, len(blocks)-1)].input) })
+		if err := f.machine.Prepare(block.input, func(group *state.PreparedGroup) error {
+			if commitEarlier := commitPending; group.IsEmpty() {
+				commitPending = func() error { return errors.Join(commitEarlier(), f.commitAndCompare(group, block)) }
+				return nil
+			}
+			err := commitPending()
+			if commitPending = func() error { return f.commitAndCompare(group, block) }; isConcurrent && err == nil {
+				var commit errgroup.Group
+				commit.Go(commitPending)
+				commitPending = commit.Wait
+			}
+			return err
+		}); err != nil {
+			f.Fatal(err)
+		}
+	}
+	if err := commitPending(); err != nil {
+		f.Fatal(err)
 	}
 }
 

@@ -29,7 +29,7 @@ func (e *execution) updatePins() {
 
 func (e *execution) updatePin(p *pin) {
 	for _, d := range p.source.dirty {
-		if d.havePartsChanged(0, 1) || p.Parent != nil && d.havePartsChanged(p.source.corePartCount, p.Parent.Part+1) {
+		if d.havePartsChanged(0, 1) || d.isBackfilled && p.source.isBuildingPins || p.Parent != nil && d.havePartsChanged(p.source.corePartCount, p.Parent.Part+1) {
 			e.moveReferrer(p, d)
 		}
 	}
@@ -130,6 +130,9 @@ func (e *execution) moveReferrer(p *pin, d *document) {
 
 // getReverseKey returns the target and the reverse key of v, a version of d, or nil for both.
 func (e *execution) getReverseKey(p *pin, d *document, v *version) (targetKey, reverseKey []byte) {
+	if p.source.isBuildingPins && !e.isScanned(d, v) {
+		return nil, nil
+	}
 	if targetKey = e.getTargetKey(p.Pin, d, v); targetKey == nil {
 		return nil, nil
 	}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // maxReusedDocumentCount keeps the workspace of one huge group from holding its memory forever.
@@ -45,7 +45,7 @@ func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error 
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.schema, m.rules, m.jobKinds = b.effects.Schema, input.Rules, b.jobKinds
+	m.catalog, m.rules, m.jobKinds = b.nextCatalog, input.Rules, b.jobKinds
 	return nil
 }
 
@@ -53,7 +53,7 @@ func (m *Machine) newBlockExecution(input Input) *blockExecution {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return &blockExecution{
-		Input: input, machine: m, schema: m.schema, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes)), Schema: m.schema},
+		Input: input, machine: m, catalog: m.catalog, nextCatalog: m.catalog, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes)), Schema: m.catalog.Public},
 		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(), jobKinds: m.jobKinds,
 	}
 }
@@ -84,13 +84,13 @@ func (b *blockExecution) executeOnLatest(g group, changes *overlay) *PreparedGro
 		snapshot.base = m.store.Latest()
 		prepared.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
 	}
-	e := newExecution(b, g, snapshot, m.takeWorkspace(b.schema))
+	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog))
 	if prepared.execution = e; g.jobKind != 0 {
 		e.executeStep()
 		return prepared
 	}
 	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
-	if g.isLast && e.err == nil {
+	if g.isLast && e.err == nil && e.rules == RulesVersion1 {
 		e.backfillIndexes()
 	}
 	if e.deriveChanges(); g.isLast && e.err == nil {
@@ -112,7 +112,10 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	b.jobKinds |= g.changedJobKinds
 	b.effects.WorkBytes += g.getWorkBytes()
 	b.effects.Deferred = append(b.effects.Deferred, g.effects.Deferred...)
-	if b.effects.Schema = g.nextSchema; g.effects.Membership != nil {
+	if g.nextScan != nil {
+		b.scan = *g.nextScan
+	}
+	if b.nextCatalog, b.effects.Schema = g.nextCatalog, g.nextCatalog.Public; g.effects.Membership != nil {
 		b.effects.Membership = g.effects.Membership
 	}
 	if g.isEmpty = len(g.results) == 0 && len(g.listChangedTrees()) == 0; g.isEmpty {
@@ -140,17 +143,17 @@ func (m *Machine) acquirePending() *PreparedGroup {
 	return m.pending[0]
 }
 
-func (m *Machine) takeWorkspace(s *schema.Schema) *workspace {
+func (m *Machine) takeWorkspace(c *catalog.Catalog) *workspace {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for len(m.workspaces) > 0 {
 		last := len(m.workspaces) - 1
 		free := m.workspaces[last]
-		if m.workspaces = slices.Delete(m.workspaces, last, last+1); free.schema == s {
+		if m.workspaces = slices.Delete(m.workspaces, last, last+1); free.catalog == c {
 			return free
 		}
 	}
-	return newWorkspace(s)
+	return newWorkspace(c)
 }
 
 // Commit hashes the changes of g, and returns the store's new snapshot. That is the state after a block, and

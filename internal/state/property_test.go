@@ -243,18 +243,13 @@ func TestEqualBlocksGiveEqualRootsAcrossRestarts(t *testing.T) {
 	}
 }
 
-func isBackfilling(s *schema.Schema) bool {
-	return slices.ContainsFunc(s.Collections, func(collection *schema.Collection) bool {
-		return slices.ContainsFunc(collection.Indexes, func(index *schema.Index) bool { return index.Backfilling })
-	})
-}
-
-func TestBackfillUnderWritesGivesNaiveRoot(t *testing.T) {
-	// This limit backfills about three posts in each block.
+func TestVersion1BackfillUnderWritesGivesNaiveRoot(t *testing.T) {
+	// This limit backfills about three posts in each block under rules version 1.
 	options := state.Options{MaxBlockWork: 1000}
 	for seed := range *seedCount / 4 {
 		f, g, m := newHistory(t, seed, options)
 		g.postCount += 30
+		f.rules = state.RulesVersion1
 		for range 25 {
 			f.executeRandomBlock(g, m)
 		}
@@ -267,7 +262,10 @@ func TestBackfillUnderWritesGivesNaiveRoot(t *testing.T) {
 		f.expectStatus(write.Applied, write.AdminAccount, f.newSetSchema(definition))
 
 		blockCount := 0
-		for ; isBackfilling(f.machine.GetSchema()); blockCount++ {
+		for ; len(f.loadCatalog().ListTasks()) > 0; blockCount++ {
+			if seed%2 == 0 && blockCount == 2 {
+				f.rules = state.RulesVersion2
+			}
 			f.executeRandomBlock(g, m)
 			f.restartMachine(options)
 		}

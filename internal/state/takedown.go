@@ -8,6 +8,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // takedownsTree maps the name of a collection, as a key component, to the height of its last
@@ -42,16 +43,36 @@ func (e *execution) writeTakedowns() {
 	}
 }
 
-// ListTreesToPurge returns the trees that may have held bytes of a document that was taken down
-// after afterHeight, up to snapshot, whose schema is s.
-func ListTreesToPurge(snapshot *store.Snapshot, s *schema.Schema, afterHeight uint64) ([]string, error) {
+// clearedTreePrefix and the name of a tree, as a key component, map to the height at which a schema change cleared that tree.
+const clearedTreePrefix = '/'
+
+func (e *execution) recordClearedTree(treeName string) {
+	e.writeLeaf(takedownsTree, schema.String.AppendComponent([]byte{clearedTreePrefix}, schema.Value(treeName)), binary.AppendUvarint(nil, e.height))
+}
+
+// ListTreesToPurge returns the trees that may have held bytes of a document that was taken down,
+// or of data that was dropped, after afterHeight and up to snapshot.
+func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, error) {
+	current, err := LoadCatalog(snapshot)
+	if err != nil {
+		return nil, err
+	}
 	var trees []string
+	err = snapshot.Tree(takedownsTree).Scan(trie.NewPrefixRange([]byte{clearedTreePrefix}), false, func(key []byte, value trie.Value) bool {
+		if schema.DecodeCount(value.GetPart(0).Data) > afterHeight {
+			trees = append(trees, string(schema.String.DecodeComponent(key[1:])))
+		}
+		return true
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the cleared trees: %w", err)
+	}
 	if status, _, err := loadChangeStatus(snapshot, 0); err != nil {
 		return nil, err
 	} else if status.PurgeHeight > afterHeight {
 		trees = append(trees, changes.Tree)
 	}
-	for _, c := range s.Collections {
+	for _, c := range current.Active.Collections {
 		value, _, err := snapshot.Tree(takedownsTree).Get(getTakedownKey(c))
 		if err != nil {
 			return nil, fmt.Errorf("read the last takedown in %q: %w", c.Name, err)

@@ -21,7 +21,7 @@ func (e *execution) mergeStoredValues(d *document, removed write.FieldSet, value
 		}
 	}
 	for number, stored := range e.getValues(d, &d.current) {
-		if values[number] == nil && !removed.Contains(number) {
+		if values[number] == nil && !removed.Contains(number) && !c.Fields[number].IsDropped {
 			values[number] = stored
 		}
 	}

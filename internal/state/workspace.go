@@ -3,16 +3,20 @@ package state
 import (
 	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// workspace is the memory that blocks under one schema reuse. It is empty between blocks, so that it
+// workspace is the memory that blocks under one catalog reuse. It is empty between blocks, so that it
 // retains no page of an old snapshot.
 type workspace struct {
+	catalog *catalog.Catalog
+	// schema is catalog.Active.
 	schema *schema.Schema
+	// builtEmbedded is the embedded value of a running task, or nil.
+	builtEmbedded *schema.Embedded
 	// collections is indexed by schema.Collection.Number, and collectionsByName holds the same.
 	collections       []*collection
 	collectionsByName map[string]*collection
@@ -30,9 +34,9 @@ type workspace struct {
 	arena
 }
 
-func newWorkspace(s *schema.Schema) *workspace {
-	w := &workspace{schema: s, collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}, leafChanges: map[string]*leafChanges{}}
-	for _, definition := range s.Collections {
+func newWorkspace(current *catalog.Catalog) *workspace {
+	w := &workspace{catalog: current, schema: current.Active, collectionsByName: map[string]*collection{}, results: map[write.ResultKey]write.Result{}, leafChanges: map[string]*leafChanges{}}
+	for _, definition := range w.schema.Collections {
 		c := newCollection(definition)
 		w.collections, w.collectionsByName[c.Name] = append(w.collections, c), c
 	}
@@ -42,6 +46,7 @@ func newWorkspace(s *schema.Schema) *workspace {
 			p.target.pinnedBy = append(p.target.pinnedBy, p)
 		}
 	}
+	w.markRunningTasks()
 	return w
 }
 
@@ -53,7 +58,7 @@ func (w *workspace) listChangedTrees() (trees []treeChanges) {
 		}
 	}
 	for treeName, changes := range w.leafChanges {
-		trees = append(trees, treeChanges{treeName, trie.Plain, changes.keys, changes.appendValue})
+		trees = append(trees, treeChanges{treeName, changes.kind, changes.keys, changes.appendValue})
 	}
 	return slices.DeleteFunc(trees, func(changes treeChanges) bool { return len(changes.keys) == 0 })
 }
@@ -91,7 +96,9 @@ type collection struct {
 	corePartCount, partCount int
 	// pins and pinnedBy are parallel to Collection.Pins and Collection.PinnedBy.
 	pins, pinnedBy []*pin
-	// countsTrees is parallel to Collection.Embedded; see GetCountsTree.
+	// isBuildingPins means that only the scanned documents are referrers.
+	isBuildingPins bool
+	// countsTrees is parallel to Collection.Embedded; see Embedded.GetCountsTree.
 	countsTrees []string
 	// writers is parallel to Collection.Indexes.
 	writers []*entryWriter
@@ -126,7 +133,7 @@ func newCollection(definition *schema.Collection) *collection {
 		c.pins = append(c.pins, newPin(pinDefinition))
 	}
 	for _, embedded := range definition.Embedded {
-		c.countsTrees = append(c.countsTrees, GetCountsTree(embedded))
+		c.countsTrees = append(c.countsTrees, embedded.GetCountsTree())
 	}
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -23,11 +24,19 @@ type TreeSource interface {
 // Check derives every index, embedded value and pin from the bodies in the primary indexes of
 // source, compares them with the stored entries, and returns the number of documents. Like Load, it
 // fails for a document that has a tombstone or a future block time. It keeps temporary files in
-// temporaryDirectory.
-func Check(ctx context.Context, temporaryDirectory string, dataSchema *schema.Schema, source TreeSource, options Options) (int64, error) {
+// temporaryDirectory. During a schema change, it checks what the public schema describes.
+func Check(ctx context.Context, temporaryDirectory string, current *catalog.Catalog, source TreeSource, options Options) (int64, error) {
 	options.stored = source
-	return deriveTrees(ctx, temporaryDirectory, dataSchema, ListShards(dataSchema, source), options, func(tree derivedTree) error {
-		return compareTree(tree, source.Tree(tree.name))
+	partCounts := map[string]int{}
+	for _, collection := range current.Public.Collections {
+		for _, index := range collection.Indexes {
+			if current.HasHiddenParts(collection.Name) {
+				partCounts[index.Tree] = index.PartCount
+			}
+		}
+	}
+	return deriveTrees(ctx, temporaryDirectory, current.Public, ListShards(current.Public, source), options, func(tree derivedTree) error {
+		return compareTree(tree, source.Tree(tree.name), partCounts[tree.name])
 	})
 }
 
@@ -46,7 +55,8 @@ func ListShards(dataSchema *schema.Schema, source TreeSource) (shards []Shard) {
 	return shards
 }
 
-func compareTree(expected derivedTree, stored store.Tree) error {
+// compareTree compares only the first partCount parts of each value, unless that is 0.
+func compareTree(expected derivedTree, stored store.Tree, partCount int) error {
 	var scanErr error
 	readStored, stop := iter.Pull2(func(yield func([]byte, trie.Value) bool) { scanErr = stored.Scan(trie.Range{}, false, yield) })
 	defer stop()
@@ -58,6 +68,10 @@ func compareTree(expected derivedTree, stored store.Tree) error {
 		return fmt.Errorf("%w: tree %q %s at key %x", ErrInconsistent, expected.name, problem, key)
 	}
 	err := expected.visitEntries(func(key []byte, value trie.Value) error {
+		if partCount > 0 {
+			parts := storedValue.AppendParts(nil)
+			storedValue = trie.AppendValue(nil, parts[:min(len(parts), partCount)]...)
+		}
 		order := bytes.Compare(storedKey, key)
 		switch {
 		case (!hasStored || order > 0) && expected.isBackfilling:

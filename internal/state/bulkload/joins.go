@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/extsort"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -54,7 +53,7 @@ func (d *derivation) deriveDanglingCounts(t *table) error {
 		if !embedded.IsCount {
 			return nil
 		}
-		return d.consume(derivedTree{name: state.GetCountsTree(embedded), kind: trie.Plain, visitEntries: func(visit func([]byte, trie.Value) error) error {
+		return d.consume(derivedTree{name: embedded.GetCountsTree(), kind: trie.Plain, visitEntries: func(visit func([]byte, trie.Value) error) error {
 			targets := d.newCursor(t)
 			err := visitSorted(t.embedded)(func(key, part []byte) error {
 				if targetKey := key[:len(key)-1]; int(key[len(key)-1]) == embedded.Part && !targets.skipTo(targetKey) {

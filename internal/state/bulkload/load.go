@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -55,6 +56,10 @@ type Result struct {
 // Load writes a new store in directory that holds dataSchema and the documents of shards. Its root
 // equals that of writing the documents one by one. Temporary files use the same directory.
 func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shards []Shard, options Options) (Result, error) {
+	genesis, err := catalog.New(dataSchema)
+	if err != nil {
+		return Result{}, err
+	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return Result{}, err
 	}
@@ -63,7 +68,7 @@ func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shar
 		return Result{}, err
 	}
 	defer loader.Close()
-	if err := loader.Tree(schema.Tree, trie.Plain).Add([]byte(schema.TreeKey), trie.NewValue(dataSchema.JSON)); err != nil {
+	if err := loader.Tree(schema.Tree, trie.Plain).Add([]byte(schema.TreeKey), genesis.Encode()); err != nil {
 		return Result{}, err
 	}
 	if options.StartsChangeStream {
@@ -71,7 +76,7 @@ func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shar
 			return Result{}, err
 		}
 	}
-	documentCount, err := deriveTrees(ctx, directory, dataSchema, shards, options, func(tree derivedTree) error {
+	documentCount, err := deriveTrees(ctx, directory, genesis.Active, shards, options, func(tree derivedTree) error {
 		return tree.visitEntries(loader.Tree(tree.name, tree.kind).Add)
 	})
 	if err != nil {

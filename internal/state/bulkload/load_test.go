@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -130,7 +131,7 @@ func TestRootEqualsNaiveRebuild(t *testing.T) {
 		if expected := (bulkload.Result{Root: trietest.ComputeRoot(trees...), DocumentCount: int64(len(distinctKeys))}); result != expected || store.Latest().Root() != expected.Root {
 			t.Fatalf("seed %d: result is %x, expected %x", seed, result, expected)
 		}
-		if count, err := bulkload.Check(t.Context(), t.TempDir(), s, store.Latest(), bulkload.Options{}); err != nil || count != result.DocumentCount {
+		if count, err := bulkload.Check(t.Context(), t.TempDir(), newCatalog(t, s), store.Latest(), bulkload.Options{}); err != nil || count != result.DocumentCount {
 			t.Fatalf("seed %d: Check counts %d documents with error %v, expected %d", seed, count, err, result.DocumentCount)
 		}
 	}
@@ -158,7 +159,7 @@ func TestCheckFindsEachInconsistency(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if _, err := bulkload.Check(t.Context(), t.TempDir(), s, snapshot, bulkload.Options{}); !errors.Is(err, bulkload.ErrInconsistent) {
+			if _, err := bulkload.Check(t.Context(), t.TempDir(), newCatalog(t, s), snapshot, bulkload.Options{}); !errors.Is(err, bulkload.ErrInconsistent) {
 				t.Errorf("%s in tree %q: error is %v, expected ErrInconsistent", changeName, name, err)
 			}
 		}
@@ -204,7 +205,7 @@ func TestCheckFindsADeletedOrFutureDocument(t *testing.T) {
 		documents = append(documents, newPost(id), newTombstone("posts", 20+id), newTombstone("likes", id), newTombstone("profiles", id))
 	}
 	checkDocuments := func(now time.Time, added ...schema.Document) error {
-		_, err := bulkload.Check(t.Context(), t.TempDir(), s, statetest.NewStore(t, s, append(added, documents...)).Latest(), bulkload.Options{Now: now})
+		_, err := bulkload.Check(t.Context(), t.TempDir(), newCatalog(t, s), statetest.NewStore(t, s, append(added, documents...)).Latest(), bulkload.Options{Now: now})
 		return err
 	}
 	if err := checkDocuments(now); err != nil {
@@ -218,4 +219,13 @@ func TestCheckFindsADeletedOrFutureDocument(t *testing.T) {
 			t.Errorf("post %d: error is %v, expected ErrDeletedDocument", id, err)
 		}
 	}
+}
+
+func newCatalog(t *testing.T, s *schema.Schema) *catalog.Catalog {
+	t.Helper()
+	created, err := catalog.New(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return created
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -29,8 +30,16 @@ type rebuild struct {
 // schema, every index, and the hidden trees of the join index. A document replaces an earlier one
 // with the same key. It checks neither unique indexes nor tombstones.
 func BuildTrees(s *schema.Schema, documents []schema.Document) ([]trie.TreeContent, error) {
-	r := &rebuild{rows: map[*schema.Collection]map[string]*row{}}
-	r.addTree(schema.Tree, trie.Plain, []trie.Leaf{{Key: []byte(schema.TreeKey), Value: trie.NewValue(s.JSON)}})
+	genesis, err := catalog.New(s)
+	if err != nil {
+		return nil, err
+	}
+	return buildTrees(genesis, documents)
+}
+
+func buildTrees(current *catalog.Catalog, documents []schema.Document) ([]trie.TreeContent, error) {
+	s, r := current.Active, &rebuild{rows: map[*schema.Collection]map[string]*row{}}
+	r.addTree(schema.Tree, trie.Plain, []trie.Leaf{{Key: []byte(schema.TreeKey), Value: current.Encode()}})
 	for _, collection := range s.Collections {
 		r.rows[collection] = map[string]*row{}
 	}
@@ -101,7 +110,7 @@ func (r *rebuild) addEmbedded(embedded *schema.Embedded) {
 			countsOfAbsent = append(countsOfAbsent, trie.Leaf{Key: []byte(targetKey), Value: trie.NewValue(part)})
 		}
 	}
-	r.addTree(state.GetCountsTree(embedded), trie.Plain, countsOfAbsent)
+	r.addTree(embedded.GetCountsTree(), trie.Plain, countsOfAbsent)
 }
 
 // addPin returns the existing target that each row pins. pinnedByParent is that result for pin.Parent.

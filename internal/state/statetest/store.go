@@ -68,17 +68,17 @@ func ReadDocuments(snapshot *store.Snapshot, s *schema.Schema) ([]schema.Documen
 }
 
 // CheckRoot fails unless the root of snapshot equals that of a rebuild from its schema, its documents
-// and state.ListUnderivedTrees. No index may be Backfilling.
+// and state.ListUnderivedTrees. No schema change may be running.
 func CheckRoot(snapshot *store.Snapshot) error {
-	s, err := state.LoadSchema(snapshot)
+	current, err := state.LoadCatalog(snapshot)
 	if err != nil {
 		return err
 	}
-	documents, err := ReadDocuments(snapshot, s)
+	documents, err := ReadDocuments(snapshot, current.Active)
 	if err != nil {
 		return err
 	}
-	trees, err := BuildTrees(s, documents)
+	trees, err := buildTrees(current, documents)
 	if err != nil {
 		return err
 	}
@@ -106,11 +106,15 @@ func compareTree(snapshot *store.Snapshot, expected trie.TreeContent) error {
 	if err != nil {
 		return err
 	}
+	return compareLeaves(expected.Name, leaves, expected.Leaves)
+}
+
+func compareLeaves(treeName string, leaves, expectedLeaves []trie.Leaf) error {
 	// The sentinels make a missing leaf a difference.
-	leaves, expectedLeaves := append(leaves, trie.Leaf{}), append(slices.Clip(expected.Leaves), trie.Leaf{})
+	leaves, expectedLeaves = append(leaves, trie.Leaf{}), append(slices.Clip(expectedLeaves), trie.Leaf{})
 	for index := range min(len(leaves), len(expectedLeaves)) {
 		if leaf, expectedLeaf := leaves[index], expectedLeaves[index]; !bytes.Equal(leaf.Key, expectedLeaf.Key) || !bytes.Equal(leaf.Value, expectedLeaf.Value) {
-			return fmt.Errorf("tree %q: leaf %d is %q with parts %q, expected %q with parts %q", expected.Name, index,
+			return fmt.Errorf("tree %q: leaf %d is %q with parts %q, expected %q with parts %q", treeName, index,
 				leaf.Key, leaf.Value.AppendData(nil), expectedLeaf.Key, expectedLeaf.Value.AppendData(nil))
 		}
 	}

@@ -61,17 +61,20 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	}
 	fmt.Fprintln(output, "hashes:       the stored entries lead to that root")
 
-	dataSchema, err := state.LoadSchema(view.Snapshot())
+	current, err := state.LoadCatalog(view.Snapshot())
 	if err != nil {
 		return err
 	}
 	onProgress, finishProgress := newLoadProgress(progress, "checking")
-	documentCount, err := bulkload.Check(ctx, paths.Data, dataSchema, view, bulkload.Options{Now: time.Now(), OnProgress: onProgress})
+	documentCount, err := bulkload.Check(ctx, paths.Data, current, view, bulkload.Options{Now: time.Now(), OnProgress: onProgress})
 	finishProgress()
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "indexes:      every index, embedded value and pin follows from the %d documents\n", documentCount)
+	if tasks := current.ListTasks(); len(tasks) > 0 {
+		fmt.Fprintf(output, "schema:       what these tasks of a change have yet to build or remove was not checked: %v\n", tasks)
+	}
 	fmt.Fprintln(output, "documents:    none has a tombstone or is dated in the future")
 	return nil
 }

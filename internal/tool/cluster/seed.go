@@ -61,11 +61,14 @@ func OpenSeed(ctx context.Context, backupPath, rosterPath string) (_ *Seed, err 
 	if seed.store, err = store.Open(seed.directory, store.Options{}); err != nil {
 		return nil, err
 	}
-	dataSchema, err := state.LoadSchema(seed.store.Latest())
+	current, err := state.LoadCatalog(seed.store.Latest())
 	if err != nil {
 		return nil, err
 	}
-	seed.SchemaJSON = dataSchema.JSON
+	if tasks := current.ListTasks(); len(tasks) > 0 {
+		return nil, fmt.Errorf("%s was taken during a schema change, with the unfinished tasks %v; take another backup after it", backupPath, tasks)
+	}
+	seed.SchemaJSON = current.Declared.JSON
 	return seed, nil
 }
 

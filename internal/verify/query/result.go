@@ -233,7 +233,7 @@ func (r Row) GetJSON(name string) json.RawMessage {
 // document of a list of primary keys, these are the primary key fields.
 func (r Row) Fields() map[string]any {
 	collection, fields := r.node.collection, map[string]any{}
-	for _, field := range collection.Fields {
+	for _, field := range collection.VisibleFields {
 		if value := collection.ReadValue(field, r.Key(), r.Body()); value != nil {
 			fields[field.Name] = field.Type.Decode(value)
 		}

@@ -5,6 +5,8 @@ type Definition struct {
 	Version      int                    `json:"version"`
 	Collections  []CollectionDefinition `json:"collections"`
 	ChangeStream ChangeStreamDefinition `json:"change_stream,omitzero"`
+	// Drop names what a schema change may remove: "collection", "collection.field" or "collection/index". It is not stored.
+	Drop []string `json:"drop,omitempty"`
 }
 
 // CollectionDefinition declares a collection.
@@ -62,8 +64,7 @@ type IndexDefinition struct {
 	Countable bool `json:"countable,omitempty"`
 	// Sum names an int field whose sum over a range can be proven. It implies Countable.
 	Sum string `json:"sum,omitempty"`
-	// Backfill is set by the cluster on an index that a schema change adds to an existing collection:
-	// "running" while it lacks older documents, then "done".
+	// Backfill is set by the cluster: "running" while the index lacks older documents.
 	Backfill string `json:"backfill,omitempty"`
 }
 

@@ -131,7 +131,11 @@ func (c compiler) compileFields(collection *Collection, definition *CollectionDe
 			}
 			collection.BlockTimeField = field
 		}
-		collection.Fields = append(collection.Fields, field)
+		if collection.Fields = append(collection.Fields, field); field.IsDropped {
+			collection.DroppedFields = append(collection.DroppedFields, field)
+		} else {
+			collection.VisibleFields = append(collection.VisibleFields, field)
+		}
 	}
 	if len(definition.PrimaryKey) == 0 {
 		return c.Errorf(path+".primary_key", "expected at least one field name")
@@ -153,7 +157,7 @@ func (f *Field) isRequiredScalar() bool { return !f.Optional && f.Type < JSON }
 
 func newField(definition FieldDefinition) (*Field, error) {
 	field := &Field{
-		Name: definition.Name, Optional: definition.Optional, MinBytes: definition.MinBytes,
+		Name: definition.Name, Optional: definition.Optional, IsDropped: isPlaceholder(definition), MinBytes: definition.MinBytes,
 		MaxBytes: cmp.Or(definition.MaxBytes, defaultMaxBytes), MaxItems: cmp.Or(definition.MaxItems, defaultMaxItems),
 		Min: *cmp.Or(definition.Min, new(int64(math.MinInt64))), Max: *cmp.Or(definition.Max, new(int64(math.MaxInt64))),
 	}

@@ -94,13 +94,13 @@ func newIndex(collection *Collection, definition IndexDefinition) (*Index, error
 	index := &Index{
 		Name: definition.Name, Collection: collection, Number: len(collection.Indexes), Tree: collection.Name,
 		DeclaredCount: len(definition.Fields), Unique: definition.Unique, Sparse: definition.Sparse,
-		Backfilling: definition.Backfill == backfillRunning, isAdded: definition.Backfill != "", PartCount: 1 + len(collection.Embedded),
+		Backfilling: definition.Backfill == BackfillRunning, isAdded: definition.Backfill != "", PartCount: 1 + len(collection.Embedded),
 	}
 	if index.Number > 0 {
 		index.Tree += "/" + index.Name
 	}
 	if index.isAdded && !index.Backfilling && definition.Backfill != backfillDone {
-		return nil, fmt.Errorf("backfill is %.64q, expected %q or %q", definition.Backfill, backfillRunning, backfillDone)
+		return nil, fmt.Errorf("backfill is %.64q, expected %q or %q", definition.Backfill, BackfillRunning, backfillDone)
 	}
 	if len(definition.Fields) == 0 {
 		return nil, errors.New(`expected at least one name in "fields"`)
@@ -221,7 +221,7 @@ func (c compiler) compilePins(collection *Collection, definition *CollectionDefi
 }
 
 func newPin(collection *Collection, definition PinDefinition) (*Pin, error) {
-	pin := &Pin{Path: definition.Path, Collection: collection, Limit: definition.PinLimit}
+	pin := &Pin{Path: definition.Path, Collection: collection, Limit: definition.PinLimit, number: len(collection.Pins)}
 	source, fieldName := collection, definition.Path
 	var err error
 	if dot := strings.LastIndexByte(definition.Path, '.'); dot >= 0 {
@@ -251,7 +251,7 @@ func newPin(collection *Collection, definition PinDefinition) (*Pin, error) {
 		pin.reverseColumns = append(pin.reverseColumns, Column{Field: collection.PinOrder})
 	}
 	pin.reverseColumns = appendKeyColumns(pin.reverseColumns, collection)
-	pin.ReverseTree = fmt.Sprintf("$pins/%s/%d", collection.Name, len(collection.Pins))
+	pin.ReverseTree = pin.GetOwnReverseTree()
 	for _, index := range collection.Indexes {
 		if pin.ReverseIndex == nil && !index.isAdded && slices.Equal(index.Columns, pin.reverseColumns) {
 			pin.ReverseIndex, pin.ReverseTree = index, index.Tree

@@ -82,7 +82,7 @@ func (c *Collection) EncodeKey(fields map[string]any) ([]byte, error) {
 
 func (c *Collection) encodeValues(fields map[string]any) ([]Value, error) {
 	values, knownCount := make([]Value, len(c.Fields)), 0
-	for _, field := range c.Fields {
+	for _, field := range c.VisibleFields {
 		input, found := fields[field.Name]
 		if !found {
 			continue
@@ -110,7 +110,7 @@ func (c *Collection) Decode(key, body []byte) (map[string]any, error) {
 		return nil, err
 	}
 	fields := make(map[string]any, len(values))
-	for _, field := range c.Fields {
+	for _, field := range c.VisibleFields {
 		if value := values[field.Number]; value != nil {
 			fields[field.Name] = field.Type.Decode(value)
 		}

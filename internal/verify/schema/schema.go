@@ -59,10 +59,11 @@ type Schema struct {
 // Collection is a set of documents with one primary key.
 type Collection struct {
 	Name string
-	// Number is the collection's index in Schema.Collections. A schema change keeps it.
-	Number     int
-	Fields     []*Field
-	PrimaryKey []*Field
+	// Number is the collection's index in Schema.Collections. It changes when an earlier one is dropped.
+	Number int
+	// Each of Fields is also in either VisibleFields or DroppedFields.
+	Fields, VisibleFields, DroppedFields []*Field
+	PrimaryKey                           []*Field
 	// Indexes lists the primary index, then the declared indexes.
 	Indexes []*Index
 
@@ -98,6 +99,8 @@ type Field struct {
 	// BodyIndex is the field's position in the body, or -1 for a primary key field.
 	BodyIndex int
 	Optional  bool
+	// IsDropped marks a placeholder. No write sets it, and a value that is still stored is hidden.
+	IsDropped bool
 	// MinBytes and MaxBytes limit a string, an array element or a JSON text.
 	MinBytes, MaxBytes, MaxItems int
 	// Min and Max limit an int or a timestamp.
@@ -128,8 +131,8 @@ type Index struct {
 	CarriesPins bool
 	// PartCount is the number of parts of an entry, before trailing empty parts are trimmed.
 	PartCount int
-	// isAdded marks an index that was backfilled. It is never a CountIndex or a ReverseIndex, so a
-	// schema change does not alter how the join index is maintained.
+	// isAdded marks an index that is Backfilling, or that rules version 1 backfilled. It is never a
+	// CountIndex or a ReverseIndex.
 	isAdded bool
 }
 
@@ -178,16 +181,26 @@ type Pin struct {
 	ReverseTree  string
 	// reverseColumns lists the components of AppendReverseKey.
 	reverseColumns []Column
+	number         int // in Collection.Pins
 }
+
+// GetOwnReverseTree returns the ReverseTree of a pin without a ReverseIndex.
+func (p *Pin) GetOwnReverseTree() string {
+	return fmt.Sprintf("$pins/%s/%d", p.Collection.Name, p.number)
+}
+
+// GetCountsTree returns the name of the Plain tree that holds an embedded count for the documents
+// that are absent. It maps a primary key to one part, the count, and omits counts of 0.
+func (e *Embedded) GetCountsTree() string { return "$counts/" + e.Collection.Name + "/" + e.Name }
 
 // FindCollection returns the collection with this name.
 func (s *Schema) FindCollection(name string) (*Collection, error) {
 	return findByName("collection", name, s.Collections, func(c *Collection) string { return c.Name })
 }
 
-// FindField returns the field with this name.
+// FindField returns the field with this name, unless it is dropped.
 func (c *Collection) FindField(name string) (*Field, error) {
-	return findByName("field", name, c.Fields, func(f *Field) string { return f.Name })
+	return findByName("field", name, c.VisibleFields, func(f *Field) string { return f.Name })
 }
 
 // FindIndex returns the index with this name.

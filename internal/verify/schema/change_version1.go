@@ -7,13 +7,13 @@ import (
 	"slices"
 )
 
-// The values of IndexDefinition.Backfill.
+// The values of IndexDefinition.Backfill. Only rules version 1 sets backfillDone.
 const (
-	backfillRunning = "running"
+	BackfillRunning = "running"
 	backfillDone    = "done"
 )
 
-// PrepareChange returns the schema to store when proposed replaces s. A change may append
+// PrepareChange returns the schema to store when proposed replaces s under rules version 1. A change may append
 // collections, append optional fields and indexes to a collection, and change who may write. Each
 // new index of an existing collection is Backfilling in the result, whatever proposed says.
 // No body, part layout, Number, Embedded.CountIndex or Pin.ReverseIndex of s changes.
@@ -29,7 +29,7 @@ func (s *Schema) PrepareChange(proposed *Schema) (*Schema, error) {
 			case number >= len(current):
 				definition.Backfill = ""
 			case index >= len(current[number].Indexes):
-				definition.Backfill = backfillRunning
+				definition.Backfill = BackfillRunning
 			default:
 				definition.Backfill = current[number].Indexes[index].Backfill
 			}

@@ -1,0 +1,165 @@
+// Package catalog plans schema changes. A Catalog holds the schema that an admin declared and the tasks
+// that remain until the data conforms to it, and derives from those the schema by which blocks execute and
+// the one by which clients read. It has no I/O; package state executes the tasks.
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// StatePart is the part of the leaf of schema.Tree that holds all but the Public schema, which is part 0.
+// It is empty if there is nothing else.
+const StatePart = 1
+
+// Catalog is the content of the leaf of schema.Tree. It is immutable.
+type Catalog struct {
+	// Declared is the schema of the last change. All three schemas have the same collections and fields.
+	Declared *schema.Schema
+	// Active is what writes maintain: Declared without the indexes, embedded values and pins that cannot be built yet.
+	Active *schema.Schema
+	// Public is what a client may rely on, in the keys that every client knows. An entry may have more
+	// parts than it describes.
+	Public *schema.Schema
+	State
+	// IsScanNew means that Running does not continue the scan of the catalog from which this one was derived.
+	IsScanNew    bool
+	encodedState []byte
+}
+
+// State is what a Catalog holds beyond its schemas.
+type State struct {
+	// Running lists the tasks of the current scan, and Pending those that follow.
+	Running []Task `json:"running,omitempty"`
+	Pending []Task `json:"pending,omitempty"`
+	// Violations lists the first maxViolationCount that the last change has found.
+	Violations []Violation `json:"violations,omitempty"`
+	// DroppedCollections cannot be declared again, because a client may still encode documents by their fields.
+	DroppedCollections []string `json:"dropped_collections,omitempty"`
+}
+
+// storedState is the JSON form of StatePart.
+type storedState struct {
+	Declared json.RawMessage `json:"declared"`
+	State
+}
+
+// New returns the catalog of a state whose trees conform to s, except for its Backfilling indexes.
+func New(s *schema.Schema) (*Catalog, error) {
+	if IsPublic(s) {
+		return newFromPublic(s), nil
+	}
+	definition := s.CopyDefinition()
+	clearTransientKeys(&definition)
+	declared, err := schema.Compile(definition)
+	if err != nil {
+		return nil, err
+	}
+	c := &Catalog{Declared: declared}
+	return c, c.compileSchemas()
+}
+
+func newFromPublic(s *schema.Schema) *Catalog {
+	c := &Catalog{Declared: s, Active: s, Public: s}
+	for _, collection := range s.Collections {
+		for _, index := range collection.Indexes {
+			if index.Backfilling {
+				c.Pending = append(c.Pending, Task{Kind: BuildIndex, Collection: collection.Name, Name: index.Name})
+			}
+		}
+	}
+	return c
+}
+
+// Parse returns the catalog whose leaf has these two parts. It retains neither.
+func Parse(public, state []byte) (*Catalog, error) {
+	if len(state) == 0 {
+		s, err := schema.Parse(public)
+		if err != nil {
+			return nil, err
+		}
+		return newFromPublic(s), nil
+	}
+	var stored storedState
+	if err := json.Unmarshal(state, &stored); err != nil {
+		return nil, fmt.Errorf("%w: the state of its change: %w", schema.ErrInvalidSchema, err)
+	}
+	declared, err := schema.Parse(stored.Declared)
+	if err != nil {
+		return nil, err
+	}
+	c := &Catalog{Declared: declared, State: stored.State}
+	if err := c.compileSchemas(); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(c.Public.JSON, public) {
+		return nil, fmt.Errorf("%w: its public text does not follow from the state of its change", schema.ErrInvalidSchema)
+	}
+	return c, nil
+}
+
+// Encode returns the value of the leaf.
+func (c *Catalog) Encode() trie.Value { return trie.NewValue(c.Public.JSON, c.encodedState) }
+
+// IsEqual reports whether c and other have the same encoding.
+func (c *Catalog) IsEqual(other *Catalog) bool {
+	return c.Public.Hash == other.Public.Hash && bytes.Equal(c.encodedState, other.encodedState)
+}
+
+// ListTasks returns the running tasks, then the pending ones. It is empty once the data conforms to Declared.
+func (c *Catalog) ListTasks() []Task { return slices.Concat(c.Running, c.Pending) }
+
+// compileUnlessEqual returns known if it has this definition.
+func compileUnlessEqual(definition schema.Definition, known *schema.Schema) (*schema.Schema, error) {
+	if hasDefinition(known, definition) {
+		return known, nil
+	}
+	return schema.Compile(definition)
+}
+
+func hasDefinition(s *schema.Schema, definition schema.Definition) bool {
+	text, err := json.Marshal(definition)
+	return err == nil && bytes.Equal(text, s.JSON)
+}
+
+// compileActive derives Active from Declared and State.
+func (c *Catalog) compileActive() (err error) {
+	position := slices.IndexFunc(c.Running, func(task Task) bool { return task.Kind == BuildPins })
+	if position < 0 {
+		c.Active, err = compileUnlessEqual(c.getActiveDefinition(), c.Declared)
+		return err
+	}
+	if c.Active, err = schema.Compile(c.getActiveDefinition()); err != nil {
+		return err
+	}
+	// A declared index would also list the referrers that the scan has not reached.
+	for _, pin := range findCollection(c.Active, c.Running[position].Collection).Pins {
+		pin.ReverseIndex, pin.ReverseTree = nil, pin.GetOwnReverseTree()
+	}
+	return nil
+}
+
+// compileSchemas derives the rest of c from Declared and State.
+func (c *Catalog) compileSchemas() (err error) {
+	if err := c.compileActive(); err != nil {
+		return err
+	}
+	if c.Public, err = compileUnlessEqual(c.getPublicDefinition(), c.Active); err != nil {
+		return err
+	}
+	if c.Public.Hash != c.Declared.Hash || len(c.Running)+len(c.Pending)+len(c.Violations)+len(c.DroppedCollections) > 0 {
+		c.encodedState, err = json.Marshal(storedState{c.Declared.JSON, c.State})
+	}
+	return err
+}
+
+// findCollection returns nil if s has no collection with this name.
+func findCollection(s *schema.Schema, name string) *schema.Collection {
+	collection, _ := s.FindCollection(name)
+	return collection
+}

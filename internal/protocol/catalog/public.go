@@ -1,0 +1,84 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// clearTransientKeys removes the keys that describe a change, and not its result.
+func clearTransientKeys(definition *schema.Definition) {
+	definition.Drop = nil
+	for _, collection := range definition.Collections {
+		for number := range collection.Indexes {
+			collection.Indexes[number].Backfill = ""
+		}
+	}
+}
+
+// clearPrivateKeys removes the keys that the first release did not have. Its clients refuse a schema with any of them.
+func clearPrivateKeys(definition *schema.Definition) {
+	definition.Drop, definition.ChangeStream = nil, schema.ChangeStreamDefinition{}
+}
+
+// IsPublic reports whether every client can parse s.
+func IsPublic(s *schema.Schema) bool {
+	definition := s.CopyDefinition()
+	clearPrivateKeys(&definition)
+	return hasDefinition(s, definition)
+}
+
+// HasHiddenParts reports whether an entry of the collection with this name may have more parts than Public describes.
+func (c *Catalog) HasHiddenParts(collection string) bool {
+	return c.containsTask(func(task Task) bool {
+		return task.Collection == collection && (task.Kind == TrimEntries || task.Kind == BuildEmbedded || task.Kind == BuildPins)
+	})
+}
+
+func (c *Catalog) getActiveDefinition() schema.Definition {
+	definition := c.Declared.CopyDefinition()
+	for number := range definition.Collections {
+		collection := &definition.Collections[number]
+		isPending := func(kind TaskKind, name string) bool {
+			return slices.Contains(c.Pending, Task{Kind: kind, Collection: collection.Name, Name: name})
+		}
+		collection.Embedded = slices.DeleteFunc(collection.Embedded, func(embedded schema.EmbeddedDefinition) bool { return isPending(BuildEmbedded, embedded.Name) })
+		// An index is maintained as early as possible, so that writes respect its uniqueness while it waits for its scan.
+		isMissing := func(name string) bool {
+			return isPending(BuildIndex, name) && c.isBlocked(Task{Kind: BuildIndex, Collection: collection.Name, Name: name})
+		}
+		collection.Indexes = slices.DeleteFunc(collection.Indexes, func(index schema.IndexDefinition) bool { return isMissing(index.Name) })
+		for position, index := range collection.Indexes {
+			if c.hasTask(BuildIndex, collection.Name, index.Name) {
+				collection.Indexes[position].Backfill = schema.BackfillRunning
+			}
+		}
+		if isPending(BuildPins, "") {
+			collection.Pins = nil
+		} else if collection.Pins != nil {
+			collection.Pins.Indexes = slices.DeleteFunc(collection.Pins.Indexes, isMissing)
+		}
+	}
+	return definition
+}
+
+// getPublicDefinition hides what is incomplete in Active. A client knows not to read a Backfilling index.
+func (c *Catalog) getPublicDefinition() schema.Definition {
+	definition := c.Active.CopyDefinition()
+	clearPrivateKeys(&definition)
+	for number := range definition.Collections {
+		collection := &definition.Collections[number]
+		collection.Embedded = slices.DeleteFunc(collection.Embedded, func(embedded schema.EmbeddedDefinition) bool {
+			return c.hasTask(BuildEmbedded, collection.Name, embedded.Name)
+		})
+		for position, index := range collection.Indexes {
+			if c.hasTask(CheckUnique, collection.Name, index.Name) {
+				collection.Indexes[position].Unique = false
+			}
+		}
+		if c.hasTask(BuildPins, collection.Name, "") {
+			collection.Pins = nil
+		}
+	}
+	return definition
+}

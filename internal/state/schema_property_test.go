@@ -1,0 +1,268 @@
+package state_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/state/bulkload"
+	"github.com/proofjoin/proofjoin/internal/state/statetest"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// changeHistory interleaves random schema changes and writes.
+type changeHistory struct {
+	*fixture
+	generator *schemaGenerator
+	// current is the catalog after the last block, and older holds the public schemas that clients may have cached.
+	current *catalog.Catalog
+	older   []*schema.Schema
+	// documents is the model: the fields by name, for each collection and id.
+	documents map[string]map[string]fields
+	// events holds the kinds of tasks and outcomes that have occurred.
+	events map[string]bool
+}
+
+// drawnWrite is a write with what it does to the model.
+type drawnWrite struct {
+	signed     *write.Signed
+	collection string
+	content    fields
+	// isCurrent means that the schema of the block encoded it.
+	isCurrent bool
+}
+
+func (h *changeHistory) drawDocumentWrite() drawnWrite {
+	g, s := h.generator, h.current.Public
+	if g.IntN(5) == 0 {
+		s = *drawElement(g.Rand, h.older)
+	}
+	c := *drawElement(g.Rand, slices.DeleteFunc(slices.Clone(s.Collections), func(c *schema.Collection) bool { return c.Name[0] == '$' }))
+	kind := *drawElement(g.Rand, []write.Kind{write.Put, write.Put, write.Put, write.Put, write.Update, write.Delete})
+	content := g.drawFields(c, kind == write.Update)
+	document, _, err := c.EncodePartial(content)
+	if err != nil {
+		h.Fatal(err)
+	}
+	return drawnWrite{h.signWrite("admin", write.Operation{Kind: kind, Collection: c.Name, Key: document.Key, Body: document.Body}), c.Name, content, s.Hash == h.current.Public.Hash}
+}
+
+// applyToModel takes the status of the write as given, unless a client with the current schema should never get it.
+func (h *changeHistory) applyToModel(drawn drawnWrite, outcome state.Outcome) {
+	status, kind, id := outcome.Result.Status, drawn.signed.Operations[0].Kind, drawn.content["id"].(string)
+	h.events[status.String()] = true
+	documents := h.documents[drawn.collection]
+	switch {
+	case status == write.UnknownCollection && drawn.isCurrent, status == write.InvalidDocument && drawn.isCurrent && (kind == write.Put || documents[id] != nil):
+		h.Fatalf("height %d: a valid write has status %v: %v", h.height, status, outcome.Reason)
+	case status != write.Applied:
+	case kind == write.Delete:
+		delete(documents, id)
+	case kind == write.Update && documents[id] != nil:
+		maps.Copy(documents[id], drawn.content)
+	default:
+		documents[id] = drawn.content
+	}
+}
+
+// executeRandomBlock executes a block of writes and changeCount schema changes.
+func (h *changeHistory) executeRandomBlock(changeCount int) {
+	g := h.generator
+	var drawn []drawnWrite
+	var writes []*write.Signed
+	for range g.IntN(1 << g.IntN(6)) {
+		drawn = append(drawn, h.drawDocumentWrite())
+		writes = append(writes, drawn[len(drawn)-1].signed)
+	}
+	var proposals []*schema.Schema
+	for position, base := 0, h.current.Declared; len(proposals) < changeCount; position++ {
+		proposed := g.editSchema(base, 1+g.IntN(4))
+		position += g.IntN(len(writes) - position + 1)
+		writes = slices.Insert(writes, position, h.signWrite("admin", write.Operation{Kind: write.SetSchema, Body: proposed.JSON}))
+		drawn, proposals, base = slices.Insert(drawn, position, drawnWrite{}), append(proposals, proposed), proposed
+	}
+	var applied []*schema.Schema
+	for position, outcome := range h.executeBlock(writes...).Outcomes {
+		if drawn[position].signed != nil {
+			h.applyToModel(drawn[position], outcome)
+			continue
+		}
+		if outcome.Result.Status == write.Applied {
+			applied = append(applied, proposals[0])
+		}
+		proposals = proposals[1:]
+	}
+	for _, proposed := range applied {
+		h.applySchemaToModel(proposed)
+	}
+	h.current = h.loadCatalog()
+	h.older = append(h.older[max(len(h.older)-8, 0):], h.current.Public)
+	for _, task := range h.current.Running {
+		h.events[string(task.Kind)] = true
+	}
+	h.events["violation"] = h.events["violation"] || len(h.current.Violations) > 0
+}
+
+func (h *changeHistory) applySchemaToModel(s *schema.Schema) {
+	previous := h.documents
+	h.documents = map[string]map[string]fields{}
+	for _, c := range s.Collections {
+		if c.Name[0] != '$' {
+			h.documents[c.Name] = map[string]fields{}
+		}
+		for id, content := range previous[c.Name] {
+			maps.DeleteFunc(content, func(name string, _ any) bool {
+				_, err := c.FindField(name)
+				return err != nil
+			})
+			h.documents[c.Name][id] = content
+		}
+	}
+}
+
+// checkState compares all that a client can read with the model, and the whole state once the change is finished.
+func (h *changeHistory) checkState() {
+	public := h.current.Public
+	if err := statetest.CheckPublicTrees(h.store.Latest(), public); err != nil || !catalog.IsPublic(public) {
+		h.Fatalf("height %d, tasks %v, schema %s: %v", h.height, h.current.ListTasks(), public.JSON, err)
+	}
+	documents, err := statetest.ReadDocuments(h.store.Latest(), public)
+	if err != nil {
+		h.Fatal(err)
+	}
+	isFinished, actual := len(h.current.ListTasks()) == 0, map[string]map[string]fields{}
+	for name := range h.documents {
+		actual[name] = map[string]fields{}
+	}
+	for _, document := range documents {
+		if source, _, _ := strings.Cut(string(document.Key), "\x00"); document.Collection == schema.TombstonesName && isFinished && actual[source] == nil {
+			h.Fatalf("height %d: the dropped collection %q still has a tombstone", h.height, source)
+		}
+		if document.Collection[0] == '$' {
+			continue
+		}
+		record, err := public.Decode(document)
+		if err != nil || isFinished && string(h.encodeDocument(record.Collection, record.Fields).Body) != string(document.Body) {
+			h.Fatalf("height %d: body %q has a dropped field, or the error %v", h.height, document.Body, err)
+		}
+		actual[document.Collection][record.Fields["id"].(string)] = record.Fields
+	}
+	if fmt.Sprint(h.documents) != fmt.Sprint(actual) {
+		h.Fatalf("height %d: documents differ (-expected +actual):\n%s", h.height, cmp.Diff(h.documents, actual))
+	}
+	if isFinished {
+		h.checkRoot()
+	}
+}
+
+// checkNewViolations checks that the documents of each violation of the last block had a common value before it.
+func (h *changeHistory) checkNewViolations(previous *catalog.Catalog, before map[string]string) {
+	for _, violation := range h.current.Violations[min(len(previous.Violations), len(h.current.Violations)):] {
+		c, _ := previous.Active.FindCollection(violation.Collection)
+		index, _ := c.FindIndex(violation.Index)
+		counts := map[string]int{}
+		for _, key := range violation.PrimaryKeys {
+			values, err := c.Split(nil, key, []byte(before[c.Name+string(key)]))
+			if err != nil {
+				h.Fatal(err)
+			}
+			keys, _ := index.AppendKeys(nil, nil, values, nil)
+			for _, indexKey := range keys {
+				counts[string(index.GetDeclaredPrefix(indexKey))]++
+			}
+		}
+		if slices.Equal(violation.PrimaryKeys[0], violation.PrimaryKeys[1]) || !slices.Contains(slices.Collect(maps.Values(counts)), 2) {
+			h.Fatalf("height %d: %v is no violation", h.height, violation)
+		}
+	}
+}
+
+func (h *changeHistory) executeAndCheck(changeCount int) {
+	previous, bodies := h.current, map[string]string{}
+	if len(previous.Running) > 0 {
+		documents, err := statetest.ReadDocuments(h.store.Latest(), previous.Public)
+		if err != nil {
+			h.Fatal(err)
+		}
+		for _, document := range documents {
+			bodies[document.Collection+string(document.Key)] = string(document.Body)
+		}
+	}
+	h.executeRandomBlock(changeCount)
+	h.checkNewViolations(previous, bodies)
+	h.checkState()
+}
+
+func runChangeHistory(t *testing.T, seed int) (events map[string]bool) {
+	g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 1))}
+	genesis, err := g.drawSchema()
+	if err != nil {
+		t.Fatal(err)
+	}
+	// With these limits, a step has about 3 or 10 documents.
+	options := state.Options{MaxBlockWork: []int{300, 1000}[seed%2]}
+	h := &changeHistory{fixture: newFixture(t, genesis, options), generator: g, older: []*schema.Schema{genesis}, events: map[string]bool{}}
+	h.current = h.loadCatalog()
+	h.applySchemaToModel(genesis)
+	var blocks []recordedBlock
+	h.onBlock = func(input state.Input, effects *state.Effects) {
+		blocks = append(blocks, recordedBlock{input, h.store.Latest().Root(), effects.WorkBytes})
+	}
+	for range 15 {
+		h.executeRandomBlock(0)
+	}
+	for round := range 70 {
+		changeCount := 0
+		if len(h.current.Running) == 0 || g.IntN(10) == 0 {
+			changeCount = 1 + g.IntN(6)/5
+		}
+		if h.executeAndCheck(changeCount); g.IntN(4) == 0 {
+			h.restartMachine(options)
+		}
+		if round%35 == 34 {
+			if _, err := bulkload.Check(t.Context(), t.TempDir(), h.current, h.store.Latest(), bulkload.Options{SortBufferBytes: 64 << 10}); err != nil {
+				t.Fatalf("height %d, tasks %v: %v", h.height, h.current.ListTasks(), err)
+			}
+		}
+	}
+	for len(h.current.ListTasks()) > 0 {
+		if h.executeAndCheck(0); h.height > 1000 {
+			t.Fatalf("the tasks %v do not finish", h.current.ListTasks())
+		}
+	}
+	newFixture(t, genesis, options).replayOverlapped(blocks, seed%4 < 2)
+	return h.events
+}
+
+func TestSchemaChangesUnderWritesKeepThePublicTreesExact(t *testing.T) {
+	var events sync.Map
+	t.Cleanup(func() {
+		for _, expected := range []any{
+			catalog.BuildIndex, catalog.CheckUnique, catalog.BuildEmbedded, catalog.BuildPins, catalog.TrimEntries, catalog.EraseFields, catalog.ClearTree,
+			"violation", write.UniqueViolation, write.UnknownCollection, write.InvalidDocument,
+		} {
+			if _, hasOccurred := events.Load(fmt.Sprint(expected)); !hasOccurred {
+				t.Errorf("no history had the event %q", expected)
+			}
+		}
+	})
+	for seed := range *seedCount / 8 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			for event, hasOccurred := range runChangeHistory(t, seed) {
+				if hasOccurred {
+					events.Store(event, true)
+				}
+			}
+		})
+	}
+}
