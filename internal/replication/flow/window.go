@@ -100,7 +100,8 @@ func (w *Window) GetBlockLimit(now, interval time.Duration) int {
 	oldest := slices.IndexFunc(w.blocks, func(block proposedBlock) bool { return block.byteCount > 0 })
 	switch freeBytes := windowBytes - w.byteCount; {
 	case oldest < 0:
-		return windowBytes * 2 / 3 // This lets the rate double.
+		// This lets the rate double. A block of most of a long horizon would pass through the stages alone.
+		return max(int(w.rate*getQueueTime(interval).Seconds())*2/3, windowBytes/4)
 	case freeBytes < windowBytes/5 || now-w.blocks[oldest].proposalTime > horizon*5/4:
 		return 0
 	default:
