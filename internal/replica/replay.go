@@ -2,16 +2,19 @@ package replica
 
 import (
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 const (
-	// A state sync is expected to take syncSetupTime plus the time to copy the store at syncBytesPerSecond.
-	// Both include a margin of 2, because a replay costs the peers less. See journal/recovery.md.
-	syncSetupTime      = 4 * time.Second
-	syncBytesPerSecond = 50 << 20
+	// A state sync is expected to take syncSetupTime plus the time to copy the store at syncBytesPerSecond for
+	// each of up to maxSyncProcessorCount processors. Both include a margin of 2, because a replay costs the
+	// peers less. See journal/recovery.md.
+	syncSetupTime         = 4 * time.Second
+	syncBytesPerSecond    = 10 << 20
+	maxSyncProcessorCount = 5
 	// replaySampleTime is the execution time over which the cost of a block is averaged.
 	replaySampleTime = time.Second
 )
@@ -49,7 +52,8 @@ func (p *pipeline) checkReplaySpeed(block *checkedBlock, busyTime time.Duration)
 	}
 	meanTime := p.replay.addBlock(busyTime)
 	replayTime := meanTime * time.Duration(max(p.node.GetStatus().Height, block.Height)-block.Height)
-	syncTime := syncSetupTime + time.Duration(p.store.GetStatistics().DiskBytes/syncBytesPerSecond)*time.Second
+	bytesPerSecond := int64(min(runtime.GOMAXPROCS(0), maxSyncProcessorCount)) * syncBytesPerSecond
+	syncTime := syncSetupTime + time.Duration(p.store.GetStatistics().DiskBytes/bytesPerSecond)*time.Second
 	if replayTime <= syncTime {
 		return nil
 	}

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -125,6 +127,36 @@ func TestReplicaFarBehindSyncsInPlaceOfTheReplay(t *testing.T) {
 	requireContains(t, f.Replicas[1].ReadLogTail(), "in place of the replay", "state sync finished")
 	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{}))
 	f.requireAcknowledged(1)
+}
+
+// On a slow machine, a state sync leaves a backlog of its own. The execution delay stands for that, and the write cost
+// for a cold cache. Another sync would leave the same again.
+func TestReplicaSyncsOnceForOneBacklog(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	slow := (f.findLeader() + 1) % len(f.Replicas)
+	requireNoError(t, f.Replicas[slow].SetFaults(config.Faults{ExecutionDelay: api.MaxReadyRootAge + time.Second, WriteCost: time.Second}))
+	keys, stop := f.createAccounts(1), make(chan struct{})
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer close(stop)
+	load.Go(func() {
+		for ticks := time.Tick(100 * time.Millisecond); ; {
+			select {
+			case <-ticks:
+				_, _ = f.client.NewSession().Submit(t.Context(), keys[0], social.PutProfile(keys[0].Account, "", "")) // Only the blocks matter.
+			case <-stop:
+				return
+			}
+		}
+	})
+	synced := f.waitForStatus(slow, "has synced", func(status api.Status) bool {
+		return status.CheckpointHeight > 0 && f.fetchCounter(slow, "state_syncs_total") > 0
+	})
+	f.waitForStatus(slow, "has executed three more blocks", func(status api.Status) bool { return status.ExecutedHeight >= synced.CheckpointHeight+3 })
+	if count := strings.Count(f.Replicas[slow].ReadLogTail(), "in place of the replay"); count != 1 {
+		t.Errorf("the replica has tried %d state syncs, expected 1", count)
+	}
 }
 
 // The peers stop while the replica executes its first write, so its sync finds no source.
