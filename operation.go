@@ -126,6 +126,13 @@ func SetWriteLimit(owner string, operationsPerMinute int) Operation {
 	return newAccountOperation(write.SetWriteLimit, Account{Owner: owner, WriteLimit: operationsPerMinute})
 }
 
+// DeleteAccount deletes the account owner, whose name can never be used again. Later blocks delete its
+// documents; see Session.DeleteAccount. Its recovery key may sign this, its own keys if it has no recovery
+// key, and another account with the role "admin".
+func DeleteAccount(owner string) Operation {
+	return newAccountOperation(write.DeleteAccount, Account{Owner: owner})
+}
+
 // SetSchema replaces the schema with a compatible one. It needs the role "admin", and must be the
 // only operation of its write.
 func SetSchema(schemaJSON []byte) Operation {

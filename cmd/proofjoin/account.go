@@ -20,8 +20,8 @@ type accountChange struct {
 }
 
 func newAccountCommand() *cobra.Command {
-	group := newCommandGroup("account", "Create accounts and manage their keys, roles and limits",
-		newAccountCreateCommand(), newAccountKeygenCommand(), newAccountShowCommand())
+	group := newCommandGroup("account", "Create and delete accounts, and manage their keys, roles and limits",
+		newAccountCreateCommand(), newAccountDeleteCommand(), newAccountKeygenCommand(), newAccountShowCommand())
 	for _, change := range []accountChange{
 		{"add-key", "PUBLIC_KEY...", "Let more keys sign for an account", cobra.MinimumNArgs(2), withPublicKeys(proofjoin.AddKeys)},
 		{"revoke-key", "PUBLIC_KEY...", "Remove keys from an account", cobra.MinimumNArgs(2), withPublicKeys(proofjoin.RevokeKeys)},
@@ -120,6 +120,37 @@ func newAccountCreateCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&publicKeys, "public-key", nil, "public key that the account's user generated")
 	command.Flags().StringSliceVar(&roles, "role", nil, "role of the account, such as moderator, registrar or admin")
 	command.MarkFlagsOneRequired("out", "public-key")
+	return command
+}
+
+func newAccountDeleteCommand() *cobra.Command {
+	var write writeFlags
+	command := &cobra.Command{
+		Use:   "delete --cluster FILE --key FILE OWNER",
+		Short: "Delete an account with all its documents, and wait until that is done",
+		Long: "Delete an account with all its documents, and wait until that is proven done. The name can never be used again.\n" +
+			"The key is that of an admin, the account's recovery key, or its own key if it has no recovery key.\n" +
+			"The cluster continues after an interrupt, and the same command waits again.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			key, err := proofjoin.LoadKey(write.keyPath)
+			if err != nil {
+				return err
+			}
+			return write.runSession(func(_ *proofjoin.Client, session *proofjoin.Session) error {
+				height, err := session.DeleteAccount(command.Context(), key, arguments[0])
+				if err != nil {
+					return err
+				}
+				if write.isJSON {
+					return printJSON(command, map[string]uint64{"height": height}, true)
+				}
+				_, err = fmt.Fprintf(command.OutOrStdout(), "account %q and all its documents are proven deleted at height %d\n", arguments[0], height)
+				return err
+			})
+		},
+	}
+	write.register(command)
 	return command
 }
 

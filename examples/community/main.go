@@ -17,20 +17,24 @@ func main() {
 	clusterPath := flag.String("cluster", "cluster.json", "path of the cluster's cluster.json")
 	keyPath := flag.String("key", "", "path of admin.key; if set, the sample data is written first")
 	viewer := flag.String("viewer", "u1", "id of the user who views the screens")
+	deletedUser := flag.String("delete-user", "", "id of a user to delete after the screens; needs -key")
 	flag.Parse()
 	client, err := pj.Open(*clusterPath, pj.Options{})
 	if err != nil {
 		log.Fatal(err)
 	}
 	ctx, session := context.Background(), client.NewSession()
+	var adminKey *pj.Key
 	if *keyPath != "" {
-		var adminKey *pj.Key
 		if adminKey, err = pj.LoadKey(*keyPath); err == nil {
 			err = writeSampleData(ctx, session, adminKey)
 		}
 	}
 	if err == nil {
 		err = printScreens(ctx, os.Stdout, session, *viewer)
+	}
+	if err == nil && *deletedUser != "" {
+		err = deleteUser(ctx, os.Stdout, session, adminKey, *deletedUser)
 	}
 	client.Close()
 	if err != nil {

@@ -58,6 +58,9 @@ func (e *execution) authenticate(signed *write.Signed) (author, *rejection) {
 			return signer, nil
 		}
 	}
+	if e.getDeletion(body) != nil {
+		return author{}, rejectf(write.AccountDeleted, "account %q is deleted", signed.Account)
+	}
 	if !bytes.EqualFold(fields[schema.AccountRecoveryKey].ReadBodyValue(body), keyText[:]) {
 		return author{}, rejectf(write.UnknownKey, "account %q does not have key %s", signed.Account, signed.PublicKey)
 	}
@@ -124,6 +127,9 @@ func (e *execution) applyAccountOperation(author *author, operation *write.Opera
 	if !author.mayChangeAccount(operation.Kind, account) {
 		return rejectf(write.PermissionDenied, "account %q may not apply %v to account %q with this key", author.owner, operation.Kind, request.Owner)
 	}
+	if account.Deletion != "" && operation.Kind != write.DeleteAccount {
+		return rejectf(write.AccountDeleted, "account %q is deleted", request.Owner)
+	}
 	switch operation.Kind {
 	case write.CreateAccount:
 		if d.current.body != nil {
@@ -148,6 +154,8 @@ func (e *execution) applyAccountOperation(author *author, operation *write.Opera
 		account.Suspended = request.Suspended
 	case write.SetWriteLimit:
 		account.WriteLimit = request.WriteLimit
+	case write.DeleteAccount:
+		account = &write.Account{Owner: request.Owner, Deletion: write.DeletionRunning}
 	}
 	return e.storeAccount(author, d, account)
 }
@@ -161,7 +169,7 @@ func removeKeys(keys, removed []write.PublicKey) []write.PublicKey {
 func (a *author) mayChangeAccount(kind write.Kind, account *write.Account) bool {
 	isOwn := a.owner == account.Owner
 	if a.isRecovering {
-		return isOwn && (kind == write.ReplaceKeys || kind == write.SetRecoveryKey)
+		return isOwn && (kind == write.ReplaceKeys || kind == write.SetRecoveryKey || kind == write.DeleteAccount)
 	}
 	if a.hasRole() && (!isOwn || kind != write.SetRecoveryKey) {
 		return true
@@ -171,8 +179,8 @@ func (a *author) mayChangeAccount(kind write.Kind, account *write.Account) bool 
 		return a.hasRole(write.RoleRegistrar) && len(account.Roles) == 0
 	case write.AddKeys, write.RevokeKeys, write.ReplaceKeys:
 		return isOwn
-	case write.SetRecoveryKey:
-		// A stolen signing key must not be able to replace the recovery key.
+	case write.SetRecoveryKey, write.DeleteAccount:
+		// A stolen signing key must not be able to prevent recovery.
 		return isOwn && account.RecoveryKey == nil
 	case write.SetSuspended, write.SetWriteLimit:
 		return a.hasRole(write.RoleModerator) && len(account.Roles) == 0
@@ -185,6 +193,11 @@ func (e *execution) importAccount(author *author, d *document, body []byte) *rej
 	account, err := write.DecodeAccount(e.schema, d.key, body)
 	if err != nil {
 		return &rejection{write.InvalidAccount, err}
+	}
+	if account.Deletion == write.DeletionDone {
+		account.Deletion = write.DeletionRunning // This cluster may have documents of the account.
+	} else if account.Deletion == "" && e.getDeletion(d.current.body) != nil {
+		return rejectf(write.AccountDeleted, "account %q is deleted", account.Owner)
 	}
 	if account.Owner == author.owner && !slices.Contains(account.Keys, author.publicKey) {
 		return rejectf(write.InvalidAccount, "the import would remove its own signing key from account %q", author.owner)
@@ -205,8 +218,35 @@ func (e *execution) storeAccount(author *author, d *document, account *write.Acc
 	}
 	// This guarantees that the cluster always has an active admin.
 	if account.Owner == author.owner && author.hasRole() && (account.Suspended || !slices.Contains(account.Roles, write.RoleAdmin)) {
-		return rejectf(write.InvalidAccount, "admin account %q cannot suspend itself or remove its own admin role", author.owner)
+		return rejectf(write.InvalidAccount, "admin account %q cannot suspend itself, delete itself or remove its own admin role", author.owner)
 	}
-	e.setBody(d, account.Encode(e.schema).Body, nil)
+	body := account.Encode(e.schema).Body
+	if rejected := e.checkAdminProtection(author, d, account, body); rejected != nil {
+		return rejected
+	}
+	if e.setBody(d, body, nil); account.Deletion != "" {
+		e.queueAccountJob(account.Owner)
+	}
+	return nil
+}
+
+// checkAdminProtection checks a change of the account d to account, which has this body. While write.AdminAccount is
+// an active admin with a recovery key, no other account may change it or add an admin. So that key regains it
+// after any theft, and the admins that it must then remove cannot multiply.
+func (e *execution) checkAdminProtection(signer *author, d *document, account *write.Account, body []byte) *rejection {
+	if e.rules < RulesVersion2 || signer.owner == write.AdminAccount || bytes.Equal(d.current.body, body) {
+		return nil
+	}
+	fields := e.schema.Accounts.Fields
+	isAdmin := func(body []byte) bool {
+		return (&author{roles: fields[schema.AccountRoles].ReadBodyValue(body)}).hasRole()
+	}
+	if account.Owner != write.AdminAccount && (!isAdmin(body) || isAdmin(d.current.body)) {
+		return nil
+	}
+	admin := e.loadAccount(write.AdminAccount).current.body
+	if isAdmin(admin) && !fields[schema.AccountSuspended].ReadBodyValue(admin).Bool() && fields[schema.AccountRecoveryKey].ReadBodyValue(admin) != nil {
+		return rejectf(write.PermissionDenied, "account %q has a recovery key, so only it may change itself or grant the role %q", write.AdminAccount, write.RoleAdmin)
+	}
 	return nil
 }

@@ -118,3 +118,36 @@ func TestWriteLimitCountsOperationsInEachWindow(t *testing.T) {
 		t.Errorf("%d usage counters are stored, expected 1", count)
 	}
 }
+
+func TestRecoveryKeyRegainsTheAdminAccountAfterATheft(t *testing.T) {
+	f := newDefaultFixture(t)
+	createAdmin := func(owner string) write.Operation {
+		return newAccountOperation(write.CreateAccount, write.Account{Owner: owner, Keys: derivePublicKeys(owner), Roles: []string{write.RoleAdmin}})
+	}
+	f.expectStatus(write.Applied, "admin", createAdmin("second"))
+	f.expectStatus(write.Applied, "second", createAdmin("third"), newKeysOperation(write.AddKeys, "admin", "spare"))
+	f.expectStatus(write.Applied, "admin", newSetRecoveryKey("admin", "recovery"))
+
+	// The holder of a stolen signing key acts through the accounts second and third.
+	f.expectStatus(write.Applied, "admin", newKeysOperation(write.ReplaceKeys, "admin", "stolen"))
+	for _, operation := range []write.Operation{
+		newSetRecoveryKey("admin", "other"),
+		newKeysOperation(write.ReplaceKeys, "admin", "other"),
+		newAccountOperation(write.SetRoles, write.Account{Owner: "admin"}),
+		newAccountOperation(write.SetSuspended, write.Account{Owner: "admin", Suspended: true}),
+		newAccountOperation(write.SetWriteLimit, write.Account{Owner: "admin", WriteLimit: 1}),
+		f.newAdminImport("other"),
+		newDeleteAccount("admin"),
+		createAdmin("fourth"),
+		newAccountOperation(write.SetRoles, write.Account{Owner: "ann", Roles: []string{write.RoleAdmin}}),
+		f.newAccountImport(write.Account{Owner: "fourth", Keys: derivePublicKeys("fourth"), Roles: []string{write.RoleAdmin}}),
+	} {
+		f.expectStatus(write.PermissionDenied, "second", operation)
+	}
+	f.expectStatus(write.Applied, "second", newKeysOperation(write.AddKeys, "third", "spare"), newAccountOperation(write.SetRoles, write.Account{Owner: "ann", Roles: []string{write.RoleModerator}}))
+
+	f.expectStatusWithKey(write.Applied, "admin", "recovery", newKeysOperation(write.ReplaceKeys, "admin", "admin"))
+	f.expectStatus(write.Applied, "admin", newAccountOperation(write.SetRoles, write.Account{Owner: "second"}))
+	f.expectStatus(write.PermissionDenied, "third", newAccountOperation(write.SetRoles, write.Account{Owner: "second", Roles: []string{write.RoleAdmin}}))
+	f.expectStatus(write.Applied, "admin", newDeleteAccount("third"))
+}

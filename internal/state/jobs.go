@@ -32,6 +32,8 @@ type jobKind uint8
 const (
 	schemaJob jobKind = 1 + iota
 	arrayPinsJob
+	accountJob
+	ownerScanJob
 	jobKindEnd
 )
 
@@ -56,6 +58,10 @@ func (e *execution) continueJob(j *job) {
 		e.continueSchemaJob(j)
 	case arrayPinsJob:
 		e.continueArrayPinsJob(j)
+	case accountJob:
+		e.continueAccountJob(j)
+	case ownerScanJob:
+		e.continueOwnerScanJob(j)
 	default:
 		e.recordError(fmt.Errorf("job kind is %d, expected less than %d", e.jobKind, jobKindEnd))
 	}

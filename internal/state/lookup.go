@@ -103,6 +103,7 @@ func (e *execution) loadNamedDocuments(writes []*write.Signed) {
 				e.requestAccount(operation.Account.Owner)
 			} else if c := e.collectionsByName[operation.Collection]; c != nil {
 				e.named = append(e.named, namedDocument{e.requestDocument(c, operation.Key), operation})
+				e.requestOtherOwner(c, operation, signed.Account)
 			}
 		}
 	}
@@ -163,6 +164,15 @@ func (e *execution) prefetchUniqueValues() {
 
 func hasValidColumns(index *schema.Index, values []schema.Value) bool {
 	return !slices.ContainsFunc(index.Columns, func(column schema.Column) bool { return column.Field.CheckValue(values[column.Field.Number]) != nil })
+}
+
+// requestOtherOwner requests what checkOwnerIsNotDeleted will read. The operation is not validated yet.
+func (e *execution) requestOtherOwner(c *collection, operation *write.Operation, signer string) {
+	if c.OwnerField != nil && operation.Kind.HasBody() && len(operation.Key) > 0 {
+		if owner := c.ReadValue(c.OwnerField, operation.Key, operation.Body); isOtherOwner(owner, signer) {
+			e.requestAccount(string(owner))
+		}
+	}
 }
 
 func (e *execution) requestAccount(owner string) {

@@ -33,6 +33,9 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 	if err != nil {
 		return &rejection{write.InvalidDocument, err}
 	}
+	if e.rules < RulesVersion2 && c.Collection == e.schema.Accounts && values[schema.AccountDeletion] != nil {
+		return rejectf(write.InvalidDocument, "rules version %d has no deleted accounts", e.rules)
+	}
 	d := e.loadDocument(c, operation.Key)
 	e.chargeNamedDocument(d)
 	if rejected := e.authorizeDocumentOperation(author, operation.Kind, d, values); rejected != nil {
@@ -46,14 +49,18 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 	case write.Put, write.Import, write.Update:
 		return e.putDocument(author, d, operation, values)
 	case write.Delete:
-		if c.Tombstones && d.current.body != nil {
-			e.addTombstone(d, false)
-		}
-		e.setBody(d, nil, nil)
+		e.deleteDocument(d)
 	case write.Takedown:
 		e.takeDownDocument(d)
 	}
 	return nil
+}
+
+func (e *execution) deleteDocument(d *document) {
+	if d.collection.Tombstones && d.current.body != nil {
+		e.addTombstone(d, false)
+	}
+	e.setBody(d, nil, nil)
 }
 
 // splitOperation returns the fields of the operation's key and, if it has one, of its body.
@@ -131,6 +138,9 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 	}
 	if c.Collection == e.schema.Accounts {
 		return e.importAccount(author, d, body)
+	}
+	if rejected := e.checkOwnerIsNotDeleted(author, c, values); rejected != nil {
+		return rejected
 	}
 	if d.current.body == nil && e.mayHaveTombstones(c) && e.loadTombstone(d).current.body != nil {
 		return rejectf(write.KeyDeleted, "the key was permanently deleted from %q", c.Name)

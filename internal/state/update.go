@@ -9,7 +9,7 @@ import (
 
 // hasUnknownOperation reports whether signed is malformed under the rules of this block.
 func (e *execution) hasUnknownOperation(signed *write.Signed) bool {
-	return e.rules < RulesVersion2 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind == write.Update })
+	return e.rules < RulesVersion2 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind >= write.Update })
 }
 
 // mergeStoredValues completes the values of an Update with the fields of d that it neither sets nor removes.

@@ -145,6 +145,13 @@ func TestAccountAndSchemaCommands(t *testing.T) {
 	if difference := cmp.Diff(expected, s.runJSON("account show $C ada")); difference != "" {
 		t.Error(difference)
 	}
+	s.requireFailure("permission_denied", "account delete $C --key first.key ada")
+	for range 2 {
+		s.run("account delete $C --key recovery.key ada --session s")
+	}
+	if difference := cmp.Diff(map[string]any{"owner": "ada", "keys": []any{}, "deletion": "done"}, s.runJSON("account show $C ada --session s")); difference != "" {
+		t.Error(difference)
+	}
 
 	current := s.run("schema show $C")
 	s.requireFailure(`"profiles"`, "schema set $A", s.writeFile("renamed.json", strings.Replace(current, `"bio"`, `"about"`, 1)))

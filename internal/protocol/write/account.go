@@ -37,6 +37,14 @@ const (
 // WriteLimitWindow is the period of Account.WriteLimit. Windows start at its multiples in block time.
 const WriteLimitWindow = time.Minute
 
+// The values of Account.Deletion.
+const (
+	// DeletionRunning means that the account may still own documents.
+	DeletionRunning = "running"
+	// DeletionDone means that it owns none.
+	DeletionDone = "done"
+)
+
 // Account maps an owner to its keys and rights. It is a document of the collection $accounts.
 type Account struct {
 	Owner string `json:"owner"`
@@ -49,6 +57,8 @@ type Account struct {
 	Suspended bool `json:"suspended,omitempty"`
 	// WriteLimit is the number of operations accepted in each WriteLimitWindow, or 0 for no limit.
 	WriteLimit int `json:"write_limit,omitempty"`
+	// Deletion is empty unless the account is deleted, which leaves only Owner. Only DeleteAccount and Import set it.
+	Deletion string `json:"deletion,omitempty"`
 }
 
 // NewAdminAccount returns the account that a new cluster starts with.
@@ -57,8 +67,11 @@ func NewAdminAccount(key PublicKey) *Account {
 }
 
 // Validate checks that a has at least one key, that its keys and roles are valid and distinct, and
-// that it is within the limits.
+// that it is within the limits. A deleted account must have none of those.
 func (a *Account) Validate() error {
+	if a.Deletion != "" {
+		return a.validateDeleted()
+	}
 	if len(a.Keys) == 0 || len(a.Keys) > MaxKeyCount {
 		return fmt.Errorf("account %q has %d keys, expected 1 to %d", a.Owner, len(a.Keys), MaxKeyCount)
 	}
@@ -88,6 +101,16 @@ func (a *Account) Validate() error {
 	return nil
 }
 
+func (a *Account) validateDeleted() error {
+	if a.Deletion != DeletionRunning && a.Deletion != DeletionDone {
+		return fmt.Errorf("account %q has deletion %q, expected %q or %q", a.Owner, a.Deletion, DeletionRunning, DeletionDone)
+	}
+	if len(a.Keys) > 0 || a.RecoveryKey != nil || len(a.Roles) > 0 || a.Suspended || a.WriteLimit != 0 {
+		return fmt.Errorf("account %q is deleted, expected it to have no key, role, suspension or write limit", a.Owner)
+	}
+	return nil
+}
+
 // AppendAccountKey appends the primary key of the account of owner.
 func AppendAccountKey(destination []byte, owner string) []byte {
 	return schema.String.AppendComponent(destination, schema.Value(owner))
@@ -95,7 +118,7 @@ func AppendAccountKey(destination []byte, owner string) []byte {
 
 // Encode returns the document of a, which is the same in every schema. It does not validate a.
 func (a *Account) Encode(anySchema *schema.Schema) schema.Document {
-	var values [schema.AccountWriteLimit + 1]schema.Value
+	values := [schema.AccountDeletion + 1]schema.Value{schema.AccountKeys: {}}
 	for _, key := range a.Keys {
 		values[schema.AccountKeys] = codec.AppendPrefixed(values[schema.AccountKeys], key.String())
 	}
@@ -110,6 +133,9 @@ func (a *Account) Encode(anySchema *schema.Schema) schema.Document {
 	}
 	if a.WriteLimit != 0 {
 		values[schema.AccountWriteLimit] = schema.AppendInt(nil, int64(a.WriteLimit))
+	}
+	if a.Deletion != "" {
+		values[schema.AccountDeletion] = schema.Value(a.Deletion)
 	}
 	return schema.Document{
 		Collection: schema.AccountsName, Key: AppendAccountKey(nil, a.Owner), Body: anySchema.Accounts.AppendBody(nil, values[:]),
@@ -126,6 +152,7 @@ func DecodeAccount(anySchema *schema.Schema, key, body []byte) (*Account, error)
 		Owner:      string(values[schema.AccountOwner]),
 		Suspended:  values[schema.AccountSuspended].Bool(),
 		WriteLimit: int(min(values[schema.AccountWriteLimit].Int(), MaxWriteLimit)),
+		Deletion:   string(values[schema.AccountDeletion]),
 	}
 	for text := range values[schema.AccountKeys].Elements() {
 		var key PublicKey

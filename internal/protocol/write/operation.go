@@ -53,6 +53,9 @@ const (
 	// Update is Put, except that each field that Body lacks keeps its stored value unless it is in
 	// Removed (Collection, Key, Body, Removed, Condition).
 	Update
+
+	// DeleteAccount removes the keys and rights of the account Account.Owner, and has later blocks delete its documents.
+	DeleteAccount
 )
 
 // operationField is a set of the fields that an operation encodes, in the order of the constants.
@@ -92,6 +95,8 @@ func (k Kind) getFields() operationField {
 		return fieldOwner | fieldSuspended
 	case SetWriteLimit:
 		return fieldOwner | fieldWriteLimit
+	case DeleteAccount:
+		return fieldOwner
 	case SetSchema, SetMembership:
 		return fieldBody | fieldCondition
 	}
@@ -218,7 +223,7 @@ func readOperation(reader *codec.Reader) Operation {
 	operation := Operation{Kind: Kind(reader.ReadUint8())}
 	fields := operation.Kind.getFields()
 	if fields == 0 {
-		reader.Failf("operation kind is %d, expected 1 to %d", operation.Kind, Update)
+		reader.Failf("operation kind is %d, expected 1 to %d", operation.Kind, DeleteAccount)
 	}
 	if fields&fieldDocumentKey != 0 {
 		operation.Collection = readName(reader, "collection", trie.MaxTreeNameBytes)
@@ -285,5 +290,6 @@ func (k Kind) String() string {
 	return [...]string{
 		"put", "import", "delete", "takedown", "check", "create_account", "add_keys", "revoke_keys", "replace_keys",
 		"set_recovery_key", "set_roles", "set_suspended", "set_write_limit", "set_schema", "set_membership", "update",
+		"delete_account",
 	}[k-1]
 }

@@ -70,6 +70,7 @@ const (
 	TooExpensive
 	FutureTimestamp
 	TombstoneConflict
+	AccountDeleted
 )
 
 // statusText is the stable identifier of a status, and its explanation.
@@ -99,6 +100,7 @@ func (s Status) getText() statusText {
 		TooExpensive:       {"too_expensive", "the write changes more index entries than one block allows; split it"},
 		FutureTimestamp:    {"future_timestamp", "the imported block time is later than the cluster's time, so polling would miss newer documents"},
 		TombstoneConflict:  {"tombstone_conflict", "the imported tombstone's document exists, or its collection is too large to search for it; use a takedown"},
+		AccountDeleted:     {"account_deleted", "the signing account, the changed account or the document's owner is deleted"},
 	}
 	if int(s) < len(texts) && texts[s].name != "" {
 		return texts[s]

@@ -105,7 +105,9 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 		runTask(&builders, func() error { return d.deriveSecondaryIndexes(t) })
 		runTask(&builders, func() error { return d.deriveDanglingCounts(t) })
 		runTask(&builders, func() error { return d.checkTombstones(t) })
+		runTask(&builders, func() error { return d.checkOwners(t) })
 	}
+	runTask(&builders, d.deriveDeletionJobs)
 	err := builders.Wait()
 	return d.documentCount.Load(), err
 }

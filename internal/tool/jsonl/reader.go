@@ -55,6 +55,9 @@ func NewReader(input io.Reader, current *schema.Schema, importer *write.Account)
 	return &Reader{schema: current, importer: importer, scanner: scanner, digest: sha256.New()}, nil
 }
 
+// GetSchema returns the schema of the documents.
+func (r *Reader) GetSchema() *schema.Schema { return r.schema }
+
 // LineNumber returns the number of the last line that was read, counted from 1.
 func (r *Reader) LineNumber() int { return r.lineNumber }
 
@@ -143,7 +146,7 @@ func (r *Reader) checkAccount(document schema.Document) (schema.Document, error)
 	}
 	account.Keys, account.Roles = appendMissing(account.Keys, r.importer.Keys[0]), appendMissing(account.Roles, write.RoleAdmin)
 	account.RecoveryKey = cmp.Or(r.importer.RecoveryKey, account.RecoveryKey)
-	account.Suspended, account.WriteLimit = false, 0
+	account.Suspended, account.WriteLimit, account.Deletion = false, 0, ""
 	if err := account.Validate(); err != nil {
 		return document, fmt.Errorf("the importing key and the admin role cannot be added; edit this record, or import with another account: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -24,8 +25,9 @@ const (
 )
 
 // Export writes every document at the height of a leased snapshot to output, system collections
-// first, each collection in key order. It writes only verified pages, and calls onPage with the
-// number of documents in each.
+// first, each collection in key order. The accounts whose deletion is running come last, so that an import
+// deletes their remaining documents too. It writes only verified pages, and calls onPage with the number
+// of documents in each.
 func Export(ctx context.Context, snapshot *proofjoin.Snapshot, output io.Writer, onPage func(documentCount int)) error {
 	schemaJSON, err := snapshot.FetchSchema(ctx)
 	if err != nil {
@@ -97,11 +99,15 @@ func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *s
 }
 
 func writePages(output io.Writer, pages <-chan exportedPage, onPage func(documentCount int)) (err error) {
-	var lines []byte
+	var lines, lastLines []byte
 	for page := range pages {
 		lines = lines[:0]
 		for row := range page.result.Page().All() {
-			if lines, err = jsonl.AppendLine(lines, page.collection, row.Fields()); err != nil {
+			destination := &lines
+			if isRunningDeletion(page.collection, row.Body()) {
+				destination = &lastLines
+			}
+			if *destination, err = jsonl.AppendLine(*destination, page.collection, row.Fields()); err != nil {
 				return err
 			}
 		}
@@ -111,5 +117,11 @@ func writePages(output io.Writer, pages <-chan exportedPage, onPage func(documen
 		onPage(page.result.Page().Len())
 		page.result.Release()
 	}
-	return nil
+	_, err = output.Write(lastLines)
+	return err
+}
+
+// isRunningDeletion reports whether body, of a document of collection, is an account that may still own documents.
+func isRunningDeletion(collection *schema.Collection, body []byte) bool {
+	return collection.Name == schema.AccountsName && string(collection.Fields[schema.AccountDeletion].ReadBodyValue(body)) == write.DeletionRunning
 }

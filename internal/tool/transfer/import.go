@@ -72,11 +72,11 @@ type Position struct {
 
 // batch is one atomic write: the documents of a range of lines.
 type batch struct {
-	lines                       LineRange
-	operations                  []proofjoin.Operation
-	lineNumbers                 []int
-	keys                        map[string]bool
-	hasTombstones, hasDocuments bool
+	lines                      LineRange
+	operations                 []proofjoin.Operation
+	lineNumbers                []int
+	keys                       map[string]bool
+	hasDeletions, hasDocuments bool
 	// digest is that of the input up to lines.Last.
 	digest  []byte
 	pending *proofjoin.PendingWrite
@@ -113,7 +113,8 @@ func readBatch(reader *jsonl.Reader) (*batch, error) {
 		next.operations = append(next.operations, proofjoin.NewEncodedOperation(operation))
 		next.lineNumbers = append(next.lineNumbers, reader.LineNumber())
 		next.keys[document.Collection+"\x00"+string(document.Key)] = true
-		next.hasTombstones = next.hasTombstones || document.Collection == schema.TombstonesName
+		next.hasDeletions = next.hasDeletions || document.Collection == schema.TombstonesName ||
+			document.Collection == schema.AccountsName && isRunningDeletion(reader.GetSchema().Accounts, document.Body)
 		next.hasDocuments = next.hasDocuments || document.Collection != schema.TombstonesName
 		next.lines.Last, next.digest = reader.LineNumber(), reader.GetDigest()
 		byteCount += len(document.Collection) + len(document.Key) + len(document.Body)
@@ -121,9 +122,9 @@ func readBatch(reader *jsonl.Reader) (*batch, error) {
 	return next, nil
 }
 
-// dependsOn reports whether the order of two batches matters. A tombstone does not name the key of its document.
+// dependsOn reports whether the order of two batches matters. A tombstone or a deleted account does not name the keys of its documents.
 func (b *batch) dependsOn(other *batch) bool {
-	if b.hasTombstones && other.hasDocuments || b.hasDocuments && other.hasTombstones {
+	if b.hasDeletions && other.hasDocuments || b.hasDocuments && other.hasDeletions {
 		return true
 	}
 	for key := range b.keys {

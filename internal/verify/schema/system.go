@@ -20,6 +20,7 @@ const (
 	AccountRecoveryKey
 	AccountSuspended
 	AccountWriteLimit
+	AccountDeletion
 )
 
 // The Field.Number of each field of the tombstones collection.
@@ -60,6 +61,7 @@ func defineAccounts() CollectionDefinition {
 			AccountRecoveryKey: {Name: "recovery_key", Type: "string", Optional: true, MinBytes: publicKeyHexBytes, MaxBytes: publicKeyHexBytes},
 			AccountSuspended:   {Name: "suspended", Type: "bool", Optional: true},
 			AccountWriteLimit:  {Name: "write_limit", Type: "int", Optional: true, Min: new(int64)},
+			AccountDeletion:    {Name: "deletion", Type: "string", Optional: true, MinBytes: 1, MaxBytes: 16},
 		},
 	}
 }

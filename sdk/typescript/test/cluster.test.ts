@@ -169,6 +169,18 @@ test("every kind of operation and condition has its effect", async () => {
   assert.deepEqual(adminSession.listUnresolved(), []);
 });
 
+test("a deleted account loses its documents and keeps its name", async () => {
+  const key = await createUser("leaver");
+  const session = openClient().createSession();
+  await session.write(key, [putProfile("leaver", "", "")]);
+  await assert.rejects(session.waitForAccountDeletion("leaver"), { code: "invalid_request", message: /is not deleted/ });
+  const height = await session.deleteAccount(key, "leaver");
+  assert.equal((await session.query(selectProfile("leaver"))).page, null);
+  assert.ok((await session.deleteAccount(key, "leaver")) > height);
+  await assert.rejects(session.write(key, [putProfile("leaver", "", "")]), { reason: "account_deleted" });
+  await assert.rejects(createUser("leaver"), { reason: "account_exists" });
+});
+
 test("a client that has cached the schema follows a schema change", async () => {
   const client = openClient();
   const schema = JSON.parse(await client.createSession().fetchSchema()) as { collections: unknown[] };

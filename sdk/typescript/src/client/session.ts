@@ -1,5 +1,7 @@
-import { ProofjoinError, UnknownOutcomeError } from "../errors.js";
+import { ProofjoinError, rejectRequest, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
+import { from } from "../query/builder.js";
 import type { Query } from "../query/query.js";
+import type { Row } from "../query/result.js";
 import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
@@ -8,6 +10,8 @@ import { type CallOptions, checkPositive } from "./options.js";
 import type { FreshScope, HeightScope, QueryResult } from "./reader.js";
 import { encodeSession, type SessionState } from "./saved_session.js";
 import { createReceipt, type Receipt, type Services, SessionWriter } from "./writer.js";
+
+const DELETION_POLL_INTERVAL_MS = 250;
 
 /** A source of verified answers: a `Session` or a `Snapshot`. */
 export interface Querier {
@@ -90,6 +94,29 @@ export class Session implements Querier {
       throw new UnknownOutcomeError(writeId, error);
     });
     return createReceipt(writeId, result);
+  }
+
+  /**
+   * Deletes the account `owner` with all its documents, and returns a height at which that is proven done. `key` is its recovery
+   * key, its own key if it has no recovery key, or an admin's. The cluster continues after an abort, and a repeated call waits again.
+   */
+  async deleteAccount(key: Key, owner: string, options: CallOptions = {}): Promise<number> {
+    await this.write(key, [{ kind: "delete_account", owner }], options).catch((error: unknown) => {
+      if (!(error instanceof WriteRejectedError && error.reason === "account_deleted" && key.account === owner)) throw error;
+    });
+    return this.waitForAccountDeletion(owner, options);
+  }
+
+  /** Returns a height at which the deleted account `owner` is proven to have no document left. Only each of its reads has a timeout. */
+  async waitForAccountDeletion(owner: string, options: CallOptions = {}): Promise<number> {
+    const query = from("$accounts").where("owner", "eq", owner).build<Row | null>();
+    for (;;) {
+      const { page, height } = await this.query(query, options);
+      const deletion = page?.["deletion"];
+      if (deletion === "done") return height;
+      if (deletion === undefined) rejectRequest(`account ${JSON.stringify(owner)} is not deleted at height ${height}`);
+      await this.services.connection.runWithDeadline(options, (deadline) => deadline.race(undefined, DELETION_POLL_INTERVAL_MS));
+    }
   }
 
   /** Returns the ids of the writes that have no known outcome, for `resolve` after a restore. */

@@ -59,6 +59,7 @@ const SYSTEM_COLLECTIONS: readonly CollectionDefinition[] = [
       { name: "recovery_key", type: "string", optional: true, min_bytes: 64, max_bytes: 64 },
       { name: "suspended", type: "bool", optional: true },
       { name: "write_limit", type: "int", optional: true, min: 0 },
+      { name: "deletion", type: "string", optional: true, min_bytes: 1, max_bytes: 16 },
     ],
   },
   {

@@ -36,6 +36,7 @@ type AccountOperation = { readonly owner: string } & (
   | { readonly kind: "set_roles"; readonly roles: readonly string[] }
   | { readonly kind: "set_suspended"; readonly suspended: boolean }
   | { readonly kind: "set_write_limit"; readonly writeLimit: number }
+  | { readonly kind: "delete_account" }
 );
 
 /** One step of an atomic write. docs/writes.md describes who may apply each kind. */
@@ -58,6 +59,7 @@ const KIND_NUMBERS: Readonly<Record<Operation["kind"], number>> = {
   set_schema: 14,
   update: 16,
   upsert: 16,
+  delete_account: 17,
 };
 const KINDS = Object.keys(KIND_NUMBERS);
 const MAX_OPERATION_COUNT = 1000;

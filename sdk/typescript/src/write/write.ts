@@ -35,6 +35,7 @@ const STATUS_NAMES = [
   "too_expensive",
   "future_timestamp",
   "tombstone_conflict",
+  "account_deleted",
 ];
 
 /** How a later write names one that it supersedes. */

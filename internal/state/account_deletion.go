@@ -1,0 +1,128 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// A deleted account keeps only its name, and no write can give it a document. An accountJob deletes its documents
+// from each collection that has an index by owner, an ownerScanJob from the others, and the last marks it done.
+
+const (
+	// heightBytes is the length of the height that precedes the owner in the name of an accountJob.
+	heightBytes = 8
+	// indexScanWorkBytes is the work of starting a scan, which reads one leaf even if it finds nothing.
+	indexScanWorkBytes = 4 << 10
+	// accountJobState never changes, because each step deletes the first entries of the owner.
+	accountJobState = "\x01"
+)
+
+func getAccountJobName(height uint64, owner string) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, height), owner...)
+}
+
+// JobsTree is the Plain tree of the jobs.
+const JobsTree = jobsTree
+
+// NewDeletionJobLeaf returns the leaf of JobsTree that makes a genesis state continue the running deletion of an account.
+// The keys are in the order of the owners.
+func NewDeletionJobLeaf(owner string) trie.Leaf {
+	return trie.Leaf{Key: getJobKey(accountJob, getAccountJobName(0, owner)), Value: trie.NewValue([]byte(accountJobState))}
+}
+
+// queueAccountJob puts the job of owner behind all others.
+func (e *execution) queueAccountJob(owner string) {
+	e.setJob(accountJob, getAccountJobName(e.height, owner), []byte(accountJobState))
+}
+
+// getDeletion returns Account.Deletion of an account's body, or nil.
+func (e *execution) getDeletion(body []byte) schema.Value {
+	return e.schema.Accounts.Fields[schema.AccountDeletion].ReadBodyValue(body)
+}
+
+// isOtherOwner reports whether owner, the value of an owner field, may name an account other than signer.
+func isOtherOwner(owner schema.Value, signer string) bool {
+	return owner != nil && string(owner) != signer && len(owner) <= write.MaxOwnerBytes
+}
+
+// checkOwnerIsNotDeleted rejects a document with these values if it would belong to a deleted account.
+func (e *execution) checkOwnerIsNotDeleted(author *author, c *collection, values []schema.Value) *rejection {
+	if c.OwnerField == nil {
+		return nil
+	}
+	if owner := values[c.OwnerField.Number]; isOtherOwner(owner, author.owner) && e.getDeletion(e.loadAccount(string(owner)).current.body) != nil {
+		return rejectf(write.AccountDeleted, "the document's owner %q is deleted", owner)
+	}
+	return nil
+}
+
+// findOwnerIndex returns an index of c that has one entry for each document and starts with its owner, or nil.
+func findOwnerIndex(c *schema.Collection) *schema.Index {
+	for _, index := range c.Indexes {
+		if index.Columns[0].Field == c.OwnerField && !index.Backfilling && !slices.ContainsFunc(index.Columns[1:], schema.Column.OmitsDocuments) {
+			return index
+		}
+	}
+	return nil
+}
+
+// continueAccountJob requeues a job that exhausts the step, so that a large account delays no other for long.
+func (e *execution) continueAccountJob(j *job) {
+	owner := string(j.name[heightBytes:])
+	j.state = nil
+	var unindexedNames []string
+	for _, c := range e.collections {
+		if c.OwnerField == nil {
+			continue
+		}
+		index := findOwnerIndex(c.Collection)
+		if index == nil {
+			unindexedNames = append(unindexedNames, c.Name)
+			continue
+		}
+		e.addWorkBytes(indexScanWorkBytes)
+		var documents []*document
+		nextKey := e.scanItems(j, index.Tree, trie.NewPrefixRange(index.Columns[0].AppendComponent(nil, schema.Value(owner))), func(key []byte, _ trie.Value) {
+			documents = append(documents, e.requireDocument(c, index.AppendPrimaryKey(nil, key)))
+		})
+		if e.deleteDocuments(documents); nextKey != nil {
+			e.queueAccountJob(owner)
+			return
+		}
+	}
+	if len(unindexedNames) > 0 {
+		e.queueOwnerScan(owner, unindexedNames)
+	} else {
+		e.finishAccountDeletion(owner)
+	}
+}
+
+// deleteDocuments reads documents, which are required, and deletes them.
+func (e *execution) deleteDocuments(documents []*document) {
+	if len(documents) == 0 || !e.loadRequired() {
+		return
+	}
+	for _, d := range documents {
+		if d.collection.Tombstones {
+			e.requestTombstone(d)
+		}
+	}
+	e.loadRequested()
+	for _, d := range documents {
+		e.deleteDocument(d)
+	}
+}
+
+// finishAccountDeletion also has the replicas purge each collection in which the account may ever have had a document.
+func (e *execution) finishAccountDeletion(owner string) {
+	e.setBody(e.loadAccount(owner), (&write.Account{Owner: owner, Deletion: write.DeletionDone}).Encode(e.schema).Body, nil)
+	for _, c := range e.collections {
+		if c.OwnerField != nil || c.Collection == e.schema.Accounts {
+			e.recordTakedown(c)
+		}
+	}
+}
