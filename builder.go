@@ -121,7 +121,8 @@ func (b Builder) Join(name string, joined Builder) Builder {
 	return b
 }
 
-// Exclude drops each row for which excluded finds a document, and proves each exclusion.
+// Exclude drops each row for which excluded finds a document, and proves each exclusion. If excluded has
+// joins, it only leads to them, and the row is dropped if one of those finds a document.
 func (b Builder) Exclude(excluded Builder) Builder {
 	node := b.adoptNode("", excluded)
 	b.template.Exclude = append(slices.Clip(b.template.Exclude), node)

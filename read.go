@@ -114,7 +114,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			return nil, err
 		}
 		if isCached {
-			c.proofs.Add(page, attempt.proof, attempt.heldParts)
+			c.proofs.Add(page, attempt.proof, attempt.heldParts, result.answer.SharesProofAcrossPages())
 		}
 		// A call ends by taking locks, for which a busy process can wait beyond the bound.
 		if scope.snapshot != nil || c.EstimateTime().Sub(result.RootTime) <= scope.maxAge {

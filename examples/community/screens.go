@@ -2,7 +2,10 @@ package main
 
 import pj "github.com/proofjoin/proofjoin"
 
-const pageSize = 20
+const (
+	pageSize       = 20
+	maxFollowCount = 5000
+)
 
 // screen is one verified request. Each has the parameter "viewer".
 type screen struct {
@@ -23,6 +26,10 @@ func selectModeration() pj.Builder {
 	return pj.From("moderation").Where("post", pj.Equal, pj.Parent("id"))
 }
 
+func selectQuoted() pj.Builder {
+	return pj.From("posts").Where("id", pj.Equal, pj.Parent("quote"))
+}
+
 // joinDetails adds what every post shows. The counts and the moderation record are embedded in the
 // post's index entry, and the author is usually pinned there, so most of this adds no proof paths.
 func joinDetails(posts pj.Builder) pj.Builder {
@@ -37,18 +44,19 @@ func joinDetails(posts pj.Builder) pj.Builder {
 
 // joinAll adds the details of each post, and the post that it quotes with its details.
 func joinAll(posts pj.Builder) pj.Builder {
-	return joinDetails(posts).Join("quoted", joinDetails(pj.From("posts").Where("id", pj.Equal, pj.Parent("quote"))))
+	return joinDetails(posts).Join("quoted", joinDetails(selectQuoted()))
 }
 
-// excludeHidden leaves out moderated posts and those of authors whom the viewer blocks.
+// excludeHidden leaves out moderated posts, those of authors whom the viewer blocks, and those that quote such an author.
 func excludeHidden(posts pj.Builder) pj.Builder {
-	return posts.Exclude(selectModeration()).Exclude(selectOwn("blocks").Where("target", pj.Equal, pj.Parent("owner")))
+	block := selectOwn("blocks").Where("target", pj.Equal, pj.Parent("owner"))
+	return posts.Exclude(selectModeration()).Exclude(block).Exclude(selectQuoted().Join("block", block))
 }
 
 // buildHome merges the posts of everyone whom the viewer follows.
 func buildHome() pj.Query {
 	posts := pj.From("posts").Where("owner", pj.In, pj.SiblingField{Name: "follows", Field: "target"})
-	return joinAll(excludeHidden(selectNewest(posts, pageSize))).Sibling("follows", selectOwn("follows").Limit(1000)).Build()
+	return joinAll(excludeHidden(selectNewest(posts, pageSize))).Sibling("follows", selectOwn("follows").Limit(maxFollowCount)).Build()
 }
 
 // buildTopic has the newest posts of "topic", its three most liked posts, its size, and the newest

@@ -164,6 +164,8 @@ func generateRequestVectors(t *testing.T) *vectorFile {
 		{"unknown key", `"limt":3`},
 		{"duplicate key", `"limit":3,"limit":4`},
 		{"limit 1,001", `"limit":1001`},
+		{"sibling with limit 10,001", `"siblings":[{"name":"s","collection":"posts","limit":10001}]`},
+		{"join of an exclusion that may find several rows", `"exclude":[{"collection":"posts",` + topic + `,"join":[` + author + `]}]`},
 		{"unknown field", `"where":[{"field":"title","value":"x"}]`},
 		{"unknown op", `"where":[{"field":"topic","op":"ne","value":"x"}]`},
 		{"no index", `"where":[{"field":"text","value":"x"}]`},
@@ -181,7 +183,7 @@ func generateRequestVectors(t *testing.T) *vectorFile {
 		{"scan_limit without exclude", topic + `,"scan_limit":5`},
 		{"limit on a list of keys", `"where":[{"field":"id","op":"in","value":["p01"]}],"limit":1`},
 		{"joins with one name", `"join":[` + author + `,` + author + `]`},
-		{"cost above 20,000", `"limit":1000,"join":[{"name":"l","collection":"likes","where":[{"field":"post","parent":"id"}]}]`},
+		{"cost above 50,000", `"limit":1000,"join":[{"name":"l","collection":"likes","where":[{"field":"post","parent":"id"}]}]`},
 	} {
 		s.addQuery(invalid[0], call{Template: `{"collection":"posts",` + invalid[1] + `}`}, schemaOnly, invalidRequest)
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxEntryBytes excludes bulk reads, of whose proofs a request could name only a small share.
-	maxEntryBytes = 1 << 20
+	// maxEntryBytes admits a timeline of 5,000 follows, and excludes bulk reads.
+	maxEntryBytes = 4 << 20
 	// entryOverheadBytes and partOverheadBytes cover the lists and the maps.
 	entryOverheadBytes = 1024
 	partOverheadBytes  = 80
@@ -55,6 +55,8 @@ type entry struct {
 	heldParts []trie.LongPart
 	// referenceCount counts the cache and each call of FindBase that reads the entry.
 	referenceCount atomic.Int32
+	// isSharedAcrossPages makes a request for another page name as much as a refresh does.
+	isSharedAcrossPages bool
 }
 
 // freeEntries holds the unreferenced entries by size class. Their proofs would otherwise be most of what a client allocates.
@@ -90,7 +92,7 @@ func (c *Cache) FindBase(key Key) *delta.Base {
 	}
 	defer found.release()
 	held := delta.NewHeldProof(found.proof, found.heldParts)
-	if found.key == key {
+	if found.key == key || found.isSharedAcrossPages {
 		return held.NewRefreshBase()
 	}
 	return held.NewOtherPageBase()
@@ -110,7 +112,7 @@ func (c *Cache) findEntry(key Key) *entry {
 }
 
 // Add copies the proof of the page key, which trie.Proof.Verify has accepted with heldParts.
-func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart) {
+func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart, isSharedAcrossPages bool) {
 	sizeClass := (len(proof) + sizeClassBytes - 1) / sizeClassBytes
 	sizeBytes := entryOverheadBytes + len(key.query.template) + len(key.query.arguments) + len(key.cursor) + sizeClass*sizeClassBytes
 	for index := range heldParts {
@@ -121,6 +123,7 @@ func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart) {
 	}
 	added := acquireEntry(sizeClass)
 	added.key, added.sizeBytes, added.proof, added.heldParts = key, sizeBytes, append(added.proof[:0], proof...), heldParts
+	added.isSharedAcrossPages = isSharedAcrossPages
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if replaced := c.pages[key]; replaced != nil {

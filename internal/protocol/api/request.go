@@ -83,7 +83,7 @@ type QueryRequest struct {
 const (
 	FingerprintBytes = 6
 	// MaxFingerprintCount limits each of the two lists.
-	MaxFingerprintCount = 4096
+	MaxFingerprintCount = 1 << 14
 )
 
 // Fingerprints names the long parts and the subtrees that a client holds; see package delta. Each

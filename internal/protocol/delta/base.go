@@ -13,8 +13,10 @@ import (
 
 // What a client names is its own choice. See journal/refresh-deltas.md.
 const (
-	// maxNamedCount keeps the request of a feed within the 8 KiB that a replica treats as small.
-	maxNamedCount = 1024
+	// smallNamedCount keeps the request of a feed within the 8 KiB that a replica treats as small. A larger
+	// proof may name one thing for each skeletonBytesPerName.
+	smallNamedCount      = 1024
+	skeletonBytesPerName = 32
 	// minNamedBytes is how many bytes a subtree has to save, beyond its named descendants, to be named itself.
 	minNamedBytes = trie.HashBytes
 	// copyBytes is the typical length of a copy in a delta.
@@ -122,7 +124,12 @@ func (h *HeldProof) listNodes() []scannedNode {
 	return nodes
 }
 
+func (h *HeldProof) getMaxNamedCount() int {
+	return min(max(smallNamedCount, len(h.skeleton)/skeletonBytesPerName), api.MaxFingerprintCount)
+}
+
 func (h *HeldProof) newBase(parts []usedPart, nodes []scannedNode) *Base {
+	maxNamedCount := h.getMaxNamedCount()
 	parts = parts[:min(len(parts), maxNamedCount)]
 	nodes = nodes[:min(len(nodes), maxNamedCount-len(parts))]
 	base := &Base{Parts: make([]trie.LongPart, len(parts)), skeleton: h.skeleton, nodes: make([]span, len(nodes))}
@@ -143,7 +150,7 @@ func (h *HeldProof) newBase(parts []usedPart, nodes []scannedNode) *Base {
 func (h *HeldProof) NewRefreshBase() *Base {
 	nodes := h.listNodes()
 	for minBytes := int32(minNamedBytes); ; minBytes += minBytes / 2 {
-		if named := selectNodes(nodes, minBytes); len(named) <= max(maxNamedCount-len(h.parts), 0) {
+		if named := selectNodes(nodes, minBytes); len(named) <= max(h.getMaxNamedCount()-len(h.parts), 0) {
 			return h.newBase(h.parts, named)
 		}
 	}

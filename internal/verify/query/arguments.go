@@ -141,7 +141,7 @@ func (e *Executor) decodeArguments(arguments []byte) error {
 func (e *Executor) decodeParameter(p *parameter, reader *codec.Reader) error {
 	maxCount := 1
 	if p.isList {
-		maxCount = MaxLimit
+		maxCount = MaxListLength
 	}
 	e.parameters[p.number] = e.parameters[p.number][:0]
 	for range reader.ReadCount("the number of values", maxCount) {

@@ -125,8 +125,8 @@ func encodeLiteral(elementType schema.Type, isList bool, input any) ([][]byte, e
 	if isList {
 		elements = ListValues(input)
 	}
-	if len(elements) > MaxLimit {
-		return nil, fmt.Errorf("list has %d elements, expected at most %d", len(elements), MaxLimit)
+	if len(elements) > MaxListLength {
+		return nil, fmt.Errorf("list has %d elements, expected at most %d", len(elements), MaxListLength)
 	}
 	components := make([][]byte, len(elements))
 	for index, element := range elements {

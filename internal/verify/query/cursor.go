@@ -116,6 +116,12 @@ func cutColumns(data []byte, columns ...schema.Column) (components, rest []byte,
 // which it was read. It is false if the proof shows that there are none.
 func (r Result) HasMore() bool { return r.executor.extent.hasMore }
 
+// SharesProofAcrossPages reports whether the proofs of all pages have many nodes in common: those of
+// the siblings, or the path to each range of a list.
+func (r Result) SharesProofAcrossPages() bool {
+	return len(r.executor.plan.roots) > 1 || r.executor.plan.getPage().list != nil
+}
+
 // NextCursor returns the cursor of the rows after the page. It is nil if there are none.
 func (r Result) NextCursor() []byte {
 	if e := r.executor; e.cursor.isBackward() {

@@ -121,8 +121,10 @@ func (e naiveEvaluator) findMatches(n *querytest.Node, where []query.Condition, 
 	return matches
 }
 
-func (e naiveEvaluator) isExcluded(n *querytest.Node, row fields) bool {
-	return slices.ContainsFunc(n.Excludes, func(exclusion *querytest.Node) bool { return len(e.findMatches(exclusion, exclusion.Where, row)) > 0 })
+func (e naiveEvaluator) findsDocument(exclusions []*querytest.Node, parent fields) bool {
+	return slices.ContainsFunc(exclusions, func(n *querytest.Node) bool {
+		return slices.ContainsFunc(e.findMatches(n, n.Where, parent), func(row fields) bool { return n.Joins == nil || e.findsDocument(n.Joins, row) })
+	})
 }
 
 // listRows returns the rows of n, with nil for an absent document of a key list.
@@ -145,7 +147,7 @@ func (e naiveEvaluator) listRows(n *querytest.Node, parent fields) (rows []field
 	if scanLimit := cmp.Or(n.ScanLimit, 10*limit+20); len(n.Excludes) > 0 && len(matches) >= scanLimit {
 		matches, isTruncated = matches[:scanLimit], !n.IsSingle
 	}
-	matches = slices.DeleteFunc(matches, func(row fields) bool { return e.isExcluded(n, row) })
+	matches = slices.DeleteFunc(matches, func(row fields) bool { return e.findsDocument(n.Excludes, row) })
 	return matches[:min(limit, len(matches))], isTruncated && len(matches) < limit
 }
 

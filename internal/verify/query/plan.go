@@ -54,7 +54,7 @@ type node struct {
 	hasSum           bool
 	// isSingle means that the conditions match at most one document.
 	isSingle bool
-	// isExclusion means that the node is one of its parent's excludes.
+	// isExclusion means that the node is one of its parent's excludes, or a join of an exclusion.
 	isExclusion bool
 	// isListSource means that a condition takes its list from this node's rows.
 	isListSource    bool
@@ -125,6 +125,7 @@ func (p planner) planTemplate(template *Template) error {
 func (p planner) planNamedNodes(nodes *[]*node, parent *node, definitions []Node, parentPath, key string) error {
 	for index := range definitions {
 		n, path := &node{name: definitions[index].Name, parent: parent}, strictjson.JoinIndex(parentPath, key, index)
+		n.isExclusion = parent != nil && parent.isExclusion
 		err := schema.CheckName(n.name)
 		if findNode(*nodes, n.name) != nil {
 			err = fmt.Errorf("name %q is already in use", n.name)
@@ -183,15 +184,19 @@ func (p planner) planAccess(n *node, definition *Node, conditions []*condition) 
 	hasExcludes := len(definition.Exclude) > 0
 	hasPaging := len(definition.OrderBy) > 0 || n.descending || definition.Limit != 0 || n.offset != 0
 	isAggregate, hasChildren := definition.Count || n.hasSum, hasExcludes || len(definition.Join) > 0
+	maxLimit := MaxLimit
+	if isSibling := n.parent == nil && n.name != ""; isSibling {
+		maxLimit = MaxListLength
+	}
 	switch {
-	case n.limit < 0 || n.limit > MaxLimit:
-		return fmt.Errorf("limit is %d, expected 1 to %d", n.limit, MaxLimit)
+	case n.limit < 0 || n.limit > maxLimit:
+		return fmt.Errorf("limit is %d, expected 1 to %d", n.limit, maxLimit)
 	case n.scanLimit < 0 || n.scanLimit > MaxCost || n.scanLimit != 0 && !hasExcludes:
 		return fmt.Errorf("scan_limit is %d, expected 1 to %d in a node with exclude", n.scanLimit, MaxCost)
 	case isAggregate && (hasPaging || hasChildren):
 		return errors.New("count and sum take no order_by, descending, limit, offset, exclude or join")
-	case n.isExclusion && (hasPaging || hasChildren || isAggregate):
-		return errors.New("an exclusion takes only collection, index and where")
+	case n.isExclusion && (hasPaging || hasExcludes || isAggregate):
+		return errors.New("an exclusion and its joins take only name, collection, index, where and join")
 	}
 	if n.operator = scanOperator; isAggregate {
 		n.operator = aggregateOperator
@@ -211,6 +216,9 @@ func (p planner) planAccess(n *node, definition *Node, conditions []*condition) 
 		if !hasExcludes {
 			n.operator = lookupOperator
 		}
+	}
+	if n.isExclusion && hasChildren && n.operator == scanOperator && !n.isSingle {
+		return errors.New("an exclusion with a join needs an equality on each field of the primary key or of a unique index")
 	}
 	return n.checkOffset(n.offset, hasExcludes)
 }

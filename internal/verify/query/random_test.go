@@ -46,7 +46,7 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 		}
 	}
 	t.Log(coverage)
-	for _, name := range []string{"lookup", "scan", "merge", "aggregate", "embedded", "pinned", "reused", "exclusion", "truncation", "offset"} {
+	for _, name := range []string{"lookup", "scan", "merge", "aggregate", "embedded", "pinned", "reused", "exclusion", "joined exclusion", "truncation", "offset"} {
 		if coverage[name] == 0 {
 			t.Errorf("no query returned a row through %q", name)
 		}
@@ -59,7 +59,10 @@ func recordCoverage(coverage map[string]int, result query.Result, page *querytes
 		coverage["pinned"] += step.PinnedCount
 		coverage["reused"] += step.ReusedCount
 	}
-	for name, isUsed := range map[string]bool{"exclusion": page.Excludes != nil, "truncation": result.Page().IsTruncated(), "offset": page.Offset > 0} {
+	for name, isUsed := range map[string]bool{
+		"exclusion": page.Excludes != nil, "truncation": result.Page().IsTruncated(), "offset": page.Offset > 0,
+		"joined exclusion": slices.ContainsFunc(page.Excludes, func(n *querytest.Node) bool { return n.Joins != nil }),
+	} {
 		if isUsed {
 			coverage[name] += result.Page().Len()
 		}
@@ -106,7 +109,7 @@ func checkWeakenedProofs(f *fixture, r request, expected fields, random *rand.Ra
 func checkPaging(e naiveEvaluator, r request, page *querytest.Node) {
 	all, expected := []any{}, []any{}
 	for index, row := range e.findMatches(page, page.Where, nil) {
-		if e.isExcluded(page, row) {
+		if e.findsDocument(page.Excludes, row) {
 			continue
 		}
 		if all = append(all, e.joinRow(page, row)); index >= int(page.Offset) {

@@ -200,19 +200,21 @@ func (s scan) filterBatch(keptCount, limit int, examined *extent) error {
 		if examined.lastKey = entry.Key; examined.firstKey == nil {
 			examined.firstKey = entry.Key
 		}
-		if !s.isExcluded(index) {
+		if !s.findsDocument(s.excludes, index) {
 			state.entries = append(state.entries, entry)
 		}
 	}
 	return nil
 }
 
-func (s scan) isExcluded(candidateIndex int) bool {
-	for _, exclusion := range s.excludes {
+// findsDocument reports whether one of exclusions has a document for this parent row, at the end of its joins.
+func (s scan) findsDocument(exclusions []*node, parentIndex int) bool {
+	for _, exclusion := range exclusions {
 		state := &s.states[exclusion.number]
-		matches := state.spans[candidateIndex]
-		if slices.ContainsFunc(state.rows[matches.start:matches.end], func(match row) bool { return match.parts != nil }) {
-			return true
+		for index := int(state.spans[parentIndex].start); index < int(state.spans[parentIndex].end); index++ {
+			if state.rows[index].parts != nil && (len(exclusion.joins) == 0 || s.findsDocument(exclusion.joins, index)) {
+				return true
+			}
 		}
 	}
 	return false

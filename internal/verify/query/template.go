@@ -21,10 +21,12 @@ const (
 	MaxTemplateBytes = 64 << 10
 	// DefaultLimit is the limit of a node that states none.
 	DefaultLimit = 100
-	// MaxLimit is the largest limit of a node, and the length of the longest list of an "in".
+	// MaxLimit is the largest limit of the page and of a join.
 	MaxLimit = 1000
+	// MaxListLength is the length of the longest list of an "in", and the largest limit of a sibling.
+	MaxListLength = 10_000
 	// MaxCost is the largest number of seeks and entries that a query may need in the worst case.
-	MaxCost = 20_000
+	MaxCost = 50_000
 )
 
 // Template is the JSON form of a query. Its Node is the page, to which a cursor applies.
@@ -56,7 +58,8 @@ type Node struct {
 	// Count makes the result the number of matching documents. Sum adds the sum of that field.
 	Count bool   `json:"count,omitempty"`
 	Sum   string `json:"sum,omitempty"`
-	// Exclude drops each row for which one of these nodes finds a document.
+	// Exclude drops each row for which one of these nodes finds a document. One that has joins
+	// only leads to them, and finds a document if one of them does.
 	Exclude []Node `json:"exclude,omitempty"`
 	// ScanLimit is the largest number of rows that Exclude examines. 0 means 10*Limit+20.
 	ScanLimit int    `json:"scan_limit,omitempty"`

@@ -69,7 +69,7 @@ func (g *Generator) generateSchema() {
 			{Name: "to_b", Type: "string", MaxBytes: 8, References: "b", Optional: g.draw(0.5)},
 			{Name: "amount", Type: "int", Min: new(int64(-9)), Max: new(int64(9))}, {Name: "number", Type: "int", Optional: name != "c"},
 			{Name: "time", Type: "timestamp"}, {Name: "flag", Type: "bool", Optional: g.draw(0.5)},
-			{Name: "tags", Type: "string_array", MaxBytes: 8, MaxItems: 3, Optional: true}, {Name: "extra", Type: "json", Optional: true},
+			{Name: "tags", Type: "string_array", MaxBytes: 8, MaxItems: 3, Optional: true}, {Name: "extra", Type: "json", MaxBytes: 64, Optional: true},
 		}}
 		g.Shuffle(len(collection.Fields), func(i, j int) {
 			collection.Fields[i], collection.Fields[j] = collection.Fields[j], collection.Fields[i]
@@ -286,14 +286,27 @@ func (g *Generator) generateAccess(parent *schema.Collection) *Node {
 	}
 	n.Limit, n.Descending = 1+g.IntN(5), g.draw(0.5)
 	for g.draw(0.25) {
-		exclusion := g.generateShortcut(index.Collection)
-		if exclusion.Count || g.draw(0.5) {
-			exclusion, _ = g.generateFilter(g.pickIndex(), index.Collection)
-		}
+		exclusion := g.generateExclusion(index.Collection, 2)
 		n.Excludes, n.Exclude, n.ScanLimit = append(n.Excludes, exclusion), append(n.Exclude, exclusion.Node), pick(g, 0, 0, 1, 4, 7)
 	}
 	if index.Kind != trie.Plain && list == nil && n.Excludes == nil && !n.IsSingle && g.draw(0.4) {
 		n.Offset = g.Uint64N(8)
+	}
+	return n
+}
+
+func (g *Generator) generateExclusion(parent *schema.Collection, depth int) *Node {
+	n := g.generateShortcut(parent)
+	if n.Count || g.draw(0.5) {
+		index := g.pickIndex()
+		if n, _ = g.generateFilter(index, parent); n.IsKeyList {
+			n.Index = index.Name
+		}
+	}
+	for number := 0; depth > 0 && (n.IsSingle || n.IsKeyList) && number < 2 && g.draw(0.5); number++ {
+		join := g.generateExclusion(must(g.Schema.FindCollection(n.Collection)), depth-1)
+		join.Name = fmt.Sprint("join", number)
+		n.Joins, n.Join = append(n.Joins, join), append(n.Join, join.Node)
 	}
 	return n
 }

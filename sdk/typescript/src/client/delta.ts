@@ -8,7 +8,10 @@ import { FIRST_INDEX_HEADER, type ScannedNode, scanLongParts, scanNodes } from "
 const DELTA_VERSION = 2;
 const FINGERPRINT_BYTES = 6;
 /** Keeps the request of a feed within the 8 KiB that a replica treats as small. */
-const MAX_NAMED_COUNT = 1024;
+const SMALL_NAMED_COUNT = 1024;
+/** A larger proof may name one thing for each `SKELETON_BYTES_PER_NAME`. */
+const SKELETON_BYTES_PER_NAME = 32;
+const MAX_NAMED_COUNT = 1 << 14;
 /** How many bytes a subtree has to save, beyond its named descendants, to be named itself. */
 const MIN_NAMED_BYTES = 32;
 /** The typical length of a copy in a delta. */
@@ -18,6 +21,10 @@ const UPPER_LEVEL_DIVISOR = 32;
 
 export function isDelta(data: Uint8Array): boolean {
   return data[0] === DELTA_VERSION;
+}
+
+function getMaxNamedCount(skeleton: Uint8Array): number {
+  return Math.min(Math.max(SMALL_NAMED_COUNT, Math.floor(skeleton.length / SKELETON_BYTES_PER_NAME)), MAX_NAMED_COUNT);
 }
 
 /** What one request names of an earlier proof. */
@@ -31,8 +38,8 @@ export class Base {
     nodes: readonly ScannedNode[],
     private readonly skeleton: Uint8Array,
   ) {
-    this.parts = parts.slice(0, MAX_NAMED_COUNT);
-    this.nodes = nodes.slice(0, MAX_NAMED_COUNT - this.parts.length);
+    this.parts = parts.slice(0, getMaxNamedCount(skeleton));
+    this.nodes = nodes.slice(0, getMaxNamedCount(skeleton) - this.parts.length);
   }
 
   get isEmpty(): boolean {
@@ -107,7 +114,8 @@ export class HeldProof {
     const nodes = scanNodes(this.skeleton);
     for (let minBytes = MIN_NAMED_BYTES; ; minBytes += Math.floor(minBytes / 2)) {
       const named = selectNodes(nodes, minBytes);
-      if (named.length <= Math.max(MAX_NAMED_COUNT - this.parts.length, 0)) return new Base(this.parts, named, this.skeleton);
+      if (named.length <= Math.max(getMaxNamedCount(this.skeleton) - this.parts.length, 0))
+        return new Base(this.parts, named, this.skeleton);
     }
   }
 

@@ -36,7 +36,7 @@ export interface ClientOptions {
   readonly preferVerifiedRoot?: boolean;
   /**
    * Limits the memory of recent proofs. A request for a cached page, or for another page of its query, names what the
-   * client holds, and the response leaves that out. The default is 4 MiB, and 0 turns this off.
+   * client holds, and the response leaves that out. The default is 8 MiB, and 0 turns this off.
    */
   readonly proofCacheBytes?: number;
   /** The text of `Session.fetchSchema` that the app has stored. The first response omits it if its hash matches. */
@@ -65,7 +65,7 @@ export function resolveLimits(options: ClientOptions) {
     maxAgeMs: checkPositive("maxAgeMs", options.maxAgeMs ?? DEFAULT_MAX_AGE_MS),
     timeoutMs: checkPositive("timeoutMs", options.timeoutMs ?? 10_000, MAX_TIMEOUT_MS),
     maxAttempts: checkPositive("maxAttempts", options.maxAttempts ?? Infinity),
-    proofCacheBytes: checkCount(options.proofCacheBytes ?? 4 << 20, Number.MAX_SAFE_INTEGER, "proofCacheBytes"),
+    proofCacheBytes: checkCount(options.proofCacheBytes ?? 8 << 20, Number.MAX_SAFE_INTEGER, "proofCacheBytes"),
     writeLifetimeMs: checkPositive("writeLifetimeMs", options.writeLifetimeMs ?? 30_000, 40_000),
   };
 }

@@ -3,8 +3,8 @@ import type { EncodedQuery } from "../query/query.js";
 import type { Proof } from "../verifier/proof.js";
 import { type Base, HeldProof } from "./delta.js";
 
-/** Excludes bulk reads, of whose proofs a request could name only a small share. */
-const MAX_ENTRY_BYTES = 1 << 20;
+/** Admits a timeline of 5,000 follows, and excludes bulk reads. */
+const MAX_ENTRY_BYTES = 4 << 20;
 /** Covers the objects of one long part. */
 const PART_OVERHEAD_BYTES = 300;
 
@@ -31,7 +31,7 @@ export class ProofCache {
     const entry = samePage ?? this.newestPages.get(queryKey);
     if (!entry) return undefined;
     if (!(entry.proof instanceof HeldProof)) entry.proof = new HeldProof(entry.proof);
-    const base = samePage ? entry.proof.createRefreshBase() : entry.proof.createOtherPageBase();
+    const base = samePage || query.sharesProofAcrossPages ? entry.proof.createRefreshBase() : entry.proof.createOtherPageBase();
     return base.isEmpty ? undefined : base;
   }
 

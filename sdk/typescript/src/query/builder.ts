@@ -74,7 +74,7 @@ export class QueryBuilder {
     return this.extend({ join: [...(this.template.join ?? []), { ...node.template, name }] });
   }
 
-  /** Drops each row for which `node` finds a document. */
+  /** Drops each row for which `node` finds a document or, if `node` has joins, for which one of those does. */
   exclude(node: QueryBuilder): QueryBuilder {
     return this.extend({ exclude: [...(this.template.exclude ?? []), node.template] });
   }

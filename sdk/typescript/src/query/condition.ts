@@ -4,9 +4,8 @@ import { rejectRequest } from "../errors.js";
 import type { Collection, Field } from "../verifier/schema.js";
 import { encodeComponent, encodeValue, type FieldType } from "../verifier/value.js";
 import type { Operand, PlanNode, Predicate } from "./plan_node.js";
-import type { Condition } from "./template.js";
+import { type Condition, MAX_LIST_LENGTH } from "./template.js";
 
-const MAX_LIST_LENGTH = 1000;
 export const MAX_OPERAND_BYTES = 512;
 const EQUALITIES: readonly string[] = ["eq", "in", "absent"];
 const BOUNDS: readonly string[] = ["gt", "ge", "lt", "le", "prefix", "present"];

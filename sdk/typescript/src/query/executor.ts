@@ -50,6 +50,11 @@ export function executeQuery(binding: Binding, proof: Proof): Answer {
   return new Executor(binding, proof).run();
 }
 
+/** Reports whether the group of an exclusion has a document at the end of its joins. */
+function findsDocument({ rows }: Group): boolean {
+  return rows.some((row) => row !== null && (row.joins.length === 0 || row.joins.some(findsDocument)));
+}
+
 class Executor {
   private readonly siblings = new Map<PlanNode, Group>();
   private readonly rowSources: RowSource[] = [];
@@ -270,7 +275,11 @@ class Executor {
       );
       group.hasMore = batch.length === count;
       const candidates = batch.map((entry) => this.openEntry(node, entry));
-      const findings = node.exclusions.map((exclusion) => this.findGroups(exclusion, candidates));
+      const findings = node.exclusions.map((exclusion) => {
+        const groups = this.findGroups(exclusion, candidates);
+        this.runJoins(exclusion, groups);
+        return groups;
+      });
       for (const [index, entry] of batch.entries()) {
         if (kept.length === limit) {
           group.hasMore = true;
@@ -278,7 +287,7 @@ class Executor {
         }
         group.first ??= entry;
         group.last = entry;
-        if (!findings.some((groups) => groups[index]?.rows.some(Boolean))) kept.push(entry);
+        if (!findings.some((groups) => findsDocument(groups[index] as Group))) kept.push(entry);
       }
     }
     return reader.reopen(kept, node.parts);

@@ -7,7 +7,7 @@ import type { PlanNode, Predicate } from "./plan_node.js";
 import type { QueryNode, Template } from "./template.js";
 
 const DEFAULT_LIMIT = 100;
-const ROW_KEYS = ["order_by", "descending", "limit", "offset", "exclude", "join"] as const;
+const PAGING_KEYS = ["order_by", "descending", "limit", "offset", "exclude"] as const;
 
 /** Where a row's body is: in its own entry of an index, in a pin, or neither. */
 export type Origin = Index | Pin | undefined;
@@ -40,9 +40,12 @@ class Planner {
   compileNode(source: QueryNode, parent: PlanNode | undefined, isExclusion: boolean, path: string): PlanNode {
     const node = this.chooseAccess(source, parent, isExclusion, path);
     if (source.offset) checkOffset(node, path);
+    if (isExclusion && source.join && node.operator === "scan" && !node.isSingle) {
+      rejectRequest(`${path}: an exclusion with a join needs an equality on each field of the primary key or of a unique index`);
+    }
     checkNames(source.join ?? [], `${path}.join`);
     node.exclusions = (source.exclude ?? []).map((child, index) => this.compileNode(child, node, true, `${path}.exclude[${index}]`));
-    node.joins = (source.join ?? []).map((child, index) => this.compileNode(child, node, false, `${path}.join[${index}]`));
+    node.joins = (source.join ?? []).map((child, index) => this.compileNode(child, node, isExclusion, `${path}.join[${index}]`));
     node.parts = findNeededParts(node.joins, node.index, 0);
     node.filterParts = findNeededParts(node.exclusions, node.index, 0);
     return node;
@@ -60,7 +63,8 @@ class Planner {
     const list = equalities.find(({ op }) => op === "in");
     const isAggregate = Boolean(source.count ?? source.sum);
     checkConditions(equalities, bounds, order, path);
-    if (isAggregate || isExclusion) forbidKeys(source, ROW_KEYS, `${path} is an ${isExclusion ? "exclusion" : "aggregate"}`);
+    if (isAggregate) forbidKeys(source, [...PAGING_KEYS, "join"], `${path} is an aggregate`);
+    if (isExclusion) forbidKeys(source, PAGING_KEYS, `${path} is an exclusion`);
     if (isAggregate && (isExclusion || list?.field.type === "string_array"))
       rejectRequest(`${path}: an aggregate is no exclusion and has no in on an array`);
     if (source.scan_limit && !source.exclude) rejectRequest(`${path} has scan_limit without exclude`);

@@ -89,7 +89,9 @@ export class Query<Page = Row[]> {
     const { limit, offset, parameters, cursor } = this.input;
     const writer = new Writer().writeByte(1).writeUvarint(limit).writeUvarint(offset).writeUvarint(parameters.size);
     for (const [name, texts] of parameters) writer.writePrefixed(encodeUtf8(name)).writeList(texts.map(encodeUtf8));
-    return { template: this.compiled.bytes, arguments: writer.finish(), cursor };
+    const { siblings, where } = this.compiled.template;
+    const sharesProofAcrossPages = siblings !== undefined || (where ?? []).some(({ op }) => op === "in");
+    return { template: this.compiled.bytes, arguments: writer.finish(), cursor, sharesProofAcrossPages };
   }
 
   /** @internal Throws `invalid_request` unless the query is valid for `schema`. */
@@ -102,4 +104,6 @@ export interface EncodedQuery {
   readonly template: Uint8Array;
   readonly arguments: Uint8Array;
   readonly cursor: Binary;
+  /** The proofs of all pages have many nodes in common: those of the siblings, or the path to each range of a list. */
+  readonly sharesProofAcrossPages: boolean;
 }

@@ -42,7 +42,9 @@ export interface Template extends QueryNode {
 
 export const MAX_TEMPLATE_BYTES = 65536;
 export const MAX_LIMIT = 1000;
-export const MAX_COST = 20000;
+/** The length of the longest list of an `in`, and the largest limit of a sibling. */
+export const MAX_LIST_LENGTH = 10_000;
+export const MAX_COST = 50_000;
 const MAX_NODE_COUNT = 64;
 
 type Normalizer = (value: unknown, path: string) => unknown;
@@ -74,7 +76,7 @@ export function normalizeTemplate(input: unknown): Template {
   };
   return normalizeNode(input, "query", {
     ...nodeKeys,
-    siblings: expectList(normalizeNode),
+    siblings: expectList((value, path) => normalizeNode(value, path, { ...nodeKeys, limit: expectCount(MAX_LIST_LENGTH) })),
     bypass_join_index: flag,
     version: expectCount(1),
   }) as Template;

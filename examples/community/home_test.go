@@ -1,0 +1,115 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	pj "github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/proofjointest"
+)
+
+const (
+	authorCount    = 5000
+	postsPerAuthor = 3
+	// The viewer "few" follows one in followStride authors, and the viewer "all" follows each.
+	followStride = 10
+)
+
+// timeline writes posts whose ids grow with their time.
+type timeline struct {
+	*testing.T
+	*proofjointest.Cluster
+	postCount int
+}
+
+func getAuthor(number int) string { return fmt.Sprint("author", number*7919%authorCount) }
+
+func (l *timeline) writeAll(operations []pj.Operation) {
+	l.Helper()
+	for batch := range slices.Chunk(operations, 1000) {
+		if _, err := l.Session.Write(l.Context(), l.AdminKey, batch...); err != nil {
+			l.Fatal(err)
+		}
+	}
+}
+
+// newPost returns the write of the next post, and its id.
+func (l *timeline) newPost(owner string, quote any) (pj.Operation, string) {
+	l.postCount++
+	id := fmt.Sprintf("p%06d", l.postCount)
+	return pj.Put("posts", pj.Fields{"id": id, "owner": owner, "quote": quote, "text": "A post whose text is long enough to be hashed: " + id}), id
+}
+
+func (l *timeline) readHome(session *pj.Session, viewer, cursor string) (result *pj.Result, ids []string) {
+	l.Helper()
+	result, err := session.Query(l.Context(), buildHome().Bind("viewer", viewer).WithCursor(cursor))
+	if err != nil {
+		l.Fatal(err)
+	}
+	for post := range result.Page().All() {
+		ids = append(ids, post.GetString("id"))
+	}
+	return result, ids
+}
+
+func TestHomeTimelineOnRunningCluster(t *testing.T) {
+	l := &timeline{T: t, Cluster: proofjointest.Start(t, proofjointest.Options{Schema: readFile(t, "schema.json")})}
+	var operations []pj.Operation
+	var newestIDs []string
+	for number := range authorCount {
+		operations = append(operations, pj.Put("follows", pj.Fields{"owner": "all", "target": getAuthor(number)}))
+		if number%followStride == 0 {
+			operations = append(operations, pj.Put("follows", pj.Fields{"owner": "few", "target": getAuthor(number)}))
+		}
+	}
+	for number := range postsPerAuthor * authorCount {
+		put, id := l.newPost(getAuthor(number), nil)
+		operations, newestIDs = append(operations, put), append(newestIDs, id)
+	}
+	slices.Reverse(newestIDs)
+	blocked, blockedID := l.newPost("blocked", nil)
+	quoteOfBlocked, _ := l.newPost(getAuthor(1), blockedID)
+	quoteOfOther, quoteID := l.newPost(getAuthor(1), newestIDs[0])
+	l.writeAll(append(operations, pj.Put("blocks", pj.Fields{"owner": "all", "target": "blocked"}), blocked, quoteOfBlocked, quoteOfOther))
+
+	t.Run("pages of 5,000 follows, without the quote of a blocked author", func(t *testing.T) {
+		expected, cursor := append([]string{quoteID}, newestIDs...), ""
+		for page := range 3 {
+			result, ids := l.readHome(l.Session, "all", cursor)
+			t.Logf("page %d: the request has %d bytes and the response %d", page, result.RequestBytes, result.ResponseBytes)
+			if expected := expected[page*pageSize:][:pageSize]; !slices.Equal(ids, expected) || result.Sibling("follows").Len() != authorCount {
+				t.Fatalf("page %d has %v of %d follows, expected %v of %d", page, ids, result.Sibling("follows").Len(), expected, authorCount)
+			}
+			cursor = result.NextCursor()
+		}
+	})
+
+	t.Run("empty polls of 500 follows while others post", func(t *testing.T) {
+		uncached, err := pj.Open(l.ManifestPath, pj.Options{ProofCacheBytes: -1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer uncached.Close()
+		first, _ := l.readHome(l.Session, "few", "")
+		for _, otherPostCount := range []int{0, 50, 200} {
+			operations = nil
+			for range otherPostCount {
+				put, _ := l.newPost(getAuthor(followStride*l.postCount+1+l.postCount%(followStride-1)), nil)
+				operations = append(operations, put)
+			}
+			l.writeAll(operations)
+			poll, ids := l.readHome(l.Session, "few", first.PreviousCursor())
+			whole, _ := l.readHome(uncached.NewSession(), "few", first.PreviousCursor())
+			t.Logf("after %d posts: the request has %d bytes, the response %d, and a whole proof %d", otherPostCount, poll.RequestBytes, poll.ResponseBytes, whole.ResponseBytes)
+			if len(ids) > 0 || 2*(poll.RequestBytes+poll.ResponseBytes) > whole.ResponseBytes {
+				t.Errorf("after %d posts, the poll has the rows %v; expected none, in half the bytes of a whole proof", otherPostCount, ids)
+			}
+		}
+		put, id := l.newPost(getAuthor(followStride), nil)
+		l.writeAll([]pj.Operation{put})
+		if _, ids := l.readHome(l.Session, "few", first.PreviousCursor()); !slices.Equal(ids, []string{id}) {
+			t.Errorf("the poll has the rows %v, expected %s", ids, id)
+		}
+	})
+}
