@@ -94,20 +94,20 @@ func TestClusterInitRefusesBadArguments(t *testing.T) {
 func TestClientTLS(t *testing.T) {
 	t.Parallel()
 	// The certificate of httptest is valid for the loopback address.
-	donor := httptest.NewTLSServer(nil)
-	donor.Close()
-	keyDER, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	keyDER, err := x509.MarshalPKCS8PrivateKey(certificateSource.TLS.Certificates[0].PrivateKey)
 	requireNoError(t, err)
 	created := clustertest.Init(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{TLSCertificateFile: "tls.crt", TLSKeyFile: "tls.key"}})
 	directory := created.Replicas[0].Directory
 	requireCommandError(t, "tls_certificate_file", "serve", "--dir", directory)
 	requireNoError(t, errors.Join(
-		os.WriteFile(filepath.Join(directory, "tls.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}), 0o600),
+		os.WriteFile(filepath.Join(directory, "tls.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}), 0o600),
 		os.WriteFile(filepath.Join(directory, "tls.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600),
 	))
 	clustertest.StartAll(t, created)
 	roots := x509.NewCertPool()
-	roots.AddCert(donor.Certificate())
+	roots.AddCert(certificateSource.Certificate())
 	f := newFixture(t, created, proofjoin.Options{TLSConfig: &tls.Config{RootCAs: roots}})
 	requireContains(t, f.loadManifest().Endpoints[0], "https://")
 	f.mustWriteProfiles(1000)

@@ -12,17 +12,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
-
-func parseSchema(t testing.TB, text string) *schema.Schema {
-	t.Helper()
-	parsed, err := schema.Parse([]byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return parsed
-}
 
 func newAdminKey(firstByte byte) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(append([]byte{firstByte}, make([]byte, ed25519.SeedSize-1)...))
@@ -50,7 +42,7 @@ func collectDocuments(t *testing.T, d *Dataset, target *schema.Schema, shardCoun
 }
 
 func TestShardsEncodeTheDatasetForAnyShardCount(t *testing.T) {
-	d, target := newTestDataset(t, Default(), 0.01), parseSchema(t, socialschema.JSON)
+	d, target := newTestDataset(t, Default(), 0.01), schematest.Parse(t, socialschema.JSON)
 	bodies, index := collectDocuments(t, d, target, 1), d.NewIndex()
 	if !maps.EqualFunc(bodies, collectDocuments(t, d, target, 7), func(a, b []byte) bool { return string(a) == string(b) }) {
 		t.Fatal("1 shard and 7 shards hold different documents")
@@ -108,14 +100,14 @@ func TestUserKeysDependOnAdminKeyAndUser(t *testing.T) {
 }
 
 func TestShardsRejectSchemaWithoutAField(t *testing.T) {
-	target := parseSchema(t, strings.Replace(socialschema.JSON, `"bio"`, `"about"`, 1))
+	target := schematest.Parse(t, strings.Replace(socialschema.JSON, `"bio"`, `"about"`, 1))
 	if _, err := newTestDataset(t, Default(), 0.01).Genesis(target, newAdminKey(1)); err == nil || !strings.Contains(err.Error(), "bio") {
 		t.Errorf("error is %v, expected it to name the field bio", err)
 	}
 }
 
 func BenchmarkShard(b *testing.B) {
-	shards, err := newTestDataset(b, Default(), 0.1).Shards(parseSchema(b, socialschema.JSON), newAdminKey(1), 1)
+	shards, err := newTestDataset(b, Default(), 0.1).Shards(schematest.Parse(b, socialschema.JSON), newAdminKey(1), 1)
 	if err != nil {
 		b.Fatal(err)
 	}

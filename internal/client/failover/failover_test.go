@@ -83,9 +83,18 @@ func (f *fleet) setFault(count int, fault behavior) {
 }
 
 func newFleet(t *testing.T, replicaCount, activeCount int) (*fleet, *failover.Pool) {
+	return newConfiguredFleet(t, replicaCount, failover.Config{ActiveCount: activeCount, MinHedgeDelay: 30 * time.Millisecond})
+}
+
+// newWriteFleet is newFleet with the delays of a pool for writes.
+func newWriteFleet(t *testing.T, replicaCount int) (*fleet, *failover.Pool) {
+	return newConfiguredFleet(t, replicaCount, failover.Config{ActiveCount: replicaCount, MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond})
+}
+
+func newConfiguredFleet(t *testing.T, replicaCount int, config failover.Config) (*fleet, *failover.Pool) {
 	replicas := new(fleet)
 	replicas.setFault(0, nil)
-	config := failover.Config{ActiveCount: activeCount, MaxInFlight: maxInFlight, Transport: replicas, MinHedgeDelay: 30 * time.Millisecond}
+	config.MaxInFlight, config.Transport = maxInFlight, replicas
 	for index := range replicaCount {
 		config.Endpoints = append(config.Endpoints, fmt.Sprint("http://r", index))
 	}

@@ -139,14 +139,7 @@ func TestSaturatedClientLeavesActiveEndpointsThatAllHang(t *testing.T) {
 // Either overload refuses far more writes than the budget holds.
 func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replicas := new(fleet)
-		pool, err := failover.NewPool(t.Context(), failover.Config{
-			Endpoints: []string{"http://r0", "http://r1"}, ActiveCount: 2, MaxInFlight: maxInFlight, Transport: replicas,
-			MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond,
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		replicas, pool := newWriteFleet(t, 2)
 		for range 2 {
 			replicas.setFault(2, refuse(api.Overloaded))
 			time.AfterFunc(2*time.Second, func() { replicas.setFault(0, nil) })
@@ -165,14 +158,7 @@ func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
 func TestQueuedWritesAreSentOldestFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 500 * time.Millisecond
-		replicas := new(fleet)
-		pool, err := failover.NewPool(t.Context(), failover.Config{
-			Endpoints: []string{"http://r0"}, ActiveCount: 1, MaxInFlight: maxInFlight, Transport: replicas,
-			MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond,
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		replicas, pool := newWriteFleet(t, 1)
 		replicas.setFault(1, answerAfter(roundTrip, "valid", nil))
 		var calls sync.WaitGroup
 		for number := range 30 * maxInFlight {
@@ -192,14 +178,7 @@ func TestQueuedWritesAreSentOldestFirst(t *testing.T) {
 // Each hedge costs a replica the signature checks of its writes, which takes capacity from the backlog.
 func TestWritesAreNotHedgedWhileOthersQueueAndAReplicaMayHoldThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replicas := new(fleet)
-		pool, err := failover.NewPool(t.Context(), failover.Config{
-			Endpoints: []string{"http://r0"}, ActiveCount: 1, MaxInFlight: maxInFlight, Transport: replicas,
-			MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond,
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		replicas, pool := newWriteFleet(t, 1)
 		var requestCount, finishedCount atomic.Int64
 		replicas.setFault(1, func(request *http.Request) (string, error) {
 			requestCount.Add(1)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -149,10 +149,7 @@ func FuzzParseResult(f *testing.F) {
 }
 
 func TestAccountRoundTripAndValidation(t *testing.T) {
-	social, err := schema.Parse([]byte(socialschema.JSON))
-	if err != nil {
-		t.Fatal(err)
-	}
+	social := schematest.Parse(t, socialschema.JSON)
 	document := newAccount().Encode(social)
 	decoded, err := write.DecodeAccount(social, document.Key, document.Body)
 	if err != nil || !cmp.Equal(decoded, newAccount()) || decoded.Validate() != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
 	"github.com/proofjoin/proofjoin/social/socialschema"
@@ -45,15 +46,6 @@ const testSchema = `{"version": 1, "collections": [
    "fields": [{"name": "post", "type": "string", "max_bytes": 8, "references": "posts"}, {"name": "text", "type": "string", "max_bytes": 64}]}]}`
 
 type fields = map[string]any
-
-func parseTestSchema(t *testing.T) *schema.Schema {
-	t.Helper()
-	parsed, err := schema.Parse([]byte(testSchema))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return parsed
-}
 
 func encodeDocument(t *testing.T, s *schema.Schema, collection string, values fields) schema.Document {
 	t.Helper()
@@ -116,7 +108,7 @@ func loadStore(t *testing.T, s *schema.Schema, documents []schema.Document) (*st
 }
 
 func TestRootEqualsNaiveRebuild(t *testing.T) {
-	s := parseTestSchema(t)
+	s := schematest.Parse(t, testSchema)
 	for seed := range 30 {
 		documents := generateDocuments(t, s, rand.New(rand.NewPCG(uint64(seed), 1)), 10*seed)
 		distinctKeys := map[string]bool{}
@@ -138,7 +130,7 @@ func TestRootEqualsNaiveRebuild(t *testing.T) {
 }
 
 func TestCheckFindsEachInconsistency(t *testing.T) {
-	s := parseTestSchema(t)
+	s := schematest.Parse(t, testSchema)
 	documents := generateDocuments(t, s, rand.New(rand.NewPCG(1, 2)), 150)
 	changes := map[string]func(tree *store.BatchTree, key []byte){
 		"missing entry": func(tree *store.BatchTree, key []byte) { tree.Delete(key) },
@@ -167,7 +159,7 @@ func TestCheckFindsEachInconsistency(t *testing.T) {
 }
 
 func TestLoadRejectsBadInput(t *testing.T) {
-	s := parseTestSchema(t)
+	s := schematest.Parse(t, testSchema)
 	user := encodeDocument(t, s, "users", fields{"id": "a", "handle": "same"})
 	errSource := errors.New("source failed")
 	canceled, cancel := context.WithCancel(t.Context())
@@ -189,10 +181,7 @@ func TestLoadRejectsBadInput(t *testing.T) {
 }
 
 func TestCheckFindsADeletedOrFutureDocument(t *testing.T) {
-	s, err := schema.Parse([]byte(socialschema.JSON))
-	if err != nil {
-		t.Fatal(err)
-	}
+	s := schematest.Parse(t, socialschema.JSON)
 	now := time.Unix(1000, 0)
 	newPost := func(id int) schema.Document {
 		return encodeDocument(t, s, "posts", fields{"id": fmt.Sprint(id), "owner": "u", "topic": "t", "created_at": now, "text": ""})

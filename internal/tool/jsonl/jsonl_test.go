@@ -15,6 +15,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 const (
@@ -31,14 +32,6 @@ const (
 		`"done":false,"tags":["x",""],"extra":{"z":1e400,"a":[1.10]}}` + "\n"
 	cleanFile = shortLine + fullLine
 )
-
-func parseSchema(t testing.TB) *schema.Schema {
-	parsed, err := schema.Parse([]byte(schemaJSON))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return parsed
-}
 
 // convert returns the export of what input imports, up to the first error.
 func convert(t testing.TB, current *schema.Schema, input string) (string, error) {
@@ -84,7 +77,7 @@ func TestFilesAsPeopleSaveThemGiveTheSameDocuments(t *testing.T) {
 		"null field":        strings.Replace(cleanFile, `"id":"a"`, `"text": null, "id" : "\u0061"`, 1),
 		"surrogate pair":    strings.Replace(cleanFile, "😀", `\uD83D\ude00`, 1),
 	} {
-		if output, err := convert(t, parseSchema(t), input); err != nil || output != cleanFile {
+		if output, err := convert(t, schematest.Parse(t, schemaJSON), input); err != nil || output != cleanFile {
 			t.Errorf("%s: error is %v, and the documents differ by %s", name, err, cmp.Diff(cleanFile, output))
 		}
 	}
@@ -120,7 +113,7 @@ func TestBadRecordIsNamedByLineAndField(t *testing.T) {
 		formatTombstone("nodes", "a"):                      `"source": unknown collection`,
 		formatTombstone("notes", "A"):                      `"key_hash"`,
 	} {
-		output, err := convert(t, parseSchema(t), shortLine+"\n"+line)
+		output, err := convert(t, schematest.Parse(t, schemaJSON), shortLine+"\n"+line)
 		if message := fmt.Sprint(err); !strings.HasPrefix(message, "line 3: ") || !strings.Contains(message, expected) || output != shortLine {
 			t.Errorf("%.80q: error is %q after %q, expected line 3 and %s after one document", line, message, output, expected)
 		}
@@ -128,7 +121,7 @@ func TestBadRecordIsNamedByLineAndField(t *testing.T) {
 }
 
 func TestTruncatedGzipIsAnError(t *testing.T) {
-	current, compressed := parseSchema(t), compress(cleanFile)
+	current, compressed := schematest.Parse(t, schemaJSON), compress(cleanFile)
 	for length := 1; length < len(compressed); length++ {
 		if _, err := convert(t, current, compressed[:length]); err == nil {
 			t.Errorf("%d of %d bytes gave no error", length, len(compressed))
@@ -137,7 +130,7 @@ func TestTruncatedGzipIsAnError(t *testing.T) {
 }
 
 func TestImporterKeepsItsOwnAccess(t *testing.T) {
-	current, importer, other := parseSchema(t), manifest.GenerateKey("admin"), manifest.GenerateKey("admin").PublicKey()
+	current, importer, other := schematest.Parse(t, schemaJSON), manifest.GenerateKey("admin"), manifest.GenerateKey("admin").PublicKey()
 	line := fmt.Sprintf(`{"collection":"$accounts","owner":"admin","keys":["%s"],"suspended":true}`, other)
 	reader, err := jsonl.NewReader(strings.NewReader(line), current, write.NewAdminAccount(importer.PublicKey()))
 	if err != nil {
@@ -155,7 +148,7 @@ func TestImporterKeepsItsOwnAccess(t *testing.T) {
 }
 
 func TestAssignmentsEqualTheirJSON(t *testing.T) {
-	current := parseSchema(t)
+	current := schematest.Parse(t, schemaJSON)
 	notes, _ := current.FindCollection("notes")
 	expected, _ := jsonl.ParseLine(current, []byte(fullLine))
 	fields, err := jsonl.ParseAssignments(notes, []string{"id=b", "at=2024-03-04T15:05:50.25Z", "text=<é😀\x00\n\"\\ud800>",
@@ -174,7 +167,7 @@ func TestAssignmentsEqualTheirJSON(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	f.Add(cleanFile)
 	f.Add(compress(cleanFile))
-	current := parseSchema(f)
+	current := schematest.Parse(f, schemaJSON)
 	f.Fuzz(func(t *testing.T, input string) {
 		exported, _ := convert(t, current, input)
 		if again, err := convert(t, current, exported); err != nil || again != exported {
@@ -189,7 +182,7 @@ func TestLongFileKeepsItsOrderUpToTheFirstError(t *testing.T) {
 	for number := range lineCount {
 		lines.WriteString(strings.Replace(shortLine, `"a"`, fmt.Sprintf(`"%d"`, number), 1))
 	}
-	output, err := convert(t, parseSchema(t), lines.String()+"{\n"+lines.String()+"[\n")
+	output, err := convert(t, schematest.Parse(t, schemaJSON), lines.String()+"{\n"+lines.String()+"[\n")
 	if output != lines.String() || err == nil || !strings.HasPrefix(err.Error(), fmt.Sprintf("line %d:", lineCount+1)) {
 		t.Fatalf("output has %d lines and the error is %v, expected the first %d lines in order and an error in the next", strings.Count(output, "\n"), err, lineCount)
 	}
