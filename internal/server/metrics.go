@@ -18,6 +18,7 @@ type metrics struct {
 	refusals       *prometheus.CounterVec
 	responseBytes  *prometheus.CounterVec
 	requestSeconds *prometheus.HistogramVec
+	sharedProofs   prometheus.Counter
 }
 
 func newMetrics() *metrics {
@@ -29,6 +30,7 @@ func newMetrics() *metrics {
 		registry: registry, registerer: registerer,
 		refusals:      factory.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total", Help: "Refused requests."}, []string{"path", "code"}),
 		responseBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: "response_bytes_total", Help: "Bytes of the bodies of answers."}, []string{"path"}),
+		sharedProofs:  factory.NewCounter(prometheus.CounterOpts{Name: "shared_proofs_total", Help: "Reads that reused the proof of an earlier read of their page."}),
 		requestSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "request_seconds", Help: "Time from the arrival of an answered request until its response is built.",
 			Buckets: prometheus.ExponentialBuckets(25e-6, 2, 18),

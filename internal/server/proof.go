@@ -50,6 +50,8 @@ type exchange struct {
 	executor query.Executor
 	encoder  delta.Encoder
 	buffer   []byte
+	// sharedKey and scratch belong to sharedProofCache.
+	sharedKey, scratch []byte
 }
 
 // The buffers of an exchange grow with its reads, so large reads have their own.
@@ -140,22 +142,19 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	// The leaves of a small proof also hold entries that it does not reveal.
 	e.prover.MaxProofBytes, e.prover.MaxLoadBytes, e.prover.BeforeWait = maxBytes, maxBytes+smallResponseBytes, r.connection.beforeWait
 	proven := &r.read
-	e.prover.HeldParts = e.encoder.Reset(&proven.Held)
-	if proven.isResults {
-		err = selectResults(e, proven, root, maxCost)
+	var prefix api.ProofResponse
+	if root.Header.Height != proven.Root.KnownHeight {
+		prefix.Certificate = root.EncodedCertificate
+	}
+	destination = prefix.Append(destination)
+	proofStart := len(destination)
+	if e.prover.HeldParts = e.encoder.Reset(&proven.Held); proven.isResults {
+		destination, err = appendResultsProof(destination, e, proven, root, maxCost)
 	} else {
-		err = s.selectQuery(e, proven, root, maxCost)
+		destination, err = s.appendQueryProof(destination, e, proven, root, maxCost)
 	}
 	if err == nil {
-		var prefix api.ProofResponse
-		if root.Header.Height != proven.Root.KnownHeight {
-			prefix.Certificate = root.EncodedCertificate
-		}
-		destination = prefix.Append(destination)
-		proofStart := len(destination)
-		if destination, err = e.prover.AppendProof(destination); err == nil {
-			destination = e.encoder.Encode(destination, proofStart)
-		}
+		destination = e.encoder.Encode(destination, proofStart)
 	}
 	if errors.Is(err, store.ErrProofTooLarge) || len(destination) > maxBytes {
 		return nil, errLargeRead
@@ -163,31 +162,47 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	return destination, err
 }
 
-func selectResults(e *exchange, proven *read, root *replica.Root, maxCost int) error {
+func appendResultsProof(destination []byte, e *exchange, proven *read, root *replica.Root, maxCost int) ([]byte, error) {
 	if len(proven.resultKeys) > maxCost {
-		return errLargeRead
+		return nil, errLargeRead
 	}
-	_, err := write.ReadResults(&e.prover, proven.resultKeys, root.Header.Timestamp)
-	return err
+	if _, err := write.ReadResults(&e.prover, proven.resultKeys, root.Header.Timestamp); err != nil {
+		return nil, err
+	}
+	return e.prover.AppendProof(destination)
 }
 
-func (s *server) selectQuery(e *exchange, proven *read, root *replica.Root, maxCost int) error {
-	var schemaParts trie.PartMask
-	if proven.SchemaHash != root.Schema.Hash {
-		schemaParts = trie.AllParts
-	}
-	if err := e.prover.Include(schema.Tree, schemaKeys, schemaParts); err != nil || len(proven.Template) == 0 {
-		return err
+func (s *server) appendQueryProof(destination []byte, e *exchange, proven *read, root *replica.Root, maxCost int) ([]byte, error) {
+	if len(proven.Template) == 0 {
+		return e.proveQuery(destination, proven, root, nil)
 	}
 	plan, err := s.plans.GetPlan(root.Schema, proven.Template)
 	if err == nil {
 		err = e.executor.Bind(plan, proven.Arguments, proven.Cursor)
 	}
+	switch {
+	case err != nil:
+		return nil, err
+	case e.executor.GetCost() > maxCost:
+		return nil, errLargeRead
+	case plan.IsShareable() && proven.Held.IsEmpty():
+		return s.sharedProofs.appendProof(destination, e, proven, root, plan)
+	}
+	return e.proveQuery(destination, proven, root, plan)
+}
+
+// proveQuery appends the proof of the schema and, unless plan is nil, of the query.
+func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Root, plan *query.Plan) ([]byte, error) {
+	var schemaParts trie.PartMask
+	if proven.SchemaHash != root.Schema.Hash {
+		schemaParts = trie.AllParts
+	}
+	err := e.prover.Include(schema.Tree, schemaKeys, schemaParts)
+	if err == nil && plan != nil {
+		err = e.executor.Prove(plan, proven.Arguments, proven.Cursor, &e.prover)
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if e.executor.GetCost() > maxCost {
-		return errLargeRead
-	}
-	return e.executor.Prove(plan, proven.Arguments, proven.Cursor, &e.prover)
+	return e.prover.AppendProof(destination)
 }

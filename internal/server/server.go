@@ -38,14 +38,15 @@ var (
 
 // server answers the client API.
 type server struct {
-	replica     *replica.Replica
-	settings    config.Settings
-	logger      *slog.Logger
-	metrics     *metrics
-	routes      map[string]*route
-	connections connectionSet
-	loop        *eventLoop
-	plans       query.Cache
+	replica      *replica.Replica
+	settings     config.Settings
+	logger       *slog.Logger
+	metrics      *metrics
+	routes       map[string]*route
+	connections  connectionSet
+	loop         *eventLoop
+	plans        query.Cache
+	sharedProofs sharedProofCache
 	// transfers covers large request bodies and large responses, and unsentResponses the part of each
 	// small response that the kernel has not taken.
 	transfers, unsentResponses *budget
@@ -75,6 +76,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 		s.routes[path] = &route{handle, path == api.QueryPath || path == api.ResultsPath, metrics.newRouteMetrics(path)}
 	}
 	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
+	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Reads that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
 	metrics.registerGauge("transfer_bytes", "Memory of large requests, and of responses that wait for their clients.", func() int64 {
 		return s.transfers.getUsedBytes() + s.unsentResponses.getUsedBytes()

@@ -13,13 +13,25 @@ type proofEncoder struct {
 	opened   *openedSet
 	kind     trie.Kind
 	maxBytes int
+	// spans is parallel to opened.names.
+	spans []TreeSpan
+}
+
+// TreeSpan locates the nodes of one tree in the output of Prover.AppendProof, from Start to End, exclusive.
+type TreeSpan struct {
+	Start, End int
+	// HasLongParts means that the nodes add to the list of long parts, which shifts the indexes in later trees.
+	HasLongParts bool
 }
 
 func (e *proofEncoder) appendTree(treeIndex int) error {
 	top := &e.opened.pages[e.opened.tops[treeIndex]]
 	e.kind = e.opened.trees[treeIndex].kind
+	start, longPartCount := e.writer.Len(), e.writer.CountLongParts()
 	e.writer.AppendRootType(getNodeType(itemFlag, top.positions, top.singleEntries))
-	return e.appendPage(top, 0)
+	err := e.appendPage(top, 0)
+	e.spans[treeIndex] = TreeSpan{start, e.writer.Len(), e.writer.CountLongParts() > longPartCount}
+	return err
 }
 
 // getNodeType returns the form in which the proof holds a position. leaves is the part of opened

@@ -149,6 +149,14 @@ func (p *Prover) AppendProof(destination []byte) ([]byte, error) {
 	}
 	e := &p.encoder
 	e.opened, e.maxBytes = &p.opened, cmp.Or(p.MaxProofBytes, math.MaxInt)
-	e.writer.HeldParts = p.HeldParts
+	e.writer.HeldParts, e.spans = p.HeldParts, append(e.spans[:0], make([]TreeSpan, len(p.opened.names))...)
 	return p.snapshot.directory.AppendProof(destination, &e.writer, p.opened.names, e.appendTree)
+}
+
+// GetTreeSpan describes the last call of AppendProof. It returns the zero value unless the tree exists and was read.
+func (p *Prover) GetTreeSpan(name string) TreeSpan {
+	if index := slices.Index(p.opened.names, name); index >= 0 {
+		return p.encoder.spans[index]
+	}
+	return TreeSpan{}
 }

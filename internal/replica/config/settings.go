@@ -69,9 +69,12 @@ func (s Settings) GetTransferBytes() int64 { return int64(min(s.Memory/8, 64<<20
 // that wait for their clients get as much again.
 func (s Settings) GetSmallReadBytes() int64 { return s.GetTransferBytes() / 4 }
 
+// GetSharedProofBytes returns the memory for the proofs of the pages that many clients read.
+func (s Settings) GetSharedProofBytes() int64 { return int64(min(s.Memory/128, 128<<20)) }
+
 // GetServerBytes returns the share of Memory that the client API uses at most. It needs the defaults.
 func (s Settings) GetServerBytes() int64 {
-	return s.GetTransferBytes() + 2*s.GetSmallReadBytes() + int64(s.MaxConnections)*connectionBytes
+	return s.GetTransferBytes() + 2*s.GetSmallReadBytes() + s.GetSharedProofBytes() + int64(s.MaxConnections)*connectionBytes
 }
 
 // GetKeyCacheBytes returns the share of Memory for the decompressed keys of frequent signers.

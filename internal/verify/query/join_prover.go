@@ -39,6 +39,8 @@ type joinStep struct {
 	field       *schema.Field
 	children    []*joinStep
 	isRowSource bool
+	// isPersonal is explained in personal_lookups.go.
+	isPersonal bool
 	// If endsWithKey is set, the page's primary key follows its constants and skippedColumns.
 	endsWithKey    bool
 	skippedColumns []schema.Column
@@ -88,7 +90,9 @@ func (p *Plan) planJoinSteps() []*joinStep {
 			steps[source.number].isRowSource = true
 		}
 	}
-	return slices.DeleteFunc(steps, func(step *joinStep) bool { return step == nil })
+	steps = slices.DeleteFunc(steps, func(step *joinStep) bool { return step == nil })
+	markPersonalSteps(steps)
+	return steps
 }
 
 // prove runs the query that e has bound.
@@ -98,7 +102,7 @@ func (p *joinProver) prove(e *Executor, reader trie.StreamingReader, root *row) 
 	for _, step := range steps {
 		state := &p.states[step.number]
 		if state.pending, state.proven = state.pending[:0], state.proven[:0]; step != p.page {
-			state.prefix, state.hasPrefix = e.buildKey(step.node, nil, step.equalities[:len(step.equalities)-1], nil, nil)
+			state.prefix, state.hasPrefix = e.buildPrefix(step)
 		}
 	}
 	s := scan{e, p.page.node, &e.states[0], p.page.descending != e.cursor.isBackward()}
@@ -111,6 +115,11 @@ func (p *joinProver) prove(e *Executor, reader trie.StreamingReader, root *row) 
 		err = p.lookUpPending(e, steps[index])
 	}
 	return err
+}
+
+// buildPrefix returns the constant start of the keys of a lookup, or false if an operand has no value.
+func (e *Executor) buildPrefix(step *joinStep) ([]byte, bool) {
+	return e.buildKey(step.node, nil, step.equalities[:len(step.equalities)-1], nil, nil)
 }
 
 // VisitEntry implements trie.EntryVisitor for the entries of the page.

@@ -90,6 +90,9 @@ func (w *Writer) checkLimits() error {
 // Len returns the length of the output so far, which lets a caller enforce a size limit.
 func (w *Writer) Len() int { return len(w.buffer) }
 
+// CountLongParts returns the number of long parts that the output so far has added to the verifier's list.
+func (w *Writer) CountLongParts() int { return len(w.longParts) }
+
 // AppendRootType starts a tree. Its root node follows.
 func (w *Writer) AppendRootType(root NodeType) {
 	w.buffer = append(w.buffer, byte(root))
