@@ -34,6 +34,10 @@ type cleaner struct {
 	// cleanedBytes counts the copied bytes, and checkpointedBytes all that were written up to the last checkpoint.
 	cleanedBytes, checkpointedBytes atomic.Int64
 
+	// writeLimit is 0 between the passes of removeGarbage. In a pass, it is the count of written bytes above which
+	// commits wait. Each cleaned segment raises it by a little less than it frees, so the garbage cannot keep growing.
+	writeLimit atomic.Int64
+
 	// mutex guards cleaned.
 	mutex   sync.Mutex
 	cleaned map[uint32]cleanedSegment
@@ -59,6 +63,12 @@ func (c *cleaner) needsCheckpoint() bool {
 	waitingBytes, disk := c.waitingBytes.Load(), c.store.segments.GetStatistics()
 	return waitingBytes > 0 && c.isUrgent.Load() ||
 		max(waitingBytes, disk.WrittenBytes-c.checkpointedBytes.Load()) > max(2*c.getMinGarbageBytes(), disk.DiskBytes/8)
+}
+
+// isBehind reports whether records are written faster than the current pass frees their space.
+func (c *cleaner) isBehind() bool {
+	limit := c.writeLimit.Load()
+	return limit != 0 && c.store.segments.GetStatistics().WrittenBytes > limit
 }
 
 // addCleaned records that the snapshots from version on do not refer to a segment.
@@ -143,7 +153,7 @@ func (c *cleaner) run(ctx context.Context) {
 	}
 }
 
-// removeGarbage cleans the emptiest segments, until the dead bytes are at most ratio of the live ones, or minBytes.
+// removeGarbage cleans segments until the dead bytes are at most ratio of the live ones, or minBytes.
 func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int64) error {
 	c.runMutex.Lock()
 	defer c.runMutex.Unlock()
@@ -165,12 +175,15 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		totalLiveBytes += liveBytes[info.Number]
 	}
 	c.bytesPerStateByte = float64(totalLiveBytes) / max(stateBytes, 1)
-	getUtilization := func(info segment.Info) float64 {
-		return float64(liveBytes[info.Number]) / float64(max(info.ByteCount, 1))
+	// The bytes freed for each one copied count by their age, because a young segment still empties by itself.
+	getBenefit := func(info segment.Info) float64 {
+		return float64(info.AgeBytes+1) * float64(info.ByteCount-liveBytes[info.Number]) / float64(liveBytes[info.Number]+1)
 	}
-	slices.SortFunc(candidates, func(a, b segment.Info) int { return cmp.Compare(getUtilization(a), getUtilization(b)) })
+	slices.SortFunc(candidates, func(a, b segment.Info) int { return cmp.Compare(getBenefit(b), getBenefit(a)) })
 	// Going a little further spreads the cost of the measurement.
 	excessBytes := sealedBytes - totalLiveBytes - getAllowance(totalLiveBytes)*15/16
+	c.writeLimit.Store(c.store.segments.GetStatistics().WrittenBytes + max(getAllowance(totalLiveBytes)/2-excessBytes, getAllowance(totalLiveBytes)/16))
+	defer c.writeLimit.Store(0)
 	// One segment at a time would leave the cleaner waiting for a busy disk, and fall behind the writes.
 	const maxConcurrentCount = 3
 	group, groupContext := errgroup.WithContext(ctx)
@@ -182,6 +195,7 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		excessBytes -= info.ByteCount - liveBytes[info.Number]
 		group.Go(func() error {
 			defer c.releaseExpired()
+			defer c.writeLimit.Add(info.ByteCount * 7 / 8)
 			return c.store.cleanSegment(groupContext, info)
 		})
 	}

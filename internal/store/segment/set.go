@@ -23,6 +23,8 @@ type file struct {
 	number uint32
 	// readUnit divides the address, offset and length of each read of records.
 	readUnit int64
+	// createdAt is Set.writtenBytes at the creation of the file, which is 0 for one that Open found.
+	createdAt int64
 	// writtenBytes is the length of the prefix that reads find in the file.
 	writtenBytes atomic.Int64
 	// tags is the union of the tags of the records.
@@ -163,7 +165,7 @@ func (s *Set) createFile(stream *Stream) (*file, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	created := &file{File: handle, readUnit: bypassCache(handle), number: uint32(number), referenceCount: 1}
+	created := &file{File: handle, readUnit: bypassCache(handle), number: uint32(number), createdAt: s.writtenBytes.Load(), referenceCount: 1}
 	created.stream.Store(stream)
 	s.setFileLocked(created.number, created)
 	return created, nil
@@ -209,6 +211,8 @@ type Info struct {
 	Number    uint32
 	ByteCount int64
 	Tags      uint64
+	// AgeBytes counts the bytes written to the set since the segment was created, or else since Open.
+	AgeBytes int64
 }
 
 // ListSealed returns the segments to which nothing more is appended, and that no commit has removed.
@@ -217,7 +221,7 @@ func (s *Set) ListSealed() (infos []Info) {
 	defer s.mutex.Unlock()
 	for _, listed := range *s.files.Load() {
 		if listed != nil && !listed.isRemoved && listed.stream.Load() == nil {
-			infos = append(infos, Info{listed.number, listed.writtenBytes.Load(), listed.tags.Load()})
+			infos = append(infos, Info{listed.number, listed.writtenBytes.Load(), listed.tags.Load(), s.writtenBytes.Load() - listed.createdAt})
 		}
 	}
 	return infos
