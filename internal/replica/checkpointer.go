@@ -61,15 +61,19 @@ func (c *checkpointer) addReplayTime(duration time.Duration) {
 	}
 }
 
-// waitForCacheSpace pauses execution while the pages exceed their memory. That happens if the disk is
-// full or slower than the writes, or if certificates are late.
-func (c *checkpointer) waitForCacheSpace(ctx context.Context) {
+// requestIfNeeded requests the checkpoint that the store needs, if any.
+func (c *checkpointer) requestIfNeeded() {
+	if c.pipeline.store.NeedsCheckpoint() {
+		c.requestCheckpoint()
+	}
+}
+
+// waitForSpace delays a commit, which has pinned base, while the store has no room for it. That happens if
+// the disk is full or slower than the writes, or if certificates are late.
+func (c *checkpointer) waitForSpace(ctx context.Context, base *store.Snapshot) {
 	p := c.pipeline
-	isFull := func() bool { return p.store.IsFull() || p.store.IsOverLimit() && p.publisher.expectsCertificates() }
-	for hasSpace := false; !hasSpace; hasSpace = !isFull() || !sleep(ctx, checkpointPollInterval) {
-		if p.store.NeedsCheckpoint() {
-			c.requestCheckpoint()
-		}
+	for (p.store.IsFull(base) || !p.store.CanFitCommit() && p.publisher.expectsCertificates()) && sleep(ctx, checkpointPollInterval) {
+		c.requestIfNeeded()
 	}
 }
 

@@ -65,20 +65,7 @@ func (p *publisher) addExecuted(root *Root) {
 			p.replica.setCondition(api.CatchingUp, "")
 		}
 	}
-	p.expireSnapshotsLocked()
-}
-
-// expireSnapshotsLocked expires the snapshots before the oldest root, unless that is also the newest. The next
-// block may have pinned the snapshot before the newest. If that expired, waitForCacheSpace would wait for the
-// pin, which only the next commit releases.
-func (p *publisher) expireSnapshotsLocked() {
-	newest := p.certified
-	if count := len(p.uncertified); count > 0 {
-		newest = p.uncertified[count-1]
-	}
-	if oldest := p.getOldestLocked(); oldest.Header.Height < newest.Header.Height {
-		p.store.ExpireBefore(oldest.Snapshot)
-	}
+	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
 }
 
 // expectsCertificates reports whether several roots await certificates that will probably come without
@@ -145,7 +132,7 @@ func (p *publisher) publishLocked(root *Root) {
 		p.replica.setCondition(api.Serving, "")
 	}
 	p.replica.window.publish(root)
-	p.expireSnapshotsLocked()
+	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
 	p.replica.metrics.certificationSeconds.Observe(p.replica.faults.readClock().Sub(root.Header.Time()).Seconds())
 }
 

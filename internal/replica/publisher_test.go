@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -50,40 +49,6 @@ func TestExecutionWithoutCertificatesExpiresTheServedRoot(t *testing.T) {
 			isExpired, state := errors.Is(err, store.ErrExpired), r.condition.Load().state
 			if isExpired == test.isServed || (r.GetNewestRoot() != nil) != test.isServed || (state == api.Serving) != test.isServed {
 				t.Errorf("expired is %t, the newest root is %v and the state is %s, expected served to be %t", isExpired, r.GetNewestRoot(), state, test.isServed)
-			}
-		})
-	}
-}
-
-func TestSnapshotThatTheNextBlockMayHavePinnedDoesNotExpire(t *testing.T) {
-	for name, isCertified := range map[string]bool{"executed": false, "certified": true} {
-		t.Run(name, func(t *testing.T) {
-			s, err := store.Open(t.TempDir(), store.Options{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer s.Close()
-			r := newServingReplica()
-			r.logger, r.metrics = slog.New(slog.DiscardHandler), &metrics{certificationSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{})}
-			p, previous := newPublisher(r, s), s.Latest()
-			p.enable(0)
-			commitKey := func(key string) *store.Snapshot {
-				batch := s.NewBatch()
-				batch.Tree("tree", trie.Plain).Put([]byte(key), nil)
-				snapshot, err := batch.Commit()
-				if err != nil {
-					t.Fatal(err)
-				}
-				return snapshot
-			}
-			root := newTestRoot(1, commitKey("executed"))
-			p.addExecuted(root)
-			if isCertified {
-				p.addCertified(root)
-			}
-			commitKey("next") // A commit frees the expired snapshots.
-			if _, err := previous.Pin(); err != nil {
-				t.Errorf("the snapshot before the only root gives %v, expected it to stay", err)
 			}
 		})
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -16,8 +18,8 @@ const (
 	// maxQueuedBlockCount is the buffer between two stages. An overloaded leader proposes empty blocks between
 	// its large ones, and those must not keep the next large one out of a stage.
 	maxQueuedBlockCount = 16
-	// maxUnpreparedCount bounds the memory of parsed writes, and the number of concurrent prefetches.
-	maxUnpreparedCount = 3
+	// maxUnpreparedCount bounds the memory of parsed writes.
+	maxUnpreparedCount = 4
 )
 
 // checkedBlock is a committed block whose signatures have been checked.
@@ -28,8 +30,8 @@ type checkedBlock struct {
 	checkTime time.Duration
 	// hasSkippedSignatures means that only the privileged writes were checked.
 	hasSkippedSignatures bool
-	// prefetched, unless nil, is closed when the block's prefetch has ended.
-	prefetched chan struct{}
+	// prefetches counts the block's running prefetches.
+	prefetches *sync.WaitGroup
 }
 
 func (b *checkedBlock) getInput() state.Input {
@@ -52,8 +54,9 @@ func (b *preparedBlock) getBusyTime() time.Duration {
 }
 
 func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) error {
-	var prefetches sync.WaitGroup
-	defer prefetches.Wait()
+	var prefetches errgroup.Group
+	prefetches.SetLimit(maxPrefetchCount)
+	defer func() { _ = prefetches.Wait() }() // They return no error.
 	for {
 		block, err := p.node.NextBlock(ctx)
 		if err != nil {
@@ -78,15 +81,7 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		p.parseWrites(&checked)
 		checked.checkTime = time.Since(start)
 		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
-		// A prefetch executes the block once more, which pays only while the block would wait anyway.
-		if len(checked.writes) > 0 && len(p.unprepared) > 1 && !p.store.IsResident() {
-			input, done := checked.getInput(), make(chan struct{})
-			checked.prefetched = done
-			prefetches.Go(func() {
-				defer close(done)
-				p.machine.Prefetch(input)
-			})
-		}
+		p.startPrefetch(&prefetches, &checked)
 		if !sendUnlessDone(ctx, output, checked) {
 			return nil
 		}
@@ -127,9 +122,7 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 			p.parseWrites(&block.checkedBlock) // The replica has become a voter since.
 		}
 		start := time.Now()
-		if block.prefetched != nil {
-			<-block.prefetched
-		}
+		block.prefetches.Wait()
 		err := p.machine.Prepare(block.getInput(), func(group *state.PreparedGroup) error {
 			block.group, block.prepareTime = group, block.prepareTime+time.Since(start)
 			if !sendUnlessDone(ctx, output, block) || !group.IsEmpty() && !sendUnlessDone(ctx, p.commitStarts, struct{}{}) {
@@ -169,22 +162,10 @@ func (p *pipeline) commitBlocks(ctx context.Context, input <-chan preparedBlock)
 		}
 		p.updateSignatureChecks()
 		close(block.done)
-		start := time.Now()
-		p.waitAfterCommit(ctx, block.group)
-		block.commitTime += time.Since(start)
+		p.checkpointer.requestIfNeeded()
 		if err := p.checkReplaySpeed(&block.checkedBlock, block.getBusyTime()); err != nil {
 			return err
 		}
-	}
-}
-
-// waitAfterCommit does not wait after an empty group. That adds no page, and the next group may have pinned a
-// snapshot from before it, which can have expired.
-func (p *pipeline) waitAfterCommit(ctx context.Context, group *state.PreparedGroup) {
-	if !group.IsEmpty() {
-		p.checkpointer.waitForCacheSpace(ctx)
-	} else if p.store.NeedsCheckpoint() {
-		p.checkpointer.requestCheckpoint()
 	}
 }
 
@@ -197,20 +178,19 @@ func (p *pipeline) commitGroups(ctx context.Context, input <-chan preparedBlock)
 		case <-ctx.Done():
 			return block, nil, nil, ctx.Err()
 		}
+		start := time.Now()
 		if !block.group.IsEmpty() {
+			p.checkpointer.waitForSpace(ctx, block.group.GetBase())
 			select {
 			case <-p.commitStarts:
 			case <-ctx.Done():
 				return block, nil, nil, ctx.Err()
 			}
 		}
-		start := time.Now()
 		if block.group.IsLast() {
 			p.replica.faults.delayWrites(ctx, len(block.writes))
 		}
-		if snapshot, effects, err = p.machine.Commit(block.group); err == nil && effects == nil {
-			p.waitAfterCommit(ctx, block.group)
-		}
+		snapshot, effects, err = p.machine.Commit(block.group)
 		block.commitTime = commitTime + time.Since(start)
 	}
 	return block, snapshot, effects, err

@@ -42,8 +42,8 @@ type Machine struct {
 	jobKinds jobKindSet
 	// pending holds the submitted groups that are neither empty nor committed, oldest first.
 	pending []*PreparedGroup
-	// workspaces are free.
-	workspaces []*workspace
+	// workspaces and prefetchWorkspaces are free. Each keeps the memory of its largest recent use, and prefetches are small.
+	workspaces, prefetchWorkspaces []*workspace
 }
 
 // Effects is what a replica must know about an executed block, beyond its snapshot.

@@ -84,6 +84,8 @@ func (t *overlayTree) findRange(r trie.Range) []int {
 type view struct {
 	base    *store.Snapshot
 	overlay *overlay
+	// isPrefetch means that no commit waits for the reads yet.
+	isPrefetch bool
 }
 
 // treeView has the methods of store.Tree that execution uses.
@@ -95,6 +97,9 @@ type treeView struct {
 
 func (v view) Tree(name string) treeView {
 	tree := treeView{base: v.base.Tree(name)}
+	if v.isPrefetch {
+		tree.base = v.base.GetPrefetchTree(name)
+	}
 	if v.overlay != nil {
 		tree.changes = v.overlay.trees[name]
 	}

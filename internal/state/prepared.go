@@ -31,6 +31,9 @@ func (g *PreparedGroup) IsLast() bool { return g.isLast }
 // IsEmpty reports whether the commit of g only prunes. Such a group holds no snapshot and little memory.
 func (g *PreparedGroup) IsEmpty() bool { return g.isEmpty }
 
+// GetBase returns the snapshot that g pins until its commit, unless it IsEmpty.
+func (g *PreparedGroup) GetBase() *store.Snapshot { return g.snapshot.base }
+
 // Prepare executes a block, with all its disk reads, and passes each group to submit. The groups go to
 // Commit in order, which may run on another goroutine. Unless a group IsEmpty, submit must return only after
 // the commits of all groups before it.
@@ -63,28 +66,28 @@ func (b *blockExecution) prepareGroup(g group) *PreparedGroup {
 	m := b.machine
 	previous := m.acquirePending()
 	if previous == nil {
-		return b.executeOnLatest(g, nil) // The group's own commit then reads the leaves of its changes as fast.
+		return b.executeOnLatest(g, view{}) // The group's own commit then reads the leaves of its changes as fast.
 	}
 	defer m.release(previous)
 	if previous.overlay == nil {
 		previous.overlay = newOverlay(previous.workspace)
 	}
-	prepared := b.executeOnLatest(g, previous.overlay)
+	prepared := b.executeOnLatest(g, view{overlay: previous.overlay})
 	if prepared.err == nil && prepared.getWorkBytes() <= b.getMaxGroupBytes() && !m.store.IsResident() {
 		prepared.prefetchChanges()
 	}
 	return prepared
 }
 
-// executeOnLatest executes g on the store's latest snapshot, below changes, which may be nil.
-func (b *blockExecution) executeOnLatest(g group, changes *overlay) *PreparedGroup {
+// executeOnLatest executes g on the store's latest snapshot, which becomes the base of snapshot.
+func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup {
 	m := b.machine
-	prepared, snapshot := &PreparedGroup{referenceCount: 1, blockEffects: b.effects}, view{overlay: changes}
+	prepared := &PreparedGroup{referenceCount: 1, blockEffects: b.effects}
 	for prepared.pin == nil {
 		snapshot.base = m.store.Latest()
 		prepared.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
 	}
-	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog))
+	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog, snapshot))
 	if prepared.execution = e; g.jobKind != 0 {
 		e.executeStep()
 		return prepared
@@ -143,13 +146,20 @@ func (m *Machine) acquirePending() *PreparedGroup {
 	return m.pending[0]
 }
 
-func (m *Machine) takeWorkspace(c *catalog.Catalog) *workspace {
+func (m *Machine) getFreeWorkspaces(snapshot view) *[]*workspace {
+	if snapshot.isPrefetch {
+		return &m.prefetchWorkspaces
+	}
+	return &m.workspaces
+}
+
+func (m *Machine) takeWorkspace(c *catalog.Catalog, snapshot view) *workspace {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for len(m.workspaces) > 0 {
-		last := len(m.workspaces) - 1
-		free := m.workspaces[last]
-		if m.workspaces = slices.Delete(m.workspaces, last, last+1); free.catalog == c {
+	for list := m.getFreeWorkspaces(snapshot); len(*list) > 0; {
+		last := len(*list) - 1
+		free := (*list)[last]
+		if *list = slices.Delete(*list, last, last+1); free.catalog == c {
 			return free
 		}
 	}
@@ -183,7 +193,8 @@ func (m *Machine) release(g *PreparedGroup) {
 	g.pin.Release()
 	if g.documentSlab.usedCount*slabChunkLength <= maxReusedDocumentCount {
 		g.reset()
-		m.workspaces = append(m.workspaces, g.workspace)
+		list := m.getFreeWorkspaces(g.snapshot)
+		*list = append(*list, g.workspace)
 	}
 }
 

@@ -170,7 +170,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 			return nil
 		})
 	}
-	store.recycler.recycleExpired()
+	store.recycler.recycleExpired(0)
 	err := group.Wait()
 	for index := range trees {
 		updates = append(updates, updates[index].forks...)

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"math"
 	"sync/atomic"
+	"time"
 )
 
 // pageSizes holds the size of some pages, and that of the inner ones among them.
@@ -13,11 +15,15 @@ func (s *pageSizes) addPage(p *page, sign int64) {
 	}
 }
 
-// cache accounts for the pages of the latest tree. The rest of limitBytes is for the pages that wait for
-// old snapshots, and for free blocks.
+// cache accounts for the pages of the latest tree. The rest of limitBytes, the reserve, is for the pages that
+// wait for old snapshots, and for free blocks.
 type cache struct {
-	limitBytes                int64
-	residentBytes, innerBytes atomic.Int64
+	limitBytes                              int64
+	residentBytes, innerBytes, reserveBytes atomic.Int64
+	// commitBytes estimates the size of the pages that the next commit replaces.
+	commitBytes atomic.Int64
+	// commitTime is that of the last commit. Store.commitMutex guards it.
+	commitTime time.Time
 	// isComplete means that every page is in memory.
 	isComplete atomic.Bool
 	// evictionCount counts the evicted pages, and isBlocked means that the last eviction could not write one.
@@ -26,10 +32,21 @@ type cache struct {
 	wake          signal
 }
 
-// getTargetBytes returns the size above which pages are evicted. What old snapshots hold grows with the
-// write rate and not with the cache: at 20,000 writes/s it reaches about 800 MB during a checkpoint.
-func (c *cache) getTargetBytes() int64 {
-	return c.limitBytes - min(c.limitBytes/6, 1<<30+c.limitBytes/32)
+// getTargetBytes returns the size above which pages are evicted.
+func (c *cache) getTargetBytes() int64 { return c.limitBytes - c.reserveBytes.Load() }
+
+// reserveHalfLife spans several checkpoints, during which old snapshots hold the most.
+const reserveHalfLife = 2 * time.Minute
+
+// recordCommit takes the size of the pages that a commit has replaced, and of all that old snapshots now hold.
+// That grows with the write rate and not with the cache, so the reserve follows its recent peak. The upper
+// bound keeps a slow reader from emptying the cache.
+func (c *cache) recordCommit(now time.Time, replacedBytes, retainedBytes int64) {
+	c.commitBytes.Store(max(replacedBytes, c.commitBytes.Load()*3/4))
+	decayedBytes := int64(float64(c.reserveBytes.Load()) * math.Exp2(-float64(now.Sub(c.commitTime))/float64(reserveHalfLife)))
+	neededBytes := retainedBytes + replacedBytes + c.limitBytes/64
+	c.reserveBytes.Store(min(max(decayedBytes, neededBytes), c.limitBytes*2/5, 1<<30+c.limitBytes/32))
+	c.commitTime = now
 }
 
 // isBehind reports whether pages arrive faster than their credits end, and take memory from old snapshots.
@@ -65,57 +82,36 @@ func (s *Store) shouldCache(mode cachingMode, isExpansion bool) bool {
 		return false
 	case isExpansion:
 		// An expansion saves microseconds, so it must not displace a leaf, which saves a disk read.
-		return c.residentBytes.Load() < c.getTargetBytes()*3/4 && !s.IsOverLimit()
+		return c.residentBytes.Load() < c.getTargetBytes()*3/4 && !s.exceedsLimit(0)
 	case mode == cacheBelowLimit:
-		return !s.IsOverLimit()
+		return !s.exceedsLimit(0)
 	default:
 		return mode == cacheAlways || s.recycler.evictedBytes.Load() < c.limitBytes/2
 	}
 }
 
-// IsOverLimit reports whether the pages exceed Options.CacheBytes, for whatever cause.
-func (s *Store) IsOverLimit() bool {
-	return s.recycler.pool.GetUsedBytes() > s.cache.getMaxUsedBytes() || s.recycler.pool.GetTotalBytes() > s.cache.limitBytes
+// exceedsLimit reports whether the pages and addedBytes exceed Options.CacheBytes, for whatever cause.
+func (s *Store) exceedsLimit(addedBytes int64) bool {
+	return s.recycler.pool.GetUsedBytes()+addedBytes > s.cache.getMaxUsedBytes() || s.recycler.pool.GetTotalBytes() > s.cache.limitBytes
 }
 
 // IsResident reports whether every page is in memory, so that a prefetch would read nothing.
 func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
 
-// IsFull reports whether the pages exceed Options.CacheBytes for a cause that passes without a commit:
-// eviction is behind, or a reader or a checkpoint holds an expired snapshot. Commits should wait while it does.
-func (s *Store) IsFull() bool {
-	c := &s.cache
-	if !s.IsOverLimit() {
-		return false
-	}
-	isDelayed := s.recycler.recycleExpired()
-	c.wake.send()
-	return s.IsOverLimit() && (isDelayed || c.residentBytes.Load() > c.getTargetBytes())
-}
+// CanFitCommit reports whether the pages stay within Options.CacheBytes through another commit like the last ones.
+func (s *Store) CanFitCommit() bool { return !s.exceedsLimit(s.cache.commitBytes.Load()) }
 
-// The usage of a page is usedFlag, which each visit sets, and a credit in units of creditUnit.
-const (
-	usedFlag   = 1
-	creditUnit = 2
-	maxCredit  = 4 * creditUnit
-)
-
-func (p *page) markUsed() {
-	if p.usage.Load()&usedFlag == 0 {
-		p.usage.Or(usedFlag)
-	}
-}
-
-// ageUsage is one pass of a clock hand over p, and reports whether p should go. A page gains credit for
-// each revolution in which it is used, however often, and spends it in those in which it is not.
-func (p *page) ageUsage(ignoresCredit bool) bool {
-	switch usage := p.usage.Load(); {
-	case usage&usedFlag != 0:
-		p.usage.Store(min(usage-usedFlag+creditUnit, maxCredit))
-	case usage > creditUnit && !ignoresCredit:
-		p.usage.Store(usage - creditUnit)
-	default:
+// IsFull reports whether a commit should wait, because the files or the pages have no room for a cause that
+// passes without it: cleaning or eviction is behind, or a reader or a checkpoint holds an expired snapshot.
+// The caller's own pin of base is no such cause.
+func (s *Store) IsFull(base *Snapshot) bool {
+	if s.cleaner.isBehind() {
 		return true
 	}
-	return false
+	if s.CanFitCommit() {
+		return false
+	}
+	isDelayed := s.recycler.recycleExpired(base.version)
+	s.cache.wake.send()
+	return !s.CanFitCommit() && (isDelayed || s.cache.residentBytes.Load() > s.cache.getTargetBytes())
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -161,6 +162,25 @@ func TestCleaningBoundsTheDisk(t *testing.T) {
 	checkDisk(t, store)
 }
 
+func TestStoreIsFullWhileTheCleanerIsBehind(t *testing.T) {
+	const cacheBytes = 8 << 20
+	store := openStore(t, Options{FS: vfs.NewMem(), CacheBytes: cacheBytes, segmentBytes: 64 << 10})
+	store.maintenanceMutex.Lock() // The cleaner cannot finish a segment.
+	for count := byte(0); !store.IsFull(store.Latest()) && store.GetStatistics().DiskBytes < 4*cacheBytes; count++ {
+		saveCounts(t, store, count)
+		store.ExpireBefore(store.Latest())
+	}
+	wasBehind := store.cleaner.isBehind()
+	if store.maintenanceMutex.Unlock(); !wasBehind {
+		t.Fatalf("statistics are %+v, expected commits to wait for the cleaner by now", store.GetStatistics())
+	}
+	for deadline := time.Now().Add(time.Minute); store.IsFull(store.Latest()); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the store is still full, expected the cleaner to end that without a commit")
+		}
+	}
+}
+
 // TestViewRetainsOnlyItsSegments reads a view after all of its segments were cleaned and removed.
 func TestViewRetainsOnlyItsSegments(t *testing.T) {
 	g := newGenerator(1)
@@ -174,7 +194,7 @@ func TestViewRetainsOnlyItsSegments(t *testing.T) {
 		latest, err := store.NewBatch().Commit()
 		requireNoError(t, err)
 		store.ExpireBefore(latest)
-		store.recycler.recycleExpired()
+		store.recycler.recycleExpired(0)
 		store.cleaner.releaseExpired()
 	}
 	g.checkSnapshot(t, view.Snapshot(), expected)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 )
@@ -36,22 +37,14 @@ func (s *Store) runEviction(ctx context.Context) {
 			return
 		}
 		// Some slack lets the next call start after many pages, not after one.
-		err := s.evictPages(ctx, c.getTargetBytes()-c.limitBytes/256)
+		err := s.evictAndMovePages(ctx, c.getTargetBytes()-c.limitBytes/256, s.selectSparseSlabs())
 		if c.isBlocked.Swap(err != nil) != (err != nil) && err != nil {
 			s.options.Logger.Error("eviction failed", "error", err)
 		}
-		s.reduceFragmentation(ctx)
 		if err != nil {
 			time.AfterFunc(retryDelay, c.wake.send)
 			sleep(ctx, retryDelay)
 		}
-	}
-}
-
-func (s *Store) reduceFragmentation(ctx context.Context) {
-	if s.isFragmented() {
-		// The moved pages take memory twice until their snapshots expire, so one pass moves few.
-		s.drainSparseSlabs(ctx, s.recycler.pool.GetTotalBytes()-s.cache.limitBytes/128)
 	}
 }
 
@@ -62,36 +55,46 @@ func sleep(ctx context.Context, duration time.Duration) {
 	}
 }
 
-// evictPages evicts pages until targetBytes remain. It returns an error if those that it could not write are too many.
-func (s *Store) evictPages(ctx context.Context, targetBytes int64) (err error) {
+// evictAndMovePages evicts pages until targetBytes remain, and moves the others out of the slabs that isSparse
+// marks by number, in the same revolution. It returns an error if those that it could not write are too many.
+func (s *Store) evictAndMovePages(ctx context.Context, targetBytes int64, isSparse []bool) (err error) {
 	// Every credit ends within this many revolutions, unless the page is in use.
-	const maxRevolutionCount = maxCredit/creditUnit + 3
+	const maxRevolutionCount = maxCredit + 3
 	c, e := &s.cache, &s.evictor
-	for revolutionCount := 0; c.residentBytes.Load() > targetBytes && ctx.Err() == nil; {
-		if revolutionCount == maxRevolutionCount {
+	isAboveTarget := func() bool { return c.residentBytes.Load() > targetBytes }
+	visit := func(parent *page, index int, child *page) {
+		// Inner pages go only when they leave the leaves too little.
+		if (!child.isInner() || c.innerBytes.Load() > targetBytes*5/8) && isAboveTarget() && child.ageUsage(c.isBehind()) {
+			e.evictPage(parent, index, child)
+		}
+		if int(child.slabNumber) < len(isSparse) && isSparse[child.slabNumber] && parent.getResidentChild(index) == child {
+			e.movePage(parent, index, child)
+		}
+		if isSparse == nil && !isAboveTarget() {
+			e.walk.budget = 0
+		}
+	}
+	start := e.getHand()
+	for ctx.Err() == nil && (isAboveTarget() || isSparse != nil) {
+		err = cmp.Or(e.runStep(visit), err)
+		switch revolutionCount := e.getHand().countRevolutions(start); {
+		case revolutionCount >= maxRevolutionCount:
 			return err
-		}
-		isFinished, stepErr := e.runStep(&e.hand, func(parent *page, index int, child *page) {
-			// Inner pages go only when they leave the leaves too little.
-			if (!child.isInner() || c.innerBytes.Load() > targetBytes*5/8) && c.residentBytes.Load() > targetBytes && child.ageUsage(c.isBehind()) {
-				e.evictPage(parent, index, child)
-			}
-			if c.residentBytes.Load() <= targetBytes {
-				e.walk.budget = 0
-			}
-		})
-		if stepErr != nil {
-			err = stepErr
-		}
-		if isFinished {
-			revolutionCount++
+		case revolutionCount > 0:
+			isSparse = nil
 		}
 	}
 	return nil
 }
 
+func (e *evictor) getHand() sweepPosition {
+	e.store.maintenanceMutex.Lock()
+	defer e.store.maintenanceMutex.Unlock()
+	return e.hand
+}
+
 // runStep calls visit for the next pages in memory, after it has dropped the expansions of a bucket.
-func (e *evictor) runStep(position *sweepPosition, visit func(parent *page, index int, child *page)) (isFinished bool, err error) {
+func (e *evictor) runStep(visit func(parent *page, index int, child *page)) error {
 	e.store.maintenanceMutex.Lock()
 	defer e.store.maintenanceMutex.Unlock()
 	e.moves, e.err = e.moves[:0], nil
@@ -107,12 +110,12 @@ func (e *evictor) runStep(position *sweepPosition, visit func(parent *page, inde
 		visit(parent, index, child)
 		return nil
 	}}
-	isFinished, _ = e.store.advanceSweep(position, &e.walk) // The walk reads no disk.
+	_, _ = e.store.advanceSweep(&e.hand, &e.walk) // The walk reads no disk.
 	for _, moved := range e.moves {
 		e.store.markPathUnsaved(moved.treeName, moved.key)
 	}
 	e.walk, e.lastParent = walk{}, nil
-	return isFinished, e.err
+	return e.err
 }
 
 // evictPage writes child unless its whole record is on disk, so that a later load takes one read.
@@ -167,30 +170,29 @@ func (s *Store) isFragmented() bool {
 	return totalBytes > s.cache.getMaxUsedBytes()+s.cache.limitBytes/128 && totalBytes-s.recycler.pool.GetUsedBytes() > s.cache.limitBytes/32
 }
 
-// drainSparseSlabs copies the pages of the emptiest slabs into others, until the pool has targetBytes.
-func (s *Store) drainSparseSlabs(ctx context.Context, targetBytes int64) {
-	pool, e := s.recycler.pool, &s.evictor
-	sparse := pool.Reclaim(targetBytes)
-	var position sweepPosition
-	for isFinished := sparse == nil; !isFinished && ctx.Err() == nil; {
-		isFinished, _ = e.runStep(&position, func(parent *page, index int, child *page) {
-			if int(child.slabNumber) >= len(sparse) || !sparse[child.slabNumber] {
-				return
-			}
-			var moved *page
-			if e.removePage(parent, index, child, func() (link, bool) {
-				moved = child.clone(poolAllocator{pool})
-				moved.usage.Store(child.usage.Load())
-				moved.base.Store(child.base.Load())
-				moved.delta.Store(child.delta.Load())
-				return newMemoryLink(moved), true
-			}) {
-				var growth pageSizes
-				growth.addPage(moved, 1)
-				s.cache.addSizes(growth)
-				// A checkpoint may be about to save child, and the copy would not learn of that.
-				e.recordMove(parent, index)
-			}
-		})
+// selectSparseSlabs marks, by number, the slabs whose pages must move to reduce the fragmentation, or returns nil.
+func (s *Store) selectSparseSlabs() []bool {
+	if !s.isFragmented() {
+		return nil
+	}
+	// The moved pages take memory twice until their snapshots expire, so one revolution moves few.
+	return s.recycler.pool.Reclaim(s.recycler.pool.GetTotalBytes() - s.cache.limitBytes/128)
+}
+
+// movePage replaces child with a copy in another slab.
+func (e *evictor) movePage(parent *page, index int, child *page) {
+	var moved *page
+	if e.removePage(parent, index, child, func() (link, bool) {
+		moved = child.clone(poolAllocator{e.store.recycler.pool})
+		moved.usage.Store(child.usage.Load())
+		moved.base.Store(child.base.Load())
+		moved.delta.Store(child.delta.Load())
+		return newMemoryLink(moved), true
+	}) {
+		var growth pageSizes
+		growth.addPage(moved, 1)
+		e.store.cache.addSizes(growth)
+		// A checkpoint may be about to save child, and the copy would not learn of that.
+		e.recordMove(parent, index)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -76,13 +77,13 @@ func TestConcurrentUse(t *testing.T) {
 	runUntilCanceled("clean", func(t *testing.T) {
 		schedule.cleanSegments(t, store, 2)
 		store.cleaner.releaseExpired()
-		store.drainSparseSlabs(t.Context(), 0)
+		requireNoError(t, store.evictAndMovePages(t.Context(), math.MaxInt64, store.recycler.pool.Reclaim(0)))
 		requireNoError(t, store.evictPages(t.Context(), int64(schedule.IntN(2)*schedule.IntN(40<<10))))
 	})
 	for range 100 {
 		current.Store(&version{g.commitBatch(t, store, expected), expected.clone()})
 		store.ExpireBefore(store.Latest())
-		store.recycler.recycleExpired()
+		store.recycler.recycleExpired(0)
 		store.recycler.pool.ClearFreeBlocks()
 	}
 	checkDisk(t, store)
@@ -423,6 +424,24 @@ func TestEvictionKeepsUsedAndInnerPages(t *testing.T) {
 		if actual := store.GetStatistics(); actual.ResidentBytes > targetBytes || actual.ResidentBytes < targetBytes*9/10 || actual.PageLoadCount != 0 || actual.InnerBytes != before.InnerBytes {
 			t.Fatalf("statistics are %+v, expected about %d resident bytes that include the used page and %d of inner pages", actual, targetBytes, before.InnerBytes)
 		}
+	}
+}
+
+func TestPageOutstaysThoseThatAreLargerOrUsedLess(t *testing.T) {
+	countIdleRevolutions := func(byteCount uint32, usedCount int) (count int) {
+		p := page{allocatedBytes: byteCount}
+		for range usedCount {
+			p.markUsed()
+			p.ageUsage(false)
+		}
+		for !p.ageUsage(false) {
+			count++
+		}
+		return count
+	}
+	once, twice, smaller := countIdleRevolutions(3000, 1), countIdleRevolutions(3000, 2), countIdleRevolutions(1000, 2)
+	if twice <= 2*once || smaller <= twice {
+		t.Errorf("a page stays %d revolutions after one use and %d after two, and a smaller one %d, expected a steep increase", once, twice, smaller)
 	}
 }
 

@@ -111,7 +111,7 @@ func loadChildren(loads []childLoad) error {
 	}
 	slices.SortFunc(reads, func(a, b *childLoad) int { return cmp.Compare(a.source, b.source) })
 	var group errgroup.Group
-	group.SetLimit(cap(tree.readers.slots))
+	group.SetLimit(tree.readers.batchCount + 1)
 	for batch := range slices.Chunk(reads, segment.MaxBatchLength) {
 		group.Go(func() error { return readBatch(batch) })
 	}

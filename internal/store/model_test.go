@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -54,6 +55,10 @@ func openStore(t testing.TB, options Options) *Store {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, store.Close()) })
 	return store
+}
+
+func (s *Store) evictPages(ctx context.Context, targetBytes int64) error {
+	return s.evictAndMovePages(ctx, targetBytes, nil)
 }
 
 // generator draws keys from a small alphabet, so that they collide and share long prefixes.

@@ -49,10 +49,8 @@ func (s *openedSet) reset() {
 }
 
 func (s *openedSet) newTree(snapshot *Snapshot, name string) Tree {
-	tree := snapshot.Tree(name)
-	if tree.beforeRead = s.beforeRead; snapshot.view == nil {
-		tree.readers, tree.caching = snapshot.store.proverReaders, cacheBelowLimit
-	}
+	tree := snapshot.getQueryTree(name)
+	tree.beforeRead = s.beforeRead
 	return tree
 }
 

@@ -2,18 +2,30 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// readerPool limits the batches of reads that one kind of caller has in progress.
-type readerPool struct{ slots chan struct{} }
+// readerPool limits the reads that one kind of caller has in progress to those of batchCount full batches.
+type readerPool struct {
+	*semaphore.Weighted
+	batchCount int
+}
 
-func newReaderPool(batchCount int) *readerPool { return &readerPool{make(chan struct{}, batchCount)} }
+func newReaderPool(batchCount int) *readerPool {
+	return &readerPool{semaphore.NewWeighted(int64(batchCount * segment.MaxBatchLength)), batchCount}
+}
+
+func (p *readerPool) acquire(readCount int) {
+	_ = p.Acquire(context.Background(), int64(readCount)) // It fails only with its context.
+}
 
 // pageReader turns records and groups into pages, which it checks against their parents.
 type pageReader struct {
@@ -34,7 +46,8 @@ var pageReaders = sync.Pool{New: func() any { return new(pageReader) }}
 
 // readBatch reads the children of at most segment.MaxBatchLength loads, and passes each to its load's finish.
 func readBatch(loads []*childLoad) error {
-	store, slots := loads[0].tree.snapshot.store, loads[0].tree.readers.slots
+	store, readers := loads[0].tree.snapshot.store, loads[0].tree.readers
+	readers.acquire(len(loads)) // A batch that waits here holds no buffer.
 	r := pageReaders.Get().(*pageReader)
 	defer func() {
 		r.records.Trim()
@@ -42,8 +55,7 @@ func readBatch(loads []*childLoad) error {
 		pageReaders.Put(r)
 	}()
 	readRecords := func() ([][]byte, error) {
-		slots <- struct{}{}
-		defer func() { <-slots }()
+		defer readers.Release(int64(len(r.locations)))
 		return r.records.Read(store.segments, r.locations)
 	}
 	r.locations, r.deltas = r.locations[:0], r.deltas[:0]
@@ -67,6 +79,7 @@ func readBatch(loads []*childLoad) error {
 	if err != nil || len(r.deltas) == 0 {
 		return err
 	}
+	readers.acquire(len(r.locations))
 	contents, err = readRecords()
 	for index := 0; index < len(contents) && err == nil; index++ {
 		err = r.finishLoad(r.deltas[index].load, contents[index], &r.deltas[index].record)

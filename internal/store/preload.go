@@ -38,7 +38,7 @@ func (s *Store) preloadPages(ctx context.Context, shouldLoad func(parent *page, 
 	slices.SortStableFunc(trees, func(a, b TreeSize) int { return cmp.Compare(a.EntryCount, b.EntryCount) })
 	hasRoom := func() bool { return s.cache.residentBytes.Load() < s.cache.getTargetBytes()*15/16 }
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(cap(s.backgroundReaders.slots))
+	group.SetLimit(2 * s.backgroundReaders.batchCount)
 	for _, size := range trees {
 		latest, pin := s.pinLatest()
 		tree := s.getBackgroundTree(latest, size.Name)

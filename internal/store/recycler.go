@@ -65,7 +65,7 @@ type recycler struct {
 	// held lists those of them that would otherwise be free.
 	heldBelow uint32
 	heldTags  uint64
-	held      []retiredPage
+	held      [][]retiredPage
 }
 
 // retiredPage is a page that has left the latest tree. Its fields save a cache miss.
@@ -112,38 +112,44 @@ func (r *recycler) holdPages(belowVersion uint32, tags uint64) {
 	r.mutex.Lock()
 	held := r.held
 	r.heldBelow, r.heldTags, r.held = belowVersion, tags, nil
-	r.unlockAndFree(held)
+	r.unlockAndFree(held...)
 }
 
-// unlockAndFree frees the pages that are not to be held. The caller holds the mutex.
-func (r *recycler) unlockAndFree(pages []retiredPage) {
-	free := pages[:0]
-	for _, retired := range pages {
-		if retired.version < r.heldBelow && retired.treeTag&r.heldTags != 0 {
-			r.held = append(r.held, retired)
-		} else {
-			free = append(free, retired)
+// unlockAndFree frees the pages that are not to be held, and takes over lists. The caller holds the mutex.
+func (r *recycler) unlockAndFree(lists ...[]retiredPage) {
+	for listIndex, pages := range lists {
+		heldCount := 0
+		for index, retired := range pages {
+			if retired.version < r.heldBelow && retired.treeTag&r.heldTags != 0 {
+				pages[index], pages[heldCount] = pages[heldCount], retired
+				heldCount++
+			}
+		}
+		if lists[listIndex] = pages[heldCount:]; heldCount > 0 {
+			r.held = append(r.held, pages[:heldCount])
 		}
 	}
 	r.mutex.Unlock()
 	var buffer [256]slab.Block
-	for group := range slices.Chunk(free, len(buffer)) {
-		for index := range group {
-			buffer[index] = group[index].Block
+	for _, free := range lists {
+		for group := range slices.Chunk(free, len(buffer)) {
+			for index := range group {
+				buffer[index] = group[index].Block
+			}
+			r.pool.Free(buffer[:len(group)]...)
 		}
-		r.pool.Free(buffer[:len(group)]...)
 	}
 }
 
 // recycleExpired frees the pages of the oldest snapshots, up to the first that is still needed. It
-// reports whether a pin or a hold keeps pages of an expired one.
-func (r *recycler) recycleExpired() (isDelayed bool) {
+// reports whether a hold, or a pin of a version below belowVersion, keeps pages of an expired one.
+func (r *recycler) recycleExpired(belowVersion uint32) (isDelayed bool) {
 	for {
 		r.mutex.Lock()
 		isExpired := len(r.retired) > 0 && r.retired[0].snapshot.version < r.oldestVersion
 		if !isExpired || !r.retired[0].snapshot.pin.readerCount.CompareAndSwap(0, math.MinInt64) {
 			defer r.mutex.Unlock()
-			return isExpired || len(r.held) > 0
+			return isExpired && r.retired[0].snapshot.version < belowVersion || len(r.held) > 0
 		}
 		oldest := r.retired[0]
 		r.retired = slices.Delete(r.retired, 0, 1)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -24,7 +25,7 @@ func checkBlocks(t *testing.T, store *Store) {
 	latest, err := store.NewBatch().Commit()
 	requireNoError(t, err)
 	store.ExpireBefore(latest)
-	store.recycler.recycleExpired()
+	store.recycler.recycleExpired(0)
 	isListed, sizes := map[*page]bool{}, pageSizes{}
 	var addChildren func(p *page)
 	addChildren = func(p *page) {
@@ -75,7 +76,7 @@ func TestPinnedSnapshotsSurviveRecycling(t *testing.T) {
 				readers.Wait()
 			}
 			store.ExpireBefore(snapshot)
-			store.recycler.recycleExpired()
+			store.recycler.recycleExpired(0)
 			store.recycler.pool.ClearFreeBlocks()
 		}
 		readers.Wait()
@@ -95,7 +96,7 @@ func TestSnapshotExpiresOnlyWithoutPins(t *testing.T) {
 		for range 10 {
 			store.ExpireBefore(g.commitBatch(t, store, expected))
 		}
-		store.recycler.recycleExpired()
+		store.recycler.recycleExpired(0)
 	}
 	commitBatches()
 	old, oldContent := store.Latest(), expected.clone()
@@ -132,7 +133,7 @@ func TestCheckpointOutlivesItsSnapshot(t *testing.T) {
 		for range 20 {
 			store.ExpireBefore(g.commitBatch(t, store, expected))
 		}
-		store.recycler.recycleExpired()
+		store.recycler.recycleExpired(0)
 		store.recycler.pool.ClearFreeBlocks()
 	}
 	commitBatches()
@@ -150,10 +151,8 @@ func TestPreloadPinsItsSnapshot(t *testing.T) {
 	expected := g.drawModel(200)
 	store := loadStore(t, newSmallOptions(), expected)
 	first, done := store.Latest(), make(chan error)
-	slots := store.backgroundReaders.slots
-	for range cap(slots) {
-		slots <- struct{}{} // The preload stops at its first read.
-	}
+	readCount := int64(store.backgroundReaders.batchCount * segment.MaxBatchLength)
+	requireNoError(t, store.backgroundReaders.Acquire(t.Context(), readCount)) // The preload stops at its first read.
 	go func() { done <- store.Preload(t.Context()) }()
 	for deadline := time.Now().Add(time.Minute); first.pin.readerCount.Load() == 0 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
@@ -163,9 +162,7 @@ func TestPreloadPinsItsSnapshot(t *testing.T) {
 	}
 	store.recycler.pool.ClearFreeBlocks()
 	readerCount := first.pin.readerCount.Load()
-	for range cap(slots) {
-		<-slots
-	}
+	store.backgroundReaders.Release(readCount)
 	if err := <-done; err != nil || readerCount < 1 {
 		t.Errorf("the preload returned %v and its snapshot had %d pins, expected nil and at least 1", err, readerCount)
 	}
@@ -211,7 +208,8 @@ func TestSlabsFollowTheSizesOfThePages(t *testing.T) {
 	for _, valueBytes := range []int{1600, 2000, 2400, 3000, 3600, 4400, 5200, 9000} {
 		for range cacheBytes / valueBytes / batchLength * 2 {
 			putEntries(t, store, next, next+batchLength, valueBytes)
-			store.reduceFragmentation(t.Context()) // A busy machine can starve the background pass.
+			// A busy machine can starve the background pass.
+			requireNoError(t, store.evictAndMovePages(t.Context(), cacheBytes, store.selectSparseSlabs()))
 			next += batchLength
 		}
 		if slabBytes := store.GetStatistics().SlabBytes; slabBytes > cacheBytes*3/2 {
@@ -224,14 +222,38 @@ func TestSlabsFollowTheSizesOfThePages(t *testing.T) {
 func TestStoreIsFullWhileAnExpiredSnapshotIsPinned(t *testing.T) {
 	const cacheBytes = 8 << 20
 	store := openStore(t, Options{FS: vfs.NewMem(), CacheBytes: cacheBytes})
-	pin, err := store.Latest().Pin()
+	pinned := store.Latest()
+	pin, err := pinned.Pin()
 	requireNoError(t, err)
 	for step := 0; store.GetStatistics().SlabBytes <= cacheBytes; step++ {
 		putEntries(t, store, 0, 200, 2000+step%2)
 	}
-	wasFull := store.IsFull()
-	if pin.Release(); !wasFull || store.IsFull() {
-		t.Errorf("IsFull was %t with the pin and is %t without it, expected true and false", wasFull, store.IsFull())
+	if store.IsFull(pinned) {
+		t.Error("IsFull is true for the commit that holds the pin, expected it not to wait for itself")
+	}
+	wasFull := store.IsFull(store.Latest())
+	if pin.Release(); !wasFull || store.IsFull(store.Latest()) {
+		t.Errorf("IsFull was %t with the pin and is %t without it, expected true and false", wasFull, store.IsFull(store.Latest()))
+	}
+}
+
+func TestReserveFollowsWhatOldSnapshotsHold(t *testing.T) {
+	const limitBytes = 1 << 30
+	c, now := cache{limitBytes: limitBytes}, time.Now()
+	for _, step := range []struct {
+		pause                             time.Duration
+		retainedBytes, minBytes, maxBytes int64
+	}{
+		{0, 0, 0, limitBytes / 32},
+		{0, limitBytes / 4, limitBytes / 4, limitBytes / 3},
+		{10 * time.Second, 0, limitBytes / 4, limitBytes / 3},
+		{time.Hour, 0, 0, limitBytes / 32},
+		{0, limitBytes, limitBytes / 3, limitBytes / 2},
+	} {
+		now = now.Add(step.pause)
+		if c.recordCommit(now, 0, step.retainedBytes); c.reserveBytes.Load() < step.minBytes || c.reserveBytes.Load() > step.maxBytes {
+			t.Errorf("reserve is %d bytes after step %+v, expected it within the step's bounds", c.reserveBytes.Load(), step)
+		}
 	}
 }
 

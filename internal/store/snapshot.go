@@ -69,6 +69,22 @@ func (s *Snapshot) Tree(name string) Tree {
 	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders, caching: cacheWhileCommitting}
 }
 
+// GetPrefetchTree is Tree for reads ahead of a commit. They do not queue with those for which a commit waits.
+func (s *Snapshot) GetPrefetchTree(name string) Tree {
+	tree := s.Tree(name)
+	tree.readers = s.store.prefetchReaders
+	return tree
+}
+
+// getQueryTree is Tree for the reads of clients.
+func (s *Snapshot) getQueryTree(name string) Tree {
+	tree := s.Tree(name)
+	if s.view == nil {
+		tree.readers, tree.caching = s.store.proverReaders, cacheBelowLimit
+	}
+	return tree
+}
+
 // CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.
 func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found bool, err error) {
 	pin, err := s.Pin()
@@ -76,7 +92,7 @@ func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found b
 		return nil, false, err
 	}
 	defer pin.Release()
-	value, found, err = s.Tree(name).Get(key)
+	value, found, err = s.getQueryTree(name).Get(key)
 	return bytes.Clone(value), found, err
 }
 

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,7 +29,7 @@ const DefaultCacheBytes = 1 << 30
 
 // Options configures a store. The zero value is valid.
 type Options struct {
-	// CacheBytes bounds the memory of all pages. 0 selects DefaultCacheBytes. Up to a sixth is for the
+	// CacheBytes bounds the memory of all pages. 0 selects DefaultCacheBytes. A part is for the
 	// pages that only older snapshots hold, which the caller limits through ExpireBefore and IsFull.
 	CacheBytes int64
 	// FS is the file system; nil selects the operating system's. Tests pass vfs.NewMem().
@@ -64,7 +65,7 @@ type Store struct {
 	// replace, leaves that were changed, and leaves that outlived a segment.
 	checkpointStream, leafStream, coldStream *segment.Stream
 	// Each kind of reader has its own limit, so that a burst of queries does not delay the next commit.
-	commitReaders, proverReaders, viewReaders, backgroundReaders *readerPool
+	commitReaders, prefetchReaders, proverReaders, viewReaders, backgroundReaders *readerPool
 
 	latest atomic.Pointer[Snapshot]
 	// commitMutex is held for the whole of a commit.
@@ -112,11 +113,13 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		options: options, segments: segments, commitSlots: newWorkerSlots(),
 		checkpointStream: segments.NewStream(), leafStream: segments.NewStream(), coldStream: segments.NewStream(),
-		commitReaders: newReaderPool(5), proverReaders: newReaderPool(32), viewReaders: newReaderPool(8), backgroundReaders: newReaderPool(6),
+		commitReaders: newReaderPool(4), prefetchReaders: newReaderPool(5), proverReaders: newReaderPool(4),
+		viewReaders: newReaderPool(4), backgroundReaders: newReaderPool(3),
 	}
 	s.latest.Store(newSnapshot(s, trees))
 	s.metadata.Store(&metadata)
 	s.cache.limitBytes, s.cache.wake = options.CacheBytes, newSignal()
+	s.cache.recordCommit(time.Now(), 0, 0)
 	s.recycler.pool, s.evictor.store = slab.NewPool(s.cache.getMaxUsedBytes()), s
 	s.cache.isComplete.Store(len(trees) == 0)
 	s.cleaner.store, s.cleaner.wake, s.cleaner.cleaned, s.cleaner.purged = s, newSignal(), map[uint32]cleanedSegment{}, map[uint32]bool{}
@@ -152,8 +155,10 @@ func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) {
 	for _, update := range updates {
 		growth.totalBytes, growth.innerBytes = growth.totalBytes+update.growth.totalBytes, growth.innerBytes+update.growth.innerBytes
 	}
-	next.version, next.supersededBytes = base.version+1, base.supersededBytes+s.recycler.retire(base, updates)
+	retiredBytes := s.recycler.retire(base, updates)
+	next.version, next.supersededBytes = base.version+1, base.supersededBytes+retiredBytes
 	s.latest.Store(next)
+	s.cache.recordCommit(time.Now(), retiredBytes, s.recycler.pool.GetUsedBytes()-s.cache.residentBytes.Load()-growth.totalBytes)
 	if s.cache.addSizes(growth); s.isFragmented() {
 		s.cache.wake.send()
 	}

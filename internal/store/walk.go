@@ -1,8 +1,11 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"math"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -83,6 +86,16 @@ const sweepStepCount = 4096
 type sweepPosition struct {
 	treeName string
 	start    []byte
+	// finishedCount is the number of times that the walk has passed the last tree.
+	finishedCount int
+}
+
+// countRevolutions returns the number of whole walks from earlier to p.
+func (p sweepPosition) countRevolutions(earlier sweepPosition) int {
+	if cmp.Or(strings.Compare(p.treeName, earlier.treeName), bytes.Compare(p.start, earlier.start)) < 0 {
+		return p.finishedCount - earlier.finishedCount - 1
+	}
+	return p.finishedCount - earlier.finishedCount
 }
 
 // advanceSweep continues w on the latest snapshot for one step, and reports whether it has passed the last tree.
@@ -95,14 +108,14 @@ func (s *Store) advanceSweep(position *sweepPosition, w *walk) (isFinished bool,
 			continue
 		}
 		if tree.name > position.treeName {
-			*position = sweepPosition{treeName: tree.name}
+			position.treeName, position.start = tree.name, nil
 		}
 		w.tree = s.getBackgroundTree(latest, tree.name)
 		if position.start, err = w.visitRange(tree.top, trie.Range{Start: position.start}); position.start != nil || err != nil {
 			return false, err
 		}
 	}
-	*position = sweepPosition{}
+	*position = sweepPosition{finishedCount: position.finishedCount + 1}
 	return true, nil
 }
 

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A prefetch alternates between the processor and the disk, and pins a snapshot. Several short ones
+// keep the disk busy, and retain fewer pages than a long one.
+const (
+	prefetchWriteCount = 512
+	maxPrefetchCount   = 6
+)
+
+// startPrefetch starts in group the disk reads of block. It returns once the last has started.
+func (p *pipeline) startPrefetch(group *errgroup.Group, block *checkedBlock) {
+	block.prefetches = new(sync.WaitGroup)
+	// A prefetch executes the writes once more, which pays only if they would wait anyway.
+	if p.store.IsResident() || len(p.unprepared) <= 1 && len(block.writes) <= maxPrefetchCount*prefetchWriteCount {
+		return
+	}
+	for writes := range slices.Chunk(block.writes, prefetchWriteCount) {
+		input, pending := block.getInput(), block.prefetches
+		input.Writes = writes
+		pending.Add(1)
+		group.Go(func() error {
+			defer pending.Done()
+			p.machine.Prefetch(input)
+			return nil
+		})
+	}
+}
