@@ -57,6 +57,7 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 	var prefetches errgroup.Group
 	prefetches.SetLimit(maxPrefetchCount)
 	defer func() { _ = prefetches.Wait() }() // They return no error.
+	gate := preloadGate{deadline: time.Now().Add(maxReplayTime)}
 	for {
 		block, err := p.node.NextBlock(ctx)
 		if err != nil {
@@ -81,6 +82,7 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		p.parseWrites(&checked)
 		checked.checkTime = time.Since(start)
 		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
+		gate.waitForPreload(ctx, p, &checked)
 		p.startPrefetch(&prefetches, &checked)
 		if !sendUnlessDone(ctx, output, checked) {
 			return nil
