@@ -133,8 +133,8 @@ func DeleteAccount(owner string) Operation {
 	return newAccountOperation(write.DeleteAccount, Account{Owner: owner})
 }
 
-// SetSchema replaces the schema with a compatible one. It needs the role "admin", and must be the
-// only operation of its write.
+// SetSchema starts a schema change, which docs/schema-changes.md describes; see also Session.WaitForSchemaChange.
+// It needs the role "admin", and must be the only operation of its write.
 func SetSchema(schemaJSON []byte) Operation {
 	return Operation{encoded: write.Operation{Kind: write.SetSchema, Body: schemaJSON}}
 }
@@ -156,14 +156,6 @@ func encodeOperations(current *schema.Schema, operations []Operation) ([]write.O
 
 func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 	encoded := o.encoded
-	if encoded.Kind == write.SetSchema {
-		// A receipt says only that a change is invalid; the same check here says why.
-		proposed, err := schema.Parse(encoded.Body)
-		if err == nil {
-			_, err = current.PrepareChange(proposed)
-		}
-		return encoded, err
-	}
 	if !o.hasDocument {
 		return encoded, nil
 	}

@@ -41,6 +41,8 @@ type readScope struct {
 	// isForWrite means that the answer only prepares a write, and so waits for no nonce exchange. An old
 	// root can make the write expire or fail, which its receipt proves.
 	isForWrite bool
+	// needsCatalog makes the request name no schema, so that the proof holds all of its leaf.
+	needsCatalog bool
 }
 
 func (s *Session) newReadScope() readScope {
@@ -55,19 +57,22 @@ func (c *Client) runQuery(ctx context.Context, scope readScope, query *Query) (*
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	validate := func(current *schema.Schema) error { return query.validate(&c.plans, current, &request) }
-	// A client without a schema gets it with its first answer. If the replicas refuse that query,
-	// the proven schema gives an error that does not depend on their word.
-	isValidated := c.schema.Load() != nil
-	if isValidated {
-		if err := c.useSchema(ctx, scope, validate); err != nil {
+	// A client without a schema gets it with its first answer.
+	if cached := c.schema.Load(); cached != nil && validate(cached.schema) != nil {
+		if err := c.checkQuery(ctx, scope, validate); err != nil {
 			return nil, err
 		}
 	}
+	cached := c.schema.Load()
 	result, err := c.read(ctx, scope, &request)
-	if !isValidated && errors.Is(err, ErrInvalidRequest) {
-		return nil, cmp.Or(c.useSchema(ctx, scope, validate), err)
+	if !errors.Is(err, ErrInvalidRequest) {
+		return result, err
 	}
-	return result, err
+	if checkErr := c.checkQuery(ctx, scope, validate); checkErr != nil || c.schema.Load() == cached {
+		return nil, cmp.Or(checkErr, err)
+	}
+	// The replicas may have refused the query under the previous schema.
+	return c.read(ctx, scope, &request)
 }
 
 // readSchema returns a result that has only the header and the schema.
@@ -167,9 +172,11 @@ func (a *readAttempt) encodeRequest() []byte {
 		root.MinHeight = a.scope.session.Height()
 	}
 	root.KnownHeight = getHeight(a.known)
-	if a.cached != nil {
+	switch expected := a.client.expectedSchema; {
+	case a.scope.needsCatalog:
+	case a.cached != nil:
 		a.request.SchemaHash = a.cached.schema.Hash
-	} else if expected := a.client.expectedSchema; expected != nil {
+	case expected != nil:
 		a.request.SchemaHash = expected.Hash
 	}
 	if a.base != nil {
@@ -226,6 +233,8 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	}
 	if len(a.request.Template) > 0 {
 		err = result.execute(&a.client.plans, &a.request)
+	} else if a.scope.needsCatalog {
+		_, err = lookupCatalog(&workspace.proof)
 	}
 	// The schema or the data can prove a query invalid, which counts only under an acceptable root.
 	if err != nil && !errors.Is(err, query.ErrInvalidQuery) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -20,6 +21,14 @@ type schemaCache struct {
 	schema *schema.Schema
 	// height is that of the root under which the schema was first proven.
 	height uint64
+	// isSuspect means that the cluster rejected a write that the schema had accepted, so it has probably changed.
+	isSuspect atomic.Bool
+}
+
+// isSchemaUsable reports whether the client has a schema by which to encode a write.
+func (c *Client) isSchemaUsable() bool {
+	cached := c.schema.Load()
+	return cached != nil && !cached.isSuspect.Load()
 }
 
 // resolveSchema returns the schema that a verified proof commits to. cached, which may be nil, is
@@ -32,6 +41,9 @@ func (c *Client) resolveSchema(proof *trie.Proof, cached *schemaCache, height ui
 	}
 	for _, candidate := range [...]*schemaCache{cached, c.schema.Load()} {
 		if candidate != nil && candidate.schema.Hash == hash {
+			if candidate.isSuspect.Load() {
+				candidate.isSuspect.Store(false)
+			}
 			return candidate, nil
 		}
 	}
@@ -83,20 +95,22 @@ func (c *Client) refreshIf(ctx context.Context, scope readScope, isNeeded func()
 		return nil
 	}
 	scope.isForWrite = true
-	_, err := c.fetchSchema(ctx, scope)
+	result, err := c.readSchema(ctx, scope)
+	if err == nil {
+		result.Release()
+	}
 	return err
 }
 
-// FetchSchema returns the cluster's verified schema as JSON.
+// FetchSchema returns the cluster's verified schema as JSON, as the last SetSchema declared it.
 func (s *Session) FetchSchema(ctx context.Context) ([]byte, error) {
 	return s.client.fetchSchema(ctx, s.newReadScope())
 }
 
 func (c *Client) fetchSchema(ctx context.Context, scope readScope) ([]byte, error) {
-	result, err := c.readSchema(ctx, scope)
+	current, err := c.readCatalog(ctx, scope)
 	if err != nil {
 		return nil, err
 	}
-	defer result.Release()
-	return bytes.Clone(result.schema.JSON), nil
+	return current.Declared.JSON, nil
 }

@@ -97,7 +97,10 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 	if err := validateKey(key); err != nil {
 		return nil, err
 	}
-	if err := s.client.refreshIf(ctx, s.newReadScope(), func() bool { return s.client.schema.Load() == nil }); err != nil {
+	if err := s.client.refreshIf(ctx, s.newReadScope(), func() bool { return !s.client.isSchemaUsable() }); err != nil {
+		return nil, err
+	}
+	if err := s.checkSchemaChange(ctx, operations); err != nil {
 		return nil, err
 	}
 	unsigned := write.Write{Account: key.Account}
@@ -212,6 +215,9 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 	s.mutex.Lock()
 	s.unresolved.remove(id)
 	s.mutex.Unlock()
+	if cached := s.client.schema.Load(); cached != nil && (result.Status == write.InvalidDocument || result.Status == write.UnknownCollection) {
+		cached.isSuspect.Store(true)
+	}
 	switch result.Status {
 	case write.Applied:
 		return Receipt{id, height, time.UnixMicro(result.Timestamp).UTC(), result.Position}, nil

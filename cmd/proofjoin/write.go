@@ -25,8 +25,7 @@ func (f *writeFlags) register(command *cobra.Command) {
 	requireFlags(command, "key")
 }
 
-// runWrite signs the operation that build returns, and prints its receipt. After a timeout it waits
-// for the final outcome.
+// runWrite calls sendWrite with the operation that build returns.
 func (f *writeFlags) runWrite(command *cobra.Command, build func(*proofjoin.Session) (proofjoin.Operation, error)) error {
 	key, err := proofjoin.LoadKey(f.keyPath)
 	if err != nil {
@@ -37,17 +36,22 @@ func (f *writeFlags) runWrite(command *cobra.Command, build func(*proofjoin.Sess
 		if err != nil {
 			return err
 		}
-		receipt, err := session.Write(command.Context(), key, operation)
-		var unknown *proofjoin.UnknownOutcomeError
-		if errors.As(err, &unknown) {
-			command.PrintErrf("%v\nwaiting for the final outcome; `proofjoin resolve` also finds it by that id\n", err)
-			receipt, err = session.Resolve(command.Context(), unknown.ID)
-		}
-		if err != nil {
-			return err
-		}
-		return printReceipt(command, receipt, f.isJSON)
+		return f.sendWrite(command, session, key, operation)
 	})
+}
+
+// sendWrite signs operation and prints its receipt. After a timeout it waits for the final outcome.
+func (f *writeFlags) sendWrite(command *cobra.Command, session *proofjoin.Session, key *proofjoin.Key, operation proofjoin.Operation) error {
+	receipt, err := session.Write(command.Context(), key, operation)
+	var unknown *proofjoin.UnknownOutcomeError
+	if errors.As(err, &unknown) {
+		command.PrintErrf("%v\nwaiting for the final outcome; `proofjoin resolve` also finds it by that id\n", err)
+		receipt, err = session.Resolve(command.Context(), unknown.ID)
+	}
+	if err != nil {
+		return err
+	}
+	return printReceipt(command, receipt, f.isJSON)
 }
 
 func printReceipt(command *cobra.Command, receipt proofjoin.Receipt, isJSON bool) error {

@@ -30,7 +30,7 @@ func prepareVersion1Change(current *catalog.Catalog, schemaJSON []byte) (*catalo
 	if !catalog.IsPublic(next) {
 		return nil, fmt.Errorf("%w: it has a key that rules version 1 does not know", schema.ErrInvalidSchema)
 	}
-	if next, err = current.Public.PrepareChange(next); err != nil {
+	if next, err = current.Public.PrepareVersion1Change(next); err != nil {
 		return nil, err
 	}
 	return catalog.New(next)

@@ -50,6 +50,15 @@ func (t Task) String() string {
 	}
 }
 
+// DescribeTasks returns the String of each task.
+func DescribeTasks(tasks []Task) []string {
+	descriptions := make([]string, len(tasks))
+	for position, task := range tasks {
+		descriptions[position] = task.String()
+	}
+	return descriptions
+}
+
 // GetScan returns the tree and the keys that task scans. Except for ClearTree, that is a primary index,
 // whose tree has the name of its collection.
 func (c *Catalog) GetScan(task Task) (treeName string, keys trie.Range) {

@@ -52,7 +52,7 @@ func Export(ctx context.Context, snapshot *proofjoin.Snapshot, output io.Writer,
 		}
 		return nil
 	})
-	group.Go(func() error { return writePages(output, pages, onPage) })
+	group.Go(func() error { return writePages(output, current, pages, onPage) })
 	return group.Wait()
 }
 
@@ -98,11 +98,17 @@ func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *s
 	}
 }
 
-func writePages(output io.Writer, pages <-chan exportedPage, onPage func(documentCount int)) (err error) {
+func writePages(output io.Writer, current *schema.Schema, pages <-chan exportedPage, onPage func(documentCount int)) (err error) {
 	var lines, lastLines []byte
 	for page := range pages {
 		lines = lines[:0]
 		for row := range page.result.Page().All() {
+			// A schema change deletes the tombstones of a dropped collection in steps.
+			if page.collection == current.Tombstones {
+				if _, err := current.FindCollection(row.GetString("source")); err != nil {
+					continue
+				}
+			}
 			destination := &lines
 			if isRunningDeletion(page.collection, row.Body()) {
 				destination = &lastLines

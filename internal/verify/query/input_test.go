@@ -154,7 +154,7 @@ func TestNewIndexIsUsedOnlyAfterItsBackfill(t *testing.T) {
 	current := loadCommunitySchema()
 	definition := current.CopyDefinition()
 	definition.Collections[5].Indexes = append(definition.Collections[5].Indexes, schema.IndexDefinition{Name: "by_owner", Fields: []string{"owner"}})
-	changed, r := must(current.PrepareChange(must(schema.Compile(definition)))), request{template: `{"collection":"tips","where":[{"field":"owner","value":"u"}]}`}
+	changed, r := must(current.PrepareVersion1Change(must(schema.Compile(definition)))), request{template: `{"collection":"tips","where":[{"field":"owner","value":"u"}]}`}
 	checkInvalid(t, newFixture(t, changed, nil), r, `index "tips/by_owner" is still being backfilled`)
 	finished := must(changed.FinishBackfill(must(must(changed.FindCollection("tips")).FindIndex("by_owner"))))
 	checkEqual(t, "tree", newFixture(t, finished, nil).read(r).Explain()[0].Tree, "tips/by_owner")

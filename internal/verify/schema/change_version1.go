@@ -13,11 +13,11 @@ const (
 	backfillDone    = "done"
 )
 
-// PrepareChange returns the schema to store when proposed replaces s under rules version 1. A change may append
+// PrepareVersion1Change returns the schema to store when proposed replaces s under rules version 1. A change may append
 // collections, append optional fields and indexes to a collection, and change who may write. Each
 // new index of an existing collection is Backfilling in the result, whatever proposed says.
 // No body, part layout, Number, Embedded.CountIndex or Pin.ReverseIndex of s changes.
-func (s *Schema) PrepareChange(proposed *Schema) (*Schema, error) {
+func (s *Schema) PrepareVersion1Change(proposed *Schema) (*Schema, error) {
 	current, next := s.definition.Collections, proposed.CopyDefinition()
 	if len(next.Collections) < len(current) {
 		return nil, fmt.Errorf("%w: found %d collections, expected at least the current %d", ErrInvalidSchema, len(next.Collections), len(current))

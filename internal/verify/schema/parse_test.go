@@ -127,7 +127,7 @@ func TestIncompatibleChangesAreExplained(t *testing.T) {
 		{`"pin_limit": 2`, `"pin_limit": 4`, "pins cannot change"},
 		{`"collections": [`, `"collections": [{"name": "new", "primary_key": ["id"], "fields": [{"name": "id", "type": "int"}]},`, "at the end"},
 	} {
-		if _, err := current.PrepareChange(must(schema.Parse(editSample(t, test[0], test[1])))); !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), test[2]) {
+		if _, err := current.PrepareVersion1Change(must(schema.Parse(editSample(t, test[0], test[1])))); !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), test[2]) {
 			t.Errorf("%s: error is %v, expected %q", test[1], err, test[2])
 		}
 	}
@@ -141,14 +141,14 @@ func TestCompatibleChangeKeepsDocumentsAndJoinIndex(t *testing.T) {
 	// This index has the keys of the reverse tree of the pin "reviewer".
 	notes.Indexes = append(notes.Indexes, schema.IndexDefinition{Name: "new", Fields: []string{"reviewer", "time"}, Sparse: true})
 	proposed := must(schema.Compile(definition))
-	changed := must(current.PrepareChange(proposed))
+	changed := must(current.PrepareVersion1Change(proposed))
 	added := must(must(changed.FindCollection("notes")).FindIndex("new"))
 	finished := must(changed.FinishBackfill(added))
 	finishedNotes := must(finished.FindCollection("notes"))
 	if !added.Backfilling || finishedNotes.Indexes[added.Number].Backfilling || finishedNotes.Pins[1].ReverseIndex != nil {
 		t.Errorf("unexpected backfill state or reverse index in %s", finished.JSON)
 	}
-	if must(finished.PrepareChange(proposed)).Hash != finished.Hash {
+	if must(finished.PrepareVersion1Change(proposed)).Hash != finished.Hash {
 		t.Error("proposing the same file again restarts the backfill")
 	}
 	record := schema.Record{Collection: "notes", Fields: newNote(nil)}
@@ -164,7 +164,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := parsed.PrepareChange(parsed); err != nil || !bytes.Equal(again.JSON, parsed.JSON) {
+		if again, err := parsed.PrepareVersion1Change(parsed); err != nil || !bytes.Equal(again.JSON, parsed.JSON) {
 			t.Fatalf("changing %s to itself gives another schema or the error %v", parsed.JSON, err)
 		}
 	})

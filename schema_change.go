@@ -1,0 +1,138 @@
+package proofjoin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// The first and the longest interval at which WaitForSchemaChange reads the schema.
+const (
+	minSchemaPollInterval = 100 * time.Millisecond
+	maxSchemaPollInterval = 2 * time.Second
+)
+
+var (
+	// ErrIndexNotReady is wrapped, beside ErrUnavailable, if a query needs an index or an embedded count
+	// that a schema change is still building. The same query succeeds once that is finished.
+	ErrIndexNotReady = errors.New("index not ready")
+	// ErrNotUnique means that a schema change has finished, but left an index without "unique", because
+	// two documents have the same values.
+	ErrNotUnique = errors.New("uniqueness check failed")
+)
+
+// SchemaChange is the verified state of the last schema change.
+type SchemaChange struct {
+	// Tasks lists the scans that remain, such as "build_index posts/by_time", the running ones first.
+	// It is empty once the change is finished.
+	Tasks []string
+	// Violations describes each index that did not become unique, with two conflicting documents.
+	Violations []string
+}
+
+func newSchemaChange(current *catalog.Catalog) SchemaChange {
+	return SchemaChange{catalog.DescribeTasks(current.ListTasks()), current.DescribeViolations()}
+}
+
+// FetchSchemaChange returns the state of the last schema change.
+func (s *Session) FetchSchemaChange(ctx context.Context) (SchemaChange, error) {
+	current, err := s.client.readCatalog(ctx, s.newReadScope())
+	if err != nil {
+		return SchemaChange{}, err
+	}
+	return newSchemaChange(current), nil
+}
+
+// PlanSchemaChange returns the state that SetSchema(schemaJSON) would start from, and changes nothing.
+func (s *Session) PlanSchemaChange(ctx context.Context, schemaJSON []byte) (SchemaChange, error) {
+	current, err := s.client.readCatalog(ctx, s.newReadScope())
+	if err != nil {
+		return SchemaChange{}, err
+	}
+	proposed, err := schema.Parse(schemaJSON)
+	if err == nil {
+		current, err = current.Change(proposed)
+	}
+	if err != nil {
+		return SchemaChange{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return newSchemaChange(current), nil
+}
+
+// WaitForSchemaChange returns once no task of a schema change remains, with ErrNotUnique if the change has
+// violations. Only ctx limits the wait, and an error does not stop the change.
+func (s *Session) WaitForSchemaChange(ctx context.Context) error {
+	for interval := minSchemaPollInterval; ; interval = min(2*interval, maxSchemaPollInterval) {
+		switch change, err := s.FetchSchemaChange(ctx); {
+		case err != nil:
+			return err
+		case len(change.Tasks) == 0 && len(change.Violations) > 0:
+			return fmt.Errorf("%w: %s", ErrNotUnique, strings.Join(change.Violations, "; "))
+		case len(change.Tasks) == 0:
+			return nil
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// checkSchemaChange says why a SetSchema among operations is invalid. Its receipt would say only that it is.
+func (s *Session) checkSchemaChange(ctx context.Context, operations []Operation) (err error) {
+	if len(operations) == 1 && operations[0].encoded.Kind == write.SetSchema {
+		_, err = s.PlanSchemaChange(ctx, operations[0].encoded.Body)
+	}
+	return err
+}
+
+// readCatalog returns the catalog under a root in scope.
+func (c *Client) readCatalog(ctx context.Context, scope readScope) (*catalog.Catalog, error) {
+	scope.needsCatalog = true
+	result, err := c.readSchema(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	defer result.Release()
+	parts, err := lookupCatalog(&result.workspace.proof)
+	if err != nil {
+		return nil, err
+	}
+	current, err := catalog.Parse(parts.GetPart(0), parts.GetPart(catalog.StatePart))
+	if err != nil {
+		return nil, fmt.Errorf("%w: the cluster's certified schema: %w", ErrUpgradeRequired, err)
+	}
+	return current, nil
+}
+
+func lookupCatalog(proof *trie.Proof) (trie.Entry, error) {
+	entries, err := proof.Lookup(nil, schema.Tree, [][]byte{[]byte(schema.TreeKey)}, 1|1<<catalog.StatePart)
+	if err != nil {
+		return trie.Entry{}, err
+	}
+	return entries[0], nil
+}
+
+// checkQuery calls validate with the schema of a root in scope, whose error does not depend on a replica's word.
+func (c *Client) checkQuery(ctx context.Context, scope readScope, validate func(*schema.Schema) error) error {
+	current, err := c.readCatalog(ctx, scope)
+	if err != nil {
+		return err
+	}
+	switch err := validate(current.Public); {
+	case err == nil:
+		return nil
+	case validate(current.Declared) == nil:
+		return fmt.Errorf("%w: %w: the query needs one of the tasks %q of a schema change", ErrUnavailable, ErrIndexNotReady, newSchemaChange(current).Tasks)
+	default:
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+}
