@@ -234,7 +234,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	if len(a.request.Template) > 0 {
 		err = result.execute(&a.client.plans, &a.request)
 	} else if a.scope.needsCatalog {
-		_, err = lookupCatalog(&workspace.proof)
+		_, err = lookupCatalogState(&workspace.proof)
 	}
 	// The schema or the data can prove a query invalid, which counts only under an acceptable root.
 	if err != nil && !errors.Is(err, query.ErrInvalidQuery) {

@@ -112,5 +112,5 @@ func (c *Client) fetchSchema(ctx context.Context, scope readScope) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return current.Declared.JSON, nil
+	return bytes.Clone(current.Declared.JSON), nil
 }

@@ -94,31 +94,32 @@ func (s *Session) checkSchemaChange(ctx context.Context, operations []Operation)
 	return err
 }
 
-// readCatalog returns the catalog under a root in scope.
+// readCatalog returns the catalog under a root in scope. A proof omits the leaf of a schema that the client
+// has, so it takes a second read if the leaf holds more than that.
 func (c *Client) readCatalog(ctx context.Context, scope readScope) (*catalog.Catalog, error) {
-	scope.needsCatalog = true
 	result, err := c.readSchema(ctx, scope)
 	if err != nil {
 		return nil, err
 	}
 	defer result.Release()
-	parts, err := lookupCatalog(&result.workspace.proof)
+	state, err := lookupCatalogState(&result.workspace.proof)
 	if err != nil {
-		return nil, err
+		scope.needsCatalog = true
+		return c.readCatalog(ctx, scope)
 	}
-	current, err := catalog.Parse(parts.GetPart(0), parts.GetPart(catalog.StatePart))
+	current, err := catalog.Decode(result.schema, state)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the cluster's certified schema: %w", ErrUpgradeRequired, err)
 	}
 	return current, nil
 }
 
-func lookupCatalog(proof *trie.Proof) (trie.Entry, error) {
-	entries, err := proof.Lookup(nil, schema.Tree, [][]byte{[]byte(schema.TreeKey)}, 1|1<<catalog.StatePart)
+func lookupCatalogState(proof *trie.Proof) ([]byte, error) {
+	entries, err := proof.Lookup(nil, schema.Tree, [][]byte{[]byte(schema.TreeKey)}, 1<<catalog.StatePart)
 	if err != nil {
-		return trie.Entry{}, err
+		return nil, err
 	}
-	return entries[0], nil
+	return entries[0].GetPart(catalog.StatePart), nil
 }
 
 // checkQuery calls validate with the schema of a root in scope, whose error does not depend on a replica's word.

@@ -18,7 +18,11 @@ func LoadCatalog(snapshot *store.Snapshot) (*catalog.Catalog, error) {
 	if !found {
 		return nil, fmt.Errorf("the state has no tree %q", schema.Tree)
 	}
-	return catalog.Parse(value.GetPart(0).Data, value.GetPart(catalog.StatePart).Data)
+	public, err := schema.Parse(value.GetPart(0).Data)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.Decode(public, value.GetPart(catalog.StatePart).Data)
 }
 
 // prepareSchemaChange returns the catalog that a SetSchema with schemaJSON turns current into, or the reason to reject it.

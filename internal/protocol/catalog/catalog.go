@@ -76,14 +76,10 @@ func newFromPublic(s *schema.Schema) *Catalog {
 	return c
 }
 
-// Parse returns the catalog whose leaf has these two parts. It retains neither.
-func Parse(public, state []byte) (*Catalog, error) {
+// Decode returns the catalog whose leaf has public as part 0 and state, which it does not retain, as StatePart.
+func Decode(public *schema.Schema, state []byte) (*Catalog, error) {
 	if len(state) == 0 {
-		s, err := schema.Parse(public)
-		if err != nil {
-			return nil, err
-		}
-		return newFromPublic(s), nil
+		return newFromPublic(public), nil
 	}
 	var stored storedState
 	if err := json.Unmarshal(state, &stored); err != nil {
@@ -97,7 +93,7 @@ func Parse(public, state []byte) (*Catalog, error) {
 	if err := c.compileSchemas(); err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(c.Public.JSON, public) {
+	if c.Public.Hash != public.Hash {
 		return nil, fmt.Errorf("%w: its public text does not follow from the state of its change", schema.ErrInvalidSchema)
 	}
 	return c, nil

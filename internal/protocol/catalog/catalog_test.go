@@ -54,7 +54,7 @@ func finishTasks(c *catalog.Catalog) (scans string, _ *catalog.Catalog) {
 	for len(c.ListTasks()) > 0 {
 		scans += fmt.Sprint(c.Running)
 		value := must(c.FinishScan()).Encode()
-		c = must(catalog.Parse(value.GetPart(0).Data, value.GetPart(catalog.StatePart).Data))
+		c = must(catalog.Decode(must(schema.Parse(value.GetPart(0).Data)), value.GetPart(catalog.StatePart).Data))
 	}
 	return scans, c
 }
