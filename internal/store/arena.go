@@ -52,8 +52,13 @@ func (a *arena) newChildItem(kind trie.Kind, id []byte, height uint16, hash *tri
 
 // newPageItem returns the item of child.
 func (a *arena) newPageItem(kind trie.Kind, child *page, hash *trie.Hash) item {
+	return a.newSummarizedItem(kind, child, hash, child.summarize(kind, 0, int(child.count)))
+}
+
+// newSummarizedItem is newPageItem for a caller that knows the summary of child.
+func (a *arena) newSummarizedItem(kind trie.Kind, child *page, hash *trie.Hash, total summary) item {
 	var buffer [128]byte
-	result := a.newChildItem(kind, child.appendID(buffer[:0]), child.height, hash, child.summarize(kind, 0, int(child.count)), nil)
+	result := a.newChildItem(kind, child.appendID(buffer[:0]), child.height, hash, total, nil)
 	result.child = newMemoryLink(child)
 	return result
 }

@@ -39,7 +39,6 @@ type BatchTree struct {
 // changeBuffers is the memory of a BatchTree, which the next batch reuses for the same tree.
 type changeBuffers struct {
 	changes, sortedChanges []change
-	sortedKeys             [][]byte
 	arena                  arena
 	sorter                 keySorter
 }
@@ -62,7 +61,6 @@ func (t *BatchTree) releaseBuffers() {
 	}
 	clear(buffers.changes)
 	clear(buffers.sortedChanges)
-	clear(buffers.sortedKeys)
 	buffers.changes = buffers.changes[:0]
 	buffers.arena.reset()
 	t.base.snapshot.store.changeBuffers.Store(t.base.name, buffers)
@@ -101,12 +99,18 @@ func checkKey(key []byte) error {
 }
 
 // checkValue enforces the limits under which a value can be read back from disk.
-func checkValue(value trie.Value) error {
-	for partCount := 1; len(value) > 0; partCount++ {
+func checkValue(value trie.Value) (err error) {
+	for index := 0; len(value) > 0 && err == nil; index++ {
 		var part trie.Part
-		if part, value = value.Cut(); partCount > trie.MaxPartCount || len(part.Data) > trie.MaxPartBytes {
-			return fmt.Errorf("part %d has %d bytes, expected at most %d parts of %d bytes", partCount, len(part.Data), trie.MaxPartCount, trie.MaxPartBytes)
-		}
+		part, value = value.Cut()
+		err = checkPart(index, part.Data)
+	}
+	return err
+}
+
+func checkPart(index int, data []byte) error {
+	if index >= trie.MaxPartCount || len(data) > trie.MaxPartBytes {
+		return fmt.Errorf("part %d has %d bytes, expected at most %d parts of %d bytes", index+1, len(data), trie.MaxPartCount, trie.MaxPartBytes)
 	}
 	return nil
 }
@@ -127,9 +131,23 @@ func (t *BatchTree) Delete(key []byte) {
 	}
 }
 
+// PutParts is Put for the value of parts, which is not nil. It retains key and parts until Commit returns, and
+// copies them only into their page. So a pin that a block gives to many entries costs no memory before that.
+func (t *BatchTree) PutParts(key []byte, parts []trie.Part) {
+	err := checkKey(key)
+	for index := 0; index < len(parts) && err == nil; index++ {
+		err = checkPart(index, parts[index].Data)
+	}
+	if err != nil {
+		t.err = err
+		return
+	}
+	t.changes = append(t.changes, change{key, parts, uint16(len(key)), false})
+}
+
 func (t *BatchTree) addChange(key, value []byte, deleted bool) {
 	data := append(append(t.arena.allocate(len(key)+len(value)), key...), value...)
-	t.changes = append(t.changes, change{data, uint16(len(key)), deleted})
+	t.changes = append(t.changes, change{data, nil, uint16(len(key)), deleted})
 }
 
 // DeleteRange removes the entries of r, those of earlier calls to Put included.
@@ -137,7 +155,7 @@ func (t *BatchTree) DeleteRange(r trie.Range) error {
 	t.changes = slices.DeleteFunc(t.changes, func(pending change) bool { return r.Contains(pending.getKey()) })
 	scan := scanner{tree: t.base, expectedCount: math.MaxInt}
 	return scan.run(r, func(key []byte, _ trie.Value) bool {
-		t.changes = append(t.changes, change{key, uint16(len(key)), true})
+		t.changes = append(t.changes, change{key, nil, uint16(len(key)), true})
 		return true
 	})
 }
@@ -214,16 +232,15 @@ func (t *BatchTree) applyChanges(update *treeUpdate) (*page, error) {
 		return t.base.top, t.err
 	}
 	order := t.sorter.sort(len(t.changes), func(index int) []byte { return t.changes[index].getKey() })
-	changes, keys := t.sortedChanges[:0], t.sortedKeys[:0]
+	changes := t.sortedChanges[:0]
 	for _, entry := range order {
 		pending := t.changes[entry]
-		if last := len(keys) - 1; last >= 0 && bytes.Equal(keys[last], pending.getKey()) {
+		if last := len(changes) - 1; last >= 0 && bytes.Equal(changes[last].getKey(), pending.getKey()) {
 			changes[last] = pending
 		} else {
-			changes, keys = append(changes, pending), append(keys, pending.getKey())
+			changes = append(changes, pending)
 		}
 	}
-	t.sortedChanges, t.sortedKeys = changes, keys
-	update.keys, update.lookahead.keys = keys, keys
+	t.sortedChanges = changes
 	return update.apply(changes)
 }

@@ -77,7 +77,7 @@ func planChunks(root trie.Hash, manifest []byte) ([]chunkPlan, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: manifest of tree %q: %w", ErrInvalidChunk, tree.name, err)
 		}
-		roots = append(roots, trie.TreeRoot{Name: tree.name, Kind: tree.kind, Digest: hashItems(tree.kind, minInnerHeight, subtrees)})
+		roots = append(roots, trie.TreeRoot{Name: tree.name, Kind: tree.kind, Digest: hashItems(tree.kind, minInnerHeight, subtrees, nil)})
 		for len(subtrees) > 0 {
 			count, byteCount := 1, subtrees[0].getSummary().byteCount
 			for ; count < len(subtrees); count++ {

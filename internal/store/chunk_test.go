@@ -175,8 +175,8 @@ func FuzzRecord(f *testing.F) {
 		if err != nil {
 			return
 		}
-		p, hash := buildPage(heapAllocator{}, trie.Summed, whole.height, items)
-		if expected := hashItems(trie.Summed, whole.height, items).Hash; hash != expected {
+		p, hash := buildPage(heapAllocator{}, trie.Summed, whole.height, items, nil)
+		if expected := hashItems(trie.Summed, whole.height, items, nil).Hash; hash != expected {
 			t.Fatalf("page has hash %x, expected %x", hash, expected)
 		}
 		for index := 0; p.height == bucketHeight && index < int(p.count); index++ {

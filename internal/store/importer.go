@@ -128,7 +128,7 @@ func buildChunk(builder *treeBuilder, plan chunkPlan, chunk []byte) ([]item, err
 		if err := decoder.list.Err(); err != nil {
 			return nil, err
 		}
-		if len(items) == 0 || hashItems(builder.kind, importHeight, items).Hash != *subtree.hash {
+		if len(items) == 0 || hashItems(builder.kind, importHeight, items, nil).Hash != *subtree.hash {
 			return nil, fmt.Errorf("entries of subtree %x do not have the expected hash %x", subtree.getKey(), *subtree.hash)
 		}
 		result = append(result, items...)

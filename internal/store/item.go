@@ -79,13 +79,17 @@ func linkItems(height uint16, items []item) (err error) {
 // A shorter entry is hashed in at most two SHA-256 blocks, and its hash would nearly double its size.
 const minHashedItemBytes = 96
 
-// buildPage returns the page that holds items, which are linked and form a whole subtree, and its hash.
-func buildPage(allocator pageAllocator, kind trie.Kind, height uint16, items []item) (*page, trie.Hash) {
+func needsItemHashes(height uint16, dataBytes, count int) bool {
+	return height > 0 || dataBytes >= minHashedItemBytes*count
+}
+
+// buildPage returns the page that holds items, which are linked and form a whole subtree, and its hash. ahead may be nil.
+func buildPage(allocator pageAllocator, kind trie.Kind, height uint16, items []item, ahead *lookahead) (*page, trie.Hash) {
 	dataBytes := 0
 	for index := range items {
 		dataBytes += len(items[index].data)
 	}
-	hasItemHashes := height > 0 || dataBytes >= minHashedItemBytes*len(items)
+	hasItemHashes := needsItemHashes(height, dataBytes, len(items))
 	offset := getDataOffset(len(items), hasItemHashes)
 	p := allocatePage(allocator, height, offset+dataBytes)
 	p.count, p.hasItemHashes = uint8(len(items)), hasItemHashes
@@ -93,27 +97,47 @@ func buildPage(allocator pageAllocator, kind trie.Kind, height uint16, items []i
 	var changed uint64
 	for index := range items {
 		source := &items[index]
-		*p.getSlot(index) = slot{uint32(offset), source.changes, source.keyLength, source.childHeight}
+		p.getSlot(index).offset = uint32(offset)
+		p.setItem(index, source)
 		offset += copy(content[offset:], source.data)
 		if source.changed {
 			changed |= 1 << index
 		} else if source.nodeHash != nil && index+1 < len(items) {
 			*p.getNodeHash(index) = *source.nodeHash
 		}
-		if hasItemHashes && source.hash != nil {
-			*p.getItemHash(index) = *source.hash
-		} else if hasItemHashes {
-			*p.getItemHash(index) = trie.HashLeaf(source.getKey(), source.getValue())
-		}
-		if height > 0 {
-			p.initializeChild(index, source.child)
-		}
 	}
 	p.getSlot(len(items)).offset = uint32(offset)
 	p.linkNodes(items)
 	var digest trie.Digest
-	p.rehash(&digest, kind, p.root, 0, len(items), changed)
+	p.rehash(&digest, kind, p.root, 0, len(items), changed, ahead)
 	return p, digest.Hash
+}
+
+// setItem sets all that an unpublished page holds of the item at index, other than its data and that data's offset.
+func (p *page) setItem(index int, source *item) {
+	target := p.getSlot(index)
+	target.changes, target.keyLength, target.childHeight = source.changes, source.keyLength, source.childHeight
+	if p.hasItemHashes && source.hash != nil {
+		hash := *source.hash // A direct assignment would call memmove.
+		*p.getItemHash(index) = hash
+	} else if p.hasItemHashes {
+		*p.getItemHash(index) = trie.HashLeaf(source.getKey(), source.getValue())
+	}
+	if p.height > 0 {
+		p.initializeChild(index, source.child)
+	}
+}
+
+// setItemReference updates the smallLeafFlag of the item at index, which source replaces.
+func (p *page) setItemReference(index int, source *item) {
+	if labelBits := p.getLabelBits(index); labelBits > 0 {
+		// The item is the left child of the node after it, or the right child of the node before it.
+		side := 0
+		if index > 0 && int(p.getNode(index-1).bit) == labelBits-1 {
+			side = 1
+		}
+		p.getNode(index - side).children[side] = p.newItemReference(source, index, uint16(labelBits-1))
+	}
 }
 
 // linkNodes builds the Cartesian tree of the items' crit bits. spine is the path to the last node.
@@ -155,7 +179,7 @@ func (p *page) newItemReference(source *item, index int, parentBit uint16) refer
 }
 
 // hashItems returns the digest of the subtree that sorted items of a page with this height form.
-func hashItems(kind trie.Kind, height uint16, items []item) trie.Digest {
+func hashItems(kind trie.Kind, height uint16, items []item, ahead *lookahead) trie.Digest {
 	first := &items[0]
 	switch {
 	case len(items) == 1 && height > 0:
@@ -165,6 +189,7 @@ func hashItems(kind trie.Kind, height uint16, items []item) trie.Digest {
 	}
 	bit := trie.FindCritBit(first.getKey(), items[len(items)-1].getKey())
 	split := 1 + sort.Search(len(items)-2, func(offset int) bool { return trie.GetBit(items[1+offset].getKey(), bit) == 1 })
-	left, right := hashItems(kind, height, items[:split]), hashItems(kind, height, items[split:])
+	left, right := hashItems(kind, height, items[:split], ahead), hashItems(kind, height, items[split:], ahead)
+	ahead.step()
 	return trie.HashInner(kind, first.getKey(), bit, &left, &right)
 }

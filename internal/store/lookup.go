@@ -7,16 +7,6 @@ import (
 // lookupGroupSize is the number of descents whose cache misses overlap.
 const lookupGroupSize = 128
 
-// prefetchMode selects what a descent loads into the CPU cache for the step that follows it.
-type prefetchMode int
-
-const (
-	// prefetchItem loads the entry.
-	prefetchItem prefetchMode = iota
-	// prefetchPages loads all pages of the path, which a commit will copy.
-	prefetchPages
-)
-
 // Prefetch loads the pages that a commit of keys will change, with concurrent disk reads.
 func (t Tree) Prefetch(keys [][]byte) error {
 	return t.findLeaves(keys, make([]*page, len(keys)), (*page).canChildReceive)
@@ -50,13 +40,13 @@ func (t *Tree) descendInMemory(keys [][]byte, pages []*page) bool {
 	isComplete := true
 	for start := 0; start < len(keys); start += lookupGroupSize {
 		end := min(start+lookupGroupSize, len(keys))
-		isComplete = t.descendGroup(keys[start:end], pages[start:end], prefetchItem) && isComplete
+		isComplete = t.descendGroup(keys[start:end], pages[start:end]) && isComplete
 	}
 	return isComplete
 }
 
 // descendGroup advances all descents by one page in each round, so that their cache misses overlap.
-func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (isComplete bool) {
+func (t *Tree) descendGroup(keys [][]byte, pages []*page) (isComplete bool) {
 	var buffer [lookupGroupSize]uint8
 	active, first := buffer[:len(keys)], t.descendSharedPath(keys)
 	for index := range keys {
@@ -71,13 +61,11 @@ func (t *Tree) descendGroup(keys [][]byte, pages []*page, mode prefetchMode) (is
 			index := p.findItem(keys[keyIndex])
 			isRepeated := p == previous && index == previousIndex
 			if p != previous {
-				if p.markUsed(); mode == prefetchPages {
-					p.prefetch(searchBytes, min(int(p.getSlot(int(p.count)).offset), maxReadAheadBytes))
-				}
+				p.markUsed()
 			}
 			previous, previousIndex = p, index
 			if !p.isInner() {
-				if start := int(p.getSlot(index).offset); mode != prefetchPages && !isRepeated {
+				if start := int(p.getSlot(index).offset); !isRepeated {
 					p.prefetch(start, min(int(p.getSlot(index+1).offset), start+maxPrefetchedItemBytes))
 				}
 				continue
@@ -154,32 +142,6 @@ func (t *Tree) descendOnDisk(keys [][]byte, pages []*page, needsChild childFilte
 			}
 		}
 	}
-}
-
-// lookaheadCount is the number of changes whose pages a commit loads into the CPU cache at once.
-const lookaheadCount = 24
-
-// lookahead prefetches the pages of a commit's sorted keys shortly before it copies them.
-type lookahead struct {
-	// keys holds the keys that are not prefetched yet.
-	keys     [][]byte
-	pages    [lookaheadCount]*page
-	isLoaded bool
-}
-
-// advance is called before the commit visits a page for the first of its last remainingCount keys.
-// At the first page that is not in memory, it reads the pages of all remaining keys concurrently.
-func (l *lookahead) advance(tree *Tree, remainingCount int) error {
-	if remainingCount > len(l.keys) {
-		return nil
-	}
-	keys := l.keys[len(l.keys)-remainingCount:]
-	count := min(len(keys), lookaheadCount)
-	if l.keys = keys[count:]; tree.descendGroup(keys[:count], l.pages[:count], prefetchPages) || l.isLoaded {
-		return nil
-	}
-	l.isLoaded = true
-	return tree.Prefetch(keys)
 }
 
 // GetAll appends the value of each of keys, or nil if it is absent. Unlike calls to Get, its cache

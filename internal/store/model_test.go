@@ -142,7 +142,7 @@ func (g generator) commitBatch(t testing.TB, store *Store, expected model) *Snap
 			parts := expected[index][string(key)].AppendParts(nil)
 			parts[g.IntN(len(parts))] = g.drawValue().GetPart(0)
 			expected[index][string(key)] = trie.AppendValue(nil, parts...)
-			tree.Put(key, expected[index][string(key)])
+			tree.PutParts(key, parts)
 		default:
 			expected[index][string(key)] = g.drawValue()
 			tree.Put(key, expected[index][string(key)])

@@ -60,6 +60,8 @@ type packer struct {
 	kind      trie.Kind
 	limits    pageLimits
 	allocator pageAllocator
+	// ahead is nil outside a commit.
+	ahead *lookahead
 	// version is that of the pages built.
 	version uint32
 	// scratch holds the data of the items, until reset.
@@ -134,7 +136,7 @@ func (k *packer) packGroup(output, entries []item, leftBit int16) ([]item, int, 
 }
 
 func (k *packer) newGroup(entries []item) item {
-	digest := hashItems(k.kind, leafHeight, entries)
+	digest := hashItems(k.kind, leafHeight, entries, k.ahead)
 	return k.newHashedGroup(entries, &digest)
 }
 
@@ -173,15 +175,15 @@ func (k *packer) unpackGroup(entries []item, value []byte, changes uint32) ([]it
 
 // newPage returns the item of a new page that holds items.
 func (k *packer) newPage(height uint16, items []item) item {
-	p, hash := buildPage(k.allocator, k.kind, height, items)
-	result := k.adoptPage(p, &hash)
+	p, hash := buildPage(k.allocator, k.kind, height, items, k.ahead)
+	result := k.adoptPage(p, &hash, p.summarize(k.kind, 0, len(items)))
 	result.bit = items[len(items)-1].bit
 	return result
 }
 
-func (k *packer) adoptPage(p *page, hash *trie.Hash) item {
+func (k *packer) adoptPage(p *page, hash *trie.Hash, total summary) item {
 	p.version = k.version
-	p.markUsed()
+	p.initializeUsage(usedFlag)
 	k.growth.addPage(p, 1)
-	return k.scratch.newPageItem(k.kind, p, hash)
+	return k.scratch.newSummarizedItem(k.kind, p, hash, total)
 }

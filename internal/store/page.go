@@ -127,13 +127,31 @@ func (p *page) getBlock() slab.Block {
 
 // clone returns an unpublished and unsaved copy of a page whose child links are final.
 func (p *page) clone(allocator pageAllocator) *page {
-	end := int(p.getSlot(int(p.count)).offset)
-	result := allocatePage(allocator, p.height, end)
+	return p.copyWithEdits(allocator, int(p.getSlot(int(p.count)).offset), nil, nil)
+}
+
+// copyWithEdits is clone for a result of byteCount bytes, in which each of edits
+// replaces the key and the value of one item with those of one of items.
+func (p *page) copyWithEdits(allocator pageAllocator, byteCount int, edits []edit, items []item) *page {
+	result := allocatePage(allocator, p.height, byteCount)
 	result.version, result.count, result.root, result.hasItemHashes = p.version, p.count, p.root, p.hasItemHashes
-	copy(result.getBytes(headerBytes, end), p.getBytes(headerBytes, end))
 	if p.height > 0 {
 		*(*[childLinkBytes]byte)(unsafe.Pointer(result.getChildren())) = *(*[childLinkBytes]byte)(unsafe.Pointer(p.getChildren()))
 	}
+	content, source, offset := result.getBytes(0, byteCount), headerBytes, headerBytes
+	for position, next := range edits {
+		offset += copy(content[offset:], p.getBytes(source, int(p.getSlot(next.index).offset)))
+		offset += copy(content[offset:], items[next.start].data)
+		source = int(p.getSlot(next.index + 1).offset)
+		lastIndex := int(p.count)
+		if position+1 < len(edits) {
+			lastIndex = edits[position+1].index
+		}
+		for index := next.index + 1; index <= lastIndex && offset != source; index++ {
+			result.getSlot(index).offset += uint32(offset - source)
+		}
+	}
+	copy(content[offset:], p.getBytes(source, source+byteCount-offset))
 	return result
 }
 
@@ -141,6 +159,11 @@ func (p *page) clone(allocator pageAllocator) *page {
 func (p *page) initializeChild(index int, child link) {
 	*(*link)(unsafe.Pointer(&p.getChildren()[index])) = child
 }
+
+// initializeUsage and initializeBase set fields of an unpublished page. An atomic store would wait until the whole page
+// has reached the CPU cache.
+func (p *page) initializeUsage(usage uint32) { *(*uint32)(unsafe.Pointer(&p.usage)) = usage }
+func (p *page) initializeBase(base link)     { *(*link)(unsafe.Pointer(&p.base)) = base }
 
 func (p *page) getChildren() *childLinks {
 	return (*childLinks)(unsafe.Add(unsafe.Pointer(p), -childLinkBytes))
@@ -274,6 +297,10 @@ func (s summary) add(other summary) summary {
 	return summary{s.Add(other.Aggregate), s.byteCount + other.byteCount}
 }
 
+func (s summary) subtract(other summary) summary {
+	return summary{trie.Aggregate{Count: s.Count - other.Count, Sum: s.Sum - other.Sum}, s.byteCount - other.byteCount}
+}
+
 // hasSumFlag, in the byteCount of an encoded summary, means that the sum follows.
 const hasSumFlag = 1 << 63
 
@@ -332,7 +359,7 @@ func (p *page) readDigest(digest *trie.Digest, kind trie.Kind, position referenc
 
 // rehash is readDigest for an unpublished page. It first recomputes the hashes of the nodes above
 // the items whose bits are set in changed.
-func (p *page) rehash(digest *trie.Digest, kind trie.Kind, position reference, start, end int, changed uint64) {
+func (p *page) rehash(digest *trie.Digest, kind trie.Kind, position reference, start, end int, changed uint64, ahead *lookahead) {
 	if position.isItem() || changed>>start&(1<<(end-start)-1) == 0 {
 		p.readDigest(digest, kind, position, start, end)
 		return
@@ -340,8 +367,9 @@ func (p *page) rehash(digest *trie.Digest, kind trie.Kind, position reference, s
 	index := int(position)
 	node := p.getNode(index)
 	var left, right trie.Digest
-	p.rehash(&left, kind, node.children[0], start, index+1, changed)
-	p.rehash(&right, kind, node.children[1], index+1, end, changed)
+	p.rehash(&left, kind, node.children[0], start, index+1, changed, ahead)
+	p.rehash(&right, kind, node.children[1], index+1, end, changed, ahead)
+	ahead.step()
 	digest.SetInner(kind, p.getKey(index), int(node.bit), &left, &right)
 	*p.getNodeHash(index) = digest.Hash
 }

@@ -38,15 +38,11 @@ func (a poolAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, slab.Block
 	return taken.Start.GetPointer(), taken
 }
 
-// pageStock allocates many pages of the cache on one goroutine. A free block is in no CPU cache, so it
-// prefetches the next one of each size.
+// pageStock allocates many pages of the cache on one goroutine.
 type pageStock struct{ slab.Stock }
 
 func (s *pageStock) allocateBlock(blockBytes int) (unsafe.Pointer, slab.Block) {
-	taken, next := s.Take(blockBytes)
-	if next != 0 {
-		prefetchLines(uintptr(next), blockBytes)
-	}
+	taken := s.Take(blockBytes)
 	return taken.Start.GetPointer(), taken
 }
 

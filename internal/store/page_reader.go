@@ -180,7 +180,7 @@ func (l *childLoad) buildChild(scratch *arena, height uint16, items []item) erro
 	if l.isCached {
 		allocator = poolAllocator{pool}
 	}
-	child, hash := buildPage(allocator, l.tree.kind, height, items)
+	child, hash := buildPage(allocator, l.tree.kind, height, items, nil)
 	actual, expectedHash := scratch.newPageItem(l.tree.kind, child, &hash), l.holder.getItemHash(l.holderIndex)
 	expected := l.holder.getData(l.holderIndex)
 	if expected = expected[:len(expected)-len(getPackedEntries(l.holder.getValue(l.holderIndex)))]; hash == *expectedHash && bytes.Equal(actual.data, expected) {

@@ -7,3 +7,6 @@ func prefetchLines(address uintptr, byteCount int)
 //
 //go:noescape
 func prefetchHashes(addresses []uintptr)
+
+// prefetchToLevel2 is prefetchLines into the second-level cache, which admits more misses at once.
+func prefetchToLevel2(address uintptr, byteCount int)

@@ -28,3 +28,16 @@ condition:
 	CMPQ AX, BX
 	JCS  loop
 	RET
+
+// func prefetchToLevel2(address uintptr, byteCount int)
+TEXT ·prefetchToLevel2(SB), NOSPLIT, $0-16
+	MOVQ address+0(FP), AX
+	MOVQ byteCount+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+loop:
+	PREFETCHT1 (AX)
+	ADDQ $64, AX
+	CMPQ AX, BX
+	JCS  loop
+	RET

@@ -6,3 +6,5 @@ package store
 func prefetchLines(uintptr, int) {}
 
 func prefetchHashes([]uintptr) {}
+
+func prefetchToLevel2(uintptr, int) {}

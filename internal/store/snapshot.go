@@ -16,7 +16,7 @@ type treeState struct {
 }
 
 func buildTopPage(kind trie.Kind, root item) *page {
-	top, _ := buildPage(heapAllocator{}, kind, topHeight, []item{root})
+	top, _ := buildPage(heapAllocator{}, kind, topHeight, []item{root}, nil)
 	return top
 }
 

@@ -12,7 +12,9 @@ import (
 // change sets or deletes one entry.
 type change struct {
 	// data is the key and the value, concatenated.
-	data      []byte
+	data []byte
+	// parts, unless nil, holds the value, and data is only the key.
+	parts     []trie.Part
 	keyLength uint16
 	deleted   bool
 }
@@ -32,8 +34,8 @@ type updateSettings struct {
 // treeUpdate merges sorted changes into one tree. It copies and hashes each affected page once.
 type treeUpdate struct {
 	updateSettings
-	// keys holds the keys of all changes of this update.
-	keys [][]byte
+	// values holds the changed entries of the current leaf page or group that came as parts.
+	values []byte
 	// items is a stack. Each level of the recursion builds the items of its page at the top, and
 	// replaces them with the items that take that page's position in its parent.
 	items []item
@@ -55,6 +57,7 @@ func (s *Store) newUpdate(settings updateSettings) *treeUpdate {
 	u, isReused := s.updates.Get().(*treeUpdate)
 	if !isReused {
 		u = &treeUpdate{}
+		u.ahead, u.lookahead.stock = &u.lookahead, &u.stock.Stock
 	}
 	u.updateSettings, u.stock.Pool = settings, s.recycler.pool
 	u.kind, u.limits, u.allocator, u.version = settings.base.kind, s.options.limits, &u.stock, settings.base.snapshot.version+1
@@ -66,7 +69,10 @@ func (s *Store) releaseUpdate(u *treeUpdate) {
 	clear(u.items[:cap(u.items)])
 	clear(u.sealed)
 	u.reset()
-	u.updateSettings, u.lookahead, u.keys = updateSettings{}, lookahead{}, nil
+	u.lookahead.reset(nil)
+	if u.updateSettings = (updateSettings{}); cap(u.values) > maxReusedArenaBytes {
+		u.values = nil
+	}
 	u.items, u.edits, u.replaced, u.sealed, u.forks = u.items[:0], u.edits[:0], u.replaced[:0], u.sealed[:0], nil
 	s.updates.Put(u)
 }
@@ -74,6 +80,7 @@ func (s *Store) releaseUpdate(u *treeUpdate) {
 // apply returns the tree's new top page, or nil if the tree becomes empty.
 func (u *treeUpdate) apply(changes []change) (*page, error) {
 	changes = slices.Clip(changes) // So the capacity of a part of it counts the remaining changes.
+	u.lookahead.reset(changes)
 	defer u.stock.ReturnBlocks()
 	var err error
 	if u.base.top == nil {
@@ -112,8 +119,7 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 	}
 	var outcome mergeOutcome
 	if old.height == leafHeight {
-		u.entries = old.appendItems(u.entries[:0], 0, int(old.count), u.keptChanges)
-		outcome = u.mergeEntries(u.entries, changes)
+		outcome = u.updateEntries(old, changes)
 	} else if outcome, err = u.mergeChildren(old, changes); err != nil {
 		return false, err
 	}
@@ -121,20 +127,20 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 		u.items = parent.appendItems(u.items[:start], index, index+1, 0)
 		return false, nil
 	}
-	if u.replacePage(old); outcome == patched {
-		return true, nil
+	if u.replacePage(old); outcome == merged {
+		err = u.packItems(old.height, start, u.getPackFunction(old.height))
 	}
-	if err := u.packItems(old.height, start, u.getPackFunction(old.height)); err != nil || old.isInner() {
+	if err != nil || old.isInner() {
 		return true, err
 	}
 	u.retireUnusedExpansions()
 	for _, next := range u.items[start:] {
 		leaf := next.child.getPage()
-		leaf.usage.Store(old.usage.Load())
+		leaf.initializeUsage(old.usage.Load() | usedFlag)
 		// A delta only adds to its base. So the cleaner finds the leaf by any key of the base, and no deleted key is written again.
 		if base != 0 && len(u.items) == start+1 && leaf.height == old.height && bytes.Equal(next.getKey(), parent.getKey(index)) &&
 			!slices.ContainsFunc(changes, func(c change) bool { return c.deleted }) {
-			leaf.base.Store(uint64(base | deltaFlag))
+			leaf.initializeBase(base | deltaFlag)
 		}
 	}
 	return true, nil
@@ -161,15 +167,16 @@ const (
 func (u *treeUpdate) mergeEntries(old []item, changes []change) mergeOutcome {
 	start, outcome := len(u.items), unchanged
 	var gaps gapMarker
+	u.values = u.values[:0]
 	for index := range changes {
 		change := &changes[index]
 		key := change.getKey()
 		position := sort.Search(len(old), func(index int) bool { return bytes.Compare(old[index].getKey(), key) >= 0 })
 		exists := position < len(old) && bytes.Equal(old[position].getKey(), key)
-		if change.deleted && !exists || !change.deleted && exists && bytes.Equal(old[position].data, change.data) {
+		entry := u.newChangedEntry(change)
+		if change.deleted && !exists || !change.deleted && exists && bytes.Equal(old[position].data, entry.data) {
 			continue
 		}
-		entry := newChangedEntry(change)
 		if u.items, old, outcome = append(u.items, old[:position]...), old[position:], merged; exists {
 			entry.changes, old = old[0].changes|findChangedParts(old[0].getValue(), entry.getValue()), old[1:]
 		}
@@ -184,8 +191,14 @@ func (u *treeUpdate) mergeEntries(old []item, changes []change) mergeOutcome {
 	return outcome
 }
 
-func newChangedEntry(change *change) item {
-	return item{data: change.data, keyLength: change.keyLength, changes: allChanges, changed: true}
+// newChangedEntry returns the entry of change. Its data is valid until the next reset of values.
+func (u *treeUpdate) newChangedEntry(change *change) item {
+	entry, start := item{data: change.data, keyLength: change.keyLength, changes: allChanges, changed: true}, len(u.values)
+	if change.parts != nil {
+		u.values = trie.AppendValue(append(u.values, change.data...), change.parts...)
+		entry.data = u.values[start:]
+	}
+	return entry
 }
 
 // gapMarker lists the stack positions at which an item was removed.
@@ -222,14 +235,13 @@ func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, e
 		old.guard.unset(guardVisited)
 		return unchanged, nil
 	}
-	if old.guard.set(guardSealed); u.canPatch(old, edits) {
-		u.patchPage(old, edits, start)
+	if old.guard.set(guardSealed); old.height == bucketHeight {
+		u.retireChangedExpansions(old, edits)
+	}
+	if u.patchPage(old, edits, start) {
 		return patched, nil
 	}
 	u.spliceEdits(old, edits, start)
-	if old.height == bucketHeight {
-		u.retireChangedExpansions(old, edits)
-	}
 	return merged, nil
 }
 
@@ -298,32 +310,6 @@ func countSharedBits(a, b []byte) int {
 	return 8 * min(len(a), len(b))
 }
 
-// canPatch reports whether edits keep the nodes of old and the sizes of its items. The child of a single
-// entry may change its smallLeafFlag.
-func (u *treeUpdate) canPatch(old *page, edits []edit) bool {
-	return old.isInner() && !slices.ContainsFunc(edits, func(next edit) bool {
-		return !next.replaces || next.end != next.start+1 || u.items[next.start].getSummary().Count == 1 ||
-			!bytes.Equal(u.items[next.start].getKey(), old.getKey(next.index))
-	})
-}
-
-// patchPage is the common case of an inner page: a copy with a few children replaced.
-func (u *treeUpdate) patchPage(old *page, edits []edit, start int) {
-	p := old.clone(&u.stock)
-	var changed uint64
-	for _, next := range edits {
-		source := &u.items[next.start]
-		p.getSlot(next.index).childHeight = source.childHeight
-		copy(p.getData(next.index), source.data)
-		*p.getItemHash(next.index) = *source.hash
-		p.initializeChild(next.index, source.child)
-		changed |= 1 << next.index
-	}
-	var digest trie.Digest
-	p.rehash(&digest, u.base.kind, p.root, 0, int(p.count), changed)
-	u.items = append(u.items[:start], u.adoptPage(p, &digest.Hash))
-}
-
 // spliceEdits replaces the stack from start with the children of old after edits.
 func (u *treeUpdate) spliceEdits(old *page, edits []edit, start int) {
 	mergedStart, nextIndex := len(u.items), 0
@@ -345,10 +331,11 @@ func (u *treeUpdate) spliceEdits(old *page, edits []edit, start int) {
 
 // insertEntries pushes what pack makes of the entries of a new subtree.
 func (u *treeUpdate) insertEntries(changes []change, pack packFunction) error {
+	u.values = u.values[:0]
 	start := len(u.items)
 	for index := range changes {
 		if !changes[index].deleted {
-			u.items = append(u.items, newChangedEntry(&changes[index]))
+			u.items = append(u.items, u.newChangedEntry(&changes[index]))
 		}
 	}
 	return u.packItems(leafHeight, start, pack)

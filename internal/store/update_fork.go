@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// defaultForkChangeCount is about 2 ms of work, against about 20 µs for each fork.
-const defaultForkChangeCount = 256
+// defaultForkChangeCount is about 4 ms of work. A fork grows a stack, wakes a thread and fills a stock of blocks.
+const defaultForkChangeCount = 1024
 
 // workerSlots limits the goroutines that update pages at once. The Go scheduler polls the network
 // only every 10 ms while all processors are busy, so a commit on all of them would delay each read.
@@ -34,8 +34,8 @@ func (u *treeUpdate) applyEditsInParallel(old *page, changes []change) error {
 		var runLength int
 		if runLength, err = u.countRun(old, changes); err == nil {
 			own, fork := changes[:runLength:runLength], u.base.snapshot.store.newUpdate(u.updateSettings)
-			fork.keys = u.keys[len(u.keys)-cap(changes):][:runLength]
-			fork.lookahead.keys, fork.lookahead.isLoaded = fork.keys, u.lookahead.isLoaded
+			fork.lookahead.reset(own)
+			fork.lookahead.isLoaded = u.lookahead.isLoaded
 			group.Go(func() error {
 				slots.acquire()
 				defer slots.release()

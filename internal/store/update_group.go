@@ -2,8 +2,8 @@ package store
 
 import "github.com/proofjoin/proofjoin/internal/verify/trie"
 
-// A bucket keeps a group's expansion, the leaf page that a reader has built of it, until the evictor drops it. A commit
-// passes it on to the next version of the bucket, and updates it with the group. See journal/read-path.md.
+// A bucket keeps a group's expansion, the leaf page that a reader or a commit has built of it, until the evictor drops it.
+// A commit passes it on to the next version of the bucket, and updates it with the group. See journal/read-path.md.
 
 // updateGroup is updateChild for a group of a bucket.
 func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ bool, err error) {
@@ -16,7 +16,11 @@ func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ b
 	} else if u.entries, err = u.unpackGroup(u.entries[:0], bucket.getValue(index), keptChanges); err != nil {
 		return false, err
 	}
-	if u.mergeEntries(u.entries, changes) == unchanged {
+	// A group that has changed once is likely to change again, such as the one with a user's newest likes.
+	if u.base.snapshot.store.shouldCache(cacheAlways, true) {
+		pack = u.packExpandedGroup
+	}
+	if u.lookahead.step(); u.mergeEntries(u.entries, changes) == unchanged {
 		return false, nil
 	}
 	return true, u.packItems(leafHeight, start, pack)
@@ -25,7 +29,7 @@ func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ b
 // packExpandedGroup is packGroup that also builds the expansion, and so hashes only the nodes above the changed entries.
 func (k *packer) packExpandedGroup(output, entries []item, leftBit int16) ([]item, int, error) {
 	count := k.limits.countSubtree(leafHeight, entries, leftBit, k.limits.leafItemCount)
-	expanded, hash := buildPage(k.allocator, k.kind, leafHeight, entries[:count])
+	expanded, hash := buildPage(k.allocator, k.kind, leafHeight, entries[:count], k.ahead)
 	expanded.version = k.version
 	k.growth.addPage(expanded, 1)
 	group := k.newHashedGroup(entries[:count], &trie.Digest{Hash: hash, Aggregate: expanded.summarize(k.kind, 0, count).Aggregate})

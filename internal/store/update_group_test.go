@@ -36,16 +36,18 @@ func TestExpandedGroupsSurviveCommits(t *testing.T) {
 			requireNoError(t, err)
 			return snapshot
 		}
-		scanned, expectedPackedCount := commit(1, g.Perm(256)...), 0
+		scanned := commit(1, g.Perm(256)...)
 		if scansOldSnapshot {
 			// The latest tree has the other groups of that bucket, and takes their expansions.
 			commit(2, 0)
-			expectedPackedCount = 1
+			if groupCount, packedCount := countGroups(store.Latest().trees[name].top); packedCount != groupCount-1 {
+				t.Errorf("%d of %d groups have no expansion, expected all but the changed one", packedCount, groupCount)
+			}
 		}
 		requireNoError(t, scanned.Tree(name).Scan(trie.Range{}, false, func([]byte, trie.Value) bool { return true }))
 		latest := commit(3, 100, 101, 200)
-		if groupCount, packedCount := countGroups(latest.trees[name].top); groupCount != 32 || packedCount != expectedPackedCount {
-			t.Errorf("%d of %d groups have no expansion, expected %d of 32", packedCount, groupCount, expectedPackedCount)
+		if groupCount, packedCount := countGroups(latest.trees[name].top); groupCount != 32 || packedCount != 0 {
+			t.Errorf("%d of %d groups have no expansion, expected 0 of 32", packedCount, groupCount)
 		}
 		g.checkSnapshot(t, latest, expected)
 		checkBlocks(t, store)

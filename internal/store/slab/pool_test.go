@@ -27,7 +27,7 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 			blocks = blocks[:len(blocks)-1]
 			continue
 		}
-		taken, _ := stock.Take(Round(1 + random.IntN(maxClassBytes+500)))
+		taken := stock.Take(Round(1 + random.IntN(maxClassBytes+500)))
 		for index := range taken.ByteCount {
 			getBytes(taken)[index] = byte(step)
 		}
