@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
@@ -34,8 +35,7 @@ func (e *execution) recordBodyChange(d *document) {
 
 func (e *execution) recordSchemaChange() {
 	for _, c := range e.schema.Collections {
-		_, err := e.schema.FindCollection(c.Name)
-		if _, nextErr := e.nextCatalog.Active.FindCollection(c.Name); err == nil && nextErr != nil {
+		if _, err := e.nextCatalog.Active.FindCollection(c.Name); err != nil {
 			e.recordChange(changes.Drop, c, nil)
 		}
 	}
@@ -63,11 +63,15 @@ func (e *execution) writeChangeStream(batch *store.Batch, latest *store.Snapshot
 		return err
 	}
 	status, tree, leafCount := stored, batch.Tree(changes.Tree, trie.Plain), 0
-	changes.EncodeLeaves(e.records, changes.Position{Height: e.height, Sequence: status.LastSequence}, e.timestamp, func(key []byte, value trie.Value) {
+	status.LastSequence += uint64(len(e.records))
+	last := changes.Summary{
+		Last: changes.Position{Height: e.height, Sequence: status.LastSequence}, Timestamp: e.timestamp,
+		NeedsPurge: slices.ContainsFunc(e.collections, func(c *collection) bool { return c.hasTakedown }),
+	}
+	changes.EncodeLeaves(e.records, last, func(key []byte, value trie.Value) {
 		tree.Put(key, value)
 		leafCount++
 	})
-	status.LastSequence += uint64(len(e.records))
 	if err := e.pruneChanges(tree, latest.Tree(changes.Tree), &status, minPrunedLeafCount+leafCount); err != nil {
 		return err
 	}
@@ -89,7 +93,7 @@ func (e *execution) pruneChanges(tree *store.BatchTree, stored store.Tree, statu
 		if tree.Delete(key); leaf.Last.Compare(status.Start) > 0 {
 			status.Start = leaf.Last
 		}
-		if leaf.HasTakedown {
+		if leaf.NeedsPurge {
 			status.PurgeHeight = e.height
 		}
 		maxLeafCount--

@@ -115,6 +115,7 @@ func (e *execution) loadNamedDocuments(writes []*write.Signed) {
 	}
 	e.loadRequested()
 	e.prefetchUniqueValues()
+	e.prefetchRuleDocuments()
 }
 
 // namedDocument is the document that operation names.

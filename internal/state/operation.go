@@ -85,7 +85,7 @@ func (e *execution) authorizeDocumentOperation(author *author, kind write.Kind, 
 	case kind == write.Takedown:
 		isAllowed = author.hasRole(c.TakedownRoles...)
 	default:
-		isAllowed = author.ownsDocument(d, values) || author.hasRole(c.WriteRoles...)
+		isAllowed = author.ownsDocument(d, values) || author.hasRole(c.WriteRoles...) || kind == write.Delete && e.isDeleter(author.owner, d)
 	}
 	if !isAllowed {
 		return rejectf(write.PermissionDenied, "account %q may not %v this document of %q", author.owner, kind, c.Name)
@@ -144,6 +144,9 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 	}
 	if d.current.body == nil && e.mayHaveTombstones(c) && e.loadTombstone(d).current.body != nil {
 		return rejectf(write.KeyDeleted, "the key was permanently deleted from %q", c.Name)
+	}
+	if rejected := e.checkWriteRules(d, operation.Kind, values); rejected != nil {
+		return rejected
 	}
 	if c.Collection == e.schema.Tombstones {
 		for _, source := range e.collections {

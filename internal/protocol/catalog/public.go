@@ -19,6 +19,10 @@ func clearTransientKeys(definition *schema.Definition) {
 // clearPrivateKeys removes the keys that the first release did not have. Its clients refuse a schema with any of them.
 func clearPrivateKeys(definition *schema.Definition) {
 	definition.Drop, definition.ChangeStream = nil, schema.ChangeStreamDefinition{}
+	for number := range definition.Collections {
+		write := &definition.Collections[number].Write
+		write.DeleterFields, write.Rules = nil, nil
+	}
 }
 
 // IsPublic reports whether every client can parse s.

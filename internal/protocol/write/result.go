@@ -71,6 +71,9 @@ const (
 	FutureTimestamp
 	TombstoneConflict
 	AccountDeleted
+	PatternRuleFailed
+	ExistsRuleFailed
+	AbsentRuleFailed
 )
 
 // statusText is the stable identifier of a status, and its explanation.
@@ -101,6 +104,9 @@ func (s Status) getText() statusText {
 		FutureTimestamp:    {"future_timestamp", "the imported block time is later than the cluster's time, so polling would miss newer documents"},
 		TombstoneConflict:  {"tombstone_conflict", "the imported tombstone's document exists, or its collection is too large to search for it; use a takedown"},
 		AccountDeleted:     {"account_deleted", "the signing account, the changed account or the document's owner is deleted"},
+		PatternRuleFailed:  {"pattern_rule_failed", "a field does not match the pattern in the collection's write rules"},
+		ExistsRuleFailed:   {"exists_rule_failed", "a document that the collection's write rules require is absent"},
+		AbsentRuleFailed:   {"absent_rule_failed", "a document that the collection's write rules forbid exists"},
 	}
 	if int(s) < len(texts) && texts[s].name != "" {
 		return texts[s]

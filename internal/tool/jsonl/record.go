@@ -157,6 +157,9 @@ func ParseLine(current *schema.Schema, line []byte) (schema.Document, error) {
 	if field := collection.BlockTimeField; err == nil && field != nil && fields[field.Name] == nil {
 		err = fmt.Errorf("field %q: it is missing, and an imported document keeps its own time", field.Name)
 	}
+	if err == nil {
+		err = collection.CheckPatterns(document.Key, document.Body)
+	}
 	return document, err
 }
 

@@ -101,7 +101,7 @@ type Status struct {
 	// Start is the lowest position after which the tree holds every record.
 	Start        Position
 	LastSequence uint64
-	// PurgeHeight is that of the last block that pruned a takedown, whose key must then leave the disk.
+	// PurgeHeight is that of the last block that pruned a leaf with Summary.NeedsPurge.
 	PurgeHeight uint64
 }
 
@@ -123,15 +123,16 @@ func ParseStatus(part []byte, height uint64) (Status, error) {
 
 // Summary is what pruning needs to know of a leaf.
 type Summary struct {
-	Last        Position
-	Timestamp   int64
-	HasTakedown bool
+	Last      Position
+	Timestamp int64
+	// NeedsPurge means that the keys up to this leaf must leave the disk once it is pruned.
+	NeedsPurge bool
 }
 
 // ParseSummary decodes the key and part 0 of a leaf.
 func ParseSummary(key, part []byte) (Summary, error) {
 	keyReader, reader := codec.NewReader(key), codec.NewReader(part)
-	summary := Summary{ReadPosition(&keyReader), int64(reader.ReadUint64()), reader.ReadCount("takedown flag", 1) == 1}
+	summary := Summary{ReadPosition(&keyReader), int64(reader.ReadUint64()), reader.ReadCount("purge flag", 1) == 1}
 	return summary, wrapError(cmp.Or(keyReader.Finish(), reader.Finish()))
 }
 
@@ -149,13 +150,13 @@ type Record struct {
 	Key        []byte
 }
 
-// EncodeLeaves passes the leaves of records, which follow previous in its block, to visit. The arguments of
-// visit are valid until it returns.
-func EncodeLeaves(records []Record, previous Position, timestamp int64, visit func(key []byte, value trie.Value)) {
+// EncodeLeaves passes the leaves of records, which are of one block, to visit. last is the summary of the last
+// leaf. The arguments of visit are valid until it returns.
+func EncodeLeaves(records []Record, last Summary, visit func(key []byte, value trie.Value)) {
 	var key, summary, data, value []byte
 	var collections []*schema.Collection
 	for len(records) > 0 {
-		count, takedownFlag := 0, byte(0)
+		count := 0
 		for data, collections = data[:0], collections[:0]; count < min(len(records), maxLeafRecordCount) && len(data) < maxLeafBytes; count++ {
 			record := &records[count]
 			if number := slices.Index(collections, record.Collection); number >= 0 {
@@ -164,12 +165,14 @@ func EncodeLeaves(records []Record, previous Position, timestamp int64, visit fu
 				data = appendCollection(binary.AppendUvarint(data, uint64(len(collections)*kindCount)+uint64(record.Kind)), record.Collection)
 				collections = append(collections, record.Collection)
 			}
-			if data = codec.AppendPrefixed(data, record.Key); record.Kind == Takedown {
-				takedownFlag = 1
-			}
+			data = codec.AppendPrefixed(data, record.Key)
 		}
-		records, previous.Sequence = records[count:], previous.Sequence+uint64(count)
-		key, summary = previous.Append(key[:0]), append(binary.BigEndian.AppendUint64(summary[:0], uint64(timestamp)), takedownFlag)
+		purgeFlag := byte(0)
+		if records = records[count:]; last.NeedsPurge && len(records) == 0 {
+			purgeFlag = 1
+		}
+		key = Position{last.Last.Height, last.Last.Sequence - uint64(len(records))}.Append(key[:0])
+		summary = append(binary.BigEndian.AppendUint64(summary[:0], uint64(last.Timestamp)), purgeFlag)
 		value = trie.AppendValue(value[:0], trie.NewPart(summary), trie.NewPart(data))
 		visit(key, value)
 	}

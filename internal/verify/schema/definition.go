@@ -50,6 +50,9 @@ type WriteDefinition struct {
 	Roles []string `json:"roles,omitempty"`
 	// TakedownRoles may delete any document, permanently.
 	TakedownRoles []string `json:"takedown_roles,omitempty"`
+	// DeleterFields are paths to further accounts that may delete the document.
+	DeleterFields []string         `json:"deleter_fields,omitempty"`
+	Rules         []RuleDefinition `json:"rules,omitempty"`
 }
 
 // IndexDefinition declares a secondary index.

@@ -73,6 +73,11 @@ type Collection struct {
 	OwnerField *Field
 	// WriteRoles may put and delete any document. TakedownRoles may delete any, permanently.
 	WriteRoles, TakedownRoles []string
+	// Deleters lead to further accounts that may delete the document.
+	Deleters []Path
+	// Patterns and LookupRules are conditions on writes. Stored documents need not satisfy them.
+	Patterns    []*Pattern
+	LookupRules []*LookupRule
 	// BlockTimeField, if not nil, gets the block's timestamp in a live write. It is in the body.
 	BlockTimeField *Field
 

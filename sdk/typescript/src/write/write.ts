@@ -36,6 +36,9 @@ const STATUS_NAMES = [
   "future_timestamp",
   "tombstone_conflict",
   "account_deleted",
+  "pattern_rule_failed",
+  "exists_rule_failed",
+  "absent_rule_failed",
 ];
 
 /** How a later write names one that it supersedes. */

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"testing"
+
+	pj "github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/proofjointest"
+)
+
+func startWithSampleData(t *testing.T) *proofjointest.Cluster {
+	t.Helper()
+	cluster := proofjointest.Start(t, proofjointest.Options{Schema: readFile(t, "schema.json")})
+	if err := writeSampleData(t.Context(), cluster.Session, cluster.AdminKey); err != nil {
+		t.Fatal(err)
+	}
+	return cluster
+}
+
+func TestWriteRulesOnRunningCluster(t *testing.T) {
+	cluster := startWithSampleData(t)
+	// In the sample data, ada has blocked dara and owns the post p07.
+	ada, bruno, dara := cluster.CreateAccount("u1"), cluster.CreateAccount("u2"), cluster.CreateAccount("u4")
+	reply := func(key *pj.Key, parent string) pj.Operation {
+		return pj.Put("posts", pj.Fields{"id": "reply", "owner": key.Account, "reply_to": parent, "text": "Hello"})
+	}
+	notify := func(key *pj.Key) pj.Operation {
+		return pj.Put("notifications", pj.Fields{"id": "n1", "owner": key.Account, "recipient": "u1", "post": "reply"})
+	}
+	dismiss := pj.Delete("notifications", pj.Fields{"id": "n1"}).IfPresent()
+	for index, step := range []struct {
+		key            *pj.Key
+		operation      pj.Operation
+		expectedReason string
+	}{
+		{dara, pj.Update("users", pj.Fields{"id": "u4", "handle": "Ada"}), "pattern_rule_failed"},
+		{dara, pj.Update("users", pj.Fields{"id": "u4", "handle": "ada"}), "unique_violation"},
+		{dara, reply(dara, "p07"), "absent_rule_failed"},
+		{dara, notify(dara), "absent_rule_failed"},
+		{bruno, reply(bruno, "p99"), "exists_rule_failed"},
+		{bruno, reply(bruno, "p07"), ""},
+		{bruno, notify(bruno), ""},
+		{dara, dismiss, "permission_denied"},
+		{ada, dismiss, ""},
+	} {
+		_, err := cluster.Session.Write(t.Context(), step.key, step.operation)
+		if rejected, isRejected := errors.AsType[*pj.RejectedError](err); isRejected && rejected.Reason == step.expectedReason || err == nil && step.expectedReason == "" {
+			continue
+		}
+		t.Errorf("step %d has the error %v, expected the reason %q", index, err, step.expectedReason)
+	}
+}
