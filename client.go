@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"runtime"
@@ -30,6 +31,7 @@ const (
 	DefaultMaxAge          = 5 * time.Second
 	DefaultTimeout         = 10 * time.Second
 	DefaultWriteLifetime   = 30 * time.Second
+	DefaultMaxWait         = 10 * time.Second
 	DefaultActiveEndpoints = 4
 	DefaultMaxInFlight     = 64
 	DefaultProofCacheBytes = 8 << 20
@@ -67,6 +69,9 @@ type Options struct {
 	// WriteLifetime is how long after its signing a write can execute, and so how long its outcome
 	// can stay unknown. It is at most 40 seconds.
 	WriteLifetime time.Duration
+	// MaxWait is how long Watch and FollowChanges rely on one replica's word that nothing has changed,
+	// before they read again. It is at most 30 seconds.
+	MaxWait time.Duration
 	// DistrustWallClock requires a nonce exchange before the first answer at any freshness bound. By
 	// default, a read with a bound above DefaultMaxAge falls back to the wall clock after 2 seconds,
 	// so that a new client can read while there is no quorum. Turn it on if old roots are worse than
@@ -104,8 +109,10 @@ type Client struct {
 	// Reads and writes have separate pools, because a replica that is cut off still serves reads.
 	readPool, writePool *failover.Pool
 	// clockPool carries nonces, which take as long as writes but must not queue behind them.
-	clockPool      *failover.Pool
-	epochPool      *failover.Pool
+	clockPool *failover.Pool
+	epochPool *failover.Pool
+	// waitPool carries the requests that wait for a change, which have neither hedges nor a limit.
+	waitPool       *failover.Pool
 	trust          *trust.Store
 	time           freshness.Estimator
 	schema         atomic.Pointer[schemaCache]
@@ -183,6 +190,11 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 		client.epochPool, err = failover.NewPool(client.background, config)
 	}
 	if err == nil {
+		waitConfig := config
+		waitConfig.MaxAttempts, waitConfig.MaxInFlight = 1, math.MaxInt32
+		client.waitPool, err = failover.NewPool(client.background, waitConfig)
+	}
+	if err == nil {
 		config.MinHedgeDelay = minWriteHedgeDelay
 		client.clockPool, err = failover.NewPool(client.background, config)
 	}
@@ -206,6 +218,9 @@ func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
 	if o.WriteLifetime < 0 || o.WriteLifetime > maxWriteLifetime {
 		return fmt.Errorf("WriteLifetime is %v, expected 0 to %v", o.WriteLifetime, maxWriteLifetime)
 	}
+	if o.MaxWait < 0 || o.MaxWait > api.MaxWaitTimeout {
+		return fmt.Errorf("MaxWait is %v, expected 0 to %v", o.MaxWait, api.MaxWaitTimeout)
+	}
 	if o.TrustWallClock && o.DistrustWallClock {
 		return errors.New("TrustWallClock and DistrustWallClock are both set, expected at most one")
 	}
@@ -219,6 +234,7 @@ func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, DefaultMaxInFlight)
 	o.ProofCacheBytes = cmp.Or(o.ProofCacheBytes, DefaultProofCacheBytes)
 	o.MaxAge = cmp.Or(o.MaxAge, DefaultMaxAge)
+	o.MaxWait = cmp.Or(o.MaxWait, DefaultMaxWait)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
 	o.WriteLifetime = cmp.Or(o.WriteLifetime, DefaultWriteLifetime)
 	return nil

@@ -65,7 +65,7 @@ func (c *Client) refreshEndpoints(ctx context.Context) error {
 				return rejectResponse(err)
 			}
 			f.height = header.Height
-			return errors.Join(c.readPool.SetEndpoints(endpoints), c.writePool.SetEndpoints(endpoints), c.clockPool.SetEndpoints(endpoints), c.epochPool.SetEndpoints(endpoints))
+			return errors.Join(c.readPool.SetEndpoints(endpoints), c.writePool.SetEndpoints(endpoints), c.clockPool.SetEndpoints(endpoints), c.epochPool.SetEndpoints(endpoints), c.waitPool.SetEndpoints(endpoints))
 		}
 	}})
 	return err

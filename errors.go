@@ -23,8 +23,8 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOverloaded is wrapped, beside ErrUnavailable, if the replicas shed the request.
 	ErrOverloaded = errors.New("overloaded")
-	// ErrNotRetained means that the replicas no longer have the height of a Snapshot or the result
-	// of a write.
+	// ErrNotRetained means that the replicas no longer have the height of a Snapshot, the result
+	// of a write, or the changes after a Position.
 	ErrNotRetained = errors.New("not retained")
 	// ErrInvalidRequest means that a query, cursor or document is invalid or exceeds a limit.
 	ErrInvalidRequest = errors.New("invalid request")

@@ -12,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -43,6 +44,10 @@ type readScope struct {
 	isForWrite bool
 	// needsCatalog makes the request name no schema, so that the proof holds all of its leaf.
 	needsCatalog bool
+	// prefersNewest overrides Options.PreferVerifiedRoot, for a read that looks for changes.
+	prefersNewest bool
+	// changes, unless nil, is read in place of a query, under a root that has reached its position.
+	changes *changes.Request
 }
 
 func (s *Session) newReadScope() readScope {
@@ -84,6 +89,9 @@ func (c *Client) readSchema(ctx context.Context, scope readScope) (*Result, erro
 
 func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRequest) (*Result, error) {
 	call := failover.Request{Path: api.QueryPath}
+	if scope.changes != nil {
+		call.Path = api.ChangesPath
+	}
 	if err := c.prepareScope(scope, &call); err != nil {
 		return nil, err
 	}
@@ -165,7 +173,7 @@ func (a *readAttempt) encodeRequest() []byte {
 	if snapshot := a.scope.snapshot; snapshot != nil {
 		a.known, root.Height, root.Lease = snapshot.header.Load(), snapshot.height, snapshot.leaseEndpoint != ""
 	} else {
-		a.known, root.Lease, root.PreferKnown = a.client.trust.GetNewest(), a.scope.lease, a.client.options.PreferVerifiedRoot
+		a.known, root.Lease, root.PreferKnown = a.client.trust.GetNewest(), a.scope.lease, a.client.options.PreferVerifiedRoot && !a.scope.prefersNewest
 		root.MinTimestamp = a.client.time.Estimate(a.client.readClock()) - int64(float64(a.scope.maxAge.Microseconds())*(1-transitMargin))
 	}
 	if a.scope.session != nil {
@@ -178,6 +186,12 @@ func (a *readAttempt) encodeRequest() []byte {
 		a.request.SchemaHash = a.cached.schema.Hash
 	case expected != nil:
 		a.request.SchemaHash = expected.Hash
+	}
+	if a.scope.changes != nil {
+		root.MinHeight = max(root.MinHeight, a.scope.changes.After.GetMinHeight())
+		body := (&api.ChangesRequest{Root: *root, SchemaHash: a.request.SchemaHash, Request: *a.scope.changes}).Append(nil)
+		a.requestBytes = len(body)
+		return body
 	}
 	if a.base != nil {
 		a.request.Held = a.base.Fingerprints
@@ -231,10 +245,13 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 		Height: header.Height, RootTime: header.Time().UTC(), StateRoot: header.StateRoot,
 		RequestBytes: a.requestBytes, ResponseBytes: len(response.Body()), IsDelta: isDelta, Endpoint: response.Endpoint,
 	}
-	if len(a.request.Template) > 0 {
+	switch {
+	case len(a.request.Template) > 0:
 		err = result.execute(&a.client.plans, &a.request)
-	} else if a.scope.needsCatalog {
+	case a.scope.needsCatalog:
 		_, err = lookupCatalogState(&workspace.proof)
+	case a.scope.changes != nil:
+		result.changes, err = changes.Read(&workspace.proof, cache.schema, header.Height, a.scope.changes)
 	}
 	// The schema or the data can prove a query invalid, which counts only under an acceptable root.
 	if err != nil && !errors.Is(err, query.ErrInvalidQuery) {

@@ -8,6 +8,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/client/failover"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -42,7 +43,9 @@ type Row = query.Row
 // Result is a verified answer. It is a view of the response, and copies a field only when it is read.
 type Result struct {
 	Info
-	answer    query.Result
+	answer query.Result
+	// changes stands in for answer in the result of a read of the change stream.
+	changes   changes.Page
 	schema    *schema.Schema
 	header    *certificate.Header
 	response  *failover.Response

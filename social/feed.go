@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"sync"
 	"time"
 
@@ -99,7 +100,28 @@ func ReadFeed(ctx context.Context, querier proofjoin.Querier, feedQuery FeedQuer
 	if err != nil {
 		return nil, err
 	}
-	return &Feed{result, feedQuery.Liked}, nil
+	return feedQuery.NewFeed(result), nil
+}
+
+// NewFeed returns the view of an answer to the query of Build.
+func (q FeedQuery) NewFeed(result *proofjoin.Result) *Feed { return &Feed{result, q.Liked} }
+
+// WatchFeed yields a verified page, and then the page again after each change, as Session.Watch does.
+func WatchFeed(ctx context.Context, session *proofjoin.Session, feedQuery FeedQuery) iter.Seq2[*Feed, error] {
+	return func(yield func(*Feed, error) bool) {
+		built, err := feedQuery.Build()
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for result, err := range session.Watch(ctx, built) {
+			if err != nil {
+				yield(nil, err)
+			} else if !yield(feedQuery.NewFeed(result), nil) {
+				return
+			}
+		}
+	}
 }
 
 // Len returns the number of entries.

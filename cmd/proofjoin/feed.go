@@ -13,7 +13,7 @@ import (
 )
 
 func newFeedCommand() *cobra.Command {
-	var read readFlags
+	var read watchFlags
 	var feedQuery social.FeedQuery
 	var isJSON bool
 	command := &cobra.Command{
@@ -25,15 +25,16 @@ func newFeedCommand() *cobra.Command {
 			if feedQuery.Limit < 1 || feedQuery.Limit > social.MaxFeedLimit {
 				return fmt.Errorf("--limit is %d, expected 1 to %d", feedQuery.Limit, social.MaxFeedLimit)
 			}
-			return read.runQuerier(func(querier proofjoin.Querier) error {
-				feed, err := social.ReadFeed(command.Context(), querier, feedQuery)
-				if err != nil {
-					return err
-				}
+			query, err := feedQuery.Build()
+			if err != nil {
+				return err
+			}
+			return read.printAnswers(command.Context(), query, func(result *proofjoin.Result) error {
+				feed := feedQuery.NewFeed(result)
 				if isJSON {
 					return printJSON(command, feed, true)
 				}
-				_, err = io.WriteString(command.OutOrStdout(), terminal.FormatFeed(feed))
+				_, err := io.WriteString(command.OutOrStdout(), terminal.FormatFeed(feed))
 				return err
 			})
 		},

@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newAccountCommand(),
 		newBackupCommand(),
 		newBenchCommand(),
+		newChangesCommand(),
 		newCheckCommand(),
 		newClusterCommand(),
 		newDeleteCommand(),

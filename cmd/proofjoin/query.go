@@ -10,7 +10,7 @@ import (
 )
 
 type queryFlags struct {
-	readFlags
+	watchFlags
 	parameters                      []string
 	limit                           int
 	offset                          uint64
@@ -32,11 +32,7 @@ func newQueryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return f.runQuerier(func(querier proofjoin.Querier) error {
-				result, err := querier.Query(command.Context(), query)
-				if err != nil {
-					return err
-				}
+			return f.printAnswers(command.Context(), query, func(result *proofjoin.Result) error {
 				return printJSON(command, describeResult(result, f.isExplained), f.isJSON)
 			})
 		},

@@ -18,6 +18,8 @@ func main() {
 	keyPath := flag.String("key", "", "path of admin.key; if set, the sample data is written first")
 	viewer := flag.String("viewer", "u1", "id of the user who views the screens")
 	deletedUser := flag.String("delete-user", "", "id of a user to delete after the screens; needs -key")
+	word := flag.String("search", "", "word to find with a search index that the change stream builds")
+	isWatching := flag.Bool("watch", false, "keep printing the viewer's notifications as they change")
 	flag.Parse()
 	client, err := pj.Open(*clusterPath, pj.Options{})
 	if err != nil {
@@ -35,6 +37,12 @@ func main() {
 	}
 	if err == nil && *deletedUser != "" {
 		err = deleteUser(ctx, os.Stdout, session, adminKey, *deletedUser)
+	}
+	if err == nil && *word != "" {
+		err = printSearch(ctx, os.Stdout, session, *word)
+	}
+	if err == nil && *isWatching {
+		err = watchNotifications(ctx, os.Stdout, session, *viewer)
 	}
 	client.Close()
 	if err != nil {

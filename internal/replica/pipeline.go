@@ -193,6 +193,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 		Snapshot: snapshot, Schema: effects.Schema, position: block.Position, chain: p.chain, nonceRoots: block.content.NonceRoots,
 	}
 	p.position, p.headerHash = block.Position, root.Header.Hash()
+	r.waiters.AddBlock(block.Height, block.changedKeys)
 	if nextSigners != signers {
 		return p.finishEpoch(ctx, root, nextSigners)
 	}

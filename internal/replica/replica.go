@@ -25,6 +25,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replica/watch"
 	"github.com/proofjoin/proofjoin/internal/replication/certifier"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
@@ -68,6 +69,7 @@ type Replica struct {
 	roster      atomic.Pointer[membership.Roster]
 	network     *relay.Network
 	window      *window
+	waiters     *watch.Registry
 	intake      *intake
 	gate        flow.Gate
 	queue       *flow.Queue
@@ -119,8 +121,9 @@ func New(options Options) (*Replica, error) {
 	r := &Replica{
 		directory: options.Directory, paths: checkpoint.GetPaths(options.Directory), config: options.Config, settings: settings,
 		logger: options.Logger, faults: newFaultInjector(options.Directory), queue: flow.NewQueue(max(int(settings.Memory/queueMemoryDivisor), minQueueBytes)), leaderReads: newLeaderReadLimit(),
-		window: newWindow(time.Duration(settings.SnapshotRetention), settings.GetCacheBytes()/windowCacheDivisor),
-		intake: newIntake(roster.ClusterID, settings.GetKeyCacheBytes()), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
+		window:  newWindow(time.Duration(settings.SnapshotRetention), settings.GetCacheBytes()/windowCacheDivisor),
+		waiters: watch.NewRegistry(int(settings.GetSmallReadBytes())),
+		intake:  newIntake(roster.ClusterID, settings.GetKeyCacheBytes()), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}
 	r.roster.Store(roster)
 	r.settledChangeCount = roster.GetSettledChangeCount()

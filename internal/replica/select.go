@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/watch"
 )
 
 const (
@@ -16,6 +17,15 @@ const (
 
 // GetNewestRoot returns the newest certified root, or nil while the replica does not serve.
 func (r *Replica) GetNewestRoot() *Root { return r.window.current.Load().getNewest() }
+
+// WatchNewestRoot returns GetNewestRoot, and a channel that is closed when that changes.
+func (r *Replica) WatchNewestRoot() (*Root, <-chan struct{}) {
+	current := r.window.current.Load()
+	return current.getNewest(), current.replaced
+}
+
+// GetWaiters returns the registry that receives the keys of each executed block.
+func (r *Replica) GetWaiters() *watch.Registry { return r.waiters }
 
 // SelectRoot returns the certified root that selector selects. If the replica is slightly behind,
 // it waits briefly. An error is an *api.Refusal, or a storage error.

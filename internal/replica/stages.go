@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replica/watch"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -42,6 +43,8 @@ func (b *checkedBlock) getInput() state.Input {
 type preparedBlock struct {
 	checkedBlock
 	group *state.PreparedGroup
+	// changedKeys covers the groups so far. It is nil if no request waits for a change.
+	changedKeys *watch.KeySet
 	// prepareTime and commitTime cover the groups so far.
 	prepareTime, commitTime time.Duration
 	// done is closed when finishBlock has succeeded.
@@ -125,7 +128,11 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 		}
 		start := time.Now()
 		block.prefetches.Wait()
+		block.changedKeys = p.replica.waiters.NewKeySet(time.Now())
 		err := p.machine.Prepare(block.getInput(), func(group *state.PreparedGroup) error {
+			if block.changedKeys != nil {
+				group.VisitChangedKeys(block.changedKeys.Add)
+			}
 			block.group, block.prepareTime = group, block.prepareTime+time.Since(start)
 			if !sendUnlessDone(ctx, output, block) || !group.IsEmpty() && !sendUnlessDone(ctx, p.commitStarts, struct{}{}) {
 				return ctx.Err()

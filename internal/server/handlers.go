@@ -32,6 +32,16 @@ func (s *server) handleResults(r *request) error {
 	return s.admitRead(r)
 }
 
+// handleChanges needs no check of the cost, because the limits of a page are those of a small read.
+func (s *server) handleChanges(r *request) error {
+	var decoded api.ChangesRequest
+	if err := decoded.Decode(r.body); err != nil {
+		return refuseMalformed(err)
+	}
+	r.read.Root, r.read.SchemaHash, r.read.changes = decoded.Root, decoded.SchemaHash, &decoded.Request
+	return s.admitRead(r)
+}
+
 // admitRead returns errQueued once the replica has a root for the read. So a read that waits for a
 // root is neither queued nor counted as executing.
 func (s *server) admitRead(r *request) error {
@@ -64,7 +74,9 @@ func (s *server) answerRead(r *request, hasTimedOut bool) {
 	if !hasTimedOut {
 		err = s.executeRead(r)
 	}
-	s.finishRequest(r, err)
+	if !errors.Is(err, errQueued) {
+		s.finishRequest(r, err)
+	}
 }
 
 func (s *server) executeRead(r *request) error {
@@ -73,7 +85,10 @@ func (s *server) executeRead(r *request) error {
 		err = s.proveSmall(r, root)
 	}
 	if s.loop.finishRead(); errors.Is(err, errLargeRead) {
-		return s.proveLarge(r)
+		err = s.proveLarge(r)
+	}
+	if err == nil && r.read.waiter != nil {
+		return s.parkWaiter(r)
 	}
 	return err
 }

@@ -12,7 +12,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica"
+	"github.com/proofjoin/proofjoin/internal/replica/watch"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -34,12 +36,15 @@ var errLargeRead = errors.New("the read is too large for this attempt")
 
 var schemaKeys = [][]byte{[]byte(schema.TreeKey)}
 
-// read is a request for a proof: that of resultKeys if isResults is set, and otherwise that of the query.
+// read is a request for a proof: that of resultKeys if isResults is set, and otherwise that of the schema and of
+// the query or changes. With a waiter, it only records what the query selects.
 // It holds no root, so that a read that waits retains no snapshot.
 type read struct {
 	api.QueryRequest
 	isResults  bool
 	resultKeys []write.ResultKey
+	changes    *changes.Request
+	waiter     *watch.Waiter
 }
 
 // exchange holds the memory in which one proof is built. Exchanges are pooled by processor, not kept
@@ -185,13 +190,18 @@ func (s *server) appendQueryProof(destination []byte, e *exchange, proven *read,
 		return nil, err
 	case e.executor.GetCost() > maxCost:
 		return nil, errLargeRead
+	case proven.waiter != nil:
+		if err := e.executor.Prove(plan, proven.Arguments, proven.Cursor, watch.NewRecorder(&e.prover, &proven.waiter.Reads)); err != nil {
+			return nil, err
+		}
+		return destination, nil
 	case plan.IsShareable() && proven.Held.IsEmpty():
 		return s.sharedProofs.appendProof(destination, e, proven, root, plan)
 	}
 	return e.proveQuery(destination, proven, root, plan)
 }
 
-// proveQuery appends the proof of the schema and, unless plan is nil, of the query.
+// proveQuery appends the proof of the schema and, unless they are nil, of plan or of the changes.
 func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Root, plan *query.Plan) ([]byte, error) {
 	var schemaParts trie.PartMask
 	if proven.SchemaHash != root.Schema.Hash {
@@ -200,6 +210,8 @@ func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Ro
 	err := e.prover.Include(schema.Tree, schemaKeys, schemaParts)
 	if err == nil && plan != nil {
 		err = e.executor.Prove(plan, proven.Arguments, proven.Cursor, &e.prover)
+	} else if err == nil && proven.changes != nil {
+		_, err = changes.Read(&e.prover, root.Schema, root.Header.Height, proven.changes)
 	}
 	if err != nil {
 		return nil, err

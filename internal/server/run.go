@@ -86,6 +86,11 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.replica.Run(running) })
+	s.maxWaiterCount = limited.limit / waiterConnectionDivisor
+	// The waiters of connections that are still open must be released after the replica has stopped too.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	go s.releaseWaiters(serving)
 	s.loop.wake()
 	group.Go(func() error { return s.acceptConnections(limited) })
 	group.Go(func() error { return s.checkTimeouts(running) })

@@ -51,6 +51,7 @@ type server struct {
 	// small response that the kernel has not taken.
 	transfers, unsentResponses *budget
 	startTime                  time.Time
+	maxWaiterCount             int
 	isDraining                 atomic.Bool
 }
 
@@ -71,13 +72,14 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	}
 	for path, handle := range map[string]func(*request) error{
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
-		api.EndpointsPath: s.handleEndpoints,
+		api.EndpointsPath: s.handleEndpoints, api.ChangesPath: s.handleChanges, api.WaitPath: s.handleWait,
 	} {
-		s.routes[path] = &route{handle, path == api.QueryPath || path == api.ResultsPath, metrics.newRouteMetrics(path)}
+		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath}, path), metrics.newRouteMetrics(path)}
 	}
 	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Reads that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
+	metrics.registerGauge("waiting_requests", "Requests that wait for a change.", func() int64 { return int64(served.GetWaiters().GetWaiterCount()) })
 	metrics.registerGauge("transfer_bytes", "Memory of large requests, and of responses that wait for their clients.", func() int64 {
 		return s.transfers.getUsedBytes() + s.unsentResponses.getUsedBytes()
 	})

@@ -21,7 +21,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/query/querytest"
 )
 
-// call is the input of one SDK call: a query or, if WriteID is set, the lookup of a write's result.
+// call is the input of one SDK call: a query, the lookup of the result of WriteID, or a read of Changes.
 type call struct {
 	Template      string              `json:"template,omitempty"`
 	Parameters    map[string][]string `json:"parameters,omitempty"`
@@ -29,6 +29,7 @@ type call struct {
 	Offset        uint64              `json:"offset,omitempty"`
 	Cursor        string              `json:"cursor,omitempty"`
 	WriteID       *proofjoin.WriteID  `json:"write_id,omitempty"`
+	Changes       *changeCall         `json:"changes,omitempty"`
 	SessionHeight uint64              `json:"session_height,omitempty"`
 }
 
@@ -78,6 +79,9 @@ func (c call) withCursor(cursor string) call {
 // runWithGo makes the call in a new session of client.
 func runWithGo(ctx context.Context, client *proofjoin.Client, input call) outcome {
 	session := must(client.RestoreSession(fmt.Appendf(nil, `{"version":1,"cluster_id":%q,"height":%d}`, client.ClusterID(), input.SessionHeight)))
+	if input.Changes != nil {
+		return readChangesWithGo(ctx, session, input.Changes)
+	}
 	if input.WriteID != nil {
 		receipt, err := session.Resolve(ctx, *input.WriteID)
 		if err != nil {

@@ -32,6 +32,7 @@ const (
 type certifiedState struct {
 	t        testing.TB
 	schema   *schema.Schema
+	store    *store.Store
 	snapshot *store.Snapshot
 	voters   *certificatetest.Voters
 	header   certificate.Header
@@ -57,7 +58,7 @@ func newCertifiedState(t testing.TB, dataSchema *schema.Schema, shards []bulkloa
 			t.Error(err)
 		}
 	})
-	s := &certifiedState{t: t, schema: dataSchema, snapshot: store.Latest(), voters: certificatetest.NewVoters(t, 1, voterCount)}
+	s := &certifiedState{t: t, schema: dataSchema, store: store, snapshot: store.Latest(), voters: certificatetest.NewVoters(t, 1, voterCount)}
 	s.header = certificate.Header{
 		ClusterID: certificate.ClusterID{0xcc}, Epoch: 1, Height: rootHeight, Timestamp: rootTimestamp,
 		StateRoot: loaded.Root, NextSignerSetHash: s.voters.Set.Hash(),

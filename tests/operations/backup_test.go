@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
@@ -34,6 +35,7 @@ func TestRestoreKeepsInstalledClientsWorking(t *testing.T) {
 	// Each round leaves the session at a height above the backup's, and loses its writes.
 	for range 2 {
 		f.mustWriteProfiles(10)
+		position := proofjoin.AfterHeight(f.session.Height())
 		f.Kill()
 		requireCommandError(t, "is not empty", "restore", "--dir", f.Directory, backupPath)
 		f.removeData(0, 1, 2, 3)
@@ -41,6 +43,10 @@ func TestRestoreKeepsInstalledClientsWorking(t *testing.T) {
 		clustertest.StartAll(t, f.Cluster)
 		f.acknowledged = slices.Clone(backedUp)
 		f.requireAcknowledged(0, 3)
+		// A reader of the change stream may have seen the lost writes.
+		if _, err := f.session.ReadChanges(t.Context(), proofjoin.ChangeQuery{After: position}); !errors.Is(err, proofjoin.ErrNotRetained) {
+			t.Fatalf("error is %v, expected %v", err, proofjoin.ErrNotRetained)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // Upstream returns the honest answer to a request.
-type Upstream func(api.QueryRequest) (api.ProofResponse, error)
+type Upstream = func(api.QueryRequest) (api.ProofResponse, error)
 
 // Attack returns the answer that a proxy gives to a query.
 type Attack func(request api.QueryRequest, upstream Upstream) (api.ProofResponse, error)

@@ -15,12 +15,13 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
-// Proxy is an http.Handler that forwards everything to one replica, and applies its current attack
-// to queries. It is safe for concurrent use.
+// Proxy is an http.Handler that forwards everything to one replica, and applies its current attacks
+// to queries and to reads of the change stream. It is safe for concurrent use.
 type Proxy struct {
-	replicaURL *url.URL
-	forward    *httputil.ReverseProxy
-	attack     atomic.Pointer[Attack]
+	replicaURL   *url.URL
+	forward      *httputil.ReverseProxy
+	attack       atomic.Pointer[Attack]
+	changeAttack atomic.Pointer[ChangeAttack]
 }
 
 // NewProxy returns an honest proxy for the replica with this base URL.
@@ -34,27 +35,47 @@ func NewProxy(endpoint string) (*Proxy, error) {
 	// A response that breaks off is the client's to report.
 	proxy.forward.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.SetAttack(nil)
+	proxy.SetChangeAttack(nil)
 	return proxy, nil
 }
 
 // SetAttack applies attack to later queries. nil makes the proxy honest.
 func (p *Proxy) SetAttack(attack Attack) { p.attack.Store(&attack) }
 
+// SetChangeAttack is SetAttack for reads of the change stream.
+func (p *Proxy) SetChangeAttack(attack ChangeAttack) { p.changeAttack.Store(&attack) }
+
 // ServeHTTP implements http.Handler.
 func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	attack := *p.attack.Load()
-	if attack == nil || request.URL.Path != api.QueryPath || request.Method != http.MethodPost {
+	attack, changeAttack, isPost := *p.attack.Load(), *p.changeAttack.Load(), request.Method == http.MethodPost
+	switch {
+	case isPost && attack != nil && request.URL.Path == api.QueryPath:
+		serveAttack(p, writer, request, attack)
+	case isPost && changeAttack != nil && request.URL.Path == api.ChangesPath:
+		serveAttack(p, writer, request, changeAttack)
+	default:
 		p.forward.ServeHTTP(writer, request)
-		return
 	}
-	var query api.QueryRequest
+}
+
+// message is a pointer to a request of package api.
+type message[T any] interface {
+	*T
+	Append([]byte) []byte
+	Decode([]byte) error
+}
+
+func serveAttack[T any, M message[T]](p *Proxy, writer http.ResponseWriter, request *http.Request, attack func(T, func(T) (api.ProofResponse, error)) (api.ProofResponse, error)) {
+	var decoded T
 	var response api.ProofResponse
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, api.MaxRequestBytes))
 	if err == nil {
-		err = query.Decode(body)
+		err = M(&decoded).Decode(body)
 	}
 	if err == nil {
-		response, err = attack(query, func(query api.QueryRequest) (api.ProofResponse, error) { return p.sendQuery(request.Context(), query) })
+		response, err = attack(decoded, func(sent T) (api.ProofResponse, error) {
+			return p.sendRequest(request.Context(), request.URL.Path, M(&sent).Append(nil))
+		})
 	}
 	if err != nil {
 		writeRefusal(writer, err)
@@ -64,8 +85,8 @@ func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	_, _ = writer.Write(response.Append(nil)) // An error means that the client has gone.
 }
 
-func (p *Proxy) sendQuery(ctx context.Context, query api.QueryRequest) (response api.ProofResponse, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.replicaURL.JoinPath(api.QueryPath).String(), bytes.NewReader(query.Append(nil)))
+func (p *Proxy) sendRequest(ctx context.Context, path string, encoded []byte) (response api.ProofResponse, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.replicaURL.JoinPath(path).String(), bytes.NewReader(encoded))
 	if err != nil {
 		return response, err
 	}

@@ -8,6 +8,7 @@ import {
   parameter,
   parent,
   type Querier,
+  type Session,
   type Query,
   type QueryBuilder,
   type QueryResult,
@@ -113,17 +114,28 @@ const LIKED_FEED = buildVariants(selectNewest("likes", "owner").join("liked", jo
 
 /** Returns a verified page of posts with everything that is joined to them, from one request. */
 export async function readFeed(querier: Querier, feedQuery: FeedQuery, options?: CallOptions): Promise<Feed> {
+  return convertFeed(await querier.query(buildFeedQuery(feedQuery), options));
+}
+
+/** Yields a verified page, and then the page again after each change, as `Session.watch` does. */
+export async function* watchFeed(session: Session, feedQuery: FeedQuery, options?: CallOptions): AsyncGenerator<Feed, void> {
+  for await (const result of session.watch(buildFeedQuery(feedQuery), options)) yield convertFeed(result);
+}
+
+function buildFeedQuery(feedQuery: FeedQuery): Query<FeedRow[]> {
   const { topic, author, liked, viewer = "", limit = 0, cursor, bypassJoinIndex } = feedQuery;
   if ([topic, author, liked].filter(Boolean).length !== 1 || (liked && !viewer)) {
     rejectRequest("a feed needs exactly one of a topic, an author, and liked with a viewer");
   }
   const [variants, subject] = topic ? [TOPIC_FEED, topic] : author ? [AUTHOR_FEED, author] : [LIKED_FEED, viewer];
-  const query = (bypassJoinIndex ? variants.bypassed : variants.joined)
+  return (bypassJoinIndex ? variants.bypassed : variants.joined)
     .bind("subject", subject)
     .bind("viewer", viewer || null)
     .withLimit(checkCount(limit, MAX_FEED_LIMIT, "limit"))
     .withCursor(cursor);
-  const { page, siblings, ...info } = await querier.query(query, options);
+}
+
+function convertFeed({ page, siblings, ...info }: QueryResult<FeedRow[]>): Feed {
   return { ...info, posts: page.map(convertEntry) };
 }
 

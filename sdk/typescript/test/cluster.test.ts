@@ -32,6 +32,7 @@ import {
   putProfile,
   readFeed,
   unlikePost,
+  watchFeed,
 } from "../src/social.js";
 import { EXECUTABLE, startProofjoin } from "./processes.js";
 
@@ -441,4 +442,49 @@ test("a client that uses cluster.json learns of a new replica, and one with its 
   };
   assert.equal(await countNewEndpoints({}), 1);
   assert.equal(await countNewEndpoints({ endpoints: original }), 0);
+});
+
+test("the change stream has each change in order, and a watch reads only after a change", async () => {
+  const writer = await createUser("streamer");
+  const session = openClient().createSession();
+  const put = (text: string) => putPost({ id: "streamed", owner: "streamer", topic: "stream", text });
+  const { height } = await session.write(writer, [putProfile("streamer", "", "")]);
+  let queryCount = 0;
+  const countQueries: Fetch = (url, init) => {
+    if (url.includes("/v1/query")) queryCount++;
+    return fetch(url, init);
+  };
+  const controller = new AbortController();
+  const pages = openClient()
+    .createSession()
+    .followChanges({ after: height, collections: ["posts"] }, controller);
+  const feeds = watchFeed(openClient({ fetch: countQueries }).createSession(), { topic: "stream" }, controller);
+  const readTexts = async () => (await feeds.next()).value?.posts.map((post) => (post as Post).text);
+  const readChanges = async () => {
+    for (;;) {
+      const { changes } = (await pages.next()).value ?? assert.fail("the stream has ended");
+      if (changes.length > 0) return changes.map(({ kind, key, document }) => [kind, key?.id, document?.text]);
+    }
+  };
+  assert.deepEqual(await readTexts(), []);
+
+  const [changes, texts] = [readChanges(), readTexts()];
+  for (let index = 0; index < 15; index++) await session.write(writer, [likePost("streamer", `unrelated${index}`)]);
+  await session.write(writer, [put("first"), put("second")]);
+  assert.deepEqual(await changes, [
+    ["put", "streamed", "second"],
+    ["put", "streamed", "second"],
+  ]);
+  assert.deepEqual(await texts, ["second"]);
+  assert.ok(queryCount <= 8, `the watch sent ${queryCount} queries`);
+
+  await adminSession.write(admin, [{ kind: "takedown", collection: "posts", fields: { id: "streamed" } }]);
+  assert.deepEqual(await readChanges(), [["takedown", "streamed", undefined]]);
+  assert.deepEqual(await readTexts(), []);
+  const ends = Promise.all([pages.next(), feeds.next()]);
+  controller.abort();
+  assert.deepEqual(
+    (await ends).map(({ done }) => done),
+    [true, true],
+  );
 });

@@ -1,6 +1,8 @@
 // The calls and outcomes of docs/spec/vectors.md.
 import { type Client, ProofjoinError, Query, WriteRejectedError } from "../src/index.js";
 
+const MAX_LISTED_CHANGE_COUNT = 12;
+
 export interface Call {
   template?: string;
   parameters?: Record<string, string[]>;
@@ -8,6 +10,7 @@ export interface Call {
   offset?: number;
   cursor?: string;
   write_id?: string;
+  changes?: { after?: string; collections?: string[]; omit_documents?: boolean };
   session_height?: number;
 }
 
@@ -24,6 +27,12 @@ export async function runCall(client: Client, call: Call): Promise<Outcome> {
 
 async function executeCall(client: Client, call: Call): Promise<Outcome> {
   const session = client.restoreSession(JSON.stringify({ version: 1, cluster_id: client.clusterId, height: call.session_height ?? 0 }));
+  if (call.changes) {
+    const page = await session.readChanges({ ...call.changes, omitDocuments: call.changes.omit_documents ?? false });
+    const listed = page.changes.slice(0, MAX_LISTED_CHANGE_COUNT);
+    const result = listed.map((change) => Object.fromEntries(Object.entries(change).filter(([, value]) => value !== null)));
+    return { result, has_more: page.hasMore, next_cursor: page.position };
+  }
   if (call.write_id) {
     const { writeId, ...receipt } = await session.resolve(call.write_id);
     return { result: { write_id: writeId, ...receipt } };

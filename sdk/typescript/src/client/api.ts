@@ -1,8 +1,9 @@
 // The messages of docs/spec/http.md.
-import { binaryToBytes, bytesToBinary, decodeUtf8, EMPTY_BYTES, Reader, Writer } from "../bytes.js";
+import { binaryToBytes, bytesToBinary, decodeUtf8, EMPTY_BYTES, encodeUtf8, Reader, Writer } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { checkVersion, type ErrorCode, OverloadedError, ProofjoinError, rejectProof } from "../errors.js";
 import type { EncodedQuery } from "../query/query.js";
+import { type ChangeRequest, encodePosition } from "../verifier/changes.js";
 import { decodeProof, verifyProof } from "../verifier/proof.js";
 
 const MAX_MESSAGE_BYTES = 1024;
@@ -45,13 +46,34 @@ export function encodeQueryRequest(
   query: EncodedQuery | undefined,
   fingerprints = EMPTY_BYTES,
 ): Uint8Array {
+  const writer = startRootRequest(root).writeBytes(schemaHash ?? new Uint8Array(32));
+  return writeQuery(writer, query).writeBytes(fingerprints).finish();
+}
+
+export function encodeChangesRequest(root: RootSelector, schemaHash: Uint8Array | undefined, request: ChangeRequest): Uint8Array {
   return startRootRequest(root)
     .writeBytes(schemaHash ?? new Uint8Array(32))
+    .writeBytes(encodePosition(request.after ?? { height: 0, sequence: 0 }))
+    .writeByte(request.omitsDocuments ? 1 : 0)
+    .writeList(request.collections.map(encodeUtf8))
+    .finish();
+}
+
+export function encodeWaitRequest(
+  height: number,
+  timeoutMs: number,
+  query: EncodedQuery | undefined,
+  collections: readonly string[],
+): Uint8Array {
+  const writer = startRootRequest({ minHeight: height, knownHeight: 0 }).writeUvarint(Math.floor(timeoutMs));
+  return writeQuery(writer, query).writeList(collections.map(encodeUtf8)).finish();
+}
+
+function writeQuery(writer: Writer, query: EncodedQuery | undefined): Writer {
+  return writer
     .writePrefixed(query?.template ?? EMPTY_BYTES)
     .writePrefixed(query?.arguments ?? EMPTY_BYTES)
-    .writePrefixed(binaryToBytes(query?.cursor ?? ""))
-    .writeBytes(fingerprints)
-    .finish();
+    .writePrefixed(binaryToBytes(query?.cursor ?? ""));
 }
 
 export function startResponse(body: Uint8Array): Reader {

@@ -26,6 +26,8 @@ export class Connection {
   /** The pools are separate, because a replica that is cut off still serves reads. */
   readonly readPool: EndpointPool;
   readonly writePool: EndpointPool;
+  /** Carries the requests that wait for a change, which have no hedges. */
+  readonly waitPool: EndpointPool;
   /** A later epoch is an unverified claim, so the search for it must not divert reads. */
   private readonly epochPool: EndpointPool;
   /** Undefined if the app has chosen the endpoints. */
@@ -52,9 +54,10 @@ export class Connection {
     this.readPool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS });
     this.epochPool = new EndpointPool(this.readPool.options);
     this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS });
+    this.waitPool = new EndpointPool({ ...this.readPool.options, maxAttempts: 1 });
     this.clockChecker = new ClockChecker(this);
     if (!options.endpoints)
-      this.follower = new EndpointFollower(this, manifest.endpoints ?? [], [this.epochPool, this.readPool, this.writePool]);
+      this.follower = new EndpointFollower(this, manifest.endpoints ?? [], [this.epochPool, this.readPool, this.writePool, this.waitPool]);
   }
 
   close(): void {

@@ -18,6 +18,11 @@ export interface ClientOptions {
   /** The time until a signed write expires. The default is 30,000, and the maximum 40,000. */
   readonly writeLifetimeMs?: number;
   /**
+   * How long `watch` and `followChanges` rely on one replica's word that nothing has changed, before they read again.
+   * The default is 10,000, and the maximum 30,000.
+   */
+  readonly maxWaitMs?: number;
+  /**
    * Requires a nonce exchange before the first answer at any freshness bound. By default, a read with a bound above
    * 5,000 falls back to the wall clock after 2 seconds, so that a new client can read while there is no quorum. Turn
    * it on if old roots are worse than none. See journal/client-clock.md.
@@ -66,6 +71,7 @@ export function resolveLimits(options: ClientOptions) {
     timeoutMs: checkPositive("timeoutMs", options.timeoutMs ?? 10_000, MAX_TIMEOUT_MS),
     maxAttempts: checkPositive("maxAttempts", options.maxAttempts ?? Infinity),
     proofCacheBytes: checkCount(options.proofCacheBytes ?? 8 << 20, Number.MAX_SAFE_INTEGER, "proofCacheBytes"),
+    maxWaitMs: checkPositive("maxWaitMs", options.maxWaitMs ?? 10_000, 30_000),
     writeLifetimeMs: checkPositive("writeLifetimeMs", options.writeLifetimeMs ?? 30_000, 40_000),
   };
 }

@@ -2,12 +2,13 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { areBytesEqual, decodeUtf8, encodeUtf8 } from "../bytes.js";
 import { hasErrorCode, ProofjoinError, rejectProof } from "../errors.js";
 import { executeQuery } from "../query/executor.js";
-import type { Query } from "../query/query.js";
+import { Query } from "../query/query.js";
 import { decodeAnswer, type DecodedAnswer } from "../query/result.js";
+import { type ChangeRequest, getMinHeight } from "../verifier/changes.js";
 import { type Proof, verifyProof } from "../verifier/proof.js";
 import { Schema } from "../verifier/schema.js";
 import { getPart } from "../verifier/tree.js";
-import { encodeQueryRequest, type RootSelector } from "./api.js";
+import { encodeChangesRequest, encodeQueryRequest, type RootSelector } from "./api.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { type Base, isDelta } from "./delta.js";
@@ -58,6 +59,8 @@ export interface FreshScope {
   readonly session: { height: number };
   readonly maxAgeMs: number;
   readonly isLease?: boolean;
+  /** Overrides `preferVerifiedRoot`, for a read that looks for changes. */
+  readonly prefersNewest?: boolean;
   /** The answer only prepares a write, and so waits for no nonce exchange. An old root can make the write expire or fail. */
   readonly isForWrite?: boolean;
 }
@@ -104,7 +107,7 @@ export class QueryReader {
         const binding = query.createBinding(schema);
         return decodeAnswer(binding, executeQuery(binding, proof)) as DecodedAnswer<Page>;
       });
-      return this.createResult(read);
+      return { ...this.createResult(read), describeProof: () => describeProof(read.proof) };
     } catch (error) {
       // The proven schema gives an error that does not depend on the replicas' word.
       if (!isValidated && hasErrorCode(error, "invalid_request")) await this.useSchema(scope, deadline, validate);
@@ -114,6 +117,15 @@ export class QueryReader {
 
   readSchema(scope: ReadScope, deadline: Deadline): Promise<VerifiedRead<Schema>> {
     return this.read(scope, undefined, deadline, (schema) => schema);
+  }
+
+  async readChanges<T extends { documentBytes: number }>(
+    scope: FreshScope,
+    request: ChangeRequest,
+    deadline: Deadline,
+    execute: (schema: Schema, proof: Proof, height: number) => T,
+  ): Promise<T & ProofInfo> {
+    return this.createResult(await this.read(scope, request, deadline, execute));
   }
 
   /** Calls `use` with the cached schema or, if that may predate a schema change, with that of a root in `scope`. */
@@ -128,10 +140,11 @@ export class QueryReader {
 
   private async read<T>(
     scope: ReadScope,
-    query: Query<unknown> | undefined,
+    subject: Query<unknown> | ChangeRequest | undefined,
     deadline: Deadline,
-    execute: (schema: Schema, proof: Proof) => T,
+    execute: (schema: Schema, proof: Proof, height: number) => T,
   ): Promise<VerifiedRead<T>> {
+    const [query, changes] = subject instanceof Query ? [subject] : [undefined, subject];
     const { connection } = this;
     const isFresh = "session" in scope;
     if (isFresh && !scope.isForWrite) connection.clockChecker.prepareRead();
@@ -144,8 +157,10 @@ export class QueryReader {
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = this.cached?.schema ?? this.expected;
       // A request for the schema alone is there to learn something new, so it takes the newest root.
-      const root = this.selectRoot(scope, known, query !== undefined);
-      const request = encodeQueryRequest(root, named?.hash, encoded, base?.encodeFingerprints());
+      const root = this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after));
+      const request = changes
+        ? encodeChangesRequest(root, named?.hash, changes)
+        : encodeQueryRequest(root, named?.hash, encoded, base?.encodeFingerprints());
       const verify = async (body: Uint8Array, endpoint: string) => {
         const startTime = performance.now();
         const { header, encodedProof } = await connection.openResponse(body, known);
@@ -153,7 +168,7 @@ export class QueryReader {
         const proof = this.verifyEncodedProof(encodedProof, header, usedBase);
         let value: T;
         try {
-          value = execute(this.resolveSchema(proof, named, header.height), proof);
+          value = execute(this.resolveSchema(proof, named, header.height), proof, header.height);
         } catch (error) {
           if (hasErrorCode(error, "invalid_proof") || !(error instanceof ProofjoinError)) throw error;
           // A certified schema or certified data refuses the query, which counts only under an acceptable root.
@@ -186,7 +201,7 @@ export class QueryReader {
       watchClock(error);
     };
     const options = isFresh ? { onFailure } : { preferredEndpoint: scope.leaseEndpoint };
-    return connection.readPool.call({ path: "/v1/query", prepare, ...options }, deadline);
+    return connection.readPool.call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline);
   }
 
   /** `encoded` is a delta against `base` or, without one, a whole proof. */
@@ -202,14 +217,14 @@ export class QueryReader {
     }
   }
 
-  private selectRoot(scope: ReadScope, known: CertifiedHeader | undefined, mayPreferKnown: boolean): RootSelector {
+  private selectRoot(scope: ReadScope, known: CertifiedHeader | undefined, mayPreferKnown: boolean, minHeight: number): RootSelector {
     const knownHeight = known?.height ?? 0;
     if (!("session" in scope)) return { knownHeight, height: scope.height, isLease: scope.leaseEndpoint !== undefined };
     return {
       knownHeight,
-      prefersKnown: mayPreferKnown && (this.connection.options.preferVerifiedRoot ?? true),
+      prefersKnown: mayPreferKnown && !scope.prefersNewest && (this.connection.options.preferVerifiedRoot ?? true),
       isLease: scope.isLease ?? false,
-      minHeight: scope.session.height,
+      minHeight: Math.max(scope.session.height, minHeight),
       minTimestamp: this.connection.time.estimateTime() - 1000 * scope.maxAgeMs * (1 - TRANSIT_MARGIN),
     };
   }
@@ -241,7 +256,7 @@ export class QueryReader {
     session.height = height;
   }
 
-  private createResult<Page>({ value, header, proof, ...transfer }: VerifiedRead<DecodedAnswer<Page>>): QueryResult<Page> {
+  private createResult<T extends { documentBytes: number }>({ value, header, proof, ...transfer }: VerifiedRead<T>): T & ProofInfo {
     const revealedBytes = proof.longParts.slice(proof.heldCount).reduce((total, { data }) => total + (data?.length ?? 0), 0);
     return {
       ...value,
@@ -253,12 +268,14 @@ export class QueryReader {
       voterCount: header.voterCount,
       ...transfer,
       proofBytes: transfer.responseBytes - (transfer.isDelta ? Math.min(value.documentBytes, revealedBytes) : value.documentBytes),
-      describeProof: () =>
-        [...proof.trees.values()].map(({ name, byteCount, terminals }) => ({
-          name,
-          byteCount,
-          terminals: terminals.map(({ depth, parts }) => ({ depth, isPruned: !parts })),
-        })),
     };
   }
+}
+
+function describeProof(proof: Proof): TreeOutline[] {
+  return [...proof.trees.values()].map(({ name, byteCount, terminals }) => ({
+    name,
+    byteCount,
+    terminals: terminals.map(({ depth, parts }) => ({ depth, isPruned: !parts })),
+  }));
 }

@@ -2,9 +2,12 @@ import { ProofjoinError, rejectRequest, UnknownOutcomeError, WriteRejectedError 
 import { from } from "../query/builder.js";
 import type { Query } from "../query/query.js";
 import type { Row } from "../query/result.js";
+import { encodeJson } from "../verifier/json.js";
 import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
+import { ChangeWaiter } from "./change_waiter.js";
+import { type ChangePage, type ChangeQuery, readChangePage } from "./changes.js";
 import type { Connection } from "./connection.js";
 import { type CallOptions, checkPositive } from "./options.js";
 import type { FreshScope, HeightScope, QueryResult } from "./reader.js";
@@ -46,6 +49,48 @@ export class Session implements Querier {
     return this.services.connection.runWithDeadline(options, (deadline) =>
       this.services.reader.runQuery(this.createScope(), query, deadline),
     );
+  }
+
+  /**
+   * Yields the verified answer of `query`, and then each answer whose documents, joins or counts differ from those of
+   * the one before. It waits for them without polling. It ends when `options.signal` aborts, or with the first error.
+   */
+  async *watch<Page>(query: Query<Page>, options: CallOptions = {}): AsyncGenerator<QueryResult<Page>, void> {
+    const { connection, reader } = this.services;
+    const waiter = new ChangeWaiter(connection, query.encode());
+    for (let previous: string | undefined; ;) {
+      const scope = { ...this.createScope(), prefersNewest: true };
+      const reading = connection.runWithDeadline(options, (deadline) => reader.runQuery(scope, query, deadline));
+      const result = await ignoreAbort(reading, options);
+      if (!result) return;
+      const content = encodeJson([result.page, result.siblings]);
+      const hasChanged = content !== previous;
+      previous = content;
+      if (hasChanged) yield result;
+      await waiter.waitForChange(result.height, hasChanged, options);
+    }
+  }
+
+  /** Returns the verified page of the change stream that starts at `query.after`. */
+  readChanges(query: ChangeQuery = {}, options: CallOptions = {}): Promise<ChangePage> {
+    const { connection, reader } = this.services;
+    const clusterId = connection.trust.manifest.cluster_id.toLowerCase();
+    return connection.runWithDeadline(options, (deadline) => readChangePage(reader, this.createScope(), clusterId, query, deadline));
+  }
+
+  /**
+   * Yields the consecutive pages of `query`, and waits for each new change without polling. While nothing changes, it
+   * yields an empty page after each `maxWaitMs`. It ends when `options.signal` aborts, or with the first error.
+   */
+  async *followChanges(query: ChangeQuery = {}, options: CallOptions = {}): AsyncGenerator<ChangePage, void> {
+    const waiter = new ChangeWaiter(this.services.connection, undefined, query.collections);
+    for (let { after } = query; ;) {
+      const page = await ignoreAbort(this.readChanges({ ...query, after }, options), options);
+      if (!page) return;
+      after = page.position;
+      yield page;
+      if (!page.hasMore) await waiter.waitForChange(page.height, page.changes.length > 0, options);
+    }
   }
 
   /** Returns the cluster's verified schema as JSON. */
@@ -152,6 +197,14 @@ export class PreparedWrite {
     const receipt = await this.connection.runWithDeadline(options, (deadline) => deadline.race(this.writer.send(this.signed)));
     return receipt ?? rejectUnanswered(this.writeId);
   }
+}
+
+/** Returns undefined in place of the error of a call whose signal has aborted. */
+function ignoreAbort<T>(call: Promise<T>, { signal }: CallOptions): Promise<T | undefined> {
+  return call.catch((error: unknown) => {
+    if (!signal?.aborted) throw error;
+    return undefined;
+  });
 }
 
 function rejectUnanswered(writeId: string): never {

@@ -185,8 +185,12 @@ export class Schema {
     }
   }
 
+  findCollection(name: string): Collection | undefined {
+    return this.collections.get(name);
+  }
+
   getCollection(name: string): Collection {
-    return this.collections.get(name) ?? rejectRequest(`the schema has no collection ${JSON.stringify(name)}`);
+    return this.findCollection(name) ?? rejectRequest(`the schema has no collection ${JSON.stringify(name)}`);
   }
 }
 

@@ -1,0 +1,188 @@
+package proofjoin
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// Position is a point in the change stream of one cluster. An app saves it as text, and any later process
+// resumes from it. The empty Position stands for the oldest retained one.
+type Position string
+
+// AfterHeight returns the position that follows the state at height, such as that of a Result, a Receipt
+// or a Snapshot.
+func AfterHeight(height uint64) Position { return Position(strconv.FormatUint(height, 10)) }
+
+// positionFormat has the height, the sequence and the first positionClusterBytes of the cluster id.
+const (
+	positionFormat       = "%d.%d.%x"
+	positionClusterBytes = 8
+)
+
+func (c *Client) formatPosition(position changes.Position) Position {
+	return Position(fmt.Sprintf(positionFormat, position.Height, position.Sequence, c.trust.ClusterID[:positionClusterBytes]))
+}
+
+// parsePosition also reports whether text is the position of a page or of a change.
+func (c *Client) parsePosition(text Position) (position changes.Position, isResumed bool, err error) {
+	if text == "" {
+		return position, false, nil
+	}
+	if height, err := strconv.ParseUint(string(text), 10, 64); err == nil && height < math.MaxUint64 {
+		return changes.AfterHeight(height), false, nil
+	}
+	if _, err := fmt.Sscanf(string(text), positionFormat, &position.Height, &position.Sequence, new([]byte)); err != nil || c.formatPosition(position) != text {
+		return position, false, fmt.Errorf("%w: position is %.80q, expected a height, or a position of the change stream of cluster %s", ErrInvalidRequest, text, c.ClusterID())
+	}
+	return position, true, nil
+}
+
+// ChangeKind says what a Change reports.
+type ChangeKind string
+
+// The kinds of change. An update and an import are puts.
+const (
+	ChangePut      ChangeKind = "put"
+	ChangeDelete   ChangeKind = "delete"
+	ChangeTakedown ChangeKind = "takedown"
+	// ChangeDrop means that a schema change removed Collection with all its documents.
+	ChangeDrop ChangeKind = "drop"
+	// ChangeSchema means that the schema changed. Its Collection is "$schema".
+	ChangeSchema ChangeKind = "schema"
+)
+
+// Change is one event of the change stream.
+type Change struct {
+	// Position follows this change.
+	Position Position `json:"position"`
+	// Height and Time are those of the block that made the change.
+	Height     uint64     `json:"height"`
+	Time       time.Time  `json:"time"`
+	Kind       ChangeKind `json:"kind"`
+	Collection string     `json:"collection"`
+	// Key has the fields of the primary key. It is nil for ChangeDrop and ChangeSchema.
+	Key Fields `json:"key,omitempty"`
+	// Document, for a put, is the document at the height of the page, which may be newer than the put. It is
+	// nil if the document has been removed since, which a later change reports.
+	Document Fields `json:"document,omitempty"`
+}
+
+// ChangeQuery selects changes.
+type ChangeQuery struct {
+	// After is where the changes start.
+	After Position
+	// Collections, unless empty, limits the changes to those collections and ChangeSchema.
+	Collections []string
+	// OmitDocuments leaves each Change.Document nil, which makes the proofs far smaller.
+	OmitDocuments bool
+}
+
+// ChangePage holds all changes of a ChangeQuery up to Position, in the order in which they took effect.
+type ChangePage struct {
+	Info
+	Changes []Change
+	// Position is where the next page starts. It advances in an empty page too.
+	Position Position
+	// HasMore is false if the proof shows that no change follows up to Height.
+	HasMore bool
+}
+
+// PrunedError is the proof that the cluster no longer has all changes after a position, or that a restore
+// has undone some before it. It matches ErrNotRetained.
+type PrunedError struct {
+	// After is the query's position, and Oldest is the oldest one that is retained.
+	After, Oldest Position
+}
+
+func (e *PrunedError) Error() string {
+	return fmt.Sprintf("%v: position is %s, expected at least %s, where the change stream starts", ErrNotRetained, e.After, e.Oldest)
+}
+
+// Unwrap returns ErrNotRetained.
+func (e *PrunedError) Unwrap() error { return ErrNotRetained }
+
+// ReadChanges returns the verified page of query that starts at query.After, under a root that is within
+// the session's freshness bound and not below its height.
+func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePage, error) {
+	c := s.client
+	after, isResumed, err := c.parsePosition(query.After)
+	if err != nil {
+		return nil, err
+	}
+	if len(query.Collections) > api.MaxCollectionCount {
+		return nil, fmt.Errorf("%w: the query has %d collections, expected at most %d", ErrInvalidRequest, len(query.Collections), api.MaxCollectionCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	scope := s.newReadScope()
+	scope.prefersNewest = true
+	scope.changes = &changes.Request{After: after, Collections: query.Collections, OmitsDocuments: query.OmitDocuments}
+	result, err := c.read(ctx, scope, &api.QueryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	defer result.Release()
+	if result.changes.IsPruned {
+		return nil, &PrunedError{query.After, c.formatPosition(result.changes.Start)}
+	}
+	// A reader that has started must get past the drop of one of its collections.
+	for _, name := range query.Collections {
+		if _, err := result.schema.FindCollection(name); err != nil && !isResumed {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		}
+	}
+	return c.newChangePage(result)
+}
+
+func (c *Client) newChangePage(result *Result) (*ChangePage, error) {
+	page := &ChangePage{Info: result.Info, Position: c.formatPosition(result.changes.End), HasMore: result.changes.HasMore}
+	page.Changes = slices.Grow(page.Changes, len(result.changes.Changes))
+	for _, proven := range result.changes.Changes {
+		change := Change{
+			Position: c.formatPosition(proven.Position), Height: proven.Position.Height, Time: time.UnixMicro(proven.Timestamp).UTC(),
+			Kind: ChangeKind(proven.Kind.String()), Collection: proven.Collection.Name, Key: proven.DecodeKey(),
+		}
+		if proven.Body != nil {
+			record, err := result.schema.Decode(schema.Document{Collection: change.Collection, Key: proven.Key, Body: proven.Body})
+			if err != nil {
+				return nil, fmt.Errorf("%w: a certified document: %w", ErrUpgradeRequired, err)
+			}
+			change.Document, page.DocumentBytes = record.Fields, page.DocumentBytes+len(proven.Key)+len(proven.Body)
+		}
+		page.Changes = append(page.Changes, change)
+	}
+	page.ProofBytes = max(page.ResponseBytes-page.DocumentBytes, 0)
+	return page, nil
+}
+
+// FollowChanges yields the consecutive pages of query, and waits for each new change without polling. While
+// nothing changes, it yields an empty page after each Options.MaxWait, whose Position is worth saving too.
+// It ends with the first error, which is that of ctx if that ends.
+func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq2[*ChangePage, error] {
+	return func(yield func(*ChangePage, error) bool) {
+		next, waiter := query, changeWaiter{client: s.client, request: api.WaitRequest{Collections: query.Collections}}
+		for {
+			page, err := s.ReadChanges(ctx, next)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			height, hasMore, hasChanges := page.Height, page.HasMore, len(page.Changes) > 0
+			if next.After = page.Position; !yield(page, nil) {
+				return
+			}
+			if !hasMore {
+				waiter.waitForChange(ctx, height, hasChanges)
+			}
+		}
+	}
+}

@@ -1,0 +1,55 @@
+import { ProofjoinError } from "../errors.js";
+import type { EncodedQuery } from "../query/query.js";
+import { encodeWaitRequest } from "./api.js";
+import type { Connection } from "./connection.js";
+import { Deadline } from "./deadline.js";
+import type { CallOptions } from "./options.js";
+
+/** How long a replica's answer may take beyond `maxWaitMs`. */
+const WAIT_MARGIN_MS = 2000;
+/**
+ * The least duration of the second consecutive wait that brings no change. It doubles with each further one, so a
+ * replica that cannot hold a wait is polled at the maximum's rate.
+ */
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 2000;
+
+/** Delays the repetitions of one read. What a replica says only decides when the next verified read starts. */
+export class ChangeWaiter {
+  private backoffMs = 0;
+
+  /** Without `query`, the read is that of the change stream of `collections`. */
+  constructor(
+    private readonly connection: Connection,
+    private readonly query: EncodedQuery | undefined,
+    private readonly collections: readonly string[] = [],
+  ) {}
+
+  /** Resolves when the read may differ from its answer at `height`, which `hasChanged` from the one before it. */
+  waitForChange(height: number, hasChanged: boolean, options: CallOptions): Promise<void> {
+    const wait = async (deadline: Deadline) => {
+      const startTime = performance.now();
+      const backoffMs = hasChanged ? 0 : this.backoffMs;
+      await this.sendWait(height, deadline);
+      const elapsedMs = performance.now() - startTime;
+      this.backoffMs = elapsedMs >= MAX_BACKOFF_MS ? 0 : Math.min(Math.max(2 * backoffMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS);
+      if (elapsedMs < backoffMs) await deadline.race(undefined, backoffMs * (1 + Math.random() / 2) - elapsedMs);
+    };
+    return this.connection.runWithDeadline(options, wait, false);
+  }
+
+  private async sendWait(height: number, deadline: Deadline): Promise<void> {
+    const { waitPool, limits } = this.connection;
+    const body = encodeWaitRequest(height, limits.maxWaitMs, this.query, this.collections);
+    const attemptDeadline = new Deadline(limits.maxWaitMs + WAIT_MARGIN_MS, undefined);
+    const call = waitPool.call({ path: "/v1/wait", prepare: () => ({ body, verify: () => Promise.resolve() }) }, attemptDeadline);
+    try {
+      await deadline.race(call);
+    } catch (error) {
+      if (!(error instanceof ProofjoinError)) throw error;
+    } finally {
+      attemptDeadline.expire();
+      attemptDeadline.dispose();
+    }
+  }
+}

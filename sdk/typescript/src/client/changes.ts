@@ -1,0 +1,119 @@
+import { ProofjoinError, rejectRequest } from "../errors.js";
+import type { Row } from "../query/result.js";
+import {
+  type ChangeKind,
+  type ChangeRecord,
+  comparePositions,
+  decodeKey,
+  type Position,
+  readChanges,
+  readStart,
+} from "../verifier/changes.js";
+import { formatTimestamp } from "../verifier/value.js";
+import type { Deadline } from "./deadline.js";
+import type { FreshScope, ProofInfo, QueryReader } from "./reader.js";
+
+const MAX_COLLECTION_COUNT = 256;
+/** A position names its cluster by this many hexadecimal digits of the id. */
+const POSITION_CLUSTER_DIGITS = 16;
+
+export interface ChangeQuery {
+  /** A height, or the `position` of a page or a change. The default is the oldest retained position. */
+  readonly after?: number | string | null | undefined;
+  /** Limits the changes to those of these collections and of the schema. */
+  readonly collections?: readonly string[];
+  /** Leaves each `document` null, which makes the proofs far smaller. */
+  readonly omitDocuments?: boolean;
+}
+
+export interface Change {
+  /** Follows this change. */
+  readonly position: string;
+  /** `height` and `time` are those of the block that made the change. */
+  readonly height: number;
+  readonly time: string;
+  readonly kind: ChangeKind;
+  readonly collection: string;
+  /** The fields of the primary key, or null for `drop` and `schema`. */
+  readonly key: Row | null;
+  /**
+   * For a put, the document at the height of the page, which may be newer than the put. It is null if the document
+   * has been removed since, which a later change reports.
+   */
+  readonly document: Row | null;
+}
+
+/** All changes of a query up to `position`, in the order in which they took effect. */
+export interface ChangePage extends ProofInfo {
+  readonly changes: readonly Change[];
+  /** Where the next page starts. It advances in an empty page too. */
+  readonly position: string;
+  /** False if the proof shows that no change follows up to `height`. */
+  readonly hasMore: boolean;
+}
+
+/** The proof that the cluster no longer has all changes after a position, or that a restore has undone some before it. */
+export class PrunedError extends ProofjoinError {
+  override name = "PrunedError";
+
+  constructor(
+    readonly after: number | string,
+    /** The oldest position that is retained. */
+    readonly oldest: string,
+  ) {
+    super("not_retained", `position is ${after}, expected at least ${oldest}, where the change stream starts`);
+  }
+}
+
+function formatPosition({ height, sequence }: Position, clusterId: string): string {
+  return `${height}.${sequence}.${clusterId.slice(0, POSITION_CLUSTER_DIGITS)}`;
+}
+
+function parsePosition(text: string, clusterId: string): Position {
+  const [height = NaN, sequence = NaN] = text.split(".").map(Number);
+  const isHeight = /^\d+$/.test(text);
+  const position = isHeight ? { height: height + 1, sequence: 0 } : { height, sequence };
+  const isInRange = Object.values(position).every((value) => Number.isSafeInteger(value) && value >= 0);
+  return isInRange && (isHeight || formatPosition(position, clusterId) === text)
+    ? position
+    : rejectRequest(`position is ${JSON.stringify(text)}, expected a height, or a position of the change stream of cluster ${clusterId}`);
+}
+
+function convertRecord(record: ChangeRecord, clusterId: string): Change {
+  const { position, timestamp, kind, collection, document } = record;
+  return {
+    position: formatPosition(position, clusterId),
+    height: position.height,
+    time: formatTimestamp(timestamp),
+    kind,
+    collection: collection.name,
+    key: decodeKey(record),
+    document: document?.decode() ?? null,
+  };
+}
+
+export async function readChangePage(
+  reader: QueryReader,
+  scope: FreshScope,
+  clusterId: string,
+  { after, collections = [], omitDocuments = false }: ChangeQuery,
+  deadline: Deadline,
+): Promise<ChangePage> {
+  const text = String(after ?? "");
+  const request = { after: text === "" ? undefined : parsePosition(text, clusterId), collections, omitsDocuments: omitDocuments };
+  if (collections.length > MAX_COLLECTION_COUNT)
+    rejectRequest(`the query has ${collections.length} collections, expected at most ${MAX_COLLECTION_COUNT}`);
+  return reader.readChanges(scope, request, deadline, (schema, proof, height) => {
+    const start = readStart(proof, height);
+    if (request.after && comparePositions(request.after, start) < 0) throw new PrunedError(after ?? "", formatPosition(start, clusterId));
+    const { records, end, hasMore } = readChanges(proof, schema, height, request.after ?? start, request);
+    // A reader that has started must get past the drop of one of its collections.
+    if (!text.includes(".")) for (const name of collections) schema.getCollection(name);
+    return {
+      changes: records.map((record) => convertRecord(record, clusterId)),
+      position: formatPosition(end, clusterId),
+      hasMore,
+      documentBytes: records.reduce((total, { document }) => total + (document ? document.key.length + document.body.length : 0), 0),
+    };
+  });
+}

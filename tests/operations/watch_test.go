@@ -1,0 +1,138 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/social"
+)
+
+// waitCounter counts the queries of a client, and its waits that are in flight or have been refused as overloaded.
+type waitCounter struct {
+	http.Transport
+	queryCount, waitingCount, refusedCount atomic.Int64
+}
+
+func (c *waitCounter) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == api.QueryPath {
+		c.queryCount.Add(1)
+	}
+	if request.URL.Path != api.WaitPath {
+		return c.Transport.RoundTrip(request)
+	}
+	c.waitingCount.Add(1)
+	defer c.waitingCount.Add(-1)
+	response, err := c.Transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusTooManyRequests {
+		c.refusedCount.Add(1)
+	}
+	return response, err
+}
+
+// watchedFeed describes the newest answer of a watch.
+type watchedFeed struct {
+	description atomic.Value
+	answerCount atomic.Int64
+}
+
+func startWatch(t *testing.T, client *proofjoin.Client, topic string) *watchedFeed {
+	ctx, cancel := context.WithCancel(context.Background())
+	watched, done := &watchedFeed{}, &sync.WaitGroup{}
+	t.Cleanup(func() { cancel(); done.Wait() })
+	done.Go(func() {
+		for feed, err := range social.WatchFeed(ctx, client.NewSession(), social.FeedQuery{Topic: topic}) {
+			description := fmt.Sprint(err)
+			if err == nil {
+				description = "posts:"
+				for _, post := range feed.Posts() {
+					description += fmt.Sprint(" ", post.ID, "/", post.LikeCount)
+				}
+			}
+			watched.answerCount.Add(1)
+			watched.description.Store(description)
+		}
+	})
+	return watched
+}
+
+func (w *watchedFeed) waitFor(t *testing.T, expected string) {
+	t.Helper()
+	clustertest.WaitUntil(t, "the watch has "+expected, func() error {
+		if actual := w.description.Load(); actual != expected {
+			return fmt.Errorf("it has %v", actual)
+		}
+		return nil
+	})
+}
+
+func (f *fixture) mustWrite(operations ...proofjoin.Operation) {
+	f.t.Helper()
+	_, err := f.client.NewSession().Write(f.t.Context(), f.key, operations...)
+	requireNoError(f.t, err)
+}
+
+func putPost(id, topic string) proofjoin.Operation {
+	return social.PutPost(social.Draft{ID: id, Owner: "admin", Topic: topic})
+}
+
+func TestWatchReadsOnlyAfterAChangeAndSurvivesItsReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	counter := &waitCounter{}
+	endpoints := []string{f.getEndpoint(0), f.getEndpoint(1)}
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Transport: counter, Endpoints: endpoints, MaxWait: api.MaxWaitTimeout})
+	watched := startWatch(t, client, "quiet")
+	watched.waitFor(t, "posts:")
+	f.mustWrite(putPost("a", "quiet"))
+	watched.waitFor(t, "posts: a/0")
+	f.mustWrite(social.Like("admin", "a"))
+	watched.waitFor(t, "posts: a/1")
+
+	// A replica's first wait ends at once, because it has no keys of earlier blocks, and each read may be hedged.
+	const unrelatedCount, maxQueryCount = 20, 8
+	startCount := counter.queryCount.Load()
+	for index := range unrelatedCount {
+		f.mustWrite(putPost(fmt.Sprint(index), "busy"), social.Like("admin", fmt.Sprint(index)))
+	}
+	if count := counter.queryCount.Load() - startCount; count > maxQueryCount || watched.answerCount.Load() != 3 {
+		t.Fatalf("%d unrelated blocks caused %d queries, and there are %d answers, expected at most %d and 3", unrelatedCount, count, watched.answerCount.Load(), maxQueryCount)
+	}
+
+	// One of the two replicas holds the wait. The first releases it as it stops, and the second crashes.
+	requireNoError(t, f.Replicas[0].Stop())
+	clustertest.StartAll(t, f.Cluster)
+	f.Replicas[1].Kill()
+	f.mustWrite(putPost("b", "quiet"))
+	watched.waitFor(t, "posts: b/0 a/1")
+}
+
+func TestWaitersLeaveConnectionsForOtherRequests(t *testing.T) {
+	t.Parallel()
+	const maxConnections, watchCount = 400, 260
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{MaxConnections: maxConnections}})
+	counter := &waitCounter{}
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Transport: counter, MaxWait: api.MaxWaitTimeout})
+	var watches []*watchedFeed
+	for range watchCount {
+		watches = append(watches, startWatch(t, client, "t"))
+	}
+	clustertest.WaitUntil(t, "half of the connections wait, and further waits are refused", func() error {
+		if waiting, refused := counter.waitingCount.Load(), counter.refusedCount.Load(); waiting != maxConnections/2 || refused == 0 {
+			return fmt.Errorf("%d wait and %d were refused", waiting, refused)
+		}
+		return nil
+	})
+	f.mustWrite(putPost("a", "t"))
+	for _, watched := range watches {
+		watched.waitFor(t, "posts: a/0")
+	}
+}

@@ -1,0 +1,101 @@
+package writes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/tool/tamper"
+	"github.com/proofjoin/proofjoin/social"
+)
+
+// followUntil returns the first count changes of query, each as its kind, key and text, and the position after them.
+func followUntil(ctx context.Context, session *proofjoin.Session, query proofjoin.ChangeQuery, count int) (descriptions []string, position proofjoin.Position, err error) {
+	ctx, cancel := context.WithTimeout(ctx, clustertest.ReadyTimeout)
+	defer cancel()
+	for page, err := range session.FollowChanges(ctx, query) {
+		if err != nil {
+			return descriptions, position, err
+		}
+		for _, change := range page.Changes {
+			if descriptions = append(descriptions, fmt.Sprint(change.Kind, " ", change.Key["id"], " ", change.Document["text"])); len(descriptions) == count {
+				return descriptions, change.Position, nil
+			}
+		}
+	}
+	return descriptions, position, errors.New("the stream ended without an error")
+}
+
+func putPost(id, text string) proofjoin.Operation {
+	return social.PutPost(social.Draft{ID: id, Owner: "ann", Topic: "t", Text: text})
+}
+
+func TestChangeStreamIsCompleteAndResumesOnAnotherReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	author := f.createAccount(f.admin, "ann")
+	f.mustWrite(author, putPost("old", "before the start"))
+	query := proofjoin.ChangeQuery{After: proofjoin.AfterHeight(f.session.Height()), Collections: []string{"posts"}}
+	f.mustWrite(author, putPost("a", "first"), putPost("b", "deleted"), social.Like("ann", "a"), putPost("c", "taken down"))
+	f.requireRejection("condition_failed", author, putPost("d", "reverted"), putPost("a", "reverted").IfAbsent())
+	f.mustWrite(author, proofjoin.Update("posts", proofjoin.Fields{"id": "a", "text": "second"}), proofjoin.Delete("posts", proofjoin.Fields{"id": "b"}))
+	f.mustWrite(f.admin, proofjoin.Takedown("posts", proofjoin.Fields{"id": "c"}))
+
+	actual, position, err := followUntil(t.Context(), f.session, query, 2)
+	requireNoError(t, err)
+	// The only replica of the next client loses its disk, and gets the stream by a state sync or a replay.
+	f.Replicas[1].Kill()
+	requireNoError(t, os.RemoveAll(checkpoint.GetPaths(f.Replicas[1].Directory).Data))
+	clustertest.StartAll(t, f.Cluster)
+	members, err := manifest.Load(f.ManifestPath())
+	requireNoError(t, err)
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: members.Endpoints[1:2]})
+	query.After = position
+	time.AfterFunc(time.Second, func() { _, _ = f.session.Write(t.Context(), author, putPost("e", "awaited")) }) // The stream shows a failure.
+	rest, _, err := followUntil(t.Context(), client.NewSession(), query, 5)
+	requireNoError(t, err)
+	expected := []string{"put a second", "put b <nil>", "put c <nil>", "put a second", "delete b <nil>", "takedown c <nil>", "put e awaited"}
+	if actual = append(actual, rest...); !slices.Equal(actual, expected) {
+		t.Fatalf("changes are %q, expected %q", actual, expected)
+	}
+
+	proxy, err := tamper.NewProxy(members.Endpoints[0])
+	requireNoError(t, err)
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+	for name, attack := range tamper.ListChangeAttacks() {
+		proxy.SetChangeAttack(attack)
+		client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{server.URL}, MaxAttempts: 1, TrustWallClock: true})
+		if _, err := client.NewSession().ReadChanges(t.Context(), proofjoin.ChangeQuery{After: proofjoin.AfterHeight(0)}); !errors.Is(err, proofjoin.ErrInvalidProof) {
+			t.Errorf("%s: error is %v, expected %v", name, err, proofjoin.ErrInvalidProof)
+		}
+	}
+}
+
+func TestChangeStreamHasATypedErrorBeyondItsRetention(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: []byte(`{"version": 1, "change_stream": {"max_changes": 2}, "collections": [
+		{"name": "notes", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 8}]}]}`)})
+	for _, id := range []string{"a", "b", "c"} {
+		f.mustWrite(f.admin, proofjoin.Put("notes", proofjoin.Fields{"id": id}))
+	}
+	_, err := f.session.ReadChanges(t.Context(), proofjoin.ChangeQuery{After: proofjoin.AfterHeight(0)})
+	pruned, isPruned := errors.AsType[*proofjoin.PrunedError](err)
+	if !isPruned || !errors.Is(err, proofjoin.ErrNotRetained) {
+		t.Fatalf("error is %v, expected a PrunedError", err)
+	}
+	actual, _, err := followUntil(t.Context(), f.session, proofjoin.ChangeQuery{After: pruned.Oldest}, 2)
+	if expected := []string{"put b <nil>", "put c <nil>"}; err != nil || !slices.Equal(actual, expected) {
+		t.Fatalf("changes are %q with error %v, expected %q", actual, err, expected)
+	}
+}
