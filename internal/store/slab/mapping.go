@@ -2,6 +2,7 @@ package slab
 
 import (
 	"fmt"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,18 +17,48 @@ type mapping struct {
 	regions       [][]byte
 	// unused is the rest of the last region.
 	unused []byte
+	// prefaulted holds the next new slabs, about prefaultBytes of them, whose page faults happen in the background.
+	// The first write to a huge page takes milliseconds, for which every read on the event loop would wait.
+	prefaulted    [][]byte
+	prefaultBytes int
+	// prefaultMutex keeps two goroutines from zeroing the same huge page.
+	prefaultMutex sync.Mutex
 	// idle holds the slabs that the pool has given back. The first releasedCount were returned to the kernel.
 	idle          [][]byte
 	releasedCount int
 }
 
-// takeSlab panics if the process has no address space left, as make does.
+func newMapping(limitBytes int64) *mapping {
+	if limitBytes < minHugePagesBytes {
+		return &mapping{}
+	}
+	return &mapping{usesHugePages: true, prefaultBytes: int(min(limitBytes/256, 16<<20))}
+}
+
 func (m *mapping) takeSlab(slabBytes int) (memory []byte) {
-	const slabsPerRegion = 256
 	if last := len(m.idle) - 1; last >= 0 {
 		memory, m.idle, m.releasedCount = m.idle[last], m.idle[:last], min(m.releasedCount, last)
 		return memory
 	}
+	if m.prefaultBytes == 0 {
+		return m.cutSlab(slabBytes)
+	}
+	for len(m.prefaulted)*slabBytes <= m.prefaultBytes {
+		next := m.cutSlab(slabBytes)
+		m.prefaulted = append(m.prefaulted, next)
+		go func() {
+			m.prefaultMutex.Lock()
+			defer m.prefaultMutex.Unlock()
+			prefault(next)
+		}()
+	}
+	memory, m.prefaulted = m.prefaulted[0], m.prefaulted[1:]
+	return memory
+}
+
+// cutSlab panics if the process has no address space left, as make does.
+func (m *mapping) cutSlab(slabBytes int) (memory []byte) {
+	const slabsPerRegion = 256
 	if len(m.unused) == 0 {
 		region, err := unix.Mmap(-1, 0, slabsPerRegion*slabBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 		if err != nil {

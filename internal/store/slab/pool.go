@@ -74,7 +74,7 @@ func NewPool(limitBytes int64) *Pool {
 	// Each class has a partly used slab. The smallest is a multiple of every kernel's page size.
 	const minSlabBytes, maxSlabBytes, slabsPerPool = 64 << 10, 2 << 20, 16384
 	slabBytes := min(max(limitBytes/slabsPerPool, minSlabBytes), maxSlabBytes) &^ (minSlabBytes - 1)
-	pool := &Pool{slabBytes: int(slabBytes), limitBytes: limitBytes, slabs: []slab{{}}, isDraining: []bool{false}, mapping: &mapping{usesHugePages: limitBytes >= minHugePagesBytes}}
+	pool := &Pool{slabBytes: int(slabBytes), limitBytes: limitBytes, slabs: []slab{{}}, isDraining: []bool{false}, mapping: newMapping(limitBytes)}
 	runtime.AddCleanup(pool, (*mapping).unmap, pool.mapping)
 	return pool
 }
