@@ -92,6 +92,7 @@ func (c *Cache) FindBase(key Key) *delta.Base {
 	}
 	defer found.release()
 	held := delta.NewHeldProof(found.proof, found.heldParts)
+	defer held.Release()
 	if found.key == key || found.isSharedAcrossPages {
 		return held.NewRefreshBase()
 	}

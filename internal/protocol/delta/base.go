@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
@@ -25,12 +26,6 @@ const (
 	upperLevelDivisor = 32
 )
 
-// The capacities that most feeds need.
-const (
-	initialPartCount     = 256
-	initialSkeletonBytes = 16 << 10
-)
-
 // Base is what one request names of an earlier proof. It is immutable.
 type Base struct {
 	// Fingerprints goes into the request.
@@ -42,14 +37,25 @@ type Base struct {
 	nodes    []span
 }
 
-// HeldProof is a verified proof, split into its long parts and the rest. It is immutable.
+// HeldProof is a verified proof, split into its long parts and the rest. It is not safe for concurrent use.
 type HeldProof struct {
 	proof []byte
 	// parts is in the order of first use.
 	parts []usedPart
 	// skeleton is the proof with each long part replaced by its index in parts.
 	skeleton []byte
+	// nodes lists those of the skeleton in postorder.
+	nodes []scannedNode
+
+	// The remaining fields are scratch space.
+	scanner        scanner
+	subtrees       []subtree
+	named, orphans []scannedNode
+	// numbers holds, for each element of the proof's own list, 1 plus its index in parts, or 0.
+	numbers []int32
 }
+
+var heldProofs = sync.Pool{New: func() any { return new(HeldProof) }}
 
 // usedPart is a long part that is copied and hashed only if a request names it.
 type usedPart struct {
@@ -65,11 +71,10 @@ type usedPart struct {
 // NewHeldProof splits a proof that trie.Proof.Verify has accepted with heldParts. It aliases both. The Parts of
 // its bases do not, so a chain of deltas retains no earlier proof.
 func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
-	h := &HeldProof{proof: proof, parts: make([]usedPart, 0, initialPartCount), skeleton: make([]byte, 0, min(len(proof), initialSkeletonBytes))}
-	// numbers holds, for each element of the proof's own list, 1 plus its index in h.parts, or 0.
-	numbers := make([]int32, len(heldParts), len(heldParts)+initialPartCount)
+	h := heldProofs.Get().(*HeldProof)
+	h.proof, h.parts, h.skeleton = proof, h.parts[:0], h.skeleton[:0]
+	s, numbers := &h.scanner, append(h.numbers[:0], make([]int32, len(heldParts))...)
 	var offset int32
-	s := newScanner(proof)
 	s.visitPart = func(encoding span, header int, isRowBody bool) {
 		listIndex := (header - firstIndexHeader) / 2
 		switch {
@@ -86,11 +91,19 @@ func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
 		index := numbers[listIndex] - 1
 		h.parts[index].isJoined = h.parts[index].isJoined || !isRowBody
 		h.skeleton = binary.AppendUvarint(append(h.skeleton, proof[offset:encoding.start]...), uint64(firstIndexHeader+2*index))
-		offset = encoding.end
+		offset, s.removedBytes = encoding.end, int(encoding.end)-len(h.skeleton)
 	}
-	s.scanProof()
-	h.skeleton = append(h.skeleton, proof[offset:]...)
+	s.scanProof(proof)
+	h.skeleton, h.numbers = append(h.skeleton, proof[offset:]...), numbers
+	h.listNodes()
 	return h
+}
+
+// Release lets a later call of NewHeldProof reuse the memory of h, whose bases stay valid. Calling it is optional.
+func (h *HeldProof) Release() {
+	clear(h.parts)
+	h.proof, h.scanner.data, h.scanner.visitPart = nil, nil, nil
+	heldProofs.Put(h)
 }
 
 // copyPart returns a part that retains no buffer of a response.
@@ -112,16 +125,14 @@ type scannedNode struct {
 	isPruned    bool
 }
 
-// listNodes returns the nodes of the skeleton in postorder.
-func (h *HeldProof) listNodes() []scannedNode {
-	s := newScanner(h.skeleton)
-	s.scanProof()
-	subtrees, nodes := computeSubtrees(nil, h.skeleton, s.starts), make([]scannedNode, len(s.starts))
+func (h *HeldProof) listNodes() {
+	s := &h.scanner
+	h.subtrees, h.nodes = computeSubtrees(h.subtrees, h.skeleton, s.starts), slices.Grow(h.nodes[:0], len(s.starts))[:len(s.starts)]
 	for position, index := range s.postorder {
-		start, found := s.starts[index], &subtrees[index]
-		nodes[position] = scannedNode{span{int32(start.GetOffset()), found.end}, getNodeFingerprint(found.state, start), start.GetForm() == trie.NodeForm(trie.PrunedNode)}
+		start, found, node := s.starts[index], &h.subtrees[index], &h.nodes[position]
+		node.start, node.end = int32(start.GetOffset()), found.end
+		node.fingerprint, node.isPruned = getNodeFingerprint(found.state, start), start.GetForm() == trie.NodeForm(trie.PrunedNode)
 	}
-	return nodes
 }
 
 func (h *HeldProof) getMaxNamedCount() int {
@@ -132,7 +143,7 @@ func (h *HeldProof) newBase(parts []usedPart, nodes []scannedNode) *Base {
 	maxNamedCount := h.getMaxNamedCount()
 	parts = parts[:min(len(parts), maxNamedCount)]
 	nodes = nodes[:min(len(nodes), maxNamedCount-len(parts))]
-	base := &Base{Parts: make([]trie.LongPart, len(parts)), skeleton: h.skeleton, nodes: make([]span, len(nodes))}
+	base := &Base{Parts: make([]trie.LongPart, len(parts)), skeleton: bytes.Clone(h.skeleton), nodes: make([]span, len(nodes))}
 	encoded := make([]byte, 0, api.FingerprintBytes*(len(parts)+len(nodes)+1))
 	for index := range parts {
 		base.Parts[index] = h.copyPart(&parts[index])
@@ -148,28 +159,26 @@ func (h *HeldProof) newBase(parts []usedPart, nodes []scannedNode) *Base {
 
 // NewRefreshBase returns the base for a request of the same page: all parts, and subtrees as small as the limit allows.
 func (h *HeldProof) NewRefreshBase() *Base {
-	nodes := h.listNodes()
 	for minBytes := int32(minNamedBytes); ; minBytes += minBytes / 2 {
-		if named := selectNodes(nodes, minBytes); len(named) <= max(h.getMaxNamedCount()-len(h.parts), 0) {
-			return h.newBase(h.parts, named)
+		if h.selectNodes(minBytes); len(h.named) <= max(h.getMaxNamedCount()-len(h.parts), 0) {
+			return h.newBase(h.parts, h.named)
 		}
 	}
 }
 
-// selectNodes returns each of nodes that would take minBytes in a delta if only its descendants were named.
-func selectNodes(nodes []scannedNode, minBytes int32) []scannedNode {
-	named := make([]scannedNode, 0, len(nodes)/2)
-	var outermost []span
-	for _, node := range nodes {
+// selectNodes sets named to each node that would take minBytes in a delta if only its descendants were named.
+func (h *HeldProof) selectNodes(minBytes int32) {
+	named, outermost := h.named[:0], h.orphans[:0]
+	for _, node := range h.nodes {
 		remainingBytes, count := node.end-node.start, len(outermost)
 		for ; count > 0 && outermost[count-1].start >= node.start; count-- {
 			remainingBytes -= outermost[count-1].end - outermost[count-1].start - copyBytes
 		}
 		if remainingBytes >= minBytes {
-			outermost, named = append(outermost[:count], node.span), append(named, node)
+			outermost, named = append(outermost[:count], node), append(named, node)
 		}
 	}
-	return named
+	h.named, h.orphans = named, outermost
 }
 
 // NewOtherPageBase returns the base for a request of another page of the same query: the joined parts,
@@ -177,8 +186,8 @@ func selectNodes(nodes []scannedNode, minBytes int32) []scannedNode {
 func (h *HeldProof) NewOtherPageBase() *Base {
 	parts := slices.DeleteFunc(slices.Clone(h.parts), func(part usedPart) bool { return !part.isJoined })
 	// orphans holds the nodes whose parent is still to come.
-	var named, orphans []scannedNode
-	for _, node := range h.listNodes() {
+	named, orphans := h.named[:0], h.orphans[:0]
+	for _, node := range h.nodes {
 		for ; len(orphans) > 0 && orphans[len(orphans)-1].start >= node.start; orphans = orphans[:len(orphans)-1] {
 			if child := orphans[len(orphans)-1]; child.isPruned && upperLevelDivisor*int(node.end-node.start) >= len(h.skeleton) {
 				named = append(named, child)
@@ -186,6 +195,7 @@ func (h *HeldProof) NewOtherPageBase() *Base {
 		}
 		orphans = append(orphans, node)
 	}
+	h.named, h.orphans = named, orphans
 	return h.newBase(parts, named)
 }
 

@@ -1,10 +1,6 @@
 package delta
 
-import (
-	"encoding/binary"
-
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
-)
+import "github.com/proofjoin/proofjoin/internal/verify/trie"
 
 // span delimits bytes of a proof.
 type span struct{ start, end int32 }
@@ -16,7 +12,9 @@ type scanner struct {
 	// starts is what a trie.Writer would have logged for a skeleton. postorder holds the indexes into it in that order.
 	starts    []trie.NodeStart
 	postorder []int32
-	// visitPart, unless nil, is called for each long part, with the span of its header and content.
+	// removedBytes is how much shorter the skeleton is than data, up to offset. visitPart updates it.
+	removedBytes int
+	// visitPart is called for each long part, with the span of its header and content.
 	// isFirstOfSeveral gives its position in its leaf.
 	visitPart func(encoding span, header int, isFirstOfSeveral bool)
 }
@@ -24,31 +22,27 @@ type scanner struct {
 // directoryKind stands for the directory where a tree has its kind.
 const directoryKind = trie.Summed + 1
 
-func newScanner(data []byte) *scanner {
-	const initialNodeCount = 1024
-	return &scanner{data: data, starts: make([]trie.NodeStart, 0, initialNodeCount), postorder: make([]int32, 0, initialNodeCount)}
-}
-
-func (s *scanner) scanProof() {
+func (s *scanner) scanProof(data []byte) {
+	s.data, s.starts, s.postorder, s.removedBytes = data, s.starts[:0], s.postorder[:0], 0
 	const rootOffset = 2
 	if s.offset = rootOffset; len(s.data) > rootOffset {
 		s.scanNode(trie.NodeType(s.data[1]), directoryKind, 0)
 	}
 }
 
-func (s *scanner) readUvarint() int {
-	if first := s.data[s.offset]; first < 0x80 {
-		s.offset++
-		return int(first)
+func (s *scanner) readUvarint() (value int) {
+	for shift := 0; ; shift += 7 {
+		next := s.data[s.offset]
+		if s.offset++; next < 0x80 {
+			return value | int(next)<<shift
+		}
+		value |= int(next&0x7f) << shift
 	}
-	value, length := binary.Uvarint(s.data[s.offset:])
-	s.offset += length
-	return int(value)
 }
 
 func (s *scanner) scanNode(nodeType trie.NodeType, kind trie.Kind, knownBits int) {
 	index := len(s.starts)
-	s.starts = append(s.starts, trie.NewNodeStart(s.offset, trie.NodeForm(nodeType)))
+	s.starts = append(s.starts, trie.NewNodeStart(s.offset-s.removedBytes, trie.NodeForm(nodeType)))
 	switch {
 	case nodeType == trie.PrunedNode:
 		s.offset += trie.HashBytes
@@ -64,7 +58,7 @@ func (s *scanner) scanNode(nodeType trie.NodeType, kind trie.Kind, knownBits int
 		s.scanNode(trie.NodeType(header/3%3), kind, bit+1)
 		s.scanNode(trie.NodeType(header%3), kind, bit+1)
 	case kind == directoryKind:
-		s.starts[index] = trie.NewNodeStart(s.offset, trie.DirectoryLeafForm)
+		s.starts[index] = trie.NewNodeStart(s.offset-s.removedBytes, trie.DirectoryLeafForm)
 		keyBytes := s.readUvarint()
 		s.offset += keyBytes + 2
 		s.scanNode(trie.NodeType(s.data[s.offset-1]), trie.Kind(s.data[s.offset-2]), 0)
@@ -86,7 +80,7 @@ func (s *scanner) scanLeaf() {
 		} else if header == withheldHeader {
 			s.offset += trie.HashBytes
 		}
-		if s.visitPart != nil && (header&1 != 0 || header > 2*trie.MaxInlinePartBytes) {
+		if header&1 != 0 || header > 2*trie.MaxInlinePartBytes {
 			s.visitPart(span{int32(start), int32(s.offset)}, header, index == 0 && partCount > 1)
 		}
 	}

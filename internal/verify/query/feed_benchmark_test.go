@@ -106,7 +106,9 @@ func BenchmarkFeed(b *testing.B) {
 			})
 			b.Run("name_refresh", func(b *testing.B) {
 				for iteration := 0; b.Loop(); iteration++ {
-					delta.NewHeldProof(bench.feeds[iteration%len(bench.feeds)].response, nil).NewRefreshBase()
+					held := delta.NewHeldProof(bench.feeds[iteration%len(bench.feeds)].response, nil)
+					held.NewRefreshBase()
+					held.Release()
 				}
 			})
 			b.Run("verify", bench.measureVerifier)
