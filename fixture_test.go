@@ -294,7 +294,12 @@ func proveQuery(block *fakeBlock, request *api.QueryRequest) ([]byte, error) {
 		}
 		plan, err := query.NewPlan(block.schema, request.Template)
 		if err == nil {
-			err = new(query.Executor).Prove(plan, request.Arguments, request.Cursor, prover)
+			var executor query.Executor
+			var tierReader store.Prover
+			if tierReader.Reset(block.snapshot); request.Root.AcceptsCopies {
+				executor.TierReader = &tierReader
+			}
+			err = executor.Prove(plan, request.Arguments, request.Cursor, prover)
 		}
 		if err != nil {
 			return api.Refusef(api.BadRequest, "the replica's own message")

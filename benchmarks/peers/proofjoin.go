@@ -194,12 +194,12 @@ func (s *proofjoinStore) GetLikeCount(postID uint64) (uint64, error) {
 // and the path from each index to one state root.
 type proofjoinReader struct {
 	*proofjoinStore
-	template       []byte
-	plans          query.Cache
-	server, client query.Executor
-	prover         store.Prover
-	proof          trie.Proof
-	response       []byte
+	template           []byte
+	plans              query.Cache
+	server, client     query.Executor
+	prover, tierReader store.Prover
+	proof              trie.Proof
+	response           []byte
 }
 
 func (s *proofjoinStore) newReader(bypassJoinIndex bool) *proofjoinReader {
@@ -222,6 +222,8 @@ func (p *proofjoinReader) ProveFeed(r request) ([]byte, error) {
 		return nil, err
 	}
 	p.prover.Reset(p.store.Latest())
+	p.tierReader.Reset(p.store.Latest())
+	p.server.TierReader = &p.tierReader
 	if err := p.prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, 0); err != nil {
 		return nil, err
 	}

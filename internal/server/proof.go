@@ -50,11 +50,13 @@ type read struct {
 // exchange holds the memory in which one proof is built. Exchanges are pooled by processor, not kept
 // by connection, so the few in use stay in the processor's cache.
 type exchange struct {
-	pool     *sync.Pool
-	prover   store.Prover
-	executor query.Executor
-	encoder  delta.Encoder
-	buffer   []byte
+	pool   *sync.Pool
+	prover store.Prover
+	// tierReader serves the executor's reads that the proof omits.
+	tierReader store.Prover
+	executor   query.Executor
+	encoder    delta.Encoder
+	buffer     []byte
 	// sharedKey and scratch belong to sharedProofCache.
 	sharedKey, scratch []byte
 }
@@ -147,6 +149,11 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	// The leaves of a small proof also hold entries that it does not reveal.
 	e.prover.MaxProofBytes, e.prover.MaxLoadBytes, e.prover.BeforeWait = maxBytes, maxBytes+smallResponseBytes, r.connection.beforeWait
 	proven := &r.read
+	if e.executor.TierReader = nil; proven.Root.AcceptsCopies {
+		e.tierReader.Reset(root.Snapshot)
+		defer e.tierReader.Reset(nil)
+		e.executor.TierReader, e.tierReader.MaxLoadBytes, e.tierReader.BeforeWait = &e.tierReader, e.prover.MaxLoadBytes, e.prover.BeforeWait
+	}
 	var prefix api.ProofResponse
 	if root.Header.Height != proven.Root.KnownHeight {
 		prefix.Certificate = root.EncodedCertificate

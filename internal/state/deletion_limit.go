@@ -67,7 +67,16 @@ func countPaths(p *schema.Pin) (pathCount int) {
 
 // getMaxPinChangeBytes bounds the work of reading a document of c and changing its pins.
 func getMaxPinChangeBytes(c *schema.Collection) int {
-	workBytes := readOverheadBytes + getMaxValueBytes(c.Primary()) + 2*len(c.Pins)*(WorkUnitBytes+trie.MaxKeyBytes)
+	workBytes := readOverheadBytes + getMaxValueBytes(c.Primary()) + getMaxCopyWorkBytes(c)
+	for _, p := range c.Pins {
+		if p.ReverseIndex == nil {
+			// The key of a referrer is the target's key, a field, and its own key.
+			_, targetKeyBytes := getMaxEntries(p.Target.Primary())
+			_, orderBytes := getMaxElements(c.PinOrder)
+			_, keyBytes := getMaxEntries(c.Primary())
+			workBytes += 2 * (WorkUnitBytes + min(targetKeyBytes+2*orderBytes+2+keyBytes, trie.MaxKeyBytes))
+		}
+	}
 	for _, index := range c.Indexes {
 		if !index.CarriesPins {
 			continue

@@ -115,7 +115,7 @@ func (e *execution) writeLeaf(treeName string, key, data []byte) {
 
 // deriveChanges finds every change that follows from the group's documents, and its work.
 func (e *execution) deriveChanges() {
-	for _, step := range []func(){e.updateEmbedded, e.updatePins, e.writeUsage, e.writeTakedowns, e.listEntryChanges} {
+	for _, step := range []func(){e.updateEmbedded, e.updatePins, e.writeUsage, e.writeTakedowns, e.listEntryChanges, e.updateCopies} {
 		if e.err == nil {
 			step()
 		}

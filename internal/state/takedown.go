@@ -80,7 +80,7 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 		if height, _ := binary.Uvarint(value.GetPart(0).Data); height <= afterHeight {
 			continue
 		}
-		trees = appendTreesWithCopies(trees, c)
+		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree())
 		for _, pin := range c.Pins {
 			trees = append(trees, pin.ReverseTree)
 		}
@@ -96,10 +96,12 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 
 // appendTreesWithCopies appends the trees that hold bodies and embedded values of c.
 func appendTreesWithCopies(trees []string, c *schema.Collection) []string {
+	trees = append(trees, c.GetFrequentTree())
 	for _, index := range c.Indexes {
 		trees = append(trees, index.Tree)
 	}
 	for _, pin := range c.PinnedBy {
+		trees = append(trees, pin.Collection.GetFrequentTree())
 		for _, index := range pin.Collection.Indexes {
 			if index.CarriesPins {
 				trees = append(trees, index.Tree)

@@ -56,6 +56,7 @@ func (w *workspace) listChangedTrees() (trees []treeChanges) {
 		for _, writer := range c.writers {
 			trees = append(trees, treeChanges{writer.index.Tree, writer.index.Kind, writer.keys, writer.appendValue})
 		}
+		trees = append(trees, treeChanges{c.copies.index.Tree, c.copies.index.Kind, c.copies.keys, c.copies.appendValue})
 	}
 	for treeName, changes := range w.leafChanges {
 		trees = append(trees, treeChanges{treeName, changes.kind, changes.keys, changes.appendValue})
@@ -102,6 +103,9 @@ type collection struct {
 	countsTrees []string
 	// writers is parallel to Collection.Indexes.
 	writers []*entryWriter
+	// copies holds the changes of the frequent tree.
+	copies    *entryWriter
+	tiersTree string
 	// maxEntryCount is the largest number of index entries of one document.
 	maxEntryCount int
 
@@ -117,7 +121,7 @@ type collection struct {
 func newCollection(definition *schema.Collection) *collection {
 	c := &collection{
 		Collection: definition, documents: map[string]*document{}, uniqueClaims: map[uniqueClaim]*document{},
-		corePartCount: 1 + len(definition.Embedded),
+		corePartCount: 1 + len(definition.Embedded), copies: newCopyWriter(definition), tiersTree: definition.GetTiersTree(),
 	}
 	for _, index := range definition.Indexes {
 		c.partCount, c.writers = max(c.partCount, index.PartCount), append(c.writers, newEntryWriter(index))
@@ -147,6 +151,7 @@ func (c *collection) reset() {
 	for _, writer := range c.writers {
 		writer.reset()
 	}
+	c.copies.reset()
 	for _, p := range c.pins {
 		clear(p.referrers)
 		p.changed = p.changed[:0]

@@ -24,7 +24,7 @@ func (s *certifiedState) answer(request api.QueryRequest) (api.ProofResponse, er
 	prover.Reset(s.snapshot)
 	must(0, prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, 0))
 	if plan, err := query.NewPlan(s.schema, request.Template); err == nil {
-		_ = new(query.Executor).Prove(plan, request.Arguments, request.Cursor, &prover) // The client reaches the same error.
+		_ = s.newExecutor(request.Root.AcceptsCopies).Prove(plan, request.Arguments, request.Cursor, &prover) // The client reaches the same error.
 	}
 	proof, err := prover.AppendProof(nil)
 	return api.ProofResponse{Certificate: s.certify(), Proof: encoder.Encode(proof, 0)}, err

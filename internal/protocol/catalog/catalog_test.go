@@ -81,7 +81,7 @@ func TestChangeScansOnlyWhatItMust(t *testing.T) {
 			"[trim_entries posts][build_pins posts][clear_tree posts/by_owner]",
 		},
 		"dropped field":      {[]string{`, {"name": "bio", "type": "string", "min_bytes": 1, "max_bytes": 9}`, "", `"drop": []`, `"drop": ["users.bio"]`}, "[erase_fields users]"},
-		"dropped collection": {[]string{draftsCollection, "", `"drop": []`, `"drop": ["drafts"]`}, "[clear_tree $tombstones][clear_tree drafts]"},
+		"dropped collection": {[]string{draftsCollection, "", `"drop": []`, `"drop": ["drafts"]`}, "[clear_tree $tombstones][clear_tree drafts][clear_tree drafts/$frequent][clear_tree $tiers/drafts]"},
 		"new pin limit":      {[]string{`"pin_limit": 2`, `"pin_limit": 3`}, "[trim_entries posts][build_pins posts][clear_tree $pins/posts/0]"},
 		"new count of a pin's target": {
 			[]string{`"name": "users",`, `"name": "users", "embedded": [{"name": "post_count", "count": "posts", "by": "owner"}], "indexes": [{"name": "top", "fields": ["post_count"]}],`},

@@ -161,6 +161,7 @@ func listTrees(collection *schema.Collection) (trees []tree) {
 	for _, index := range collection.Indexes {
 		trees = append(trees, tree{index.Tree, index.Kind})
 	}
+	trees = append(trees, tree{collection.GetFrequentTree(), trie.Plain}, tree{collection.GetTiersTree(), trie.Plain})
 	for _, embedded := range collection.Embedded {
 		if embedded.IsCount {
 			trees = append(trees, tree{embedded.GetCountsTree(), trie.Plain})

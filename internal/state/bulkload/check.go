@@ -34,6 +34,9 @@ func Check(ctx context.Context, temporaryDirectory string, current *catalog.Cata
 				partCounts[index.Tree] = index.PartCount
 			}
 		}
+		if err := checkCopies(collection, source, partCounts[collection.Primary().Tree]); err != nil {
+			return 0, err
+		}
 	}
 	return deriveTrees(ctx, temporaryDirectory, current.Public, ListShards(current.Public, source), options, func(tree derivedTree) error {
 		return compareTree(tree, source.Tree(tree.name), partCounts[tree.name])
@@ -55,6 +58,15 @@ func ListShards(dataSchema *schema.Schema, source TreeSource) (shards []Shard) {
 	return shards
 }
 
+// truncateValue returns the first partCount parts of value, or all of them for 0.
+func truncateValue(value trie.Value, partCount int) trie.Value {
+	if partCount == 0 {
+		return value
+	}
+	parts := value.AppendParts(nil)
+	return trie.AppendValue(nil, parts[:min(len(parts), partCount)]...)
+}
+
 // compareTree compares only the first partCount parts of each value, unless that is 0.
 func compareTree(expected derivedTree, stored store.Tree, partCount int) error {
 	var scanErr error
@@ -68,10 +80,7 @@ func compareTree(expected derivedTree, stored store.Tree, partCount int) error {
 		return fmt.Errorf("%w: tree %q %s at key %x", ErrInconsistent, expected.name, problem, key)
 	}
 	err := expected.visitEntries(func(key []byte, value trie.Value) error {
-		if partCount > 0 {
-			parts := storedValue.AppendParts(nil)
-			storedValue = trie.AppendValue(nil, parts[:min(len(parts), partCount)]...)
-		}
+		storedValue = truncateValue(storedValue, partCount)
 		order := bytes.Compare(storedKey, key)
 		switch {
 		case (!hasStored || order > 0) && expected.isBackfilling:

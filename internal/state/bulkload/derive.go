@@ -44,6 +44,8 @@ type table struct {
 	documents *extsort.Sorter
 	// embedded and pins map a primary key and a part index to that part of the document's entries.
 	embedded, pins *extsort.Sorter
+	// pinTiers maps a primary key to each tier that its referrers along a pin path give it.
+	pinTiers *extsort.Sorter
 	// awaitEmbedded and awaitPins fill those sorters on the first call, and wait for that on the others.
 	awaitEmbedded, awaitPins func() error
 }
@@ -75,13 +77,14 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)),
 	}
 	for _, collection := range dataSchema.Collections {
-		t := &table{Collection: collection, documents: d.pool.NewSorter(), embedded: d.pool.NewSorter(), pins: d.pool.NewSorter()}
+		t := &table{Collection: collection, documents: d.pool.NewSorter(), embedded: d.pool.NewSorter(), pins: d.pool.NewSorter(), pinTiers: d.pool.NewSorter()}
 		t.awaitEmbedded = sync.OnceValue(func() error { return runEach(t.Embedded, d.deriveEmbedded) })
 		t.awaitPins = sync.OnceValue(func() error { return d.derivePins(t) })
 		d.tables = append(d.tables, t)
 		defer t.documents.Close()
 		defer t.embedded.Close()
 		defer t.pins.Close()
+		defer t.pinTiers.Close()
 	}
 	// The first error cancels the other tasks, and is the one to report.
 	runTask := func(group *errgroup.Group, task func() error) {

@@ -28,17 +28,22 @@ func (d *derivation) derivePrimaryIndex(t *table) error {
 	if err != nil {
 		return err
 	}
-	return d.consumeIndex(t.Primary(), func(visit func(key, stripped []byte) error) error {
+	copies, err := d.newCopyCollector(t)
+	if err != nil {
+		return err
+	}
+	return d.consumeCopies(copies, d.consumeIndex(t.Primary(), func(visit func(key, stripped []byte) error) error {
 		var stripped []byte
 		for documents.readNext() {
 			stripped = appendStripped(stripped[:0], documents.parts[:t.Primary().PartCount])
+			copies.addEntry(documents.key, documents.parts, stripped)
 			if err := visit(documents.key, stripped); err != nil {
 				return err
 			}
 		}
 		d.documentCount.Add(documents.readCount)
 		return documents.getError()
-	})
+	}))
 }
 
 func (d *derivation) deriveSecondaryIndexes(t *table) error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/extsort"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -153,6 +154,8 @@ func (d *derivation) pinTargets(set referrerSet, children *referrerSets) error {
 	}
 	output := d.tables[pin.Collection.Number].pins.NewWriter()
 	defer output.Close()
+	tiers := targetTable.pinTiers.NewWriter()
+	defer tiers.Close()
 	targets, iterator := d.newCursor(targetTable, targetTable.embedded), set.sorter.Iterate()
 	newest := make([]referrer, pin.Limit)
 	var targetKey, key []byte
@@ -160,7 +163,10 @@ func (d *derivation) pinTargets(set referrerSet, children *referrerSets) error {
 	for iterator.IsValid() {
 		component, _ := pin.Field.Type.CutComponent(iterator.Key())
 		targetKey = append(targetKey[:0], component...)
-		referrers := readNewestReferrers(iterator, targetKey, newest)
+		referrers, referrerCount := readNewestReferrers(iterator, targetKey, newest)
+		if tier := state.GetPinTier(pin, uint64(referrerCount)); tier != 0 {
+			tiers.Add(targetKey, []byte{tier})
+		}
 		parts, exists := [][]byte{[]byte(schema.AbsentPin)}, targets.skipTo(targetKey)
 		if exists {
 			parts = targets.parts[:1+len(pin.Target.Embedded)]
@@ -188,14 +194,13 @@ func (d *derivation) pinTargets(set referrerSet, children *referrerSets) error {
 	return errors.Join(targets.getError(), iterator.Err())
 }
 
-// readNewestReferrers consumes the referrers of targetKey, and returns the last len(ring) of them in any order.
-func readNewestReferrers(iterator *extsort.Iterator, targetKey []byte, ring []referrer) []referrer {
-	count := 0
+// readNewestReferrers consumes the referrers of targetKey, and returns the last len(ring) of them in any order, and their total.
+func readNewestReferrers(iterator *extsort.Iterator, targetKey []byte, ring []referrer) (_ []referrer, count int) {
 	for ; iterator.IsValid() && bytes.HasPrefix(iterator.Key(), targetKey); iterator.Next() {
 		item := &ring[count%len(ring)]
 		item.reverseKey = append(item.reverseKey[:0], iterator.Key()...)
 		item.order = append(schema.Value{}, iterator.Value()...)
 		count++
 	}
-	return ring[:min(count, len(ring))]
+	return ring[:min(count, len(ring))], count
 }

@@ -53,8 +53,8 @@ type Result struct {
 	DocumentCount int64
 }
 
-// Load writes a new store in directory that holds dataSchema and the documents of shards. Its root
-// equals that of writing the documents one by one. Temporary files use the same directory.
+// Load writes a new store in directory that holds dataSchema and the documents of shards. Its trees
+// equal those of writing the documents one by one, except that no tier of a copy lags. Temporary files use the same directory.
 func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shards []Shard, options Options) (Result, error) {
 	genesis, err := catalog.New(dataSchema)
 	if err != nil {

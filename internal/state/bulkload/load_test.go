@@ -138,7 +138,7 @@ func TestCheckFindsEachInconsistency(t *testing.T) {
 		"extra first":   func(tree *store.BatchTree, _ []byte) { tree.Put([]byte{0}, nil) },
 		"extra last":    func(tree *store.BatchTree, _ []byte) { tree.Put([]byte{0xff}, nil) },
 	}
-	for _, name := range []string{"posts/by_owner", "$counts/posts/like_count", s.Collections[len(s.Collections)-3].Pins[2].ReverseTree} {
+	for _, name := range []string{"posts/by_owner", "posts/$frequent", "$tiers/posts", "$counts/posts/like_count", s.Collections[len(s.Collections)-3].Pins[2].ReverseTree} {
 		for changeName, change := range changes {
 			store, _ := loadStore(t, s, documents)
 			var firstKey []byte

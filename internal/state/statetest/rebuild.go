@@ -9,6 +9,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -18,6 +19,8 @@ type row struct {
 	key    []byte
 	values []schema.Value
 	parts  [][]byte
+	// pinTier is the greatest tier that the referrers along a pin path give to the document.
+	pinTier uint8
 }
 
 // rebuild holds the rows of each collection by primary key, and the trees built so far.
@@ -34,10 +37,10 @@ func BuildTrees(s *schema.Schema, documents []schema.Document) ([]trie.TreeConte
 	if err != nil {
 		return nil, err
 	}
-	return buildTrees(genesis, documents)
+	return buildTrees(genesis, documents, nil)
 }
 
-func buildTrees(current *catalog.Catalog, documents []schema.Document) ([]trie.TreeContent, error) {
+func buildTrees(current *catalog.Catalog, documents []schema.Document, stored *store.Snapshot) ([]trie.TreeContent, error) {
 	s, r := current.Active, &rebuild{rows: map[*schema.Collection]map[string]*row{}}
 	r.addTree(schema.Tree, trie.Plain, []trie.Leaf{{Key: []byte(schema.TreeKey), Value: current.Encode()}})
 	for _, collection := range s.Collections {
@@ -57,7 +60,7 @@ func buildTrees(current *catalog.Catalog, documents []schema.Document) ([]trie.T
 		}
 		parts := make([][]byte, trie.MaxPartCount)
 		parts[schema.BodyPart] = document.Body
-		r.rows[collection][string(document.Key)] = &row{document.Key, values, parts}
+		r.rows[collection][string(document.Key)] = &row{key: document.Key, values: values, parts: parts}
 	}
 	for _, collection := range s.Collections {
 		for _, embedded := range collection.Embedded {
@@ -71,6 +74,11 @@ func buildTrees(current *catalog.Catalog, documents []schema.Document) ([]trie.T
 		}
 		for _, index := range collection.Indexes {
 			r.addIndex(index)
+		}
+	}
+	for _, collection := range s.Collections {
+		if err := r.addCopies(collection, stored); err != nil {
+			return nil, err
 		}
 	}
 	return r.trees, nil
@@ -139,6 +147,9 @@ func (r *rebuild) addPin(pin *schema.Pin, pinnedByParent map[*row]*row) map[*row
 	for targetKey, group := range referrers {
 		slices.SortFunc(group, func(a, b referrer) int { return bytes.Compare(b.reverseKey, a.reverseKey) })
 		target := r.rows[pin.Target][targetKey]
+		if target != nil {
+			target.pinTier = max(target.pinTier, state.GetPinTier(pin, uint64(len(group))))
+		}
 		for _, newest := range group[:min(len(group), pin.Limit)] {
 			if target == nil {
 				newest.parts[pin.Part] = []byte(schema.AbsentPin)

@@ -78,7 +78,7 @@ func CheckRoot(snapshot *store.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	trees, err := buildTrees(current, documents)
+	trees, err := buildTrees(current, documents, snapshot)
 	if err != nil {
 		return err
 	}

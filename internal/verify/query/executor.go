@@ -78,6 +78,10 @@ func appendRow(rows *[]row, key []byte, parts [][]byte, provenBy source) *row {
 // Executor runs plans. The zero Executor is ready for use. Once its buffers have grown, a query
 // allocates nothing. It is not safe for concurrent use.
 type Executor struct {
+	// TierReader, unless nil, makes a server prove each document that has a copy in a frequent tree from that copy. It
+	// reads the same state as the reader of the query, and its reads are not proven.
+	TierReader trie.Reader
+
 	plan   *Plan
 	reader trie.Reader
 	// isProving means that no Result is needed, so rows that nothing depends on are not read.
@@ -104,6 +108,7 @@ type Executor struct {
 	ranges   []trie.Range
 	sums     []trie.Aggregate
 	heads    []head
+	copies   copyFinder
 
 	joinProver joinProver
 }

@@ -20,6 +20,7 @@ import (
 var (
 	workloadPath  = flag.String("workload", "../../../workloads/social.json", "workload file of BenchmarkFeed")
 	workloadScale = flag.Float64("scale", 0.1, "scale of the workload")
+	usesCopies    = flag.Bool("copies", true, "prove frequent targets from their copies, as for a client that accepts them")
 )
 
 // recordedReader repeats the answers of an earlier run, so that only the executor is timed.
@@ -118,11 +119,11 @@ func BenchmarkFeed(b *testing.B) {
 }
 
 type feedBenchmark struct {
-	snapshot *store.Snapshot
-	feeds    []drawnFeed
-	executor query.Executor
-	prover   store.Prover
-	proof    trie.Proof
+	snapshot           *store.Snapshot
+	feeds              []drawnFeed
+	executor           query.Executor
+	prover, tierReader store.Prover
+	proof              trie.Proof
 }
 
 type drawnFeed struct {
@@ -134,6 +135,9 @@ type drawnFeed struct {
 
 func (m *feedBenchmark) prove(destination []byte, f *drawnFeed) []byte {
 	m.prover.Reset(m.snapshot)
+	if m.tierReader.Reset(m.snapshot); *usesCopies {
+		m.executor.TierReader = &m.tierReader
+	}
 	err := m.executor.Prove(f.plan, f.arguments, f.cursor, &m.prover)
 	return must(m.prover.AppendProof(must(destination, err)))
 }
@@ -227,6 +231,7 @@ func (m *feedBenchmark) measureExecutor(b *testing.B) {
 		must(f, m.executor.Prove(f.plan, f.arguments, f.cursor, reader))
 	}
 	m.prover.Reset(m.snapshot)
+	m.executor.TierReader = nil
 	for index := range readers {
 		readers[index].Reader = &m.prover
 		run(index)

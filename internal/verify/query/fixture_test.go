@@ -23,7 +23,8 @@ type fixture struct {
 	schema *schema.Schema
 	// documents maps a collection's name and a primary key to the document.
 	documents map[string]map[string]*document
-	prover    *trietest.Prover
+	// tierReader reads the same state as prover.
+	prover, tierReader *trietest.Prover
 }
 
 type document struct {
@@ -67,9 +68,30 @@ func newFixture(t testing.TB, s *schema.Schema, records []schema.Record) *fixtur
 		for _, index := range collection.Indexes {
 			trees = append(trees, f.buildTree(index))
 		}
+		trees = append(trees, buildCopies(collection, f.buildTree(collection.Primary()))...)
 	}
-	f.prover = must(trietest.NewProver(trees...))
+	f.prover, f.tierReader = must(trietest.NewProver(trees...)), must(trietest.NewProver(trees...))
 	return f
+}
+
+// buildCopies returns the frequent tree and the tiers of two thirds of the entries of primary. Any subset is valid.
+func buildCopies(collection *schema.Collection, primary trie.TreeContent) []trie.TreeContent {
+	copies, tiers := trie.TreeContent{Name: collection.GetFrequentTree()}, trie.TreeContent{Name: collection.GetTiersTree()}
+	for _, leaf := range primary.Leaves {
+		if tier := []byte{trie.HashPart(leaf.Key)[0] % 3}; tier[0] != 0 {
+			copies.Leaves = append(copies.Leaves, trie.Leaf{Key: slices.Concat(tier, leaf.Key), Value: leaf.Value})
+			tiers.Leaves = append(tiers.Leaves, trie.Leaf{Key: leaf.Key, Value: trie.NewValue(tier)})
+		}
+	}
+	return []trie.TreeContent{copies, tiers}
+}
+
+// newExecutor returns the executor of a server, which uses copies if r accepts them.
+func (f *fixture) newExecutor(r request) *query.Executor {
+	if f.tierReader.Reset(); r.acceptsCopies {
+		return &query.Executor{TierReader: f.tierReader}
+	}
+	return new(query.Executor)
 }
 
 func (d *document) getReference(field *schema.Field) (key string, isPresent bool) {
@@ -137,11 +159,12 @@ func (f *fixture) buildTree(index *schema.Index) trie.TreeContent {
 
 // request is a query with its inputs.
 type request struct {
-	template   string
-	parameters fields
-	limit      int
-	offset     uint64
-	cursor     []byte
+	template      string
+	parameters    fields
+	limit         int
+	offset        uint64
+	cursor        []byte
+	acceptsCopies bool
 }
 
 func (r request) withCursor(cursor []byte) request {
@@ -171,7 +194,7 @@ func (f *fixture) execute(r request, reader trie.Reader) (query.Result, error) {
 	if err != nil {
 		return query.Result{}, err
 	}
-	return new(query.Executor).Execute(plan, arguments, r.cursor, reader)
+	return f.newExecutor(r).Execute(plan, arguments, r.cursor, reader)
 }
 
 // prove returns the server's proof, and leaves its selections in f.prover.
@@ -180,7 +203,7 @@ func (f *fixture) prove(r request) []byte {
 	f.prover.Reset()
 	plan, err := query.NewPlan(f.schema, []byte(r.template))
 	if err == nil {
-		err = new(query.Executor).Prove(plan, must(r.encodeArguments()), r.cursor, f.prover)
+		err = f.newExecutor(r).Prove(plan, must(r.encodeArguments()), r.cursor, f.prover)
 	}
 	if err != nil {
 		f.Fatalf("prove %s: %v", r.template, err)

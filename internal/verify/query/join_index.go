@@ -27,6 +27,7 @@ func (p planner) planJoinIndex() {
 	for _, n := range p.nodes {
 		if !p.bypass {
 			n.planPins()
+			n.planCopies()
 		}
 	}
 	for _, n := range p.nodes {

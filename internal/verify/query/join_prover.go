@@ -179,7 +179,7 @@ func (p *joinProver) visitRow(parent *joinStep, key, body []byte, parts [][]byte
 func (p *joinProver) getKey(key keyRange) []byte { return p.arena[key.start:key.end] }
 
 // lookUpPending resolves the pending keys of step. It requires that all earlier steps have none left.
-func (p *joinProver) lookUpPending(e *Executor, step *joinStep) (err error) {
+func (p *joinProver) lookUpPending(e *Executor, step *joinStep) error {
 	pending := p.states[step.number].pending
 	if len(pending) > 0 && len(step.rowSources) > 0 {
 		pending = p.resolveFromRowSources(step, pending)
@@ -189,9 +189,9 @@ func (p *joinProver) lookUpPending(e *Executor, step *joinStep) (err error) {
 		keys = append(keys, p.getKey(key))
 	}
 	if p.keys = keys; len(step.children) == 0 {
-		return e.reader.Include(step.index.Tree, keys, step.parts)
+		return e.includePrimary(step.node, keys)
 	}
-	if e.entries, err = e.reader.Lookup(e.entries[:0], step.index.Tree, keys, step.parts); err != nil {
+	if err := e.lookUpPrimary(step.node, keys); err != nil {
 		return err
 	}
 	for index, entry := range e.entries {

@@ -10,8 +10,8 @@ import (
 )
 
 // runLookup resolves each key from the first source that has it: the parent row's pin, a row of a
-// row source, or the primary tree, which it reads in one batch.
-func (e *Executor) runLookup(n *node, state *nodeState, parents []row) (err error) {
+// row source, or the primary index, which it reads in one batch.
+func (e *Executor) runLookup(n *node, state *nodeState, parents []row) error {
 	e.indexes = e.indexes[:0] // of the unresolved rows
 	switch {
 	case n.list != nil:
@@ -29,9 +29,9 @@ func (e *Executor) runLookup(n *node, state *nodeState, parents []row) (err erro
 		e.keys = append(e.keys, state.rows[index].key)
 	}
 	if !e.needsRows(n) {
-		return e.reader.Include(n.index.Tree, e.keys, n.parts)
+		return e.includePrimary(n, e.keys)
 	}
-	if e.entries, err = e.reader.Lookup(e.entries[:0], n.index.Tree, e.keys, n.parts); err != nil {
+	if err := e.lookUpPrimary(n, e.keys); err != nil {
 		return err
 	}
 	for position, index := range e.indexes {
@@ -88,7 +88,7 @@ func (e *Executor) includeKeys(n *node, parents []row) error {
 		}
 	}
 	e.keys = keys
-	return e.reader.Include(n.index.Tree, keys, n.parts)
+	return e.includePrimary(n, keys)
 }
 
 // keyBuilder builds the primary keys of a lookup without a list. Usually they are constants followed

@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -15,7 +16,8 @@ import (
 // markPersonalSteps marks the personal lookups of one tree.
 func markPersonalSteps(steps []*joinStep) {
 	isCandidate := func(step *joinStep) bool {
-		return step.isIndependent && len(step.children) == 0 && slices.ContainsFunc(step.equalities, func(c *condition) bool { return c.parameter != nil })
+		return step.isIndependent && step.tiersTree == "" && len(step.children) == 0 &&
+			slices.ContainsFunc(step.equalities, func(c *condition) bool { return c.parameter != nil })
 	}
 	first := slices.IndexFunc(steps, func(candidate *joinStep) bool {
 		return !slices.ContainsFunc(steps, func(step *joinStep) bool { return step.index == candidate.index && !isCandidate(step) })
@@ -36,9 +38,10 @@ func (p *Plan) GetPersonalTree() string {
 	return ""
 }
 
-// AppendSharedArguments appends all that the bound arguments decide of a proof outside the personal tree.
+// AppendSharedArguments appends all that the bound arguments and the use of copies decide of a proof outside the personal tree.
 func (e *Executor) AppendSharedArguments(destination []byte) []byte {
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, uint64(e.pageLimit)), e.pageOffset)
+	destination = strconv.AppendBool(destination, e.TierReader != nil)
 	for _, step := range e.plan.joinSteps {
 		for _, conditions := range [...][]*condition{step.equalities, step.bounds} {
 			for _, c := range conditions {

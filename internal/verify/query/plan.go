@@ -72,6 +72,8 @@ type node struct {
 	rowSources []*node
 	// isIndependent means that a lookup has no pins and no row sources, and so is no row source either.
 	isIndependent bool
+	// frequentTree and tiersTree are those of collection, or empty if a lookup does not read them.
+	frequentTree, tiersTree string
 }
 
 // planner builds a Plan.

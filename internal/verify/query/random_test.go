@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -23,7 +24,7 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 		f := newFixture(t, g.Schema, g.GenerateRecords())
 		for number := range 25 {
 			generated := g.GenerateQuery()
-			r, siblings, page := request{template: generated.Template, parameters: generated.Parameters}, generated.Siblings, generated.Page
+			r, siblings, page := request{template: generated.Template, parameters: generated.Parameters, acceptsCopies: number%3 != 0}, generated.Siblings, generated.Page
 			t.Run(fmt.Sprintf("seed %d query %d", seed, number), func(t *testing.T) {
 				f.TB = t
 				if _, err := f.execute(r, f.prover); errors.Is(err, query.ErrCostLimit) {
@@ -37,6 +38,9 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 				result := f.read(r)
 				checkEqual(t, "answer", result.Decode(), expected)
 				checkProveEqualsExecute(f, r)
+				for _, collection := range f.schema.Collections {
+					coverage["copy"] += len(f.prover.Selections[collection.GetFrequentTree()])
+				}
 				checkWeakenedProofs(f, r, expected, g.Rand)
 				if !page.IsSingle && !page.IsKeyList && !page.Count && page.Sum == "" {
 					checkPaging(evaluator, r, page)
@@ -46,7 +50,7 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 		}
 	}
 	t.Log(coverage)
-	for _, name := range []string{"lookup", "scan", "merge", "aggregate", "embedded", "pinned", "reused", "exclusion", "joined exclusion", "truncation", "offset"} {
+	for _, name := range []string{"lookup", "scan", "merge", "aggregate", "embedded", "pinned", "reused", "copy", "exclusion", "joined exclusion", "truncation", "offset"} {
 		if coverage[name] == 0 {
 			t.Errorf("no query returned a row through %q", name)
 		}
@@ -84,17 +88,15 @@ func checkProveEqualsExecute(f *fixture, r request) {
 func checkWeakenedProofs(f *fixture, r request, expected fields, random *rand.Rand) {
 	for range 3 {
 		f.prove(r)
-		for _, collection := range f.schema.Collections {
-			for _, index := range collection.Indexes {
-				selections := f.prover.Selections[index.Tree]
-				if len(selections) == 0 || random.IntN(2) == 0 {
-					continue
-				}
-				if victim := random.IntN(len(selections)); random.IntN(2) == 0 {
-					selections[victim].Parts &= trie.PartMask(random.Uint32())
-				} else {
-					f.prover.Selections[index.Tree] = slices.Delete(selections, victim, victim+1)
-				}
+		for _, tree := range slices.Sorted(maps.Keys(f.prover.Selections)) {
+			selections := f.prover.Selections[tree]
+			if len(selections) == 0 || random.IntN(2) == 0 {
+				continue
+			}
+			if victim := random.IntN(len(selections)); random.IntN(2) == 0 {
+				selections[victim].Parts &= trie.PartMask(random.Uint32())
+			} else {
+				f.prover.Selections[tree] = slices.Delete(selections, victim, victim+1)
 			}
 		}
 		if result, err := f.verify(r, must(f.prover.AppendProof(nil))); err == nil {

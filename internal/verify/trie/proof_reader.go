@@ -23,17 +23,25 @@ func (p *Proof) openTree(name string) (treeView, error) {
 	if !p.verified {
 		return treeView{}, fmt.Errorf("%w: it has not been verified", ErrInvalidProof)
 	}
-	var buffer [64]byte
-	directory := treeView{proof: p, terminals: p.directory}
-	node := directory.findKey(appendDirectoryKey(buffer[:0], name))
+	node := p.findDirectoryTerminal(name)
 	switch {
 	case node == nil:
 		return treeView{proof: p, name: name, kind: Summed}, nil
 	case node.pruned:
 		return treeView{}, fmt.Errorf("%w: it omits tree %q", ErrInvalidProof, name)
 	}
-	tree := p.trees[node.partStart]
-	return treeView{p, name, tree.kind, p.terminals[tree.terminalStart:tree.terminalEnd]}, nil
+	return p.newView(name, node), nil
+}
+
+func (p *Proof) findDirectoryTerminal(name string) *terminal {
+	var buffer [64]byte
+	directory := treeView{proof: p, terminals: p.directory}
+	return directory.findKey(appendDirectoryKey(buffer[:0], name))
+}
+
+func (p *Proof) newView(name string, directoryLeaf *terminal) treeView {
+	tree := p.trees[directoryLeaf.partStart]
+	return treeView{p, name, tree.kind, p.terminals[tree.terminalStart:tree.terminalEnd]}
 }
 
 func (p *Proof) openCountedTree(name string) (treeView, error) {
@@ -185,6 +193,21 @@ func (p *Proof) Include(tree string, keys [][]byte, parts PartMask) error {
 func (p *Proof) ShowsEmpty(tree string, r Range) bool {
 	view, err := p.openTree(tree)
 	return err == nil && len(view.findRange(r)) == 0
+}
+
+// AppendLeafKeys appends the key of each leaf of tree that the proof has. It says nothing about other keys.
+func (p *Proof) AppendLeafKeys(destination [][]byte, tree string) [][]byte {
+	node := p.findDirectoryTerminal(tree)
+	if !p.verified || node == nil || node.pruned {
+		return destination
+	}
+	view := p.newView(tree, node)
+	for index := range view.terminals {
+		if leaf := &view.terminals[index]; !leaf.pruned {
+			destination = append(destination, view.getKey(leaf))
+		}
+	}
+	return destination
 }
 
 // LookupPartHash returns HashPart of one part of the leaf with this key, whether or not the proof

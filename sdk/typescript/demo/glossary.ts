@@ -11,7 +11,8 @@ const DEFINITIONS = {
   Documents: "The bytes of the posts, profiles and other records in the answer.",
   Proof:
     "The rest of the response: the keys and hashes from which your browser recomputes the root, and a certificate that it has not checked yet.",
-  Index: "A sorted Merkle tree. posts/by_topic holds the posts, likes shows which of them you like, and $schema defines the fields.",
+  Index:
+    "A sorted Merkle tree. posts/by_topic holds the posts, profiles/$frequent the most active authors, likes shows which of them you like, and $schema defines the fields.",
   Revealed: "An entry that was sent. Adjacent entries prove that nothing lies between them.",
   Pruned: "A subtree that the query does not read, sent as its hash.",
 };

@@ -69,6 +69,8 @@ func getLies() map[string]injectFunc {
 		"old-pinned-count":  editPart(pinnedQuoteLikeCountPart, decrementCount),
 		"absent-pin-target": editPart(pinnedQuotePart, func([]byte) tamper.Part { return tamper.Part{Data: []byte{0}} }),
 		"withhold-pin":      editPart(pinnedAuthorPart, withholdPart),
+		"change-copy":       tamper.EditProof(changeCopy),
+		"omit-copy":         tamper.EditProof(omitCopy),
 		"follow-up-keys":    proveOtherFollowUps,
 		"other-viewer":      answerOtherRequest(changeViewer),
 		"other-cursor":      answerOtherRequest(changeCursor),
@@ -195,6 +197,26 @@ func editPart(index int, replace func(data []byte) tamper.Part) tamper.Attack {
 			}
 		}
 	})
+}
+
+// findCopy returns a leaf of the profiles' frequent tree, or nil.
+func findCopy(proof *tamper.Proof) *tamper.Node {
+	if tree, rows := proof.FindRows("profiles"); len(rows) > 0 && tree.Name == "profiles/$frequent" {
+		return rows[0]
+	}
+	return nil
+}
+
+func changeCopy(proof *tamper.Proof) {
+	if leaf := findCopy(proof); leaf != nil {
+		leaf.Parts[schema.BodyPart].Data = append(slices.Clip(leaf.Parts[schema.BodyPart].Data), '!')
+	}
+}
+
+func omitCopy(proof *tamper.Proof) {
+	if leaf := findCopy(proof); leaf != nil {
+		leaf.PruneLeaf(trie.Plain)
+	}
 }
 
 // decrementCount returns the count from before the last like.

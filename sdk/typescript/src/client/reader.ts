@@ -152,12 +152,13 @@ export class QueryReader {
     // A snapshot is for bulk reads, whose pages are not read again.
     const page = isFresh ? encoded : undefined;
     let nextBase = page && this.proofs.findBase(page);
+    let acceptsCopies = page !== undefined;
     const prepare = () => {
       const base = nextBase;
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = this.cached?.schema ?? this.expected;
       // A request for the schema alone is there to learn something new, so it takes the newest root.
-      const root = this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after));
+      const root = { ...this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after)), acceptsCopies };
       const request = changes
         ? encodeChangesRequest(root, named?.hash, changes)
         : encodeQueryRequest(root, named?.hash, encoded, base?.encodeFingerprints());
@@ -193,9 +194,10 @@ export class QueryReader {
     };
     const watchClock = connection.clockChecker.createWatcher();
     const onFailure = (error: ProofjoinError) => {
-      // Fingerprints can collide, and a replica that predates them refuses them.
+      // Fingerprints can collide, and a replica that predates them or copies refuses them.
       if (page && (error instanceof UnmatchedError || error.code === "invalid_request")) {
         nextBase = undefined;
+        acceptsCopies = false;
         this.proofs.remove(page);
       }
       watchClock(error);

@@ -4,7 +4,7 @@ import { rejectRequest } from "../errors.js";
 import { Document, extractPrimaryKey } from "../verifier/document.js";
 import type { Proof } from "../verifier/proof.js";
 import type { Collection, Embedded } from "../verifier/schema.js";
-import { getPart, type Leaf } from "../verifier/tree.js";
+import { getPart, type Leaf, type Tree } from "../verifier/tree.js";
 import type { Binding } from "./binding.js";
 import { hasElement, type Position, START_CURSOR } from "./cursor.js";
 import { findPin, type Origin } from "./plan.js";
@@ -59,6 +59,8 @@ class Executor {
   private readonly siblings = new Map<PlanNode, Group>();
   private readonly rowSources: RowSource[] = [];
   private readonly documents = new Map<Collection, Map<Binary, Document>>();
+  /** The key of each leaf of a frequent tree, by primary key. */
+  private readonly copyKeys = new Map<Tree, Map<Binary, Binary>>();
 
   constructor(
     private readonly binding: Binding,
@@ -208,13 +210,26 @@ class Executor {
     for (const { group, key } of unresolved) {
       const provenRow = rowSources.find(({ rows }) => rows.has(key))?.rows.get(key);
       if (provenRow === undefined) {
-        const leaf = this.proof.getTree(index.tree).lookup(key, node.parts);
+        const leaf = this.findCopy(node, key) ?? this.proof.getTree(index.tree).lookup(key, node.parts);
         group.rows.push(leaf ? this.createMatch(collection, key, leaf, 0, index) : null);
       } else {
         group.rows.push(provenRow && { ...provenRow, origin: undefined, joins: [] });
       }
     }
     return groups;
+  }
+
+  /** Returns the copy of a primary entry if the proof has one in the frequent tree, whose keys start with a tier of one byte. */
+  private findCopy({ index, mayReadCopies, parts }: PlanNode, key: Binary): Leaf | undefined {
+    const tree = mayReadCopies ? this.proof.trees.get(`${index.tree}/$frequent`) : undefined;
+    if (!tree) return undefined;
+    let copyKeys = this.copyKeys.get(tree);
+    if (!copyKeys) {
+      copyKeys = new Map(tree.terminals.filter((terminal) => terminal.parts).map((leaf) => [leaf.key.slice(1), leaf.key]));
+      this.copyKeys.set(tree, copyKeys);
+    }
+    const copyKey = copyKeys.get(key);
+    return copyKey === undefined ? undefined : tree.lookup(copyKey, parts);
   }
 
   private scan(self: RowSource, parent: Match | undefined): Group {

@@ -91,6 +91,7 @@ class Planner {
       bounds,
       list,
       pinField: mayFollowPin && operand?.kind === "parent" && operand.field.references === collection.name ? operand.field : undefined,
+      mayReadCopies: !this.bypassesJoinIndex,
       limit: isExclusion ? 1 : (source.limit ?? DEFAULT_LIMIT),
       isAggregate,
       isSingle: !list && (coversKey || Boolean(index.unique && covers(index.fields))),

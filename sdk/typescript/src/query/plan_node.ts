@@ -33,6 +33,7 @@ export interface PlanNode {
   readonly list: Predicate | undefined;
   /** The parent's field along which the node may follow a pin. */
   readonly pinField: Field | undefined;
+  readonly mayReadCopies: boolean;
   readonly limit: number;
   readonly isAggregate: boolean;
   readonly isSingle: boolean;
