@@ -73,7 +73,8 @@ type usedPart struct {
 func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
 	h := heldProofs.Get().(*HeldProof)
 	h.proof, h.parts, h.skeleton = proof, h.parts[:0], h.skeleton[:0]
-	s, numbers := &h.scanner, append(h.numbers[:0], make([]int32, len(heldParts))...)
+	h.numbers = append(h.numbers[:0], make([]int32, len(heldParts))...)
+	s, numbers := &h.scanner, h.numbers
 	var offset int32
 	s.visitPart = func(encoding span, header int, isRowBody bool) {
 		listIndex := (header - firstIndexHeader) / 2
