@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
@@ -49,6 +52,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	if p := c.replica.pipeline.Load(); p != nil {
 		store = p.store.GetStatistics()
 	}
+	change := cmp.Or(status.SchemaChange, &api.SchemaChange{})
 	toNumber := map[bool]float64{true: 1}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	for _, metric := range []struct {
@@ -67,6 +71,10 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"root_age_seconds", "Age of the newest served root.", gauge, status.RootAgeSeconds},
 		{"clock_offset_seconds", "Difference between this clock and the leader's.", gauge, status.ClockOffsetSeconds},
 		{"missing_signers", "Voters in no recent certificate.", gauge, float64(len(status.MissingSigners))},
+		{"schema_change_tasks", "Unfinished tasks of a schema change.", gauge, float64(len(change.Running) + len(change.Pending))},
+		{"schema_change_scanned_items", "Documents or entries that its current scan has passed.", gauge, float64(change.ScannedItems)},
+		{"schema_change_remaining_items", "Documents or entries that remain in its current scan.", gauge, float64(change.RemainingItems)},
+		{"schema_change_violations", "Indexes that the last schema change could not make unique.", gauge, float64(len(change.Violations))},
 		{"store_resident_bytes", "Memory of cached pages.", gauge, float64(store.ResidentBytes)},
 		{"store_slab_bytes", "Memory for pages: cached, retained for old heights, and free.", gauge, float64(store.SlabBytes)},
 		{"store_free_bytes", "Memory for pages that is free.", gauge, float64(store.FreeBytes)},

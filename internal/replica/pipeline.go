@@ -184,13 +184,18 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	if err != nil {
 		return err
 	}
+	schemaChange, err := readSchemaChange(snapshot, effects.Catalog)
+	if err != nil {
+		return err
+	}
 	root := &Root{
 		Header: certificate.Header{
 			ClusterID: r.roster.Load().ClusterID, Epoch: signers.Epoch(), Height: block.Height, Timestamp: block.Timestamp,
 			StateRoot: snapshot.Root(), NonceRoot: api.NewNonceSet(block.content.NonceRoots).Root(),
 			PreviousHash: p.headerHash, NextSignerSetHash: nextSigners.Hash(),
 		},
-		Snapshot: snapshot, Schema: effects.Schema, position: block.Position, chain: p.chain, nonceRoots: block.content.NonceRoots,
+		Snapshot: snapshot, Schema: effects.Catalog.Public, position: block.Position, chain: p.chain, nonceRoots: block.content.NonceRoots,
+		schemaChange: schemaChange,
 	}
 	p.position, p.headerHash = block.Position, root.Header.Hash()
 	r.waiters.AddBlock(block.Height, block.changedKeys)

@@ -107,7 +107,7 @@ func addWindowStatus(status *api.Status, current *windowState) {
 	status.CertifiedHeight, status.OldestHeight = newest.Header.Height, current.roots[0].Header.Height
 	status.RootAgeSeconds = status.Time.Sub(newest.Header.Time()).Seconds()
 	status.Epoch, status.VoterCount, status.Quorum = signers.Epoch(), signers.Len(), signers.Quorum()
-	status.MembershipChanges = newest.position.Membership.ChangeCount
+	status.MembershipChanges, status.SchemaChange = newest.position.Membership.ChangeCount, newest.schemaChange
 	recent := current.roots[max(0, len(current.roots)-signerSampleCount):]
 	for position, signer := range signers.Signers() {
 		if !slices.ContainsFunc(recent, func(root *Root) bool {

@@ -33,8 +33,9 @@ type Root struct {
 	certificate *certificate.Certificate
 	position    consensus.Position
 	// chain ends with the set that signs the next header.
-	chain      *checkpoint.Chain
-	nonceRoots []trie.Hash
+	chain        *checkpoint.Chain
+	nonceRoots   []trie.Hash
+	schemaChange *api.SchemaChange
 }
 
 // withCertificate returns a copy of r that has proof, the certificate of its header.

@@ -42,7 +42,7 @@ type execution struct {
 func newExecution(b *blockExecution, g group, snapshot view, w *workspace) *execution {
 	return &execution{
 		group: g, options: &b.machine.options, height: b.Height, timestamp: b.Timestamp, rules: b.Rules, deferredAccounts: b.deferredAccounts,
-		snapshot: snapshot, nextCatalog: b.nextCatalog, scan: b.scan, workspace: w, usage: map[string]int{},
+		snapshot: snapshot, nextCatalog: b.effects.Catalog, scan: b.scan, workspace: w, usage: map[string]int{},
 	}
 }
 

@@ -21,8 +21,8 @@ type blockExecution struct {
 	Input
 	machine *Machine
 	submit  func(*PreparedGroup) error
-	// catalog governs the whole block, and nextCatalog is that after the groups so far.
-	catalog, nextCatalog *catalog.Catalog
+	// catalog governs the whole block.
+	catalog *catalog.Catalog
 	// scan is the position of the schema job, whose step precedes the writes.
 	scan scanPosition
 	// effects are those of the groups so far.

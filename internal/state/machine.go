@@ -55,8 +55,8 @@ type Effects struct {
 	Deferred [][]byte
 	// Membership is the new membership document, or nil if it did not change.
 	Membership []byte
-	// Schema is the public one of the snapshot.
-	Schema *schema.Schema
+	// Catalog is that of the snapshot.
+	Catalog *catalog.Catalog
 	// WorkBytes is the work of the writes that have a result.
 	WorkBytes int
 }

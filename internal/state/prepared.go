@@ -48,7 +48,7 @@ func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error 
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.catalog, m.rules, m.jobKinds = b.nextCatalog, input.Rules, b.jobKinds
+	m.catalog, m.rules, m.jobKinds = b.effects.Catalog, input.Rules, b.jobKinds
 	return nil
 }
 
@@ -56,7 +56,7 @@ func (m *Machine) newBlockExecution(input Input) *blockExecution {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return &blockExecution{
-		Input: input, machine: m, catalog: m.catalog, nextCatalog: m.catalog, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes)), Schema: m.catalog.Public},
+		Input: input, machine: m, catalog: m.catalog, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes)), Catalog: m.catalog},
 		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(), jobKinds: m.jobKinds,
 	}
 }
@@ -118,7 +118,7 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	if g.nextScan != nil {
 		b.scan = *g.nextScan
 	}
-	if b.nextCatalog, b.effects.Schema = g.nextCatalog, g.nextCatalog.Public; g.effects.Membership != nil {
+	if b.effects.Catalog = g.nextCatalog; g.effects.Membership != nil {
 		b.effects.Membership = g.effects.Membership
 	}
 	if g.isEmpty = len(g.results) == 0 && len(g.listChangedTrees()) == 0; g.isEmpty {

@@ -65,6 +65,9 @@ type Status struct {
 	// MembershipChanges counts the changes that have taken effect.
 	MembershipChanges uint64 `json:"membership_changes"`
 
+	// SchemaChange is omitted unless the last change is unfinished or has violations.
+	SchemaChange *SchemaChange `json:"schema_change,omitempty"`
+
 	// Documents counts the documents of each collection under the newest root.
 	Documents     map[string]uint64 `json:"documents"`
 	QueriesServed uint64            `json:"queries_served"`
@@ -74,6 +77,18 @@ type Status struct {
 	CPUSeconds    float64 `json:"cpu_seconds"`
 	ResidentBytes uint64  `json:"resident_bytes"`
 	DiskBytes     uint64  `json:"disk_bytes"`
+}
+
+// SchemaChange is the progress of a schema change under the newest root.
+type SchemaChange struct {
+	// Running lists the tasks of the current scan, and Pending those that follow.
+	Running []string `json:"running"`
+	Pending []string `json:"pending"`
+	// ScannedItems and RemainingItems count the documents or entries of the current scan.
+	ScannedItems   uint64 `json:"scanned_items"`
+	RemainingItems uint64 `json:"remaining_items"`
+	// Violations describes each index that did not become unique.
+	Violations []string `json:"violations,omitempty"`
 }
 
 // The paths for operators that the client address also serves.

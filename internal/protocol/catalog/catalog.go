@@ -45,7 +45,8 @@ type State struct {
 
 // storedState is the JSON form of StatePart.
 type storedState struct {
-	Declared json.RawMessage `json:"declared"`
+	// Declared is a JSON text within a string, so that a client gets its exact bytes.
+	Declared string `json:"declared"`
 	State
 }
 
@@ -85,7 +86,7 @@ func Decode(public *schema.Schema, state []byte) (*Catalog, error) {
 	if err := json.Unmarshal(state, &stored); err != nil {
 		return nil, fmt.Errorf("%w: the state of its change: %w", schema.ErrInvalidSchema, err)
 	}
-	declared, err := schema.Parse(stored.Declared)
+	declared, err := schema.Parse([]byte(stored.Declared))
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +150,7 @@ func (c *Catalog) compileSchemas() (err error) {
 		return err
 	}
 	if c.Public.Hash != c.Declared.Hash || len(c.Running)+len(c.Pending)+len(c.Violations)+len(c.DroppedCollections) > 0 {
-		c.encodedState, err = json.Marshal(storedState{c.Declared.JSON, c.State})
+		c.encodedState, err = json.Marshal(storedState{string(c.Declared.JSON), c.State})
 	}
 	return err
 }

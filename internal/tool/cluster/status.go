@@ -96,9 +96,30 @@ func PrintStatuses(output io.Writer, statuses []EndpointStatus) error {
 	}
 	if newest != nil {
 		fmt.Fprintf(table, "\nEpoch %d: %d voters, quorum %d. Voters in no recent certificate: %v\n", newest.Epoch, newest.VoterCount, newest.Quorum, newest.MissingSigners)
+		notes = append(describeSchemaChange(newest.SchemaChange), notes...)
 	}
 	for _, note := range notes {
 		fmt.Fprintln(table, note)
 	}
 	return table.Flush()
+}
+
+// describeSchemaChange returns the lines that show change, which may be nil.
+func describeSchemaChange(change *api.SchemaChange) (lines []string) {
+	if change == nil {
+		return nil
+	}
+	addLine := func(format string, arguments ...any) {
+		lines = append(lines, terminal.Escape(fmt.Sprintf(format, arguments...)))
+	}
+	if total := change.ScannedItems + change.RemainingItems; len(change.Running) > 0 {
+		addLine("Schema change: %s: %d of %d items (%d%%)", strings.Join(change.Running, ", "), change.ScannedItems, total, 100*change.ScannedItems/max(total, 1))
+	}
+	if len(change.Pending) > 0 {
+		addLine("Pending tasks: %s", strings.Join(change.Pending, ", "))
+	}
+	for _, violation := range change.Violations {
+		addLine("Schema change: %s", violation)
+	}
+	return lines
 }
