@@ -67,7 +67,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		ListFastPeers: r.network.ListFastPeers, Directory: r.paths.Log, Self: r.config.Index, Send: r.faults.wrapSend(r.network.Send),
 		AlterTimestamp: r.faults.alterTimestamp, BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
-		MaxBlockBytes: int(r.settings.Memory / blockMemoryDivisor),
+		GetMaxBlockBytes: func() int { return r.blockSizer.limitBlockBytes(int(r.settings.Memory / blockMemoryDivisor)) },
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position

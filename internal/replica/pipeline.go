@@ -171,6 +171,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	r.metrics.commitSeconds.Observe(block.commitTime.Seconds())
 	p.checkpointer.addReplayTime(block.getBusyTime())
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
+	r.blockSizer.addBlock(block.content.Writes, effects)
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.queue.AddDeferred(time.Now(), effects.Deferred)
 	}

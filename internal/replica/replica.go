@@ -73,6 +73,7 @@ type Replica struct {
 	intake      *intake
 	gate        flow.Gate
 	queue       *flow.Queue
+	blockSizer  blockSizer
 	nonceRoots  pendingNonceRoots
 	leaderReads leaderReadLimit
 	nonces      nonceBatcher

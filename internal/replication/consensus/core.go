@@ -31,8 +31,8 @@ type CoreConfig struct {
 	// item. If targetBytes is 0, it has only small items that must not wait.
 	// Only a leader calls it. It must not block.
 	BuildPayload func(targetBytes int) []byte
-	// MaxBlockBytes, unless 0, limits targetBytes.
-	MaxBlockBytes int
+	// GetMaxBlockBytes, unless nil, returns a positive limit of targetBytes. It must not block.
+	GetMaxBlockBytes func() int
 	// BlockInterval is the time between blocks with payloads, from TickInterval
 	// to MaxBlockInterval. Zero selects it by the number of replicas. It must be
 	// equal on all replicas.

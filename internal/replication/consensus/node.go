@@ -47,8 +47,8 @@ type Config struct {
 	BuildPayload func(targetBytes int) []byte
 	// OnStatus, if not nil, is called when the phase, role or leader changes.
 	OnStatus func(Status)
-	// MaxBlockBytes is CoreConfig.MaxBlockBytes.
-	MaxBlockBytes int
+	// GetMaxBlockBytes is CoreConfig.GetMaxBlockBytes.
+	GetMaxBlockBytes func() int
 	// BlockInterval is CoreConfig.BlockInterval.
 	BlockInterval time.Duration
 	// Retention defaults to DefaultRetention.
@@ -119,7 +119,7 @@ func Open(config Config) (*Node, error) {
 	n.core, err = NewCore(CoreConfig{
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
-		ListFastPeers: config.ListFastPeers, MaxBlockBytes: config.MaxBlockBytes,
+		ListFastPeers: config.ListFastPeers, GetMaxBlockBytes: config.GetMaxBlockBytes,
 	}, log, n.readClocks())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

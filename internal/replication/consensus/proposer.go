@@ -95,7 +95,10 @@ func (c *Core) proposeBlock(interval time.Duration) {
 	if c.config.AlterTimestamp != nil {
 		block.timestamp = c.config.AlterTimestamp(block.timestamp)
 	}
-	targetBytes := min(p.window.GetBlockLimit(c.now.Monotonic, interval), cmp.Or(c.config.MaxBlockBytes, MaxPayloadBytes), MaxPayloadBytes)
+	targetBytes := min(p.window.GetBlockLimit(c.now.Monotonic, interval), MaxPayloadBytes)
+	if c.config.GetMaxBlockBytes != nil {
+		targetBytes = min(targetBytes, c.config.GetMaxBlockBytes())
+	}
 	block.payload = c.config.BuildPayload(targetBytes)
 	p.isBacklogged = len(block.payload) >= targetBytes
 	if len(block.payload) > MaxPayloadBytes {
