@@ -2,9 +2,7 @@ package state
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -16,70 +14,40 @@ type treeChanges struct {
 	treeName string
 	kind     trie.Kind
 	keys     [][]byte
-	// appendValue appends the new value of keys[position] to a destination that is not nil, or returns nil for a deletion.
-	appendValue func(destination []byte, position int) trie.Value
+	// getParts returns the new value of keys[position], or nil for a deletion.
+	getParts func(position int) []trie.Part
 }
 
-// changeCursor writes treeChanges to consecutive batches.
-type changeCursor struct {
-	treeChanges
-	position int
-}
-
-// writeChanges stops early once remainingBytes, which all trees of batch share, is used up.
-func (c *changeCursor) writeChanges(batch *store.Batch, remainingBytes *atomic.Int64) {
-	const bytesPerCheck = 64 << 10
-	tree, buffer, byteCount := batch.Tree(c.treeName, c.kind), []byte{}, 0
-	for c.position < len(c.keys) {
-		if value := c.appendValue(buffer[:0], c.position); value == nil {
-			tree.Delete(c.keys[c.position])
+func (c *treeChanges) writeChanges(tree *store.BatchTree) {
+	for position, key := range c.keys {
+		if parts := c.getParts(position); parts == nil {
+			tree.Delete(key)
 		} else {
-			tree.Put(c.keys[c.position], value)
-			buffer, byteCount = value, byteCount+len(value)
-		}
-		if c.position++; byteCount >= min(bytesPerCheck, int(remainingBytes.Load())) {
-			if remainingBytes.Add(int64(-byteCount)) < 0 {
-				return
-			}
-			byteCount = 0
+			tree.PutParts(key, parts)
 		}
 	}
 }
 
 // commit applies the changes to the latest snapshot of target, whose content is the state that e has read.
-// That takes one batch, except for a group without a work limit, whose batches are held to the same size.
 func (e *execution) commit(target *store.Store) error {
-	var cursors []changeCursor
+	batch := target.NewBatch()
+	if e.isLast {
+		e.pruneBefore(batch, target.Latest(), usageTree, e.getWindowStart())
+	}
+	var writers sync.WaitGroup
 	for _, changes := range e.listChangedTrees() {
-		cursors = append(cursors, changeCursor{treeChanges: changes})
+		writers.Go(func() { changes.writeChanges(batch.Tree(changes.treeName, changes.kind)) })
 	}
-	for isFirst := true; isFirst || len(cursors) > 0; isFirst = false {
-		batch := target.NewBatch()
-		if isFirst && e.isLast {
-			e.pruneBefore(batch, target.Latest(), usageTree, e.getWindowStart())
-		}
-		var remainingBytes atomic.Int64
-		remainingBytes.Store(int64(e.options.getMaxGroupBytes()))
-		var writers sync.WaitGroup
-		for index := range cursors {
-			writers.Go(func() { cursors[index].writeChanges(batch, &remainingBytes) })
-		}
-		if isFirst && e.isLast {
-			e.pruneBefore(batch, target.Latest(), write.ResultsTree, e.getResultRetentionStart())
-		}
-		if isFirst {
-			e.writeResults(batch)
-			e.recordError(e.writeChangeStream(batch, target.Latest()))
-		}
-		if writers.Wait(); e.err != nil {
-			return e.err
-		}
-		if _, err := batch.Commit(); err != nil {
-			return err
-		}
-		cursors = slices.DeleteFunc(cursors, func(cursor changeCursor) bool { return cursor.position == len(cursor.keys) })
+	if e.isLast {
+		e.pruneBefore(batch, target.Latest(), write.ResultsTree, e.getResultRetentionStart())
 	}
-	return nil
+	e.writeResults(batch)
+	e.recordError(e.writeChangeStream(batch, target.Latest()))
+	if writers.Wait(); e.err != nil {
+		return e.err
+	}
+	_, err := batch.Commit()
+	return err
 }
 
 func (e *execution) pruneBefore(batch *store.Batch, snapshot *store.Snapshot, treeName string, timestamp int64) {

@@ -138,13 +138,11 @@ func (w *entryWriter) addChange(key []byte, d *document) int {
 	return WorkUnitBytes + len(key)
 }
 
-func (w *entryWriter) appendValue(destination []byte, position int) trie.Value {
-	d := w.documents[position]
-	if d == nil {
-		return nil
+func (w *entryWriter) getChangedParts(position int) (parts []trie.Part) {
+	if d := w.documents[position]; d != nil {
+		_, parts = w.getParts(d)
 	}
-	_, parts := w.getParts(d)
-	return trie.AppendValue(slices.Grow(destination, getValueBytes(parts)), parts...)
+	return parts
 }
 
 // keyBuilder builds index keys in reusable memory.

@@ -84,14 +84,14 @@ type leafChanges struct {
 	hasValues bool
 }
 
-func (l *leafChanges) appendValue(destination []byte, position int) trie.Value {
+func (l *leafChanges) getParts(position int) []trie.Part {
 	if l.data[position] == nil {
 		return nil
 	}
 	if l.hasValues {
-		return append(destination, l.data[position]...)
+		return trie.Value(l.data[position]).AppendParts([]trie.Part{})
 	}
-	return trie.AppendValue(destination, trie.NewPart(l.data[position]))
+	return []trie.Part{trie.NewPart(l.data[position])}
 }
 
 // changeLeaf adds to the leafChanges of a tree. It retains key and data.

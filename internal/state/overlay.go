@@ -62,7 +62,13 @@ func newOverlayTree(changes treeChanges) *overlayTree {
 }
 
 // getValue returns a copy, because the memory of the overlay is reused before the reader's block commits.
-func (t *overlayTree) getValue(position int) trie.Value { return t.appendValue([]byte{}, position) }
+func (t *overlayTree) getValue(position int) trie.Value {
+	parts := t.getParts(position)
+	if parts == nil {
+		return nil
+	}
+	return trie.AppendValue(make([]byte, 0, getValueBytes(parts)), parts...)
+}
 
 // findRange returns the positions of the keys in r, in ascending order of the keys. t may be nil.
 func (t *overlayTree) findRange(r trie.Range) []int {

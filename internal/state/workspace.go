@@ -54,12 +54,12 @@ func newWorkspace(current *catalog.Catalog) *workspace {
 func (w *workspace) listChangedTrees() (trees []treeChanges) {
 	for _, c := range w.collections {
 		for _, writer := range c.writers {
-			trees = append(trees, treeChanges{writer.index.Tree, writer.index.Kind, writer.keys, writer.appendValue})
+			trees = append(trees, treeChanges{writer.index.Tree, writer.index.Kind, writer.keys, writer.getChangedParts})
 		}
-		trees = append(trees, treeChanges{c.copies.index.Tree, c.copies.index.Kind, c.copies.keys, c.copies.appendValue})
+		trees = append(trees, treeChanges{c.copies.index.Tree, c.copies.index.Kind, c.copies.keys, c.copies.getChangedParts})
 	}
 	for treeName, changes := range w.leafChanges {
-		trees = append(trees, treeChanges{treeName, changes.kind, changes.keys, changes.appendValue})
+		trees = append(trees, treeChanges{treeName, changes.kind, changes.keys, changes.getParts})
 	}
 	return slices.DeleteFunc(trees, func(changes treeChanges) bool { return len(changes.keys) == 0 })
 }
