@@ -25,8 +25,11 @@ type leaderReadLimit struct {
 	limiter         *rate.Limiter
 }
 
+// countProcessors returns the number of threads that can run at once.
+func countProcessors() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
+
 func newLeaderReadLimit() leaderReadLimit {
-	return leaderReadLimit{maxReplicasPerProcessor * runtime.GOMAXPROCS(0), rate.NewLimiter(busyLeaderReadRate, busyLeaderReadRate)}
+	return leaderReadLimit{maxReplicasPerProcessor * countProcessors(), rate.NewLimiter(busyLeaderReadRate, busyLeaderReadRate)}
 }
 
 func (l leaderReadLimit) check(readClock func() time.Time, self uint32, status *consensus.Status) error {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"runtime"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -52,7 +51,7 @@ func (p *pipeline) checkReplaySpeed(block *checkedBlock, busyTime time.Duration)
 	}
 	meanTime := p.replay.addBlock(busyTime)
 	replayTime := meanTime * time.Duration(max(p.node.GetStatus().Height, block.Height)-block.Height)
-	bytesPerSecond := int64(min(runtime.GOMAXPROCS(0), maxSyncProcessorCount)) * syncBytesPerSecond
+	bytesPerSecond := int64(min(countProcessors(), maxSyncProcessorCount)) * syncBytesPerSecond
 	syncTime := syncSetupTime + time.Duration(p.store.GetStatistics().DiskBytes/bytesPerSecond)*time.Second
 	if replayTime <= syncTime {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 	}
 	replicaConfig.Settings = replicaConfig.WithDefaults()
 	logger = logger.With("replica", replicaConfig.Index)
+	configureScheduler()
 	configureGarbageCollector(ctx, replicaConfig.Settings)
 
 	clients, clientErr := listenForClients(directory, replicaConfig)
@@ -64,6 +66,16 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 	}
 	logger.Info("listening", "client", replicaConfig.ClientListen, "peer", replicaConfig.PeerListen, "admin", replicaConfig.AdminListen, "memory", replicaConfig.Memory.String())
 	return newServer(served, replicaConfig.Settings, logger, metrics, polled).run(ctx, clients, adminListener)
+}
+
+// configureScheduler gives a single core several threads, unless the environment says otherwise. With one, each
+// step of a peer's message waits for the 10 ms slices of execution. The kernel runs a thread that wakes at once.
+// See journal/fleet.md.
+func configureScheduler() {
+	const singleCoreThreadCount = 3
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(singleCoreThreadCount)
+	}
 }
 
 // configureGarbageCollector leaves alone what the environment sets.
