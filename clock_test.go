@@ -45,6 +45,15 @@ func TestHaltedClusterGivesStaleRootUntilItResumes(t *testing.T) {
 	})
 }
 
+func TestCheckTimeIsTheClockAtDelivery(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		clock := newSkewedClock(time.Hour)
+		if info := requireName(t, cluster.openSession(proofjoin.Options{Clock: clock}), ""); clock.Now().Sub(info.CheckTime).Abs() > time.Microsecond {
+			t.Errorf("CheckTime is %v, expected %v", info.CheckTime, clock.Now())
+		}
+	})
+}
+
 func TestEitherClockAloneAgesARoot(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		const delay = proofjoin.DefaultMaxAge + time.Second

@@ -130,7 +130,11 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			c.proofs.Add(page, attempt.proof, attempt.heldParts, result.answer.SharesProofAcrossPages())
 		}
 		// A call ends by taking locks, for which a busy process can wait beyond the bound.
-		if scope.snapshot != nil || c.EstimateTime().Sub(result.RootTime) <= scope.maxAge {
+		if scope.snapshot != nil {
+			return result, nil
+		}
+		now := c.readClock()
+		if result.CheckTime = time.UnixMicro(now.Wall); time.UnixMicro(c.time.Estimate(now)).Sub(result.RootTime) <= scope.maxAge {
 			return result, nil
 		}
 		result.Release()

@@ -20,6 +20,9 @@ type Info struct {
 	Height    uint64
 	RootTime  time.Time
 	StateRoot [32]byte
+	// CheckTime is the reading of Options.Clock at the last check of the freshness bound, and zero for a Snapshot.
+	// The root has aged since by however long the process has waited for a processor.
+	CheckTime time.Time
 	// RequestBytes and ResponseBytes are the sizes of the HTTP bodies, and DocumentBytes is that of the
 	// distinct documents in the answer. ProofBytes is ResponseBytes minus the documents that it carried.
 	RequestBytes, ResponseBytes, DocumentBytes, ProofBytes int

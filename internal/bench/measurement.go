@@ -83,7 +83,9 @@ type measurement struct {
 	// FailureExamples holds the errors of the first scheduled calls that failed.
 	FailureExamples []string
 	// These cover the verified feeds that were scheduled in the window.
-	PostCount                                    int64
+	PostCount int64
+	// MaxCheckedRootAge is the greatest age of a root at the SDK's last check, by the generator's clock.
+	MaxCheckedRootAge                            time.Duration
 	ResponseBytes, ProofBytes, VerifyNanoseconds histogram
 	// FirstReadProofBytes covers the first read of each session, and the Refresh fields a page that a session reads again.
 	RequestBytes, FirstReadProofBytes, RefreshRequestBytes, RefreshResponseBytes, RefreshProofBytes histogram
@@ -117,6 +119,7 @@ func (m *measurement) merge(other *measurement) {
 	m.FailureExamples = append(m.FailureExamples, other.FailureExamples...)
 	m.FailureExamples = m.FailureExamples[:min(len(m.FailureExamples), maxFailureExamples)]
 	m.PostCount += other.PostCount
+	m.MaxCheckedRootAge = max(m.MaxCheckedRootAge, other.MaxCheckedRootAge)
 	m.ResponseBytes.merge(other.ResponseBytes)
 	m.ProofBytes.merge(other.ProofBytes)
 	m.VerifyNanoseconds.merge(other.VerifyNanoseconds)
@@ -145,7 +148,7 @@ type readCall struct {
 	timedCall
 	postCount, requestBytes, responseBytes, proofBytes int
 	isFirstRead, isRefresh                             bool
-	rootAge, verifyTime                                time.Duration
+	rootAge, checkedRootAge, verifyTime                time.Duration
 }
 
 // window collects the measurement of the time from start until end. It is safe for concurrent use.
@@ -186,6 +189,7 @@ func (w *window) recordRead(call readCall) {
 	m.recordError(call.err)
 	if call.outcome == succeeded {
 		m.PostCount += int64(call.postCount)
+		m.MaxCheckedRootAge = max(m.MaxCheckedRootAge, call.checkedRootAge)
 		m.ResponseBytes.record(int64(call.responseBytes))
 		m.ProofBytes.record(int64(call.proofBytes))
 		m.VerifyNanoseconds.record(call.verifyTime.Nanoseconds())

@@ -222,6 +222,7 @@ func TestMergeReportsEachMissedTimeLimit(t *testing.T) {
 		},
 		"without a new height is 3700 ms": func(report *Report) { report.History.Roots = report.History.Roots[:27] },
 		"oldest root is 5100 ms":          func(report *Report) { report.Measurement.Scheduled.RootAge.record(5_100_000) },
+		"the SDK's check is 5001 ms":      func(report *Report) { report.Measurement.MaxCheckedRootAge = 5001 * time.Millisecond },
 		"6 of 3006 calls failed":          func(report *Report) { report.Measurement.Scheduled.Reads = outcomeCounts{succeeded: 1000, refused: 2} },
 	} {
 		reports := simulateRun(t)

@@ -136,7 +136,7 @@ func (r *reader) sendRead(ctx context.Context, scheduled time.Time, s readSessio
 	isNewestPage := s.request.Before == workload.Position{}
 	call.requestBytes, call.isFirstRead, call.isRefresh = feed.RequestBytes, s.height == 0, isNewestPage && s.hasNewestPage
 	s.hasNewestPage = s.hasNewestPage || isNewestPage
-	call.rootAge, call.verifyTime = call.finished.Sub(feed.RootTime), feed.VerificationTime
+	call.rootAge, call.checkedRootAge, call.verifyTime = call.finished.Sub(feed.RootTime), feed.CheckTime.Sub(feed.RootTime), feed.VerificationTime
 	r.window.Load().recordRead(call)
 	r.recorder.recordAnswer(s.request, &feed.Info, call.rootAge, s.height, func() reference.Digest {
 		return reference.ComputeDigest(feedcheck.ConvertFeed(feed))

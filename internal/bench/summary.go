@@ -42,6 +42,8 @@ type Summary struct {
 	RootAgeP50Milliseconds float64 `json:"root_age_p50_ms"`
 	RootAgeP99Milliseconds float64 `json:"root_age_p99_ms"`
 	RootAgeMaxMilliseconds float64 `json:"root_age_max_ms"`
+	// CheckedRootAgeMaxMilliseconds leaves out the time from the SDK's last check until the generator ran again.
+	CheckedRootAgeMaxMilliseconds float64 `json:"checked_root_age_max_ms"`
 
 	PostsPerPage               float64 `json:"posts_per_page"`
 	ResponseBytesMean          float64 `json:"response_bytes_mean"`
@@ -140,6 +142,7 @@ func (s *Summary) setCallFigures(m *measurement) {
 	s.RootAgeP50Milliseconds = calls.RootAge.percentile(50) / 1000
 	s.RootAgeP99Milliseconds = calls.RootAge.percentile(99) / 1000
 	s.RootAgeMaxMilliseconds = float64(calls.RootAge.max) / 1000
+	s.CheckedRootAgeMaxMilliseconds = float64(m.MaxCheckedRootAge.Microseconds()) / 1000
 
 	s.PostsPerPage = round(divide(float64(m.PostCount), float64(calls.Reads[succeeded])))
 	s.ResponseBytesMean = round(m.ResponseBytes.mean())

@@ -68,7 +68,9 @@ func (s *Summary) checkTimeLimits(reports []*Report, isolation Isolation) {
 	}
 	checkLimit("the longest time from a write to a read", s.VisibilityMaxMilliseconds, maxVisibilityDelay)
 	checkLimit("the longest time without a new height", s.CertificateGapMaxMilliseconds, maxCertificateGap)
-	checkLimit("the age of the oldest root", int64(s.RootAgeMaxMilliseconds), time.Duration(run.Workload.Reads.MaxRootAgeMilliseconds)*time.Millisecond+deliveryAllowance)
+	maxAge := time.Duration(run.Workload.Reads.MaxRootAgeMilliseconds) * time.Millisecond
+	checkLimit("the age of the oldest root", int64(s.RootAgeMaxMilliseconds), maxAge+deliveryAllowance)
+	checkLimit("the age of the oldest root at the SDK's check", int64(s.CheckedRootAgeMaxMilliseconds), maxAge)
 
 	s.CoveredCalls, s.CoveredFailures = s.ReadCount+s.WriteCount, s.ReadFailures+s.WriteFailures
 	for _, report := range reports {
