@@ -1,7 +1,9 @@
 package proofjoin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -84,6 +86,8 @@ type ChangeQuery struct {
 	Collections []string
 	// OmitDocuments leaves each Change.Document nil, which makes the proofs far smaller.
 	OmitDocuments bool
+	// Limit, unless 0, is the greatest number of changes in a page. It is at most 4,096.
+	Limit int
 }
 
 // ChangePage holds all changes of a ChangeQuery up to Position, in the order in which they took effect.
@@ -118,15 +122,11 @@ func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePa
 	if err != nil {
 		return nil, err
 	}
-	if len(query.Collections) > api.MaxCollectionCount {
-		return nil, fmt.Errorf("%w: the query has %d collections, expected at most %d", ErrInvalidRequest, len(query.Collections), api.MaxCollectionCount)
+	if len(query.Collections) > api.MaxCollectionCount || query.Limit < 0 || query.Limit > api.MaxChangeLimit {
+		return nil, fmt.Errorf("%w: the query has %d collections and the limit %d, expected at most %d and 0 to %d",
+			ErrInvalidRequest, len(query.Collections), query.Limit, api.MaxCollectionCount, api.MaxChangeLimit)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
-	scope := s.newReadScope()
-	scope.prefersNewest = true
-	scope.changes = &changes.Request{After: after, Collections: query.Collections, OmitsDocuments: query.OmitDocuments}
-	result, err := c.read(ctx, scope, &api.QueryRequest{})
+	result, err := s.readChangeProof(ctx, changes.Request{After: after, Collections: query.Collections, OmitsDocuments: query.OmitDocuments, Limit: query.Limit})
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +141,23 @@ func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePa
 		}
 	}
 	return c.newChangePage(result)
+}
+
+// readChangeProof lowers the limit while the replicas refuse the page. The entries that its lookups load from disk
+// can be far larger than the documents that it returns, and the stream must still advance.
+func (s *Session) readChangeProof(ctx context.Context, request changes.Request) (*Result, error) {
+	const limitDivisor = 64
+	ctx, cancel := context.WithTimeout(ctx, s.client.options.Timeout)
+	defer cancel()
+	for {
+		scope := s.newReadScope()
+		scope.prefersNewest, scope.changes = true, new(request)
+		result, err := s.client.read(ctx, scope, &api.QueryRequest{})
+		if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.TooLarge || request.Limit == 1 {
+			return result, err
+		}
+		request.Limit = max(cmp.Or(request.Limit, api.MaxChangeLimit)/limitDivisor, 1)
+	}
 }
 
 func (c *Client) newChangePage(result *Result) (*ChangePage, error) {

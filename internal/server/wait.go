@@ -12,7 +12,7 @@ import (
 )
 
 // A wait is admitted and executed like any read, but only to learn what it selects. It then holds its
-// connection and that set, and no goroutine, snapshot or place in a queue.
+// connection and that set, and no goroutine, snapshot or queue entry.
 
 const (
 	// waiterCheckInterval bounds the delay of a timeout, and of a waiter whose change came before it.
@@ -51,6 +51,8 @@ func (s *server) parkWaiter(r *request) error {
 	waiter := r.read.waiter
 	r.releaseBody()
 	r.response.releaseBody()
+	// The next owner may run as soon as the waiter is added.
+	current := r.connection.worker
 	r.read, r.connection.worker = read{}, nil
 	waiter.Finish = func(cause error) {
 		// The metric of latency leaves out the time that the client has asked to wait.
@@ -58,6 +60,7 @@ func (s *server) parkWaiter(r *request) error {
 		go s.finishRequest(r, cause)
 	}
 	if err := s.replica.GetWaiters().Add(time.Now(), waiter, s.maxWaiterCount); err != nil {
+		r.connection.worker = current
 		return api.Refusef(api.Overloaded, "%v", err)
 	}
 	return errQueued

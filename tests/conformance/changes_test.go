@@ -32,6 +32,7 @@ type changeCall struct {
 	After         proofjoin.Position `json:"after,omitempty"`
 	Collections   []string           `json:"collections,omitempty"`
 	OmitDocuments bool               `json:"omit_documents,omitempty"`
+	Limit         int                `json:"limit,omitempty"`
 }
 
 func readChangesWithGo(ctx context.Context, session *proofjoin.Session, input *changeCall) outcome {
@@ -92,7 +93,7 @@ func (s *certifiedState) proveChanges(request api.ChangesRequest) (api.ProofResp
 // addChanges adds the read of input, which starts at after. attack may be nil.
 func (s *certifiedState) addChanges(name string, input changeCall, after changes.Position, attack tamper.ChangeAttack, class string) {
 	s.t.Helper()
-	request := api.ChangesRequest{Request: changes.Request{After: after, Collections: input.Collections, OmitsDocuments: input.OmitDocuments}}
+	request := api.ChangesRequest{Request: changes.Request{After: after, Collections: input.Collections, OmitsDocuments: input.OmitDocuments, Limit: input.Limit}}
 	reply := must(s.proveChanges(request))
 	if attack != nil {
 		reply = must(attack(request, s.proveChanges))
@@ -108,6 +109,7 @@ func generateChangeVectors(t *testing.T) *vectorFile {
 	}
 	keysOnly := changeCall{OmitDocuments: true}
 	s.addChanges("documents, up to the limit of their bytes", changeCall{}, changes.Position{}, nil, "")
+	addResumed("limit", 3, 2, changeCall{Limit: 2}, "")
 	addResumed("inside a leaf", 7, 270, keysOnly, "")
 	addResumed("after the last change", 7, 272, changeCall{}, "")
 	addResumed("other collections, one of them dropped", 2, 1, changeCall{Collections: []string{"votes", "drafts", schema.AccountsName}}, "")

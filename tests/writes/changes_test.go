@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
@@ -73,6 +74,16 @@ func TestChangeStreamIsCompleteAndResumesOnAnotherReplica(t *testing.T) {
 	requireNoError(t, err)
 	server := httptest.NewServer(proxy)
 	defer server.Close()
+	proxy.SetChangeAttack(func(request api.ChangesRequest, upstream tamper.ChangeUpstream) (api.ProofResponse, error) {
+		if request.Limit != 1 {
+			return api.ProofResponse{}, api.Refusef(api.TooLarge, "limit is %d, expected 1", request.Limit)
+		}
+		return upstream(request)
+	})
+	client, _ = clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{server.URL}})
+	if actual, _, err = followUntil(t.Context(), client.NewSession(), query, len(rest)); err != nil || !slices.Equal(actual, rest) {
+		t.Fatalf("changes are %q with error %v if larger pages are refused, expected %q", actual, err, rest)
+	}
 	for name, attack := range tamper.ListChangeAttacks() {
 		proxy.SetChangeAttack(attack)
 		client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{server.URL}, MaxAttempts: 1, TrustWallClock: true})

@@ -18,6 +18,8 @@ const (
 	MaxWaitTimeout = 30 * time.Second
 	// MaxCollectionCount limits the collections that a request names.
 	MaxCollectionCount = 256
+	// MaxChangeLimit is the greatest Limit of a ChangesRequest.
+	MaxChangeLimit = 4096
 
 	maxCollectionNameBytes = 255
 )
@@ -37,7 +39,7 @@ func (r *ChangesRequest) Append(destination []byte) []byte {
 		flags = 1
 	}
 	destination = append(r.Root.append(append(destination, Version)), r.SchemaHash[:]...)
-	return appendNames(append(r.After.Append(destination), flags), r.Collections)
+	return appendNames(binary.AppendUvarint(append(r.After.Append(destination), flags), uint64(r.Limit)), r.Collections)
 }
 
 // Decode sets r from data.
@@ -48,6 +50,7 @@ func (r *ChangesRequest) Decode(data []byte) error {
 		reader.ReadInto(r.SchemaHash[:])
 		r.After = changes.ReadPosition(&reader)
 		r.OmitsDocuments = reader.ReadCount("flags", 1) == 1
+		r.Limit = reader.ReadCount("limit", MaxChangeLimit)
 		r.Collections = readNames(&reader)
 	})
 }

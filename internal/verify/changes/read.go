@@ -26,6 +26,8 @@ type Request struct {
 	Collections []string
 	// OmitsDocuments leaves Change.Body nil.
 	OmitsDocuments bool
+	// Limit, unless 0, is the greatest number of changes.
+	Limit int
 }
 
 // Change is a record of a page. Its Key and Body alias the reader's memory.
@@ -93,7 +95,7 @@ func Read(reader trie.Reader, current *schema.Schema, height uint64, request *Re
 }
 
 func (r *pageReader) isFull() bool {
-	return r.lookupCount >= maxPageLookupCount || r.documentBytes >= maxPageDocumentBytes
+	return r.lookupCount >= maxPageLookupCount || r.documentBytes >= maxPageDocumentBytes || r.request.Limit > 0 && len(r.Changes) >= r.request.Limit
 }
 
 // addLeaf adds the records of a leaf that follow End, until the page is full.

@@ -481,6 +481,15 @@ test("the change stream has each change in order, and a watch reads only after a
   await adminSession.write(admin, [{ kind: "takedown", collection: "posts", fields: { id: "streamed" } }]);
   assert.deepEqual(await readChanges(), [["takedown", "streamed", undefined]]);
   assert.deepEqual(await readTexts(), []);
+  let refusalCount = 0;
+  const refuseLargePages: Fetch = async (url, init) => {
+    // The limit precedes the empty list of collections.
+    if (!url.includes("/v1/changes") || init.body.at(-2) === 1) return fetch(url, init);
+    refusalCount++;
+    return new Response(Uint8Array.of(1, 2, 0), { status: 413 });
+  };
+  const smallPage = await openClient({ fetch: refuseLargePages }).createSession().readChanges({ after: height });
+  assert.deepEqual([smallPage.changes.length, smallPage.hasMore, refusalCount > 0], [1, true, true]);
   const ends = Promise.all([pages.next(), feeds.next()]);
   controller.abort();
   assert.deepEqual(

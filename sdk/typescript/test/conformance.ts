@@ -10,7 +10,7 @@ export interface Call {
   offset?: number;
   cursor?: string;
   write_id?: string;
-  changes?: { after?: string; collections?: string[]; omit_documents?: boolean };
+  changes?: { after?: string; collections?: string[]; omit_documents?: boolean; limit?: number };
   session_height?: number;
 }
 

@@ -1,5 +1,6 @@
-import { ProofjoinError, rejectRequest } from "../errors.js";
+import { hasErrorCode, ProofjoinError, rejectRequest } from "../errors.js";
 import type { Row } from "../query/result.js";
+import { checkCount } from "../query/template.js";
 import {
   type ChangeKind,
   type ChangeRecord,
@@ -14,6 +15,8 @@ import type { Deadline } from "./deadline.js";
 import type { FreshScope, ProofInfo, QueryReader } from "./reader.js";
 
 const MAX_COLLECTION_COUNT = 256;
+const MAX_LIMIT = 4096;
+const LIMIT_DIVISOR = 64;
 /** A position names its cluster by this many hexadecimal digits of the id. */
 const POSITION_CLUSTER_DIGITS = 16;
 
@@ -24,6 +27,8 @@ export interface ChangeQuery {
   readonly collections?: readonly string[];
   /** Leaves each `document` null, which makes the proofs far smaller. */
   readonly omitDocuments?: boolean;
+  /** The greatest number of changes in a page, up to 4,096. */
+  readonly limit?: number;
 }
 
 export interface Change {
@@ -96,14 +101,21 @@ export async function readChangePage(
   reader: QueryReader,
   scope: FreshScope,
   clusterId: string,
-  { after, collections = [], omitDocuments = false }: ChangeQuery,
+  query: ChangeQuery,
   deadline: Deadline,
 ): Promise<ChangePage> {
+  const { after, collections = [], omitDocuments = false, limit = 0 } = query;
   const text = String(after ?? "");
-  const request = { after: text === "" ? undefined : parsePosition(text, clusterId), collections, omitsDocuments: omitDocuments };
-  if (collections.length > MAX_COLLECTION_COUNT)
-    rejectRequest(`the query has ${collections.length} collections, expected at most ${MAX_COLLECTION_COUNT}`);
-  return reader.readChanges(scope, request, deadline, (schema, proof, height) => {
+  checkCount(collections.length, MAX_COLLECTION_COUNT, "the number of collections");
+  const request = {
+    after: text === "" ? undefined : parsePosition(text, clusterId),
+    collections,
+    omitsDocuments: omitDocuments,
+    limit: checkCount(limit, MAX_LIMIT, "limit"),
+  };
+  const attempt = { isProven: false };
+  const reading = reader.readChanges(scope, request, deadline, (schema, proof, height) => {
+    attempt.isProven = true;
     const start = readStart(proof, height);
     if (request.after && comparePositions(request.after, start) < 0) throw new PrunedError(after ?? "", formatPosition(start, clusterId));
     const { records, end, hasMore } = readChanges(proof, schema, height, request.after ?? start, request);
@@ -115,5 +127,10 @@ export async function readChangePage(
       hasMore,
       documentBytes: records.reduce((total, { document }) => total + (document ? document.key.length + document.body.length : 0), 0),
     };
+  });
+  // The entries that a page's lookups load from disk can be too large for the replicas, and the stream must still advance.
+  return reading.catch((error: unknown) => {
+    if (attempt.isProven || limit === 1 || !hasErrorCode(error, "invalid_request")) throw error;
+    return readChangePage(reader, scope, clusterId, { ...query, limit: Math.ceil((limit || MAX_LIMIT) / LIMIT_DIVISOR) }, deadline);
   });
 }

@@ -31,6 +31,8 @@ export interface ChangeRequest {
   readonly after: Position | undefined;
   readonly collections: readonly string[];
   readonly omitsDocuments: boolean;
+  /** The greatest number of records, unless it is 0. */
+  readonly limit: number;
 }
 
 interface KeyLayout {
@@ -78,7 +80,7 @@ export function readStart(proof: Proof, height: number): Position {
 
 /** Returns the page of `request` that starts at `after`, which is not before `readStart`. */
 export function readChanges(proof: Proof, schema: Schema, height: number, after: Position, request: ChangeRequest): ProvenChanges {
-  const { collections, omitsDocuments } = request;
+  const { collections, omitsDocuments, limit } = request;
   const records: ChangeRecord[] = [];
   let [end, recordCount, lookupCount, documentBytes] = [after, 0, 0, 0];
   while (recordCount < MAX_PAGE_RECORD_COUNT) {
@@ -89,11 +91,14 @@ export function readChanges(proof: Proof, schema: Schema, height: number, after:
       recordCount++;
       if (collections.length > 0 && record.kind !== "schema" && !collections.includes(record.collection.name)) continue;
       records.push(record);
-      if (record.kind !== "put" || omitsDocuments) continue;
-      record.document = lookUpDocument(proof, schema, record);
-      documentBytes += record.document?.body.length ?? 0;
-      const isFull = ++lookupCount >= MAX_PAGE_LOOKUP_COUNT || documentBytes >= MAX_PAGE_DOCUMENT_BYTES;
-      if (isFull && lookupCount % LOOKUP_LENGTH === 0) return { records, end, hasMore: true };
+      if (record.kind === "put" && !omitsDocuments) {
+        record.document = lookUpDocument(proof, schema, record);
+        documentBytes += record.document?.body.length ?? 0;
+        lookupCount++;
+      }
+      const isFull =
+        lookupCount % LOOKUP_LENGTH === 0 && (lookupCount >= MAX_PAGE_LOOKUP_COUNT || documentBytes >= MAX_PAGE_DOCUMENT_BYTES);
+      if (isFull || records.length === limit) return { records, end, hasMore: true };
     }
     if (leaves.length < SCAN_LENGTH) return { records, end: { height: height + 1, sequence: 0 }, hasMore: false };
   }
