@@ -128,6 +128,7 @@ func newRecordCommand() *cobra.Command {
 	load, flags := addLoadFlags(command), command.Flags()
 	clusterPath, keyPath := flags.String("cluster", "cluster.json", "the cluster's manifest"), flags.String("key", "admin.key", "the admin's key file")
 	duration := flags.Duration("duration", time.Minute, "time for which the clients write")
+	hasMaintenance := flags.Bool("maintenance", false, "also change the schema and delete accounts without a pause")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		options := traffic.Options{Seed: load.seed, ReadRate: load.readRate, WriteRate: load.writeRate, StallDirectory: filepath.Dir(arguments[0])}
 		if options.Dataset, err = load.createDataset(); err != nil {
@@ -145,11 +146,21 @@ func newRecordCommand() *cobra.Command {
 		// A signal ends only the duration, so that reads outlast the last write and the audit runs.
 		ctx := context.WithoutCancel(command.Context())
 		running, err := traffic.Start(ctx, options)
+		if err != nil {
+			return errors.Join(err, options.Recorder.Close())
+		}
+		finishMaintenance := func() error { return nil }
+		if *hasMaintenance {
+			finishMaintenance, err = injector.StartMaintenance(ctx, options)
+		}
 		if err == nil {
 			fmt.Println("recording")
 			traffic.Sleep(command.Context(), *duration)
-			running.Finish(ctx)
+			if err := finishMaintenance(); err != nil {
+				options.Recorder.RecordFailure(err)
+			}
 		}
+		running.Finish(ctx)
 		return errors.Join(err, options.Recorder.Close())
 	}
 	return command

@@ -15,20 +15,24 @@ type Rule string
 
 // The rules.
 const (
-	RuleDurability   Rule = "1 durability"
-	RuleVisibility   Rule = "1 visibility"
-	RuleAnswer       Rule = "2 answer"
-	RuleOneHistory   Rule = "2 one history"
-	RuleHonestProof  Rule = "2 honest proof"
-	RuleReceipt      Rule = "2 receipt"
-	RuleFreshness    Rule = "3 freshness"
-	RuleSessionRead  Rule = "4 session height"
-	RuleSessionWrite Rule = "4 session write order"
-	RuleMinority     Rule = "5 minority"
-	RuleAvailability Rule = "6 availability"
-	RuleFailover     Rule = "6 failover"
-	RuleOverload     Rule = "overload"
-	RuleMemory       Rule = "memory"
+	RuleDurability      Rule = "1 durability"
+	RuleVisibility      Rule = "1 visibility"
+	RuleAnswer          Rule = "2 answer"
+	RuleOneHistory      Rule = "2 one history"
+	RuleHonestProof     Rule = "2 honest proof"
+	RuleReceipt         Rule = "2 receipt"
+	RuleFreshness       Rule = "3 freshness"
+	RuleSessionRead     Rule = "4 session height"
+	RuleSessionWrite    Rule = "4 session write order"
+	RuleMinority        Rule = "5 minority"
+	RuleAvailability    Rule = "6 availability"
+	RuleFailover        Rule = "6 failover"
+	RuleChangeStream    Rule = "change stream"
+	RuleWatch           Rule = "watch"
+	RuleAccountDeletion Rule = "account deletion"
+	RuleSchemaChange    Rule = "schema change"
+	RuleOverload        Rule = "overload"
+	RuleMemory          Rule = "memory"
 	// RuleRun covers each Failure, and a history that lacks something that the other rules need.
 	RuleRun Rule = "run"
 )
@@ -74,7 +78,12 @@ func Check(recorded *History) (*Report, error) {
 	c.checkCompleteness()
 	c.checkOneHistory()
 	c.checkReceipts()
-	c.checkAnswers()
+	model := c.buildModel()
+	c.checkAnswers(model)
+	c.checkWatches(model)
+	c.checkChangeStream()
+	c.checkAccountDeletions()
+	c.checkIndexReads()
 	c.checkHonestProofs()
 	c.checkDurability()
 	c.checkFreshness()

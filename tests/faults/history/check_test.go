@@ -25,7 +25,7 @@ func getBlockTime(height int) Time { return origin.Add(time.Duration(height) * b
 
 // newValidHistory returns the history of a correct cluster. Block h holds Writes[h-1], which is in turn
 // a new post, a like of it and an unlike. Reads[h-1] is the newest page of their topic at height h.
-// Each call has its own session.
+// Each call has its own session. ChangePages[h-1] has the change of block h.
 func newValidHistory(t testing.TB) *History {
 	t.Helper()
 	dataset, err := workload.NewDataset(workload.Default(), testScale)
@@ -48,6 +48,8 @@ func newValidHistory(t testing.TB) *History {
 		if valid.Audit.Changes[effect.key] = effect.written; effect.written == effect.initial {
 			delete(valid.Audit.Changes, effect.key)
 		}
+		change := Change{call.Height, effect.key, effect.written != "", effect.written}
+		valid.ChangePages = append(valid.ChangePages, ChangePage{Number: height, End: call.End, Height: call.Height, Changes: []Change{change}})
 		call.Session, call.Start, call.End = call.Session+1, blockTime+20_000, blockTime+30_000
 		request := workload.Request{PageSize: 5}
 		valid.Reads = append(valid.Reads, Read{
@@ -99,6 +101,34 @@ func addLateRead(h *History, laterHeight int, hasWrongClock, isBlockTimeLate boo
 	repeatRead(h, 100, laterHeight).HasWrongClock = hasWrongClock
 }
 
+// postponeChange moves the change of height to the next page.
+func postponeChange(h *History, height int, hasMore bool) {
+	page, next := &h.ChangePages[height-1], &h.ChangePages[height]
+	page.Changes, next.Changes, page.HasMore = nil, append(page.Changes, next.Changes...), hasMore
+}
+
+func addChange(h *History, height int, key string, isPut bool) {
+	h.ChangePages[height-1].Changes = append(h.ChangePages[height-1].Changes, Change{Height: uint64(height), Key: key, IsPut: isPut})
+}
+
+// addWatch adds a watch that yields at heights.
+func addWatch(h *History, heights ...int) {
+	for _, height := range heights {
+		read := repeatRead(h, height, height)
+		read.Session, read.IsWatched = -1, true
+	}
+}
+
+// addAccountDeletion adds an account with one post, which is deleted from height 100 to 110.
+func addAccountDeletion(h *History) *AccountDeletion {
+	addChange(h, 90, "posts/ann-1", true)
+	addChange(h, 105, "posts/ann-1", false)
+	h.AccountDeletions = []AccountDeletion{{Account: "ann", Height: 100, LastWriteHeight: 100, DocumentCount: 1, Reads: []AccountRead{
+		{Height: 99, Present: []string{"posts"}}, {Height: 100, State: DeletionRunning, Present: []string{"posts"}}, {Height: 110, State: DeletionDone, Absent: []string{"posts"}},
+	}}}
+	return &h.AccountDeletions[0]
+}
+
 // Each case alters a valid history, and names exactly the rules that it then violates. A case without
 // rules is the nearest history that is still valid.
 func TestCheckFindsEachSeededViolation(t *testing.T) {
@@ -112,7 +142,7 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"acknowledged post is lost", []Rule{RuleDurability}, func(h *History) { delete(h.Audit.Changes, "posts/"+h.Writes[0].Write.Post.ID()) }},
 		{"acknowledged unlike is lost", []Rule{RuleDurability}, func(h *History) { h.Audit.Changes["likes/u0/"+h.Writes[0].Write.Post.ID()] = "1" }},
 		{"unsigned write applied", []Rule{RuleDurability}, func(h *History) { h.Audit.Changes["posts/forged"] = "1" }},
-		{"rejected write applied", []Rule{RuleDurability, RuleAnswer}, func(h *History) { h.Writes[0].Outcome = "superseded" }},
+		{"rejected write applied", []Rule{RuleDurability, RuleAnswer, RuleChangeStream}, func(h *History) { h.Writes[0].Outcome = "superseded" }},
 		{"write visible after 2.9 s", nil, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 129) }},
 		{"write visible after 3 s", []Rule{RuleVisibility}, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 130) }},
 		{"write never visible", []Rule{RuleVisibility}, func(h *History) { h.Reads = h.Reads[:blockCount-1] }},
@@ -191,6 +221,31 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 			addOverload(steady, steady, 100, 100)(h)
 			h.Faults[0].Overload.ElectionCount = 1
 		}},
+		{"stream omits a change", []Rule{RuleChangeStream}, func(h *History) { h.ChangePages[99].Changes, h.ChangePages[99].HasMore = nil, true }},
+		{"stream repeats a change", []Rule{RuleChangeStream}, func(h *History) { h.ChangePages = append(h.ChangePages, h.ChangePages[blockCount-1]) }},
+		{"stream has another height", []Rule{RuleChangeStream}, func(h *History) { h.ChangePages[99].Changes[0].Height-- }},
+		{"stream has another document", []Rule{RuleChangeStream}, func(h *History) { h.ChangePages[99].Changes[0].Value = "1" }},
+		{"stream lacks its end", []Rule{RuleChangeStream}, func(h *History) { h.ChangePages = h.ChangePages[:blockCount-1] }},
+		{"page leaves a change to the next", nil, func(h *History) { postponeChange(h, 99, true) }},
+		{"page hides that a change follows", []Rule{RuleChangeStream}, func(h *History) { postponeChange(h, 99, false) }},
+		{"put has a document that is gone at its page's height", []Rule{RuleChangeStream}, func(h *History) { postponeChange(h, 101, true) }},
+		{"change arrives after 21.9 s", nil, func(h *History) { h.ChangePages[99].End = getBlockTime(319) }},
+		{"change arrives after 22.1 s", []Rule{RuleChangeStream}, func(h *History) { h.ChangePages[99].End = getBlockTime(321) }},
+		{"stream puts a document without a receipt", []Rule{RuleChangeStream}, func(h *History) { addChange(h, 100, "posts/other", true) }},
+		{"stream deletes an absent document", []Rule{RuleChangeStream}, func(h *History) { addChange(h, 100, "posts/other", false) }},
+		{"watch yields after 22 s", nil, func(h *History) { addWatch(h, 200, 420, 600) }},
+		{"watch yields after 23 s", []Rule{RuleWatch}, func(h *History) { addWatch(h, 200, 430, 600) }},
+		{"watch stops yielding", []Rule{RuleWatch}, func(h *History) { addWatch(h, 200) }},
+		{"account is deleted", nil, func(h *History) { addAccountDeletion(h) }},
+		{"deleted account writes", []Rule{RuleAccountDeletion}, func(h *History) { addAccountDeletion(h).LastWriteHeight++ }},
+		{"account loses a document early", []Rule{RuleAccountDeletion}, func(h *History) { addAccountDeletion(h).Reads[0].Absent = []string{"posts"} }},
+		{"deleted account has no state", []Rule{RuleAccountDeletion}, func(h *History) { addAccountDeletion(h).Reads[1].State = "" }},
+		{"deletion leaves a document", []Rule{RuleAccountDeletion}, func(h *History) { addAccountDeletion(h).Reads[2].Present = []string{"posts"} }},
+		{"deletion runs again", []Rule{RuleAccountDeletion}, func(h *History) { addAccountDeletion(h).Reads[1].Height = 111 }},
+		{"deletion never ends", []Rule{RuleAccountDeletion}, func(h *History) { addAccountDeletion(h).Reads[2].State = DeletionRunning }},
+		{"stream omits a delete of an account", []Rule{RuleAccountDeletion}, func(h *History) { addAccountDeletion(h).DocumentCount++ }},
+		{"new index is complete", nil, func(h *History) { h.IndexReads = []IndexRead{{Built: "1", Existing: "1"}} }},
+		{"new index is incomplete", []Rule{RuleSchemaChange}, func(h *History) { h.IndexReads = []IndexRead{{Built: "1", Existing: "2"}} }},
 		{"replica does not recover", []Rule{RuleRun}, func(h *History) { h.Failures = []Failure{{Message: "no recovery"}} }},
 		{"audit is missing", []Rule{RuleRun}, func(h *History) { h.Audit = nil }},
 		{"history is empty", []Rule{RuleRun}, func(h *History) { *h = History{Header: h.Header, Audit: &Audit{}} }},
@@ -230,6 +285,8 @@ func TestLoadReturnsWhatWasRecorded(t *testing.T) {
 	valid, path := newValidHistory(t), filepath.Join(t.TempDir(), "history.jsonl")
 	valid.Reads, valid.Writes = valid.Reads[:1], valid.Writes[:1]
 	valid.Faults, valid.Stalls, valid.Failures = []Fault{newFault(1, 2, true, 3)}, []Stall{{"disk", 1, 2}}, []Failure{{3, "exited"}}
+	addAccountDeletion(valid)
+	valid.ChangePages, valid.IndexReads = valid.ChangePages[:1], []IndexRead{{5, 6, "a", "b"}}
 	valid.InvalidResponses = []InvalidResponse{{4, "client", "endpoint", "invalid proof"}}
 	recorder, err := Create(path, valid.Header)
 	if err != nil {
@@ -237,7 +294,7 @@ func TestLoadReturnsWhatWasRecorded(t *testing.T) {
 	}
 	for _, event := range []Event{
 		{Read: &valid.Reads[0]}, {Write: &valid.Writes[0]}, {Fault: &valid.Faults[0]}, {Stall: &valid.Stalls[0]}, {Failure: &valid.Failures[0]}, {Audit: valid.Audit},
-		{InvalidResponse: &valid.InvalidResponses[0]},
+		{InvalidResponse: &valid.InvalidResponses[0]}, {ChangePage: &valid.ChangePages[0]}, {AccountDeletion: &valid.AccountDeletions[0]}, {IndexRead: &valid.IndexReads[0]},
 	} {
 		recorder.Record(event)
 	}

@@ -24,6 +24,9 @@ type Event struct {
 	Failure         *Failure         `json:"failure,omitempty"`
 	Audit           *Audit           `json:"audit,omitempty"`
 	InvalidResponse *InvalidResponse `json:"invalid_response,omitempty"`
+	ChangePage      *ChangePage      `json:"change_page,omitempty"`
+	AccountDeletion *AccountDeletion `json:"account_deletion,omitempty"`
+	IndexRead       *IndexRead       `json:"index_read,omitempty"`
 }
 
 // Recorder writes a history file. It is safe for concurrent use.
@@ -111,6 +114,12 @@ func (h *History) addEvent(event Event) {
 		h.Failures = append(h.Failures, *event.Failure)
 	case event.InvalidResponse != nil:
 		h.InvalidResponses = append(h.InvalidResponses, *event.InvalidResponse)
+	case event.ChangePage != nil:
+		h.ChangePages = append(h.ChangePages, *event.ChangePage)
+	case event.AccountDeletion != nil:
+		h.AccountDeletions = append(h.AccountDeletions, *event.AccountDeletion)
+	case event.IndexRead != nil:
+		h.IndexReads = append(h.IndexReads, *event.IndexRead)
 	case event.Audit != nil:
 		h.Audit = event.Audit
 	}

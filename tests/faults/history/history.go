@@ -33,6 +33,9 @@ type History struct {
 	Stalls           []Stall
 	Failures         []Failure
 	InvalidResponses []InvalidResponse
+	ChangePages      []ChangePage
+	AccountDeletions []AccountDeletion
+	IndexReads       []IndexRead
 	// Audit is nil if the run ended early.
 	Audit *Audit
 }
@@ -75,6 +78,8 @@ type Read struct {
 	HasMore   bool             `json:"has_more,omitempty"`
 	// IsDelta means that the response left out what the client held from an earlier one.
 	IsDelta bool `json:"delta,omitempty"`
+	// IsWatched means that a watch yielded the answer. Its session has no other calls.
+	IsWatched bool `json:"watched,omitempty"`
 }
 
 // The values of Write.Outcome other than the reason of a rejection.

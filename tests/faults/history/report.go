@@ -24,8 +24,11 @@ type Report struct {
 	// AuditedCount is the number of written documents, and MinorityWriteCount that of the writes
 	// that were sent to replicas without a quorum.
 	AnswerCount, AppliedCount, AuditedCount, MinorityWriteCount int
-	// DeltaCount of the answers came as deltas.
-	DeltaCount int
+	// DeltaCount of the answers came as deltas, and WatchedCount from a watch.
+	DeltaCount, WatchedCount            int
+	DeletedAccountCount, IndexReadCount int
+	// ChangeDelay is the time from the first call at a change's height until the stream's follower has that change.
+	ChangeDelay Distribution
 	// CoveredCallCount is the number of calls that promise 6 covers. The durations are theirs.
 	CoveredCallCount, FailedCallCount int
 	ReadDuration, WriteDuration       Distribution
@@ -128,12 +131,14 @@ func (r *Report) String() string {
 	fmt.Fprintf(table, "Writes by outcome\t%v\n", r.Outcomes)
 	fmt.Fprintf(table, "1: written documents audited\t%d\n", r.AuditedCount)
 	fmt.Fprintf(table, "1: proposal to verified read\t%v\n", r.Visibility)
-	fmt.Fprintf(table, "2, 4: answers checked\t%d, of which %d deltas\n", r.AnswerCount, r.DeltaCount)
+	fmt.Fprintf(table, "2, 4: answers checked\t%d, of which %d deltas and %d from watches\n", r.AnswerCount, r.DeltaCount, r.WatchedCount)
 	fmt.Fprintf(table, "3: root age\t%v\n", r.RootAge)
 	fmt.Fprintf(table, "5: writes sent to a minority\t%d\n", r.MinorityWriteCount)
 	fmt.Fprintf(table, "6: failed calls with a quorum\t%d of %d\n", r.FailedCallCount, r.CoveredCallCount)
 	fmt.Fprintf(table, "6: read duration\t%v\n6: write duration\t%v\n", r.ReadDuration, r.WriteDuration)
 	fmt.Fprintf(table, "6: certificate gap\t%v\nQuorum's return to certificate\t%v\n", r.CertificateGap, r.QuorumReturn)
+	fmt.Fprintf(table, "Delay of the change stream\t%v\n", r.ChangeDelay)
+	fmt.Fprintf(table, "Deleted accounts\t%d\nAnswers from a new index\t%d\n", r.DeletedAccountCount, r.IndexReadCount)
 	for _, overload := range r.Overloads {
 		fmt.Fprintf(table, "Overload, feeds/s\t%v\n", overload)
 	}

@@ -57,25 +57,34 @@ func (c *checker) checkReceipts() {
 	}
 }
 
-// checkAnswers compares every answer with the model, which holds exactly the writes that have a receipt.
-func (c *checker) checkAnswers() {
+// buildModel returns the model that holds exactly the writes that have a receipt.
+func (c *checker) buildModel() *reference.Model {
 	model := reference.NewModel(c.base)
 	for _, write := range c.applied {
 		c.dataset.ApplyWrite(model, write.Height, int64(write.BlockTime), write.Write)
 	}
+	return model
+}
+
+// listDifferences names the parts in which the answer of read differs from the model's at height.
+func listDifferences(model *reference.Model, read *Read, height uint64) []string {
+	query := read.Request.Query()
+	query.Limit++
+	entries := model.ReadFeed(height, query).Entries
+	differences := read.Digest.ListDifferences(reference.ComputeDigest(entries[:min(len(entries), read.Request.PageSize)]))
+	if hasMore := len(entries) > read.Request.PageSize; hasMore != read.HasMore {
+		differences = append(differences, "the end of the timeline")
+	}
+	return differences
+}
+
+// checkAnswers compares every answer with the model.
+func (c *checker) checkAnswers(model *reference.Model) {
 	for _, read := range c.answers {
 		if read.IsDelta {
 			c.report.DeltaCount++
 		}
-		query := read.Request.Query()
-		query.Limit++
-		entries := model.ReadFeed(read.Height, query).Entries
-		hasMore := len(entries) > read.Request.PageSize
-		differences := read.Digest.ListDifferences(reference.ComputeDigest(entries[:min(len(entries), read.Request.PageSize)]))
-		if hasMore != read.HasMore {
-			differences = append(differences, "the end of the timeline")
-		}
-		if len(differences) > 0 {
+		if differences := listDifferences(model, read, read.Height); len(differences) > 0 {
 			c.addViolation(RuleAnswer, read.Start, read.End, "client %s accepted an answer to %+v at height %d that differs from the model in %q", read.Client, read.Request, read.Height, differences)
 		}
 	}

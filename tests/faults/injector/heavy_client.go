@@ -11,6 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/social/socialschema"
+	"github.com/proofjoin/proofjoin/tests/faults/history"
 	"github.com/proofjoin/proofjoin/tests/faults/traffic"
 )
 
@@ -31,24 +35,48 @@ const (
 // heavyClient is an ordinary account whose calls are legal but expensive. The history omits them, because
 // they may be refused. It deletes its posts after each fault, so the audit finds any that remain.
 type heavyClient struct {
-	*proofjoin.Client
-	key *proofjoin.Key
+	writer
+	admin    writer
+	recorder *history.Recorder
+	// schema is the cluster's, outside a schema change.
+	schema *schema.Schema
 	// lastID makes the ids of documents unique in the run.
 	lastID int
 }
 
-func (r *round) getHeavyClient() (*heavyClient, error) {
-	if r.heavyClient != nil {
-		return r.heavyClient, nil
-	}
-	client, err := proofjoin.NewClient(r.manifest.Marshal(), proofjoin.Options{})
+// writer signs with one key, and outlasts the faults of a run.
+type writer struct {
+	*proofjoin.Client
+	key *proofjoin.Key
+}
+
+func newHeavyClient(ctx context.Context, cluster *manifest.Manifest, adminKey *proofjoin.Key, recorder *history.Recorder) (*heavyClient, error) {
+	bundled, err := schema.Parse([]byte(socialschema.JSON))
 	if err != nil {
 		return nil, err
 	}
-	r.heavyClient = &heavyClient{Client: client, key: proofjoin.GenerateKey(heavyAccount)}
-	account := proofjoin.Account{Owner: heavyAccount, Keys: []proofjoin.PublicKey{r.heavyClient.key.PublicKey()}}
-	_, err = client.NewSession().Write(r.ctx, r.adminKey, proofjoin.CreateAccount(account))
+	client, err := proofjoin.NewClient(cluster.Marshal(), proofjoin.Options{})
+	if err != nil {
+		return nil, err
+	}
+	created := &heavyClient{writer: writer{client, proofjoin.GenerateKey(heavyAccount)}, admin: writer{client, adminKey}, recorder: recorder, schema: bundled}
+	if err := created.createAccount(ctx, created.key); err != nil {
+		client.Close()
+		return nil, err
+	}
+	return created, nil
+}
+
+func (r *round) getHeavyClient() (_ *heavyClient, err error) {
+	if r.heavyClient == nil {
+		r.heavyClient, err = newHeavyClient(r.ctx, r.manifest, r.adminKey, r.recorder)
+	}
 	return r.heavyClient, err
+}
+
+func (h *heavyClient) createAccount(ctx context.Context, key *proofjoin.Key) error {
+	_, err := h.admin.tryWrite(ctx, proofjoin.CreateAccount(proofjoin.Account{Owner: key.Account, Keys: []proofjoin.PublicKey{key.PublicKey()}}))
+	return err
 }
 
 func (h *heavyClient) newIDs(count int) []string {
@@ -82,23 +110,22 @@ func newDeletes(collection string, ids []string) []proofjoin.Operation {
 }
 
 // tryWrite returns once the write has applied or has a rejection other than its expiry.
-func (h *heavyClient) tryWrite(ctx context.Context, operations []proofjoin.Operation) error {
+func (w writer) tryWrite(ctx context.Context, operations ...proofjoin.Operation) (receipt proofjoin.Receipt, err error) {
 	ctx, cancel := context.WithTimeout(ctx, heavyWriteTimeout)
 	defer cancel()
 	var pending *proofjoin.PendingWrite
 	for {
-		var err error
-		if pending == nil {
-			pending, err = h.NewSession().Submit(ctx, h.key, operations...)
+		if err = nil; pending == nil {
+			pending, err = w.NewSession().Submit(ctx, w.key, operations...)
 		}
 		if err == nil {
-			_, err = pending.Wait(ctx)
+			receipt, err = pending.Wait(ctx)
 		}
 		rejection, isRejected := errors.AsType[*proofjoin.RejectedError](err)
 		if isRejected && rejection.Reason == "expired" {
 			pending = nil
 		} else if err == nil || isRejected || !traffic.Sleep(ctx, heavyRetryDelay) {
-			return err
+			return receipt, err
 		}
 	}
 }
@@ -110,7 +137,7 @@ func (h *heavyClient) applyAll(ctx context.Context, operations []proofjoin.Opera
 	group.SetLimit(heavyWriteConcurrency)
 	for batch := range slices.Chunk(operations, batchSize) {
 		group.Go(func() error {
-			err := h.tryWrite(ctx, batch)
+			_, err := h.tryWrite(ctx, batch...)
 			if _, isRejected := errors.AsType[*proofjoin.RejectedError](err); isRejected && len(batch) > 1 {
 				return h.applyAll(ctx, batch, (len(batch)+1)/2)
 			}

@@ -39,6 +39,7 @@ func getHeavyClients() map[string]injectFunc {
 		"heavy-displacing-writes": displaceLargeReferrers,
 		"heavy-array-write":       pinInManyEntries,
 		"heavy-array-delete":      deletePinnedNote,
+		"heavy-array-accounts":    fillBlocksFromManyAccounts,
 		"heavy-queries":           repeatLargeQuery(32, 0),
 		"heavy-slow-downloads":    repeatLargeQuery(5, slowReadInterval),
 		"heavy-stalled-uploads":   stallUploads,

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -14,6 +16,9 @@ import (
 
 // pinLimit is the number of referrers of one target that carry a copy of it.
 const pinLimit = 16
+
+// largeNoteBytes gives a note with the most tags 17 MB of entries.
+const largeNoteBytes = 66_000
 
 // notesCollection has 257 entries for each document, which all carry a copy of the note that it quotes.
 const notesCollection = `{
@@ -65,8 +70,8 @@ func displaceLargeReferrers(r *round) (func() error, error) {
 // may be rejected. Otherwise every note must be deletable.
 func pinInManyEntries(r *round) (func() error, error) {
 	const targetCount, targetBytes = 5, 128_000
-	heavy, err := r.getHeavyClient()
-	if err = errors.Join(err, r.addNotesCollection()); err != nil {
+	heavy, err := r.getHeavyClientWithNotes()
+	if err != nil {
 		return nil, err
 	}
 	var ids []string
@@ -74,12 +79,12 @@ func pinInManyEntries(r *round) (func() error, error) {
 	for _, target := range heavy.newIDs(targetCount) {
 		referrers := heavy.newIDs(pinLimit)
 		for _, id := range referrers {
-			operations = append(operations, newTaggedNote(id, target, 0))
+			operations = append(operations, newTaggedNote(id, heavyAccount, target, 0))
 		}
 		operations = append(operations, proofjoin.Put("notes", proofjoin.Fields{"id": target, "owner": heavyAccount, "text": strings.Repeat("x", targetBytes)}))
 		ids = append(append(ids, target), referrers...)
 	}
-	err = heavy.tryWrite(r.ctx, operations)
+	_, err = heavy.tryWrite(r.ctx, operations...)
 	r.fault.Detail, r.duration = fmt.Sprintf("the write's error is %v", err), r.duration/4
 	if _, isRejected := errors.AsType[*proofjoin.RejectedError](err); isRejected {
 		err = nil
@@ -89,19 +94,18 @@ func pinInManyEntries(r *round) (func() error, error) {
 
 // deletePinnedNote quotes a note from large notes, one in each write, and deletes it. That one operation rewrites all their entries.
 func deletePinnedNote(r *round) (func() error, error) {
-	const referrerBytes = 66_000
-	heavy, err := r.getHeavyClient()
-	if err = errors.Join(err, r.addNotesCollection()); err != nil {
+	heavy, err := r.getHeavyClientWithNotes()
+	if err != nil {
 		return nil, err
 	}
 	target, referrers := heavy.newIDs(1), heavy.newIDs(pinLimit)
-	r.fault.Detail, r.duration = fmt.Sprintf("%d referrers of %d bytes", pinLimit, referrerBytes), r.duration/4
-	if err := heavy.tryWrite(r.ctx, []proofjoin.Operation{proofjoin.Put("notes", proofjoin.Fields{"id": target[0], "owner": heavyAccount, "text": ""})}); err != nil {
+	r.fault.Detail, r.duration = fmt.Sprintf("%d referrers of %d bytes", pinLimit, largeNoteBytes), r.duration/4
+	if _, err := heavy.tryWrite(r.ctx, proofjoin.Put("notes", proofjoin.Fields{"id": target[0], "owner": heavyAccount, "text": ""})); err != nil {
 		return nil, err
 	}
 	var operations []proofjoin.Operation
 	for _, id := range referrers {
-		operations = append(operations, newTaggedNote(id, target[0], referrerBytes))
+		operations = append(operations, newTaggedNote(id, heavyAccount, target[0], largeNoteBytes))
 	}
 	heal := func() error { return heavy.applyAll(r.ctx, newDeletes("notes", referrers), 1) }
 	if err := heavy.applyAll(r.ctx, operations, 1); err != nil {
@@ -110,24 +114,55 @@ func deletePinnedNote(r *round) (func() error, error) {
 	return heal, heavy.applyAll(r.ctx, newDeletes("notes", target), 1)
 }
 
+// fillBlocksFromManyAccounts has several accounts write large notes at once, and then delete them. One account gets only
+// a part of a block's work, and together they get all of it.
+func fillBlocksFromManyAccounts(r *round) (func() error, error) {
+	const accountCount, notesPerWrite = 8, 2
+	heavy, err := r.getHeavyClientWithNotes()
+	if err != nil {
+		return nil, err
+	}
+	r.fault.Detail, r.duration = fmt.Sprintf("%d accounts", accountCount), r.duration/4
+	var group errgroup.Group
+	for _, owner := range heavy.newIDs(accountCount) {
+		account, ids := writer{heavy.Client, proofjoin.GenerateKey(owner)}, heavy.newIDs(notesPerWrite)
+		var puts []proofjoin.Operation
+		for _, id := range ids {
+			puts = append(puts, newTaggedNote(id, owner, id, largeNoteBytes))
+		}
+		group.Go(func() error {
+			err := heavy.createAccount(r.ctx, account.key)
+			for _, operations := range [][]proofjoin.Operation{puts, newDeletes("notes", ids)} {
+				if err == nil {
+					_, err = account.tryWrite(r.ctx, operations...)
+				}
+			}
+			return err
+		})
+	}
+	return nil, group.Wait()
+}
+
 // newTaggedNote returns the put of a note with the most tags, which quotes target.
-func newTaggedNote(id, target string, textBytes int) proofjoin.Operation {
+func newTaggedNote(id, owner, target string, textBytes int) proofjoin.Operation {
 	tags := make([]string, 256)
 	for index := range tags {
 		tags[index] = fmt.Sprint(index)
 	}
-	return proofjoin.Put("notes", proofjoin.Fields{"id": id, "owner": heavyAccount, "text": strings.Repeat("x", textBytes), "tags": tags, "quote": target})
+	return proofjoin.Put("notes", proofjoin.Fields{"id": id, "owner": owner, "text": strings.Repeat("x", textBytes), "tags": tags, "quote": target})
 }
 
-// addNotesCollection extends the schema of the running cluster, unless it has done so before.
-func (r *round) addNotesCollection() error {
-	end := strings.LastIndex(socialschema.JSON, "]")
-	extendedJSON := []byte(socialschema.JSON[:end] + "," + notesCollection + socialschema.JSON[end:])
-	extended, err := schema.Parse(extendedJSON)
-	if err != nil || extended.Hash == r.schema.Hash {
-		return err
+// getHeavyClientWithNotes extends the schema of the running cluster, unless it has done so before.
+func (r *round) getHeavyClientWithNotes() (*heavyClient, error) {
+	heavy, err := r.getHeavyClient()
+	if err != nil {
+		return nil, err
 	}
-	r.schema = extended
-	_, err = r.heavyClient.NewSession().Write(r.ctx, r.adminKey, proofjoin.SetSchema(extendedJSON))
-	return err
+	end := strings.LastIndex(socialschema.JSON, "]")
+	extended, err := schema.Parse([]byte(socialschema.JSON[:end] + "," + notesCollection + socialschema.JSON[end:]))
+	if err != nil || extended.Hash == heavy.schema.Hash {
+		return heavy, err
+	}
+	r.schema, heavy.schema = extended, extended
+	return heavy, heavy.changeSchema(r.ctx, extended)
 }

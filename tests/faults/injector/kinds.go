@@ -18,6 +18,7 @@ func getInjectors() map[string]injectFunc {
 	injectors := map[string]injectFunc{"overload": injectOverload}
 	for _, group := range []map[string]injectFunc{
 		getProcessFaults(), getClockFaults(), getNetworkFaults(), getDiskFaults(), getLies(), getBlockTimeLies(), getMembershipFaults(), getHeavyClients(),
+		getMaintenanceFaults(),
 	} {
 		maps.Copy(injectors, group)
 	}
@@ -34,6 +35,7 @@ func ListDefaultKinds() []string {
 		slices.DeleteFunc(ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") }),
 		"kill/lag-all", "kill/heavy-displacing-writes", "partition-minority/empty-disk", "slow-links/member-replace-kill-all",
 		"heavy-queries/interrupted-sync", "heavy-slow-downloads/partition-inbound", "heavy-stalled-uploads/member-replace-kill-leader",
+		"account-deletion/empty-disk", "schema-change/account-deletion/kill-all", "schema-change/old-disk", "schema-change/account-deletion/partition-minority",
 	)
 }
 

@@ -11,10 +11,12 @@ import (
 
 const scanPageSize = 1000
 
+var socialCollections = []string{"profiles", "posts", "likes", "moderation"}
+
 // scanDocuments reads every document of the social collections.
 func scanDocuments(ctx context.Context, reader *proofjoin.Session) (history.Documents, error) {
 	documents := history.Documents{}
-	for _, collection := range []string{"profiles", "posts", "likes", "moderation"} {
+	for _, collection := range socialCollections {
 		query := proofjoin.From(collection).Limit(scanPageSize).Build()
 		for hasMore := true; hasMore; {
 			result, err := reader.Query(ctx, query)

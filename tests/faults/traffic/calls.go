@@ -74,9 +74,18 @@ func (t *Traffic) readPages(c *client, request workload.Request) {
 func (t *Traffic) readFeed(s *session, request workload.Request) []reference.Entry {
 	query := feedcheck.NewFeedQuery(request.Query())
 	query.BypassJoinIndex = rand.IntN(bypassDivisor) == 0
-	read := &history.Read{Request: request, MaxAge: s.maxAge, HasWrongClock: s.client.hasWrongClock(), Call: t.beginCall(s)}
-	defer t.Recorder.Record(history.Event{Read: read})
+	read := t.beginRead(s, request)
 	feed, err := social.ReadFeed(context.Background(), s.Session, query)
+	return t.endRead(read, feed, err)
+}
+
+func (t *Traffic) beginRead(s *session, request workload.Request) *history.Read {
+	return &history.Read{Request: request, MaxAge: s.maxAge, HasWrongClock: s.client.hasWrongClock(), Call: t.beginCall(s)}
+}
+
+// endRead records read and releases feed. It returns the entries, or nil after an error.
+func (t *Traffic) endRead(read *history.Read, feed *social.Feed, err error) []reference.Entry {
+	defer t.Recorder.Record(history.Event{Read: read})
 	if t.endCall(&read.Call, err); err != nil {
 		return nil
 	}

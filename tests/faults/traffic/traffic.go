@@ -54,6 +54,7 @@ type Traffic struct {
 	initial       history.Documents
 	lastSessionID atomic.Int64
 	resolveSlots  chan struct{}
+	follower      follower
 
 	// general holds the clients that know every replica, and singleReplica one client for each replica.
 	general, singleReplica []*client
@@ -87,6 +88,11 @@ func Start(ctx context.Context, options Options) (*Traffic, error) {
 	t.startArrivals(readContext, &t.readers, totalRate, t.singleReplica, t.readFeedSession)
 	t.startArrivals(writeContext, &t.writers, totalRate, t.singleReplica, t.sendWrites)
 	t.readers.Go(func() { t.roamBetweenReplicas(readContext) })
+	t.follower.Traffic = t
+	t.readers.Go(func() { t.follower.followChanges(readContext) })
+	for index := range watchCount {
+		t.readers.Go(func() { t.watchFeed(readContext, t.general[index%len(t.general)]) })
+	}
 	t.readers.Go(func() {
 		if err := recordStalls(readContext, t.Recorder, t.StallDirectory); err != nil {
 			t.Recorder.RecordFailure(fmt.Errorf("measure stalls: %w", err))
@@ -134,7 +140,7 @@ func (t *Traffic) Finish(ctx context.Context) {
 	t.stopReads()
 	t.readers.Wait()
 	auditor := t.general[0].NewSession()
-	if err := errors.Join(t.recordAudit(ctx, auditor), t.checkEveryReplica(ctx, auditor)); err != nil {
+	if err := errors.Join(t.recordAudit(ctx, auditor), t.follower.readToEnd(ctx, auditor), t.checkEveryReplica(ctx, auditor)); err != nil {
 		t.Recorder.RecordFailure(err)
 	}
 }

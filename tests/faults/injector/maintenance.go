@@ -1,0 +1,57 @@
+package injector
+
+import (
+	"context"
+	"errors"
+
+	"github.com/proofjoin/proofjoin/tests/faults/traffic"
+)
+
+// maintenanceTask starts work that the cluster continues by itself over many blocks.
+type maintenanceTask func(*heavyClient, context.Context) (finish func() error, err error)
+
+func getMaintenanceFaults() map[string]injectFunc {
+	newFault := func(start maintenanceTask) injectFunc {
+		return func(r *round) (func() error, error) {
+			heavy, err := r.getHeavyClient()
+			if err != nil {
+				return nil, err
+			}
+			return start(heavy, r.ctx)
+		}
+	}
+	return map[string]injectFunc{
+		"account-deletion": newFault((*heavyClient).startAccountDeletion), "schema-change": newFault((*heavyClient).startSchemaChanges),
+	}
+}
+
+// StartMaintenance changes the schema and deletes accounts without a pause, in a cluster into which something else
+// injects faults. finish ends both, and must return before the traffic's Finish.
+func StartMaintenance(ctx context.Context, options traffic.Options) (finish func() error, err error) {
+	heavy, err := newHeavyClient(ctx, options.Manifest, options.AdminKey, options.Recorder)
+	if err != nil {
+		return nil, err
+	}
+	finishChanges, err := heavy.startSchemaChanges(ctx)
+	if err != nil {
+		heavy.Close()
+		return nil, err
+	}
+	running, stop := context.WithCancel(ctx)
+	deleted := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && running.Err() == nil {
+			var finishDeletion func() error
+			if finishDeletion, err = heavy.startAccountDeletion(ctx); err == nil {
+				err = finishDeletion()
+			}
+		}
+		deleted <- err
+	}()
+	return func() error {
+		defer heavy.Close()
+		stop()
+		return errors.Join(finishChanges(), <-deleted)
+	}, nil
+}
