@@ -22,7 +22,7 @@ type transferFixture struct {
 func newTransferFixture(t testing.TB) transferFixture {
 	t.Helper()
 	fixture := transferFixture{expected: newGenerator(8).drawModel(24)}
-	fixture.view = openView(t, loadStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{2, 1000, 3, false}, chunkBytes: 400}, fixture.expected))
+	fixture.view = openView(t, loadStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{2, 1000, 3}, chunkBytes: 400}, fixture.expected))
 	var err error
 	fixture.manifest, err = fixture.view.Manifest()
 	requireNoError(t, err)
@@ -79,7 +79,7 @@ func measureLiveBytes() int64 {
 
 func TestImportMemoryDoesNotGrowWithTheState(t *testing.T) {
 	const entryCount, maxGrowthBytes = 200_000, 1 << 20
-	options := Options{FS: vfs.NewMem(), limits: pageLimits{2, 1000, 3, false}, chunkBytes: 32 << 10}
+	options := Options{FS: vfs.NewMem(), limits: pageLimits{2, 1000, 3}, chunkBytes: 32 << 10}
 	store := openStore(t, options)
 	putEntries(t, store, 0, entryCount, 1)
 	view := openView(t, store)

@@ -64,8 +64,7 @@ func (s *Store) evictAndMovePages(ctx context.Context, targetBytes int64, isSpar
 	isAboveTarget := func() bool { return c.residentBytes.Load() > targetBytes }
 	visit := func(parent *page, index int, child *page) {
 		// Inner pages go only when they leave the leaves too little.
-		isLeaf := !child.isInner() || child.height == minInnerHeight && s.options.limits.holdsBodiesApart
-		if (isLeaf || c.innerBytes.Load() > targetBytes*5/8) && isAboveTarget() && child.ageUsage(c.isBehind()) {
+		if (!child.isInner() || c.innerBytes.Load() > targetBytes*5/8) && isAboveTarget() && child.ageUsage(c.isBehind()) {
 			e.evictPage(parent, index, child)
 		}
 		if int(child.slabNumber) < len(isSparse) && isSparse[child.slabNumber] && parent.getResidentChild(index) == child {

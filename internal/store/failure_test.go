@@ -28,7 +28,7 @@ func requireErrorIs(t testing.TB, err, expected error) {
 }
 
 func newSmallOptions() Options {
-	return Options{FS: vfs.NewCrashableMem(), limits: pageLimits{8, 1000, 5, true}, chunkBytes: 4000, segmentBytes: 16 << 10}
+	return Options{FS: vfs.NewCrashableMem(), limits: pageLimits{8, 1000, 5}, chunkBytes: 4000, segmentBytes: 16 << 10}
 }
 
 // TestConcurrentUse proves from recent snapshots while commits, checkpoints, evictions, cleaning and a preload run.
@@ -302,7 +302,7 @@ func TestUseAfterClose(t *testing.T) {
 
 func TestInvalidBatchChangesNothing(t *testing.T) {
 	expected := model{{"abc": nil, "abd": nil, "x": nil}}
-	store := loadStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{1, 1, 4, false}}, expected)
+	store := loadStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{1, 1, 4}}, expected)
 	put := func(tree string, kind trie.Kind, value trie.Value, keys ...string) *Batch {
 		batch := store.NewBatch()
 		for _, key := range keys {
@@ -333,7 +333,7 @@ func TestInvalidBatchChangesNothing(t *testing.T) {
 
 // TestLongestKeys fills inner pages with ids of every size class, in a tree that is one long path.
 func TestLongestKeys(t *testing.T) {
-	store, expected := openStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{1, 1, maxChildCount, false}}), newModel()
+	store, expected := openStore(t, Options{FS: vfs.NewMem(), limits: pageLimits{1, 1, maxChildCount}}), newModel()
 	batch := store.NewBatch()
 	for length := 1; length <= trie.MaxKeyBytes; length++ {
 		key := append(bytes.Repeat([]byte{9}, length-1), 0x55)

@@ -9,9 +9,7 @@ const lookupGroupSize = 128
 
 // Prefetch loads the pages that a commit of keys will change, with concurrent disk reads.
 func (t Tree) Prefetch(keys [][]byte) error {
-	return t.findLeaves(keys, make([]*page, len(keys)), func(p *page, index int, key []byte) bool {
-		return p.canChildReceive(index, key) && !t.snapshot.store.options.limits.isBodyOnDisk(p, index)
-	})
+	return t.findLeaves(keys, make([]*page, len(keys)), (*page).canChildReceive)
 }
 
 // childFilter reports whether a descent for key needs the child at index of p, to which its crit bits lead.

@@ -71,7 +71,7 @@ func (g generator) drawOptions() Options {
 		FS:              vfs.NewCrashableMem(),
 		CacheBytes:      []int64{1, 30 << 10, 1 << 30}[g.IntN(3)],
 		forkChangeCount: []int{2, 16, 0}[g.IntN(3)],
-		limits:          []pageLimits{{1, 1, 2, false}, {3, 200, 3, true}, {2, 2000, 4, false}, {8, 1000, 5, true}, {}}[g.IntN(5)],
+		limits:          []pageLimits{{1, 1, 2}, {3, 200, 3}, {2, 2000, 4}, {8, 1000, 5}, {}}[g.IntN(5)],
 		chunkBytes:      []uint64{1, 500, 5000, 0}[g.IntN(4)],
 		segmentBytes:    []int64{2000, 20 << 10, 0}[g.IntN(3)],
 	}

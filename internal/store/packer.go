@@ -12,8 +12,6 @@ import (
 // leafBytes bounds the keys and values of a leaf that has more than one entry.
 type pageLimits struct {
 	leafItemCount, leafBytes, innerItemCount int
-	// holdsBodiesApart is explained in bodies_apart.go.
-	holdsBodiesApart bool
 }
 
 func (l pageLimits) getMaxBucketEntryCount() int { return l.leafItemCount * l.innerItemCount }
@@ -24,9 +22,6 @@ func (l pageLimits) countSubtree(height uint16, items []item, leftBit int16, max
 	getBytes := func(index int) int {
 		switch height {
 		case leafHeight:
-			if l.holdsBodiesApart && len(items[index].data) >= minHashedItemBytes {
-				return l.leafBytes + 1
-			}
 			return len(items[index].data)
 		case bucketHeight:
 			return int(items[index].getSummary().byteCount)

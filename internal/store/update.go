@@ -217,8 +217,6 @@ func (g gapMarker) markNeighbors(items []item, start int) {
 type edit struct {
 	index, start, end int
 	replaces          bool
-	// skipsRead means that the child was on disk, and was replaced without a load.
-	skipsRead bool
 }
 
 func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, error) {
@@ -240,7 +238,7 @@ func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, e
 	if old.guard.set(guardSealed); old.height == bucketHeight {
 		u.retireChangedExpansions(old, edits)
 	}
-	if u.retireLoadedBodies(old, edits); u.patchPage(old, edits, start) {
+	if u.patchPage(old, edits, start) {
 		return patched, nil
 	}
 	u.spliceEdits(old, edits, start)
@@ -255,7 +253,7 @@ func (u *treeUpdate) applyEdits(old *page, changes []change) error {
 			return err
 		}
 		next.start = len(u.items)
-		changed, err := u.applyEdit(old, &next, changes[:count])
+		changed, err := u.applyEdit(old, next, changes[:count])
 		if err != nil {
 			return err
 		}
@@ -269,18 +267,12 @@ func (u *treeUpdate) applyEdits(old *page, changes []change) error {
 }
 
 // applyEdit pushes the items of a target that routeChanges found, and reports whether old changes.
-func (u *treeUpdate) applyEdit(old *page, target *edit, changes []change) (bool, error) {
+func (u *treeUpdate) applyEdit(old *page, target edit, changes []change) (bool, error) {
 	pack, isBucket := u.packLeaves, old.height == bucketHeight
 	switch {
 	case target.replaces && isBucket:
 		return u.updateGroup(old, target.index, changes)
 	case target.replaces:
-		if u.limits.isBodyOnDisk(old, target.index) {
-			if body := old.appendItems(nil, target.index, target.index+1, 0)[0]; body.child.isOnDisk() {
-				target.skipsRead = true
-				return true, u.updateBesideBody(body, changes)
-			}
-		}
 		return u.updateChild(old, target.index, changes)
 	case isBucket:
 		pack = u.packGroup
