@@ -10,10 +10,12 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
-// The flags of a cursor, which is the version, the flags and, with hasPositionFlag, a position.
+// The flags of a cursor. It is the version, the flags, the names of its implicit columns if it has
+// hasColumnsFlag, and a position if it has hasPositionFlag.
 const (
 	hasPositionFlag = 1 << iota
 	backwardFlag
+	hasColumnsFlag
 )
 
 // position orders the rows of a scan across all of its ranges. It does not depend on the row still
@@ -38,6 +40,24 @@ type cursor struct {
 func (c cursor) isBackward() bool { return c.flags&backwardFlag != 0 }
 
 func (c cursor) encode() []byte { return slices.Concat([]byte{Version, c.flags}, c.suffix, c.element) }
+
+// nameImplicitColumns returns the names of the columns of a position that the query does not order by, each
+// followed by 0x00, and one more 0x00.
+func (n *node) nameImplicitColumns() (names []byte) {
+	for _, column := range n.implicitColumns {
+		names = append(append(names, column.Field.Name...), 0)
+	}
+	return append(names, 0)
+}
+
+// encodeCursor names the columns of a position if they depend on the choice of the index, which a schema
+// change can alter. The primary index never changes, and a single implicit column is the rest of the primary key.
+func (n *node) encodeCursor(c cursor) []byte {
+	if c.flags&hasPositionFlag != 0 && n.index.Number > 0 && len(n.implicitColumns) > 1 {
+		c.flags, c.suffix = c.flags|hasColumnsFlag, append(n.nameImplicitColumns(), c.suffix...)
+	}
+	return c.encode()
+}
 
 // NewCursor returns the cursor of the rows that follow a position, which need not be that of a row.
 // components holds the key component of each column by which the page is ordered.
@@ -74,18 +94,21 @@ func (n *node) decodeCursor(data []byte) (cursor, error) {
 		return cursor{}, errors.New("found a cursor, but the query has only one page")
 	case data[0] != Version:
 		return cursor{}, fmt.Errorf("cursor version is %d, expected %d", data[0], Version)
-	case len(data) < 2 || data[1] > hasPositionFlag|backwardFlag:
+	case len(data) < 2 || data[1] > hasPositionFlag|backwardFlag|hasColumnsFlag:
 		return cursor{}, errors.New("cursor has no valid flags")
 	}
-	result, rest, isValid := cursor{flags: data[1]}, data[2:], true
-	if result.flags&hasPositionFlag != 0 {
+	result, rest, isValid := cursor{flags: data[1] &^ hasColumnsFlag}, data[2:], true
+	if data[1]&hasColumnsFlag != 0 {
+		rest, isValid = bytes.CutPrefix(rest, n.nameImplicitColumns())
+	}
+	if isValid && result.flags&hasPositionFlag != 0 {
 		result.suffix, rest, isValid = cutColumns(rest, getSortColumns(n.index)[len(n.equalities):]...)
 		if isValid && n.hasTieBreaker() {
 			result.element, rest, isValid = cutColumns(rest, schema.Column{Field: n.list.target})
 		}
 	}
 	if !isValid || len(rest) > 0 {
-		return cursor{}, fmt.Errorf("cursor is not a position in index %q; it is damaged or belongs to another query", n.index.Tree)
+		return cursor{}, fmt.Errorf("cursor is not a position in index %q; it is damaged, belongs to another query or predates a schema change", n.index.Tree)
 	}
 	return result, nil
 }
@@ -144,7 +167,7 @@ func (r Result) PreviousCursor() []byte {
 	case e.extent.lastKey != nil:
 		return e.getEdgeCursor(e.extent.lastKey, backwardFlag)
 	default:
-		return e.cursor.encode()
+		return e.plan.getPage().encodeCursor(e.cursor)
 	}
 }
 
@@ -154,5 +177,6 @@ func (e *Executor) getEdgeCursor(key []byte, flags byte) []byte {
 	if key == nil {
 		return cursor{flags: flags}.encode()
 	}
-	return cursor{flags | hasPositionFlag, e.plan.getPage().getPosition(key)}.encode()
+	page := e.plan.getPage()
+	return page.encodeCursor(cursor{flags | hasPositionFlag, page.getPosition(key)})
 }

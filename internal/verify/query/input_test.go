@@ -99,7 +99,7 @@ func TestInvalidArgumentsAndCursorsAreExplained(t *testing.T) {
 		"limit is 1001":                  {template: template, limit: query.MaxLimit + 1},
 		"needs a countable index":        {template: template, parameters: valid.parameters, offset: 1},
 		"cursor version is 2":            valid.withCursor([]byte{2, 0}),
-		"no valid flags":                 valid.withCursor([]byte{1, 4}),
+		"no valid flags":                 valid.withCursor([]byte{1, 8}),
 		"is not a position":              valid.withCursor(append(slices.Clone(cursor), 0)),
 		"only one page":                  {template: `{"collection":"follows","count":true}`, cursor: cursor},
 	} {
@@ -148,6 +148,22 @@ func TestListOverItsLimitIsAProvenErrorAndNeverAShorterTimeline(t *testing.T) {
 	if _, err := f.verify(r, f.prove(r)); !errors.Is(err, query.ErrCostLimit) {
 		t.Fatalf("error is %v, expected ErrCostLimit", err)
 	}
+}
+
+func TestCursorOfADroppedIndexIsRefused(t *testing.T) {
+	r := request{template: `{"collection":"posts","where":[{"field":"topic","value":"sailing"}]}`, limit: 1}
+	records := []schema.Record{}
+	for _, id := range []string{"a", "b"} {
+		records = append(records, schema.Record{Collection: "posts", Fields: fields{"id": id, "owner": "u", "topic": "sailing", "created_at": "2020-01-01T00:00:00Z", "text": ""}})
+	}
+	before := newFixture(t, loadCommunitySchema(), records)
+	cursor := before.read(r).NextCursor()
+	checkEqual(t, "second page", listIDs(before.read(r.withCursor(cursor)).Page()), []string{"b"})
+	// The next index that serves the query has columns of the same types: topic, like_count and id.
+	definition := before.schema.CopyDefinition()
+	posts := &definition.Collections[1]
+	posts.Indexes, posts.Pins = slices.DeleteFunc(posts.Indexes, func(index schema.IndexDefinition) bool { return index.Name == "by_topic" }), nil
+	checkInvalid(t, newFixture(t, must(schema.Compile(definition)), records), r.withCursor(cursor), "predates a schema change")
 }
 
 func TestNewIndexIsUsedOnlyAfterItsBackfill(t *testing.T) {

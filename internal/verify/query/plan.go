@@ -46,6 +46,8 @@ type node struct {
 	// equalities holds the condition on each leading column of index. list is the one that is In.
 	equalities []*condition
 	list       *condition
+	// implicitColumns are the sort columns of index that have no equality and that the query does not order by.
+	implicitColumns []schema.Column
 	// bounds holds the range conditions, which are all on the column after the equalities.
 	bounds           []*condition
 	descending       bool

@@ -47,6 +47,7 @@ func (n *node) selectIndex(definition *Node, conditions []*condition) error {
 			continue
 		}
 		n.index, n.bounds, n.list = index, d.bounds, d.list
+		n.implicitColumns = getSortColumns(index)[len(d.equalities)+len(d.order):]
 		for position, column := range index.Columns {
 			for _, c := range conditions {
 				if c.target == column.Field && position <= len(d.equalities) {

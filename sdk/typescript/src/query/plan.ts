@@ -88,6 +88,7 @@ class Planner {
       index,
       embedded,
       equalities: equalities.sort((left, right) => findColumn(left) - findColumn(right)),
+      implicitColumns: index.columns.slice(equalities.length + order.length),
       bounds,
       list,
       pinField: mayFollowPin && operand?.kind === "parent" && operand.field.references === collection.name ? operand.field : undefined,

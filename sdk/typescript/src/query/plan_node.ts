@@ -1,6 +1,6 @@
 // The compiled form of a query's nodes and conditions, which refer to each other.
 import type { Binary } from "../bytes.js";
-import type { Collection, Embedded, Field, Index } from "../verifier/schema.js";
+import type { Collection, Column, Embedded, Field, Index } from "../verifier/schema.js";
 import type { PartMask } from "../verifier/tree.js";
 import type { Operator, QueryNode } from "./template.js";
 
@@ -28,6 +28,8 @@ export interface PlanNode {
   readonly embedded: Embedded | undefined;
   /** In the order of the index's columns. */
   readonly equalities: readonly Predicate[];
+  /** The sort columns that have no equality and that the query does not order by. */
+  readonly implicitColumns: readonly Column[];
   readonly bounds: readonly Predicate[];
   /** The equality whose op is `in`. */
   readonly list: Predicate | undefined;

@@ -38,8 +38,8 @@ export function decodeAnswer(binding: Binding, answer: Answer): DecodedAnswer<un
     siblings,
     hasMore: answer.page.hasMore,
     isTruncated: answer.page.isTruncated,
-    nextCursor: next ? encodeBase64Url(encodeCursor(next)) : null,
-    previousCursor: previous ? encodeBase64Url(encodeCursor(previous)) : null,
+    nextCursor: next ? encodeBase64Url(encodeCursor(next, binding.plan.page)) : null,
+    previousCursor: previous ? encodeBase64Url(encodeCursor(previous, binding.plan.page)) : null,
     documentBytes: decoder.documentBytes,
   };
 }
