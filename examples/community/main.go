@@ -18,6 +18,7 @@ func main() {
 	keyPath := flag.String("key", "", "path of admin.key; if set, the sample data is written first")
 	viewer := flag.String("viewer", "u1", "id of the user who views the screens")
 	deletedUser := flag.String("delete-user", "", "id of a user to delete after the screens; needs -key")
+	shouldMigrate := flag.Bool("migrate", false, "change the schema after the screens; needs -key")
 	word := flag.String("search", "", "word to find with a search index that the change stream builds")
 	isWatching := flag.Bool("watch", false, "keep printing the viewer's notifications as they change")
 	flag.Parse()
@@ -34,6 +35,9 @@ func main() {
 	}
 	if err == nil {
 		err = printScreens(ctx, os.Stdout, session, *viewer)
+	}
+	if err == nil && *shouldMigrate {
+		err = migrate(ctx, os.Stdout, session, adminKey)
 	}
 	if err == nil && *deletedUser != "" {
 		err = deleteUser(ctx, os.Stdout, session, adminKey, *deletedUser)

@@ -21,20 +21,25 @@ func readFile(t *testing.T, path string) []byte {
 	return data
 }
 
-func TestScreensOnRunningCluster(t *testing.T) {
-	cluster := proofjointest.Start(t, proofjointest.Options{Schema: readFile(t, "schema.json")})
-	session := cluster.Session
-	if err := writeSampleData(t.Context(), session, cluster.AdminKey); err != nil {
-		t.Fatal(err)
-	}
+func checkScreens(t *testing.T, querier pj.Querier) {
+	t.Helper()
 	var output strings.Builder
-	if err := printScreens(t.Context(), &output, session, "u1"); err != nil {
+	if err := printScreens(t.Context(), &output, querier, "u1"); err != nil {
 		t.Fatal(err)
 	}
 	actual := regexp.MustCompile(` \(height .*`).ReplaceAllString(output.String(), "")
 	if difference := cmp.Diff(string(readFile(t, "testdata/screens.txt")), actual); difference != "" {
 		t.Errorf("screens differ (-expected +actual):\n%s", difference)
 	}
+}
+
+func TestScreensOnRunningCluster(t *testing.T) {
+	cluster := proofjointest.Start(t, proofjointest.Options{Schema: readFile(t, "schema.json")})
+	session := cluster.Session
+	if err := writeSampleData(t.Context(), session, cluster.AdminKey); err != nil {
+		t.Fatal(err)
+	}
+	checkScreens(t, session)
 
 	mostLiked, err := pj.ParseQuery(readFile(t, "most_liked.json"))
 	if err != nil {
