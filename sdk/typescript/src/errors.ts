@@ -6,6 +6,7 @@ export type ErrorCode =
   | "clock_skew"
   | "unavailable"
   | "not_retained"
+  | "not_unique"
   | "upgrade_required"
   | "write_rejected"
   | "unknown_outcome";
@@ -29,6 +30,15 @@ export class OverloadedError extends ProofjoinError {
 
   constructor(message: string) {
     super("unavailable", `overloaded: ${message}`);
+  }
+}
+
+/** The query needs an index or an embedded count that a schema change is still building. Its code is `unavailable`. */
+export class IndexNotReadyError extends ProofjoinError {
+  override name = "IndexNotReadyError";
+
+  constructor(tasks: readonly string[]) {
+    super("unavailable", `index not ready: the query needs one of the tasks ${JSON.stringify(tasks)} of a schema change`);
   }
 }
 

@@ -9,11 +9,20 @@ export type { PreparedWrite, Querier, Session, Snapshot } from "./client/session
 export type { ClusterManifest } from "./verifier/trust.js";
 export type { Receipt } from "./client/writer.js";
 export type { CryptoProvider } from "./crypto.js";
-export { type ErrorCode, hasErrorCode, OverloadedError, ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "./errors.js";
+export {
+  type ErrorCode,
+  hasErrorCode,
+  IndexNotReadyError,
+  OverloadedError,
+  ProofjoinError,
+  UnknownOutcomeError,
+  WriteRejectedError,
+} from "./errors.js";
 export { from, type OperandReference, parameter, parent, type QueryBuilder, sibling } from "./query/builder.js";
 export { Query } from "./query/query.js";
 export type { Row } from "./query/result.js";
 export type { Condition, Operator, QueryNode, Scalar, Template } from "./query/template.js";
+export type { SchemaChange } from "./verifier/catalog.js";
 export type { Fields } from "./verifier/document.js";
 export type { Int } from "./verifier/value.js";
 export { formatKey, generateId, generateKey, type Key, parseKey } from "./write/key.js";

@@ -16,6 +16,7 @@ import {
   from,
   generateId,
   generateKey,
+  IndexNotReadyError,
   type Key,
   type Operation,
   parseKey,
@@ -496,4 +497,39 @@ test("the change stream has each change in order, and a watch reads only after a
     (await ends).map(({ done }) => done),
     [true, true],
   );
+});
+
+test("a schema change builds an index, reports duplicates and hides a dropped field", async () => {
+  const definition = JSON.parse(await adminSession.fetchSchema()) as { collections: unknown[]; drop?: string[] };
+  const [id, rank] = ["id", "rank"].map((name) => ({ name, type: "int" }));
+  const setCards = (cards: object, drop: string[] = []) => {
+    const collections = [...definition.collections, { name: "cards", primary_key: ["id"], ...cards }];
+    const schemaJson = JSON.stringify({ ...definition, collections, drop, change_stream: { max_changes: 1_000_000 } });
+    return adminSession.write(admin, [{ kind: "set_schema", schemaJson }]);
+  };
+  const putCard = (fields: Row): Operation => ({ kind: "put", collection: "cards", fields });
+  await setCards({ fields: [id, { name: "secret", type: "bool" }, rank] });
+  const staleSession = openClient().restoreSession(adminSession.save());
+  await staleSession.write(
+    admin,
+    [0, 1, 2].map((id) => putCard({ id, secret: true, rank: id % 2 })),
+  );
+
+  const { height } = await setCards({ fields: [id, rank], indexes: [{ name: "by_rank", fields: ["rank"], unique: true }] }, [
+    "cards.secret",
+  ]);
+  const byRank = from("cards").where("rank", "eq", 0).build();
+  const [atChange, first] = [openClient().getSnapshot(height), { id: 0, rank: 0 }];
+  const failure = await atChange.query(byRank).catch((error: unknown) => error);
+  assert.ok(failure instanceof IndexNotReadyError && failure.code === "unavailable", String(failure));
+  assert.match(failure.message, /"build_index cards\/by_rank","check_unique cards\/by_rank","erase_fields cards"/);
+  assert.deepEqual((await atChange.query(from("cards").where("id", "eq", 0).build())).page, first);
+  const stalePut = [putCard({ id: 1, secret: true, rank: 1 })];
+  await assert.rejects(staleSession.write(admin, stalePut), { reason: "invalid_document" });
+  await assert.rejects(staleSession.write(admin, stalePut), { code: "invalid_request", message: /no field "secret"/ });
+
+  await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /\{"id":0\} and \{"id":2\}/ });
+  assert.deepEqual((await adminSession.query(byRank)).page, [first, { id: 2, rank: 0 }]);
+  assert.deepEqual((await adminSession.fetchSchemaChange()).tasks, []);
+  assert.match(await adminSession.fetchSchema(), /"max_changes":1000000/);
 });

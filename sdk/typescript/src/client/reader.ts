@@ -1,9 +1,10 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { areBytesEqual, decodeUtf8, encodeUtf8 } from "../bytes.js";
-import { hasErrorCode, ProofjoinError, rejectProof } from "../errors.js";
+import { hasErrorCode, IndexNotReadyError, ProofjoinError, rejectProof } from "../errors.js";
 import { executeQuery } from "../query/executor.js";
 import { Query } from "../query/query.js";
 import { decodeAnswer, type DecodedAnswer } from "../query/result.js";
+import { type Catalog, compileDeclared, decodeCatalog, isCatalogWithheld } from "../verifier/catalog.js";
 import { type ChangeRequest, getMinHeight } from "../verifier/changes.js";
 import { type Proof, verifyProof } from "../verifier/proof.js";
 import { Schema } from "../verifier/schema.js";
@@ -89,6 +90,7 @@ export interface VerifiedRead<T> {
 export class QueryReader {
   /** The proven schema of the greatest height. */
   private cached: { readonly schema: Schema; readonly height: number } | undefined;
+  private isSchemaSuspect = false;
   private readonly expected: Schema | undefined;
   private readonly proofs: ProofCache;
 
@@ -99,20 +101,46 @@ export class QueryReader {
   }
 
   async runQuery<Page>(scope: ReadScope, query: Query<Page>, deadline: Deadline): Promise<QueryResult<Page>> {
-    const validate = (schema: Schema) => query.createBinding(schema);
-    const isValidated = this.cached !== undefined;
-    if (isValidated) await this.useSchema(scope, deadline, validate);
-    try {
+    const run = async () => {
       const read = await this.read(scope, query, deadline, (schema, proof) => {
         const binding = query.createBinding(schema);
         return decodeAnswer(binding, executeQuery(binding, proof)) as DecodedAnswer<Page>;
       });
       return { ...this.createResult(read), describeProof: () => describeProof(read.proof) };
+    };
+    // A client without a schema gets it with its first answer.
+    if (this.cached && !isValidQuery(query, this.cached.schema)) await this.checkQuery(scope, query, deadline);
+    const previous = this.cached?.schema;
+    try {
+      return await run();
     } catch (error) {
-      // The proven schema gives an error that does not depend on the replicas' word.
-      if (!isValidated && hasErrorCode(error, "invalid_request")) await this.useSchema(scope, deadline, validate);
-      throw error;
+      if (!hasErrorCode(error, "invalid_request")) throw error;
+      await this.checkQuery(scope, query, deadline);
+      if (this.cached?.schema === previous) throw error;
+      // The replicas may have refused the query under the previous schema.
+      return run();
     }
+  }
+
+  /** Throws if the schema of a root in `scope` refuses `query`. That error does not depend on a replica's word. */
+  private async checkQuery(scope: ReadScope, query: Query<unknown>, deadline: Deadline): Promise<void> {
+    const catalog = await this.readCatalog(scope, deadline);
+    if (isValidQuery(query, catalog.schema)) return;
+    if (isValidQuery(query, compileDeclared(catalog))) throw new IndexNotReadyError(catalog.tasks);
+    query.createBinding(catalog.schema);
+  }
+
+  /** A proof omits the leaf of a schema that the client has, so it takes a second read if the leaf holds more than that. */
+  async readCatalog(scope: ReadScope, deadline: Deadline): Promise<Catalog> {
+    const { value, proof } = await this.readSchema(scope, deadline);
+    return isCatalogWithheld(proof)
+      ? (await this.read(scope, undefined, deadline, decodeCatalog, false)).value
+      : decodeCatalog(value, proof);
+  }
+
+  /** Makes the next write read the schema, because the cluster rejected a write that the cached one had accepted. */
+  suspectSchema(): void {
+    this.isSchemaSuspect = true;
   }
 
   readSchema(scope: ReadScope, deadline: Deadline): Promise<VerifiedRead<Schema>> {
@@ -131,11 +159,13 @@ export class QueryReader {
   /** Calls `use` with the cached schema or, if that may predate a schema change, with that of a root in `scope`. */
   async useSchema<T>(scope: ReadScope, deadline: Deadline, use: (schema: Schema) => T): Promise<T> {
     try {
-      if (this.cached) return use(this.cached.schema);
+      if (this.cached && !this.isSchemaSuspect) return use(this.cached.schema);
     } catch (error) {
       if (!hasErrorCode(error, "invalid_request")) throw error;
     }
-    return use((await this.readSchema(scope, deadline)).value);
+    const { value } = await this.readSchema(scope, deadline);
+    this.isSchemaSuspect = false;
+    return use(value);
   }
 
   private async read<T>(
@@ -143,6 +173,7 @@ export class QueryReader {
     subject: Query<unknown> | ChangeRequest | undefined,
     deadline: Deadline,
     execute: (schema: Schema, proof: Proof, height: number) => T,
+    namesSchema = true,
   ): Promise<VerifiedRead<T>> {
     const [query, changes] = subject instanceof Query ? [subject] : [undefined, subject];
     const { connection } = this;
@@ -156,7 +187,7 @@ export class QueryReader {
     const prepare = () => {
       const base = nextBase;
       const known = isFresh ? connection.trust.newest : scope.header;
-      const named = this.cached?.schema ?? this.expected;
+      const named = namesSchema ? (this.cached?.schema ?? this.expected) : undefined;
       // A request for the schema alone is there to learn something new, so it takes the newest root.
       const root = { ...this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after)), acceptsCopies };
       const request = changes
@@ -271,6 +302,16 @@ export class QueryReader {
       ...transfer,
       proofBytes: transfer.responseBytes - (transfer.isDelta ? Math.min(value.documentBytes, revealedBytes) : value.documentBytes),
     };
+  }
+}
+
+function isValidQuery(query: Query<unknown>, schema: Schema): boolean {
+  try {
+    query.createBinding(schema);
+    return true;
+  } catch (error) {
+    if (!hasErrorCode(error, "invalid_request")) throw error;
+    return false;
   }
 }
 

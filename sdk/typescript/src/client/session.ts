@@ -2,6 +2,7 @@ import { ProofjoinError, rejectRequest, UnknownOutcomeError, WriteRejectedError 
 import { from } from "../query/builder.js";
 import type { Query } from "../query/query.js";
 import type { Row } from "../query/result.js";
+import type { Catalog, SchemaChange } from "../verifier/catalog.js";
 import { encodeJson } from "../verifier/json.js";
 import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
@@ -15,6 +16,8 @@ import { encodeSession, type SessionState } from "./saved_session.js";
 import { createReceipt, type Receipt, type Services, SessionWriter } from "./writer.js";
 
 const DELETION_POLL_INTERVAL_MS = 250;
+const MIN_SCHEMA_POLL_INTERVAL_MS = 100;
+const MAX_SCHEMA_POLL_INTERVAL_MS = 2000;
 
 /** A source of verified answers: a `Session` or a `Snapshot`. */
 export interface Querier {
@@ -93,10 +96,25 @@ export class Session implements Querier {
     }
   }
 
-  /** Returns the cluster's verified schema as JSON. */
+  /** Returns the cluster's verified schema as JSON, as the last `set_schema` declared it. */
   async fetchSchema(options: CallOptions = {}): Promise<string> {
-    const { connection, reader } = this.services;
-    return (await connection.runWithDeadline(options, (deadline) => reader.readSchema(this.createScope(), deadline))).value.json;
+    return (await this.readCatalog(options)).declaredJson;
+  }
+
+  /** Returns the state of the last schema change. */
+  async fetchSchemaChange(options: CallOptions = {}): Promise<SchemaChange> {
+    const { tasks, violations } = await this.readCatalog(options);
+    return { tasks, violations };
+  }
+
+  /** Returns once no task of a schema change remains. Throws `not_unique` if it has violations. Only each of its reads has a timeout. */
+  async waitForSchemaChange(options: CallOptions = {}): Promise<void> {
+    for (let intervalMs = MIN_SCHEMA_POLL_INTERVAL_MS; ; intervalMs = Math.min(2 * intervalMs, MAX_SCHEMA_POLL_INTERVAL_MS)) {
+      const { tasks, violations } = await this.readCatalog(options);
+      if (tasks.length === 0 && violations.length > 0) throw new ProofjoinError("not_unique", violations.join("; "));
+      if (tasks.length === 0) return;
+      await this.services.connection.runWithDeadline(options, (deadline) => deadline.race(undefined, intervalMs));
+    }
   }
 
   /** Returns a snapshot of a fresh root, which one replica retains until a minute after the snapshot's last call. */
@@ -172,6 +190,10 @@ export class Session implements Querier {
   /** Returns the text for `Client.restoreSession`. It holds no secret, but is trusted like `cluster.json`. */
   save(): string {
     return encodeSession(this.state, this.services.connection.trust);
+  }
+
+  private readCatalog(options: CallOptions): Promise<Catalog> {
+    return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.readCatalog(this.createScope(), deadline));
   }
 
   private createScope(): FreshScope {

@@ -116,6 +116,7 @@ export class SessionWriter {
   private recordResult(writeId: string, result: WriteResult): WriteResult {
     this.state.height = Math.max(this.state.height, result.height);
     this.state.unresolved.delete(writeId);
+    if (result.status === "invalid_document" || result.status === "unknown_collection") this.services.reader.suspectSchema();
     return result;
   }
 }

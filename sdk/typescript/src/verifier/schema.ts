@@ -36,6 +36,8 @@ interface CollectionDefinition {
   pins?: { indexes: string[]; paths: { path: string }[] };
 }
 
+const PLACEHOLDER_PREFIX = "Dropped__";
+
 /** The keys of each object of a schema, by the key that holds the object. */
 const KNOWN_KEYS: Readonly<Record<string, readonly string[]>> = {
   schema: ["version", "collections"],
@@ -112,6 +114,7 @@ export interface Pin {
 
 export class Collection {
   readonly name: string;
+  /** Without the placeholders of dropped fields, which only `bodyFields` has. */
   readonly fields: readonly Field[];
   readonly primaryKey: readonly Field[];
   readonly bodyFields: readonly Field[];
@@ -123,9 +126,10 @@ export class Collection {
 
   constructor(definition: CollectionDefinition) {
     this.name = definition.name;
-    this.fields = definition.fields.map(compileField);
+    const fields = definition.fields.map(compileField);
+    this.fields = fields.filter(({ name, optional }) => !(optional && name.startsWith(PLACEHOLDER_PREFIX)));
     this.primaryKey = definition.primary_key.map((name) => this.getField(name));
-    this.bodyFields = this.fields.filter((field) => !this.primaryKey.includes(field));
+    this.bodyFields = fields.filter((field) => !this.primaryKey.includes(field));
     const embedded = definition.embedded ?? [];
     this.embedded = embedded.map(({ count, by, record }, index) => ({
       isCount: !record,
@@ -164,14 +168,15 @@ export class Collection {
 export class Schema {
   private readonly collections = new Map<string, Collection>();
 
-  /** `json` is a certified schema, and so is valid. Throws `upgrade_required` for a later format. */
+  /** `json` is a certified schema, and so is valid. Throws `upgrade_required` for a later format, or if it `isPublic` and has an unknown key. */
   constructor(
     readonly json: string,
     readonly hash: Uint8Array,
+    isPublic = true,
   ) {
     const definition = parseJson(json, "the schema") as { version: unknown; collections?: CollectionDefinition[] | null };
     checkVersion("the schema", definition.version);
-    checkKnownKeys("schema", definition);
+    if (isPublic) checkKnownKeys("schema", definition);
     const definitions = [...SYSTEM_COLLECTIONS, ...(definition.collections ?? [])];
     for (const collection of definitions) this.collections.set(collection.name, new Collection(collection));
     for (const { name, pins } of definitions) {
