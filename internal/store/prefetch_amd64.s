@@ -21,8 +21,8 @@ TEXT ·prefetchHashes(SB), NOSPLIT, $0-24
 	JMP  condition
 loop:
 	MOVQ (AX), CX
-	PREFETCHT0 (CX)
-	PREFETCHT0 31(CX)
+	PREFETCHT1 (CX)
+	PREFETCHT1 31(CX)
 	ADDQ $8, AX
 condition:
 	CMPQ AX, BX

@@ -21,11 +21,16 @@ func (q *prefetchQueue) addHeader(p *page, height uint16) {
 	// Each address lies just before the end of a cache line, so it loads two.
 	const lineBytes = 64
 	addresses, first := q.reserve(), uintptr(slab.GetAddress(p))+lineBytes-1
-	addresses[0], addresses[1], addresses[2] = first, first+2*lineBytes, first-uintptr(childLinkBytes*int(min(height, 1)))
-	q.count += 3
+	addresses[0], addresses[1], addresses[2], addresses[3] = first, first+2*lineBytes, first+4*lineBytes, first-uintptr(childLinkBytes*int(min(height, 1)))
+	q.count += 4
 }
 
 func (q *prefetchQueue) flush() {
 	prefetchHashes(q.addresses[:q.count])
 	q.count = 0
+}
+
+// prefetchToLevel2 is prefetch for a caller that has many other misses in progress.
+func (p *page) prefetchToLevel2(start, end int) {
+	prefetchToLevel2(uintptr(slab.GetAddress(p))+uintptr(start), end-start)
 }

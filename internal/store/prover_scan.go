@@ -92,7 +92,7 @@ func (s *provenScan) readEntries(leaf *openedPage, items *span, count int) {
 	shareBytes := s.nextBytes/max(count, 1) + 1
 	for step := range count {
 		if s.nextBytes > 0 {
-			s.next.prefetch(step*shareBytes, (step+1)*shareBytes)
+			s.next.prefetchToLevel2(step*shareBytes, (step+1)*shareBytes)
 		}
 		index := s.getIndex(items, step)
 		leaf.revealParts(index, s.parts)
@@ -115,7 +115,7 @@ func (s *provenScan) prepareLeaf(parent *page, items *span, step int, window *le
 			return err
 		}
 		if leaf, byteCount := getLeaf(step); leaf != nil {
-			leaf.prefetch(0, byteCount)
+			leaf.prefetchToLevel2(0, byteCount)
 		}
 	}
 	if step+1 < window.headerEnd {
@@ -152,6 +152,6 @@ func (s *provenScan) scanChildren(current pageIndex, items *span, stepCount *int
 // prefetchInnerChild loads a whole page, because a search and a proof would miss the cache in turn.
 func (s *provenScan) prefetchInnerChild(parent *page, index int) {
 	if child := parent.getResidentChild(index); child != nil {
-		child.prefetch(-childLinkBytes, usualInnerBytes)
+		child.prefetchToLevel2(-childLinkBytes, usualInnerBytes)
 	}
 }

@@ -182,7 +182,7 @@ func (p *Prover) splitDescent(index pageIndex, start, end int32) {
 			}
 		} else if b.searches[start].parts != 0 {
 			offset := int(current.getSlot(item).offset)
-			current.prefetch(offset, min(int(current.getSlot(item+1).offset), offset+maxPrefetchedItemBytes))
+			current.prefetchToLevel2(offset, min(int(current.getSlot(item+1).offset), offset+maxPrefetchedItemBytes))
 		}
 		runEnd := start + 1
 		for runEnd < end && int(b.searches[runEnd].sharedBits) >= labelBits {
