@@ -10,9 +10,11 @@ const (
 	// batchLength reads execute between two turns of the new requests and of the process's other work.
 	// Half of it is the length of the queue, for each worker, above which another worker starts.
 	batchLength = 16
-	// busyLag of execution is more than the leader's window lets a replica of the quorum reach, also with its data on
-	// disk. Above it, the replica declines the requests that allow it.
-	busyLag = time.Second
+	// Above yieldLag of execution, the reads yield more often.
+	yieldLag = 250 * time.Millisecond
+	// Above busyLag, the replica declines the requests that allow it. A slow voter that the quorum needs reaches
+	// it before the leader's window, which keeps that voter's lag near 550 ms, has to slow the writes.
+	busyLag = 400 * time.Millisecond
 	// Above maxExcessLag, each further halvingLag halves the number of reads that execute at once, which compete with
 	// execution for cores and the disk. A write overload alone causes no excess lag, so it does not slow the reads.
 	maxExcessLag, halvingLag = 500 * time.Millisecond, 100 * time.Millisecond
@@ -119,8 +121,8 @@ func (w *worker) run() {
 			continue
 		}
 		// Execution is a chain of short steps, each of which can wait for a batch. Yielding more often refuses
-		// nothing and leaves no processor idle, so it starts long before busyLag.
-		if w.readCount == batchLength || w.readCount >= batchLength/8 && l.handler.getExecutionLag() > busyLag/4 {
+		// nothing and leaves no processor idle, so it starts before busyLag.
+		if w.readCount == batchLength || w.readCount >= batchLength/8 && l.handler.getExecutionLag() > yieldLag {
 			l.poller.yield()
 			w.poll(false)
 			continue
