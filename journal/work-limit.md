@@ -30,24 +30,65 @@ each block, and delay all others.
 ## The limits
 
 My first limit was 64 MiB for a block. The workload with large, often edited profiles has 81 KB of work a write, so ten blocks a
-second carried 8,000 writes. Memory depends on one commit and time on the block, so they now have a limit each: 64 and 256 MiB. The
+second carried 8,000 writes. Memory depends on one commit and time on the block, so they got a limit each: 64 and, at first, 256 MiB. The
 ordinary mix has 4.8 KB a write, and stays one group up to 13,000 writes. A block is split in four and not in two, because each level of splits executes it once more.
 
 ## Deletions
 
 A true bound cannot also promise that a deletion fits: 16 referrers with 256 entries of 128 KiB really are 526 MB. So one deletion in a
-block is exempt, and is committed in batches. The fault check then showed the price: a deletion of 271 MB stopped certificates for 4.2 s with
+block was exempt, and committed in batches. The fault check then showed the price: a deletion of 271 MB stopped certificates for 4.2 s with
 one core a replica, and `pin_limit` 256 allowed 17 GB.
 
-A deletion can only be kept small by refusing its referrers, by the largest pins that they could ever get.
+My first answer assumed that a deletion can only be kept small by refusing its referrers, by the largest pins that they could ever get. It refused
+documents by 1 GiB (5e8bde9), because 256 MiB would have left a documented schema 10 to 20 tags. That was no bound worth having, and the assumption was wrong: a pin is optional. Every client
+already proves an unpinned target from its own tree, so an entry can drop its pins and refuse nothing.
 
-| Bound | Effect |
+| Option | Assessment |
 |---|---|
-| Refuse schemas whose worst deletion exceeds 256 MiB | Three paths, 32 tags and strings of the default size are refused, though the first release documents them. |
-| Refuse documents by 256 MiB | That schema allows 10 to 20 tags, and cannot be changed afterwards. |
-| **Refuse documents by 1 GiB, counting only array entries** | That schema is unaffected, and the worst case is seconds and not minutes. |
+| Delete first, and rewrite the referrers in later blocks | Their entries would prove a deleted document after its receipt. |
+| Unpin the referrers in later blocks, then delete | Sound, but the write can expire first, and the rank of a referrer no longer tells whether it pins. |
+| A large referrer pins nothing, in any index | The tightest bound. But a longer path is defined by the parent's pin, so old and new data could not be checked side by side, and a deletion still reads every referrer. |
+| **The entries of an array index omit the pins above 128 KiB in all** | Chosen, and the only one built. The index that defines the pins is never on an array, so nothing else changes. |
 
-## Result
+A change of pins now rewrites at most 128 KiB of an array index, whichever side of the limit the entries end on. The limit is a constant and not a share by `pin_limit`, so that
+a schema change moves no document across it. What remains is a function of the schema, and a schema above the limit of a block is refused. With texts of 128 KiB and 256 tags,
+that is 50, 98 and 286 MiB for `pin_limit` 16, 64 and 256, so only the last is refused.
+
+The first release stored pins of any size. If a replica took such an entry for one without pins, it would skip it and leave a deleted document there. So it reads one
+entry of each large referrer and does not rely on the job that rewrites them.
+
+| `heavy-array-delete`, 4 voters | Longest certificate gap |
+|---|--:|
+| Before, on 4 cores | 2.0 to 4.2 s |
+| After, on 2 cores | 0.7 and 0.9 s, in two runs that include the writes of the referrers |
+
+After an upgrade from the first release with those referrers, the takedown had its receipt in 0.3 s.
+
+## The limit of a block, again
+
+`BenchmarkBlocksAtTheWorkLimit` spreads the case below over 16 accounts. Three alternating runs, with `memory` at 1 GiB on 2 cores:
+
+| Limit of a block | Peak resident MiB | Slowest write of another account, s | Duration, s |
+|---|---|---|---|
+| 256 MiB | 1,091, 1,063, 1,145 | 1.3, 1.4, 1.6 | 8.9, 10.1, 9.9 |
+| **128 MiB** | 972, 953, 934 | 1.4, 1.5, 1.2 | 8.6, 10.5, 8.5 |
+| 64 MiB | 911, 924, 915 | 0.7, 0.9, 1.0 | 9.8, 9.8, 9.7 |
+
+128 MiB stays within the setting. 64 MiB would refuse twice the schemas, since a deletion must fit a block.
+
+I expected the lower limit to cost nothing, because a backlog already makes blocks follow each other at once. But one of three runs of the large profiles at 12,000 writes/s
+collapsed. The window counts deferred writes as certified bytes, so it enlarges the next block, of which still more is only checked and logged again. With all
+limits divided by four, that reproduces at 9,000 writes/s:
+
+| Leader | Writes/s | Write p99 |
+|---|---|---|
+| Blocks sized by the window | 5,247, 6,219, 4,842 | 9.2, 8.9, 8.8 s |
+| **Also by the last block's work per byte** | 8,603, 8,995 | 0.6, 0.6 s |
+
+Counting only executed bytes in the window would stop the growth, but leave a third of each block deferred; I did not build it. A cap at what the last block executed would
+let one expensive account shrink every block, hence the floor of 256 KiB. The large profiles have not run at 20,000 writes/s since, which needs more than 2 cores.
+
+## The first result
 
 One replica with `--memory 1GiB` stores 16,000 posts of 16 KiB. One account then writes and deletes 16,000 empty posts that quote
 the same 1,000 targets, in writes of 1,000 and then of 250 operations, while another writes likes in a loop. The runs were on 3 cores
