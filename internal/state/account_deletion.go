@@ -25,9 +25,6 @@ func getAccountJobName(height uint64, owner string) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, height), owner...)
 }
 
-// JobsTree is the Plain tree of the jobs.
-const JobsTree = jobsTree
-
 // NewDeletionJobLeaf returns the leaf of JobsTree that makes a genesis state continue the running deletion of an account.
 // The keys are in the order of the owners.
 func NewDeletionJobLeaf(owner string) trie.Leaf {

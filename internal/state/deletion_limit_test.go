@@ -56,7 +56,7 @@ func TestUpgradeRemovesLargeArrayPinsInBoundedSteps(t *testing.T) {
 	f.rules = state.RulesVersion1
 	f.addLargeReferrers()
 	f.rules = state.RulesVersion2
-	for f.executeBlock(); f.countLeaves("$jobs") > 0; f.restartMachine(state.Options{MaxBlockWork: maxBlockWork}) {
+	for f.executeBlock(); f.countLeaves(state.JobsTree) > 0; f.restartMachine(state.Options{MaxBlockWork: maxBlockWork}) {
 		if _, _, byteCount := f.measureBlock(); byteCount > maxStepBytes {
 			t.Fatalf("height %d rewrote %d bytes, expected at most %d", f.height, byteCount, maxStepBytes)
 		}

@@ -29,7 +29,7 @@ type blockExecution struct {
 	effects *Effects
 	// hasNewRules means that Rules differs from that of the previous block.
 	hasNewRules bool
-	// jobKinds includes each kind that has a leaf in jobsTree.
+	// jobKinds includes each kind that has a leaf in JobsTree.
 	jobKinds jobKindSet
 
 	remainingWorkBytes, failedGroupCount int

@@ -14,8 +14,8 @@ import (
 // kind of job, as a group of its own. The work of a step is measured like that of writes, and sets the
 // number of items of the next one.
 
-// jobsTree maps a jobKind and a name, as a key component, to the state of a job. The empty name has the kind's item limit.
-const jobsTree = "$jobs"
+// JobsTree maps a jobKind and a name, as a key component, to the state of a job. The empty name has the kind's item limit.
+const JobsTree = "$jobs"
 
 const (
 	// jobWorkDivisor is the ratio of a group's work limit to the work at which a step aims.
@@ -74,9 +74,9 @@ func getJobKey(kind jobKind, name []byte) []byte {
 // setJob stores the state of a job, whose name is not empty, or deletes the job if state is nil. A rollback
 // of the current write reverts that.
 func (e *execution) setJob(kind jobKind, name, state []byte) {
-	e.writeLeaf(jobsTree, getJobKey(kind, name), state)
+	e.writeLeaf(JobsTree, getJobKey(kind, name), state)
 	e.changedJobKinds |= 1 << kind
-	changes := e.leafChanges[jobsTree]
+	changes := e.leafChanges[JobsTree]
 	last := len(changes.keys) - 1
 	e.undoLog = append(e.undoLog, undoRecord{revert: func() { changes.keys, changes.data = changes.keys[:last], changes.data[:last] }})
 }
@@ -121,7 +121,7 @@ func (o *Options) getStepWorkBytes() int { return o.getMaxGroupBytes() / jobWork
 // It changes nothing only if the kind has no leaf.
 func (e *execution) executeStep() {
 	limitKey := getJobKey(e.jobKind, nil)
-	storedLimit := e.readLeaf(jobsTree, limitKey)
+	storedLimit := e.readLeaf(JobsTree, limitKey)
 	if e.itemLimit == 0 {
 		if e.itemLimit = int(schema.DecodeCount(storedLimit)); storedLimit == nil {
 			e.itemLimit = initialItemLimit
@@ -129,10 +129,10 @@ func (e *execution) executeStep() {
 	}
 	keys := trie.Range{Start: trie.AppendPrefixEnd(nil, limitKey), End: []byte{byte(e.jobKind + 1)}}
 	remainingItemCount := e.itemLimit
-	e.recordError(e.snapshot.Tree(jobsTree).Scan(keys, false, func(key []byte, value trie.Value) bool {
+	e.recordError(e.snapshot.Tree(JobsTree).Scan(keys, false, func(key []byte, value trie.Value) bool {
 		j := job{name: bytes.Clone(schema.String.DecodeComponent(key[1:])), state: bytes.Clone(value.GetPart(0).Data), remainingItemCount: remainingItemCount}
 		e.continueJob(&j)
-		e.writeLeaf(jobsTree, getJobKey(e.jobKind, j.name), j.state)
+		e.writeLeaf(JobsTree, getJobKey(e.jobKind, j.name), j.state)
 		remainingItemCount = min(j.remainingItemCount, remainingItemCount-1)
 		return remainingItemCount > 0 && e.err == nil
 	}))
@@ -142,9 +142,9 @@ func (e *execution) executeStep() {
 		if remainingItemCount > 0 {
 			nextLimit = e.itemLimit // The jobs ended before they measured the limit.
 		}
-		e.writeLeaf(jobsTree, limitKey, schema.AppendCount(nil, uint64(max(nextLimit, 1))))
+		e.writeLeaf(JobsTree, limitKey, schema.AppendCount(nil, uint64(max(nextLimit, 1))))
 	} else if storedLimit != nil {
-		e.writeLeaf(jobsTree, limitKey, nil)
+		e.writeLeaf(JobsTree, limitKey, nil)
 	}
 }
 

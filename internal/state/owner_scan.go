@@ -43,7 +43,7 @@ func (e *execution) queueOwnerScan(owner string, collectionNames []string) {
 	hash := sha256.Sum256([]byte(strings.Join(collectionNames, ",")))
 	jobName := hash[:]
 	e.writeLeaf(deletionsTree, getDeletionKey(jobName, owner), schema.AppendCount(nil, e.height))
-	if e.readLeaf(jobsTree, getJobKey(ownerScanJob, jobName)) == nil {
+	if e.readLeaf(JobsTree, getJobKey(ownerScanJob, jobName)) == nil {
 		e.setJob(ownerScanJob, jobName, e.encodeOwnerScan(ownerScan{Collections: collectionNames}))
 	}
 }

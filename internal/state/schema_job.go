@@ -37,7 +37,7 @@ func ReadScanProgress(snapshot *store.Snapshot, c *catalog.Catalog) (doneCount, 
 	if len(c.Running) == 0 {
 		return 0, 0, nil
 	}
-	value, _, err := snapshot.Tree(jobsTree).Get(getJobKey(schemaJob, []byte(schemaJobName)))
+	value, _, err := snapshot.Tree(JobsTree).Get(getJobKey(schemaJob, []byte(schemaJobName)))
 	if err != nil {
 		return 0, 0, fmt.Errorf("read the progress of the schema change: %w", err)
 	}
