@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
@@ -58,6 +57,8 @@ func (g *schemaGenerator) addCollection(definition *schema.Definition, _ *schema
 func (g *schemaGenerator) addField(definition *schema.Definition, c *schema.CollectionDefinition) {
 	field := g.drawField(definition)
 	field.Optional = true
+	c.Fields = slices.DeleteFunc(c.Fields, func(other schema.FieldDefinition) bool { return other.Name == field.Name && other.Dropped })
+	definition.Drop = slices.DeleteFunc(definition.Drop, func(path string) bool { return path == c.Name+"."+field.Name })
 	c.Fields = slices.Insert(c.Fields, g.IntN(len(c.Fields)), field)
 }
 
@@ -159,7 +160,7 @@ func (g *schemaGenerator) dropMember(definition *schema.Definition, c *schema.Co
 		dropIndexes(definition, c, drawElement(g.Rand, c.Indexes).Name)
 	case g.drawFlag():
 		dropEmbedded(definition, c, func(other schema.EmbeddedDefinition) bool { return other.Name == embedded })
-	case field != "time" && !strings.HasPrefix(field, "Dropped"):
+	case field != "time" && !slices.ContainsFunc(c.Fields, func(other schema.FieldDefinition) bool { return other.Name == field && other.Dropped }):
 		c.Fields = slices.DeleteFunc(c.Fields, func(other schema.FieldDefinition) bool { return other.Name == field })
 		definition.Drop = append(definition.Drop, c.Name+"."+field)
 		dropIndexes(definition, c, field)

@@ -168,10 +168,18 @@ func TestDroppedDataIsRefusedHiddenAndErased(t *testing.T) {
 	definition.Drop = []string{"moderation", "profiles.bio"}
 	text, err = json.Marshal(definition)
 	requireNoError(t, err)
-	f.mustWrite(f.admin, proofjoin.SetSchema(text))
+	receipt, err := f.session.Write(t.Context(), f.admin, proofjoin.SetSchema(text))
+	requireNoError(t, err)
 
 	if exported := f.runCommand("export"); strings.Contains(exported, "secret") || strings.Contains(exported, "moderation") || !strings.Contains(exported, `"name":"name"`) {
 		t.Errorf("the export has dropped data, or lacks the rest:\n%.2000s", exported)
+	}
+	if _, _, err := readFeedPosts(t.Context(), f.session); !errors.Is(err, proofjoin.ErrInvalidRequest) {
+		t.Errorf("a feed with the dropped collection has the error %v, expected ErrInvalidRequest", err)
+	}
+	result, err := f.client.AtHeight(receipt.Height).Query(t.Context(), proofjoin.From("profiles").Limit(1).Build())
+	if requireNoError(t, err); result.Page().At(0).GetString("bio") != "" || len(result.Page().At(0).Fields()) != 3 {
+		t.Errorf("a profile is %v before the erasure, expected bio to be absent", result.Page().At(0).Fields())
 	}
 	// The value must not become that of the new field.
 	put := proofjoin.Put("profiles", proofjoin.Fields{"id": "u1", "owner": "u1", "name": "", "bio": "late"})

@@ -26,7 +26,7 @@ func (c *Catalog) alignDefinition(proposed *schema.Schema) (schema.Definition, e
 		if slices.Contains(c.DroppedCollections, collection.Name) {
 			return definition, fmt.Errorf("collection %q was dropped, and older clients may still write it; choose another name", collection.Name)
 		}
-		if err := drops.checkUnlisted(collection); err != nil {
+		if err := drops.checkUnlisted(findCollection(proposed, collection.Name)); err != nil {
 			return definition, err
 		}
 		stored := findDefinition(&current, collection.Name)
@@ -70,9 +70,9 @@ func (d dropList) checkListed(kind, path string) error {
 	return nil
 }
 
-func (d dropList) checkUnlisted(collection *schema.CollectionDefinition) error {
+func (d dropList) checkUnlisted(collection *schema.Collection) error {
 	paths := []string{collection.Name}
-	for _, field := range collection.Fields {
+	for _, field := range collection.VisibleFields {
 		paths = append(paths, collection.Name+"."+field.Name)
 	}
 	for _, index := range collection.Indexes {
@@ -95,6 +95,8 @@ func (c *Catalog) alignCollection(stored, next *schema.CollectionDefinition, pro
 	if next.Fields, err = alignFields(stored, next, active, proposed, drops); err != nil {
 		return err
 	}
+	// A proposal that is based on a public schema has markers, whose numbers are those of its own order.
+	next.Write.Roles = slices.DeleteFunc(next.Write.Roles, schema.IsDropMarker)
 	for _, index := range stored.Indexes {
 		if _, err := proposed.FindIndex(index.Name); err != nil {
 			if err := drops.checkListed("index", stored.Name+"/"+index.Name); err != nil {
@@ -116,21 +118,29 @@ func alignFields(stored, next *schema.CollectionDefinition, active, proposed *sc
 	for _, field := range active.Fields {
 		definition := &fields[field.Number]
 		switch changed, _ := proposed.FindField(field.Name); {
+		case field.IsDropped && changed != nil && changed.Type != field.Type:
+			return nil, fmt.Errorf("field %q has type %v, but apps may still read a dropped one of type %v; choose another name", field.Name, changed.Type, field.Type)
 		case field.IsDropped:
+			definition.Dropped = true
 		case changed == nil:
 			if err := drops.checkListed("field", stored.Name+"."+field.Name); err != nil {
 				return nil, err
 			}
-			definition.Name, definition.Optional, definition.BlockTime, definition.References = schema.GetPlaceholderName(field.Number), true, false, ""
+			definition.Dropped, definition.Optional, definition.BlockTime, definition.References = true, true, false, ""
 		default:
 			if err := checkRelaxed(field, changed, definition.BlockTime, next.Fields[changed.Number].BlockTime); err != nil {
 				return nil, fmt.Errorf("field %q: %w", field.Name, err)
 			}
 			*definition = next.Fields[changed.Number]
 		}
+		isNameReused := slices.ContainsFunc(proposed.VisibleFields, func(other *schema.Field) bool { return other.Name == field.Name }) ||
+			slices.ContainsFunc(next.Embedded, func(other schema.EmbeddedDefinition) bool { return other.Name == field.Name })
+		if definition.Dropped && isNameReused {
+			definition.Name = schema.GetDropMarker(field.Number)
+		}
 	}
-	for _, field := range proposed.Fields {
-		if _, err := active.FindField(field.Name); err != nil && !field.IsDropped {
+	for _, field := range proposed.VisibleFields {
+		if _, err := active.FindField(field.Name); err != nil {
 			if !field.Optional {
 				return nil, fmt.Errorf("new field %q is required, expected it to be optional", field.Name)
 			}

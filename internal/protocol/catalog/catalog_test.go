@@ -99,8 +99,8 @@ func TestChangeScansOnlyWhatItMust(t *testing.T) {
 		if scans != test.expected {
 			t.Errorf("%s: scans are %s, expected %s", name, scans, test.expected)
 		}
-		if finished.Public.Hash != finished.Declared.Hash || !must(finished.Change(proposed)).IsEqual(finished) || !must(finished.Change(finished.Declared)).IsEqual(finished) {
-			t.Errorf("%s: %s is not public, or changes when it is set again", name, finished.Declared.JSON)
+		if finished.Active.Hash != finished.Declared.Hash || !must(finished.Change(proposed)).IsEqual(finished) || !must(finished.Change(finished.Declared)).IsEqual(finished) {
+			t.Errorf("%s: %s is not active, or changes when it is set again", name, finished.Declared.JSON)
 		}
 	}
 }
@@ -129,6 +129,26 @@ func TestUnsupportedChangesAreExplained(t *testing.T) {
 	_, dropped := finishTasks(must(newSampleCatalog().Change(editSample(t, draftsCollection, "", `"drop": []`, `"drop": ["drafts"]`))))
 	if _, err := dropped.Change(editSample(t)); err == nil || !strings.Contains(err.Error(), "choose another name") {
 		t.Errorf("declaring a dropped collection again gives the error %v, expected a request for another name", err)
+	}
+}
+
+func TestDroppedFieldKeepsItsPositionAndName(t *testing.T) {
+	const bio = `{"name": "bio", "type": "string", "min_bytes": 1, "max_bytes": 9}`
+	dropped := must(newSampleCatalog().Change(editSample(t, bio, `{"name": "new", "type": "int", "optional": true}`, `"drop": []`, `"drop": ["users.bio"]`)))
+	users := must(dropped.Public.FindCollection("users"))
+	if field := must(users.FindStoredField("bio")); !field.IsDropped || field.Number != 1 || must(users.FindField("new")).Number != 2 || !catalog.IsPublic(dropped.Public) {
+		t.Errorf("the public schema is %s, expected the placeholder bio before the new field", dropped.Public.JSON)
+	}
+	if !must(dropped.Change(dropped.Public)).IsEqual(dropped) {
+		t.Error("setting the public schema changes the catalog")
+	}
+	const withNew = `{"name": "new", "type": "int", "optional": true}, {"name": "bio", "optional": true, "type": `
+	if _, err := dropped.Change(editSample(t, bio, withNew+`"bool"}`)); err == nil || !strings.Contains(err.Error(), "choose another name") {
+		t.Errorf("the name with another type has the error %v, expected a request for another name", err)
+	}
+	users = must(must(dropped.Change(editSample(t, bio, withNew+`"string"}`))).Public.FindCollection("users"))
+	if field := must(users.FindField("bio")); field.Number != 3 || len(users.DroppedFields) != 1 {
+		t.Errorf("a new field with the dropped name has the number %d, expected 3", field.Number)
 	}
 }
 

@@ -22,6 +22,11 @@ func clearPrivateKeys(definition *schema.Definition) {
 	for number := range definition.Collections {
 		write := &definition.Collections[number].Write
 		write.DeleterFields, write.Rules = nil, nil
+		for position := range definition.Collections[number].Fields {
+			if field := &definition.Collections[number].Fields[position]; field.Dropped {
+				field.Dropped, write.Roles = false, append(write.Roles, schema.GetDropMarker(position))
+			}
+		}
 	}
 }
 

@@ -181,7 +181,7 @@ func (r Row) GetJoin(name string) Rows {
 }
 
 func (r Row) requireField(name string) *schema.Field {
-	field, err := r.node.collection.FindField(name)
+	field, err := r.node.collection.FindStoredField(name)
 	if err != nil {
 		panic(fmt.Sprintf("collection %q: %v", r.node.collection.Name, err))
 	}
@@ -190,7 +190,14 @@ func (r Row) requireField(name string) *schema.Field {
 
 // GetValue returns the encoded value of a field, or nil if it is absent. It aliases the result.
 func (r Row) GetValue(name string) schema.Value {
-	return r.node.collection.ReadValue(r.requireField(name), r.Key(), r.Body())
+	return r.readValue(r.requireField(name))
+}
+
+func (r Row) readValue(field *schema.Field) schema.Value {
+	if field.IsDropped {
+		return nil
+	}
+	return r.node.collection.ReadValue(field, r.Key(), r.Body())
 }
 
 func (r Row) getTypedValue(name string, expected schema.Type) schema.Value {
@@ -198,7 +205,7 @@ func (r Row) getTypedValue(name string, expected schema.Type) schema.Value {
 	if field.Type != expected {
 		panic(fmt.Sprintf("collection %q: field %q has type %v, expected %v", r.node.collection.Name, name, field.Type, expected))
 	}
-	return r.node.collection.ReadValue(field, r.Key(), r.Body())
+	return r.readValue(field)
 }
 
 // GetString returns a string field, or "" if it is absent.

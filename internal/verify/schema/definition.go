@@ -40,6 +40,8 @@ type FieldDefinition struct {
 	BlockTime bool `json:"block_time,omitempty"`
 	// References names the collection whose primary key this field holds.
 	References string `json:"references,omitempty"`
+	// Dropped is set by the cluster on the placeholder of a dropped field.
+	Dropped bool `json:"dropped,omitempty"`
 }
 
 // WriteDefinition declares who may write a collection, in addition to the admin role.

@@ -117,10 +117,10 @@ func (c compiler) compileFields(collection *Collection, definition *CollectionDe
 	bodyFieldCount := 0
 	for number, fieldDefinition := range definition.Fields {
 		field, err := newField(fieldDefinition)
-		if err = cmp.Or(checkNewName(fieldDefinition.Name, collection.FindField), err); err != nil {
+		if err = cmp.Or(checkNewName(fieldDefinition.Name, collection.FindStoredField), err); err != nil {
 			return c.Errorf(strictjson.JoinIndex(path, "fields", number), "%w", err)
 		}
-		field.Number, field.BodyIndex = number, -1
+		field.Number, field.BodyIndex, field.IsDropped = number, -1, isDropped(definition, number)
 		if !slices.Contains(definition.PrimaryKey, field.Name) {
 			field.BodyIndex = bodyFieldCount
 			bodyFieldCount++
@@ -157,7 +157,7 @@ func (f *Field) isRequiredScalar() bool { return !f.Optional && f.Type < JSON }
 
 func newField(definition FieldDefinition) (*Field, error) {
 	field := &Field{
-		Name: definition.Name, Optional: definition.Optional, IsDropped: isPlaceholder(definition), MinBytes: definition.MinBytes,
+		Name: definition.Name, Optional: definition.Optional, MinBytes: definition.MinBytes,
 		MaxBytes: cmp.Or(definition.MaxBytes, defaultMaxBytes), MaxItems: cmp.Or(definition.MaxItems, defaultMaxItems),
 		Min: *cmp.Or(definition.Min, new(int64(math.MinInt64))), Max: *cmp.Or(definition.Max, new(int64(math.MaxInt64))),
 	}
@@ -167,6 +167,8 @@ func newField(definition FieldDefinition) (*Field, error) {
 	switch {
 	case field.Name == "collection":
 		return nil, errors.New(`the name "collection" is reserved for JSON Lines records`)
+	case definition.Dropped && !definition.Optional:
+		return nil, errors.New("a dropped field must be optional")
 	case field.Type == typeCount:
 		return nil, fmt.Errorf("type is %.64q, expected string, int, timestamp, bool, json or string_array", definition.Type)
 	case field.Type.getWidth() != 0 && (definition.MinBytes != 0 || definition.MaxBytes != 0):

@@ -56,7 +56,7 @@ func (c compiler) newEmbedded(collection *Collection, definition EmbeddedDefinit
 	case slices.ContainsFunc(collection.Embedded, func(other *Embedded) bool { return other.Name == embedded.Name }):
 		return nil, fmt.Errorf("name %q is already in use", embedded.Name)
 	}
-	return embedded, checkNewName(definition.Name, collection.FindField)
+	return embedded, checkNewName(definition.Name, collection.FindStoredField)
 }
 
 func (c compiler) compileIndexes(collection *Collection, definition *CollectionDefinition, path string) error {

@@ -14,6 +14,8 @@ interface FieldDefinition {
   max?: Int;
   block_time?: boolean;
   references?: string;
+  /** Only a declared schema has this key. A public one marks a dropped field by a role. */
+  dropped?: boolean;
 }
 
 interface IndexDefinition {
@@ -31,12 +33,11 @@ interface CollectionDefinition {
   fields: FieldDefinition[];
   primary_key: string[];
   countable?: boolean;
+  write?: { roles?: string[] };
   indexes?: IndexDefinition[];
   embedded?: { name: string; count?: string; by?: string; record?: string }[];
   pins?: { indexes: string[]; paths: { path: string }[] };
 }
-
-const PLACEHOLDER_PREFIX = "Dropped__";
 
 /** The keys of each object of a schema, by the key that holds the object. */
 const KNOWN_KEYS: Readonly<Record<string, readonly string[]>> = {
@@ -127,7 +128,9 @@ export class Collection {
   constructor(definition: CollectionDefinition) {
     this.name = definition.name;
     const fields = definition.fields.map(compileField);
-    this.fields = fields.filter(({ name, optional }) => !(optional && name.startsWith(PLACEHOLDER_PREFIX)));
+    this.fields = fields.filter(
+      ({ number, optional, dropped }) => !dropped && !(optional && definition.write?.roles?.includes(`Dropped__${number}`)),
+    );
     this.primaryKey = definition.primary_key.map((name) => this.getField(name));
     this.bodyFields = fields.filter((field) => !this.primaryKey.includes(field));
     const embedded = definition.embedded ?? [];
