@@ -153,7 +153,7 @@ func (t *BatchTree) addChange(key, value []byte, deleted bool) {
 // DeleteRange removes the entries of r, those of earlier calls to Put included.
 func (t *BatchTree) DeleteRange(r trie.Range) error {
 	t.changes = slices.DeleteFunc(t.changes, func(pending change) bool { return r.Contains(pending.getKey()) })
-	scan := scanner{tree: t.base, expectedCount: math.MaxInt}
+	scan := scanner{tree: t.base, expectedCount: math.MaxInt, readsGroupsInPlace: true}
 	return scan.run(r, func(key []byte, _ trie.Value) bool {
 		t.changes = append(t.changes, change{key, nil, uint16(len(key)), true})
 		return true

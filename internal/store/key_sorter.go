@@ -13,8 +13,8 @@ type sortEntry uint64
 // keySorter sorts byte strings stably. It sorts integers that hold the first bits in which the keys
 // differ, which is several times faster than comparing the keys through a function. It is reusable.
 type keySorter struct {
-	entries   []sortEntry
-	indexMask sortEntry
+	entries, buffer []sortEntry
+	indexMask       sortEntry
 }
 
 // sort returns the indexes below count in the order of their keys. They are valid until the next call.
@@ -49,11 +49,43 @@ func (s *keySorter) sortGroup(entries []sortEntry, getKey func(index int) []byte
 			entries[position] |= sortEntry(1<<63|binary.BigEndian.Uint64(piece[:])>>1) &^ s.indexMask
 		}
 	}
-	slices.Sort(entries)
+	s.sortIntegers(entries)
 	for start, end := 0, 0; start < len(entries); start = end {
 		for piece := entries[start] &^ s.indexMask; end < len(entries) && entries[end]&^s.indexMask == piece; end++ {
 			entries[end] &= s.indexMask
 		}
 		s.sortGroup(entries[start:end], getKey)
 	}
+}
+
+// sortIntegers sorts entries whose indexes ascend. Many take a radix sort, which mispredicts no branch.
+func (s *keySorter) sortIntegers(entries []sortEntry) {
+	const minRadixCount = 64
+	if len(entries) < minRadixCount {
+		slices.Sort(entries)
+		return
+	}
+	var differences sortEntry
+	for _, entry := range entries {
+		differences |= entry ^ entries[0]
+	}
+	s.buffer = slices.Grow(s.buffer[:0], len(entries))
+	source, target := entries, s.buffer[:len(entries)]
+	for differences &^= s.indexMask; differences != 0; source, target = target, source {
+		shift := bits.TrailingZeros64(uint64(differences)) & 63
+		differences &^= 0xff << shift
+		var starts [256]int32
+		for _, entry := range source {
+			starts[byte(entry>>shift)]++
+		}
+		var total int32
+		for digit, count := range &starts {
+			starts[digit], total = total, total+count
+		}
+		for _, entry := range source {
+			target[starts[byte(entry>>shift)]] = entry
+			starts[byte(entry>>shift)]++
+		}
+	}
+	copy(entries, source)
 }

@@ -74,7 +74,7 @@ type packer struct {
 
 	entries, groups []item
 	reader          record.Reader
-	writer          record.Writer
+	packed          []byte
 }
 
 func (k *packer) reset() {
@@ -140,19 +140,20 @@ func (k *packer) newGroup(entries []item) item {
 	return k.newHashedGroup(entries, &digest)
 }
 
+// newHashedGroup requires linked entries.
 func (k *packer) newHashedGroup(entries []item, digest *trie.Digest) item {
 	total, last := summary{Aggregate: digest.Aggregate}, &entries[len(entries)-1]
 	var changes uint32
-	k.writer.Reset(k.writer.Bytes[:0])
+	list, sharedLength := k.packed[:0], 0
 	for index := range entries {
 		entry := &entries[index]
-		k.writer.Append(entry.getKey(), entry.getValue())
+		list, sharedLength = record.AppendItem(list, sharedLength, entry.getKey(), entry.getValue()), int(entry.bit>>3)
 		total.byteCount, changes = total.byteCount+uint64(len(entry.data)), changes|min(entry.changes, 1)<<index
 	}
 	var buffer [128]byte
 	id := appendID(buffer[:0], last.getKey(), countSharedBits(entries[0].getKey(), last.getKey()))
-	group := k.scratch.newChildItem(k.kind, id, leafHeight, &digest.Hash, total, k.writer.Bytes)
-	group.changes, group.bit = changes, last.bit
+	group := k.scratch.newChildItem(k.kind, id, leafHeight, &digest.Hash, total, list)
+	group.changes, group.bit, k.packed = changes, last.bit, list
 	return group
 }
 

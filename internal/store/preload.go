@@ -13,8 +13,8 @@ import (
 // preloadTaskBytes is the data size of the subtrees that Preload reads from one snapshot.
 const preloadTaskBytes = 8 << 20
 
-// Preload reads the inner pages, and then the leaves if all fit in the cache. It only saves later reads
-// their latency, so run it in the background.
+// Preload reads the inner pages, then the leaves if all fit in the cache, and then expands groups into up to half of it.
+// It only saves later reads and commits their latency, so run it in the background.
 func (s *Store) Preload(ctx context.Context) error {
 	evictionCount := s.cache.evictionCount.Load()
 	if _, err := s.preloadPages(ctx, isInnerChild); err != nil {
@@ -26,17 +26,27 @@ func (s *Store) Preload(ctx context.Context) error {
 	}
 	isComplete, err := s.preloadPages(ctx, isAnyChild)
 	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
 	s.cache.isComplete.Store(isComplete && s.cache.evictionCount.Load() == evictionCount)
-	return err
+	s.maintenanceMutex.Unlock()
+	if !isComplete {
+		return err
+	}
+	hasRoom := func() bool { return s.cache.residentBytes.Load() < s.cache.getTargetBytes()/2 }
+	return s.visitTrees(ctx, hasRoom, expandGroups)
 }
 
-// preloadPages reads the children that shouldLoad selects, until the cache is full. Smaller trees come
-// first, because each of their entries is likelier to be used.
+// preloadPages reads the children that shouldLoad selects, until the cache is full.
 func (s *Store) preloadPages(ctx context.Context, shouldLoad func(parent *page, index int) bool) (isComplete bool, err error) {
+	hasRoom := func() bool { return s.cache.residentBytes.Load() < s.cache.getTargetBytes()*15/16 }
+	err = s.visitTrees(ctx, hasRoom, func(tree Tree, r trie.Range) (bool, error) { return loadLevel(tree, r, shouldLoad) })
+	return err == nil && hasRoom(), err
+}
+
+// visitTrees calls visit for each range of each tree until that is finished, while hasRoom holds. Smaller trees
+// come first, because each of their entries is likelier to be used.
+func (s *Store) visitTrees(ctx context.Context, hasRoom func() bool, visit func(tree Tree, r trie.Range) (isFinished bool, err error)) error {
 	trees := s.Latest().ListTrees()
 	slices.SortStableFunc(trees, func(a, b TreeSize) int { return cmp.Compare(a.EntryCount, b.EntryCount) })
-	hasRoom := func() bool { return s.cache.residentBytes.Load() < s.cache.getTargetBytes()*15/16 }
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(2 * s.backgroundReaders.batchCount)
 	for _, size := range trees {
@@ -51,14 +61,24 @@ func (s *Store) preloadPages(ctx context.Context, shouldLoad func(parent *page, 
 			var err error
 			for isFinished := false; !isFinished && err == nil && hasRoom() && ctx.Err() == nil; {
 				latest, pin := s.pinLatest()
-				isFinished, err = loadLevel(s.getBackgroundTree(latest, size.Name), r, shouldLoad)
+				isFinished, err = visit(s.getBackgroundTree(latest, size.Name), r)
 				pin.Release()
 			}
 			return err
 		})
 	}
-	err = cmp.Or(group.Wait(), ctx.Err())
-	return err == nil && hasRoom(), err
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// expandGroups expands the groups in r. The first change of a packed group would hash all its entries.
+func expandGroups(tree Tree, r trie.Range) (isFinished bool, err error) {
+	w := walk{tree: tree, visit: func(_ *page, _ int, child *page) (err error) {
+		for index := 0; child != nil && child.height == bucketHeight && index < int(child.count) && err == nil; index++ {
+			_, err = tree.getChild(child, index)
+		}
+		return err
+	}}
+	return true, w.visitAll(r)
 }
 
 // loadLevel loads the selected children in r of all pages in memory at once, so that those that are adjacent

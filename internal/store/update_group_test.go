@@ -53,3 +53,18 @@ func TestExpandedGroupsSurviveCommits(t *testing.T) {
 		checkBlocks(t, store)
 	}
 }
+
+func TestPreloadExpandsGroups(t *testing.T) {
+	g, options, expected, name := newGenerator(1), newSmallOptions(), newModel(), getTreeName(0)
+	for index := range 256 {
+		expected[0][string([]byte{1, byte(index), 0x55})] = trie.NewValue([]byte{1})
+	}
+	options.CacheBytes = 1 << 30
+	store := loadStore(t, options, expected)
+	requireNoError(t, store.Preload(t.Context()))
+	if groupCount, packedCount := countGroups(store.Latest().trees[name].top); groupCount != 32 || packedCount != 0 {
+		t.Errorf("%d of %d groups have no expansion, expected 0 of 32", packedCount, groupCount)
+	}
+	g.checkSnapshot(t, store.Latest(), expected)
+	checkBlocks(t, store)
+}

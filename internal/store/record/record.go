@@ -29,9 +29,13 @@ func (w *Writer) Reset(destination []byte) { w.Bytes, w.previousKey = destinatio
 // Append appends an item.
 func (w *Writer) Append(key, payload []byte) {
 	sharedLength := countSharedBytes(key, w.previousKey)
-	w.Bytes = codec.AppendPrefixed(binary.AppendUvarint(w.Bytes, uint64(sharedLength)), key[sharedLength:])
-	w.Bytes = codec.AppendPrefixed(w.Bytes, payload)
+	w.Bytes = AppendItem(w.Bytes, sharedLength, key, payload)
 	w.previousKey = append(w.previousKey[:sharedLength], key[sharedLength:]...)
+}
+
+// AppendItem appends to list an item whose key shares exactly sharedLength bytes with the previous one.
+func AppendItem(list []byte, sharedLength int, key, payload []byte) []byte {
+	return codec.AppendPrefixed(codec.AppendPrefixed(binary.AppendUvarint(list, uint64(sharedLength)), key[sharedLength:]), payload)
 }
 
 // Reader decodes items from untrusted input. Key is valid until the next item, and Payload aliases the input.
@@ -57,9 +61,20 @@ func (r *Reader) Next() bool {
 // Find returns the payload of key in list, or nil. It copies no key.
 func Find(list, key []byte) []byte {
 	// matchedLength is the length of the prefix that key shares with the current item's key.
-	for reader, matchedLength := codec.NewReader(list), 0; reader.Remaining() > 0; {
-		sharedLength := reader.ReadCount("shared key length", MaxKeyBytes)
-		suffix, payload := reader.ReadPrefixed("key suffix", MaxKeyBytes), reader.ReadPrefixed("payload", maxPayloadBytes)
+	for matchedLength := 0; len(list) > 0; {
+		var sharedLength int
+		var suffix, payload []byte
+		// In nearly every item of a group, each length has one byte.
+		if len(list) > 2 && list[0]|list[1] < 0x80 && 2+int(list[1]) < len(list) && int(list[2+list[1]]) < min(0x80, len(list)-2-int(list[1])) {
+			start := 3 + int(list[1])
+			end := start + int(list[start-1])
+			sharedLength, suffix, payload, list = int(list[0]), list[2:start-1], list[start:end:end], list[end:]
+		} else {
+			reader := codec.NewReader(list)
+			sharedLength = reader.ReadCount("shared key length", MaxKeyBytes)
+			suffix, payload = reader.ReadPrefixed("key suffix", MaxKeyBytes), reader.ReadPrefixed("payload", maxPayloadBytes)
+			list = list[len(list)-reader.Remaining():]
+		}
 		if sharedLength < matchedLength {
 			break
 		}

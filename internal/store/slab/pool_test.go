@@ -15,6 +15,7 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 	stock := Stock{Pool: pool}
 	var blocks []Block
 	for step := range 20000 {
+		stock.Reserve(Round(1 + random.IntN(maxClassBytes+500)))
 		if index := random.IntN(len(blocks) + 500); index < len(blocks) {
 			content := getBytes(blocks[index])
 			for _, value := range content {
@@ -36,6 +37,20 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 	stock.ReturnBlocks()
 	if pool.Free(blocks...); pool.Reclaim(0) != nil || pool.GetUsedBytes() != 0 || pool.GetTotalBytes() != 0 {
 		t.Errorf("an empty pool has %d used and %d total bytes, expected none", pool.GetUsedBytes(), pool.GetTotalBytes())
+	}
+}
+
+func TestStockTakesReservedBlocksInOrder(t *testing.T) {
+	stock := Stock{Pool: NewPool(1 << 20)}
+	var reserved []Address
+	for address := stock.Reserve(128); address != 0; address = stock.Reserve(128) {
+		reserved = append(reserved, address)
+	}
+	for index := range 5 * stockLength {
+		if taken := stock.Take(128); taken.Start != reserved[index] {
+			t.Fatalf("block %d starts at %x, expected %x", index, taken.Start, reserved[index])
+		}
+		reserved = append(reserved, stock.Reserve(128))
 	}
 }
 

@@ -2,8 +2,8 @@ package slab
 
 const (
 	// refillLength is the number of blocks of one class that a Stock takes from its pool at once.
-	refillLength = 4
-	stockLength  = 4 * refillLength
+	refillLength = 8
+	stockLength  = 2 * refillLength
 )
 
 // Stock allocates many blocks on one goroutine.
