@@ -181,6 +181,9 @@ func TestDroppedDataIsRefusedHiddenAndErased(t *testing.T) {
 	if requireNoError(t, err); result.Page().At(0).GetString("bio") != "" || len(result.Page().At(0).Fields()) != 3 {
 		t.Errorf("a profile is %v before the erasure, expected bio to be absent", result.Page().At(0).Fields())
 	}
+	if profile, err := proofjoin.DecodeRow[struct{ Bio *string }](result.Page().At(0)); err != nil || profile.Bio != nil {
+		t.Errorf("a decoded profile has the bio %v and the error %v, expected neither", profile.Bio, err)
+	}
 	// The value must not become that of the new field.
 	put := proofjoin.Put("profiles", proofjoin.Fields{"id": "u1", "owner": "u1", "name": "", "bio": "late"})
 	if _, err := staleSession.Write(t.Context(), f.admin, put); getReason(err) != "invalid_document" {

@@ -81,7 +81,7 @@ func decodeField(destination reflect.Value, m *member, row query.Row) error {
 	if err != nil {
 		return err
 	}
-	value := row.Collection().ReadValue(field, row.Key(), row.Body())
+	value := row.GetValue(field.Name)
 	if destination.Kind() == reflect.Pointer {
 		element := reflect.New(destination.Type().Elem())
 		if value != nil {
