@@ -64,14 +64,19 @@ func (f *forwardedRequests) takeRefusals(request *forwardedRequest) (indexes []i
 	return indexes
 }
 
-// addRefusals reads the content of a message of kindRefusal, and gives the refusals of open requests to gate.
+// addRefusals reads the content of a message of kindRefusal, and gives the refusals to gate.
 func (f *forwardedRequests) addRefusals(reader *codec.Reader, gate *flow.Gate) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for now := time.Now(); reader.Remaining() > 0 && reader.Err() == nil; {
 		request, code := f.byID[reader.ReadUint64()], reader.ReadCount("write index and scope", 2*state.MaxBlockWriteCount)
-		if index := code / 2; request != nil && reader.Err() == nil && index < len(request.writes) {
-			gate.AddRefusal(now, request.writes[index], code%2 == 1)
+		switch index, isAccountOnly := code/2, code%2 == 1; {
+		case reader.Err() != nil:
+		case request == nil && !isAccountOnly:
+			// A lagging replica ends its requests at once. Without a limit, it would take the whole overload.
+			gate.AddRefusal(now, nil, false)
+		case request != nil && index < len(request.writes):
+			gate.AddRefusal(now, request.writes[index], isAccountOnly)
 			request.refusedIndexes = append(request.refusedIndexes, index)
 			select {
 			case request.hasRefusals <- struct{}{}:

@@ -32,6 +32,17 @@ func TestRefusalReachesItsRequestAndTheGate(t *testing.T) {
 	}
 }
 
+func TestOverloadReachesTheGateAfterTheRequestHasEnded(t *testing.T) {
+	for code, isAdmitted := range map[byte]bool{2: false, 3: true} {
+		forwarded, request := openTestRequest()
+		forwarded.close(request)
+		gate, start, reader := &flow.Gate{}, time.Now(), codec.NewReader(append(binary.BigEndian.AppendUint64(nil, request.id), code))
+		if forwarded.addRefusals(&reader, gate); gate.Admit(start, request.writes[:1]) != isAdmitted {
+			t.Errorf("after code %d, admission is %v, expected %v", code, !isAdmitted, isAdmitted)
+		}
+	}
+}
+
 func FuzzRefusals(f *testing.F) {
 	f.Add([]byte{3})
 	f.Fuzz(func(t *testing.T, data []byte) {

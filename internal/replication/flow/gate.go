@@ -43,7 +43,7 @@ type limit struct {
 	credit float64
 }
 
-// AddRefusal records that the leader has refused an encoded write.
+// AddRefusal records that the leader has refused an encoded write, which it needs only if isAccountOnly.
 func (g *Gate) AddRefusal(now time.Time, data []byte, isAccountOnly bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
