@@ -130,6 +130,32 @@ func TestLargeAccountDoesNotDelayTheDeletionOfAnother(t *testing.T) {
 	}
 }
 
+func TestAccountThatJoinsAScanLateAwaitsTheNextPass(t *testing.T) {
+	seed := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{})
+	var documents []schema.Document
+	for index, owner := range slices.Concat([]string{"ann", "bob"}, slices.Repeat([]string{"cat"}, 3000), []string{"ann", "bob"}) {
+		documents = append(documents, seed.encodeDocument("notes", fields{"id": fmt.Sprintf("%04d", index), "owner": owner, "text": "", "created_at": "2020-01-01T00:00:00Z"}))
+	}
+	f := newFixture(t, seed.machine.GetSchema(), state.Options{MaxBlockWork: 4 << 10}, documents...)
+	f.expectStatus(write.Applied, "ann", newDeleteAccount("ann"))
+	for f.readBody("notes", "0000") != nil {
+		f.executeBlock()
+	}
+	f.expectStatus(write.Applied, "bob", newDeleteAccount("bob"))
+	for !f.isDeletionDone("ann") {
+		f.executeBlock()
+	}
+	if f.isDeletionDone("bob") || f.readBody("notes", "0001") == nil || f.readBody("notes", "3003") != nil {
+		t.Fatal("expected the first pass to delete only the last note of bob, and to leave that deletion running")
+	}
+	for !f.isDeletionDone("bob") {
+		f.executeBlock()
+	}
+	if count := f.countLeaves("notes"); count != 3000 {
+		t.Errorf("found %d notes, expected the 3000 of cat", count)
+	}
+}
+
 func TestCheckFindsADocumentOfADeletedAccount(t *testing.T) {
 	seed := newDefaultFixture(t)
 	s := seed.machine.GetSchema()
