@@ -152,6 +152,7 @@ slowest of the 60 had used 6.8 of 8.
 
 The threshold is now 1 s. With the data on disk, a lag of 300 to 700 ms is normal, and shedding from 150 ms left so few reads active that 8% of the feeds timed out on a replica
 whose cores and disk had room. The cost is that `busy` no longer relieves a voter that the quorum needs, because the leader's window keeps its lag below that.
+The two were then [separated](write-backpressure.md#an-overload-with-the-data-on-disk). The active reads follow the lag behind the quorum, and `busy` starts at 400 ms, which is between the two earlier values and was not compared with them.
 
 ## Large requests and slow clients
 

@@ -89,6 +89,7 @@ too early that another loss was tolerable. It now waits for the end of the chang
 
 Both ways leave the blocks that arrive meanwhile, so the sync is faster exactly if it ends before the replay of the present backlog would. The replica knows that backlog in blocks, and the time of its recent blocks.
 It does not know the speed of a sync before it has done one, so it assumes a fifth of the 250 MB/s of `state-sync.md`, plus 4 s.
+One-core replicas then copied only 18 MB/s, so the assumed rate is now 10 MiB/s for each of up to five cores.
 
 | Option | Why not |
 |---|---|

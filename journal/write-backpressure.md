@@ -334,3 +334,42 @@ I had tried and dropped that delay earlier, on runs with killed voters, where th
 ### The cost of intake
 
 In a profile of a one-core leader at 8,000 writes/s, half of which it took from clients, signatures were 34% of the CPU time, `SubmitWrites` 2.3% and the queue 1.4%. So nothing else in this path was worth optimizing.
+
+## An overload with the data on disk
+
+**Problem.** One replica on disk, offered 20,000 writes/s, timed out 10 to 13% of the calls instead of refusing them, acknowledged up to a quarter of the executed writes too late, and had a read p99 of
+seconds. Another took 799 MiB with `memory` at 256 MiB. I had expected the leader's queue to be too long. It was none of the five causes:
+
+| Cause | How it showed | Change |
+|---|---|---|
+| The SDK had its own queue. It sends 200 requests a second and allows 256 at an endpoint, so above 1.3 s of latency the excess waited in the client, oldest first, until its timeout. The leader saw less than the 1.5 s at which it refuses. | By reading. `TestClientAtItsLimitOfRequestsSendsLargerOnes` fails without the change. | While a request waits, the next one grows for up to 200 ms. |
+| The window took a wait for cache space for a delay of the links. That wait follows a commit, so it separates a payload's certificate from that of the next empty block, whose whole queueing time then counted. | Four 8-core voters at 2.8 GB and 1,400 MiB held a root age of 2.3 s, with 20 to 30 blocks committed and not executed. The model with such a wait reaches 5.4 s. | A measurement also needs two empty blocks that kept their distance: 1.6 s in the model. The first block of an empty window no longer grows with the horizon. |
+| One second of lag cut the active reads to two, although the replica was the quorum and the window was already slowing the writes. | By reading, and a read p99 of 2.5 s in that run | Only lag behind the newest certificate counts, or over 1.5 s behind the log. |
+| Blocks followed the rate alone. Those of 3,000 writes replaced more pages than a cache of 130 MB holds. | 281 MB of slabs | A block takes at most 1/4,096 of `memory`. |
+| A lagging replica forwards a request and ends it at once, so it ignored the leader's refusals and had no gate. | In an overload of four voters, the one that was 5 s behind forwarded 58,000 writes/s, and the others 20,000 to 34,000. | A refusal starts the gate after its request has ended too. With `write_cost` and one late replica, goodput was the same before and after, 1,802 and 1,838/s, and the first run was not repeated. |
+
+One replica with `memory` at 256 MiB, at scale 0.0005 on tmpfs, shared 3 vCPUs of a busy 32-vCPU AMD EPYC KVM guest with a generator that offered 20,000 writes/s and 200 feeds/s:
+
+| Build | Acknowledged/s | Write p50, s | Read p99, ms | Root age p99, s | Peak memory, MiB |
+|---|---|---|---|---|---|
+| 941d7b3 | 3,427, 2,989 | 2.5, 2.4 | 461, 324 | 3.2, 3.3 | 461, 506 |
+| 1af8f75, with the first, third and fourth change | 7,137 | 0.9 | 62 | 1.2 | 255 |
+| 75d69a5, with the second, a changed store and the change stream, on a busier machine | 3,874, 4,148 | 1.0, 0.9 | 89, 152 | 1.0, 1.4 | 242, 245 |
+
+### A pure delay of 350 to 900 ms is still not learned in an overload
+
+With `execution_delay` at 600 ms, an overload got 4,557 of about 8,000 writes/s, and the model with two stages gets 3,049. An empty block behind a payload always waits for that payload's own execution, so
+it measures nothing, and the delay decays to the assumed 250 ms. A longer delay trips the stop for an overdue certificate, which makes room for a measurement. Below the capacity there is no loss.
+
+| Tried in the model | Writes/s of 8,000 | Cost |
+|---|---|---|
+| Decay only after a distance of 150 ms | 3,449 | None, and too little gain |
+| An assumed delay of 300 ms, with blocks of a fifth or a sixth | 3,981, 5,010 | A long pipeline takes 1.35 s, and blocks with a fixed cost are refused |
+
+Not built: trusting a measurement for some seconds, and then draining the window to repeat it. One false measurement would then hold the horizon at 2.5 s for that time, and on real disks those are the common case.
+
+### Four voters at 70% of their capacity
+
+Four 2-core voters executed about 14,000 writes/s, and three generators offered 10,000 for 35 s, at 29fb5e1. Pausing two voters for 5 s failed 130 of 350,178 writes, and 75 of 349,466 with the leader among them.
+Killing them for 5 s failed 69% of that run's writes, and killing all four 62%, because a replica served only 15 to 21 s after its start. It replayed 110 to 140 blocks, which are 8 s of work on a warm cache, at 4,000 to 6,000 writes/s,
+and the preload beside that took 16 s in place of 2 to 4. A replica now finishes the preload before a long replay. No flow control can hide an outage that outlasts the calls' timeout.
