@@ -15,8 +15,6 @@ import (
 // similar numbers of referrers share a tier, and so a subtree, whose size falls as that number grows. A block keeps each
 // copy equal to its entry. It raises tiers from samples and never lowers one, so they depend on the history. See journal/frequent-targets.md.
 const (
-	// tierBits is the base 2 logarithm of the ratio between the numbers of referrers of adjacent tiers.
-	tierBits = 3
 	// minCopiedCount is the smallest embedded count that gives a copy. Each change of the count then rewrites one more entry.
 	minCopiedCount = 256
 	// maxCopiedBytes limits the parts of an entry that has a copy. Beside a larger one, a shorter path saves little.
@@ -28,7 +26,7 @@ const (
 )
 
 func computeTier(referrerCount uint64) uint8 {
-	return uint8(max(bits.Len64(referrerCount)-1, tierBits) / tierBits)
+	return uint8(bits.Len64(referrerCount) - 1)
 }
 
 // GetPinTier returns the tier of a target with referrerCount referrers along p, or 0 if they give it no copy.
