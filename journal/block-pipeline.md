@@ -76,8 +76,3 @@ A non-voting replica serves only roots that voters have certified, so their chec
 
 Executing only the one block again needs a store that can go back to an older snapshot. The replica instead restarts from its
 checkpoint and keeps all checks on, so a faulty peer can cause that once.
-
-## Not done
-
-A cache of decompressed public keys would save 5.5 µs a hit. The reasons in [write-path.md](write-path.md#signatures) still hold: it
-would hit in a small benchmark and miss at 30 million users.
