@@ -20,8 +20,8 @@ import (
 
 const (
 	dialTimeout = 5 * time.Second
-	// readBufferBytes lets one system call read a typical feed.
-	readBufferBytes = 64 << 10
+	// readBufferBytes holds the headers. Most of a body goes straight into the caller's buffer, which is in the CPU cache.
+	readBufferBytes = 4 << 10
 	// writeBufferBytes lets one system call send a typical batch of writes.
 	writeBufferBytes = 32 << 10
 )
