@@ -58,7 +58,7 @@ type Options struct {
 	// they work. A server-side client with much traffic sets it to the number of endpoints.
 	ActiveEndpoints int
 	// MaxInFlight limits the concurrent read requests, and so the connections, to one endpoint.
-	// Further calls wait in a queue, newest first. Raise it if rate times round trip comes near it.
+	// Further calls wait in a queue. Raise it if rate times round trip comes near it.
 	MaxInFlight int
 	// MaxAge is the freshness bound of new sessions.
 	MaxAge time.Duration

@@ -48,7 +48,7 @@ The budget bounded requests per call, but nothing bounded calls, and each lost h
 closes an HTTP/1.1 connection. The simulated replicas had no capacity and their connections no cost. Four changes followed:
 
 - At most 64 attempts are in flight to an endpoint, counted until verification ends, because the client may be the bottleneck.
-- Further calls queue, newest first. No early hedge is sent while the queue is not empty.
+- Further calls queue, newest first ([later](load-generator.md#the-highest-read-rate) only once one has waited 100 ms). No early hedge is sent while the queue is not empty.
 - An attempt outlives its call by up to 2 seconds, instead of being canceled.
 - Retries draw on the budget while no request succeeds. When all replicas lag, 10,000 calls now take about 11,200 requests.
 

@@ -155,6 +155,27 @@ func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
 }
 
 // The backlog of an outage is six times the limit of attempts, and new calls take 70% of the capacity.
+func TestBriefStallDelaysNoReadByMuchMoreThanItsLength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip, stall = 4 * time.Millisecond, 40 * time.Millisecond
+		replicas, pool := newFleet(t, 1, 1)
+		resumeTime := time.Now().Add(stall)
+		replicas.setFault(1, func(request *http.Request) (string, error) {
+			return answerAfter(max(time.Until(resumeTime), 0)+roundTrip, "valid", nil)(request)
+		})
+		var calls sync.WaitGroup
+		for number := range 100 * maxInFlight {
+			calls.Go(func() {
+				if start := time.Now(); call(t.Context(), pool, "") != nil || time.Since(start) > stall+2*roundTrip {
+					t.Errorf("call %d failed or took %v, expected a result within %v", number, time.Since(start), stall+2*roundTrip)
+				}
+			})
+			time.Sleep(roundTrip * 10 / 8 / maxInFlight)
+		}
+		calls.Wait()
+	})
+}
+
 func TestQueuedWritesAreSentOldestFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 500 * time.Millisecond

@@ -8,6 +8,9 @@ import (
 const (
 	// maxQueueLength bounds the calls that wait for an endpoint. Beyond it, the oldest one fails.
 	maxQueueLength = 16_384
+	// newestFirstDelay is the age of the oldest waiter above which the newest go first. Below it, the queue is
+	// that of a brief stall, and its first calls would otherwise wait until all of it has drained.
+	newestFirstDelay = 100 * time.Millisecond
 	// A call that has waited for backlogAge uses only the first 1/backlogDivisor of an endpoint's
 	// limit, so that the backlog of an overload does not delay the calls that come after it.
 	backlogAge     = time.Second
@@ -59,16 +62,16 @@ func (p *Pool) acquire(preferred *endpoint, tried []*endpoint, callStart time.Ti
 // queue here only behind the backlog of an outage, which the oldest have the least time to outlast.
 func (p *Pool) isOldestFirst() bool { return p.config.OverloadBackoff != 0 }
 
-// release ends an attempt, and gives the capacity to the newest waiters, unless isOldestFirst. Those
+// release ends an attempt, and gives the capacity to the oldest waiters or, in an overload of reads, to the newest. Those
 // still have time to use it, so the calls that succeed in an overload are fast, and so are all new calls after it.
 func (p *Pool) release(target *endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	target.inFlight.Add(-1)
 	for p.queue.Len() > 0 {
-		element := p.queue.Back()
-		if p.isOldestFirst() {
-			element = p.queue.Front()
+		element := p.queue.Front()
+		if !p.isOldestFirst() && time.Since(element.Value.(*waiter).start) > newestFirstDelay {
+			element = p.queue.Back()
 		}
 		served := element.Value.(*waiter)
 		next := p.choose(served.tried)
