@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -24,10 +26,29 @@ var errDeferred = errors.New("the write is deferred, because the block reached i
 
 // executeWrites executes the writes of the group on its documents, and sets their outcomes.
 func (e *execution) executeWrites(writes []*write.Signed, outcomes []Outcome) {
+	var results errgroup.Group
+	storedResults := e.startResultLookups(&results, writes)
 	e.loadNamedDocuments(writes)
+	e.recordError(results.Wait())
 	for index := 0; index < len(writes) && e.err == nil; index++ {
-		outcomes[index] = e.executeWrite(e.start+index, writes[index])
+		outcomes[index] = e.executeWrite(e.start+index, writes[index], storedResults[index])
 	}
+}
+
+// startResultLookups returns the value of each write in the tree of results, which is set once group has ended.
+func (e *execution) startResultLookups(group *errgroup.Group, writes []*write.Signed) []trie.Value {
+	tree, values := e.snapshot.Tree(write.ResultsTree), make([]trie.Value, len(writes))
+	startChunks(group, len(writes), func(start, end int) error {
+		keys, memory := make([][]byte, end-start), make([]write.ResultKey, end-start)
+		for index, signed := range writes[start:end] {
+			if keys[index] = memory[index][:]; signed != nil {
+				memory[index] = signed.GetResultKey()
+			}
+		}
+		_, err := tree.GetAll(values[start:start], keys)
+		return err
+	})
+	return values
 }
 
 func (e *execution) isDeferredAccount(account string) bool {
@@ -35,12 +56,12 @@ func (e *execution) isDeferredAccount(account string) bool {
 }
 
 // executeWrite executes the write at position in the block, at most once in the life of the cluster.
-func (e *execution) executeWrite(position int, signed *write.Signed) Outcome {
+func (e *execution) executeWrite(position int, signed *write.Signed, storedResult trie.Value) Outcome {
 	if signed == nil || e.hasUnknownOperation(signed) {
 		return Outcome{Reason: ErrInvalidSignature}
 	}
 	outcome := Outcome{Key: signed.GetResultKey()}
-	if outcome.Result = e.findResult(&outcome.Key); outcome.Result.Status.IsStored() {
+	if outcome.Result = e.findResult(&outcome.Key, storedResult); outcome.Result.Status.IsStored() {
 		return outcome
 	}
 	if signed.Expiry < e.timestamp {
@@ -116,15 +137,15 @@ func (e *execution) applyOperations(author *author, operations []write.Operation
 func (e *execution) supersedeWrites(signed *write.Signed, position int) {
 	for _, reference := range signed.Supersedes {
 		key := write.NewResultKey(signed.Account, reference)
-		if reference.Expiry >= e.timestamp && !e.findResult(&key).Status.IsStored() {
+		if reference.Expiry >= e.timestamp && !e.findResult(&key, e.readValue(write.ResultsTree, key[:])).Status.IsStored() {
 			e.results[key] = write.Result{Status: write.Superseded, Height: e.height, Timestamp: e.timestamp, Position: position}
 			e.work++
 		}
 	}
 }
 
-// findResult returns the stored result of key, or one with the status Pending.
-func (e *execution) findResult(key *write.ResultKey) write.Result {
+// findResult returns the result of key, or one with the status Pending. stored is its value in the snapshot.
+func (e *execution) findResult(key *write.ResultKey, stored trie.Value) write.Result {
 	if result, found := e.results[*key]; found {
 		return result
 	}
@@ -133,7 +154,7 @@ func (e *execution) findResult(key *write.ResultKey) write.Result {
 			return result
 		}
 	}
-	data := e.readLeaf(write.ResultsTree, key[:])
+	data := stored.GetPart(0).Data
 	if data == nil {
 		return write.Result{}
 	}
