@@ -88,24 +88,70 @@ At 14,000 writes/s and 1,750 feeds/s:
 
 Of the CPU time at 10,000 writes/s, the commit took 26%, feeds 15%, loads 14%, signatures 9%, the cleaner 7%, the evictor 7% and checkpoints 6%.
 
-## The target was missed
+## From 16,000 to 26,000 writes/s
 
-On an idle machine at 9d81592, 20,000 offered writes/s gave 12,557, 14,106 and 16,261 acknowledged, against 6,071 to 7,968 for the store over Pebble
-([storage.md](../docs/storage.md#measurements)). The first run executed 19,000 writes/s until the files reached 30 GB. Then the cleaner started, bytes written rose from 7 to 11 to 14 KB a write,
-and the rate fell. Across all runs, the 30 s intervals with at most 2.55 reads a write executed about 19,000 writes/s or more, and those with about 3 or more executed 16,000 or fewer.
-So the disk is the likely limit, and no profile was taken there. Up to a quarter of the executed writes were acknowledged too late for their calls: under this overload the queue is too long.
+At 9d81592, an idle machine acknowledged 12,557, 14,106 and 16,261 of 20,000 offered writes/s, against 6,071 to 7,968 for the store over Pebble. The guess was that
+the disk was saturated. It was idle a third of the time. Execution traces (`go tool trace -pprof=sync`) showed where each stage waited, which CPU profiles had not.
+The rates in this table are from a busy machine, whose disk served 72,000 to 78,000 reads a second, one run each.
 
-A run at 2e9fa25 offered 12,000 writes/s and 2,500 feeds/s for seven minutes, with 10 vCPUs for the replica, while test suites used the other vCPUs and the same disk. It held the rate
-for four minutes, at 2.8 reads a write. Then reads rose to 3.4 a write and the rate fell to 9,200. In the five measured minutes, 3.3% of the calls failed and read p99 was 1.2 s.
-Whether the other work or the age of the store caused the decline is unknown. Only a long run on an idle machine can tell.
+| Finding | Change | Its own effect |
+|---|---|---|
+| A new post or like has a later timestamp than every key of its leaf, so the prefetch ruled the leaf out. The commit then read it alone, in one of its six worker slots | The prefetch routes keys as the commit does | The commit fell from 98% to 45% busy. The rate stayed at 14,000, because of the next rows |
+| Under overload a block had 8,000 writes, and its prefetch alternated between one processor and the disk for 500 ms | Prefetches of 512 writes, six at once | With the next row's reserve, 14,400 to 16,800 writes/s, and root age from 3.6 to 0.6 s |
+| The reserve for old snapshots was a sixth of the cache. With `memory` of 1,400 MiB, commits waited for space three quarters of the time, and the evictor spent two thirds of its time draining slabs | The reserve follows the recent peak, and the clock hand drains slabs as it passes | Not measured alone |
+| Five *batches* could be in progress for all of execution. Most held a few reads, and the intake's single account lookups queued among them | The limits count reads. Prefetches, commits and clients each have their own | 16,800 to 17,800 writes/s, and 19,800 before cleaning started |
+| The SDK queued its writes until they timed out, so the leader never refused them | See [write-backpressure.md](write-backpressure.md) | Timeouts fell from 10% of the calls to under 0.01% |
+| After a restart, the cleaner could not see the bases of the deltas on disk. It took live segments for empty, and for 20 s a write cost 15 reads and 29 KB | The preload reads those leaves, which were the cache's changed ones, before the cleaner starts | The worst 5 s have 6 reads and 14 KB |
+| With 20 B a document, the cleaner's sweep read every inner page, which took minutes | It reads a sample | Cleaning starts on time |
 
-## Not tried
+Deeper queues (eight prefetches, 224 reads) gave nothing and took more heap. Choosing segments by age as well as by their live share made no visible difference
+in four minutes: 3 to 6 KB are copied for each write either way. It stays, because it is one line and the theory favors it over hours.
 
-| Option | Expected gain |
+This disk's costs add up. A read takes 13 µs, and a kilobyte read or written in sequence 0.8 µs. A write's 2.2 reads and 11 KB, which the cleaner reads once
+more, are 46 µs on the busy machine, and the idle one is a fifth faster. So 26,000 writes/s are the disk's limit.
+
+## Eviction policy
+
+A trace of a sixteenth of the pages, over 225 s at 12,000 writes/s, was replayed against other policies, with 2.9 GB for leaves. The model of the former policy was within 10% of the replica.
+
+| Policy | Misses a second |
+|---|--:|
+| Least recently used | 31,400 |
+| Clock, with a credit of up to 4 revolutions (before) | 28,700 |
+| Clock, 4 revolutions for each repeated use | 26,600 |
+| **Clock, with the credit in inverse proportion to the size** | **25,500** |
+| The same, with a history of evicted pages | 25,400 |
+| Decayed use counts for every page ever seen, over its size | 24,600 |
+| The same, and cold inner pages are evicted too | 23,800 |
+| The chosen one with 3.6 GB | 23,000 |
+
+The replica went from 2.55 to 2.25 reads a write. The hand turns twice as often, which costs 3% of the CPU time. Misses fall with the 0.6th power of the memory.
+
+## Bodies apart
+
+b52861a, removed in 544c028. Each long entry was a record by itself, in index order after a load. The lowest inner pages held the keys, counts and hashes, were evicted
+like leaves, and let a commit replace an entry without reading it. Scale 0.01 with the same share of cache, 4,000 writes/s and 500 feeds/s, no cleaning, the last two intervals of 20 s:
+
+| | Bodies in the leaf | Apart |
+|---|--:|--:|
+| Reads a write, `large-app.json` | 2.5, 2.4 | 6.2, 5.1 |
+| Reads a write, `large-app-cold.json` | 3.6, 3.5 | 8.6, 8.2 |
+| Read p99, ms: usual; cold | 6.6; 9.0 | 12.9; 20.9 |
+| Cores: usual; cold | 1.8; 2.2 | 2.8; 3.3 |
+| Disk after the load | 3.9 GB | 4.9 GB |
+
+The model had promised a third fewer reads. It assumed 60 bytes an entry for keys and hashes, where these pages take 130, and bodies that stay in runs. Here a like
+moves its post out of the run, and a lookup needs two dependent reads. A denser form would be a second page format throughout the prover and the commit, and must make up a factor of two first.
+
+## What would not close the gaps
+
+These are estimates from the figures above, and none was built. The gaps are 2.2 reads and more against 2, and 10 to 13 KB against 8.
+
+| Option | At most |
 |---|---|
-| Bodies apart from keys, counts and hashes | A model of the workload gives a third fewer reads and 40% fewer evicted bytes. Leaves of posts would hold three times the entries, which saves 600 MB of inner pages |
-| Deltas of inner pages | About half of their 2.9 KB, and more at the full size, where few changes share a page. A preload would take two reads for each |
-| Narrower slots and summaries, and no hashes for the entries of a leaf page | 5% and 8% more leaves in the cache |
-| Choosing segments by age as well as by their live share | Fewer copied bytes. Today a young segment is cleaned although it would have emptied by itself |
-| Warming the cache from the newest segments, in sequence | A restarted replica needs 5 to 8 reads a write for half a minute, which is more than the disk serves at 20,000 writes/s |
-| Keeping a bucket's expanded groups across a commit, or storing their hashes | Expanding the viewer's likes is a tenth of a feed in memory |
+| Deltas of inner pages | Half of their 3 to 5 KB. Leaves and the cleaner alone write more than 8 KB. A page would also have to know which links differ from its base, while the evictor and the cleaner change them |
+| Narrower slots, and no hashes for the entries of a leaf | 13% more leaves, so 7% fewer reads, for more hashing in each feed |
+| A checkpoint that holds only unsaved pages | 300 MB more cache, so 6% fewer reads |
+| Keeping evicted records in memory, at their disk size | 4% fewer reads. They are the pages least likely to be used |
+| Not reading the segments that are nearly dead | 8% of the disk's time. The sweep would have to be exact, and a missed link would lose data |
+| More garbage on disk | The 8 KB, but not within 300 B a document |

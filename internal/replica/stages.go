@@ -86,7 +86,7 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		checked.checkTime = time.Since(start)
 		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
 		gate.waitForPreload(ctx, p, &checked)
-		p.startPrefetch(&prefetches, &checked)
+		p.startPrefetch(ctx, &prefetches, &checked)
 		if !sendUnlessDone(ctx, output, checked) {
 			return nil
 		}

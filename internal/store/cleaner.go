@@ -14,7 +14,7 @@ import (
 )
 
 // cleaner frees the space of dead records. It keeps no count of them: a sweep of the inner pages, which
-// are in memory, measures how much of each segment is live. That only selects the segments, because
+// are usually in memory, measures how much of each segment is live. That only selects the segments, because
 // cleanSegment checks every record itself.
 //
 // A cleaned segment passes through three stages. Once no later snapshot refers to it, it waits for a
@@ -166,7 +166,7 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 	if estimate := int64(c.bytesPerStateByte * stateBytes); sealedBytes-estimate <= getAllowance(estimate) {
 		return nil
 	}
-	liveBytes, err := c.store.measureLiveBytes(ctx)
+	liveBytes, err := c.store.measureLiveBytes(ctx, sampledStateBytes)
 	if err != nil {
 		return err
 	}
@@ -200,40 +200,4 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		})
 	}
 	return group.Wait()
-}
-
-// measureLiveBytes returns about the size of the records that the latest tree refers to, by segment.
-func (s *Store) measureLiveBytes(ctx context.Context) (map[uint32]int64, error) {
-	var byteCounts []int64
-	addRecord := func(target link) {
-		if location := target.getLocation(); target.isOnDisk() {
-			if missingCount := int(location.GetSegment()) + 1 - len(byteCounts); missingCount > 0 {
-				byteCounts = append(byteCounts, make([]int64, missingCount)...)
-			}
-			byteCounts[location.GetSegment()] += int64(location.GetLength())
-		}
-	}
-	w := walk{shouldLoad: isInnerChild, visit: func(parent *page, index int, child *page) error {
-		if child == nil {
-			addRecord(parent.getLink(index))
-		} else if base := link(child.base.Load()); base.isDelta() {
-			addRecord(base)
-			addRecord(link(child.delta.Load()))
-		} else {
-			addRecord(base)
-		}
-		return ctx.Err()
-	}}
-	var position sweepPosition
-	for isFinished := false; !isFinished; {
-		var err error
-		if isFinished, err = s.advanceSweep(&position, &w); err != nil {
-			return nil, err
-		}
-	}
-	result := map[uint32]int64{}
-	for number, byteCount := range byteCounts {
-		result[uint32(number)] = byteCount
-	}
-	return result, nil
 }

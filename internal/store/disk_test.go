@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -131,6 +132,47 @@ func TestPreloadReadsLeavesOnlyIfAllFit(t *testing.T) {
 		if actual := store.GetStatistics().ResidentBytes; actual != expectedBytes || store.IsResident() != (actual == all.ResidentBytes) {
 			t.Errorf("a cache of %d bytes preloaded %d and IsResident is %t, expected %d of %d", cacheBytes, actual, store.IsResident(), expectedBytes, all.ResidentBytes)
 		}
+	}
+}
+
+func TestPreloadReadsTheLeavesThatChangedLast(t *testing.T) {
+	options := Options{FS: vfs.NewMem()}
+	store := openStore(t, options)
+	saveCounts(t, store, 0)
+	key, batch := []byte{0, 0, 0, 9}, store.NewBatch()
+	value, _, err := store.Latest().Tree("counted").Get(key)
+	requireNoError(t, err)
+	batch.Tree("counted", trie.Plain).Put(key, trie.NewValue(value.GetPart(0).Data, []byte{1}))
+	snapshot, err := batch.Commit()
+	requireNoError(t, errors.Join(err, store.Checkpoint(snapshot, nil)))
+	options.CacheBytes = 512 << 10
+	store = reopenStore(t, store, options)
+	requireNoError(t, store.Preload(t.Context()))
+	before := store.GetStatistics()
+	_, isFound, err := store.Latest().Tree("counted").Get(key)
+	if !isFound || store.GetStatistics().ReadCount != before.ReadCount || before.ResidentBytes > before.InnerBytes+8<<10 {
+		t.Errorf("a lookup returned %t, %v, and took the statistics from %+v to %+v, expected only its leaf to be preloaded", isFound, err, before, store.GetStatistics())
+	}
+}
+
+func TestSampleOfInnerPagesEstimatesTheLiveBytes(t *testing.T) {
+	options := Options{FS: vfs.NewMem(), limits: pageLimits{1, 1, 4}}
+	store := openStore(t, options)
+	saveCounts(t, store, 0)
+	store = reopenStore(t, store, options)
+	measureTotal := func(sampleBytes uint64) (totalBytes, loadCount int64) {
+		before := store.GetStatistics().PageLoadCount
+		liveBytes, err := store.measureLiveBytes(t.Context(), sampleBytes)
+		requireNoError(t, err)
+		for _, byteCount := range liveBytes {
+			totalBytes += byteCount
+		}
+		return totalBytes, store.GetStatistics().PageLoadCount - before
+	}
+	exactBytes, exactCount := measureTotal(sampledStateBytes)
+	estimatedBytes, sampleCount := measureTotal(store.Latest().getTotalSummary().byteCount / 3)
+	if sampleCount > exactCount*2/3 || estimatedBytes < exactBytes*3/4 || estimatedBytes > exactBytes*5/4 {
+		t.Errorf("%d loads gave %d bytes, expected fewer than two thirds of %d and about %d", sampleCount, estimatedBytes, exactCount, exactBytes)
 	}
 }
 

@@ -13,16 +13,21 @@ import (
 // preloadTaskBytes is the data size of the subtrees that Preload reads from one snapshot.
 const preloadTaskBytes = 8 << 20
 
-// Preload reads the inner pages, then the leaves if all fit in the cache, and then expands groups into up to half of it.
-// It only saves later reads and commits their latency, so run it in the background.
+// Preload reads the inner pages. If all leaves fit in the cache, it reads them and expands groups into up to half of it.
+// Otherwise it reads those that had changed in the cache at the last checkpoint. It only saves later reads and commits
+// their latency, so run it in the background.
 func (s *Store) Preload(ctx context.Context) error {
+	// The cleaner does not see the base of a delta on disk, and would take its segment for emptier than it is.
+	s.cleaner.runMutex.Lock()
+	defer s.cleaner.runMutex.Unlock()
 	evictionCount := s.cache.evictionCount.Load()
 	if _, err := s.preloadPages(ctx, isInnerChild); err != nil {
 		return err
 	}
 	// Pages take about this much more than their keys and values.
 	if stateBytes := int64(s.Latest().getTotalSummary().byteCount); stateBytes+stateBytes/4 > s.cache.getTargetBytes() {
-		return nil
+		_, err := s.preloadPages(ctx, func(parent *page, index int) bool { return parent.getLink(index).isDelta() })
+		return err
 	}
 	isComplete, err := s.preloadPages(ctx, isAnyChild)
 	s.maintenanceMutex.Lock()
@@ -50,6 +55,9 @@ func (s *Store) visitTrees(ctx context.Context, hasRoom func() bool, visit func(
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(2 * s.backgroundReaders.batchCount)
 	for _, size := range trees {
+		if !hasRoom() {
+			break
+		}
 		latest, pin := s.pinLatest()
 		tree := s.getBackgroundTree(latest, size.Name)
 		subtrees, err := tree.listSubtrees(preloadTaskBytes)

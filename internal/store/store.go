@@ -119,7 +119,7 @@ func Open(directory string, options Options) (*Store, error) {
 	s.latest.Store(newSnapshot(s, trees))
 	s.metadata.Store(&metadata)
 	s.cache.limitBytes, s.cache.wake = options.CacheBytes, newSignal()
-	s.cache.recordCommit(time.Now(), 0, 0)
+	s.cache.recordCommit(time.Now(), 0, options.CacheBytes/8) // A replica may start under load.
 	s.recycler.pool, s.evictor.store = slab.NewPool(s.cache.getMaxUsedBytes()), s
 	s.cache.isComplete.Store(len(trees) == 0)
 	s.cleaner.store, s.cleaner.wake, s.cleaner.cleaned, s.cleaner.purged = s, newSignal(), map[uint32]cleanedSegment{}, map[uint32]bool{}

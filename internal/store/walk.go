@@ -20,6 +20,8 @@ type walk struct {
 	shouldLoad func(parent *page, index int) bool
 	// visit, unless nil, receives a nil child if that is on disk only.
 	visit func(parent *page, index int, child *page) error
+	// bypassesCache keeps the pages that a sweep reads out of the cache.
+	bypassesCache bool
 	// budget is the number of visits after which the walk stops.
 	budget int
 }
@@ -110,7 +112,9 @@ func (s *Store) advanceSweep(position *sweepPosition, w *walk) (isFinished bool,
 		if tree.name > position.treeName {
 			position.treeName, position.start = tree.name, nil
 		}
-		w.tree = s.getBackgroundTree(latest, tree.name)
+		if w.tree = s.getBackgroundTree(latest, tree.name); w.bypassesCache {
+			w.tree.caching = cacheNever
+		}
 		if position.start, err = w.visitRange(tree.top, trie.Range{Start: position.start}); position.start != nil || err != nil {
 			return false, err
 		}
