@@ -35,6 +35,9 @@ type cache struct {
 // getTargetBytes returns the size above which pages are evicted.
 func (c *cache) getTargetBytes() int64 { return c.limitBytes - c.reserveBytes.Load() }
 
+// getMaxInnerBytes returns the size above which inner pages are evicted too, because they leave the leaves too little.
+func getMaxInnerBytes(targetBytes int64) int64 { return targetBytes / 8 * 5 }
+
 // reserveHalfLife spans several checkpoints, during which old snapshots hold the most.
 const reserveHalfLife = 2 * time.Minute
 

@@ -63,8 +63,7 @@ func (s *Store) evictAndMovePages(ctx context.Context, targetBytes int64, isSpar
 	c, e := &s.cache, &s.evictor
 	isAboveTarget := func() bool { return c.residentBytes.Load() > targetBytes }
 	visit := func(parent *page, index int, child *page) {
-		// Inner pages go only when they leave the leaves too little.
-		if (!child.isInner() || c.innerBytes.Load() > targetBytes*5/8) && isAboveTarget() && child.ageUsage(c.isBehind()) {
+		if (!child.isInner() || c.innerBytes.Load() > getMaxInnerBytes(targetBytes)) && isAboveTarget() && child.ageUsage(c.isBehind()) {
 			e.evictPage(parent, index, child)
 		}
 		if int(child.slabNumber) < len(isSparse) && isSparse[child.slabNumber] && parent.getResidentChild(index) == child {
@@ -110,7 +109,7 @@ func (e *evictor) runStep(visit func(parent *page, index int, child *page)) erro
 		visit(parent, index, child)
 		return nil
 	}}
-	_, _ = e.store.advanceSweep(&e.hand, &e.walk) // The walk reads no disk.
+	_ = e.store.advanceSweep(&e.hand, &e.walk) // The walk reads no disk.
 	for _, moved := range e.moves {
 		e.store.markPathUnsaved(moved.treeName, moved.key)
 	}
@@ -175,8 +174,8 @@ func (s *Store) selectSparseSlabs() []bool {
 	if !s.isFragmented() {
 		return nil
 	}
-	// The moved pages take memory twice until their snapshots expire, so one revolution moves few.
-	return s.recycler.pool.Reclaim(s.recycler.pool.GetTotalBytes() - s.cache.limitBytes/128)
+	// A moved page is retained like a replaced one, so a revolution moves no more than the limit requires.
+	return s.recycler.pool.Reclaim(s.cache.getMaxUsedBytes())
 }
 
 // movePage replaces child with a copy in another slab.

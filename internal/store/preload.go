@@ -10,8 +10,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// preloadTaskBytes is the data size of the subtrees that Preload reads from one snapshot.
-const preloadTaskBytes = 8 << 20
+// A task of visitTrees reads a subtree with taskBytes of keys and values from one snapshot.
+const taskBytes, maxTaskCount = 8 << 20, 8
 
 // Preload reads the inner pages. If all leaves fit in the cache, it reads them and expands groups into up to half of it.
 // Otherwise it reads those that had changed in the cache at the last checkpoint. It only saves later reads and commits
@@ -42,7 +42,10 @@ func (s *Store) Preload(ctx context.Context) error {
 
 // preloadPages reads the children that shouldLoad selects, until the cache is full.
 func (s *Store) preloadPages(ctx context.Context, shouldLoad func(parent *page, index int) bool) (isComplete bool, err error) {
-	hasRoom := func() bool { return s.cache.residentBytes.Load() < s.cache.getTargetBytes()*15/16 }
+	hasRoom := func() bool {
+		targetBytes := s.cache.getTargetBytes()
+		return s.cache.residentBytes.Load() < targetBytes*15/16 && s.cache.innerBytes.Load() < getMaxInnerBytes(targetBytes)
+	}
 	err = s.visitTrees(ctx, hasRoom, func(tree Tree, r trie.Range) (bool, error) { return loadLevel(tree, r, shouldLoad) })
 	return err == nil && hasRoom(), err
 }
@@ -53,14 +56,14 @@ func (s *Store) visitTrees(ctx context.Context, hasRoom func() bool, visit func(
 	trees := s.Latest().ListTrees()
 	slices.SortStableFunc(trees, func(a, b TreeSize) int { return cmp.Compare(a.EntryCount, b.EntryCount) })
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(2 * s.backgroundReaders.batchCount)
+	group.SetLimit(maxTaskCount)
 	for _, size := range trees {
 		if !hasRoom() {
 			break
 		}
 		latest, pin := s.pinLatest()
 		tree := s.getBackgroundTree(latest, size.Name)
-		subtrees, err := tree.listSubtrees(preloadTaskBytes)
+		subtrees, err := tree.listSubtrees(taskBytes)
 		if pin.Release(); err != nil {
 			group.Go(func() error { return err })
 		}

@@ -20,8 +20,6 @@ type walk struct {
 	shouldLoad func(parent *page, index int) bool
 	// visit, unless nil, receives a nil child if that is on disk only.
 	visit func(parent *page, index int, child *page) error
-	// bypassesCache keeps the pages that a sweep reads out of the cache.
-	bypassesCache bool
 	// budget is the number of visits after which the walk stops.
 	budget int
 }
@@ -100,8 +98,8 @@ func (p sweepPosition) countRevolutions(earlier sweepPosition) int {
 	return p.finishedCount - earlier.finishedCount
 }
 
-// advanceSweep continues w on the latest snapshot for one step, and reports whether it has passed the last tree.
-func (s *Store) advanceSweep(position *sweepPosition, w *walk) (isFinished bool, err error) {
+// advanceSweep continues w on the latest snapshot for one step.
+func (s *Store) advanceSweep(position *sweepPosition, w *walk) (err error) {
 	latest, pin := s.pinLatest()
 	defer pin.Release()
 	w.budget = sweepStepCount
@@ -112,15 +110,13 @@ func (s *Store) advanceSweep(position *sweepPosition, w *walk) (isFinished bool,
 		if tree.name > position.treeName {
 			position.treeName, position.start = tree.name, nil
 		}
-		if w.tree = s.getBackgroundTree(latest, tree.name); w.bypassesCache {
-			w.tree.caching = cacheNever
-		}
+		w.tree = s.getBackgroundTree(latest, tree.name)
 		if position.start, err = w.visitRange(tree.top, trie.Range{Start: position.start}); position.start != nil || err != nil {
-			return false, err
+			return err
 		}
 	}
 	*position = sweepPosition{finishedCount: position.finishedCount + 1}
-	return true, nil
+	return nil
 }
 
 func (s *Store) getBackgroundTree(snapshot *Snapshot, name string) Tree {
