@@ -3,7 +3,8 @@
 #
 #   benchmarks/scenarios.sh WORKLOAD SCALE MEMORY SCENARIO...
 #
-# A scenario is NAME:READ_RATE:WRITE_RATE, such as plain:2500:20000 or plain:max:20000. The names:
+# A scenario is NAME:READ_RATE:WRITE_RATE[:WARM_UP], such as plain:2500:20000 or plain:max:20000:30. A read rate such as 70% is that share
+# of the first scenario's. The names:
 #
 #   plain, bypass   the workload as it is, with and without the join index
 #   uniform         topic timelines only, all topics equally often
@@ -17,6 +18,7 @@
 #   pause           the same with SIGSTOP, which, like a power loss, closes no connection
 #
 # DURATION and WARM_UP set the seconds of each scenario, and REPLICA_PROCESSORS each replica's GOMAXPROCS.
+# PROOFJOIN names a binary to run in place of this checkout's, such as another version's, which cannot run the lag scenarios.
 # RESULTS_DIRECTORY receives each scenario's JSON summary, as 1.json, 2.json and so on. With PROFILE_DELAY, it also receives
 # CPU profiles: the generator's, and the first replica's from that second of the scenario on, with its metrics before and after.
 # A line ends with the steal time, in cores: how long a virtual machine's vCPUs waited for their host during the scenario.
@@ -24,15 +26,15 @@
 set -euo pipefail
 workload=$(realpath "$1") scale=$2 memory=$3
 shift 3
-duration=${DURATION:-20} warm_up=${WARM_UP:-5}
+duration=${DURATION:-20}
 directory=$(mktemp -d)
-cluster=$directory/cluster proofjoin=$directory/proofjoin
+cluster=$directory/cluster proofjoin=${PROOFJOIN:-$directory/proofjoin}
 results_directory=${RESULTS_DIRECTORY:-$directory}
 process_ids=()
 trap 'kill -9 "${process_ids[@]}" 2>/dev/null || true; rm -rf "$directory"' EXIT
 
 # The tag adds the delay that the lag scenario needs.
-go build -C "$(dirname "$0")/.." -tags faultinjection -o "$proofjoin" ./cmd/proofjoin
+[[ ${PROOFJOIN:-} ]] || go build -C "$(dirname "$0")/.." -tags faultinjection -o "$proofjoin" ./cmd/proofjoin
 "$proofjoin" cluster init --dir "$cluster" --replicas 4 --workload "$workload" --scale "$scale" \
 	--memory "$memory" --link-state >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
 for index in 0 1 2 3; do
@@ -76,12 +78,15 @@ print_figures() {
 		" read \([.read_p50_ms, .read_p99_ms, .read_p999_ms, ([.timeline[].read_p99_ms] | max)] | join_rounded(10))" +
 		" write \([.write_p50_ms, .write_p99_ms] | join_rounded(1)) age \(.root_age_p99_ms | round)" +
 		" proof \([.proof_bytes_median, .proof_bytes_mean, .proof_bytes_p99] | join_rounded(1)) verify \(.verify_us_median | round)" +
+		" response \(.response_bytes_mean | round) resident-MB \(.replicas[0].resident_bytes / 1e6 | round) meets-target \(.meets_target)" +
 		" failed \(.read_failures)/\(.write_failures) wrong \(.wrong_answers)/\(.answers_compared) steal \($steal_ticks / 100)"'
 }
 
 run=0 steal_ticks_per_second=()
 for scenario in "$@"; do
-	IFS=: read -r name read_rate write_rate <<<"$scenario"
+	IFS=: read -r name read_rate write_rate warm_up <<<"$scenario"
+	warm_up=${warm_up:-${WARM_UP:-5}}
+	[[ $read_rate != *% ]] || read_rate=$(jq ".offered_read_rate * ${read_rate%\%} / 100 | round" "$directory/1.summary")
 	filter=. flags=(--read-replicas 1)
 	case $name in
 	plain) ;;
@@ -110,7 +115,7 @@ for scenario in "$@"; do
 	# This run's own check lacks the earlier runs' writes, so print_figures repeats it with them.
 	"$proofjoin" bench --cluster "$cluster/cluster.json" --key "$cluster/admin.key" --workload "$directory/workload.json" \
 		--scale "$scale" --read-rate "$read_rate" --write-rate "$write_rate" --warm-up "${warm_up}s" --duration "${duration}s" \
-		--run "$run" --report "$directory/$run.report" "${flags[@]}" >"$directory/log" 2>&1 || { cat "$directory/log" >&2; exit 1; }
+		--run "$run" --report "$directory/$run.report" "${flags[@]}" --json >"$directory/$run.summary" 2>"$directory/log" || { cat "$directory/log" >&2; exit 1; }
 	steal_ticks_per_second[run]=$((($(read_steal_ticks) - start_ticks) / (SECONDS - start_seconds)))
 	echo '{}' | tee "$cluster"/replica-{0,1,2,3}/faults.json >/dev/null
 done
