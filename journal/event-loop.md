@@ -103,3 +103,10 @@ Reusing goroutines gave 207, 176 and 171 µs against 200, 179 and 188, and 3% fo
 Such a write costs a context switch more than with fasthttp's server, 2.0 against 1.3, because the loop wakes a thread for its goroutine. In six pairs of runs at 2,000 writes/s,
 the median was 205 µs against the released version's 187. Starting those goroutines together every 4 ms removed the switch, but gave 177, 194 and 218 µs against 183, 213
 and 213, for 3 ms more latency and another constant. It was dropped too.
+
+## The pauses of 8 to 10 ms
+
+They were the first touch of a huge page. In a profile of 7,000 feeds/s, 7 µs of each feed were page faults below the expansion of groups, which takes its memory from the cache's slabs. The slabs
+are now prefaulted in the background, up to 16 MiB ahead. At 3,500 feeds/s in a replica's first 10 s, in two alternating pairs, p99 went from 12.6 and 12.3 ms to 4.8 and 9.4, and p99.9 from 23 and 21 ms to 8 and 16.
+
+A timer that starts a second worker behind a stalled one would also cover a thread that the kernel has descheduled. It was not built, because it costs a wake-up for each turn of the loop.

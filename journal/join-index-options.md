@@ -75,6 +75,9 @@ expected it to make higher limits cheap. It did not: their cost is the profile e
 of cold posts in three trees. Limits 16, 64 and 256 read 3.06, 3.68 and 5.44 leaves a write, and the limit stays 16.
 [join-index.md](../docs/join-index.md#the-pin-limit-for-authors) has the proof sizes.
 
+In memory, with blocks of 4,000 writes at scale 0.002, a write's execution and commit took 68 and 67 µs at limit 16, 69 and 65 at 64, and 89 and 82 at 256, in two alternating rounds. A served feed took 191, 181 and 163 µs,
+side by side. So 64 is about even in memory, and 256 loses unless there are more feeds than writes.
+
 ## With data on disk
 
 The choice again, at scale 0.005 with direct reads and a cache of 5 to 7% of the files: 1,200 writes/s and 150 feeds/s for 42 s, with the viral post scaled

@@ -80,3 +80,25 @@ What did not help:
 Rejected without a measurement: sharing a few keys among all users, and reusing a signature's nonce. The first would flatter any cache of keys in a
 replica, and the second reveals the private keys. The transport was expected to save a fifth, and saved about 6%: the system calls remain, and a
 `write` on loopback also pays for the receiver's side.
+
+## The highest read rate
+
+Feeds per server CPU second rise with the read rate, because the writes cost the same at any rate. The search stopped at 13,500 feeds/s with a third of the machine idle. These figures are from an idle guest, at scale 0.005
+with 20,000 writes/s, in single runs.
+
+- **The SDK allowed 64 calls in flight to the one reading replica.** The event loop starts a worker for each 8 queued reads, so that limit also capped the workers. The generator now gives the reading
+  replicas the connections of all. With that, the shared proofs and the SDK's pooled proof buffers, the search ended at 20,200 feeds/s. They were not measured apart.
+- **The SDK's queue served the newest call first, also in a short stall.** In a simulation at 80% load, a stall of 40 ms delayed its first calls by 183 ms. The queue is now in order until a read has waited 100 ms.
+- **What remains is the machine.** At 30,000 feeds/s the generator takes 13.8 cores and the reading replica 6.8, beside three replicas of about 2 each. I had suspected a serial stage. But two generator processes, four reading replicas,
+  and 1,024 calls in flight all saturated at that rate too, and without writes one replica answered 48,000 feeds/s on 6.3 cores.
+
+Above 4,000 feeds/s the generator's proof cache has evicted a page before its session returns, so those runs have almost no deltas, and the cache only costs a copy.
+
+| Cost in the SDK or the generator | Before | After |
+|---|---|---|
+| The cache's copy of a response | One allocation of 50 KB for each feed | Buffers of evicted entries are reused |
+| Naming what a request holds | Two scans, 150 KB allocated, 159 and 180 µs | One scan, 65 KB, 161 µs twice: hashing the held parts again dominates |
+| Reading a body | Through a buffer of 64 KiB for each connection | Straight into the response; not measured alone |
+
+Keeping the verifier's part hashes would spare that hashing, for 16 KB more in every cached proof, of which two thirds are never named. It was not built. **A write stays at 44 µs**, of which 57% is the library's
+signature and 6% the request with its receipts.

@@ -139,3 +139,52 @@ ran the variants on one store in turns of 50 of 6,000 recorded requests, at scal
 - No gain: sorting the viewer's like keys or all looked-up keys (1.00), shares of the leaf after the next (1.02), and smaller batches of the searches' prefetches (1.00).
 - **Pages of liked posts stay at 2.4 times the mean.** They are 100 lookups of posts, so their time is in the searches and in encoding those paths. Pins in the
   index of likes would remove both, at a cost for every like; that was not built.
+
+## Under writes
+
+A feed took 183 µs on the event loop, against 80 to 100 for its proof in a benchmark without writes. Two replicas, old and new, ran side by side on 2 vCPUs at scale 0.002,
+each with 2,000 to 2,500 writes/s and 2,500 first requests of sessions a second. `perf` attributed the samples, in one run for each change.
+
+| µs for each feed | All | Expanding groups | Other searches | Scan | Encoder | Send |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 183 | 25 | 24 | 29 | 41 | 32 |
+| Expansions survive commits | 169 | 11 | 24 | 30 | 41 | 32 |
+| Shared proofs | 155 | 11 | 23 | 18 | 31 | 31 |
+
+**Expansions.** A write to a bucket dropped the expansions of all its groups, and the active viewers are the active likers. A read of a certified snapshot, which is a block
+or two old, also could not cache one in a bucket that had changed since. The rest of that column is the first read of each viewer: about 60 hashes for each group. Hashing only the pruned
+siblings would save little, because a search that leaves a group prunes nearly all of it.
+
+### Shared proofs
+
+No function had more than a ninth of a feed, so the remaining way to save much was not to build the proof. All of it but the tree of the viewer's likes is the same for everyone who reads one page at
+one root. A hit takes about 31 µs, nearly all for those likes, and a miss about 150. A cache of whole responses for a second would hit more often, and make answers older.
+
+**The gain depends on the scale, and the benchmark's flatters it**, because it has only 1,000 topics. A simulation of the workload's pages, with 10 roots a second and 1,024 slots, gives these hit rates.
+It counts every request, although one for a delta never hits.
+
+| | Unlimited memory | **Direct-mapped, stored on the second miss** (chosen) | Stored on every miss | Four ways, second miss |
+|---|--:|--:|--:|--:|
+| Scale 0.005, 25,000 feeds/s | 58% | 52% | 51% | 55% |
+| Scale 0.005, 2,500 feeds/s | 31% | 28% | 30% | 29% |
+| 200,000 topics, 25,000 feeds/s | 18% | 15% | 13% | 15% |
+| 200,000 topics, 2,500 feeds/s | 5% | 4% | 5% | 4% |
+
+Storing on every miss copies the proofs of 49 to 95% of the reads, against 11 to 35%. So a large app at its usual rate gains almost nothing, and loses almost nothing. The cache is for a hot page.
+
+### Prefetches, again
+
+Both versions in one process, in turns of 25 of 6,000 requests. Each cell is the old time divided by the new, and repeats within about 0.015.
+
+| Change | All | Liked posts |
+|---|--:|--:|
+| Searches prefetch into the second-level cache | 1.03 | 1.06 |
+| **That, for their entries and the scans too, and two more lines of each header** (chosen) | 1.03 to 1.04 | 1.07 to 1.09 |
+| That, and the encoder prefetches the headers of opened children | 1.05 | 1.11 |
+| A run of searches remembers its shortest shared prefix | 1.02 | 1.00 |
+| That, and a search that leaves the tree prefetches the two hashes there | 1.01 | 1.02 |
+| Batches of 32 searches, not 256 | 0.98 | 1.00 |
+
+The second-level cache had been a loss for whole leaves in one burst. It wins for scattered lines, of which the first-level cache admits too few at once. The third row is within the noise of the second.
+
+**Pages of liked posts stay at about 2.1 times the mean.** Their proofs are 3.2 times as large, because 100 likes point to 100 distant posts, and no part of their profile stands out. They are never shared.

@@ -42,3 +42,17 @@ Later pairs gave 1.23 to 1.31. In the load generator, where other work runs betw
 with profile-guided optimization, from a profile of the generator, was slower than one without: 198 to 216 µs against 165 to 175. The cause was not established.
 
 The target is missed. The block function now has over 40% of the time, and no other function has more than 4%.
+
+## A second attempt
+
+`cc41a0b`'s verifier, the current one and a variant ran in one process, in turns of 25 of 2,000 feeds. The current one is 1.20 to 1.37 times as fast as `cc41a0b`'s, depending on the minute:
+the ratio falls when the guest's other vCPUs are busy.
+
+| Variant | Relative to the current one |
+|---|--:|
+| Read the chaining value in words of 4 bytes, so that no load stalls | 0.99 |
+| A lookup first tests the terminals beside the previous key | 1.00 |
+| A plain inner node builds its hash input in a buffer of 128 bytes before its children | 1.02 |
+| That, with pruned children decoded inline, and a smaller table for counting documents | 1.00 |
+
+None was kept. The block function has 45% of the time, and my guess is that the processor already does much of the decoding in its shadow. What remains is fewer hashes, or a library with several lanes for messages of any length.
