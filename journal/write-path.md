@@ -75,14 +75,14 @@ write to fresh memory costs 1.5 to 2.7 µs a KB in this guest, and that had hidd
 | Prefetch 1 KiB before each hash, in place of bursts | 62.1 | 60.3 |
 | Forks from 1,024 changes, in place of 256 | 62.8 | 59.0 |
 | Expand groups after the preload, with a radix sort and less work to encode and search a group | 53.3 | 49.8 |
+| Insert one entry into a leaf page or a group without rebuilding it | 50.6 | 47.9 |
 | Entries reach the store as parts | 63.9 | 62.8 |
 | The same with `large-profiles.json`, where allocation fell from 33 to 6 KB a write | 106.3 | 102.0 |
-| **All, with the change stream and the frequent trees, which were added meanwhile** | **69.2** | **49.8** |
-| **All, `large-profiles.json`** | **90.0** | **61.0** |
+| **All but the insertion, with the change stream and the frequent trees, which were added meanwhile** | **69.2** | **49.8** |
+| **The same with `large-profiles.json`** | **90.0** | **61.0** |
 
 **Patching** is one routine for every height: if each edit replaces one item with one, the crit bits cannot change, so the page is a few runs of bytes. The earlier
-one refused a child with a single entry, which is every child when entries are large. A leaf with an insertion is still built from its items; what that costs beyond its
-hashes and its copy was 3% of a profile.
+one refused a child with a single entry, which is every child when entries are large.
 
 **Prefetching** did less than I expected. A C program that copies random pages of 2 KB, with five hashes after each, took these ns a page:
 

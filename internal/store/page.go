@@ -155,6 +155,36 @@ func (p *page) copyWithEdits(allocator pageAllocator, byteCount int, edits []edi
 	return result
 }
 
+// copyWithGap returns an unpublished and unsaved copy of the leaf page p with data as one more item, at index. The caller
+// sets the nodes, the rest of that item, and the hash of the new node at nodeIndex.
+func (p *page) copyWithGap(allocator pageAllocator, index, nodeIndex int, data []byte) *page {
+	count := int(p.count)
+	start, split, end := int(p.getSlot(0).offset), int(p.getSlot(index).offset), int(p.getSlot(count).offset)
+	growth := getDataOffset(count+1, p.hasItemHashes) - start
+	result := allocatePage(allocator, leafHeight, end+growth+len(data))
+	result.count, result.hasItemHashes = p.count+1, p.hasItemHashes
+	for position := range count + 1 {
+		source := *p.getSlot(position)
+		if source.offset += uint32(growth); position <= index {
+			*result.getSlot(position) = source
+		}
+		if source.offset += uint32(len(data)); position >= index {
+			*result.getSlot(position + 1) = source
+		}
+	}
+	content, source, offset := result.getBytes(0, end+growth+len(data)), getHashOffset(count), getHashOffset(count+1)
+	copyUpTo := func(sourceEnd, gapBytes int) {
+		offset, source = offset+copy(content[offset:], p.getBytes(source, sourceEnd))+gapBytes, sourceEnd
+	}
+	if copyUpTo(source+nodeIndex*trie.HashBytes, trie.HashBytes); p.hasItemHashes {
+		copyUpTo(getHashOffset(count)+(count-1+index)*trie.HashBytes, trie.HashBytes)
+	}
+	copyUpTo(split, len(data))
+	copy(content[offset-len(data):], data)
+	copyUpTo(end, 0)
+	return result
+}
+
 // initializeChild sets a child of an unpublished page.
 func (p *page) initializeChild(index int, child link) {
 	*(*link)(unsafe.Pointer(&p.getChildren()[index])) = child

@@ -9,6 +9,10 @@ import "github.com/proofjoin/proofjoin/internal/verify/trie"
 func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ bool, err error) {
 	start, pack, keptChanges := len(u.items), u.packGroup, bucket.getSlot(index).changes&u.keptChanges
 	if expanded := bucket.getResidentChild(index); expanded != nil {
+		if next, isInserted := u.insertEntry(expanded, changes); isInserted {
+			u.pushInsertedGroup(&next, bucket.getValue(index), keptChanges)
+			return true, nil
+		}
 		u.entries, pack = expanded.appendItems(u.entries[:0], 0, int(expanded.count), 0), u.packExpandedGroup
 		for entry := range u.entries {
 			u.entries[entry].changes = allChanges * (keptChanges >> entry & 1)
@@ -30,11 +34,15 @@ func (u *treeUpdate) updateGroup(bucket *page, index int, changes []change) (_ b
 func (k *packer) packExpandedGroup(output, entries []item, leftBit int16) ([]item, int, error) {
 	count := k.limits.countSubtree(leafHeight, entries, leftBit, k.limits.leafItemCount)
 	expanded, hash := buildPage(k.allocator, k.kind, leafHeight, entries[:count], k.ahead)
+	group := k.newHashedGroup(entries[:count], &trie.Digest{Hash: hash, Aggregate: expanded.summarize(k.kind, 0, count).Aggregate})
+	group.child = k.adoptExpansion(expanded)
+	return append(output, group), count, nil
+}
+
+func (k *packer) adoptExpansion(expanded *page) link {
 	expanded.version = k.version
 	k.growth.addPage(expanded, 1)
-	group := k.newHashedGroup(entries[:count], &trie.Digest{Hash: hash, Aggregate: expanded.summarize(k.kind, 0, count).Aggregate})
-	group.child = newMemoryLink(expanded)
-	return append(output, group), count, nil
+	return newMemoryLink(expanded)
 }
 
 // retireChangedExpansions removes the expansions of the groups that edits replace in a sealed bucket.

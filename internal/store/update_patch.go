@@ -12,6 +12,10 @@ import (
 
 // updateEntries pushes the entries of the leaf page old after changes, or the item of its next version.
 func (u *treeUpdate) updateEntries(old *page, changes []change) mergeOutcome {
+	if next, isInserted := u.insertEntry(old, changes); isInserted {
+		u.items = append(u.items, u.adoptPage(next.page, &next.hash, next.total))
+		return patched
+	}
 	start, editStart := len(u.items), len(u.edits)
 	isComplete := u.replaceEntries(old, changes)
 	edits := u.edits[editStart:]

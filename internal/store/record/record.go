@@ -58,24 +58,35 @@ func (r *Reader) Next() bool {
 	return r.Err() == nil
 }
 
+// cutItem splits the first item off list. rest is empty if that is malformed.
+func cutItem(list []byte) (sharedLength int, suffix, payload, rest []byte) {
+	// In nearly every item of a group, each length has one byte.
+	if len(list) > 2 && list[0]|list[1] < 0x80 {
+		if start := 3 + int(list[1]); start <= len(list) && list[start-1] < 0x80 && start+int(list[start-1]) <= len(list) {
+			end := start + int(list[start-1])
+			return int(list[0]), list[2 : start-1], list[start:end:end], list[end:]
+		}
+	}
+	reader := codec.NewReader(list)
+	sharedLength = reader.ReadCount("shared key length", MaxKeyBytes)
+	suffix, payload = reader.ReadPrefixed("key suffix", MaxKeyBytes), reader.ReadPrefixed("payload", maxPayloadBytes)
+	return sharedLength, suffix, payload, list[len(list)-reader.Remaining():]
+}
+
+// Skip returns the bytes of list after its first count items.
+func Skip(list []byte, count int) []byte {
+	for ; count > 0 && len(list) > 0; count-- {
+		_, _, _, list = cutItem(list)
+	}
+	return list
+}
+
 // Find returns the payload of key in list, or nil. It copies no key.
 func Find(list, key []byte) []byte {
 	// matchedLength is the length of the prefix that key shares with the current item's key.
 	for matchedLength := 0; len(list) > 0; {
-		var sharedLength int
-		var suffix, payload []byte
-		// In nearly every item of a group, each length has one byte.
-		if len(list) > 2 && list[0]|list[1] < 0x80 && 2+int(list[1]) < len(list) && int(list[2+list[1]]) < min(0x80, len(list)-2-int(list[1])) {
-			start := 3 + int(list[1])
-			end := start + int(list[start-1])
-			sharedLength, suffix, payload, list = int(list[0]), list[2:start-1], list[start:end:end], list[end:]
-		} else {
-			reader := codec.NewReader(list)
-			sharedLength = reader.ReadCount("shared key length", MaxKeyBytes)
-			suffix, payload = reader.ReadPrefixed("key suffix", MaxKeyBytes), reader.ReadPrefixed("payload", maxPayloadBytes)
-			list = list[len(list)-reader.Remaining():]
-		}
-		if sharedLength < matchedLength {
+		sharedLength, suffix, payload, rest := cutItem(list)
+		if list = rest; sharedLength < matchedLength {
 			break
 		}
 		if sharedLength == matchedLength {
