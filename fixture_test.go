@@ -296,8 +296,8 @@ func proveQuery(block *fakeBlock, request *api.QueryRequest) ([]byte, error) {
 		if err == nil {
 			var executor query.Executor
 			var tierReader store.Prover
-			if tierReader.Reset(block.snapshot); request.Root.AcceptsCopies {
-				executor.TierReader = &tierReader
+			if tierReader.Reset(block.snapshot); request.Root.AcceptsCompact {
+				executor.TierReader, prover.(*store.Prover).PacksBodies = &tierReader, true
 			}
 			err = executor.Prove(plan, request.Arguments, request.Cursor, prover)
 		}

@@ -99,14 +99,14 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	isCached := scope.snapshot == nil && len(request.Template) > 0
 	var page proofcache.Key
 	var base *delta.Base
-	if request.Root.AcceptsCopies = isCached; isCached {
+	if request.Root.AcceptsCompact = isCached; isCached {
 		page = proofcache.NewKey(request)
 		base = c.proofs.FindBase(page)
 		watchClock := call.OnFailure
 		call.OnFailure = func(failure, worst *failover.Failure) {
-			// Fingerprints can collide, and a replica that predates them or copies refuses them.
+			// Fingerprints can collide, and a replica that predates them or compact proofs refuses them.
 			if refusal, isRefusal := errors.AsType[*api.Refusal](failure); failure.Kind == failover.Unmatched || isRefusal && refusal.Code == api.BadRequest {
-				base, request.Root.AcceptsCopies = nil, false
+				base, request.Root.AcceptsCompact = nil, false
 				c.proofs.Remove(page)
 			}
 			watchClock(failure, worst)

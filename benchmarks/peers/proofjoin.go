@@ -223,7 +223,7 @@ func (p *proofjoinReader) ProveFeed(r request) ([]byte, error) {
 	}
 	p.prover.Reset(p.store.Latest())
 	p.tierReader.Reset(p.store.Latest())
-	p.server.TierReader = &p.tierReader
+	p.server.TierReader, p.prover.PacksBodies = &p.tierReader, true
 	if err := p.prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, 0); err != nil {
 		return nil, err
 	}

@@ -149,7 +149,7 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	// The leaves of a small proof also hold entries that it does not reveal.
 	e.prover.MaxProofBytes, e.prover.MaxLoadBytes, e.prover.BeforeWait = maxBytes, maxBytes+smallResponseBytes, r.connection.beforeWait
 	proven := &r.read
-	if e.executor.TierReader = nil; proven.Root.AcceptsCopies {
+	if e.executor.TierReader, e.prover.PacksBodies = nil, proven.Root.AcceptsCompact; proven.Root.AcceptsCompact {
 		e.tierReader.Reset(root.Snapshot)
 		defer e.tierReader.Reset(nil)
 		e.executor.TierReader, e.tierReader.MaxLoadBytes, e.tierReader.BeforeWait = &e.tierReader, e.prover.MaxLoadBytes, e.prover.BeforeWait

@@ -22,8 +22,9 @@ type Prover struct {
 	MaxLoadBytes int
 	// BeforeWait, unless nil, is called on the calling goroutine before each wait for the disk.
 	BeforeWait func()
-	// HeldParts is as in trie.Writer.
-	HeldParts trie.HeldParts
+	// HeldParts and PacksBodies are as in trie.Writer.
+	HeldParts   trie.HeldParts
+	PacksBodies bool
 
 	loadedBytes uint64
 
@@ -150,6 +151,7 @@ func (p *Prover) AppendProof(destination []byte) ([]byte, error) {
 	e := &p.encoder
 	e.opened, e.maxBytes = &p.opened, cmp.Or(p.MaxProofBytes, math.MaxInt)
 	e.writer.HeldParts, e.spans = p.HeldParts, append(e.spans[:0], make([]TreeSpan, len(p.opened.names))...)
+	e.writer.PacksBodies = p.PacksBodies
 	return p.snapshot.directory.AppendProof(destination, &e.writer, p.opened.names, e.appendTree)
 }
 

@@ -20,11 +20,11 @@ import (
 // answer is the Upstream of an honest replica. An invalid query gets the proof of the schema.
 func (s *certifiedState) answer(request api.QueryRequest) (api.ProofResponse, error) {
 	var encoder delta.Encoder
-	prover := store.Prover{HeldParts: encoder.Reset(&request.Held)}
+	prover := store.Prover{HeldParts: encoder.Reset(&request.Held), PacksBodies: request.Root.AcceptsCompact}
 	prover.Reset(s.snapshot)
 	must(0, prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, 0))
 	if plan, err := query.NewPlan(s.schema, request.Template); err == nil {
-		_ = s.newExecutor(request.Root.AcceptsCopies).Prove(plan, request.Arguments, request.Cursor, &prover) // The client reaches the same error.
+		_ = s.newExecutor(request.Root.AcceptsCompact).Prove(plan, request.Arguments, request.Cursor, &prover) // The client reaches the same error.
 	}
 	proof, err := prover.AppendProof(nil)
 	return api.ProofResponse{Certificate: s.certify(), Proof: encoder.Encode(proof, 0)}, err

@@ -26,8 +26,8 @@ type RootSelector struct {
 	// Lease asks the replica to retain the selected root until LeaseSeconds after the last request
 	// that selects it with Lease set. A replica that holds too many leases refuses with Overloaded.
 	Lease bool
-	// AcceptsCopies lets the proof of a query hold a document's copy in a frequent tree in place of its primary entry.
-	AcceptsCopies bool
+	// AcceptsCompact lets the proof of a query have packed bodies, and a document's copy in place of its primary entry.
+	AcceptsCompact bool
 }
 
 // LeaseSeconds is the shortest time for which a replica retains a leased root after its last use.
@@ -36,8 +36,8 @@ const LeaseSeconds = 60
 const (
 	preferKnownFlag = 1 << iota
 	leaseFlag
-	acceptsCopiesFlag
-	allSelectorFlags = preferKnownFlag | leaseFlag | acceptsCopiesFlag
+	acceptsCompactFlag
+	allSelectorFlags = preferKnownFlag | leaseFlag | acceptsCompactFlag
 )
 
 func (s *RootSelector) append(destination []byte) []byte {
@@ -48,8 +48,8 @@ func (s *RootSelector) append(destination []byte) []byte {
 	if s.Lease {
 		flags |= leaseFlag
 	}
-	if s.AcceptsCopies {
-		flags |= acceptsCopiesFlag
+	if s.AcceptsCompact {
+		flags |= acceptsCompactFlag
 	}
 	destination = append(destination, flags)
 	for _, value := range [...]uint64{s.MinHeight, uint64(max(s.MinTimestamp, 0)), s.KnownHeight, s.Height} {
@@ -61,13 +61,13 @@ func (s *RootSelector) append(destination []byte) []byte {
 func readRootSelector(reader *codec.Reader) RootSelector {
 	flags := reader.ReadCount("flags", allSelectorFlags)
 	return RootSelector{
-		MinHeight:     reader.ReadUvarint(),
-		MinTimestamp:  readTimestamp(reader),
-		KnownHeight:   reader.ReadUvarint(),
-		Height:        reader.ReadUvarint(),
-		PreferKnown:   flags&preferKnownFlag != 0,
-		Lease:         flags&leaseFlag != 0,
-		AcceptsCopies: flags&acceptsCopiesFlag != 0,
+		MinHeight:      reader.ReadUvarint(),
+		MinTimestamp:   readTimestamp(reader),
+		KnownHeight:    reader.ReadUvarint(),
+		Height:         reader.ReadUvarint(),
+		PreferKnown:    flags&preferKnownFlag != 0,
+		Lease:          flags&leaseFlag != 0,
+		AcceptsCompact: flags&acceptsCompactFlag != 0,
 	}
 }
 

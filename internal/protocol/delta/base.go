@@ -53,6 +53,8 @@ type HeldProof struct {
 	named, orphans []scannedNode
 	// numbers holds, for each element of the proof's own list, 1 plus its index in parts, or 0.
 	numbers []int32
+	// packedKeys holds the keys of the leaves that have packed bodies.
+	packedKeys []byte
 }
 
 var heldProofs = sync.Pool{New: func() any { return new(HeldProof) }}
@@ -60,8 +62,10 @@ var heldProofs = sync.Pool{New: func() any { return new(HeldProof) }}
 // usedPart is a long part that is copied and hashed only if a request names it.
 type usedPart struct {
 	// held is nil if the proof carries the part or its hash, in content.
-	held       *trie.LongPart
-	content    span
+	held    *trie.LongPart
+	content span
+	// packedKey is empty unless content is a packed body.
+	packedKey  span
 	isWithheld bool
 	// isJoined is false for a part that occurs only as the first of a leaf's several: a row's own body,
 	// which no other page repeats.
@@ -72,18 +76,19 @@ type usedPart struct {
 // its bases do not, so a chain of deltas retains no earlier proof.
 func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
 	h := heldProofs.Get().(*HeldProof)
-	h.proof, h.parts, h.skeleton = proof, h.parts[:0], h.skeleton[:0]
+	h.proof, h.parts, h.skeleton, h.packedKeys = proof, h.parts[:0], h.skeleton[:0], h.packedKeys[:0]
 	h.numbers = append(h.numbers[:0], make([]int32, len(heldParts))...)
 	s, numbers := &h.scanner, h.numbers
 	var offset int32
-	s.visitPart = func(encoding span, header int, isRowBody bool) {
+	s.visitPart = func(encoding span, header int, isRowBody bool, packedKey []byte) {
 		listIndex := (header - firstIndexHeader) / 2
 		switch {
 		case header == withheldHeader:
 			h.parts = append(h.parts, usedPart{content: span{encoding.end - trie.HashBytes, encoding.end}, isWithheld: true})
 			listIndex, numbers = len(numbers), append(numbers, int32(len(h.parts)))
 		case header&1 == 0:
-			h.parts = append(h.parts, usedPart{content: span{encoding.end - int32(header/2), encoding.end}})
+			keySpan := span{int32(len(h.packedKeys)), int32(len(h.packedKeys) + len(packedKey))}
+			h.parts, h.packedKeys = append(h.parts, usedPart{content: span{encoding.end - int32(header/2), encoding.end}, packedKey: keySpan}), append(h.packedKeys, packedKey...)
 			listIndex, numbers = len(numbers), append(numbers, int32(len(h.parts)))
 		case numbers[listIndex] == 0:
 			h.parts = append(h.parts, usedPart{held: &heldParts[listIndex]})
@@ -91,7 +96,10 @@ func NewHeldProof(proof []byte, heldParts []trie.LongPart) *HeldProof {
 		}
 		index := numbers[listIndex] - 1
 		h.parts[index].isJoined = h.parts[index].isJoined || !isRowBody
-		h.skeleton = binary.AppendUvarint(append(h.skeleton, proof[offset:encoding.start]...), uint64(firstIndexHeader+2*index))
+		if h.skeleton = append(h.skeleton, proof[offset:encoding.start]...); packedKey != nil {
+			h.skeleton[len(h.skeleton)-1] -= trie.PackedBodyFlag
+		}
+		h.skeleton = binary.AppendUvarint(h.skeleton, uint64(firstIndexHeader+2*index))
 		offset, s.removedBytes = encoding.end, int(encoding.end)-len(h.skeleton)
 	}
 	s.scanProof(proof)
@@ -114,6 +122,10 @@ func (h *HeldProof) copyPart(part *usedPart) trie.LongPart {
 		return *part.held
 	case part.isWithheld:
 		return trie.NewWithheldPart(trie.Hash(content))
+	case part.packedKey.end > part.packedKey.start:
+		key := h.packedKeys[part.packedKey.start:part.packedKey.end]
+		body, _ := trie.AppendUnpackedBody(make([]byte, 0, len(key)+len(content)), key, content) // The verifier has accepted it.
+		return trie.NewRevealedPart(body)
 	default:
 		return trie.NewRevealedPart(bytes.Clone(content))
 	}

@@ -15,8 +15,10 @@ type scanner struct {
 	// removedBytes is how much shorter the skeleton is than data, up to offset. visitPart updates it.
 	removedBytes int
 	// visitPart is called for each long part, with the span of its header and content.
-	// isFirstOfSeveral gives its position in its leaf.
-	visitPart func(encoding span, header int, isFirstOfSeveral bool)
+	// isFirstOfSeveral gives its position in its leaf. packedKey is the key of that leaf if the part is a packed body.
+	visitPart func(encoding span, header int, isFirstOfSeveral bool, packedKey []byte)
+	// path starts with the label of the current node of a tree.
+	path [trie.MaxKeyBytes]byte
 }
 
 // directoryKind stands for the directory where a tree has its kind.
@@ -53,9 +55,12 @@ func (s *scanner) scanNode(nodeType trie.NodeType, kind trie.Kind, knownBits int
 		header := uint(s.readUvarint())
 		bit := knownBits + int(header/9)
 		if bit > knownBits {
-			s.offset += (bit+7)>>3 - knownBits>>3
+			s.extendPath(knownBits, (bit+7)>>3-knownBits>>3)
 		}
+		branchBit := byte(0x80 >> (bit & 7))
+		s.path[bit>>3] &^= branchBit
 		s.scanNode(trie.NodeType(header/3%3), kind, bit+1)
+		s.path[bit>>3] |= branchBit
 		s.scanNode(trie.NodeType(header%3), kind, bit+1)
 	case kind == directoryKind:
 		s.starts[index] = trie.NewNodeStart(s.offset-s.removedBytes, trie.DirectoryLeafForm)
@@ -63,15 +68,23 @@ func (s *scanner) scanNode(nodeType trie.NodeType, kind trie.Kind, knownBits int
 		s.offset += keyBytes + 2
 		s.scanNode(trie.NodeType(s.data[s.offset-1]), trie.Kind(s.data[s.offset-2]), 0)
 	default:
-		s.scanLeaf()
+		s.scanLeaf(knownBits)
 	}
 	s.postorder = append(s.postorder, int32(index))
 }
 
-func (s *scanner) scanLeaf() {
-	keyBytes := s.readUvarint()
-	s.offset += keyBytes
-	partCount := s.readUvarint()
+// extendPath reads byteCount bytes of the path, from the first one that is not wholly known, and returns the path up to them.
+func (s *scanner) extendPath(knownBits, byteCount int) []byte {
+	s.offset += copy(s.path[knownBits>>3:], s.data[s.offset:s.offset+byteCount])
+	return s.path[:knownBits>>3+byteCount]
+}
+
+func (s *scanner) scanLeaf(knownBits int) {
+	packedKey, partCount := s.extendPath(knownBits, s.readUvarint()), s.readUvarint()
+	if partCount < trie.PackedBodyFlag {
+		packedKey = nil
+	}
+	partCount %= trie.PackedBodyFlag
 	for index := range partCount {
 		start := s.offset
 		header := s.readUvarint()
@@ -81,8 +94,9 @@ func (s *scanner) scanLeaf() {
 			s.offset += trie.HashBytes
 		}
 		if header&1 != 0 || header > 2*trie.MaxInlinePartBytes {
-			s.visitPart(span{int32(start), int32(s.offset)}, header, index == 0 && partCount > 1)
+			s.visitPart(span{int32(start), int32(s.offset)}, header, index == 0 && partCount > 1, packedKey)
 		}
+		packedKey = nil
 	}
 }
 

@@ -91,8 +91,9 @@ func (d *decoder) decodeNode(tree *Tree, nodeType trie.NodeType, path []byte, kn
 			d.proof.Trees = append(d.proof.Trees, node.tree)
 			break
 		}
-		for range d.reader.ReadUvarint() {
-			node.Parts = append(node.Parts, d.decodePart())
+		partCount := d.reader.ReadUvarint()
+		for index := range partCount % trie.PackedBodyFlag {
+			node.Parts = append(node.Parts, d.decodePart(index == 0 && partCount > trie.PackedBodyFlag, node.Key))
 		}
 	default:
 		d.reader.Failf("the state is empty")
@@ -108,11 +109,13 @@ func extendLabel(parent *Node, branchBit byte) []byte {
 	return label
 }
 
-func (d *decoder) decodePart() Part {
+func (d *decoder) decodePart(isPacked bool, key []byte) Part {
 	var part Part
 	switch header := int(d.reader.ReadUvarint()); {
 	case header%2 == 0:
-		part.Data = d.reader.ReadBytes(header / 2)
+		if part.Data = d.reader.ReadBytes(header / 2); isPacked {
+			part.Data, _ = trie.AppendUnpackedBody(nil, key, part.Data)
+		}
 	case header == 1:
 		part = Part{d.reader.ReadBytes(trie.HashBytes), true}
 	default:
@@ -124,7 +127,7 @@ func (d *decoder) decodePart() Part {
 	return part
 }
 
-// Encode returns the wire form. It repeats equal parts instead of referring back to them.
+// Encode returns the wire form. It packs no body, and repeats equal parts instead of referring back to them.
 func (p *Proof) Encode() []byte {
 	return appendNode([]byte{trie.ProofVersion, byte(p.directory.Type)}, trie.Plain, p.directory, 0)
 }

@@ -21,6 +21,7 @@ var (
 	workloadPath  = flag.String("workload", "../../../workloads/social.json", "workload file of BenchmarkFeed")
 	workloadScale = flag.Float64("scale", 0.1, "scale of the workload")
 	usesCopies    = flag.Bool("copies", true, "prove frequent targets from their copies, as for a client that accepts them")
+	packsBodies   = flag.Bool("pack", true, "omit the fields of a body that its key has")
 )
 
 // recordedReader repeats the answers of an earlier run, so that only the executor is timed.
@@ -138,6 +139,7 @@ func (m *feedBenchmark) prove(destination []byte, f *drawnFeed) []byte {
 	if m.tierReader.Reset(m.snapshot); *usesCopies {
 		m.executor.TierReader = &m.tierReader
 	}
+	m.prover.PacksBodies = *packsBodies
 	err := m.executor.Prove(f.plan, f.arguments, f.cursor, &m.prover)
 	return must(m.prover.AppendProof(must(destination, err)))
 }

@@ -38,7 +38,7 @@ func (p *Plan) GetPersonalTree() string {
 	return ""
 }
 
-// AppendSharedArguments appends all that the bound arguments and the use of copies decide of a proof outside the personal tree.
+// AppendSharedArguments appends all that the bound arguments and the request for a compact proof decide of a proof outside the personal tree.
 func (e *Executor) AppendSharedArguments(destination []byte) []byte {
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, uint64(e.pageLimit)), e.pageOffset)
 	destination = strconv.AppendBool(destination, e.TierReader != nil)

@@ -76,6 +76,8 @@ type decoder struct {
 	kind                    Kind
 	longParts               []LongPart
 	revealedBytes           int
+	// bodies holds the unpacked bodies. When it grows, earlier slices keep the old array alive.
+	bodies []byte
 	// hashInput holds the padded hash input of the largest leaf.
 	hashInput [3 + MaxKeyBytes + MaxPartCount*(1+HashBytes) + maxPaddingBytes]byte
 }
@@ -113,7 +115,7 @@ func (p *Proof) decode(data []byte, heldParts []LongPart) (Hash, error) {
 	p.directory, p.trees, p.terminals, p.keys, p.parts = p.directory[:0], p.trees[:0], p.terminals[:0], p.keys[:0], p.parts[:0]
 	d := &p.decoder
 	d.reader, d.longParts, d.revealedBytes = codec.NewReader(data), append(d.longParts[:0], heldParts...), 0
-	d.path, d.inDirectory, d.kind = d.directoryPath[:], true, Plain
+	d.path, d.inDirectory, d.kind, d.bodies = d.directoryPath[:], true, Plain, d.bodies[:0]
 	if version := d.reader.ReadUint8(); version != ProofVersion && d.reader.Err() == nil {
 		return Hash{}, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, version, ProofVersion)
 	}
@@ -226,12 +228,22 @@ func (p *Proof) decodeDirectoryLeaf(digest *Digest, knownBits int) {
 func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
 	d := &p.decoder
 	key := d.decodeKey(knownBits)
-	partStart, partCount := len(p.parts), d.reader.ReadCount("part count", MaxPartCount)
+	partStart, partCount := len(p.parts), d.reader.ReadCount("part count", PackedBodyFlag+MaxPartCount)
+	isPacked := partCount > PackedBodyFlag
+	if isPacked {
+		partCount -= PackedBodyFlag
+	} else if partCount > MaxPartCount {
+		d.reader.Failf("part count is %d, expected at most %d", partCount, MaxPartCount)
+		return
+	}
 	p.parts = slices.Grow(p.parts, partCount)[:partStart+partCount]
 	input, end := &d.hashInput, len(appendKeyInput(d.hashInput[:0], tagLeaf, key))
 	var withheld PartMask
-	for index, parts := 0, p.parts[partStart:]; index < len(parts); index++ {
+	for index, parts := 0, p.parts[partStart:]; index < len(parts); index, isPacked = index+1, false {
 		switch header := d.reader.ReadCount("part header", 2*max(MaxPartBytes, MaxProofParts)+1); {
+		case isPacked && (header&1 != 0 || header <= 2*MaxInlinePartBytes):
+			d.reader.Failf("packed body has the header %d, expected that of a long part's bytes", header)
+			return
 		case header == 0:
 			parts[index], input[end] = []byte{}, 0
 			end++
@@ -239,7 +251,7 @@ func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
 			parts[index], input[end] = d.reader.ReadBytes(header/2), byte(header/2)
 			end += 1 + copy(input[end+1:], parts[index])
 		default:
-			part := d.decodeLongPart(header)
+			part := d.decodeLongPart(header, isPacked, key)
 			if part == nil {
 				return
 			}
@@ -258,8 +270,8 @@ func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
 	hashMessage(&digest.Hash, nil, input[:], end)
 }
 
-// decodeLongPart returns nil after an error.
-func (d *decoder) decodeLongPart(header int) *LongPart {
+// decodeLongPart returns a part of the leaf with key, or nil after an error.
+func (d *decoder) decodeLongPart(header int, isPacked bool, key []byte) *LongPart {
 	if header&1 != 0 && header != hashOnlyPartHeader {
 		if header/2 > len(d.longParts) {
 			d.reader.Failf("part refers to long part %d, expected less than %d", header/2-1, len(d.longParts))
@@ -273,11 +285,21 @@ func (d *decoder) decodeLongPart(header int) *LongPart {
 		part.data = d.reader.ReadBytes(HashBytes)
 		copy(part.hash[:], part.data)
 	} else {
-		part.data = d.reader.ReadBytes(header / 2)
+		if part.data = d.reader.ReadBytes(header / 2); isPacked {
+			part.data = d.unpackBody(key, part.data)
+		}
 		hashBytes(&part.hash, part.data)
 		d.revealedBytes += len(part.data)
 	}
 	return part
+}
+
+func (d *decoder) unpackBody(key, packed []byte) []byte {
+	start, isValid := len(d.bodies), false
+	if d.bodies, isValid = AppendUnpackedBody(d.bodies, key, packed); !isValid {
+		d.reader.Failf("packed body does not fit its key %x", key)
+	}
+	return d.bodies[start:len(d.bodies):len(d.bodies)]
 }
 
 // addTerminal adds a terminal whose label is the first labelBits of the path, and returns it.

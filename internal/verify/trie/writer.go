@@ -37,8 +37,11 @@ const hashOnlyPartHeader = 1
 type Writer struct {
 	// HeldParts, unless nil, starts the list of long parts.
 	HeldParts HeldParts
-	heldCount uint32
-	nodeLog   *[]NodeStart
+	// PacksBodies lets a leaf omit the fields of part 0 that its key has.
+	PacksBodies bool
+	head        packedHead
+	heldCount   uint32
+	nodeLog     *[]NodeStart
 
 	buffer []byte
 	// longParts lists the parts longer than MaxInlinePartBytes that the proof holds so far.
@@ -162,7 +165,7 @@ func (w *Writer) AppendLeaf(knownBits int, key []byte, value Value, revealed Par
 	countOffset := len(w.buffer)
 	output := slices.Grow(w.buffer, 1+len(value)+spareBytes)
 	output = output[:cap(output)]
-	length, partCount := countOffset+1, 0
+	length, partCount, flags := countOffset+1, 0, byte(0)
 	for offset := 0; offset < len(value); partCount, revealed = partCount+1, revealed>>1 {
 		partBytes := int(value[offset])
 		if partBytes <= MaxInlinePartBytes {
@@ -182,14 +185,20 @@ func (w *Writer) AppendLeaf(knownBits int, key []byte, value Value, revealed Par
 		case number != 0:
 			length += putUvarint(output[length:], 2*number+1)
 		case revealed&1 != 0:
-			length += putUvarint(output[length:], 2*uint32(partBytes))
-			length += copy(output[length:], value[start:offset])
+			head, rest := []byte(nil), value[start:offset]
+			if partCount == 0 && w.PacksBodies {
+				head, rest = w.head.pack(key, rest)
+			}
+			if length += putUvarint(output[length:], 2*uint32(len(head)+len(rest))); head != nil {
+				length, flags = length+copy(output[length:], head), PackedBodyFlag
+			}
+			length += copy(output[length:], rest)
 		default:
 			output[length] = hashOnlyPartHeader
 			length += 1 + copy(output[length+1:], hash[:])
 		}
 	}
-	output[countOffset], w.buffer, w.partCount = byte(partCount), output[:length], w.partCount+partCount
+	output[countOffset], w.buffer, w.partCount = byte(partCount)|flags, output[:length], w.partCount+partCount
 	if len(w.longParts) == longPartCount {
 		w.logNode(nodeOffset, NodeForm(LeafNode))
 	} else {

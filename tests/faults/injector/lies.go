@@ -164,7 +164,7 @@ func alterAnswers(attack tamper.Attack) lie {
 		if err != nil {
 			return nil, err
 		}
-		if unedited, err := tamper.DecodeProof(honest.Proof); err == nil && bytes.Equal(unedited.Encode(), altered.Proof) {
+		if unedited, err := tamper.DecodeProof(honest.Proof); err == nil && (bytes.Equal(unedited.Encode(), altered.Proof) || bytes.Equal(honest.Proof, altered.Proof)) {
 			return nil, nil
 		}
 		return altered.Append(nil), nil

@@ -20,7 +20,7 @@ const REFUSAL_CLASSES: Readonly<Record<number, ErrorCode>> = {
 export interface RootSelector {
   readonly prefersKnown?: boolean;
   readonly isLease?: boolean;
-  readonly acceptsCopies?: boolean;
+  readonly acceptsCompact?: boolean;
   readonly minHeight?: number;
   readonly minTimestamp?: number;
   readonly knownHeight: number;
@@ -33,7 +33,7 @@ export function startRequest(): Writer {
 
 export function startRootRequest(root: RootSelector): Writer {
   return startRequest()
-    .writeByte((root.prefersKnown ? 1 : 0) | (root.isLease ? 2 : 0) | (root.acceptsCopies ? 4 : 0))
+    .writeByte((root.prefersKnown ? 1 : 0) | (root.isLease ? 2 : 0) | (root.acceptsCompact ? 4 : 0))
     .writeUvarint(root.minHeight ?? 0)
     .writeUvarint(Math.max(0, Math.floor(root.minTimestamp ?? 0)))
     .writeUvarint(root.knownHeight)

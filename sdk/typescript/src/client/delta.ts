@@ -1,5 +1,6 @@
 // The client's side of docs/spec/delta.md. Nothing here is trusted: the whole expanded proof is verified.
 import { Reader, Writer } from "../bytes.js";
+import { PACKED_BODY_FLAG } from "../verifier/packed_body.js";
 import type { Proof } from "../verifier/proof.js";
 import type { Part } from "../verifier/tree.js";
 import { MAX_RESPONSE_BYTES } from "./response_body.js";
@@ -94,7 +95,7 @@ export class HeldProof {
     const writer = new Writer();
     let offset = 0;
     let listedCount = heldCount;
-    for (const { start, end, header, isFirstOfSeveral } of scanLongParts(data)) {
+    for (const { start, end, header, isFirstOfSeveral, isPacked } of scanLongParts(data)) {
       const listIndex = header % 2 === 1 && header >= FIRST_INDEX_HEADER ? (header - FIRST_INDEX_HEADER) / 2 : listedCount++;
       let index = indexes.get(listIndex);
       if (index === undefined) {
@@ -103,7 +104,9 @@ export class HeldProof {
         indexes.set(listIndex, index);
       }
       if (!isFirstOfSeveral) this.joinedParts.add(this.parts[index] as Part);
-      writer.writeBytes(data.subarray(offset, start)).writeUvarint(FIRST_INDEX_HEADER + 2 * index);
+      writer.writeBytes(data.subarray(offset, isPacked ? start - 1 : start));
+      if (isPacked) writer.writeByte((data[start - 1] as number) - PACKED_BODY_FLAG);
+      writer.writeUvarint(FIRST_INDEX_HEADER + 2 * index);
       offset = end;
     }
     this.skeleton = writer.writeBytes(data.subarray(offset)).finish();

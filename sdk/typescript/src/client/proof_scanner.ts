@@ -1,5 +1,6 @@
 // Lists the nodes and long parts of a verified proof, for docs/spec/delta.md. It checks nothing.
 import { Reader } from "../bytes.js";
+import { PACKED_BODY_FLAG } from "../verifier/packed_body.js";
 import { INNER, LEAF, PRUNED } from "../verifier/proof.js";
 
 /** The part header `FIRST_INDEX_HEADER + 2 * i` refers to long part `i`. */
@@ -22,6 +23,8 @@ export interface ScannedPart {
   readonly end: number;
   readonly header: number;
   readonly isFirstOfSeveral: boolean;
+  /** The byte before `start`, the part count, has `PACKED_BODY_FLAG`. */
+  readonly isPacked: boolean;
 }
 
 interface Child {
@@ -98,14 +101,21 @@ function scanHeads(proof: Uint8Array, parts: ScannedPart[]): NodeHead[] {
 }
 
 function scanParts(reader: Reader, parts: ScannedPart[]): void {
-  const count = reader.readUvarint();
+  const flaggedCount = reader.readUvarint();
+  const count = flaggedCount % PACKED_BODY_FLAG;
   for (let index = 0; index < count; index++) {
     const start = reader.offset;
     const header = reader.readUvarint();
     if (header % 2 === 0) reader.offset += header / 2;
     else if (header < FIRST_INDEX_HEADER) reader.offset += HASH_BYTES;
     if (header % 2 === 1 || header > 2 * HASH_BYTES)
-      parts.push({ start, end: reader.offset, header, isFirstOfSeveral: index === 0 && count > 1 });
+      parts.push({
+        start,
+        end: reader.offset,
+        header,
+        isFirstOfSeveral: index === 0 && count > 1,
+        isPacked: index === 0 && flaggedCount > count,
+      });
   }
 }
 

@@ -183,13 +183,13 @@ export class QueryReader {
     // A snapshot is for bulk reads, whose pages are not read again.
     const page = isFresh ? encoded : undefined;
     let nextBase = page && this.proofs.findBase(page);
-    let acceptsCopies = page !== undefined;
+    let acceptsCompact = page !== undefined;
     const prepare = () => {
       const base = nextBase;
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = namesSchema ? (this.cached?.schema ?? this.expected) : undefined;
       // A request for the schema alone is there to learn something new, so it takes the newest root.
-      const root = { ...this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after)), acceptsCopies };
+      const root = { ...this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after)), acceptsCompact };
       const request = changes
         ? encodeChangesRequest(root, named?.hash, changes)
         : encodeQueryRequest(root, named?.hash, encoded, base?.encodeFingerprints());
@@ -225,10 +225,10 @@ export class QueryReader {
     };
     const watchClock = connection.clockChecker.createWatcher();
     const onFailure = (error: ProofjoinError) => {
-      // Fingerprints can collide, and a replica that predates them or copies refuses them.
+      // Fingerprints can collide, and a replica that predates them or compact proofs refuses them.
       if (page && (error instanceof UnmatchedError || error.code === "invalid_request")) {
         nextBase = undefined;
-        acceptsCopies = false;
+        acceptsCompact = false;
         this.proofs.remove(page);
       }
       watchClock(error);

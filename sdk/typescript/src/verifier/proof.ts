@@ -3,6 +3,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { areBytesEqual, type Binary, bytesToBinary, EMPTY_BYTES, putUint64, Reader } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { checkVersion, rejectProof } from "../errors.js";
+import { PACKED_BODY_FLAG, unpackBody } from "./packed_body.js";
 import { type Part, PLAIN, SUMMED, type Totals, Tree } from "./tree.js";
 
 export const PRUNED = 0;
@@ -186,11 +187,14 @@ class ProofDecoder {
 
   /** Decodes the rest of a leaf into `parts`, and returns its hash. */
   private decodeParts(parts: Part[], keyLength: number): Uint8Array {
-    const count = this.reader.readUvarint(MAX_LEAF_PARTS);
+    const header = this.reader.readUvarint();
+    const isPacked = header > PACKED_BODY_FLAG;
+    const count = isPacked ? header - PACKED_BODY_FLAG : header;
+    if (count > MAX_LEAF_PARTS) this.reader.fail(`a leaf has ${count} parts, expected at most ${MAX_LEAF_PARTS}`);
     if ((this.partCount += count) > MAX_PART_COUNT) this.reader.fail(`more than ${MAX_PART_COUNT} parts`);
     let offset = this.startPreimage(LEAF_TAG, keyLength, this.treePath, keyLength);
     for (let index = 0; index < count; index++) {
-      const part = this.decodePart();
+      const part = this.decodePart(isPacked && index === 0 ? this.treePath.subarray(0, keyLength) : undefined);
       const committed = part.hash ?? part.data ?? EMPTY_BYTES;
       this.preimage[offset++] = part.hash ? LONG_PART_TAG : committed.length;
       if (committed.length > 0) this.preimage.set(committed, offset);
@@ -200,13 +204,17 @@ class ProofDecoder {
     return this.hashPreimage(offset);
   }
 
-  private decodePart(): Part {
+  /** `packedKey` is the key of the leaf if the part is a packed body. */
+  private decodePart(packedKey: Uint8Array | undefined): Part {
     const header = this.reader.readUvarint();
+    if (packedKey && (header === 0 || header % 2 === 1))
+      this.reader.fail(`a packed body has the header ${header}, expected that of its bytes`);
     if (header === 0) return EMPTY_PART;
     if (header % 2 === 1 && header > 1) {
       return this.longParts[(header - 3) / 2] ?? this.reader.fail(`a part refers to item ${(header - 3) / 2} of ${this.longParts.length}`);
     }
-    const bytes = this.reader.readBytes(header === 1 ? HASH_BYTES : header / 2);
+    const sent = this.reader.readBytes(header === 1 ? HASH_BYTES : header / 2);
+    const bytes = packedKey ? unpackBody(packedKey, sent) : sent;
     const part =
       header === 1 ? { data: undefined, hash: bytes } : { data: bytes, hash: bytes.length > HASH_BYTES ? this.sha256(bytes) : undefined };
     if (part.hash) this.longParts.push(part);
