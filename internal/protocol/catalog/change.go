@@ -59,7 +59,7 @@ func (p planner) keepTask(task Task) {
 	// ClearTree has no cursor, so it loses nothing by yielding to a more urgent task.
 	if slices.Contains(p.current.Running, task) && task.Kind != ClearTree {
 		p.next.Running = append(p.next.Running, task)
-	} else if slices.Contains(p.current.ListTasks(), task) {
+	} else if slices.Contains(p.current.Running, task) || slices.Contains(p.current.Pending, task) {
 		p.next.addTask(task)
 	}
 }
