@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -56,12 +58,16 @@ func (f *changesFlags) loadPosition() error {
 	}
 	saved, err := configfile.Read(f.positionPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+		// A missing directory would otherwise fail only after a page is printed.
+		if _, err = os.Stat(filepath.Dir(f.positionPath)); err == nil {
+			return nil
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("--position-file: %w", err)
 	}
 	// The empty position would skip pruned changes without an error.
-	if f.query.After = proofjoin.Position(strings.TrimSpace(string(saved))); f.query.After == "" {
+	if f.query.After = proofjoin.Position(strings.TrimSpace(strings.TrimPrefix(string(saved), "\ufeff"))); f.query.After == "" {
 		return fmt.Errorf("--position-file %s is empty, expected a position or no file", f.positionPath)
 	}
 	return nil

@@ -51,5 +51,7 @@ func TestChangesResumeFromAPositionFileAndFollow(t *testing.T) {
 
 	s.requireFailure(`unknown collection "post"`, "changes $C --collection post")
 	s.requireFailure("expected a height, or a position", "changes $C --after yesterday")
+	requireContains(t, s.run("changes $C --position-file "+s.writeFile("edited", "\ufeff0\r\n")), `"kind":"put"`)
+	s.requireFailure("no such file", "changes $C --position-file missing/saved")
 	s.requireFailure("is empty", "changes $C --position-file "+s.writeFile("empty", ""))
 }

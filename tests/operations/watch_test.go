@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -134,5 +136,42 @@ func TestWaitersLeaveConnectionsForOtherRequests(t *testing.T) {
 	f.mustWrite(putPost("a", "t"))
 	for _, watched := range watches {
 		watched.waitFor(t, "posts: a/0")
+	}
+}
+
+// BenchmarkWaiters has each of many clients watch a feed of its own. One iteration is a post to one of those feeds.
+func BenchmarkWaiters(b *testing.B) {
+	for _, watchCount := range []int{1, 4000} {
+		b.Run(fmt.Sprint(watchCount), func(b *testing.B) {
+			f := startFixture(b, cluster.InitOptions{Replicas: 1, Settings: config.Settings{Memory: 4 << 30}})
+			counter, delivered := &waitCounter{Transport: http.Transport{MaxIdleConnsPerHost: watchCount}}, make(chan time.Time, 1)
+			client, _ := clustertest.OpenClient(b, f.Cluster, proofjoin.Options{Transport: counter})
+			for index := range watchCount {
+				go func() {
+					for feed, err := range social.WatchFeed(b.Context(), client.NewSession(), social.FeedQuery{Topic: fmt.Sprint(index), Viewer: "admin"}) {
+						if err == nil && feed.Len() > 0 {
+							delivered <- time.Now()
+						}
+					}
+				}()
+				time.Sleep(proofjoin.DefaultMaxWait / 5000) // The timeouts of real clients are spread out too.
+			}
+			var delays, writeTimes []time.Duration
+			first, startTime := f.waitForStatus(0, "it answers", func(api.Status) bool { return true }), time.Now()
+			for b.Loop() {
+				writeStart := time.Now()
+				f.mustWrite(putPost(fmt.Sprint(len(delays)), fmt.Sprint(len(delays)*37%watchCount)))
+				receiptTime := time.Now()
+				delays, writeTimes = append(delays, (<-delivered).Sub(receiptTime)), append(writeTimes, receiptTime.Sub(writeStart))
+			}
+			last := f.waitForStatus(0, "it answers", func(api.Status) bool { return true })
+			slices.Sort(delays)
+			slices.Sort(writeTimes)
+			b.ReportMetric((last.CPUSeconds-first.CPUSeconds)/time.Since(startTime).Seconds(), "replica-cores")
+			b.ReportMetric(delays[len(delays)/2].Seconds()*1000, "ms-after-receipt-p50")
+			b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, "ms-after-receipt-p99")
+			b.ReportMetric(writeTimes[len(delays)*99/100].Seconds()*1000, "write-ms-p99")
+			b.ReportMetric(float64(counter.refusedCount.Load()), "refused-waits")
+		})
 	}
 }
