@@ -81,12 +81,7 @@ func (f *changesFlags) printChanges(ctx context.Context, output io.Writer, sessi
 		} else if err != nil {
 			return err
 		}
-		for index := range page.Changes {
-			if err := terminal.WriteJSON(output, &page.Changes[index], false); err != nil {
-				return err
-			}
-		}
-		if f.positionPath != "" {
+		if err = terminal.WriteJSONValues(output, page.Changes, false); err == nil && f.positionPath != "" {
 			err = renameio.WriteFile(f.positionPath, []byte(page.Position+"\n"), 0o644)
 		}
 		if err != nil || !page.HasMore && !f.isFollowing {

@@ -228,7 +228,7 @@ func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int) {
 			writes[index], _ = write.Parse(data)
 		}
 		f.height, f.timestamp = f.height+1, f.timestamp+blockInterval.Microseconds()
-		input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion, Writes: writes}
+		input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes}
 		if err := f.machine.Prepare(input, func(group *state.PreparedGroup) error {
 			waitForCommit()
 			commit.Go(func() error { return commitGroup(group) })
@@ -242,6 +242,40 @@ func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int) {
 	}
 	waitForCommit()
 	return workBytes
+}
+
+// BenchmarkWrittenBytes counts the bytes of the log and of three checkpoints, each after -blocks blocks. Rules
+// version 1 has no change stream. It runs once, on a dataset of its own.
+func BenchmarkWrittenBytes(b *testing.B) {
+	const checkpointCount = 3
+	if *benchmarkData != "" {
+		b.Skip("the checkpoints would change the dataset in -data")
+	}
+	for _, rules := range []state.RulesVersion{state.RulesVersion1, state.RulesVersion2} {
+		b.Run(fmt.Sprint("rules-", rules), func(b *testing.B) {
+			dataset, err := workload.NewDataset(loadWorkload(b), *benchmarkScale)
+			if err != nil {
+				b.Fatal(err)
+			}
+			f := openDataset(b, "", func(s *schema.Schema) ([]bulkload.Shard, error) {
+				return dataset.Genesis(s, deriveKey(write.AdminAccount))
+			})
+			f.rules = rules
+			blocks, logBytes := f.generateBlocks(dataset, checkpointCount**measuredBlockCount, *blockWriteCount), 0
+			for interval := range slices.Chunk(blocks, *measuredBlockCount) {
+				for _, block := range interval {
+					logBytes += len(block.Append(nil))
+				}
+				f.executeUnverified(interval)
+				if err := f.store.Checkpoint(f.store.Latest(), nil); err != nil {
+					b.Fatal(err)
+				}
+			}
+			writeCount := float64(len(blocks) * *blockWriteCount)
+			b.ReportMetric(float64(logBytes)/writeCount, "log-B/write")
+			b.ReportMetric(float64(f.store.GetStatistics().WrittenBytes)/writeCount, "store-B/write")
+		})
+	}
 }
 
 // BenchmarkHotTarget executes blocks of one write on a profile and a post that every post refers to.

@@ -17,16 +17,23 @@ import (
 // each proofjoin.Row in value as it reaches it, so it holds one document at a time. It also escapes
 // the C1 control characters, on which a terminal can act.
 func WriteJSON(output io.Writer, value any, isIndented bool) error {
+	return WriteJSONValues(output, []any{value}, isIndented)
+}
+
+// WriteJSONValues is WriteJSON for each of values, with one buffer for all.
+func WriteJSONValues[T any](output io.Writer, values []T, isIndented bool) error {
 	w := &jsonWriter{output: bufio.NewWriterSize(output, 64<<10)}
 	w.encoder = json.NewEncoder(&w.leaf)
 	w.encoder.SetEscapeHTML(false)
 	if isIndented {
 		w.indent, w.lineFeed, w.space = "  ", "\n", " "
 	}
-	if err := w.writeValue(value, ""); err != nil {
-		return err
+	for _, value := range values {
+		if err := w.writeValue(value, ""); err != nil {
+			return err
+		}
+		w.writeText("\n")
 	}
-	w.writeText("\n")
 	return w.output.Flush()
 }
 
