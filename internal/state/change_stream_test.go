@@ -143,6 +143,25 @@ func TestChangeStreamReportsAccountsAndSchemas(t *testing.T) {
 	f.expectChanges(changes.Request{Collections: []string{schema.AccountsName}}, `put $accounts "ann\x00"`, `schema $schema ""`)
 }
 
+func TestChangeStreamReportsADroppedCollection(t *testing.T) {
+	t.Parallel()
+	f := newNotesFixture(t, "", state.Options{})
+	f.expectStatus(write.Applied, "admin", f.newNotePut("a", "text"))
+	replacement := strings.Replace(fmt.Sprintf(notesSchemaFormat, ""), `"collections": [{"name": "notes"`, `"drop": ["notes"], "collections": [{"name": "drafts"`, 1)
+	f.expectStatus(write.Applied, "admin", write.Operation{Kind: write.SetSchema, Body: []byte(replacement)})
+	// The stored document outlives the drop until a later block removes it.
+	f.expectChanges(changes.Request{}, `put notes "a\x00"`, `drop notes ""`, `schema $schema ""`)
+	if put := f.listChanges(changes.Request{})[0]; put.Body != nil || put.DecodeKey()["id"] != "a" {
+		t.Fatalf("the put is %+v, expected its key and no body", put)
+	}
+	for range 5 {
+		f.executeBlock()
+	}
+	if later := f.listChanges(changes.Request{})[2:]; slices.ContainsFunc(later, func(change changes.Change) bool { return change.Kind != changes.SchemaChange }) {
+		t.Fatalf("the changes after the drop are %q, expected only those of the schema", describeChanges(later))
+	}
+}
+
 func TestChangePageOfLargeDocumentsIsBounded(t *testing.T) {
 	t.Parallel()
 	f := newNotesFixture(t, "", state.Options{})

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -115,6 +116,53 @@ func TestWatchReadsOnlyAfterAChangeAndSurvivesItsReplica(t *testing.T) {
 	f.Replicas[1].Kill()
 	f.mustWrite(putPost("b", "quiet"))
 	watched.waitFor(t, "posts: b/0 a/1")
+}
+
+// silentWaits is a transport on which no wait is ever answered.
+type silentWaits struct{ http.Transport }
+
+func (s *silentWaits) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == api.WaitPath {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return s.Transport.RoundTrip(request)
+}
+
+func TestWatchDoesNotDependOnTheAnswerToAWait(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Transport: &silentWaits{}, MaxWait: time.Millisecond})
+	watched := startWatch(t, client, "t")
+	watched.waitFor(t, "posts:")
+	f.mustWrite(putPost("a", "t"))
+	watched.waitFor(t, "posts: a/0")
+}
+
+func TestReplicaWithoutAQuorumOrThatStopsReleasesItsWaiters(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	// A wait ends with success while the replica lacks the keys of its blocks, and otherwise only at its timeout.
+	waitForRefusal := func(index int, fault func()) api.Code {
+		time.AfterFunc(time.Second, fault)
+		for {
+			status := f.waitForStatus(index, "it answers", func(api.Status) bool { return true })
+			request := api.WaitRequest{Root: api.RootSelector{MinHeight: status.CertifiedHeight}, Timeout: api.MaxWaitTimeout}
+			start, refusal := time.Now(), api.Refusal{}
+			if result := sendRequest(t, http.MethodPost, f.getEndpoint(index)+api.WaitPath, bytes.NewReader(request.Append(nil))); result.statusCode != http.StatusOK {
+				requireNoError(t, refusal.Decode(result.body))
+				return refusal.Code
+			} else if time.Since(start) >= api.MaxWaitTimeout {
+				t.Fatal("the wait reached its timeout, expected a refusal")
+			}
+		}
+	}
+	if code := waitForRefusal(0, func() { _ = f.Replicas[0].Stop() }); code != api.Unavailable { // The refusal shows the stop.
+		t.Errorf("a replica that stops refused with %v, expected %v", code, api.Unavailable)
+	}
+	if code := waitForRefusal(1, f.Replicas[2].Kill); code != api.Lagging {
+		t.Errorf("a replica without a quorum refused with %v, expected %v", code, api.Lagging)
+	}
 }
 
 func TestWaitersLeaveConnectionsForOtherRequests(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/internal/verify/trust"
@@ -25,6 +26,8 @@ func listMessages() []message {
 		&api.QueryRequest{Root: root, SchemaHash: trie.Hash{1}, Template: []byte("{}"), Arguments: []byte{1}, Cursor: []byte{2}},
 		&api.WriteRequest{KnownHeight: 9, Writes: list},
 		&api.ResultsRequest{Root: root, Keys: list},
+		&api.ChangesRequest{Root: root, Request: changes.Request{After: changes.Position{Height: 3, Sequence: 9}, Collections: []string{"a"}, OmitsDocuments: true, Limit: 200}},
+		&api.WaitRequest{Timeout: api.MaxWaitTimeout, Template: []byte("{}"), Arguments: []byte{1}, Cursor: []byte{2}, Collections: []string{"a", "b"}},
 		&api.NonceRequest{Nonce: [32]byte{5}},
 		&api.EpochsRequest{Epoch: 1000},
 		&api.ProofResponse{Certificate: []byte("certificate"), Proof: []byte("proof")},
