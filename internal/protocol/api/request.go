@@ -26,7 +26,7 @@ type RootSelector struct {
 	// Lease asks the replica to retain the selected root until LeaseSeconds after the last request
 	// that selects it with Lease set. A replica that holds too many leases refuses with Overloaded.
 	Lease bool
-	// AcceptsCompact lets the proof of a query have packed bodies, and a document's copy in place of its primary entry.
+	// AcceptsCompact lets the proof of a query have packed bodies and copies, and omit the reads that a count of 0 answers.
 	AcceptsCompact bool
 }
 

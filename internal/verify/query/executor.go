@@ -78,8 +78,8 @@ func appendRow(rows *[]row, key []byte, parts [][]byte, provenBy source) *row {
 // Executor runs plans. The zero Executor is ready for use. Once its buffers have grown, a query
 // allocates nothing. It is not safe for concurrent use.
 type Executor struct {
-	// TierReader, unless nil, makes a server prove each document that has a copy in a frequent tree from that copy. It
-	// reads the same state as the reader of the query, and its reads are not proven.
+	// TierReader, unless nil, makes a server select a compact proof, which has the copies of frequent targets, and no
+	// read that a count of 0 answers. It reads the same state as the reader of the query, and its reads are not proven.
 	TierReader trie.Reader
 
 	plan   *Plan

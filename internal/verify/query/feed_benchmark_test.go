@@ -20,7 +20,7 @@ import (
 var (
 	workloadPath  = flag.String("workload", "../../../workloads/social.json", "workload file of BenchmarkFeed")
 	workloadScale = flag.Float64("scale", 0.1, "scale of the workload")
-	usesCopies    = flag.Bool("copies", true, "prove frequent targets from their copies, as for a client that accepts them")
+	isCompact     = flag.Bool("compact", true, "select a compact proof, with copies and without the reads that a count of 0 answers")
 	packsBodies   = flag.Bool("pack", true, "omit the fields of a body that its key has")
 )
 
@@ -136,7 +136,7 @@ type drawnFeed struct {
 
 func (m *feedBenchmark) prove(destination []byte, f *drawnFeed) []byte {
 	m.prover.Reset(m.snapshot)
-	if m.tierReader.Reset(m.snapshot); *usesCopies {
+	if m.tierReader.Reset(m.snapshot); *isCompact {
 		m.executor.TierReader = &m.tierReader
 	}
 	m.prover.PacksBodies = *packsBodies

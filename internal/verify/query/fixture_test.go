@@ -86,9 +86,9 @@ func buildCopies(collection *schema.Collection, primary trie.TreeContent) []trie
 	return []trie.TreeContent{copies, tiers}
 }
 
-// newExecutor returns the executor of a server, which uses copies if r accepts them.
+// newExecutor returns the executor of a server, which selects a compact proof if r asks for one.
 func (f *fixture) newExecutor(r request) *query.Executor {
-	if f.tierReader.Reset(); r.acceptsCopies {
+	if f.tierReader.Reset(); r.isCompact {
 		return &query.Executor{TierReader: f.tierReader}
 	}
 	return new(query.Executor)
@@ -159,12 +159,12 @@ func (f *fixture) buildTree(index *schema.Index) trie.TreeContent {
 
 // request is a query with its inputs.
 type request struct {
-	template      string
-	parameters    fields
-	limit         int
-	offset        uint64
-	cursor        []byte
-	acceptsCopies bool
+	template   string
+	parameters fields
+	limit      int
+	offset     uint64
+	cursor     []byte
+	isCompact  bool
 }
 
 func (r request) withCursor(cursor []byte) request {

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -28,6 +30,7 @@ func (p planner) planJoinIndex() {
 		if !p.bypass {
 			n.planPins()
 			n.planCopies()
+			n.planBoundingCount()
 		}
 	}
 	for _, n := range p.nodes {
@@ -67,6 +70,33 @@ func (n *node) planPins() {
 			n.pins[origin+1] = parentPin.Collection.FindPin(parentPin, field)
 		}
 	}
+}
+
+func (n *node) planBoundingCount() {
+	if n.parent == nil || n.embedded != nil || n.list != nil || n.isExclusion {
+		return
+	}
+	for _, join := range n.parent.joins {
+		count := join.embedded
+		if count != nil && count.IsCount && slices.ContainsFunc(n.equalities, func(c *condition) bool {
+			return c.target == count.By && c.field == count.Collection.PrimaryKey[0]
+		}) {
+			n.boundingCount = count
+			return
+		}
+	}
+}
+
+// usesCompactProof reports whether the reads may be those of a compact proof. Any proof covers them.
+func (e *Executor) usesCompactProof() bool {
+	_, isProof := e.reader.(*trie.Proof)
+	return isProof || e.TierReader != nil
+}
+
+// findsNothing reports whether n needs no read for parent, because that is absent or its bounding count is 0.
+func (e *Executor) findsNothing(n *node, parent *row) bool {
+	return parent.parts == nil ||
+		n.boundingCount != nil && parent.origin != noOrigin && len(parent.getPart(int(parent.bodyPart)+n.boundingCount.Part)) == 0 && e.usesCompactProof()
 }
 
 func (n *node) getPin(parentOrigin int) *schema.Pin {

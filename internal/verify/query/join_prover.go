@@ -20,6 +20,7 @@ type joinProver struct {
 	page *joinStep
 	// skippedBytes is the length of the constant start of the page's index keys.
 	skippedBytes int
+	isCompact    bool
 	// states is indexed by node.number. arena holds the keys.
 	states []stepState
 	arena  []byte
@@ -109,7 +110,7 @@ func (p *joinProver) prove(e *Executor, reader trie.StreamingReader, root *row) 
 	if err := s.seekStreams(root, e.cursor, e.pageOffset); err != nil || len(s.state.streams) == 0 {
 		return err
 	}
-	p.skippedBytes = len(s.state.streams[0].prefix)
+	p.skippedBytes, p.isCompact = len(s.state.streams[0].prefix), e.usesCompactProof()
 	err := reader.VisitScan(p, s.index.Tree, s.state.streams[0].keys, s.direction, e.getLimit(s.node), s.parts)
 	for index := 1; err == nil && index < len(steps); index++ {
 		err = p.lookUpPending(e, steps[index])
@@ -144,7 +145,7 @@ func (p *joinProver) VisitEntry(indexKey []byte, value trie.Value) {
 func (p *joinProver) visitRow(parent *joinStep, key, body []byte, parts [][]byte, origin int) {
 	for _, step := range parent.children {
 		state, arena, start := &p.states[step.number], p.arena, len(p.arena)
-		if !state.hasPrefix {
+		if !state.hasPrefix || step.boundingCount != nil && p.isCompact && origin != noOrigin && parent.hasZeroCount(step.boundingCount, parts, origin) {
 			continue
 		}
 		if len(state.prefix) > 0 {
@@ -174,6 +175,15 @@ func (p *joinProver) visitRow(parent *joinStep, key, body []byte, parts [][]byte
 			p.visitRow(step, arena[start:], target, parts, origin+1)
 		}
 	}
+}
+
+// hasZeroCount reports whether count is 0 for a row of s with these parts and this origin.
+func (s *joinStep) hasZeroCount(count *schema.Embedded, parts [][]byte, origin int) bool {
+	part := count.Part
+	if origin != ownOrigin {
+		part += s.getPin(origin - 1).Part
+	}
+	return part >= len(parts) || len(parts[part]) == 0
 }
 
 func (p *joinProver) getKey(key keyRange) []byte { return p.arena[key.start:key.end] }

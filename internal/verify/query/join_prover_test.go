@@ -35,7 +35,7 @@ func compareProvers(f *fixture, executor *query.Executor, r request, coverage ma
 	plan, streaming := must(query.NewPlan(f.schema, []byte(r.template))), &streamingProver{Prover: f.prover}
 	comparePage := func(cursor []byte) query.Result {
 		f.prover.Reset()
-		r.acceptsCopies = !r.acceptsCopies
+		r.isCompact = !r.isCompact
 		executor.TierReader = f.newExecutor(r).TierReader
 		if err := executor.Prove(plan, must(r.encodeArguments()), cursor, streaming); err != nil {
 			f.Fatalf("prove %s: %v", r.template, err)

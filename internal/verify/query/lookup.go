@@ -110,9 +110,9 @@ func (e *Executor) newKeyBuilder(n *node) keyBuilder {
 	return keyBuilder{node: n}
 }
 
-// buildKey returns nil if parent does not exist or an operand has no value.
+// buildKey returns nil if the node finds nothing for parent, or an operand has no value.
 func (b *keyBuilder) buildKey(e *Executor, parent *row) []byte {
-	if parent.parts == nil {
+	if e.findsNothing(b.node, parent) {
 		return nil
 	}
 	if b.field == nil {

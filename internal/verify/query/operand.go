@@ -98,7 +98,7 @@ type stream struct {
 // openStreams sets and returns state.streams: one for each distinct element of the list of n.
 func (e *Executor) openStreams(n *node, state *nodeState, parent *row) []stream {
 	state.streams = state.streams[:0]
-	if parent.parts == nil {
+	if e.findsNothing(n, parent) {
 		return nil
 	}
 	elements := e.getElements(n, parent)

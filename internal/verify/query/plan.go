@@ -74,6 +74,8 @@ type node struct {
 	rowSources []*node
 	// isIndependent means that a lookup has no pins and no row sources, and so is no row source either.
 	isIndependent bool
+	// boundingCount, if not nil, is an embedded count that the parent's rows show, and that counts all rows of this node.
+	boundingCount *schema.Embedded
 	// frequentTree and tiersTree are those of collection, or empty if a lookup does not read them.
 	frequentTree, tiersTree string
 }

@@ -24,7 +24,7 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 		f := newFixture(t, g.Schema, g.GenerateRecords())
 		for number := range 25 {
 			generated := g.GenerateQuery()
-			r, siblings, page := request{template: generated.Template, parameters: generated.Parameters, acceptsCopies: number%3 != 0}, generated.Siblings, generated.Page
+			r, siblings, page := request{template: generated.Template, parameters: generated.Parameters, isCompact: number%3 != 0}, generated.Siblings, generated.Page
 			t.Run(fmt.Sprintf("seed %d query %d", seed, number), func(t *testing.T) {
 				f.TB = t
 				if _, err := f.execute(r, f.prover); errors.Is(err, query.ErrCostLimit) {

@@ -261,6 +261,14 @@ func (g *Generator) generateNode(parent *schema.Collection, depth int) (n *Node)
 		join := g.generateNode(must(g.Schema.FindCollection(n.Collection)), depth-1)
 		join.Name = fmt.Sprint("join", number)
 		n.Joins, n.Join = append(n.Joins, join), append(n.Join, join.Node)
+		if join.Count && join.IsSingle && len(join.Where) == 1 && join.Where[0].Parent == "id" && g.draw(0.7) {
+			// An embedded count of 0 spares the read of the documents that it counts.
+			counted := &Node{Node: query.Node{Name: fmt.Sprint("counted", number), Collection: join.Collection, Where: join.Where, Limit: 2}}
+			if index := "by_" + strings.TrimPrefix(join.Where[0].Field, "to_"); join.Collection < "c" && (index == "by_a" || index == "by_b") {
+				counted.Index, counted.Order = index, []string{"id"}
+				n.Joins, n.Join = append(n.Joins, counted), append(n.Join, counted.Node)
+			}
+		}
 	}
 	return n
 }

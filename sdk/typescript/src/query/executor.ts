@@ -130,6 +130,8 @@ class Executor {
 
   /** Returns the prefix of each element of the node's `in`, in list order, or its only prefix. */
   private listPrefixes(node: PlanNode, parent: Match | undefined): { prefix: Binary; element: Binary }[] {
+    const count = node.boundingCount;
+    if (count && parent?.origin && getPart(parent.leaf, parent.bodyPart + count.part).length === 0) return [];
     let before = "";
     let after = "";
     let elements: readonly Binary[] | undefined;

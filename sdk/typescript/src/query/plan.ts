@@ -46,6 +46,7 @@ class Planner {
     checkNames(source.join ?? [], `${path}.join`);
     node.exclusions = (source.exclude ?? []).map((child, index) => this.compileNode(child, node, true, `${path}.exclude[${index}]`));
     node.joins = (source.join ?? []).map((child, index) => this.compileNode(child, node, isExclusion, `${path}.join[${index}]`));
+    if (!this.bypassesJoinIndex) for (const join of node.joins) join.boundingCount = findBoundingCount(join, node);
     node.parts = findNeededParts(node.joins, node.index, 0);
     node.filterParts = findNeededParts(node.exclusions, node.index, 0);
     return node;
@@ -98,6 +99,7 @@ class Planner {
       isSingle: !list && (coversKey || Boolean(index.unique && covers(index.fields))),
       isExclusion,
       isListSource: false,
+      boundingCount: undefined,
       joins: [],
       exclusions: [],
       parts: 0,
@@ -173,6 +175,17 @@ function findEmbedded(
       isCount === Boolean(source.count) &&
       predicate.field.name === (isCount ? by : collection.primaryKey[0]?.name),
   );
+}
+
+function findBoundingCount(node: PlanNode, parent: PlanNode): Embedded | undefined {
+  if (node.embedded || node.list || node.isExclusion) return undefined;
+  const countsNode = ({ isCount, source, by }: Embedded) =>
+    isCount &&
+    source === node.collection.name &&
+    node.equalities.some(
+      ({ field, operand }) => field.name === by && operand.kind === "parent" && operand.field === parent.collection.primaryKey[0],
+    );
+  return parent.joins.find(({ embedded }) => embedded && countsNode(embedded))?.embedded;
 }
 
 /** Returns the declared path that `node` follows from a parent row of `origin`. */

@@ -42,6 +42,8 @@ export interface PlanNode {
   readonly isExclusion: boolean;
   // The planner sets the remaining members after it has compiled later nodes.
   isListSource: boolean;
+  /** An embedded count that the parent's rows show, and that counts all rows of this node. */
+  boundingCount: Embedded | undefined;
   joins: readonly PlanNode[];
   exclusions: readonly PlanNode[];
   parts: PartMask;
