@@ -23,7 +23,7 @@ func (*faultInjector) delayBlock(context.Context, int64) {}
 
 func (*faultInjector) delayTransition(context.Context) {}
 
-func (*faultInjector) delayWrites(context.Context, int) {}
+func (*faultInjector) delayExecution(context.Context, *state.Block) {}
 
 func (*faultInjector) alterBlock(*state.Block) {}
 

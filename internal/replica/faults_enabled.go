@@ -60,9 +60,14 @@ func (f *faultInjector) delayTransition(ctx context.Context) {
 	sleep(ctx, f.faults.Load().TransitionDelay)
 }
 
-func (f *faultInjector) delayWrites(ctx context.Context, writeCount int) {
-	if cost := f.faults.Load().WriteCost; cost > 0 {
-		sleep(ctx, time.Duration(writeCount)*cost)
+func (f *faultInjector) delayExecution(ctx context.Context, block *state.Block) {
+	faults := f.faults.Load()
+	cost := time.Duration(len(block.Writes)) * faults.WriteCost
+	if block.RunsJobs {
+		cost += faults.StepCost
+	}
+	if cost > 0 {
+		sleep(ctx, cost)
 	}
 }
 

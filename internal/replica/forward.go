@@ -139,9 +139,9 @@ func (r *Replica) sendRefusals(refusals []flow.Refusal) {
 func (r *Replica) buildPayload(targetBytes int) []byte {
 	writes, refusals := r.queue.TakeBlock(time.Now(), targetBytes, maxBlockWriteBytes)
 	r.sendRefusals(refusals)
-	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: writes}
+	block := &state.Block{RunsJobs: targetBytes > 0 && r.jobPacer.startStep(time.Now()), NonceRoots: r.nonceRoots.take(), Writes: writes}
 	r.faults.alterBlock(block)
-	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 {
+	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 && !block.RunsJobs {
 		return nil
 	}
 	return block.Append(nil)

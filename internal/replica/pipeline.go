@@ -107,6 +107,7 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipel
 	if committed := node.GetStatus().Timestamp; committed != 0 {
 		r.queue.ReportCertificate(time.UnixMicro(committed)) // The downtime of a restart may be a stall of the cluster.
 	}
+	r.jobPacer.cancelStep()
 	p.updateSignatureChecks()
 	p.checkpointer.setStored(opened.metadata.Certificate, p.position, p.chain)
 	if p.machine, err = state.NewMachine(p.store, state.Options{ChangeMembership: roster.Genesis.AppendChange}); err != nil {
@@ -125,6 +126,7 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipel
 		OnQuorum: func(timestamp int64) {
 			r.quorumTimestamp.Store(timestamp)
 			r.queue.ReportCertificate(time.Now())
+			r.jobPacer.addCertificate(time.Now(), timestamp)
 			node.ReportCertified(timestamp)
 		},
 	})
@@ -172,6 +174,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	p.checkpointer.addReplayTime(block.getBusyTime())
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	r.blockSizer.addBlock(block.content.Writes, effects)
+	r.jobPacer.addBlock(time.Now(), block.Timestamp, block.content.RunsJobs, effects.HasJobs)
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.queue.AddDeferred(time.Now(), effects.Deferred)
 	}

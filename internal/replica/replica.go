@@ -74,6 +74,7 @@ type Replica struct {
 	gate        flow.Gate
 	queue       *flow.Queue
 	blockSizer  blockSizer
+	jobPacer    jobPacer
 	nonceRoots  pendingNonceRoots
 	leaderReads leaderReadLimit
 	nonces      nonceBatcher
@@ -235,6 +236,7 @@ func (r *Replica) setLeadership(status consensus.Status) {
 	previous := r.leadership.Swap(&leadership{status, make(chan struct{})})
 	if previous.Term != status.Term || !r.isLeader(status) {
 		r.queue.Clear()
+		r.jobPacer.cancelStep()
 	}
 	close(previous.replaced)
 }

@@ -36,7 +36,7 @@ type checkedBlock struct {
 }
 
 func (b *checkedBlock) getInput() state.Input {
-	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, Writes: b.writes}
+	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, SkipsJobs: !b.content.RunsJobs, Writes: b.writes}
 }
 
 // preparedBlock is a block, or a group of a large one, that has executed and awaits its commit.
@@ -197,7 +197,7 @@ func (p *pipeline) commitGroups(ctx context.Context, input <-chan preparedBlock)
 			}
 		}
 		if block.group.IsLast() {
-			p.replica.faults.delayWrites(ctx, len(block.writes))
+			p.replica.faults.delayExecution(ctx, block.content)
 		}
 		snapshot, effects, err = p.machine.Commit(block.group)
 		block.commitTime = commitTime + time.Since(start)

@@ -190,6 +190,7 @@ func TestAccountDeletionRemovesExactlyItsDocumentsInBoundedSteps(t *testing.T) {
 			}
 			options := state.Options{MaxBlockWork: maxBlockWork}
 			f, expected, deleted := newFixture(t, s, options, accounts...), map[string]string{}, map[string]bool{}
+			f.jobRandom = rand.New(rand.NewPCG(uint64(seed), 4))
 			writeDocuments := func(count int) {
 				var steps []step
 				var writes []*write.Signed

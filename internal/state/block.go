@@ -28,6 +28,8 @@ const signatureBatchSize = 1024
 type Block struct {
 	// Rules is the proposer's version. Append writes CurrentRulesVersion for 0.
 	Rules RulesVersion
+	// RunsJobs means that the block executes a step of each kind of job. Rules version 1 has no jobs.
+	RunsJobs bool
 	// NonceRoots are the roots of replicas' client nonces. The state machine ignores them.
 	NonceRoots []trie.Hash
 	// Writes are signed writes in wire form, which need not be valid.
@@ -36,12 +38,18 @@ type Block struct {
 
 // Append appends the encoding of b, which is within the limits of a block.
 func (b *Block) Append(destination []byte) []byte {
-	maxBytes := 1 + (2+len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
+	maxBytes := 2 + (2+len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
 	for _, data := range b.Writes {
 		maxBytes += len(data)
 	}
 	destination = slices.Grow(destination, maxBytes)
-	destination = binary.AppendUvarint(append(destination, byte(cmp.Or(b.Rules, CurrentRulesVersion))), uint64(len(b.NonceRoots)))
+	if destination = append(destination, byte(cmp.Or(b.Rules, CurrentRulesVersion))); b.Rules != RulesVersion1 {
+		destination = append(destination, 0)
+		if b.RunsJobs {
+			destination[len(destination)-1] = 1
+		}
+	}
+	destination = binary.AppendUvarint(destination, uint64(len(b.NonceRoots)))
 	for index := range b.NonceRoots {
 		destination = append(destination, b.NonceRoots[index][:]...)
 	}
@@ -59,6 +67,7 @@ func ParseBlock(data []byte) (*Block, error) {
 	if block.Rules < RulesVersion1 || block.Rules > CurrentRulesVersion {
 		reader.Failf("rules version is %d, expected %d to %d", block.Rules, RulesVersion1, CurrentRulesVersion)
 	}
+	block.RunsJobs = block.Rules != RulesVersion1 && reader.ReadCount("flag for jobs", 1) == 1
 	block.NonceRoots = make([]trie.Hash, reader.ReadCount("number of nonce roots", min(MaxBlockNonceRootCount, reader.Remaining())))
 	for index := range block.NonceRoots {
 		reader.ReadInto(block.NonceRoots[index][:])

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ type fixture struct {
 	writeCount uint64
 	// rules is the version that blocks propose. 0 selects the current one.
 	rules state.RulesVersion
+	// jobRandom, unless nil, makes half of the blocks skip the jobs.
+	jobRandom *rand.Rand
 	// onBlock, if not nil, receives each executed block.
 	onBlock func(state.Input, *state.Effects)
 }
@@ -119,6 +122,7 @@ func (f *fixture) executeBlock(writes ...*write.Signed) *state.Effects {
 	f.height++
 	f.timestamp += blockInterval.Microseconds()
 	input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes}
+	input.SkipsJobs = f.jobRandom != nil && f.jobRandom.IntN(2) == 0
 	snapshot, effects, err := f.machine.ExecuteBlock(input)
 	if err != nil {
 		f.Fatal(err)

@@ -10,8 +10,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// A job is work that is too large for one block. Before its writes, each block executes one step for each
-// kind of job, as a group of its own. The work of a step is measured like that of writes, and sets the
+// A job is work that is too large for one block. Before its writes, each block that the leader selects executes
+// one step for each kind of job, as a group of its own. The work of a step is measured like that of writes, and sets the
 // number of items of the next one.
 
 // JobsTree maps a jobKind and a name, as a key component, to the state of a job. The empty name has the kind's item limit.
@@ -40,7 +40,7 @@ const (
 // jobKindSet has one bit for each jobKind.
 type jobKindSet uint8
 
-const allJobKinds jobKindSet = 1<<jobKindEnd - 1
+const allJobKinds jobKindSet = 1<<jobKindEnd - 1<<schemaJob
 
 // job is one job during a step.
 type job struct {
@@ -83,6 +83,9 @@ func (e *execution) setJob(kind jobKind, name, state []byte) {
 
 // runJobs executes one step for each kind that may have jobs.
 func (b *blockExecution) runJobs() error {
+	if b.SkipsJobs {
+		return b.skipJobs()
+	}
 	// A step is not work of the writes.
 	defer func(remaining int) { b.remainingWorkBytes, b.effects.WorkBytes = remaining, 0 }(b.remainingWorkBytes)
 	for kind := jobKind(1); kind < jobKindEnd; kind++ {
@@ -93,6 +96,17 @@ func (b *blockExecution) runJobs() error {
 		}
 	}
 	return nil
+}
+
+// skipJobs only reads the position of the schema job, which decides what the block's writes maintain.
+func (b *blockExecution) skipJobs() error {
+	if len(b.catalog.Running) == 0 {
+		return nil
+	}
+	prepared := b.prepareGroup(group{jobKind: schemaJob, maxWorkBytes: math.MaxInt})
+	defer b.machine.release(prepared)
+	b.scan = prepared.scan
+	return prepared.err
 }
 
 // runStep retries with fewer items while the work is too far above its target. A single item has no limit.

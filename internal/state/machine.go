@@ -59,6 +59,8 @@ type Effects struct {
 	Catalog *catalog.Catalog
 	// WorkBytes is the work of the writes that have a result.
 	WorkBytes int
+	// HasJobs is true if a job remains. It may also be true until a Machine has run its first step.
+	HasJobs bool
 }
 
 // Outcome is what became of one write of a block.
@@ -118,6 +120,8 @@ type Input struct {
 	Timestamp int64
 	// Rules is Block.Rules, or 0 for a block without a payload.
 	Rules RulesVersion
+	// SkipsJobs is the opposite of Block.RunsJobs.
+	SkipsJobs bool
 	// Writes come from VerifyWrites.
 	Writes []*write.Signed
 }

@@ -3,6 +3,7 @@ package state_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -29,7 +30,7 @@ func recordHistory(t *testing.T, seed int, options state.Options) (blocks []reco
 	f.onBlock = func(input state.Input, effects *state.Effects) {
 		blocks = append(blocks, recordedBlock{input, f.store.Latest().Root(), effects.WorkBytes})
 	}
-	f.rules = state.RulesVersion1
+	f.rules, f.jobRandom = state.RulesVersion1, rand.New(rand.NewPCG(uint64(seed), 4))
 	f.executeBlock(f.signWrite("admin", write.Operation{Kind: write.SetWriteLimit, Account: &write.Account{Owner: "ann", WriteLimit: 3}}))
 	for round := range 40 {
 		switch round {

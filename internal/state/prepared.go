@@ -88,7 +88,12 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 		prepared.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
 	}
 	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog, snapshot))
-	if prepared.execution = e; g.jobKind != 0 {
+	prepared.execution = e
+	switch {
+	case g.jobKind != 0 && b.SkipsJobs:
+		e.loadScanPosition()
+		return prepared
+	case g.jobKind != 0:
 		e.executeStep()
 		return prepared
 	}
@@ -113,6 +118,7 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 		b.chargeAccounts(g.group, g.getWorkBytes())
 	}
 	b.jobKinds |= g.changedJobKinds
+	b.effects.HasJobs = b.jobKinds != 0 && b.Rules != RulesVersion1
 	b.effects.WorkBytes += g.getWorkBytes()
 	b.effects.Deferred = append(b.effects.Deferred, g.effects.Deferred...)
 	if g.nextScan != nil {

@@ -76,6 +76,13 @@ func (w *workspace) markRunningTasks() {
 	}
 }
 
+// loadScanPosition sets scan to the stored position of the running tasks.
+func (e *execution) loadScanPosition() {
+	_, keys := e.catalog.GetScan(e.catalog.Running[0])
+	_, keys = decodeScanState(e.readLeaf(JobsTree, getJobKey(schemaJob, []byte(schemaJobName))), keys)
+	e.scan = scanPosition{nextKey: bytes.Clone(keys.Start)}
+}
+
 func (e *execution) continueSchemaJob(j *job) {
 	task := e.catalog.Running[0]
 	treeName, keys := e.catalog.GetScan(task)

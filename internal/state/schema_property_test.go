@@ -211,7 +211,7 @@ func runChangeHistory(t *testing.T, seed int) (events map[string]bool) {
 	// With these limits, a step has about 3 or 10 documents.
 	options := state.Options{MaxBlockWork: []int{300, 1000}[seed%2]}
 	h := &changeHistory{fixture: newFixture(t, genesis, options), generator: g, older: []*schema.Schema{genesis}, events: map[string]bool{}}
-	h.current = h.loadCatalog()
+	h.current, h.jobRandom = h.loadCatalog(), rand.New(rand.NewPCG(uint64(seed), 4))
 	h.applySchemaToModel(genesis)
 	var blocks []recordedBlock
 	h.onBlock = func(input state.Input, effects *state.Effects) {
@@ -235,7 +235,7 @@ func runChangeHistory(t *testing.T, seed int) (events map[string]bool) {
 		}
 	}
 	for len(h.current.ListTasks()) > 0 {
-		if h.executeAndCheck(0); h.height > 1000 {
+		if h.executeAndCheck(0); h.height > 2000 {
 			t.Fatalf("the tasks %v do not finish", h.current.ListTasks())
 		}
 	}

@@ -48,7 +48,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			"old-disk", "corrupt-log", "kill-all-empty-disk",
 		), true},
 		{"membership", newOptions("member-replace-kill-leader", "member-replace-kill-all", "member-remove-kill-after-erasure", "member-replace-isolated"), true},
-		{"maintenance", newOptions("schema-change/account-deletion/kill-all"), true},
+		{"maintenance", newOptions("schema-change/kill-all", "slow-steps/account-deletion"), true},
 		{"heavy clients", heavyClients, false},
 		{"write overload", newOptions("write-overload"), false},
 		{"slow links", slowLinks, false},

@@ -30,6 +30,8 @@ type Faults struct {
 	// WriteCost is added to the execution time of each write in a block, so that the replica's
 	// capacity is low and does not depend on the machine.
 	WriteCost time.Duration `json:"write_cost"`
+	// StepCost is added to the execution time of each block that runs a step of the jobs.
+	StepCost time.Duration `json:"step_cost"`
 }
 
 // FalseBlockTime is a clock that shows Start plus Offset at the true time Start, and advances by Rate

@@ -29,13 +29,13 @@ func getInjectors() map[string]injectFunc {
 func ListKinds() []string { return slices.Sorted(maps.Keys(getInjectors())) }
 
 // ListDefaultKinds adds overlaps that keep a quorum to ListKinds, and omits the overloads. Those exceed the
-// capacity that the promises assume, and one needs idle cores for its generator.
+// capacity that the promises assume, and one needs idle cores for its generator. "slow-steps" does nothing alone.
 func ListDefaultKinds() []string {
 	return append(
-		slices.DeleteFunc(ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") }),
+		slices.DeleteFunc(ListKinds(), func(kind string) bool { return strings.HasSuffix(kind, "overload") || kind == "slow-steps" }),
 		"kill/lag-all", "kill/heavy-displacing-writes", "partition-minority/empty-disk", "slow-links/member-replace-kill-all",
 		"heavy-queries/interrupted-sync", "heavy-slow-downloads/partition-inbound", "heavy-stalled-uploads/member-replace-kill-leader",
-		"account-deletion/empty-disk", "schema-change/account-deletion/kill-all", "schema-change/old-disk", "schema-change/account-deletion/partition-minority",
+		"slow-steps/account-deletion", "account-deletion/empty-disk", "schema-change/account-deletion/kill-all", "schema-change/old-disk", "schema-change/account-deletion/partition-minority",
 	)
 }
 

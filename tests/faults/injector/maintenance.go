@@ -3,9 +3,14 @@ package injector
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/tests/faults/traffic"
 )
+
+// slowStepTime is several block intervals, as for a step that reads from disk.
+const slowStepTime = 400 * time.Millisecond
 
 // maintenanceTask starts work that the cluster continues by itself over many blocks.
 type maintenanceTask func(*heavyClient, context.Context) (finish func() error, err error)
@@ -22,7 +27,15 @@ func getMaintenanceFaults() map[string]injectFunc {
 	}
 	return map[string]injectFunc{
 		"account-deletion": newFault((*heavyClient).startAccountDeletion), "schema-change": newFault((*heavyClient).startSchemaChanges),
+		"slow-steps": func(r *round) (func() error, error) {
+			r.minority = r.order
+			return applyToMinority(slowDownSteps)(r)
+		},
 	}
+}
+
+func slowDownSteps(r *round, replica int) (func() error, error) {
+	return setFaults(r, replica, config.Faults{StepCost: slowStepTime})
 }
 
 // StartMaintenance changes the schema and deletes accounts without a pause, in a cluster into which something else
@@ -32,12 +45,13 @@ func StartMaintenance(ctx context.Context, options traffic.Options) (finish func
 	if err != nil {
 		return nil, err
 	}
-	finishChanges, err := heavy.startSchemaChanges(ctx)
+	running, stop := context.WithCancel(ctx)
+	finishChanges, err := heavy.startSchemaChanges(running)
 	if err != nil {
+		stop()
 		heavy.Close()
 		return nil, err
 	}
-	running, stop := context.WithCancel(ctx)
 	deleted := make(chan error, 1)
 	go func() {
 		var err error

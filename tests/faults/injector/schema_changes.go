@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +19,9 @@ import (
 
 // Only the variant has these indexes. The order of the first is that of "by_owner".
 const builtIndexName, uniqueIndexName = "counted_by_owner", "unique_by_topic"
+
+// schemaChangeTimeout only ends a run whose change is stuck. No promise limits that time.
+const schemaChangeTimeout = 10 * time.Minute
 
 // newVariant returns a schema that gives the same feeds as current from other trees: with two more indexes, one
 // of them unique, without the embedded like count, and with other pins.
@@ -33,7 +37,7 @@ func newVariant(current *schema.Schema) (*schema.Schema, error) {
 }
 
 // startSchemaChanges changes the schema to its variant and back, again and again, and returns as soon as the first change has
-// started. finish ends that at the former schema. The recorded feeds must be right throughout.
+// started. finish ends that at the former schema, or at any stage once ctx has ended. The recorded feeds must be right throughout.
 func (h *heavyClient) startSchemaChanges(ctx context.Context) (finish func() error, err error) {
 	variant, err := newVariant(h.schema)
 	if err != nil {
@@ -43,7 +47,7 @@ func (h *heavyClient) startSchemaChanges(ctx context.Context) (finish func() err
 		return nil, err
 	}
 	running, stop := context.WithCancel(ctx)
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.Go(func() error {
 		for traffic.Sleep(running, statusPollInterval) {
 			_ = h.readBuiltIndex(ctx) // It fails in most stages of a change.
@@ -52,21 +56,30 @@ func (h *heavyClient) startSchemaChanges(ctx context.Context) (finish func() err
 	})
 	group.Go(func() error {
 		for {
-			// A finished index must be usable.
-			if err := errors.Join(h.changeSchema(ctx, variant), waitUntil(ctx, func() error { return h.readBuiltIndex(ctx) })); err != nil {
-				return err
+			err := h.changeSchema(ctx, variant)
+			if err == nil { // A finished index must be usable.
+				err = waitUntil(ctx, func() error { return h.readBuiltIndex(ctx) })
 			}
-			if err := h.changeSchema(ctx, h.schema); err != nil || running.Err() != nil {
+			if err == nil {
+				err = h.changeSchema(ctx, h.schema)
+			}
+			if err != nil || running.Err() != nil {
 				return err
 			}
 		}
 	})
-	return func() error { stop(); return group.Wait() }, nil
+	return func() error {
+		stop()
+		if err := group.Wait(); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}, nil
 }
 
 // changeSchema returns once the change to next is finished.
 func (h *heavyClient) changeSchema(ctx context.Context, next *schema.Schema) error {
-	ctx, cancel := context.WithTimeout(ctx, heavyWriteTimeout)
+	ctx, cancel := context.WithTimeout(ctx, schemaChangeTimeout)
 	defer cancel()
 	definition := next.CopyDefinition()
 	if next == h.schema {
