@@ -35,7 +35,8 @@ The key of a taken-down document has to stay until it is pruned, because it is h
 
 **CPU.** Five alternating runs of `BenchmarkExecute` took 69.9, 63.9, 68.0, 58.8 and 67.7 µs a write without the stream, and 67.4, 58.4, 62.1, 59.3 and 66.4 with it. The
 noise is far above the effect. In the profiles of those runs, `writeChangeStream` and `recordBodyChange` had 20 to 30 ms of about 10 s, which is 0.2 to 0.3%. That leaves out the
-store's update of about 12 more leaves among a block's thousands. No run was long enough to prune.
+store's update of about 12 more leaves among a block's thousands. Those runs did not prune. With a retention of 3 s, so that each block pruned from memory, the share was 0.1% in one run. Pruning from disk,
+about one read for each 128 changes, was not measured.
 
 **A wrong start.** I first compared whole replicas under 6,000 writes/s. Two runs without the stream wrote 785 and 1,115 B a write, because one had 4 checkpoints and the other 9: they
 are scheduled by execution time. Only a fixed schedule can show 2%.

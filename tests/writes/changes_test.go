@@ -2,6 +2,7 @@ package writes
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
@@ -109,4 +111,26 @@ func TestChangeStreamHasATypedErrorBeyondItsRetention(t *testing.T) {
 	if expected := []string{"put b <nil>", "put c <nil>"}; err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("changes are %q with error %v, expected %q", actual, err, expected)
 	}
+}
+
+func TestTakenDownKeyLeavesTheDiskOnceItIsPruned(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{
+		Replicas: 1, SchemaJSON: []byte(`{"version": 1, "change_stream": {"max_changes": 2}, "collections": [
+			{"name": "notes", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 32}]}]}`),
+		Settings: config.Settings{
+			CheckpointInterval: config.Duration(300 * time.Millisecond), LogRetention: config.Duration(time.Second), PurgeInterval: config.Duration(time.Second),
+		},
+	})
+	id, paths := rand.Text(), checkpoint.GetPaths(f.Replicas[0].Directory)
+	f.mustWrite(f.admin, proofjoin.Put("notes", proofjoin.Fields{"id": id}))
+	f.mustWrite(f.admin, proofjoin.Takedown("notes", proofjoin.Fields{"id": id}))
+	// The takedown's own purge finds the key still in the stream.
+	clustertest.WaitUntil(t, "the first purge has ended", func() error {
+		_, err := os.Stat(paths.Purged)
+		return err
+	})
+	f.waitForFiles(paths.State, id, true)
+	f.mustWrite(f.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "a"}), proofjoin.Put("notes", proofjoin.Fields{"id": "b"}))
+	f.waitForFiles(f.Replicas[0].Directory, id, false)
 }
