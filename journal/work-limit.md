@@ -88,6 +88,12 @@ limits divided by four, that reproduces at 9,000 writes/s:
 Counting only executed bytes in the window would stop the growth, but leave a third of each block deferred; I did not build it. A cap at what the last block executed would
 let one expensive account shrink every block, hence the floor of 256 KiB. The large profiles have not run at 20,000 writes/s since, which needs more than 2 cores.
 
+## Blocks of many writes are not split
+
+At 20,000 writes/s, a block of the large profiles has about 100 MB of work, so every block first failed and then ran as four groups. In `BenchmarkExecute/mix` at scale 0.3, one run
+each, blocks of 2,000 took 167 µs a write, and blocks of 1,200, which fit one group, 119 µs. A batch no longer holds a copy of its values, so one commit of 128 MiB takes about the memory that one of
+64 MiB did. A block now stays whole up to 64 KiB for each write. The price is that one write of over 64 MiB is applied if it shares its block with more than a thousand light ones.
+
 ## The first result
 
 One replica with `--memory 1GiB` stores 16,000 posts of 16 KiB. One account then writes and deletes 16,000 empty posts that quote

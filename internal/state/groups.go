@@ -59,8 +59,15 @@ func (b *blockExecution) getMaxGroupBytes() int {
 	return min(b.remainingWorkBytes, b.machine.options.getMaxGroupBytes())
 }
 
+// getMaxUnsplitBytes returns the work up to which the block is one group. A block of many writes may use its whole
+// limit. A split would execute it twice, and rewrite the entries and pages that its parts share in each of them.
+func (b *blockExecution) getMaxUnsplitBytes() int {
+	const groupWriteCount = 1024
+	return min(b.remainingWorkBytes, b.machine.options.getMaxGroupBytes()*max(len(b.Writes), groupWriteCount)/groupWriteCount)
+}
+
 func (b *blockExecution) run() error {
-	whole := group{end: len(b.Writes), maxWorkBytes: b.getMaxGroupBytes(), isLast: true}
+	whole := group{end: len(b.Writes), maxWorkBytes: b.getMaxUnsplitBytes(), isLast: true}
 	if b.Rules == RulesVersion1 {
 		return b.executeWithoutLimit(whole) // See applyWithinEstimate.
 	}

@@ -13,7 +13,7 @@ import (
 func (m *Machine) Prefetch(input Input) {
 	input.Rules = CurrentRulesVersion
 	b := m.newBlockExecution(input)
-	prepared := b.executeOnLatest(group{end: len(input.Writes), maxWorkBytes: b.getMaxGroupBytes()}, view{isPrefetch: true})
+	prepared := b.executeOnLatest(group{end: len(input.Writes), maxWorkBytes: b.getMaxUnsplitBytes()}, view{isPrefetch: true})
 	defer m.release(prepared)
 	if prepared.err == nil {
 		prepared.prefetchChanges()

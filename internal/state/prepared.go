@@ -73,7 +73,7 @@ func (b *blockExecution) prepareGroup(g group) *PreparedGroup {
 		previous.overlay = newOverlay(previous.workspace)
 	}
 	prepared := b.executeOnLatest(g, view{overlay: previous.overlay})
-	if prepared.err == nil && prepared.getWorkBytes() <= b.getMaxGroupBytes() && !m.store.IsResident() {
+	if prepared.err == nil && prepared.getWorkBytes() <= b.remainingWorkBytes && !m.store.IsResident() {
 		prepared.prefetchChanges()
 	}
 	return prepared

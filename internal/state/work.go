@@ -12,9 +12,9 @@ import (
 // Execution refers to bodies without copying them, and stops at the limit, so nothing large is allocated
 // before the work is known. docs/join-index.md has the rules.
 const (
-	// DefaultMaxBlockWork is the work limit, in units, of a group and so of one write. It bounds memory.
+	// DefaultMaxBlockWork is the work limit, in units, of one write and of each group of a split block.
 	DefaultMaxBlockWork = 1 << 18
-	// BlockWorkFactor multiplies that limit for all groups of a block together. It bounds time.
+	// BlockWorkFactor multiplies that limit for all groups of a block together. It bounds time and memory.
 	BlockWorkFactor = 2
 	// WorkUnitBytes is the size of a unit. Each operation and each changed entry costs one beyond its bytes.
 	WorkUnitBytes = 256

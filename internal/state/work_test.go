@@ -130,6 +130,27 @@ func TestManyAccountsShareTheLimitOfABlock(t *testing.T) {
 	}
 }
 
+func TestBlockOfManyWritesIsSplitOnlyAboveItsLimit(t *testing.T) {
+	const writeCount, writeWorkBytes = 2048, 512
+	f := newDefaultFixture(t)
+	var writes []*write.Signed
+	for range writeCount {
+		writes = append(writes, f.signWrite("ann", newKeyOperation(write.Check, "posts", "absent")))
+	}
+	for _, spareUnitCount := range []int{0, -1} {
+		maxBlockWork := writeCount*writeWorkBytes/state.WorkUnitBytes/state.BlockWorkFactor + spareUnitCount
+		machine, groupCount := newFixture(t, parseSchema(t, testSchemaJSON), state.Options{MaxBlockWork: maxBlockWork}).machine, 0
+		err := machine.Prepare(state.Input{Height: 1, Timestamp: f.timestamp + 1, Rules: state.CurrentRulesVersion, Writes: writes}, func(group *state.PreparedGroup) error {
+			groupCount++
+			_, _, err := machine.Commit(group)
+			return err
+		})
+		if isSplit := groupCount > 1; err != nil || isSplit != (spareUnitCount < 0) {
+			t.Errorf("with %d spare units, the block has %d groups and error %v, expected a split only without them", spareUnitCount, groupCount, err)
+		}
+	}
+}
+
 func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
 	// With 1 tag, the deletion of a target exceeds the limit of a block, and each referrer fits that of a write.
 	const maxBlockWork = 4 << 10
