@@ -170,7 +170,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 		client.postponeEndpointRefresh()
 	}
 	if options.ExpectedSchema != nil {
-		if client.expectedSchema, err = schema.Parse(options.ExpectedSchema); err != nil {
+		if client.expectedSchema, err = parsePublicSchema(options.ExpectedSchema); err != nil {
 			return nil, fmt.Errorf("ExpectedSchema: %w", err)
 		}
 	}

@@ -136,7 +136,8 @@ func TestExpectedSchemaSavesItsTransferOnlyIfItIsTheClusters(t *testing.T) {
 		cluster.apply(putProfile("ada", "Ada"))
 		// Under the other schema, the name would read as the empty bio.
 		other := strings.NewReplacer(`"name": "name"`, `"name": "bio"`, `"name": "bio"`, `"name": "name"`).Replace(socialschema.JSON)
-		for expected, isSent := range map[string]bool{socialschema.JSON: false, other: true} {
+		withPrivateKey := strings.Replace(socialschema.JSON, `"version": 1`, `"version": 1, "change_stream": {"max_changes": 9}`, 1)
+		for expected, isSent := range map[string]bool{socialschema.JSON: false, withPrivateKey: false, other: true} {
 			info := requireName(t, cluster.openSession(proofjoin.Options{ExpectedSchema: []byte(expected)}), "Ada")
 			if (info.ResponseBytes > len(cluster.getBlock(0).schema.JSON)) != isSent {
 				t.Errorf("the response has %d bytes, expected it to hold the schema: %t", info.ResponseBytes, isSent)

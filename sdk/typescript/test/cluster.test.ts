@@ -531,5 +531,7 @@ test("a schema change builds an index, reports duplicates and hides a dropped fi
   await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /\{"id":0\} and \{"id":2\}/ });
   assert.deepEqual((await adminSession.query(byRank)).page, [first, { id: 2, rank: 0 }]);
   assert.deepEqual((await adminSession.fetchSchemaChange()).tasks, []);
-  assert.match(await adminSession.fetchSchema(), /"max_changes":1000000/);
+  const expectedSchema = await adminSession.fetchSchema();
+  assert.match(expectedSchema, /"max_changes":1000000/);
+  assert.equal(await openClient({ expectedSchema }).restoreSession(adminSession.save()).fetchSchema(), expectedSchema);
 });

@@ -97,7 +97,12 @@ export class QueryReader {
   constructor(private readonly connection: Connection) {
     this.proofs = new ProofCache(connection.limits.proofCacheBytes);
     const json = connection.options.expectedSchema;
-    this.expected = json === undefined ? undefined : new Schema(json, connection.crypto.sha256(encodeUtf8(json)));
+    try {
+      this.expected = json === undefined ? undefined : new Schema(json, connection.crypto.sha256(encodeUtf8(json)));
+    } catch (error) {
+      // A declared schema with keys that only replicas know is not the text that a proof holds.
+      if (!hasErrorCode(error, "upgrade_required")) throw error;
+    }
   }
 
   async runQuery<Page>(scope: ReadScope, query: Query<Page>, deadline: Deadline): Promise<QueryResult<Page>> {
