@@ -130,3 +130,12 @@ Leaves read for each write, at scale 0.001 with a cache of 150 MB:
 | 4.07 | 3.40 | 3.82 | 3.47 |
 
 Two documented queries need `likes/by_post`, and the pins [buy proof bytes](performance.md#smaller-changes), which rank above the cost of a write. So the schema stayed.
+
+### On separate machines
+
+The three runs of five minutes in [performance.md](../docs/performance.md#writes), and its workloads, are from commit `1948562`, before the insertion into leaves. A first run of 35 s at 75,000 writes/s, on `c674b7f`,
+executed 55,000 a second with 70 to 90% of each machine's cores busy. So the second limit that a cluster once had is gone, and what remains is CPU time. Both stages were nearly always busy there, and
+the lookups of results were a seventh of execution's own goroutine, so they now run beside those of the documents. That was not measured alone.
+
+With large or often edited profiles, a first run with 10 s of warm-up had a write p99 of 1.4 and 0.75 s, from stalls that ended after 15 and 9 s. Page faults were 15% of a profile:
+the slabs grow by what a checkpoint retains, once. The later runs have 25 s of warm-up, and so leave that out.

@@ -29,7 +29,8 @@ type lookahead struct {
 	pages    []queuedPage
 	nextPage int
 	ranges   []memoryRange
-	found    []queuedPage
+	// found is scratch space of queuePaths.
+	found []queuedPage
 }
 
 // queuedPage is a page with the position of the first change that reaches it.
