@@ -76,3 +76,19 @@ A first read has nothing to name, and hashes do not compress, so only the join i
 `pin_limit` for `owner` to 256 meets the targets for the mean, the p99 and old pages, for 39% more bytes rewritten by each write. Raising it for quotes too saves
 only 0.3 KB more. The default stays at 16, because writes on data larger than memory have no headroom. One run with a cache of 200 MB was inconclusive:
 8.2 loads a write at 16 and 7.6 at 64, on a disk that other work saturated, and the run at 256 timed out.
+[frequent-targets.md](frequent-targets.md) later met those targets without a higher limit.
+
+## What a refresh still carries
+
+At 5,000 writes/s and scale 0.004, with copies, the mean refresh of one run had these bytes:
+
+| New documents | Changed hashes | Leaves and inner nodes beside them | Copy instructions |
+|--:|--:|--:|--:|
+| 4,575 | 2,490 | 1,230 | 190 |
+
+A certificate adds about 200. The documents, the hashes and the certificate cannot be left out, and across runs they alone have 7 to 9 KB. The documents are an effect of the
+scale: 800 topics get all posts. With the 200,000 topics of scale 1, the same run has 0.8 KB of them, and a refresh 4.3 KB.
+
+Naming every pruned node for a next page added 200 bytes to the mean request and saved about 40 of the mean response, so it was not kept.
+
+At 3,000 feeds/s and 500 writes/s, a feed took 206, 222 and 267 µs of server CPU with deltas, and 201, 236 and 243 µs without, in alternating runs.
