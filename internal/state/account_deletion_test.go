@@ -15,6 +15,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 func newDeleteAccount(owner string) write.Operation {
@@ -131,7 +132,7 @@ func TestLargeAccountDoesNotDelayTheDeletionOfAnother(t *testing.T) {
 }
 
 func TestAccountThatJoinsAScanLateAwaitsTheNextPass(t *testing.T) {
-	seed := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{})
+	seed := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{})
 	var documents []schema.Document
 	for index, owner := range slices.Concat([]string{"ann", "bob"}, slices.Repeat([]string{"cat"}, 3000), []string{"ann", "bob"}) {
 		documents = append(documents, seed.encodeDocument("notes", fields{"id": fmt.Sprintf("%04d", index), "owner": owner, "text": "", "created_at": "2020-01-01T00:00:00Z"}))

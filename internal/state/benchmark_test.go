@@ -22,6 +22,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -56,7 +57,7 @@ func openDataset(b *testing.B, name string, listShards func(*schema.Schema) ([]b
 			b.Fatal(err)
 		}
 	}
-	s := parseSchema(b, string(schemaText))
+	s := schematest.Parse(b, string(schemaText))
 	directory := filepath.Join(cmp.Or(*benchmarkData, b.TempDir()), fmt.Sprintf("%x-%s", s.Hash[:4], name))
 	if _, err := os.Stat(directory); err != nil {
 		shards, err := listShards(s)
@@ -317,7 +318,7 @@ func BenchmarkVerifyWrites(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	f := newFixture(b, parseSchema(b, socialschema.JSON), state.Options{})
+	f := newFixture(b, schematest.Parse(b, socialschema.JSON), state.Options{})
 	f.timestamp = workload.HistoryEnd
 	blocks := f.generateBlocks(dataset, warmUpBlockCount+*measuredBlockCount, *blockWriteCount)
 	var cpuTimes [2]time.Duration

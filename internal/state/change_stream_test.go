@@ -14,6 +14,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -21,7 +22,7 @@ const notesSchemaFormat = `{"version": 1, "change_stream": {%s}, "collections": 
 	"fields": [{"name": "id", "type": "string", "max_bytes": 400}, {"name": "text", "type": "string"}], "write": {"takedown_roles": ["moderator"]}}]}`
 
 func newNotesFixture(t *testing.T, retention string, options state.Options) *fixture {
-	return newFixture(t, parseSchema(t, fmt.Sprintf(notesSchemaFormat, retention)), options)
+	return newFixture(t, schematest.Parse(t, fmt.Sprintf(notesSchemaFormat, retention)), options)
 }
 
 func (f *fixture) newNotePut(id, text string) write.Operation {

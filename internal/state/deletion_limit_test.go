@@ -11,6 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -31,7 +32,7 @@ func (f *fixture) addLargeReferrers() {
 }
 
 func TestDeletionRewritesNoArrayEntriesOfLargeReferrers(t *testing.T) {
-	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{})
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{})
 	f.addLargeReferrers()
 	if _, _, byteCount := f.measureBlock(f.signWrite("ann", newKeyOperation(write.Delete, "notes", "target"))); byteCount > 16*9000 || f.readBody("notes", "target") != nil {
 		t.Errorf("the deletion rewrote %d bytes, expected only one entry of each referrer", byteCount)
@@ -40,7 +41,7 @@ func TestDeletionRewritesNoArrayEntriesOfLargeReferrers(t *testing.T) {
 }
 
 func TestArrayEntriesOfRulesVersion1KeepNoDeletedTarget(t *testing.T) {
-	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: 32 << 10})
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{MaxBlockWork: 32 << 10})
 	f.rules = state.RulesVersion1
 	f.addLargeReferrers()
 	f.checkIndexes()
@@ -52,7 +53,7 @@ func TestArrayEntriesOfRulesVersion1KeepNoDeletedTarget(t *testing.T) {
 func TestUpgradeRemovesLargeArrayPinsInBoundedSteps(t *testing.T) {
 	// A referrer's entries have 0.5 MB, and a step aims at that.
 	const maxBlockWork, maxStepBytes = 32 << 10, 2 << 20
-	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: maxBlockWork})
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{MaxBlockWork: maxBlockWork})
 	f.rules = state.RulesVersion1
 	f.addLargeReferrers()
 	f.rules = state.RulesVersion2
@@ -66,7 +67,7 @@ func TestUpgradeRemovesLargeArrayPinsInBoundedSteps(t *testing.T) {
 
 func TestSchemaThatAllowsAHugeDeletionIsRefused(t *testing.T) {
 	withLimit := func(text string, limit int) *schema.Schema {
-		return parseSchema(t, strings.ReplaceAll(text, `"pin_limit": 16`, fmt.Sprint(`"pin_limit": `, limit)))
+		return schematest.Parse(t, strings.ReplaceAll(text, `"pin_limit": 16`, fmt.Sprint(`"pin_limit": `, limit)))
 	}
 	huge := withLimit(notesSchemaJSON, 256)
 	if err := state.CheckDeletionWork(nil, huge); !errors.Is(err, schema.ErrInvalidSchema) {
@@ -77,7 +78,7 @@ func TestSchemaThatAllowsAHugeDeletionIsRefused(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	f := newFixture(t, parseSchema(t, socialschema.JSON), state.Options{})
+	f := newFixture(t, schematest.Parse(t, socialschema.JSON), state.Options{})
 	extended := f.machine.GetSchema().CopyDefinition()
 	extended.Collections = append(extended.Collections, huge.CopyDefinition().Collections...)
 	proposed, err := schema.Compile(extended)

@@ -16,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 // testSchemaJSON has every kind of index, embedded value and pin path.
@@ -49,15 +50,6 @@ type fixture struct {
 	onBlock func(state.Input, *state.Effects)
 }
 
-func parseSchema(t testing.TB, text string) *schema.Schema {
-	t.Helper()
-	parsed, err := schema.Parse([]byte(text))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return parsed
-}
-
 // deriveKey returns the key with this name. An account starts with the key that has its own name.
 func deriveKey(name string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(name))
@@ -85,7 +77,7 @@ func newFixture(t testing.TB, s *schema.Schema, options state.Options, documents
 }
 
 func newDefaultFixture(t testing.TB) *fixture {
-	return newFixture(t, parseSchema(t, testSchemaJSON), state.Options{})
+	return newFixture(t, schematest.Parse(t, testSchemaJSON), state.Options{})
 }
 
 func (f *fixture) restartMachine(options state.Options) {

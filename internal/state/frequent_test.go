@@ -9,6 +9,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 // expectTier checks the tier of a document's copy, which is 0 without one, and that all copies equal their entries.
@@ -52,7 +53,7 @@ func TestCopyFollowsItsDocumentThroughTheTiers(t *testing.T) {
 }
 
 func TestEmbeddedCountGivesACopyFrom256UnlessTheEntryIsLarge(t *testing.T) {
-	definition := parseSchema(t, testSchemaJSON).CopyDefinition()
+	definition := schematest.Parse(t, testSchemaJSON).CopyDefinition()
 	definition.Collections[3].Pins = nil // Likes pin their post, which gives a copy earlier.
 	s, err := schema.Compile(definition)
 	if err != nil {

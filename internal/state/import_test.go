@@ -11,6 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 func (f *fixture) newImport(collection string, content fields) write.Operation {
@@ -63,7 +64,7 @@ func TestImportedTombstoneNeverCoexistsWithItsDocument(t *testing.T) {
 }
 
 func TestLargeCollectionAcceptsOnlyTheTombstonesThatItHas(t *testing.T) {
-	s := parseSchema(t, `{"version": 1, "collections": [{"name": "posts", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 8}]}]}`)
+	s := schematest.Parse(t, `{"version": 1, "collections": [{"name": "posts", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 8}]}]}`)
 	var documents []schema.Document
 	for number := range 16_385 {
 		documents = append(documents, schema.Document{Collection: "posts", Key: encodeKey(fmt.Sprintf("%05d", number)), Body: []byte{1}})

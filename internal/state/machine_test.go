@@ -13,6 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -304,7 +305,7 @@ func TestTakedownIsPermanentAndRemovesEveryCopy(t *testing.T) {
 }
 
 func TestWorkLimitDefersAndRejects(t *testing.T) {
-	f := newFixture(t, parseSchema(t, testSchemaJSON), state.Options{MaxBlockWork: 25})
+	f := newFixture(t, schematest.Parse(t, testSchemaJSON), state.Options{MaxBlockWork: 25})
 	var operations []write.Operation
 	var pending []*write.Signed
 	for index := range 30 {

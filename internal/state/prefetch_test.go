@@ -9,6 +9,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -21,7 +22,7 @@ func openColdFixture(t *testing.T) (*fixture, []*write.Signed) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, directory := parseSchema(t, socialschema.JSON), t.TempDir()
+	s, directory := schematest.Parse(t, socialschema.JSON), t.TempDir()
 	shards, err := dataset.Genesis(s, deriveKey(write.AdminAccount))
 	if err == nil {
 		_, err = bulkload.Load(t.Context(), directory, s, shards, bulkload.Options{})

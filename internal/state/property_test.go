@@ -16,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 var seedCount = flag.Int("seeds", 60, "number of random histories")
@@ -184,7 +185,7 @@ func (f *fixture) checkDocuments(m *model) {
 
 // drawSchema returns the test schema with random pin limits and pin indexes, or without pins.
 func drawSchema(t *testing.T, random *rand.Rand) *schema.Schema {
-	definition := parseSchema(t, testSchemaJSON).CopyDefinition()
+	definition := schematest.Parse(t, testSchemaJSON).CopyDefinition()
 	dropsPins := random.IntN(4) == 0
 	for number := range definition.Collections {
 		collection := &definition.Collections[number]

@@ -11,6 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 func (f *fixture) newUpdate(collectionName string, changes fields) write.Operation {
@@ -74,7 +75,7 @@ func TestUpdateHasTheChecksOfAPut(t *testing.T) {
 }
 
 func TestUpdateIsChargedForTheStoredBytes(t *testing.T) {
-	f := newFixture(t, parseSchema(t, `{"version": 1, "collections": [{"name": "notes", "primary_key": ["id"], "fields": [
+	f := newFixture(t, schematest.Parse(t, `{"version": 1, "collections": [{"name": "notes", "primary_key": ["id"], "fields": [
 		{"name": "id", "type": "int"}, {"name": "first", "type": "string", "max_bytes": 100000}, {"name": "second", "type": "string", "optional": true}]}]}`), state.Options{})
 	f.expectStatus(write.Applied, "admin", f.newPut("notes", fields{"id": 1, "first": strings.Repeat("x", 100_000)}))
 	f.expectStatus(write.InvalidDocument, "admin", f.newUpdate("notes", fields{"id": 1, "second": strings.Repeat("x", 40_000)}))

@@ -11,6 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
@@ -72,7 +73,7 @@ func (f *fixture) newNote(id, owner string, textBytes, tagCount int, quote any) 
 
 func TestWorkIncludesReferrersOfTheSameBlock(t *testing.T) {
 	for _, isOneWrite := range []bool{true, false} {
-		f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: 8 << 10})
+		f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{MaxBlockWork: 8 << 10})
 		var operations []write.Operation
 		for index := range 16 {
 			operations = append(operations, f.newNote(fmt.Sprint(index), "ann", 1, 1, "target"))
@@ -91,7 +92,7 @@ func TestWorkIncludesReferrersOfTheSameBlock(t *testing.T) {
 
 func TestWorkIncludesDisplacedReferrers(t *testing.T) {
 	const targetCount, maxBlockWork = 20, 4 << 10
-	s := parseSchema(t, socialschema.JSON)
+	s := schematest.Parse(t, socialschema.JSON)
 	newQuote := func(id string, target, textBytes int) fields {
 		return fields{"id": id, "owner": "ann", "topic": "t", "text": strings.Repeat("x", textBytes), "quote": fmt.Sprint("target", target), "created_at": time.Unix(0, 0)}
 	}
@@ -115,7 +116,7 @@ func TestWorkIncludesDisplacedReferrers(t *testing.T) {
 
 func TestManyAccountsShareTheLimitOfABlock(t *testing.T) {
 	const maxBlockWork, accountCount = 1 << 10, 200
-	s := parseSchema(t, notesSchemaJSON)
+	s := schematest.Parse(t, notesSchemaJSON)
 	seed := newFixture(t, s, state.Options{})
 	var accounts []schema.Document
 	var writes []*write.Signed
@@ -139,7 +140,7 @@ func TestBlockOfManyWritesIsSplitOnlyAboveItsLimit(t *testing.T) {
 	}
 	for _, spareUnitCount := range []int{0, -1} {
 		maxBlockWork := writeCount*writeWorkBytes/state.WorkUnitBytes/state.BlockWorkFactor + spareUnitCount
-		machine, groupCount := newFixture(t, parseSchema(t, testSchemaJSON), state.Options{MaxBlockWork: maxBlockWork}).machine, 0
+		machine, groupCount := newFixture(t, schematest.Parse(t, testSchemaJSON), state.Options{MaxBlockWork: maxBlockWork}).machine, 0
 		err := machine.Prepare(state.Input{Height: 1, Timestamp: f.timestamp + 1, Rules: state.CurrentRulesVersion, Writes: writes}, func(group *state.PreparedGroup) error {
 			groupCount++
 			_, _, err := machine.Commit(group)
@@ -155,7 +156,7 @@ func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
 	// With 1 tag, the deletion of a target exceeds the limit of a block, and each referrer fits that of a write.
 	const maxBlockWork = 4 << 10
 	for _, tagCount := range []int{0, 1} {
-		f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: []int{0, maxBlockWork}[tagCount]})
+		f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{MaxBlockWork: []int{0, maxBlockWork}[tagCount]})
 		for _, target := range []string{"deleted", "taken down"} {
 			f.expectStatus(write.Applied, "ann", f.newNote(target, "ann", 1, 0, nil))
 			for index := range 16 {
@@ -181,7 +182,7 @@ func TestLargeReferrersCannotPreventDeletion(t *testing.T) {
 }
 
 func TestWorkIncludesDocumentsThatAreOnlyRead(t *testing.T) {
-	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: 4 << 10})
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{MaxBlockWork: 4 << 10})
 	f.expectStatus(write.Applied, "ann", f.newNote("long", "ann", 100000, 0, nil))
 	checks := slices.Repeat([]write.Operation{newKeyOperation(write.Check, "notes", "long")}, 11)
 	f.expectStatus(write.TooExpensive, "bob", checks...)
@@ -190,7 +191,7 @@ func TestWorkIncludesDocumentsThatAreOnlyRead(t *testing.T) {
 
 func TestPruningAfterAnOutageTakesSeveralBlocks(t *testing.T) {
 	const maxBlockWork = 100
-	f := newFixture(t, parseSchema(t, notesSchemaJSON), state.Options{MaxBlockWork: maxBlockWork})
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{MaxBlockWork: maxBlockWork})
 	for range 25 {
 		var writes []*write.Signed
 		for range 10 {

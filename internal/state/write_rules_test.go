@@ -9,6 +9,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 const rulesSchemaFormat = `{"version": 1, "collections": [
@@ -25,7 +26,7 @@ const replyRules = `, "deleter_fields": ["parent.owner"], "rules": [
 	{"field": "text", "pattern": "[a-z]{1,999}"}, {"field": "tags", "pattern": "#\\w+"}]`
 
 func newRulesFixture(t *testing.T, rules string, options state.Options) *fixture {
-	f := newFixture(t, parseSchema(t, fmt.Sprintf(rulesSchemaFormat, rules)), options)
+	f := newFixture(t, schematest.Parse(t, fmt.Sprintf(rulesSchemaFormat, rules)), options)
 	f.expectStatus(write.Applied, "ann", f.newPut("posts", fields{"id": "root", "owner": "ann"}))
 	return f
 }
