@@ -32,7 +32,9 @@ func (s *Session) DeleteAccount(ctx context.Context, key *Key, owner string) (he
 func (s *Session) WaitForAccountDeletion(ctx context.Context, owner string) (height uint64, err error) {
 	query := From(schema.AccountsName).Where("owner", Equal, owner).Build()
 	for {
-		result, err := s.Query(ctx, query)
+		scope := s.newReadScope()
+		scope.prefersNewest = true
+		result, err := s.client.runQuery(ctx, scope, &query)
 		if err != nil {
 			return 0, err
 		}

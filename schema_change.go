@@ -43,7 +43,9 @@ func newSchemaChange(current *catalog.Catalog) SchemaChange {
 
 // FetchSchemaChange returns the state of the last schema change.
 func (s *Session) FetchSchemaChange(ctx context.Context) (SchemaChange, error) {
-	current, err := s.client.readCatalog(ctx, s.newReadScope())
+	scope := s.newReadScope()
+	scope.prefersNewest = true
+	current, err := s.client.readCatalog(ctx, scope)
 	if err != nil {
 		return SchemaChange{}, err
 	}

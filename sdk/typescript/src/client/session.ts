@@ -59,12 +59,9 @@ export class Session implements Querier {
    * the one before. It waits for them without polling. It ends when `options.signal` aborts, or with the first error.
    */
   async *watch<Page>(query: Query<Page>, options: CallOptions = {}): AsyncGenerator<QueryResult<Page>, void> {
-    const { connection, reader } = this.services;
-    const waiter = new ChangeWaiter(connection, query.encode());
+    const waiter = new ChangeWaiter(this.services.connection, query.encode());
     for (let previous: string | undefined; ;) {
-      const scope = { ...this.createScope(), prefersNewest: true };
-      const reading = connection.runWithDeadline(options, (deadline) => reader.runQuery(scope, query, deadline));
-      const result = await ignoreAbort(reading, options);
+      const result = await ignoreAbort(this.queryNewest(query, options), options);
       if (!result) return;
       const content = encodeJson([result.page, result.siblings]);
       const hasChanged = content !== previous;
@@ -174,7 +171,7 @@ export class Session implements Querier {
   async waitForAccountDeletion(owner: string, options: CallOptions = {}): Promise<number> {
     const query = from("$accounts").where("owner", "eq", owner).build<Row | null>();
     for (;;) {
-      const { page, height } = await this.query(query, options);
+      const { page, height } = await this.queryNewest(query, options);
       const deletion = page?.["deletion"];
       if (deletion === "done") return height;
       if (deletion === undefined) rejectRequest(`account ${JSON.stringify(owner)} is not deleted at height ${height}`);
@@ -192,8 +189,15 @@ export class Session implements Querier {
     return encodeSession(this.state, this.services.connection.trust);
   }
 
+  /** `query` for a read that looks for a change, which a root that is already verified would hide. */
+  private queryNewest<Page>(query: Query<Page>, options: CallOptions): Promise<QueryResult<Page>> {
+    const scope = { ...this.createScope(), prefersNewest: true };
+    return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.runQuery(scope, query, deadline));
+  }
+
   private readCatalog(options: CallOptions): Promise<Catalog> {
-    return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.readCatalog(this.createScope(), deadline));
+    const scope = { ...this.createScope(), prefersNewest: true };
+    return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.readCatalog(scope, deadline));
   }
 
   private createScope(): FreshScope {
