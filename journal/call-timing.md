@@ -75,3 +75,25 @@ its freshness bound would not be those of the caller.
   that. The check is paid once by a process, and catches a file that was assembled by hand with a rogue key.
 - TypeScript signs about 600 writes a second, on the thread of the caller. The `crypto` option takes a native signer.
 - `import` runs at the replica's rate of execution. `cluster init --import` is the fast way into a new cluster.
+
+## Timed again, with 10 million documents
+
+`docs/operations.md` has the commands. The SDK calls ran against one replica on the same 3 vCPUs, and are medians of 1 to 51 calls, in ms.
+
+| Call | Go: 43,000 documents | 10.4 million | TypeScript: 43,000 | 10.4 million |
+|---|--:|--:|--:|--:|
+| Open a client; and read a feed, with the nonce exchange | 2.5; 200 | 3.5; 200 | 0.4; 198 | 0.2; 199 |
+| Feed of 1 post; of 100 | 0.4; 1.0 | 0.4; 1.1 | 2.4; 6.0 | 2.2; 7.0 |
+| Query of 1,000 rows with a join, decoded | 7.5 | 12 | 40 | 61 |
+| Merge of 10 authors; of 1,000 | 0.6; 11 | 0.5; 11 | 3.9; 37 | 2.7; 43 |
+| Fetch the schema; its change; lease a snapshot; resolve a write | 0.3 to 0.5 | 0.3 to 1.3 | 1.5 to 2.7 | 1.0 to 1.8 |
+| Plan a schema change | 5.5 | 5.8 | | |
+| Write of 1 operation; of 1,000 | 100; 120 | 100; 118 | 100; 128 | 99; 136 |
+| Concurrent writes: 5,000 in Go, 500 in TypeScript | 914 | 915 | 874 | 1,078 |
+| Page of changes: 1,024 documents; 4,096 keys | 6.5; 12 | 7.2; 9.1 | 36; 53 | 35; 54 |
+| From the start of a write until a watch yields | 101 | 99 | | |
+| Delete an account: 10,014 posts in Go, 5,511 in TypeScript | 2,128 | 2,128 | 5,976 | 5,988 |
+
+The Go process peaked at 75 MiB and Node at 145 MiB, on the small state. No call depends on the size of the state by more than a factor of 3.
+
+The worst gap was the last row. TypeScript stays on a verified root by default, so it polled the same root for 5 s. The waits for a deletion and for a schema change now ask for the newest one, and that call takes 725 ms.

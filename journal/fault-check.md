@@ -415,3 +415,13 @@ No run with 512 MiB showed it, because it needs a cache over its limit. 029099f 
 | Heavy clients, seed 32 | 9d81592 | 4 | `heavy-array-delete` stopped certificates for 4.2 s, with no stall of the recorder. Two earlier runs had 2.0 and 2.2 s. It stays in the default run, and is a known limit. |
 
 Of the rows in [the docs](../docs/promises.md#results), the small cache and the run near the capacity are from 029099f, the 12 voters with heavy clients from d706703, and the separate machines from 5e1c4ae. The rest are from 9d81592.
+
+## The change stream, schema changes and account deletion
+
+The follower of the stream and eight watches run in every check, because they cost little and should meet every fault. A schema change and a deletion are kinds of fault, so that `a/b` puts any other fault in the middle of one.
+The schema's variant gives the same feeds from other trees, so the existing comparison with the model covers it. The deleted account is one that no recorded feed shows: the model would otherwise need the height of each of its deletes from the stream, which is itself under test.
+
+All of them passed at once, so one build with three seeded bugs checked the check: a deletion that skips a collection, an index that is public before its scan, and a stream that drops some unlikes. Each broke its own rule.
+On separate machines with the data on disk, they then found [a halt](job-pacing.md).
+
+One false alarm: a check that was built two minutes before its replica refused 6,620 honest proofs. A commit in between had changed what the unreleased flag `compact` omits.

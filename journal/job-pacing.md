@@ -23,6 +23,10 @@ The leader sets a flag in the payload. A block without it still reads the positi
 | | Longest time without a certificate | Failed calls | Peak memory | Change and change back |
 |---|--:|--:|--:|--:|
 | A step in every block | 92 s | 27,945 of 34,941 | 1,620 MiB | 149 s |
+| Paced | 1.9 s | 83 of 154,921 | 254 MiB | 658 s |
 | Paced, at `--scale 0.05` | 0.9 s | 0 of 38,834 | 192 MiB | 162 s |
 
-The cost is that a job whose steps are slow takes at least twice as long. `slow-steps/account-deletion` keeps the case in CI.
+The cost is that a job whose steps are slow takes at least twice as long, and here 4.4 times, because the writes now execute too. The paced run still **fails** the check: 21 of its blocks took 3.0 to 4.0 s
+to a read. Four replicas shared three cores there, and a step's size does not shrink with the machine. The flag could become a size that the leader sets from the last latency; that was not built.
+
+`slow-steps/account-deletion` keeps the case in CI. With the pacer removed, it has no certificate for 23 s.
