@@ -328,7 +328,7 @@ These runs stress capacity, each with four voters on 8 pinned vCPUs of the same 
 
 - **One fix followed them**, to the recovery from a lost disk (1c9e710). With it, 40 disk and crash faults each on 4 and 6 voters (seeds 9601 and 9602) passed, with 0 of 117,277 calls failing.
   The runs above, and those on separate machines, were not repeated.
-- **The load is light**: about 350 to 900 writes/s in the first table. A partition that leaves exactly a quorum of a large cluster under its full load is in [fleet.md](../docs/fleet.md).
+- **The load is light**: about 350 to 900 writes/s in the first table. A partition that leaves exactly a quorum of a large cluster under its full load is in [fleet.md](fleet.md).
 - **Writes beyond the capacity are refused**, and a steeper loss of capacity than that of `write-overload` can exceed promise 1's 3 s. So can
   slow links at the largest minority, in [rare simulated schedules](../docs/replication.md#simulation). [replication.md](../docs/replication.md#limits) has both limits.
 - **State sync at 20,000 writes/s was not repeated** at this commit. Before commit 1db3cf8, four 8-vCPU guests kept the promises under `record --scale 0.1 --write-rate 20000 --duration 80s`,

@@ -76,7 +76,7 @@ replica used under 6 cores. `block_commit_seconds`, and the rest of `block_execu
 **Reads are limited by the shared machine**, as far as these runs show, to the [10,598 and 12,354 feeds/s](#against-the-baseline) above, and to 2,527
 on a busy host. At the two higher rates, the reading replica takes 6.2 to 6.3 cores, each other replica 3.1 to 3.3, and the generator, which
 verifies every feed, 6.8 to 7.4. With 18,000 feeds/s offered to an earlier commit, one replica served 15,063
-on 7.6 cores, or 1,971 per CPU second, with a p99 of 5 s; all processes then took 28 of the 32 vCPUs. [fleet.md](../docs/fleet.md) has the rates of
+on 7.6 cores, or 1,971 per CPU second, with a p99 of 5 s; all processes then took 28 of the 32 vCPUs. [fleet.md](fleet.md) has the rates of
 replicas on machines of their own.
 
 ## A lagging or dying replica

@@ -1,6 +1,6 @@
 # Running on many machines
 
-`docs/fleet.md` has the final figures, and the last two sections the runs behind them. Every step below is one run on rented guests, so differences of less than a factor of 2
+`docs/fleet.md` has the final figures, and the last section the runs behind them. The reports of the earlier runs, and the page that described them, are in commit 941d7b3. Every step below is one run on rented guests, so differences of less than a factor of 2
 mean little.
 
 ## A brief overload became a permanent one
@@ -201,7 +201,7 @@ in the hundreds. So one core holds 5,000 writes/s, or 150 feeds/s with its own g
 
 ## 1,000 real voters
 
-`docs/fleet.md` has the three runs, of commit e662928. They cost 427 core-hours, of which starting the machines was 182. An earlier build had held 200 writes/s; its reports are in commit cc41a0b.
+There were three runs, of commit e662928. At 150,000 feeds/s and 2,000 writes/s, 0.09% of the calls failed, write p99 was 7.3 s and root age p99 2.9 s. They cost 427 core-hours, of which starting the machines was 182. An earlier build had held 200 writes/s; its reports are in commit cc41a0b.
 
 **The rehearsal was too hopeful.** It acknowledged 4,752 writes/s, and the fleet 2,353 with five leaders in a minute. The rehearsal's quorum was of fast guests, and its leader shared its core with no generator. The fleet's run also began
 while about 100 restarted replicas were still recovering, so it does not show the capacity of a healthy fleet. The first 24 s of `1000-target` look like the window's slow start, at a certificate latency of over 1 s, but I did not confirm that.
@@ -215,3 +215,51 @@ The run says nothing about a partition of a healthy fleet.
 
 **A false alarm of the history check.** The first merge of the fault run reported four lost writes. Generators on the small side had read their writes back so late that the next run had overwritten those profiles. With that run's writes in the
 model there are none. Eighty of its generators had been too late to start and sent nothing, so I merged with a build that accepts the other 920 as complete.
+
+## The runs with the segment store
+
+The 4 voters ran 29fb5e1, the 60 ran cfc84fd and the 1,000 ran 436b244. The 60 cost about 215 core-hours and the 1,000 cost 518, of which starting the machines was 189. A missing file in my package wasted another 50.
+
+### One core needs more than one thread
+
+**Wrong guess: the window's slow start.** By its own rule, a step to 2,000 writes/s takes a few round trips, not the 39 s that had been bad. The machines had been 92% busy, so a backlog drained slowly whatever caused it.
+A rehearsal with simulated followers would have hidden that again, so this one had 150 real one-core voters with a block interval of 500 ms. Each row is 27 s at 150 feeds/s a machine, in this order:
+
+| Writes/s | Change | Time to a certificate, median | Median machine idle | Write p99 | Failed calls |
+|--:|---|--:|--:|--:|--:|
+| 2,000 | None: four of five endpoints are remote. It was also the first run after the load | 449 ms | 19% | 7.0 s | 3.3% |
+| 2,000 | Four of five endpoints are local | 320 ms | 48% | 1.2 s | 0 |
+| 4,500 | The same | 1,167 ms | 12% | 6.5 s | 5.1% |
+| 2,000 | Also `GOMAXPROCS=3`, after a restart | 237 ms | 47% | 1.2 s | 0 |
+| 4,500 | The same | 497 ms | 24% | 5.9 s | 0.9% |
+| 4,500 | Also the generator at `nice 0` | 1,790 ms | 9% | 9.6 s | 8.4% |
+
+With one thread, each goroutine that handles a peer's message waits for a 10 ms slice of execution, and a certificate takes about twenty hops. The links then also count as slow: the median replica sent 133 packets a second in the third
+row and 34 in the fifth. A replica on one core now runs three threads. Other counts were not tried.
+
+The local endpoints are a change of the experiment and not of the product. So the fall of write p99 at 1,000 voters from 7.3 to 1.4 s has three causes that were not separated there: those endpoints, the threads, and cheaper writes.
+
+### What limits 1,000 voters now
+
+The leader does. At 3,000 writes/s its machine was 5% idle and lost 13% to its host, while the median one was 40% idle. The first 25 s of that run held the rate with a write p99 under 2.3 s, and then it fell behind for a minute. The
+150 voters had held 4,500, since their leader has fewer children and a seventh of the acknowledgements. Not tried: a leader that sends each block once, to a relay, and one that skips the signature checks while the quorum does not need it.
+
+The restarts no longer loop: none of 271 replicas with a disk synced, and each of the 30 without one synced once. `TestReplicaSyncsOnceForOneBacklog` fails without that rule. All served before the partition, which cost one election.
+
+**The roots above the bound were the generators' delay.** `bench` now also records the age at the SDK's last check, by its own clock. The greatest was 4,999.99 ms in every run, where the age at the call's end reached 6.0 s with 60 voters and 11.9 s
+with 1,000. In the rehearsal, the generators at `nice 10` recorded up to 8.8 s, and at `nice 0` 4,999.8 ms.
+
+The merge of these runs used a build without two of its preconditions. It accepted the 974 reports of the first run, whose other generators had ended with an error before their first write. And it did not require the document count of a fresh cluster,
+because generator 0 had started late and counted 27 posts too many. Either would have shown as wrong answers if it had mattered.
+
+### What limits 60 voters on disk
+
+A rehearsal with four such replicas found [the window's false delay](write-backpressure.md#an-overload-with-the-data-on-disk), at 7,700 writes/s. With that and the store's later changes, and a larger data set, the fleet acknowledged 11,800. In the overload, the stage
+that reads the disk was 82% busy on average and the commit 70%.
+
+The overload showed a cost of pacing by the quorum that four voters hide. The write rate rises until half of the voters cannot follow. Those refuse reads as `lagging` or slow them, the other half gets them and becomes slower, and 2.4% of the reads failed. Pacing by, say, the
+fastest three quarters of the serving replicas would trade writes for reads. It needs each replica's progress at the leader, in acknowledgements that today are merged because they are equal, and it was not built.
+
+### The simulation
+
+At cfc84fd, all of 100,000 schedules pass the checks of safety. Thirty miss a time limit under a slow minority, and in four a failover takes over 6 s (seeds 42427, 54020, 54202 and 67727, not traced). Before, those were 28 and one.
