@@ -44,11 +44,12 @@ func (r *Replica) GetExecutionLag() time.Duration {
 func (r *Replica) GetExcessLag() time.Duration {
 	// maxOverloadLag is what a write overload causes on the replicas of the quorum, if their disks also pause.
 	const maxOverloadLag = 1500 * time.Millisecond
-	lag := r.GetExecutionLag()
-	if p := r.pipeline.Load(); p != nil && lag > 0 {
-		return max(min(lag, time.UnixMicro(r.quorumTimestamp.Load()).Sub(p.latest.Load().Header.Time())), lag-maxOverloadLag, 0)
+	p := r.pipeline.Load()
+	if p == nil || p.latest.Load() == nil {
+		return 0
 	}
-	return 0
+	lag, quorumLag := r.GetExecutionLag(), time.UnixMicro(r.quorumTimestamp.Load()).Sub(p.latest.Load().Header.Time())
+	return max(min(lag, quorumLag), lag-maxOverloadLag, 0)
 }
 
 // GetStatus returns the status, without the fields that describe the process and the HTTP server.
