@@ -218,7 +218,7 @@ model there are none. Eighty of its generators had been too late to start and se
 
 ## The runs with the segment store
 
-The 4 voters ran 29fb5e1, the 60 ran cfc84fd and the 1,000 ran 436b244. The 60 cost about 215 core-hours and the 1,000 cost 518, of which starting the machines was 189. A missing file in my package wasted another 50.
+The 4 voters ran 29fb5e1 for the pauses and 26de298 for the crashes, the 60 ran cfc84fd and the 1,000 ran 436b244. The 60 cost about 215 core-hours and the 1,000 cost 518, of which starting the machines was 189. A missing file in my package wasted another 50.
 
 ### One core needs more than one thread
 

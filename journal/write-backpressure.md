@@ -372,4 +372,4 @@ Not built: trusting a measurement for some seconds, and then draining the window
 
 Four 2-core voters executed about 14,000 writes/s, and three generators offered 10,000 for 35 s, at 29fb5e1. Pausing two voters for 5 s failed 130 of 350,178 writes, and 75 of 349,466 with the leader among them.
 Killing them for 5 s failed 69% of that run's writes, and killing all four 62%, because a replica served only 15 to 21 s after its start. It replayed 110 to 140 blocks, which are 8 s of work on a warm cache, at 4,000 to 6,000 writes/s,
-and the preload beside that took 16 s in place of 2 to 4. A replica now finishes the preload before a long replay. No flow control can hide an outage that outlasts the calls' timeout.
+and the preload beside that took 16 s in place of 2 to 4. A replica now finishes the preload before a long replay. At 26de298, whose capacity was about 20,000 writes/s, that gave 15 to 16 s, and 30 s for one of six. No flow control can hide an outage that outlasts the calls' timeout.
