@@ -425,3 +425,12 @@ All of them passed at once, so one build with three seeded bugs checked the chec
 On separate machines with the data on disk, they then found [a halt](job-pacing.md).
 
 One false alarm: a check that was built two minutes before its replica refused 6,620 honest proofs. A commit in between had changed what the unreleased flag `compact` omits.
+
+### The check at 1e8f7a7
+
+`docs/promises.md` has its figures. The 110 default kinds passed on 4 and on 12 voters, and so did the directories, the backup and the programs of cc41a0b: a stopped cluster and one killed during a backfill exported the same bytes as before.
+
+- **Power loss at 4,000 writes/s failed promise 6**, with and without maintenance. The same load had failed none of 911,786 calls at 5e1c4ae, on other machines, with longer pauses between the faults and without a follower of the stream. Here no call failed through three power losses. From the fourth, at second 85,
+  they failed in nearly every period of 5 s, also 30 s after the last restart. Replicas served again 2 to 4 s after a start, and certificates never paused for over 1.2 s. So the capacity was about the load. Whether a commit lowered it, or the growing state and its cleaning did, was not determined.
+- **The halt of the rehearsal is gone.** With the same load and maintenance, the longest time without a certificate fell from 70 s to 1.2 s, and the peak memory from 2.1 GB to 422 MiB.
+- **The read overload gave no verdict on its 8 vCPUs.** One core now answered 21,208 feeds/s, and the generator could send only 60,005, not three times that. A second run, on 17 vCPUs of a slower guest, passed.
