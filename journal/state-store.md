@@ -100,9 +100,9 @@ The rates in this table are from a busy machine, whose disk served 72,000 to 78,
 | Under overload a block had 8,000 writes, and its prefetch alternated between one processor and the disk for 500 ms | Prefetches of 512 writes, six at once | With the next row's reserve, 14,400 to 16,800 writes/s, and root age from 3.6 to 0.6 s |
 | The reserve for old snapshots was a sixth of the cache. With `memory` of 1,400 MiB, commits waited for space three quarters of the time, and the evictor spent two thirds of its time draining slabs | The reserve follows the recent peak, and the clock hand drains slabs as it passes | Not measured alone |
 | Five *batches* could be in progress for all of execution. Most held a few reads, and the intake's single account lookups queued among them | The limits count reads. Prefetches, commits and clients each have their own | 16,800 to 17,800 writes/s, and 19,800 before cleaning started |
-| The SDK queued its writes until they timed out, so the leader never refused them | See [write-backpressure.md](write-backpressure.md) | Timeouts fell from 10% of the calls to under 0.01% |
+| The SDK queued its writes until they timed out, so the leader never refused them | See [write-backpressure.md](write-backpressure.md) | Timeouts fell from over 10% of the calls to under 0.1% in most runs |
 | After a restart, the cleaner could not see the bases of the deltas on disk. It took live segments for empty, and for 20 s a write cost 15 reads and 29 KB | The preload reads those leaves, which were the cache's changed ones, before the cleaner starts | The worst 5 s have 6 reads and 14 KB |
-| With 20 B a document, the cleaner's sweep read every inner page, which took minutes | It reads a sample | Cleaning starts on time |
+| With 20 B a document, the cleaner's sweep read every inner page, which took minutes | It reads a sample, on eight goroutines | The disk stopped growing for 40 s, but had 31 GB after three minutes, and nothing was copied yet. Not solved |
 
 Deeper queues (eight prefetches, 224 reads) gave nothing and took more heap. Choosing segments by age as well as by their live share made no visible difference
 in four minutes: 3 to 6 KB are copied for each write either way. It stays, because it is one line and the theory favors it over hours.
@@ -142,6 +142,14 @@ like leaves, and let a commit replace an entry without reading it. Scale 0.01 wi
 
 The model had promised a third fewer reads. It assumed 60 bytes an entry for keys and hashes, where these pages take 130, and bodies that stay in runs. Here a like
 moves its post out of the run, and a lookup needs two dependent reads. A denser form would be a second page format throughout the prover and the commit, and must make up a factor of two first.
+
+## Still open
+
+- With 20 B a document the replica was killed for memory in two runs. In a repeat of the first, slabs of preloaded inner pages could not hold leaves, and the pool passed its limit by 9%. The preload now stops
+  earlier. The second kill came after that change, and its cause is unknown.
+- Under a write overload with cold reads, read p99 is 2 to 4 s. No trace was taken there.
+- `old-pages.json` and `many-quotes.json` write 25 KB a write once cleaning starts. Pins are stored in every entry; storing each once in a record has not been tried.
+- A load of 200 million documents ran out of disk at 96%, with 74 GB free or less, because it sorts beside the state.
 
 ## What would not close the gaps
 
