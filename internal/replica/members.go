@@ -67,13 +67,16 @@ func (r *Replica) listPeers(roster *membership.Roster) ([]relay.Peer, error) {
 	return peers, nil
 }
 
-// listPeerIndexes returns the indexes of the other replicas that have not been removed.
+// listPeerIndexes returns the indexes of the other replicas in listPeers. A member that is being removed may
+// be the only one with the last certificate of its epoch, and is a voter until then.
 func (r *Replica) listPeerIndexes() []uint32 {
-	members, _ := r.roster.Load().ListMembers() // The roster was validated before it was stored.
+	r.peersMutex.Lock()
+	defer r.peersMutex.Unlock()
+	peers, _ := r.listPeers(r.roster.Load()) // The roster was validated before it was stored.
 	var indexes []uint32
-	for _, member := range members {
-		if member.Index != r.config.Index && member.Role != membership.Removed {
-			indexes = append(indexes, member.Index)
+	for _, peer := range peers {
+		if peer.ID != r.config.Index {
+			indexes = append(indexes, peer.ID)
 		}
 	}
 	return indexes
