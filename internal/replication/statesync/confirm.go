@@ -16,7 +16,7 @@ const confirmationTimeout = 5 * time.Second
 
 // confirmPosition checks the parts of metadata.Position that no certificate covers: the Raft index, the
 // term and the Raft configuration. Voters must report the same from their own logs, and as many of them
-// as it takes to certify two states at one height, so the position is as trustworthy as the root. It
+// as it takes to certify two states at one height, but at most a majority, which decides the log anyway. It
 // replaces CommitTerm, which differs between replicas, by the highest that they report.
 func (f *Fetcher) confirmPosition(ctx context.Context, metadata *checkpoint.Metadata, peers []uint32) error {
 	chain, err := f.Genesis.Extend(metadata.Transitions...)
@@ -24,8 +24,8 @@ func (f *Fetcher) confirmPosition(ctx context.Context, metadata *checkpoint.Meta
 		return err
 	}
 	signers := chain.GetSigners()
-	// The receiver may be one voter of every quorum.
-	requiredCount := max(min(2*signers.Quorum()-signers.Len(), signers.Quorum()-1), 1)
+	// The receiver may be one voter of every quorum, and any minority may have lost its logs.
+	requiredCount := max(min(2*signers.Quorum()-signers.Len(), signers.Quorum()-1, signers.Len()/2+1), 1)
 	voters := slices.DeleteFunc(slices.Clone(peers), func(peer uint32) bool {
 		_, isVoter := signers.FindPosition(peer)
 		return !isVoter
