@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -72,7 +73,9 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		p.replica.faults.delayBlock(ctx, block.Timestamp)
 		content := &state.Block{}
 		if len(block.Payload) > 0 {
-			if content, err = state.ParseBlock(block.Payload); err != nil {
+			if content, err = state.ParseBlock(block.Payload); errors.Is(err, store.ErrUnknownVersion) {
+				return fmt.Errorf("block %d: %w", block.Height, err)
+			} else if err != nil {
 				// Only a faulty leader proposes this. Every replica executes it as an empty block.
 				p.replica.logger.Warn("ignored the content of a malformed block", "height", block.Height, "error", err)
 				content = &state.Block{}

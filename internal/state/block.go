@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -60,11 +61,15 @@ func (b *Block) Append(destination []byte) []byte {
 	return destination
 }
 
-// ParseBlock is the inverse of Block.Append. The result aliases data.
+// ParseBlock is the inverse of Block.Append. The result aliases data. For a block of a later rules version, which
+// need not be malformed, the error wraps store.ErrUnknownVersion.
 func ParseBlock(data []byte) (*Block, error) {
 	reader := codec.NewReader(data)
 	block := &Block{Rules: RulesVersion(reader.ReadUint8())}
-	if block.Rules < RulesVersion1 || block.Rules > CurrentRulesVersion {
+	if block.Rules > CurrentRulesVersion {
+		return nil, fmt.Errorf("%w: a block has rules version %d, expected at most %d", store.ErrUnknownVersion, block.Rules, CurrentRulesVersion)
+	}
+	if block.Rules < RulesVersion1 {
 		reader.Failf("rules version is %d, expected %d to %d", block.Rules, RulesVersion1, CurrentRulesVersion)
 	}
 	block.RunsJobs = block.Rules != RulesVersion1 && reader.ReadCount("flag for jobs", 1) == 1

@@ -106,7 +106,12 @@ func (e *execution) writeCountsOfAbsent(c *collection, part int, treeName string
 		if d.current.body == nil {
 			current = d.current.parts[part].Data
 		}
-		if !bytes.Equal(stored, current) {
+		switch {
+		case bytes.Equal(stored, current):
+		case len(d.key) > trie.MaxKeyBytes:
+			// No document can have this key, so nothing reads its count. The work decided how older blocks were split.
+			e.addWorkBytes(getLeafWorkBytes(d.key, current))
+		default:
 			e.writeLeaf(treeName, d.key, current)
 		}
 	}

@@ -102,8 +102,10 @@ func (e *execution) changeLeaf(treeName string, key, data []byte) {
 		e.leafChanges[treeName] = changes
 	}
 	changes.keys, changes.data = append(changes.keys, key), append(changes.data, data)
-	e.addWorkBytes(WorkUnitBytes + len(key) + len(data))
+	e.addWorkBytes(getLeafWorkBytes(key, data))
 }
+
+func getLeafWorkBytes(key, data []byte) int { return WorkUnitBytes + len(key) + len(data) }
 
 // writeLeaf sets the only part of a leaf in a Plain tree, and deletes the leaf if data is empty.
 func (e *execution) writeLeaf(treeName string, key, data []byte) {
@@ -123,10 +125,12 @@ func (e *execution) deriveChanges() {
 }
 
 // finishBlock stores the schema and the rules version if they changed. That is not work of the writes.
-func (e *execution) finishBlock(hasNewRules bool) {
+func (e *execution) finishBlock(previousRules RulesVersion) {
 	defer func(workBytes int) { e.workBytes = workBytes }(e.workBytes)
-	if e.maxWorkBytes = math.MaxInt; hasNewRules {
+	if e.maxWorkBytes = math.MaxInt; e.rules != previousRules {
 		e.writeRulesVersion()
+	}
+	if previousRules == RulesVersion1 && e.rules != RulesVersion1 {
 		e.startArrayPinsJobs()
 		e.restartBackfills()
 	}

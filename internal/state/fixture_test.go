@@ -220,3 +220,13 @@ func (f *fixture) checkRoot() {
 		f.Fatalf("height %d: %v", f.height, err)
 	}
 }
+
+// finishJobs executes empty blocks until no job remains.
+func (f *fixture) finishJobs() {
+	f.Helper()
+	for lastHeight := f.height + 1000; f.countLeaves(state.JobsTree) > 0; f.executeBlock() {
+		if f.height == lastHeight {
+			f.Fatalf("the jobs do not finish; the tasks are %v", f.loadCatalog().ListTasks())
+		}
+	}
+}

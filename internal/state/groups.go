@@ -27,8 +27,8 @@ type blockExecution struct {
 	scan scanPosition
 	// effects are those of the groups so far.
 	effects *Effects
-	// hasNewRules means that Rules differs from that of the previous block.
-	hasNewRules bool
+	// previousRules is the version of the previous block.
+	previousRules RulesVersion
 	// jobKinds includes each kind that has a leaf in JobsTree.
 	jobKinds jobKindSet
 

@@ -42,7 +42,7 @@ func (g *PreparedGroup) GetBase() *store.Snapshot { return g.snapshot.base }
 func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error {
 	input.Rules = max(input.Rules, m.rules)
 	b := m.newBlockExecution(input)
-	b.submit, b.hasNewRules = submit, input.Rules != m.rules
+	b.submit, b.previousRules = submit, m.rules
 	if err := b.run(); err != nil {
 		return fmt.Errorf("execute block %d: %w", input.Height, err)
 	}
@@ -102,7 +102,7 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 		e.backfillIndexes()
 	}
 	if e.deriveChanges(); g.isLast && e.err == nil {
-		e.finishBlock(b.hasNewRules)
+		e.finishBlock(b.previousRules)
 	}
 	return prepared
 }

@@ -19,8 +19,10 @@ const (
 	RulesVersion1 RulesVersion = 1
 	// RulesVersion2 differs from it as docs/spec/write.md lists.
 	RulesVersion2 RulesVersion = 2
+	// RulesVersion3 differs from RulesVersion2 as that page lists.
+	RulesVersion3 RulesVersion = 3
 	// CurrentRulesVersion is the version that this binary proposes.
-	CurrentRulesVersion = RulesVersion2
+	CurrentRulesVersion = RulesVersion3
 )
 
 // The Plain tree, and the key of its one leaf, that holds a version above RulesVersion1 as a uvarint.

@@ -1,10 +1,13 @@
 package state_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 func TestRulesVersionNeverDecreases(t *testing.T) {
@@ -16,6 +19,8 @@ func TestRulesVersionNeverDecreases(t *testing.T) {
 		{state.RulesVersion2, state.RulesVersion2},
 		{state.RulesVersion1, state.RulesVersion2},
 		{0, state.RulesVersion2},
+		{state.RulesVersion3, state.RulesVersion3},
+		{state.RulesVersion2, state.RulesVersion3},
 	} {
 		f.restartMachine(state.Options{})
 		snapshot, _, err := f.machine.ExecuteBlock(state.Input{Height: uint64(1 + index), Timestamp: f.timestamp + int64(index), Rules: test.proposed})
@@ -31,9 +36,22 @@ func TestRulesVersionNeverDecreases(t *testing.T) {
 	}
 }
 
-func TestBlockOfUnknownRulesVersionIsMalformed(t *testing.T) {
-	if _, err := state.ParseBlock((&state.Block{Rules: state.CurrentRulesVersion + 1}).Append(nil)); err == nil {
-		t.Error("ParseBlock succeeded, expected an error")
+func TestOnlyLeavingRulesVersion1StartsItsMigration(t *testing.T) {
+	for _, previous := range []state.RulesVersion{state.RulesVersion1, state.RulesVersion2} {
+		f := newDefaultFixture(t)
+		f.rules = previous
+		f.expectStatus(write.Applied, "ann", f.newPut("posts", newPost("p", "ann")))
+		f.finishJobs()
+		f.rules = state.RulesVersion3
+		if hasJobs := f.executeBlock().HasJobs; hasJobs != (previous == state.RulesVersion1) {
+			t.Errorf("after the rise from rules version %d, HasJobs is %t", previous, hasJobs)
+		}
+	}
+}
+
+func TestBlockOfUnknownRulesVersionIsRefused(t *testing.T) {
+	if _, err := state.ParseBlock((&state.Block{Rules: state.CurrentRulesVersion + 1}).Append(nil)); !errors.Is(err, store.ErrUnknownVersion) {
+		t.Errorf("the error of ParseBlock is %v, expected %v", err, store.ErrUnknownVersion)
 	}
 	if block, err := state.ParseBlock(new(state.Block).Append(nil)); err != nil || block.Rules != state.CurrentRulesVersion {
 		t.Errorf("a proposed block is %+v (%v), expected the current rules version", block, err)

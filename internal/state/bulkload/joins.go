@@ -26,6 +26,9 @@ func (d *derivation) deriveEmbedded(embedded *schema.Embedded) error {
 	for sources.readNextValues() {
 		if reference := sources.values[embedded.By.Number]; reference != nil {
 			key = append(embedded.By.Type.AppendComponent(key[:0], reference), byte(embedded.Part))
+			if len(key)-1 > trie.MaxKeyBytes {
+				continue // No document can have this key.
+			}
 			if !embedded.IsCount {
 				part = sources.parts[schema.BodyPart]
 			}

@@ -114,7 +114,7 @@ func (r *rebuild) addEmbedded(embedded *schema.Embedded) {
 		}
 		if target := r.rows[embedded.Collection][targetKey]; target != nil {
 			target.parts[embedded.Part] = part
-		} else if embedded.IsCount {
+		} else if embedded.IsCount && len(targetKey) <= trie.MaxKeyBytes {
 			countsOfAbsent = append(countsOfAbsent, trie.Leaf{Key: []byte(targetKey), Value: trie.NewValue(part)})
 		}
 	}
