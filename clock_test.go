@@ -78,13 +78,16 @@ func TestWrongClockIsCorrectedByANonceExchange(t *testing.T) {
 			simulate(t, func(t *testing.T, cluster *fakeCluster) {
 				clock := newSkewedClock(offset)
 				client := cluster.openClient(proofjoin.Options{Clock: clock})
-				session, start := client.NewSession(), time.Now()
-				receipt, err := session.Write(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+				session := client.NewSession()
+				pending, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
 				requireSuccess(t, err)
-				key := write.ResultKey(receipt.ID)
-				if lifetime := time.UnixMicro(key.GetExpiry()).Sub(start); (lifetime - proofjoin.DefaultWriteLifetime).Abs() > time.Second {
-					t.Errorf("the write expires after %v, expected about %v", lifetime, proofjoin.DefaultWriteLifetime)
+				// The lifetime starts at the signing, which is the last step of Submit and follows a random backoff.
+				key, signingTime := write.ResultKey(pending.ID()), time.Now().Truncate(time.Microsecond)
+				if excess := time.UnixMicro(key.GetExpiry()).Sub(signingTime) - proofjoin.DefaultWriteLifetime; excess < 0 || excess > blockInterval {
+					t.Errorf("the lifetime of the write exceeds %v by %v, expected 0 to %v", proofjoin.DefaultWriteLifetime, excess, blockInterval)
 				}
+				_, err = pending.Wait(t.Context())
+				requireSuccess(t, err)
 				requireName(t, session, "Ada")
 				if lead := time.Until(client.EstimateTime()); lead < 0 || lead > blockInterval || cluster.countRequests(api.NoncePath) != 1 {
 					t.Errorf("the estimate leads by %v after %d exchanges, expected 0 to %v after 1", lead, cluster.countRequests(api.NoncePath), blockInterval)
