@@ -13,6 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -50,11 +51,17 @@ func (r *Replica) openStore() (*openedStore, error) {
 		}
 		return nil, errors.Join(err, opened.Close())
 	}
+	if err := r.roster.Load().CheckStateHeight(metadata.Position.Height); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
 	return &openedStore{opened, metadata}, nil
 }
 
 // runNode runs consensus and execution from what is on disk, until ctx ends or an error occurs.
 func (r *Replica) runNode(ctx context.Context) error {
+	if err := membership.UpgradeRoster(r.directory); err != nil {
+		return err
+	}
 	// An interrupted state sync is not resumed, and its files may be what fills the disk.
 	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), os.RemoveAll(r.paths.Incoming)); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 )
 
 // MaxBytes bounds the memory that naming the wrong file can take. It holds the members.json of the
@@ -38,15 +39,15 @@ func ReadAll(input io.Reader, name string) ([]byte, error) {
 }
 
 // DecodeVersioned decodes a JSON object, and ignores unknown keys. It checks the key "version" first,
-// because another version may have other fields.
-func DecodeVersioned(data []byte, version int, destination any) error {
+// because a version other than version and olderVersions may have other fields.
+func DecodeVersioned(data []byte, version int, destination any, olderVersions ...int) error {
 	var header struct {
 		Version int `json:"version"`
 	}
 	if err := json.Unmarshal(data, &header); err != nil {
 		return err
 	}
-	if header.Version != version {
+	if header.Version != version && !slices.Contains(olderVersions, header.Version) {
 		return fmt.Errorf("format version is %d, expected %d: %w", header.Version, version, ErrUnknownVersion)
 	}
 	return json.Unmarshal(data, destination)

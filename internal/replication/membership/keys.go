@@ -34,7 +34,7 @@ type identityFile struct {
 // LoadIdentity reads the identity.json at path.
 func LoadIdentity(path string) (Identity, error) {
 	var file identityFile
-	err := loadFile(path, &file)
+	err := loadFile(path, &file, Version)
 	return file.Identity, err
 }
 
@@ -79,7 +79,7 @@ func CreateKeys(directory string) (Identity, error) {
 func LoadKeys(directory string) (*Keys, error) {
 	path := filepath.Join(directory, KeyFileName)
 	var file keyFile
-	if err := loadFile(path, &file); err != nil {
+	if err := loadFile(path, &file, Version); err != nil {
 		return nil, err
 	}
 	if len(file.PeerSeed) != ed25519.SeedSize || file.SigningKey == nil {

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,11 @@ import (
 
 // RosterFileName names the Roster in a replica's directory.
 const RosterFileName = "members.json"
+
+// RosterVersion is the version of a saved Roster. Every release reads members.json before it opens the data
+// directory, so this version rises with each format or rule in that directory that an older release lacks.
+// The file has the same fields since Version.
+const RosterVersion = 3
 
 // Roster is the content of members.json, which is public. It lets a replica with an empty disk find
 // and authenticate its peers.
@@ -38,7 +44,7 @@ type Roster struct {
 // LoadRoster reads the members.json at path.
 func LoadRoster(path string) (*Roster, error) {
 	roster := &Roster{}
-	if err := loadFile(path, roster); err != nil {
+	if err := loadFile(path, roster, RosterVersion, Version); err != nil {
 		return nil, err
 	}
 	for index, member := range roster.Genesis.Members {
@@ -54,7 +60,18 @@ func LoadRoster(path string) (*Roster, error) {
 
 // Save atomically replaces members.json in a replica's directory.
 func (r *Roster) Save(directory string) error {
-	return saveFile(filepath.Join(directory, RosterFileName), r, 0o644)
+	saved := *r
+	saved.Version = RosterVersion
+	return saveFile(filepath.Join(directory, RosterFileName), &saved, 0o644)
+}
+
+// UpgradeRoster gives the members.json in a replica's directory RosterVersion, after which older releases refuse the directory.
+func UpgradeRoster(directory string) error {
+	roster, err := LoadRoster(filepath.Join(directory, RosterFileName))
+	if err != nil || roster.Version == RosterVersion {
+		return err
+	}
+	return roster.Save(directory)
 }
 
 func saveFile(path string, value any, mode os.FileMode) error {
@@ -65,12 +82,12 @@ func saveFile(path string, value any, mode os.FileMode) error {
 	return renameio.WriteFile(path, append(content, '\n'), mode)
 }
 
-func loadFile(path string, destination any) error {
+func loadFile(path string, destination any, version int, olderVersions ...int) error {
 	content, err := configfile.Read(path)
 	if err != nil {
 		return err
 	}
-	if err := configfile.DecodeVersioned(content, Version, destination); err != nil {
+	if err := configfile.DecodeVersioned(content, version, destination, olderVersions...); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
@@ -80,4 +97,17 @@ func loadFile(path string, destination any) error {
 func (r *Roster) ListMembers() ([]Member, error) {
 	current, err := r.Genesis.Apply(r.Changes)
 	return current.Members, err
+}
+
+// ErrMissedRestore is wrapped by the error of CheckStateHeight.
+var ErrMissedRestore = errors.New("the state is from before the last restore")
+
+// CheckStateHeight refuses a state that the roster's restore has replaced. Its replica would connect to
+// the restored ones, and could give them the blocks that the restore discarded.
+func (r *Roster) CheckStateHeight(height uint64) error {
+	if height >= r.RestoreHeight {
+		return nil
+	}
+	return fmt.Errorf("%w: its height is %d, and restore_height in %s is %d; move the data directory away, or put back the %[3]s from before the restore",
+		ErrMissedRestore, height, RosterFileName, r.RestoreHeight)
 }

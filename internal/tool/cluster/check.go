@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -49,6 +50,10 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 		return fmt.Errorf("open the state, which requires that the replica is stopped: %w", err)
 	}
 	defer store.Close()
+	// Opening the store has migrated it.
+	if err := membership.UpgradeRoster(replicaDirectory); err != nil {
+		return err
+	}
 	view, err := store.OpenView()
 	if err != nil {
 		return err

@@ -181,7 +181,7 @@ func createReplicaDirectories(options InitOptions) (*membership.Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	roster := &membership.Roster{Version: membership.Version, Genesis: membership.Configuration{Quorum: options.Quorum, Members: members}}
+	roster := &membership.Roster{Genesis: membership.Configuration{Quorum: options.Quorum, Members: members}}
 	_, _ = rand.Read(roster.ClusterID[:]) // It never returns an error.
 	first := ReplicaDirectory(options.Directory, 0)
 	if err := roster.Save(first); err != nil {
