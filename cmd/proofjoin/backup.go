@@ -10,11 +10,12 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	var directory string
+	var options cluster.BackupOptions
 	command := &cobra.Command{
 		Use: "backup FILE", Short: "Write a certified snapshot of a running replica", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			header, err := cluster.Backup(command.Context(), directory, arguments[0], command.ErrOrStderr())
+			options.Path, options.Progress = arguments[0], command.ErrOrStderr()
+			header, err := cluster.Backup(command.Context(), options)
 			if err != nil {
 				return err
 			}
@@ -22,7 +23,8 @@ func newBackupCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringVar(&directory, "dir", "", "`directory` of a replica or a cluster that runs on this machine")
+	command.Flags().StringVar(&options.Directory, "dir", "", "`directory` of a replica or a cluster that runs on this machine")
+	command.Flags().BoolVar(&options.AllowsLoss, "allow-loss", false, "accept a state that lacks acknowledged writes")
 	requireFlags(command, "dir")
 	return command
 }

@@ -73,8 +73,9 @@ func newClusterInitCommand() *cobra.Command {
 	addSettingsFlags(command, &options.Settings)
 	requireFlags(command, "dir")
 	genesis.define(command)
-	command.MarkFlagsMutuallyExclusive("skip-state", "import", "workload")
+	command.MarkFlagsMutuallyExclusive("skip-state", "import", "workload", "backup")
 	command.MarkFlagsMutuallyExclusive("skip-state", "schema")
+	command.MarkFlagsMutuallyExclusive("skip-state", "link-state")
 	return command
 }
 

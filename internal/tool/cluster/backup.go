@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
@@ -29,20 +30,31 @@ func loadGenesisChain(replicaDirectory string) (*checkpoint.Chain, error) {
 	return checkpoint.NewChain(roster)
 }
 
-// Backup writes a certified snapshot of a running replica to a new file at path, and returns its
-// header. directory is that replica's, or a cluster's, in which the first replica that answers is
-// used. The file appears only if every byte of it has been verified.
-func Backup(ctx context.Context, directory, path string, progress io.Writer) (certificate.Header, error) {
-	if _, err := os.Lstat(path); err == nil {
-		return certificate.Header{}, fmt.Errorf("%s already exists", path)
+// BackupOptions describes a backup.
+type BackupOptions struct {
+	// Directory is a running replica's, or a cluster's, of which the most advanced replica is used.
+	Directory string
+	// Path names the file to create.
+	Path string
+	// AllowsLoss accepts a state that lacks acknowledged writes.
+	AllowsLoss bool
+	Progress   io.Writer
+}
+
+// Backup writes a certified snapshot to a new file, and returns its header. The snapshot is no older than
+// any root that a reachable member had at the start. The file appears only if every byte of it has been verified.
+func Backup(ctx context.Context, options BackupOptions) (certificate.Header, error) {
+	if _, err := os.Lstat(options.Path); err == nil {
+		return certificate.Header{}, fmt.Errorf("%s already exists", options.Path)
 	}
-	local, err := findLocalMembers(directory)
+	local, err := findLocalMembers(options.Directory)
 	if err != nil {
 		return certificate.Header{}, err
 	}
+	directories, newest := selectBackupSources(ctx, local)
 	var failures []error
-	for _, replicaDirectory := range local.current {
-		header, err := downloadBackup(ctx, replicaDirectory, path, progress)
+	for _, replicaDirectory := range directories {
+		header, err := downloadBackup(ctx, replicaDirectory, options, newest)
 		if err == nil || ctx.Err() != nil {
 			return header, err
 		}
@@ -51,7 +63,9 @@ func Backup(ctx context.Context, directory, path string, progress io.Writer) (ce
 	return certificate.Header{}, errors.Join(failures...)
 }
 
-func downloadBackup(ctx context.Context, replicaDirectory, path string, progress io.Writer) (header certificate.Header, err error) {
+// downloadBackup refuses a state below the certified height of newest.
+func downloadBackup(ctx context.Context, replicaDirectory string, options BackupOptions, newest api.Status) (header certificate.Header, err error) {
+	path := options.Path
 	genesis, err := loadGenesisChain(replicaDirectory)
 	if err != nil {
 		return header, err
@@ -65,16 +79,20 @@ func downloadBackup(ctx context.Context, replicaDirectory, path string, progress
 		return header, err
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after an error.
-	body, err := openURL(ctx, http.DefaultClient, adminURL+api.BackupPath)
+	body, err := openURL(ctx, http.DefaultClient, fmt.Sprintf("%s%s?%s=%t", adminURL, api.BackupPath, api.AllowLossParameter, options.AllowsLoss))
 	if err != nil {
 		return header, err
 	}
 	defer body.Close()
-	bar := terminal.NewProgressBar(progress, -1, progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionSetDescription("backing up"))
+	bar := terminal.NewProgressBar(options.Progress, -1, progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionSetDescription("backing up"))
 	defer bar.Close()
 	reader, err := statesync.NewBackupReader(io.TeeReader(body, io.MultiWriter(file, bar)), genesis)
 	if err != nil {
 		return header, err
+	}
+	if header = reader.GetMetadata().Certificate.Header; header.Height < newest.CertifiedHeight && !options.AllowsLoss {
+		return header, fmt.Errorf("its state has height %d and would lack the writes after %s, because replica %d has certified height %d; back up that replica, or pass --allow-loss",
+			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, newest.CertifiedHeight)
 	}
 	// The verification is a trial restore.
 	trialDirectory, err := os.MkdirTemp(filepath.Dir(path), ".verify-*")
@@ -85,5 +103,5 @@ func downloadBackup(ctx context.Context, replicaDirectory, path string, progress
 	if err := reader.Import(ctx, trialDirectory); err != nil {
 		return header, err
 	}
-	return reader.GetMetadata().Certificate.Header, file.CloseAtomicallyReplace()
+	return header, file.CloseAtomicallyReplace()
 }

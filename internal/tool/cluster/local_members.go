@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -65,18 +66,22 @@ func (l *localMembers) reportAbsent(output io.Writer, outcome string) {
 	}
 }
 
-// loadNewestRoster reads the largest of the replicas' rosters, which only grow.
+// loadNewestRoster returns the roster with the most changes and epoch certificates, which only grow, and
+// gives it the last restore that any replica has had.
 func (c *Cluster) loadNewestRoster() (*membership.Roster, error) {
-	newestPath, newestSize := "", int64(-1)
+	var newest, lastRestored *membership.Roster
 	for _, process := range c.Replicas {
-		path := filepath.Join(process.Directory, membership.RosterFileName)
-		information, err := os.Stat(path)
+		roster, err := membership.LoadRoster(filepath.Join(process.Directory, membership.RosterFileName))
 		if err != nil {
 			return nil, err
 		}
-		if information.Size() > newestSize {
-			newestPath, newestSize = path, information.Size()
+		if newest == nil || cmp.Or(cmp.Compare(len(roster.Changes), len(newest.Changes)), cmp.Compare(len(roster.EpochCertificates), len(newest.EpochCertificates))) > 0 {
+			newest = roster
+		}
+		if lastRestored == nil || roster.RestoreHeight > lastRestored.RestoreHeight {
+			lastRestored = roster
 		}
 	}
-	return membership.LoadRoster(newestPath)
+	newest.RestoreHeight, newest.RestoreDigest = lastRestored.RestoreHeight, lastRestored.RestoreDigest
+	return newest, nil
 }

@@ -9,9 +9,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -79,9 +81,8 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 		return header, 0, err
 	}
 	header = reader.GetMetadata().Certificate.Header
-	height = cmp.Or(options.Height, uint64(time.Now().UnixMilli()))
-	if floor := max(header.Height, roster.RestoreHeight-min(roster.RestoreHeight, 1), uint64(header.Time().UnixMilli())); height <= floor {
-		return header, 0, fmt.Errorf("the height to resume at is %d, expected more than %d; is this machine's clock right?", height, floor)
+	if height, err = chooseRestoreHeight(options.Height, roster.RestoreHeight, header, time.Now()); err != nil {
+		return header, 0, err
 	}
 	roster.RestoreHeight = height
 	return header, height, restoreReplicas(ctx, reader, roster, genesis, directories)
@@ -101,10 +102,38 @@ func restoreReplicas(ctx context.Context, reader *statesync.BackupReader, roster
 	if err = errors.Join(err, store.Close()); err != nil {
 		return err
 	}
-	if err := runForEach(len(directories), func(index int) error { return roster.Save(directories[index]) }); err != nil {
+	// The rosters come first: a crash must not leave a restored state beside the roster of the old cluster.
+	revertRosters, err := replaceRosters(roster, directories)
+	if err == nil {
+		err = installGenesis(directories, position, false)
+	}
+	if err != nil {
+		return errors.Join(err, revertRosters())
+	}
+	return nil
+}
+
+// replaceRosters saves roster in each of directories. Also after an error, revert puts back the files that it has replaced.
+func replaceRosters(roster *membership.Roster, directories []string) (revert func() error, err error) {
+	originals := map[string][]byte{}
+	revert = func() (err error) {
+		for path, content := range originals {
+			err = errors.Join(err, renameio.WriteFile(path, content, 0o644))
+		}
 		return err
 	}
-	return installGenesis(directories, position, false)
+	for _, directory := range directories {
+		path := filepath.Join(directory, membership.RosterFileName)
+		content, err := os.ReadFile(path)
+		if err == nil {
+			err = roster.Save(directory)
+		}
+		if err != nil {
+			return revert, err
+		}
+		originals[path] = content
+	}
+	return revert, nil
 }
 
 // writeRestoredCheckpoint gives the store and roster the same members, and replaces the store's metadata.

@@ -1,0 +1,114 @@
+package operations
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+)
+
+func (f *fixture) getRosterPath(index int) string {
+	return filepath.Join(f.Replicas[index].Directory, membership.RosterFileName)
+}
+
+func (f *fixture) takeBackup() string {
+	path := filepath.Join(f.t.TempDir(), "backup")
+	mustRunCommand(f.t, "backup", "--dir", f.Directory, path)
+	return path
+}
+
+func TestRestoreRefusesAUsedOrFutureHeight(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	backupPath := f.takeBackup()
+	f.Kill()
+	f.removeData(0)
+	requireCommandError(t, "expected at most the Unix time", "restore", "--dir", f.Directory, "--height", fmt.Sprint(10*time.Now().UnixMilli()), backupPath)
+	first := regexp.MustCompile(`--height (\d+)`).FindStringSubmatch(mustRunCommand(t, "restore", "--dir", f.Directory, backupPath))[1]
+	clustertest.StartAll(t, f.Cluster)
+	f.mustWriteProfiles(1)
+	f.Kill()
+	f.removeData(0)
+	for _, signed := range []string{first, fmt.Sprint(f.session.Height())} {
+		requireCommandError(t, "may have signed already", "restore", "--dir", f.Directory, "--height", signed, backupPath)
+	}
+	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+}
+
+func TestFailedRestoreLeavesTheRostersUnchanged(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2})
+	backupPath := f.takeBackup()
+	f.Kill()
+	f.removeData(0, 1)
+	// The link names no directory, so the copy of the state to the second replica fails.
+	requireNoError(t, os.Symlink(filepath.Join(t.TempDir(), "absent", "data"), f.Replicas[1].DataDirectory()))
+	before, err := os.ReadFile(f.getRosterPath(0))
+	requireNoError(t, err)
+	requireCommandError(t, f.Replicas[1].DataDirectory(), "restore", "--dir", f.Directory, backupPath)
+	for index := range f.Replicas {
+		if after, err := os.ReadFile(f.getRosterPath(index)); err != nil || string(after) != string(before) {
+			t.Errorf("the roster of replica %d is %s with error %v, expected %s", index, after, err, before)
+		}
+	}
+}
+
+func TestStateFromBeforeARestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	backupPath, data, oldData := f.takeBackup(), f.Replicas[0].DataDirectory(), filepath.Join(f.Directory, "old-data")
+	f.Kill()
+	requireNoError(t, os.Rename(data, oldData))
+	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+	requireNoError(t, errors.Join(os.RemoveAll(data), os.Rename(oldData, data)))
+	requireCommandError(t, "from before the last restore", "serve", "--dir", f.Replicas[0].Directory)
+}
+
+// The size of a roster says nothing about its last restore.
+func TestRestoreUsesTheLastRestoreOfAnyRoster(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2})
+	backupPath := f.takeBackup()
+	f.Kill()
+	f.removeData(0, 1)
+	height := regexp.MustCompile(`--height (\d+)`).FindStringSubmatch(mustRunCommand(t, "restore", "--dir", f.Replicas[1].Directory, backupPath))[1]
+	f.removeData(1)
+	content, err := os.ReadFile(f.getRosterPath(0))
+	requireNoError(t, errors.Join(err, os.WriteFile(f.getRosterPath(0), fmt.Appendf(content, "%1000s", ""), 0o644)))
+	requireCommandError(t, "may have signed already", "restore", "--dir", f.Directory, "--height", height, backupPath)
+}
+
+func TestSkipStateRefusesFlagsThatItWouldIgnore(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{{"--backup", "backup", "--backup-members", "members.json"}, {"--link-state"}} {
+		requireCommandError(t, "none of the others can be", append([]string{"cluster", "init", "--dir", filepath.Join(t.TempDir(), "new"), "--skip-state"}, flags...)...)
+	}
+}
+
+// Both earlier releases exit unless members.json has version 1, before they open the data directory.
+func TestOpenedDirectoryHasAVersionThatEarlierReleasesRefuse(t *testing.T) {
+	t.Parallel()
+	for name, open := range map[string]func(*testing.T, *cluster.Cluster){
+		"serve": func(t *testing.T, released *cluster.Cluster) { clustertest.StartAll(t, released) },
+		"check": func(t *testing.T, released *cluster.Cluster) { mustRunCommand(t, "check", "--dir", released.Directory) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			released := openReleasedDirectory(t)
+			open(t, released)
+			var roster struct{ Version int }
+			content, err := os.ReadFile(filepath.Join(released.Replicas[0].Directory, membership.RosterFileName))
+			requireNoError(t, errors.Join(err, json.Unmarshal(content, &roster)))
+			if roster.Version != membership.RosterVersion {
+				t.Errorf("version is %d, expected %d", roster.Version, membership.RosterVersion)
+			}
+		})
+	}
+}
