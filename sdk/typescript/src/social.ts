@@ -85,7 +85,13 @@ interface PostRow extends Omit<JoinedPost, "viewer_liked"> {
   readonly quoted?: PostRow | null;
 }
 
-type FeedRow = PostRow | { readonly post: string; readonly liked: PostRow | null };
+interface LikeRow {
+  readonly post: string;
+  readonly liked: PostRow | null;
+}
+
+/** Only the query says which, because a cluster's schema may add fields of any name. */
+type FeedRow = PostRow | LikeRow;
 
 function joinDetails(posts: QueryBuilder): QueryBuilder {
   return posts
@@ -114,12 +120,17 @@ const LIKED_FEED = buildVariants(selectNewest("likes", "owner").join("liked", jo
 
 /** Returns a verified page of posts with everything that is joined to them, from one request. */
 export async function readFeed(querier: Querier, feedQuery: FeedQuery, options?: CallOptions): Promise<Feed> {
-  return convertFeed(await querier.query(buildFeedQuery(feedQuery), options));
+  const { liked } = feedQuery;
+  return convertFeed(await querier.query(buildFeedQuery(feedQuery), options), liked);
 }
 
 /** Yields a verified page, and then the page again after each change, as `Session.watch` does. */
-export async function* watchFeed(session: Session, feedQuery: FeedQuery, options?: CallOptions): AsyncGenerator<Feed, void> {
-  for await (const result of session.watch(buildFeedQuery(feedQuery), options)) yield convertFeed(result);
+export function watchFeed(session: Session, feedQuery: FeedQuery, { signal }: CallOptions = {}): AsyncGenerator<Feed, void> {
+  return generateFeeds(session, { ...feedQuery }, { signal });
+}
+
+async function* generateFeeds(session: Session, feedQuery: FeedQuery, options: CallOptions): AsyncGenerator<Feed, void> {
+  for await (const result of session.watch(buildFeedQuery(feedQuery), options)) yield convertFeed(result, feedQuery.liked);
 }
 
 function buildFeedQuery(feedQuery: FeedQuery): Query<FeedRow[]> {
@@ -135,12 +146,15 @@ function buildFeedQuery(feedQuery: FeedQuery): Query<FeedRow[]> {
     .withCursor(cursor);
 }
 
-function convertFeed({ page, siblings, ...info }: QueryResult<FeedRow[]>): Feed {
-  return { ...info, posts: page.map(convertEntry) };
+function convertFeed({ page, siblings, ...info }: QueryResult<FeedRow[]>, isLiked: boolean | undefined): Feed {
+  return { ...info, posts: isLiked ? (page as LikeRow[]).map(convertLike) : (page as PostRow[]).map(convertEntry) };
 }
 
-function convertEntry(row: FeedRow): Post | DeletedPost {
-  if ("liked" in row) return row.liked ? convertEntry(row.liked) : { id: row.post, deleted: true };
+function convertLike({ post, liked }: LikeRow): Post | DeletedPost {
+  return liked ? convertEntry(liked) : { id: post, deleted: true };
+}
+
+function convertEntry(row: PostRow): Post {
   return Object.assign(convertPost(row), { quoted: row.quoted ? convertPost(row.quoted) : null });
 }
 

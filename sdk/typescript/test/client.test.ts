@@ -179,6 +179,23 @@ test("one client verifies certificates whose signers differ", async () => {
   }
 });
 
+test("an answer whose root passes the bound after its attempt was accepted is not delivered", async () => {
+  // Accepting an attempt raises the session's height.
+  const getWallTime = (): number => honest.now / 1000 + (session.height > 0 ? 60_000 : 0);
+  const { session } = createMockClient([answerHonestly], { clock: { getWallTime, getMonotonicTime: () => 0 }, maxAttempts: 1 });
+  await assert.rejects(readFeed(session, FEED), { code: "stale_root" });
+});
+
+test("a builder and a key keep the values that their arguments had", () => {
+  const [time, seed] = [new Date(0), Buffer.alloc(32, 1)];
+  const times = [time];
+  const [builder, key] = [from("posts").where("created_at", "in", times), generateKey("ann", seed)];
+  times.push(time);
+  time.setTime(1);
+  seed.fill(0);
+  assert.deepEqual([builder.template.where?.[0]?.value, key.seed], [[new Date(0)], new Uint8Array(32).fill(1)]);
+});
+
 test("a wall clock that is set back does not make an old root look fresh", () => {
   let [wallMs, monotonicMs] = [1_000_000, 0];
   const time = new TimeEstimator({ getWallTime: () => wallMs, getMonotonicTime: () => monotonicMs });

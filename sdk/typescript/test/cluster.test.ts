@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import {
   Client,
   type ClientOptions,
@@ -19,6 +20,7 @@ import {
   IndexNotReadyError,
   type Key,
   type Operation,
+  parent,
   parseKey,
   type Row,
   UnknownOutcomeError,
@@ -72,6 +74,24 @@ function selectProfile(owner: string) {
 
 function createSkewedClock(offsetMs: number) {
   return { getWallTime: () => Date.now() + offsetMs, getMonotonicTime: () => performance.now() };
+}
+
+interface CollectionDefinition {
+  name: string;
+  fields: object[];
+  [key: string]: unknown;
+}
+
+async function changeCollections(change: (collections: CollectionDefinition[]) => unknown): Promise<void> {
+  const schema = JSON.parse(await adminSession.fetchSchema()) as { collections: CollectionDefinition[] };
+  change(schema.collections);
+  await adminSession.write(admin, [{ kind: "set_schema", schemaJson: JSON.stringify(schema) }]);
+}
+
+/** Adds a collection with the primary key `id`, and an optional field for each entry of `types`. */
+function addCollection(name: string, types: Record<string, string>): Promise<void> {
+  const fields = [{ name: "id", type: "int" }, ...Object.entries(types).map(([name, type]) => ({ name, type, optional: true }))];
+  return changeCollections((collections) => collections.push({ name, fields, primary_key: ["id"] }));
 }
 
 /** Loses each write request, or only its response. */
@@ -232,6 +252,133 @@ test("a row that is written back keeps the text of its json fields, and an updat
   });
   await adminSession.write(admin, [{ kind: "update", collection, fields: { owner, settings: null } }]);
   assert.deepEqual(await readRow(), { id: owner, owner, name: "second", bio: "edited" });
+});
+
+test("a write and a change stream use their arguments as they were at the call", async () => {
+  await addCollection("copies", { data: "json", tags: "string_array", time: "timestamp" });
+  const session = openClient().restoreSession(adminSession.save());
+  const collections = ["copies"];
+  const pages = session.followChanges({ after: session.height, collections });
+  collections[0] = "posts";
+  const key = generateKey(admin.account, admin.seed.slice());
+  const fields = { id: 0, data: { list: [0], custom: { toJSON: (): number => fields.id } }, tags: ["0"], time: new Date(0) };
+  const operations: Operation[] = [];
+  const receipts = [0, 1, 2].map((id) => {
+    fields.id = fields.data.list[0] = id;
+    fields.tags[0] = String(id);
+    fields.time.setTime(1000 * id);
+    operations[0] = { kind: "put", collection: "copies", fields };
+    return session.write(key, operations);
+  });
+  const account = { kind: "create_account" as const, owner: "copied", keys: [admin.publicKey], roles: ["moderator"] };
+  const prepared = session.prepareWrite(key, [account]);
+  account.keys[0] = generateKey("other").publicKey;
+  account.roles[0] = "admin";
+  key.seed.fill(0);
+  await Promise.all([...receipts, (await prepared).send()]);
+  const rows = [0, 1, 2].map((id) => ({ id, data: { list: [id], custom: id }, tags: [String(id)], time: `1970-01-01T00:00:0${id}Z` }));
+  assert.deepEqual((await session.query(from("copies").build())).page, rows);
+  const { page } = await session.query(from("$accounts").where("owner", "eq", "copied").build());
+  assert.deepEqual(page, { owner: "copied", keys: [admin.publicKey], roles: ["moderator"] });
+  assert.equal((await pages.next()).value?.changes.length, 3);
+
+  const unchanged = { ...rows[0], tags: ["outdated"] };
+  const conditional = session.write(admin, [{ kind: "delete", collection: "copies", fields: { id: 0 }, if: { unchanged } }]);
+  unchanged.tags[0] = "0";
+  await assert.rejects(conditional, { reason: "condition_failed" });
+});
+
+test("a key with a wrong public key fails its own write, and no other of the batch", async () => {
+  const client = openClient();
+  await client.createSession().fetchSchema();
+  const wrongKey = { ...admin, publicKey: generateKey("other").publicKey };
+  await Promise.all([
+    assert.rejects(client.createSession().write(wrongKey, [putProfile("unsigned", "", "")]), {
+      code: "invalid_request",
+      message: /publicKey/,
+    }),
+    client.createSession().write(admin, [putProfile("signed", "", "")]),
+  ]);
+});
+
+test("a write whose signal aborts before it is sent has no effect", async () => {
+  const controller = new AbortController();
+  const signEd25519 = (message: Uint8Array, seed: Uint8Array) => {
+    controller.abort();
+    return ed25519.sign(message, seed);
+  };
+  const session = openClient({ crypto: { signEd25519 } }).createSession();
+  const prepared = await openClient()
+    .createSession()
+    .prepareWrite(admin, [putProfile("aborted", "prepared", "")]);
+  await assert.rejects(prepared.send({ signal: AbortSignal.abort() }), UnknownOutcomeError);
+  await assert.rejects(session.write(admin, [putProfile("aborted", "signed", "")], controller), { code: "unavailable" });
+  for (const name of ["first", "second"]) await session.write(admin, [putProfile("unaborted", name, "")]);
+  assert.deepEqual([(await session.query(selectProfile("aborted"))).page, session.listUnresolved()], [null, []]);
+  await prepared.send();
+});
+
+test("a stored field does not pass as a like of a feed, or as the flag of a join", async () => {
+  await changeCollections((collections) =>
+    collections
+      .find(({ name }) => name === "posts")
+      ?.fields.push({ name: "liked", type: "json", optional: true }, { name: "fans_truncated", type: "bool", optional: true }),
+  );
+  const posts = [false, true, { id: "forged" }].map((liked, index): Operation => {
+    const fields = { id: `named${index}`, owner: "named", topic: "named", text: "", liked, fans_truncated: true };
+    return { kind: "put", collection: "posts", fields };
+  });
+  const ids = ["named2", "named1", "named0"];
+  await adminSession.write(admin, [...posts, ...ids.map((id) => likePost("named", id))]);
+  for (const query of [{ topic: "named" }, { liked: true, viewer: "named" }]) {
+    for (const feed of [await readFeed(adminSession, query), (await watchFeed(adminSession, query).next()).value])
+      assert.deepEqual(
+        feed?.posts.map(({ id }) => id),
+        ids,
+      );
+  }
+  const fans = from("likes")
+    .where("post", "eq", parent("id"))
+    .exclude(from("profiles").where("owner", "eq", parent("owner")));
+  const { page } = await adminSession.query(from("posts").where("id", "eq", "named0").join("fans", fans).build<Row>());
+  assert.deepEqual([(page.fans as Row[]).length, page.fans_truncated], [1, undefined]);
+});
+
+test("a watch reports each stored json text, and each row can be written back", { timeout: 120_000 }, async () => {
+  await addCollection("texts", { data: "json" });
+  const answers = openClient({ maxWaitMs: 1000 }).restoreSession(adminSession.save()).watch(from("texts").build());
+  await answers.next();
+  const deepest = `${"[".repeat(10000)}${"]".repeat(10000)}`;
+  for (const text of ["1e309", deepest, "0.10000000000000000001", "0.10000000000000000002"]) {
+    const parameters = ["put", "--cluster", clusterPath, "--key", join(directory, "admin.key"), "texts", "id=0", `data=${text}`];
+    execFileSync(EXECUTABLE, parameters, { stdio: "pipe" });
+    const [row = {}] = (await answers.next()).value?.page ?? [];
+    assert.equal(typeof row.data, text === deepest ? "object" : "number");
+    await adminSession.write(admin, [{ kind: "put", collection: "texts", fields: row, if: { unchanged: row } }]);
+  }
+});
+
+test("a document that is joined to many rows is parsed once, and its rows share no object", async (context) => {
+  await addCollection("repeats", { data: "json", tags: "string_array" });
+  const shared = { id: 0, data: { marker: [1] }, tags: ["a"] };
+  const documents = [shared, ...Array.from({ length: 50 }, (_, index) => ({ id: 1 + index }))];
+  await adminSession.write(
+    admin,
+    documents.map((fields) => ({ kind: "put", collection: "repeats", fields })),
+  );
+  const query = from("repeats")
+    .where("id", "gt", 0)
+    .join("shared", from("repeats").where("id", "eq", 0));
+  const parse = context.mock.method(JSON, "parse");
+  const { page } = await adminSession.query(query.build<{ shared: typeof shared }[]>());
+  assert.equal(parse.mock.calls.filter((call) => call.arguments[0].includes("marker")).length, 1);
+  for (const row of page) {
+    assert.deepEqual(row.shared, shared);
+    row.shared.tags.push("b");
+    row.shared.data.marker.push(2);
+    row.shared.data = { marker: [...row.shared.data.marker, 3] };
+    assert.deepEqual({ ...row.shared }, { id: 0, data: { marker: [1, 2, 3] }, tags: ["a", "b"] });
+  }
 });
 
 test("concurrent writes share a request, and those to one document keep their order", async () => {

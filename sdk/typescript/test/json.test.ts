@@ -39,3 +39,33 @@ test("the deepest value that a replica accepts is decoded", () => {
   while (Array.isArray(value)) value = value[0];
   assert.equal(value, 9007199254740993n);
 });
+
+test("the deepest value that a replica accepts is written back, also after a change, and a deeper one is an error", () => {
+  const wrap = (text: string) => `${"[".repeat(9999)}${text}${"]".repeat(9999)}`;
+  const stored = `[${wrap("1.0")}]`;
+  const value = decodeJson(stored) as unknown[];
+  assert.equal(encodeJson(value, stored), stored);
+  assert.equal(encodeJson([...value, 2], stored), `[${wrap("1.0")},2]`);
+  assert.throws(() => encodeJson([value]), /more than 10000 levels/);
+});
+
+test("a number that replaces another value is written, even if that value's text rounds to it", () => {
+  assert.equal(encodeJson([9007199254740992], "[9007199254740993]"), "[9007199254740992]");
+  assert.equal(encodeJson([0], "[-0]"), "[0]");
+  assert.equal(encodeJson([0.1], '["0.10000000000000000001"]'), "[0.1]");
+});
+
+test("toJSON, boxed values, holes, omitted values and cycles are treated as by JSON.stringify", () => {
+  const shared = { empty: [{}, []] };
+  const values = [
+    [{ toJSON: (key: string) => ({ key }) }, { omitted: { toJSON: () => undefined }, kept: null }],
+    [Object("a"), Object(false), new Array(2), () => 1, Symbol(), -0, "\ud800\n"],
+    { first: undefined, '"': shared, again: shared, map: new Map([[1, 2]]), bytes: Uint8Array.of(1), length: 1 },
+    undefined,
+    "",
+  ];
+  for (const value of values) assert.equal(encodeJson(value), JSON.stringify(value));
+  const cycle: unknown[] = [];
+  cycle.push({ cycle });
+  assert.throws(() => encodeJson(cycle), /circular/);
+});

@@ -97,6 +97,11 @@ function convertRecord(record: ChangeRecord, clusterId: string): Change {
   };
 }
 
+/** Returns a copy that shares no object with its argument. */
+export function copyChangeQuery({ after, collections, omitDocuments, limit }: ChangeQuery): ChangeQuery {
+  return { after, collections: collections?.slice(), omitDocuments, limit };
+}
+
 export async function readChangePage(
   reader: QueryReader,
   scope: FreshScope,

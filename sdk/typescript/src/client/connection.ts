@@ -17,6 +17,7 @@ const EPOCH_TASK_INTERVAL_MS = 200;
 
 /** What reads and writes share: the endpoints, the trusted signers and the estimate of cluster time. */
 export class Connection {
+  readonly options: ClientOptions;
   readonly limits: ReturnType<typeof resolveLimits>;
   readonly crypto: CryptoProvider;
   readonly trust: TrustStore;
@@ -36,10 +37,8 @@ export class Connection {
   private isClosed = false;
   private readonly epochTask = this.createTask(EPOCH_TASK_INTERVAL_MS);
 
-  constructor(
-    manifest: ClusterManifest,
-    readonly options: ClientOptions,
-  ) {
+  constructor(manifest: ClusterManifest, options: ClientOptions) {
+    this.options = { ...options };
     this.limits = resolveLimits(options);
     this.crypto = createCryptoProvider(options.crypto);
     this.trust = new TrustStore(manifest, this.crypto, () => void this.epochTask.start((deadline) => this.followEpochs(deadline)));
@@ -57,7 +56,11 @@ export class Connection {
     this.waitPool = new EndpointPool({ ...this.readPool.options, maxAttempts: 1 });
     this.clockChecker = new ClockChecker(this);
     if (!options.endpoints)
-      this.follower = new EndpointFollower(this, manifest.endpoints ?? [], [this.epochPool, this.readPool, this.writePool, this.waitPool]);
+      this.follower = new EndpointFollower(
+        this,
+        [...(manifest.endpoints ?? [])],
+        [this.epochPool, this.readPool, this.writePool, this.waitPool],
+      );
   }
 
   close(): void {

@@ -1,7 +1,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { areBytesEqual, decodeUtf8, encodeUtf8 } from "../bytes.js";
 import { hasErrorCode, IndexNotReadyError, ProofjoinError, rejectProof } from "../errors.js";
-import { executeQuery } from "../query/executor.js";
+import { type Answer, executeQuery } from "../query/executor.js";
 import { Query } from "../query/query.js";
 import { decodeAnswer, type DecodedAnswer } from "../query/result.js";
 import { type Catalog, compileDeclared, decodeCatalog, isCatalogWithheld } from "../verifier/catalog.js";
@@ -55,6 +55,12 @@ export interface QueryResult<Page> extends DecodedAnswer<Page>, ProofInfo {
   readonly describeProof: () => TreeOutline[];
 }
 
+/** A result, and the proven documents from which it was decoded. */
+export interface ProvenAnswer<Page> {
+  readonly result: QueryResult<Page>;
+  readonly answer: Answer;
+}
+
 /** Accepts any root within `maxAgeMs` and at or above `session.height`, which it raises. */
 export interface FreshScope {
   readonly session: { height: number };
@@ -84,6 +90,7 @@ export interface VerifiedRead<T> {
   readonly responseBytes: number;
   readonly isDelta: boolean;
   readonly verificationMs: number;
+  readonly rootAgeMs: number;
 }
 
 /** Sends queries and takes the steps of docs/spec/http.md, "Query". */
@@ -106,12 +113,19 @@ export class QueryReader {
   }
 
   async runQuery<Page>(scope: ReadScope, query: Query<Page>, deadline: Deadline): Promise<QueryResult<Page>> {
+    return (await this.proveAnswer(scope, query, deadline)).result;
+  }
+
+  async proveAnswer<Page>(scope: ReadScope, query: Query<Page>, deadline: Deadline): Promise<ProvenAnswer<Page>> {
     const run = async () => {
       const read = await this.read(scope, query, deadline, (schema, proof) => {
         const binding = query.createBinding(schema);
-        return decodeAnswer(binding, executeQuery(binding, proof)) as DecodedAnswer<Page>;
+        const answer = executeQuery(binding, proof);
+        return { answer, decoded: decodeAnswer(binding, answer) as DecodedAnswer<Page> };
       });
-      return { ...this.createResult(read), describeProof: () => describeProof(read.proof) };
+      const { proof, value } = read;
+      const result = { ...this.createResult({ ...read, value: value.decoded }), describeProof: () => describeProof(proof) };
+      return { result, answer: value.answer };
     };
     // A client without a schema gets it with its first answer.
     if (this.cached && !isValidQuery(query, this.cached.schema)) await this.checkQuery(scope, query, deadline);
@@ -239,7 +253,12 @@ export class QueryReader {
       watchClock(error);
     };
     const options = isFresh ? { onFailure } : { preferredEndpoint: scope.leaseEndpoint };
-    return connection.readPool.call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline);
+    for (;;) {
+      const read = await connection.readPool.call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline);
+      // The verifications of concurrent calls can run between the check of an attempt and this point.
+      const rootAgeMs = (connection.time.estimateTime() - read.header.timestamp) / 1000;
+      if (!isFresh || rootAgeMs <= scope.maxAgeMs) return { ...read, rootAgeMs };
+    }
   }
 
   /** `encoded` is a delta against `base` or, without one, a whole proof. */
@@ -300,7 +319,6 @@ export class QueryReader {
       ...value,
       height: header.height,
       rootTime: new Date(header.timestamp / 1000),
-      rootAgeMs: (this.connection.time.estimateTime() - header.timestamp) / 1000,
       stateRoot: bytesToHex(header.stateRoot),
       signerCount: header.signerCount,
       voterCount: header.voterCount,

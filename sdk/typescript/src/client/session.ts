@@ -1,17 +1,19 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { areBytesEqual } from "../bytes.js";
 import { ProofjoinError, rejectRequest, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
 import { from } from "../query/builder.js";
+import { hashContent } from "../query/content.js";
 import type { Query } from "../query/query.js";
 import type { Row } from "../query/result.js";
 import type { Catalog, SchemaChange } from "../verifier/catalog.js";
-import { encodeJson } from "../verifier/json.js";
 import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
 import { ChangeWaiter } from "./change_waiter.js";
-import { type ChangePage, type ChangeQuery, readChangePage } from "./changes.js";
+import { type ChangePage, type ChangeQuery, copyChangeQuery, readChangePage } from "./changes.js";
 import type { Connection } from "./connection.js";
 import { type CallOptions, checkPositive } from "./options.js";
-import type { FreshScope, HeightScope, QueryResult } from "./reader.js";
+import type { FreshScope, HeightScope, ProvenAnswer, QueryResult } from "./reader.js";
 import { encodeSession, type SessionState } from "./saved_session.js";
 import { createReceipt, type Receipt, type Services, SessionWriter } from "./writer.js";
 
@@ -58,39 +60,25 @@ export class Session implements Querier {
    * Yields the verified answer of `query`, and then each answer whose documents, joins or counts differ from those of
    * the one before. It waits for them without polling. It ends when `options.signal` aborts, or with the first error.
    */
-  async *watch<Page>(query: Query<Page>, options: CallOptions = {}): AsyncGenerator<QueryResult<Page>, void> {
-    const waiter = new ChangeWaiter(this.services.connection, query.encode());
-    for (let previous: string | undefined; ;) {
-      const result = await ignoreAbort(this.queryNewest(query, options), options);
-      if (!result) return;
-      const content = encodeJson([result.page, result.siblings]);
-      const hasChanged = content !== previous;
-      previous = content;
-      if (hasChanged) yield result;
-      await waiter.waitForChange(result.height, hasChanged, options);
-    }
+  watch<Page>(query: Query<Page>, { signal }: CallOptions = {}): AsyncGenerator<QueryResult<Page>, void> {
+    return this.generateAnswers(query, { signal });
   }
 
   /** Returns the verified page of the change stream that starts at `query.after`. */
   readChanges(query: ChangeQuery = {}, options: CallOptions = {}): Promise<ChangePage> {
     const { connection, reader } = this.services;
     const clusterId = connection.trust.manifest.cluster_id.toLowerCase();
-    return connection.runWithDeadline(options, (deadline) => readChangePage(reader, this.createScope(), clusterId, query, deadline));
+    return connection.runWithDeadline(options, (deadline) =>
+      readChangePage(reader, this.createScope(), clusterId, copyChangeQuery(query), deadline),
+    );
   }
 
   /**
    * Yields the consecutive pages of `query`, and waits for each new change without polling. While nothing changes, it
    * yields an empty page after each `maxWaitMs`. It ends when `options.signal` aborts, or with the first error.
    */
-  async *followChanges(query: ChangeQuery = {}, options: CallOptions = {}): AsyncGenerator<ChangePage, void> {
-    const waiter = new ChangeWaiter(this.services.connection, undefined, query.collections);
-    for (let { after } = query; ;) {
-      const page = await ignoreAbort(this.readChanges({ ...query, after }, options), options);
-      if (!page) return;
-      after = page.position;
-      yield page;
-      if (!page.hasMore) await waiter.waitForChange(page.height, page.changes.length > 0, options);
-    }
+  followChanges(query: ChangeQuery = {}, { signal }: CallOptions = {}): AsyncGenerator<ChangePage, void> {
+    return this.generatePages(copyChangeQuery(query), { signal });
   }
 
   /** Returns the cluster's verified schema as JSON, as the last `set_schema` declared it. */
@@ -105,7 +93,8 @@ export class Session implements Querier {
   }
 
   /** Returns once no task of a schema change remains. Throws `not_unique` if it has violations. Only each of its reads has a timeout. */
-  async waitForSchemaChange(options: CallOptions = {}): Promise<void> {
+  async waitForSchemaChange({ signal }: CallOptions = {}): Promise<void> {
+    const options = { signal };
     for (let intervalMs = MIN_SCHEMA_POLL_INTERVAL_MS; ; intervalMs = Math.min(2 * intervalMs, MAX_SCHEMA_POLL_INTERVAL_MS)) {
       const { tasks, violations } = await this.readCatalog(options);
       if (tasks.length === 0 && violations.length > 0) throw new ProofjoinError("not_unique", violations.join("; "));
@@ -148,7 +137,7 @@ export class Session implements Querier {
    * has a result or has expired. Results are retained for two minutes after the expiry.
    */
   async resolve(writeId: string, options: CallOptions = {}): Promise<Receipt> {
-    decodeHex(writeId, WRITE_ID_BYTES, "writeId");
+    writeId = bytesToHex(decodeHex(writeId, WRITE_ID_BYTES, "writeId"));
     const waiting = this.services.connection.runWithDeadline(options, (deadline) => this.writer.waitForResult(writeId, deadline), false);
     const result = await waiting.catch((error: unknown) => {
       throw new UnknownOutcomeError(writeId, error);
@@ -160,18 +149,20 @@ export class Session implements Querier {
    * Deletes the account `owner` with all its documents, and returns a height at which that is proven done. `key` is its recovery
    * key, its own key if it has no recovery key, or an admin's. The cluster continues after an abort, and a repeated call waits again.
    */
-  async deleteAccount(key: Key, owner: string, options: CallOptions = {}): Promise<number> {
-    await this.write(key, [{ kind: "delete_account", owner }], options).catch((error: unknown) => {
-      if (!(error instanceof WriteRejectedError && error.reason === "account_deleted" && key.account === owner)) throw error;
+  async deleteAccount(key: Key, owner: string, { signal }: CallOptions = {}): Promise<number> {
+    const isOwnAccount = key.account === owner;
+    await this.write(key, [{ kind: "delete_account", owner }], { signal }).catch((error: unknown) => {
+      if (!(error instanceof WriteRejectedError && error.reason === "account_deleted" && isOwnAccount)) throw error;
     });
-    return this.waitForAccountDeletion(owner, options);
+    return this.waitForAccountDeletion(owner, { signal });
   }
 
   /** Returns a height at which the deleted account `owner` is proven to have no document left. Only each of its reads has a timeout. */
-  async waitForAccountDeletion(owner: string, options: CallOptions = {}): Promise<number> {
+  async waitForAccountDeletion(owner: string, { signal }: CallOptions = {}): Promise<number> {
+    const options = { signal };
     const query = from("$accounts").where("owner", "eq", owner).build<Row | null>();
     for (;;) {
-      const { page, height } = await this.queryNewest(query, options);
+      const { page, height } = (await this.queryNewest(query, options)).result;
       const deletion = page?.["deletion"];
       if (deletion === "done") return height;
       if (deletion === undefined) rejectRequest(`account ${JSON.stringify(owner)} is not deleted at height ${height}`);
@@ -189,10 +180,39 @@ export class Session implements Querier {
     return encodeSession(this.state, this.services.connection.trust);
   }
 
+  private async *generateAnswers<Page>(query: Query<Page>, options: CallOptions): AsyncGenerator<QueryResult<Page>, void> {
+    const { connection } = this.services;
+    const waiter = new ChangeWaiter(connection, query.encode());
+    for (let previous: Uint8Array | undefined; ;) {
+      const read = await ignoreAbort(this.queryNewest(query, options), options);
+      if (!read) return;
+      const { result, answer } = read;
+      const { height } = result;
+      const content = hashContent(answer, connection.crypto.sha256);
+      const hasChanged = !previous || !areBytesEqual(content, previous);
+      previous = content;
+      if (hasChanged) yield result;
+      await waiter.waitForChange(height, hasChanged, options);
+    }
+  }
+
+  private async *generatePages(query: ChangeQuery, options: CallOptions): AsyncGenerator<ChangePage, void> {
+    const waiter = new ChangeWaiter(this.services.connection, undefined, query.collections);
+    for (let { after } = query; ;) {
+      const page = await ignoreAbort(this.readChanges({ ...query, after }, options), options);
+      if (!page) return;
+      const { height, hasMore } = page;
+      const hasChanged = page.changes.length > 0;
+      after = page.position;
+      yield page;
+      if (!hasMore) await waiter.waitForChange(height, hasChanged, options);
+    }
+  }
+
   /** `query` for a read that looks for a change, which a root that is already verified would hide. */
-  private queryNewest<Page>(query: Query<Page>, options: CallOptions): Promise<QueryResult<Page>> {
+  private queryNewest<Page>(query: Query<Page>, options: CallOptions): Promise<ProvenAnswer<Page>> {
     const scope = { ...this.createScope(), prefersNewest: true };
-    return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.runQuery(scope, query, deadline));
+    return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.proveAnswer(scope, query, deadline));
   }
 
   private readCatalog(options: CallOptions): Promise<Catalog> {
@@ -218,9 +238,11 @@ export class PreparedWrite {
     this.writeId = signed.writeId;
   }
 
-  /** Returns what `Session.write` does. */
+  /** Returns what `Session.write` does. If `options.signal` has aborted, it sends nothing, and the write stays unresolved. */
   async send(options: CallOptions = {}): Promise<Receipt> {
-    const receipt = await this.connection.runWithDeadline(options, (deadline) => deadline.race(this.writer.send(this.signed)));
+    const receipt = await this.connection.runWithDeadline(options, async (deadline) =>
+      deadline.isExpired ? undefined : deadline.race(this.writer.send(this.signed)),
+    );
     return receipt ?? rejectUnanswered(this.writeId);
   }
 }

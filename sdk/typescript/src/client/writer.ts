@@ -1,7 +1,7 @@
 import { ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
 import { formatTimestamp } from "../verifier/value.js";
-import type { Key } from "../write/key.js";
-import { encodeOperations, type Operation } from "../write/operation.js";
+import { copyKey, type Key } from "../write/key.js";
+import { copyOperation, encodeOperations, type Operation } from "../write/operation.js";
 import { MAX_SUPERSEDED_COUNT, RESULT_RETENTION_MICROSECONDS, type SignedWrite, signWrite, type WriteResult } from "../write/write.js";
 import type { WriteBatcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
@@ -41,10 +41,14 @@ export class SessionWriter {
     private readonly state: SessionState,
   ) {}
 
-  /** Returns a write that the session has recorded as unresolved, and that nothing has sent yet. */
+  /**
+   * Returns a write that the session has recorded as unresolved, and that nothing has sent yet. It has copied `key` and
+   * `operations` when it returns its promise.
+   */
   sign(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
+    const [ownKey, ownOperations] = [copyKey(key), Array.from(operations, copyOperation)];
     const previous = this.queue;
-    const signing = deadline.race(previous).then(() => this.signNext(key, operations, scope, deadline));
+    const signing = deadline.race(previous).then(() => this.signNext(ownKey, ownOperations, scope, deadline));
     this.queue = Promise.all([previous, signing.catch(() => undefined)]).then(() => undefined);
     return signing;
   }
@@ -79,7 +83,7 @@ export class SessionWriter {
       encodeOperations(schema, operations, crypto.sha256),
     );
     for (;;) {
-      if (deadline.isExpired) throw new ProofjoinError("unavailable", "the call timed out or was aborted before the write was signed");
+      checkUnexpired(deadline);
       const now = time.estimateTime();
       // A write that a fast clock dates could otherwise be withheld, and executed much later.
       if (now - time.newestTimestamp > CONFIRMATION_AGE_MICROSECONDS) {
@@ -94,6 +98,8 @@ export class SessionWriter {
       }
       const expiry = Math.round(now + 1000 * limits.writeLifetimeMs);
       const signed = await signWrite({ expiry, superseded, operations: bytes }, key, trust.manifest.cluster_id, crypto);
+      // An app's own signature function can be slow.
+      checkUnexpired(deadline);
       const { writeId, contentHash } = signed;
       this.state.unresolved.set(writeId, { writeId, account: key.account, expiry, contentHash, targets });
       return signed;
@@ -119,6 +125,10 @@ export class SessionWriter {
     if (result.status === "invalid_document" || result.status === "unknown_collection") this.services.reader.suspectSchema();
     return result;
   }
+}
+
+function checkUnexpired(deadline: Deadline): void {
+  if (deadline.isExpired) throw new ProofjoinError("unavailable", "the call timed out or was aborted before the write was signed");
 }
 
 /** Returns the receipt of an applied write, and throws for every other final result. */

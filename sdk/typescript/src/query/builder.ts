@@ -27,6 +27,11 @@ export function from(collection: string): QueryBuilder {
   return new QueryBuilder({ collection });
 }
 
+function copyLiteral(literal: Scalar | readonly Scalar[]): Scalar | readonly Scalar[] {
+  const copyScalar = (scalar: Scalar) => (scalar instanceof Date ? new Date(scalar.getTime()) : scalar);
+  return Array.isArray(literal) ? literal.map(copyScalar) : copyScalar(literal as Scalar);
+}
+
 /** An immutable builder of a template. docs/queries.md describes each key. */
 export class QueryBuilder {
   constructor(readonly template: Template) {}
@@ -35,7 +40,7 @@ export class QueryBuilder {
   where(field: string, op: "in", operand: readonly Scalar[] | OperandReference): QueryBuilder;
   where(field: string, op: Exclude<Operator, "absent" | "present" | "in">, operand: Scalar | OperandReference): QueryBuilder;
   where(field: string, op: Operator, operand?: Scalar | readonly Scalar[] | OperandReference): QueryBuilder {
-    const keys = operand instanceof OperandReference ? operand.keys : operand === undefined ? {} : { value: operand };
+    const keys = operand instanceof OperandReference ? operand.keys : operand === undefined ? {} : { value: copyLiteral(operand) };
     return this.extend({ where: [...(this.template.where ?? []), { field, op, ...keys }] });
   }
 

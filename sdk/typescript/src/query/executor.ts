@@ -180,7 +180,7 @@ class Executor {
       if (isEmptyRange(stream)) continue;
       const { count, sum } = this.proof.getTree(node.index.tree).aggregate(stream);
       group.count += count;
-      group.sum = BigInt.asIntN(64, group.sum + sum);
+      if (node.source.sum) group.sum = BigInt.asIntN(64, group.sum + sum);
     }
     return group;
   }

@@ -70,6 +70,8 @@ class AnswerDecoder {
     if (!this.counted.has(document)) this.documentBytes += document.key.length + document.body.length;
     this.counted.add(document);
     const row = document.decode();
+    // A stored field must not pass as the flag of a join that can be truncated.
+    for (const join of node.joins) if (join.exclusions.length > 0) Reflect.deleteProperty(row, `${join.name}_truncated`);
     node.joins.forEach((join, index) => {
       this.decodeInto(row, join, joins[index] as Group);
     });

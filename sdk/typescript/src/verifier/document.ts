@@ -3,7 +3,7 @@ import { type Binary, decodeUtf8, Reader, Writer } from "../bytes.js";
 import { checkVersion, rejectProof, rejectRequest } from "../errors.js";
 import { isReproducible } from "./json.js";
 import type { Collection, Column, Field, Index } from "./schema.js";
-import { decodeComponent, decodeInt, decodeValue, encodeComponent, encodeValue, skipComponent, splitElements } from "./value.js";
+import { copyValue, decodeComponent, decodeInt, decodeValue, encodeComponent, encodeValue, skipComponent, splitElements } from "./value.js";
 
 const MAX_BODY_BYTES = 131072;
 
@@ -20,11 +20,19 @@ interface StoredTexts {
 /** Field values by name. `null` and `undefined` are absent. */
 export type Fields = Readonly<Record<string, unknown>>;
 
+/** Returns fields that are encoded as `fields` is now, whatever its owner changes later. */
+export function copyFields(fields: Fields): Fields {
+  const storedTexts = (fields as StoredTexts)[STORED_TEXTS];
+  const entries = Object.entries(fields).map(([name, input]) => [name, copyValue(input, storedTexts?.get(name))] as const);
+  return { ...Object.fromEntries(entries), [STORED_TEXTS]: storedTexts };
+}
+
 /** A proven document, split into its values. */
 export class Document {
   /** By field number. An absent value is undefined. */
   readonly values: (Uint8Array | undefined)[] = [];
   private readonly components: (Binary | undefined)[] = [];
+  private decoded: Fields | undefined;
 
   constructor(
     readonly collection: Collection,
@@ -54,7 +62,24 @@ export class Document {
     return [(this.components[field.number] ??= encodeComponent(field.type, value))];
   }
 
+  /**
+   * Returns a new row, which shares no object with an earlier one. A document can be joined to every row of a page, and any
+   * account chooses its size, so a later row parses a `json` field only when that is read.
+   */
   decode(): Record<string, unknown> {
+    const isRepeated = this.decoded !== undefined;
+    const row: Record<string, unknown> = { ...(this.decoded ??= this.decodeFields()) };
+    if (!isRepeated) return row;
+    for (const { name, type, number } of this.collection.fields) {
+      const [bytes, value] = [this.values[number], row[name]];
+      if (!bytes || typeof value !== "object") continue;
+      if (type === "json") defineLazyProperty(row, name, () => decodeValue(type, bytes));
+      else row[name] = [...(value as string[])];
+    }
+    return row;
+  }
+
+  private decodeFields(): Fields {
     const fields: Record<string, unknown> & StoredTexts = {};
     for (const { name, type, number } of this.collection.fields) {
       const value = this.values[number];
@@ -65,6 +90,17 @@ export class Document {
     }
     return fields;
   }
+}
+
+/** Makes `name` a writable, enumerable property of `holder` whose first value is that of `compute`. */
+function defineLazyProperty(holder: object, name: string, compute: () => unknown): void {
+  let cached: { value: unknown } | undefined;
+  Object.defineProperty(holder, name, {
+    enumerable: true,
+    configurable: true,
+    get: () => (cached ??= { value: compute() }).value,
+    set: (value: unknown) => (cached = { value }),
+  });
 }
 
 /** Returns the offset after the component of `column` at `offset` of `key`, or -1 if it is malformed. */

@@ -1,7 +1,8 @@
 import { getMessage, rejectRequest } from "../errors.js";
 
 const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|-?\d[\d.eE+-]*/g;
-const NUMBER_PATTERN = /^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/;
+/** The deepest nesting that a replica accepts. */
+const MAX_DEPTH = 10_000;
 
 /** An object or an array. */
 type Container = Record<string, unknown>;
@@ -32,13 +33,9 @@ function checkKeys(validText: string): void {
   }
 }
 
-function replaceNumbers(validText: string, replace: (token: string) => string): string {
-  return validText.replace(TOKEN_PATTERN, (token) => (/^[-\d]/.test(token) ? replace(token) : token));
-}
-
 /** Returns the value of `validText` under the key "", with each number as the string of its token. */
 function parseNumberTokens(validText: string): Container {
-  return { "": JSON.parse(replaceNumbers(validText, (token) => `"${token}"`)) as unknown };
+  return { "": JSON.parse(validText.replace(TOKEN_PATTERN, (token) => (/^[-\d]/.test(token) ? `"${token}"` : token))) as unknown };
 }
 
 /** `JSON.parse` that returns an integer beyond 2^53 as a bigint. It does not recurse, because any account chooses the nesting. */
@@ -48,7 +45,7 @@ export function decodeJson(text: string): unknown {
   for (const [values, tokens] of pairs) {
     for (const [key, value] of Object.entries(values)) {
       const token = tokens[key];
-      if (typeof value === "object" && value !== null) pairs.push([value as Container, token as Container]);
+      if (isContainer(value)) pairs.push([value, token as Container]);
       else if (typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(token as string))
         values[key] = BigInt(token as string);
     }
@@ -61,34 +58,85 @@ export function decodeJson(text: string): unknown {
  * `storedText`, the result is that text or, after a change, has the tokens of its unchanged numbers.
  */
 export function encodeJson(input: unknown, storedText?: string): string | undefined {
-  if (storedText === undefined) return stringifyNumbers(input, {});
-  const storedTokens = parseNumberTokens(storedText);
-  const text = stringifyNumbers(input, storedTokens);
-  return text === stringifyNumbers(decodeJson(storedText), storedTokens) ? storedText : text;
+  if (storedText === undefined) return stringifyRoot({ "": input }, undefined);
+  const stored = { values: { "": decodeJson(storedText) }, tokens: parseNumberTokens(storedText) };
+  const text = stringifyRoot({ "": input }, stored);
+  return text === stringifyRoot(stored.values, stored) ? storedText : text;
 }
 
-/** Has `JSON.stringify` write the index of each number's token, and then substitutes the tokens. */
-function stringifyNumbers(input: unknown, storedTokens: Container): string | undefined {
-  const tokens: string[] = [];
-  const storedByHolder = new Map<unknown, unknown>();
-  const text = JSON.stringify(input, function (this: unknown, key: string, member: unknown) {
-    const stored = (storedByHolder.size === 0 ? storedTokens : (storedByHolder.get(this) as Container | null | undefined))?.[key];
-    const value = member instanceof Number ? member.valueOf() : member;
-    if (typeof value === "object") storedByHolder.set(value, stored);
-    if (typeof value !== "number" && typeof value !== "bigint") return value;
-    const isStored = typeof value === "number" && typeof stored === "string" && NUMBER_PATTERN.test(stored) && Number(stored) === value;
-    const token = isStored ? stored : String(value);
-    if (!NUMBER_PATTERN.test(token)) throw new TypeError(`JSON cannot express the number ${token}`);
-    return tokens.push(token) - 1;
-  }) as string | undefined;
-  let count = 0;
-  return (
-    text &&
-    replaceNumbers(text, (index) => {
-      if (index !== String(count) || count === tokens.length) throw new TypeError("the value has a raw JSON number");
-      return tokens[count++] as string;
-    })
-  );
+/** One container of a stored text: as `decodeJson` returns it, and as `parseNumberTokens` does. */
+interface StoredContainer {
+  readonly values: Container;
+  readonly tokens: Container;
+}
+
+/** A container whose members are being written. */
+interface OpenContainer {
+  readonly holder: Container;
+  readonly keys: Iterator<string | number, undefined>;
+  readonly stored: StoredContainer | undefined;
+  readonly closing: "]" | "}" | "";
+  isEmpty: boolean;
+}
+
+/** Returns the text of the member "" of `root`. It uses its own stack, because a stored value can be `MAX_DEPTH` levels deep. */
+function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined): string | undefined {
+  const stack: OpenContainer[] = [{ holder: root, keys: [""].values(), stored: storedRoot, closing: "", isEmpty: true }];
+  const ancestors = new Set<unknown>();
+  let text = "";
+  for (let open = stack[0]; open; open = stack[stack.length - 1]) {
+    const { holder, stored, closing } = open;
+    const key = open.keys.next().value;
+    if (key === undefined) {
+      text += closing;
+      ancestors.delete(holder);
+      stack.pop();
+      continue;
+    }
+    const [member, storedValue, storedToken] = [holder[key], stored?.values[key], stored?.tokens[key]];
+    const isStoredNumber = typeof storedToken === "string" && typeof member !== "string" && Object.is(member, storedValue);
+    const value = isStoredNumber ? undefined : convertMember(member, String(key));
+    const isArray = Array.isArray(value);
+    const isNested = isContainer(value) && !isRawJson(value);
+    const token = isStoredNumber ? storedToken : isNested ? (isArray ? "[" : "{") : stringifyScalar(value);
+    if (token === undefined && closing !== "]") continue;
+    text += `${open.isEmpty ? "" : ","}${closing === "}" ? `${JSON.stringify(key)}:` : ""}${token ?? "null"}`;
+    open.isEmpty = false;
+    if (!isNested) continue;
+    if (ancestors.has(value)) throw new TypeError("JSON cannot express a circular structure");
+    if (stack.length > MAX_DEPTH) throw new TypeError(`the value has more than ${MAX_DEPTH} levels of nesting`);
+    ancestors.add(value);
+    stack.push({
+      holder: value,
+      keys: isArray ? value.keys() : Object.keys(value).values(),
+      stored: isContainer(storedValue) ? { values: storedValue, tokens: storedToken as Container } : undefined,
+      closing: isArray ? "]" : "}",
+      isEmpty: true,
+    });
+  }
+  return text || undefined;
+}
+
+/** Calls `toJSON` and unwraps a boxed primitive, as `JSON.stringify` does. */
+function convertMember(member: unknown, key: string): unknown {
+  const toJson = isContainer(member) || typeof member === "bigint" ? (member as Container).toJSON : undefined;
+  const value: unknown = typeof toJson === "function" ? toJson.call(member, key) : member;
+  const isBoxed = value instanceof Number || value instanceof String || value instanceof Boolean || value instanceof BigInt;
+  return isBoxed ? value.valueOf() : value;
+}
+
+/** Returns undefined for a value that `JSON.stringify` omits. */
+function stringifyScalar(value: unknown): string | undefined {
+  if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON cannot express the number ${value}`);
+  return typeof value === "bigint" ? String(value) : JSON.stringify(value);
+}
+
+function isContainer(value: unknown): value is Container {
+  return typeof value === "object" && value !== null;
+}
+
+function isRawJson(value: unknown): boolean {
+  return (JSON as { isRawJSON?: (value: unknown) => boolean }).isRawJSON?.(value) ?? false;
 }
 
 /** Reports whether `JSON.stringify` turns `value` back into `text`. */

@@ -84,20 +84,47 @@ function tryEncodeValue(type: FieldType, input: unknown, name: string, storedTex
     case "bool":
       return input === true || input === "true" ? Uint8Array.of(1) : input === false || input === "false" ? Uint8Array.of(0) : undefined;
     case "json":
-      return tryEncodeJson(input, name, storedText);
+      return (input instanceof EncodedJson ? input : new EncodedJson(input, storedText)).getBytes(name);
     case "string_array":
-      if (!Array.isArray(input) || !input.every((element) => typeof element === "string")) return undefined;
+      if (!isStringArray(input)) return undefined;
       return input.reduce((writer, element) => writer.writePrefixed(encodeUtf8(element)), new Writer()).finish();
   }
 }
 
-function tryEncodeJson(input: unknown, name: string, storedText?: string): Uint8Array | undefined {
-  try {
-    const text = encodeJson(input, storedText);
-    return text === undefined || text === "null" ? undefined : encodeUtf8(text);
-  } catch (error) {
-    return rejectRequest(`${name}: ${getMessage(error)}`);
+/** The result of `encodeJson` for a value at one time, which later changes to that value do not affect. */
+export class EncodedJson {
+  private readonly text: string | undefined;
+  private readonly errorMessage: string | undefined;
+
+  constructor(input: unknown, storedText: string | undefined) {
+    try {
+      this.text = encodeJson(input, storedText);
+    } catch (error) {
+      // An operation ignores some of its fields, so only a use of this one fails.
+      this.errorMessage = getMessage(error);
+    }
   }
+
+  /** Returns undefined for a value that a field cannot hold. An error message starts with `name`. */
+  getBytes(name: string): Uint8Array | undefined {
+    if (this.errorMessage !== undefined) rejectRequest(`${name}: ${this.errorMessage}`);
+    return this.text === undefined || this.text === "null" ? undefined : encodeUtf8(this.text);
+  }
+
+  toString(): string {
+    return this.text ?? "[object Object]";
+  }
+}
+
+/** Returns an input that `encodeValue` converts to any type as it converts `input` now, and that shares no object with it. */
+export function copyValue(input: unknown, storedText: string | undefined): unknown {
+  if (typeof input !== "object" || input === null) return input;
+  if (input instanceof Date) return new Date(input.getTime());
+  return isStringArray(input) ? [...input] : new EncodedJson(input, storedText);
+}
+
+function isStringArray(input: unknown): input is string[] {
+  return Array.isArray(input) && Array.from(input).every((element) => typeof element === "string");
 }
 
 /** Converts a present input to `type`. An error message starts with `name`. `encodeJson` describes `storedText`. */

@@ -1,4 +1,5 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { checkVersion, rejectRequest } from "../errors.js";
 import { isObject, parseJson } from "../verifier/json.js";
@@ -17,7 +18,23 @@ export interface Key {
 /** Returns a new key for `account`. It can sign once the account lists its public key. */
 export function generateKey(account: string, seed: Uint8Array = randomBytes(KEY_BYTES)): Key {
   if (seed.length !== KEY_BYTES) rejectRequest(`seed has ${seed.length} bytes, expected ${KEY_BYTES}`);
-  return { account, seed, publicKey: bytesToHex(ed25519.getPublicKey(seed)) };
+  return { account, seed: Uint8Array.from(seed), publicKey: bytesToHex(ed25519.getPublicKey(seed)) };
+}
+
+/** The hash of the seed and the public key of each key when `copyKey` last checked it, which costs as much as a signature. */
+const checkedPairs = new WeakMap<Key, string>();
+
+/**
+ * Returns a copy that shares no object with `key`. Throws unless its `publicKey` is that of its seed, because a replica
+ * refuses a whole request, with the writes of other sessions, for one invalid signature.
+ */
+export function copyKey(key: Key): Key {
+  const { account, seed, publicKey } = key;
+  const pair = bytesToHex(sha256(seed)) + publicKey;
+  if (checkedPairs.get(key) !== pair && generateKey(account, seed).publicKey !== bytesToHex(decodeHex(publicKey, KEY_BYTES, "publicKey")))
+    rejectRequest(`publicKey of the key of account ${JSON.stringify(account)} is not that of its seed`);
+  checkedPairs.set(key, pair);
+  return { account, seed: Uint8Array.from(seed), publicKey };
 }
 
 /** Parses the text of a key file. */

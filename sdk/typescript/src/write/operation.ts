@@ -3,7 +3,8 @@ import { binaryToBytes, encodeUtf8, Writer } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { rejectRequest } from "../errors.js";
 import { checkCount } from "../query/template.js";
-import { encodeBody, encodeChanges, encodePrimaryKey, type Fields } from "../verifier/document.js";
+import { copyFields, encodeBody, encodeChanges, encodePrimaryKey, type Fields } from "../verifier/document.js";
+import { isObject } from "../verifier/json.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
 
@@ -73,6 +74,17 @@ export interface EncodedOperations {
   readonly bytes: Uint8Array;
   /** A name for each document or account that the operations change. */
   readonly targets: readonly string[];
+}
+
+/** Returns a copy that shares no object with `operation`. It needs no schema, so a write can take it before its first `await`. */
+export function copyOperation(operation: Operation): Operation {
+  if ("collection" in operation) {
+    const condition = isObject(operation.if) ? { if: { unchanged: copyFields(operation.if.unchanged) } } : {};
+    return { ...operation, fields: copyFields(operation.fields), ...condition };
+  }
+  const keys = "keys" in operation && Array.isArray(operation.keys) ? { keys: operation.keys.slice() } : {};
+  const roles = "roles" in operation && operation.roles ? { roles: [...operation.roles] } : {};
+  return { ...operation, ...keys, ...roles };
 }
 
 export function encodeOperations(schema: Schema, operations: readonly Operation[], sha256: HashFunction): EncodedOperations {
