@@ -12,12 +12,9 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
-	// maxBatchBytes leaves room within write.MaxBytes for one more document and for the framing.
-	maxBatchBytes = 512 << 10
 	// windowSize is the number of batches in flight. It bounds the import's memory, and what it adds
 	// to one block at 16,000 operations.
 	windowSize = 16
@@ -35,8 +32,8 @@ type Report struct {
 	// Written holds the lines whose documents have a verified receipt, and Unknown those that were
 	// sent without one. No other line was written.
 	Written, Unknown []LineRange
-	// Height is that of the last receipt.
-	Height uint64
+	// FirstHeight and Height are those of the first and the last receipt.
+	FirstHeight, Height uint64
 }
 
 func appendRange(ranges []LineRange, added LineRange) []LineRange {
@@ -55,7 +52,7 @@ type Importer struct {
 	Reader  *jsonl.Reader
 	// OnProgress, unless nil, is called whenever a batch has been sent or acknowledged, with the
 	// position up to which every line is written. Its error ends the import.
-	OnProgress func(position Position, documentCount int) error
+	OnProgress func(position Position, report Report) error
 
 	report   Report
 	position Position
@@ -70,25 +67,13 @@ type Position struct {
 	Digest    []byte `json:"digest"`
 }
 
-// batch is one atomic write: the documents of a range of lines.
-type batch struct {
-	lines                      LineRange
-	operations                 []proofjoin.Operation
-	lineNumbers                []int
-	keys                       map[string]bool
-	hasDeletions, hasDocuments bool
-	// digest is that of the input up to lines.Last.
-	digest  []byte
-	pending *proofjoin.PendingWrite
-}
-
 // Run imports from the reader's current line. After a bad record, every line before it is written.
 func (i *Importer) Run(ctx context.Context) (Report, error) {
 	i.position = Position{i.Reader.LineNumber(), i.Reader.GetDigest()}
 	var readErr error
 	for readErr == nil && i.err == nil {
 		var next *batch
-		if next, readErr = readBatch(i.Reader); len(next.operations) > 0 {
+		if next, readErr = readBatch(i.Reader); len(next.records) > 0 {
 			i.submitBatch(ctx, next)
 		}
 	}
@@ -99,40 +84,6 @@ func (i *Importer) Run(ctx context.Context) (Report, error) {
 		i.err = readErr
 	}
 	return i.report, i.err
-}
-
-// readBatch returns the documents that precede its error, if any.
-func readBatch(reader *jsonl.Reader) (*batch, error) {
-	next := &batch{lines: LineRange{First: reader.LineNumber() + 1}, keys: map[string]bool{}}
-	for byteCount := 0; len(next.operations) < write.MaxOperationCount && byteCount < maxBatchBytes; {
-		document, err := reader.Read()
-		if err != nil {
-			return next, err
-		}
-		operation := write.Operation{Kind: write.Import, Collection: document.Collection, Key: document.Key, Body: document.Body}
-		next.operations = append(next.operations, proofjoin.NewEncodedOperation(operation))
-		next.lineNumbers = append(next.lineNumbers, reader.LineNumber())
-		next.keys[document.Collection+"\x00"+string(document.Key)] = true
-		next.hasDeletions = next.hasDeletions || document.Collection == schema.TombstonesName ||
-			document.Collection == schema.AccountsName && isRunningDeletion(reader.GetSchema().Accounts, document.Body)
-		next.hasDocuments = next.hasDocuments || document.Collection != schema.TombstonesName
-		next.lines.Last, next.digest = reader.LineNumber(), reader.GetDigest()
-		byteCount += len(document.Collection) + len(document.Key) + len(document.Body)
-	}
-	return next, nil
-}
-
-// dependsOn reports whether the order of two batches matters. A tombstone or a deleted account does not name the keys of its documents.
-func (b *batch) dependsOn(other *batch) bool {
-	if b.hasDeletions && other.hasDocuments || b.hasDocuments && other.hasDeletions {
-		return true
-	}
-	for key := range b.keys {
-		if other.keys[key] {
-			return true
-		}
-	}
-	return false
 }
 
 // submitBatch first waits for each batch that next depends on, and would supersede or overtake.
@@ -146,7 +97,7 @@ func (i *Importer) submitBatch(ctx context.Context, next *batch) {
 	if i.err != nil {
 		return
 	}
-	if next.pending, i.err = i.Session.Submit(ctx, i.Key, next.operations...); i.err == nil {
+	if next.pending, i.err = i.Session.Submit(ctx, i.Key, next.listOperations()...); i.err == nil {
 		i.window = append(i.window, next)
 		i.reportProgress()
 	}
@@ -172,7 +123,7 @@ func (i *Importer) finishOldestBatch(ctx context.Context) {
 
 func (i *Importer) reportProgress() {
 	if i.OnProgress != nil {
-		i.err = cmp.Or(i.err, i.OnProgress(i.position, i.report.DocumentCount))
+		i.err = cmp.Or(i.err, i.OnProgress(i.position, i.report))
 	}
 }
 
@@ -186,7 +137,8 @@ func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
 	switch {
 	case err == nil:
 		i.report.Written = appendRange(i.report.Written, sent.lines)
-		i.report.DocumentCount += len(sent.operations)
+		i.report.DocumentCount += len(sent.records) + sent.replacedCount
+		i.report.FirstHeight = min(cmp.Or(i.report.FirstHeight, receipt.Height), receipt.Height)
 		i.report.Height = max(i.report.Height, receipt.Height)
 		return nil
 	case !errors.As(err, &rejected):
@@ -194,15 +146,22 @@ func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
 		return fmt.Errorf("lines %d to %d: %w", sent.lines.First, sent.lines.Last, err)
 	case rejected.Reason == write.Expired.String():
 		return i.resubmit(ctx, sent)
-	case rejected.Reason == write.TooExpensive.String() && len(sent.operations) > 1:
-		first, second := sent.split(len(sent.operations) / 2)
+	case rejected.Reason == write.TooExpensive.String() && len(sent.records) > 1:
+		first, second := sent.split(len(sent.records) / 2)
 		if err := i.resubmit(ctx, first); err != nil {
 			return err
 		}
 		return i.resubmit(ctx, second)
-	default:
-		return fmt.Errorf("line %d: %w", sent.lineNumbers[min(rejected.OperationIndex, len(sent.lineNumbers)-1)], err)
+	case rejected.Reason == write.UniqueViolation.String() || rejected.Reason == write.AccountDeleted.String():
+		// An interrupted run may have written the batch. A replaced line then conflicts with the effect of a later
+		// one, and the other lines change nothing. The first rejection names the first bad line of a new batch.
+		if final := sent.removeReplacedRecords(); len(final.records) < len(sent.records) {
+			if err := i.resubmit(ctx, final); !errors.Is(err, proofjoin.ErrWriteRejected) {
+				return err
+			}
+		}
 	}
+	return fmt.Errorf("line %d: %w", sent.records[min(rejected.OperationIndex, len(sent.records)-1)].lineNumber, err)
 }
 
 func waitBeforeRetry(ctx context.Context) bool {
@@ -215,15 +174,8 @@ func waitBeforeRetry(ctx context.Context) bool {
 }
 
 func (i *Importer) resubmit(ctx context.Context, rejected *batch) (err error) {
-	if rejected.pending, err = i.Session.Submit(ctx, i.Key, rejected.operations...); err != nil {
+	if rejected.pending, err = i.Session.Submit(ctx, i.Key, rejected.listOperations()...); err != nil {
 		return err
 	}
 	return i.awaitBatch(ctx, rejected)
-}
-
-// split returns the first count documents of b, and the rest.
-func (b *batch) split(count int) (first, second *batch) {
-	lastLine := b.lineNumbers[count-1]
-	return &batch{lines: LineRange{b.lines.First, lastLine}, operations: b.operations[:count], lineNumbers: b.lineNumbers[:count]},
-		&batch{lines: LineRange{lastLine + 1, b.lines.Last}, operations: b.operations[count:], lineNumbers: b.lineNumbers[count:]}
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -29,6 +30,8 @@ const checkpointVersion = 1
 type checkpoint struct {
 	Version  int      `json:"version"`
 	Position Position `json:"position"`
+	// FirstHeight is that of the first receipt of the lines up to Position, or 0 if it is not known.
+	FirstHeight uint64 `json:"first_height,omitempty"`
 	// Session lets the next run supersede the batches that were in flight, so that none of them can
 	// execute after a later line with the same key.
 	Session json.RawMessage `json:"session"`
@@ -70,9 +73,20 @@ type FileImport struct {
 
 // Run imports the input, less the lines that an interrupted run has written.
 func (f *FileImport) Run(ctx context.Context) (Report, error) {
-	session, position, err := f.loadCheckpoint()
+	session, saved, err := f.loadCheckpoint()
 	if err != nil {
 		return Report{}, err
+	}
+	if saved.Position.LineCount > 0 {
+		saved.FirstHeight = cmp.Or(saved.FirstHeight, session.Height())
+		status, err := fetchHistoryStatus(ctx, session, saved.FirstHeight, session.Height())
+		if err != nil {
+			return Report{}, err
+		}
+		if status != historyIntact {
+			f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", saved.Position.LineCount))
+			saved = checkpoint{}
+		}
 	}
 	schemaJSON, err := session.FetchSchema(ctx)
 	if err != nil {
@@ -86,15 +100,21 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	reader, err := f.openReader(current, account, position)
+	reader, err := f.openReader(current, account, saved.Position)
 	if err != nil {
 		return Report{}, err
 	}
-	importer := Importer{Session: session, Key: f.Key, Reader: reader, OnProgress: func(position Position, documentCount int) error {
-		f.OnProgress(documentCount)
-		return f.saveCheckpoint(session, position)
+	if reader.LineNumber() == 0 {
+		saved.FirstHeight = 0
+	}
+	importer := Importer{Session: session, Key: f.Key, Reader: reader, OnProgress: func(position Position, report Report) error {
+		f.OnProgress(report.DocumentCount)
+		return f.saveCheckpoint(session, position, cmp.Or(saved.FirstHeight, report.FirstHeight))
 	}}
 	report, err := importer.Run(ctx)
+	if firstHeight := cmp.Or(saved.FirstHeight, report.FirstHeight); err == nil && firstHeight > 0 {
+		err = checkNoRestore(ctx, session, firstHeight)
+	}
 	if reader.HasAmendedImporter() {
 		f.Notify(fmt.Sprintf("the input has a record of account %q; it was amended to keep the importing key, the admin role and any current recovery key, with no suspension or write limit", f.Key.Account))
 	}
@@ -122,10 +142,10 @@ func (f *FileImport) fetchAccount(ctx context.Context, session *proofjoin.Sessio
 	return account, nil
 }
 
-func (f *FileImport) loadCheckpoint() (*proofjoin.Session, Position, error) {
+func (f *FileImport) loadCheckpoint() (*proofjoin.Session, checkpoint, error) {
 	data, err := configfile.Read(f.CheckpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		return f.Client.NewSession(), Position{}, nil
+		return f.Client.NewSession(), checkpoint{}, nil
 	}
 	var saved checkpoint
 	var session *proofjoin.Session
@@ -136,15 +156,15 @@ func (f *FileImport) loadCheckpoint() (*proofjoin.Session, Position, error) {
 		session, err = f.Client.RestoreSession(saved.Session)
 	}
 	if err != nil {
-		return nil, Position{}, fmt.Errorf("checkpoint %s: %w; delete it to import from the first line", f.CheckpointPath, err)
+		return nil, checkpoint{}, fmt.Errorf("checkpoint %s: %w; delete it to import from the first line", f.CheckpointPath, err)
 	}
 	if f.Restart {
-		return session, Position{}, nil
+		return session, checkpoint{}, nil
 	}
-	return session, saved.Position, nil
+	return session, saved, nil
 }
 
-func (f *FileImport) saveCheckpoint(session *proofjoin.Session, position Position) error {
+func (f *FileImport) saveCheckpoint(session *proofjoin.Session, position Position, firstHeight uint64) error {
 	if f.CheckpointPath == "" {
 		return nil
 	}
@@ -152,7 +172,7 @@ func (f *FileImport) saveCheckpoint(session *proofjoin.Session, position Positio
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(checkpoint{checkpointVersion, position, savedSession})
+	data, err := json.Marshal(checkpoint{checkpointVersion, position, firstHeight, savedSession})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,117 @@
+package transfer
+
+import (
+	"slices"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// maxBatchBytes leaves room within write.MaxBytes for one more document and for the framing.
+const maxBatchBytes = 512 << 10
+
+// record is one document of the input.
+type record struct {
+	schema.Document
+	collection *schema.Collection
+	lineNumber int
+}
+
+// getID identifies the document among those of all collections.
+func (r record) getID() string { return r.Collection + "\x00" + string(r.Key) }
+
+// getDeletedAccount returns the name of the account that r deletes, or nil.
+func (r record) getDeletedAccount() schema.Value {
+	if r.Collection != schema.AccountsName || len(r.collection.Fields[schema.AccountDeletion].ReadBodyValue(r.Body)) == 0 {
+		return nil
+	}
+	return r.collection.ReadValue(r.collection.PrimaryKey[0], r.Key, r.Body)
+}
+
+// batch is one atomic write: the documents of a range of lines.
+type batch struct {
+	lines   LineRange
+	records []record
+	// replacedCount counts the documents of lines that records omits.
+	replacedCount int
+	ids           map[string]bool
+	// hasDeletions is set by a tombstone or a deleted account, which do not name the keys of their documents.
+	hasDeletions, hasDocuments bool
+	// isOrdered means that the batch may fail if it overtakes an earlier line or is repeated with other bounds. A
+	// line can take a unique value that another releases, and only the cluster knows the released value.
+	isOrdered bool
+	// digest is that of the input up to lines.Last.
+	digest  []byte
+	pending *proofjoin.PendingWrite
+}
+
+// readBatch returns the documents that precede its error, if any.
+func readBatch(reader *jsonl.Reader) (*batch, error) {
+	next := &batch{lines: LineRange{First: reader.LineNumber() + 1}, ids: map[string]bool{}}
+	for byteCount := 0; len(next.records) < write.MaxOperationCount && byteCount < maxBatchBytes; {
+		document, err := reader.Read()
+		if err != nil {
+			return next, err
+		}
+		collection, err := reader.GetSchema().FindCollection(document.Collection)
+		if err != nil {
+			return next, err
+		}
+		added := record{document, collection, reader.LineNumber()}
+		isTombstone, deletesAccount := document.Collection == schema.TombstonesName, added.getDeletedAccount() != nil
+		next.records, next.ids[added.getID()] = append(next.records, added), true
+		next.hasDeletions, next.hasDocuments = next.hasDeletions || isTombstone || deletesAccount, next.hasDocuments || !isTombstone
+		next.isOrdered = next.isOrdered || deletesAccount || slices.ContainsFunc(collection.Indexes, func(index *schema.Index) bool { return index.Unique })
+		next.lines.Last, next.digest = reader.LineNumber(), reader.GetDigest()
+		byteCount += len(document.Collection) + len(document.Key) + len(document.Body)
+	}
+	return next, nil
+}
+
+func (b *batch) listOperations() []proofjoin.Operation {
+	operations := make([]proofjoin.Operation, len(b.records))
+	for index, source := range b.records {
+		operations[index] = proofjoin.NewEncodedOperation(write.Operation{Kind: write.Import, Collection: source.Collection, Key: source.Key, Body: source.Body})
+	}
+	return operations
+}
+
+// dependsOn reports whether b must wait for the outcome of an earlier batch.
+func (b *batch) dependsOn(earlier *batch) bool {
+	if b.isOrdered || b.hasDeletions && earlier.hasDocuments || b.hasDocuments && earlier.hasDeletions {
+		return true
+	}
+	for id := range b.ids {
+		if earlier.ids[id] {
+			return true
+		}
+	}
+	return false
+}
+
+// split returns the first count records of b, and the rest.
+func (b *batch) split(count int) (first, second *batch) {
+	lastLine := b.records[count-1].lineNumber
+	return &batch{lines: LineRange{b.lines.First, lastLine}, records: b.records[:count]},
+		&batch{lines: LineRange{lastLine + 1, b.lines.Last}, records: b.records[count:], replacedCount: b.replacedCount}
+}
+
+// removeReplacedRecords returns b without each record that a later one replaces, or deletes with its owner.
+func (b *batch) removeReplacedRecords() *batch {
+	var kept []record
+	laterIDs, deletedAccounts := map[string]bool{}, map[string]bool{}
+	for _, source := range slices.Backward(b.records) {
+		ownerField := source.collection.OwnerField
+		if !laterIDs[source.getID()] && (ownerField == nil || !deletedAccounts[string(source.collection.ReadValue(ownerField, source.Key, source.Body))]) {
+			kept = append(kept, source)
+		}
+		laterIDs[source.getID()] = true
+		if account := source.getDeletedAccount(); account != nil {
+			deletedAccounts[string(account)] = true
+		}
+	}
+	slices.Reverse(kept)
+	return &batch{lines: b.lines, records: kept, replacedCount: b.replacedCount + len(b.records) - len(kept)}
+}

@@ -1,0 +1,87 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+)
+
+const uniqueHandleSchema = `{"version": 1, "collections": [{"name": "users", "primary_key": ["id"], "write": {"owner_field": "id"},
+	"fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "handle", "type": "string", "max_bytes": 64}],
+	"indexes": [{"name": "by_handle", "fields": ["handle"], "unique": true}]}]}`
+
+func formatUser(id, handle string) string {
+	return fmt.Sprintf(`{"collection":"users","id":%q,"handle":%q}`+"\n", id, handle)
+}
+
+func (s *shell) restoreBackup() {
+	s.cluster.Kill()
+	requireSuccess(s.t, os.RemoveAll(s.cluster.Replicas[0].DataDirectory()))
+	s.run("restore backup --dir", s.cluster.Directory)
+	clustertest.StartAll(s.t, s.cluster)
+}
+
+func TestImportStartsOverAfterARestore(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	lines := listPosts(20, "text")
+	s.run("backup backup --dir", s.cluster.Directory)
+	s.requireFailure("line 11", "import $A", s.writeFile("input", strings.Join(lines[:10], "")+"{bad\n"))
+	s.restoreBackup()
+	requireContains(t, s.run("import $A", s.writeFile("input", strings.Join(lines, ""))), "lines 1-20")
+	s.requirePosts(lines)
+}
+
+func TestRestoreDuringAnImportFailsIt(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	s.run("backup backup --dir", s.cluster.Directory)
+	// The first line of the second batch repeats a key, so the import has the receipt of the first batch before it sends that.
+	lines := listPosts(2000, "text")
+	lines[1000] = lines[0]
+	command, output := s.newCommand("import $A --checkpoint progress -"), &strings.Builder{}
+	command.Stderr = output
+	input, err := command.StdinPipe()
+	requireSuccess(t, err)
+	requireSuccess(t, command.Start())
+	_, err = io.WriteString(input, strings.Join(lines, ""))
+	requireSuccess(t, err)
+	clustertest.WaitUntil(t, "the first batch is written", func() error {
+		if progress, _ := os.ReadFile(filepath.Join(s.directory, "progress")); !strings.Contains(string(progress), `"line_count":1000`) {
+			return fmt.Errorf("the checkpoint is %.100q", progress)
+		}
+		return nil
+	})
+	s.restoreBackup()
+	requireSuccess(t, input.Close())
+	if err := command.Wait(); err == nil || !strings.Contains(output.String(), "restored during the import") {
+		t.Fatalf("the import ended with %v and %q, expected an error that names the restore", err, output)
+	}
+	requireContains(t, s.run("import $A --checkpoint progress", s.writeFile("input", strings.Join(lines, ""))), "lines 1-2000")
+}
+
+// A kill between a batch's execution and the next checkpoint leaves the checkpoint before that batch.
+func TestImportRepeatsABatchThatWasWritten(t *testing.T) {
+	t.Parallel()
+	for name, batch := range map[string]string{
+		"moved unique value": formatUser("a", "first") + formatUser("a", "second") + formatUser("b", "first"),
+		"deleted owner":      formatUser("a", "first") + formatUser("b", "second") + `{"collection":"$accounts","owner":"a","keys":[],"deletion":"running"}` + "\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: json.RawMessage(uniqueHandleSchema)})
+			s.run("import $A", s.writeFile("input", batch))
+			requireContains(t, s.run("import $A", s.writeFile("input", batch+formatUser("c", "third"))), "wrote 4 documents (lines 1-4)")
+			requireContains(t, s.run("export $C"), formatUser("c", "third"))
+			s.requireFailure("line 3: write rejected (unique_violation", "import $A",
+				s.writeFile("input", formatUser("d", "fourth")+formatUser("d", "fifth")+formatUser("e", "third")))
+		})
+	}
+}
