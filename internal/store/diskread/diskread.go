@@ -1,0 +1,41 @@
+// Package diskread tells a sector that cannot be read from a transient error of the disk.
+package diskread
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+)
+
+// The delays between the attempts double, and add up to 6.3 s. That outlasts a short outage of a storage
+// system that many replicas share, after which they must not all discard their files.
+const (
+	attemptCount = 7
+	firstDelay   = 100 * time.Millisecond
+)
+
+// ErrUnreadable means that a read keeps failing. The caller treats the data as corrupt.
+var ErrUnreadable = errors.New("data is unreadable")
+
+// IsMediaError reports whether err is how Linux reports a bad sector, or a failed checksum of the file system.
+func IsMediaError(err error) bool {
+	// EUCLEAN, which package syscall defines only on Linux.
+	const structureNeedsCleaning = syscall.Errno(117)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, structureNeedsCleaning)
+}
+
+// Retry calls read until it returns nil or an error other than a media error. If all attempts fail, the
+// result wraps ErrUnreadable and the last error. read must only open and read files.
+func Retry(read func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := read()
+		if !IsMediaError(err) {
+			return err
+		}
+		if attempt == attemptCount {
+			return fmt.Errorf("%w in %d attempts: %w", ErrUnreadable, attemptCount, err)
+		}
+		time.Sleep(firstDelay << (attempt - 1))
+	}
+}
