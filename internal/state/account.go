@@ -135,6 +135,9 @@ func (e *execution) applyAccountOperation(author *author, operation *write.Opera
 		if d.current.body != nil {
 			return rejectf(write.AccountExists, "account %q already exists", request.Owner)
 		}
+		if rejected := e.checkOwnerHasNoDocuments(author, request.Owner); rejected != nil {
+			return rejected
+		}
 	case write.AddKeys:
 		account.Keys = append(removeKeys(account.Keys, request.Keys), request.Keys...)
 	case write.RevokeKeys:

@@ -11,6 +11,8 @@ import (
 
 // A deleted account keeps only its name, and no write can give it a document. An accountJob deletes its documents
 // from each collection that has an index by owner, an ownerScanJob from the others, and the last marks it done.
+// After a change of an owner field, a catalog.FinishDeletions task covers all accounts that were deleted before, and no deletion is
+// marked done until that task has ended.
 
 const (
 	// heightBytes is the length of the height that precedes the owner in the name of an accountJob.
@@ -51,7 +53,14 @@ func (e *execution) checkOwnerIsNotDeleted(author *author, c *collection, values
 	if c.OwnerField == nil {
 		return nil
 	}
-	if owner := values[c.OwnerField.Number]; isOtherOwner(owner, author.owner) && e.getDeletion(e.loadAccount(string(owner)).current.body) != nil {
+	owner := values[c.OwnerField.Number]
+	// An earlier operation of the write may have deleted its author.
+	if !isOtherOwner(owner, author.owner) && (e.rules < RulesVersion3 || string(owner) != author.owner) {
+		return nil
+	}
+	if account := e.loadAccount(string(owner)).current.body; account == nil {
+		e.recordOwnerWithoutAccount(c, string(owner))
+	} else if e.getDeletion(account) != nil {
 		return rejectf(write.AccountDeleted, "the document's owner %q is deleted", owner)
 	}
 	return nil
@@ -83,7 +92,7 @@ func (e *execution) continueAccountJob(j *job) {
 		}
 		e.addWorkBytes(indexScanWorkBytes)
 		var documents []*document
-		nextKey := e.scanItems(j, index.Tree, trie.NewPrefixRange(index.Columns[0].AppendComponent(nil, schema.Value(owner))), func(key []byte, _ trie.Value) {
+		nextKey := e.scanItems(j, index.Tree, getOwnerRange(index, owner), func(key []byte, _ trie.Value) {
 			documents = append(documents, e.requireDocument(c, index.AppendPrimaryKey(nil, key)))
 		})
 		if e.deleteDocuments(documents); nextKey != nil {
@@ -91,10 +100,31 @@ func (e *execution) continueAccountJob(j *job) {
 			return
 		}
 	}
-	if len(unindexedNames) > 0 {
+	switch {
+	case len(unindexedNames) > 0:
 		e.queueOwnerScan(owner, unindexedNames)
-	} else {
+	case e.catalog.HasNewOwnerField():
+		e.queueAccountJob(owner)
+	default:
 		e.finishAccountDeletion(owner)
+	}
+}
+
+// deleteIfOwnerIsDeleted deletes those of documents, which are loaded and belong to c, whose owner field names a deleted account.
+func (e *execution) deleteIfOwnerIsDeleted(c *collection, documents []*document) {
+	accounts := map[*document]*document{}
+	for _, d := range documents {
+		if owner := c.ReadValue(c.OwnerField, d.key, d.current.body); len(owner) <= write.MaxOwnerBytes {
+			e.scratch = write.AppendAccountKey(e.scratch[:0], string(owner))
+			accounts[d] = e.requireDocument(e.getCollection(e.schema.Accounts), e.scratch)
+		}
+	}
+	if !e.loadRequired() {
+		return
+	}
+	documents = slices.DeleteFunc(slices.Clone(documents), func(d *document) bool { return accounts[d] == nil || e.getDeletion(accounts[d].current.body) == nil })
+	if e.deleteDocuments(documents); len(documents) > 0 {
+		e.recordTakedown(c)
 	}
 }
 

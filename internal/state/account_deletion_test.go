@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -157,16 +156,25 @@ func TestAccountThatJoinsAScanLateAwaitsTheNextPass(t *testing.T) {
 	}
 }
 
-func TestCheckFindsADocumentOfADeletedAccount(t *testing.T) {
+func TestCheckReportsADocumentOfADeletedAccount(t *testing.T) {
 	seed := newDefaultFixture(t)
 	s := seed.machine.GetSchema()
-	for deletion, expected := range map[string]error{write.DeletionRunning: nil, write.DeletionDone: bulkload.ErrDeletedOwner} {
+	for deletion, expected := range map[string][]string{write.DeletionRunning: nil, write.DeletionDone: {"dan"}} {
 		f := newFixture(t, s, state.Options{}, (&write.Account{Owner: "dan", Deletion: deletion}).Encode(s),
-			seed.encodeDocument("settings", fields{"owner": "cat"}), seed.encodeDocument("settings", fields{"owner": "dan"}))
-		if _, err := bulkload.Check(t.Context(), t.TempDir(), f.loadCatalog(), f.store.Latest(), bulkload.Options{}); !errors.Is(err, expected) {
-			t.Errorf("with deletion %q, the error is %v, expected %v", deletion, err, expected)
+			seed.encodeDocument("settings", fields{"owner": "cat"}), seed.encodeDocument("settings", fields{"owner": "dan"}), seed.encodeDocument("profiles", fields{"owner": "dan"}))
+		var owners []string
+		options := bulkload.Options{OnDeletedOwner: func(owner string) { owners = append(owners, owner) }}
+		if _, err := bulkload.Check(t.Context(), t.TempDir(), f.loadCatalog(), f.store.Latest(), options); err != nil || !slices.Equal(owners, expected) {
+			t.Errorf("with deletion %q, the reported owners are %q (%v), expected %q", deletion, owners, err, expected)
 		}
 	}
+}
+
+func TestWriteThatDeletesItsAccountStoresNoLaterDocument(t *testing.T) {
+	f := newDefaultFixture(t)
+	f.expectStatus(write.AccountDeleted, "ann", newDeleteAccount("ann"), f.newLike("ann", "p"))
+	f.expectStatus(write.AccountDeleted, "ann", newDeleteAccount("ann"), f.newUpdate("posts", newPost("p", "ann")))
+	f.expectStatus(write.Applied, "ann", f.newLike("ann", "p"), newDeleteAccount("ann"))
 }
 
 // Accounts are deleted while others write and the machine restarts. In half of the histories, the posts have no index by owner until a schema change.

@@ -151,3 +151,48 @@ func TestRecoveryKeyRegainsTheAdminAccountAfterATheft(t *testing.T) {
 	f.expectStatus(write.PermissionDenied, "third", newAccountOperation(write.SetRoles, write.Account{Owner: "second", Roles: []string{write.RoleAdmin}}))
 	f.expectStatus(write.Applied, "admin", newDeleteAccount("third"))
 }
+
+func TestAccountThatMayNotWriteSupersedesNothing(t *testing.T) {
+	for expected, restriction := range map[write.Status]write.Operation{
+		write.Suspended:          newAccountOperation(write.SetSuspended, write.Account{Owner: "ann", Suspended: true}),
+		write.WriteLimitExceeded: newAccountOperation(write.SetWriteLimit, write.Account{Owner: "ann", WriteLimit: 1}),
+	} {
+		f := newDefaultFixture(t)
+		f.expectStatus(write.Applied, "moderator", restriction)
+		unsigned := f.newWrite("ann", f.newLike("ann", "p"), f.newLike("ann", "q"))
+		for index := range write.MaxSupersedesCount {
+			unsigned.Supersedes = append(unsigned.Supersedes, write.Reference{Expiry: unsigned.Expiry + int64(index)})
+		}
+		f.expectOutcome(expected, f.signWith("ann", unsigned))
+		if count := f.countLeaves(write.ResultsTree); count != 2 {
+			t.Errorf("after a write with status %v, found %d results, expected one for each of the 2 writes", expected, count)
+		}
+	}
+}
+
+func TestRegistrarCannotCreateTheAccountOfAnOwnerOfDocuments(t *testing.T) {
+	f := newDefaultFixture(t)
+	newCreation := func(owner string) write.Operation { return newKeysOperation(write.CreateAccount, owner, owner) }
+	f.expectStatus(write.Applied, "admin", f.newImport("posts", newPost("p", "dan")))
+	f.expectStatus(write.PermissionDenied, "registrar", newCreation("dan"))
+	f.expectStatus(write.Applied, "registrar", newCreation("da"), newCreation("dana"))
+	f.expectStatus(write.Applied, "admin", newCreation("dan"))
+
+	outcomes := f.executeBlock(
+		f.signWrite("admin", f.newLike("eve", "p")), f.signWrite("registrar", newCreation("eve")),
+		f.signWrite("admin", f.newLike("fay", "p"), newCreation("dan")), f.signWrite("registrar", newCreation("fay")),
+	).Outcomes
+	for position, expected := range []write.Status{write.Applied, write.PermissionDenied, write.AccountExists, write.Applied} {
+		if status := outcomes[position].Result.Status; status != expected {
+			t.Errorf("write %d of the block has status %v, expected %v", position, status, expected)
+		}
+	}
+}
+
+func TestKnownIssueRegistrarGainsDocumentsWithoutAnIndexByOwner(t *testing.T) {
+	f := newReviewsFixture(t, "author", false, 0)
+	f.expectStatus(write.Applied, "admin", f.newImport("reviews", fields{"id": "r", "author": "dan", "creator": "dan"}))
+	if status := f.executeBlock(f.signWrite("registrar", newKeysOperation(write.CreateAccount, "dan", "dan"))).Outcomes[0].Result.Status; status != write.Applied {
+		t.Errorf("status is %v, so the known issue is fixed; make this a regression test and remove the issue from the README", status)
+	}
+}

@@ -135,32 +135,44 @@ func (n *namedDocument) needsTombstone() bool {
 	}
 }
 
-// prefetchUniqueValues loads what findStoredHolder will scan.
+// prefetchUniqueValues loads what findStoredHolder will scan, as far as the work limit lets it.
 func (e *execution) prefetchUniqueValues() {
 	var builder keyBuilder
-	var group errgroup.Group
-	remainingCount := e.maxWorkBytes / WorkUnitBytes
-	for _, c := range e.collections {
-		for _, index := range c.Indexes {
-			if !index.Unique {
+	ranges, remainingBytes := map[*schema.Index][]trie.Range{}, e.maxWorkBytes
+	for _, named := range e.named {
+		if remainingBytes < 0 {
+			break
+		}
+		if !named.operation.Kind.HasBody() || !slices.ContainsFunc(named.collection.Indexes, func(index *schema.Index) bool { return index.Unique }) {
+			continue
+		}
+		values := e.getProposedValues(named)
+		remainingBytes -= len(named.current.body)
+		for _, index := range named.collection.Indexes {
+			if values == nil || !index.Unique || !hasValidColumns(index, values) {
 				continue
 			}
-			var ranges []trie.Range
-			for _, named := range e.named {
-				if named.collection != c || !named.operation.Kind.HasBody() || len(ranges) >= remainingCount {
-					continue
-				}
-				if values, err := e.splitOperation(c, named.operation); err == nil && hasValidColumns(index, values) {
-					for _, key := range builder.buildKeys(index, named.document, &version{body: named.operation.Body, values: values}) {
-						ranges = append(ranges, trie.NewPrefixRange(e.byteSlab.clone(index.GetDeclaredPrefix(key))))
-					}
-				}
+			for _, key := range builder.buildKeys(index, named.document, &version{body: named.operation.Body, values: values}) {
+				ranges[index] = append(ranges[index], trie.NewPrefixRange(e.byteSlab.clone(index.GetDeclaredPrefix(key))))
+				remainingBytes -= WorkUnitBytes
 			}
-			remainingCount -= len(ranges)
-			group.Go(func() error { return e.snapshot.Tree(index.Tree).PrefetchScans(ranges, false, 1) })
+			remainingBytes -= len(builder.buffer)
 		}
 	}
+	var group errgroup.Group
+	for index, indexRanges := range ranges {
+		group.Go(func() error { return e.snapshot.Tree(index.Tree).PrefetchScans(indexRanges, false, 1) })
+	}
 	e.recordError(group.Wait())
+}
+
+// getProposedValues returns the unchecked values that an operation with a body would store if it came first, or nil.
+func (e *execution) getProposedValues(named namedDocument) []schema.Value {
+	values, err := e.splitOperation(named.collection, named.operation)
+	if err != nil || named.operation.Kind == write.Update && e.mergeStoredValues(named.document, named.operation.Removed, values) != nil {
+		return nil
+	}
+	return values
 }
 
 func hasValidColumns(index *schema.Index, values []schema.Value) bool {

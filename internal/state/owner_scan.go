@@ -67,6 +67,10 @@ func (e *execution) continueOwnerScanJob(j *job) {
 			return
 		}
 	}
+	if e.catalog.HasNewOwnerField() {
+		j.state = e.encodeOwnerScan(scan)
+		return
+	}
 	if scan.NextKey != nil {
 		accountKeys.Start = scan.NextKey
 	}

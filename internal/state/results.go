@@ -84,7 +84,10 @@ func (e *execution) executeWrite(position int, signed *write.Signed, storedResul
 		if result.OperationIndex, rejected, isDeferred = e.applyAtomically(&author, signed); isDeferred {
 			return e.deferWrite(signed, outcome)
 		}
-		e.supersedeWrites(signed, position)
+		// An account that may not write must not be able to store more than its own result.
+		if e.rules < RulesVersion3 || rejected == nil || rejected.status != write.Suspended && rejected.status != write.WriteLimitExceeded {
+			e.supersedeWrites(signed, position)
+		}
 	}
 	if rejected != nil {
 		result.Status, outcome.Reason = rejected.status, rejected.reason

@@ -26,12 +26,20 @@ func LoadCatalog(snapshot *store.Snapshot) (*catalog.Catalog, error) {
 }
 
 // prepareSchemaChange returns the catalog that a SetSchema with schemaJSON turns current into, or the reason to reject it.
-func prepareSchemaChange(current *catalog.Catalog, schemaJSON []byte) (*catalog.Catalog, error) {
+func prepareSchemaChange(rules RulesVersion, current *catalog.Catalog, schemaJSON []byte) (*catalog.Catalog, error) {
+	change := current.Change
+	switch rules {
+	case RulesVersion1:
+		return prepareVersion1Change(current, schemaJSON)
+	case RulesVersion2:
+		change = current.ChangeUnderVersion2
+	default:
+	}
 	proposed, err := schema.Parse(schemaJSON)
 	if err != nil {
 		return nil, err
 	}
-	next, err := current.Change(proposed)
+	next, err := change(proposed)
 	if err != nil {
 		return nil, err
 	}
@@ -44,11 +52,7 @@ func (e *execution) changeSchema(operation *write.Operation) *rejection {
 	if !operation.Condition.Holds(e.nextCatalog.Declared.JSON) {
 		return rejectf(write.ConditionFailed, "the condition on the schema does not hold")
 	}
-	prepare := prepareSchemaChange
-	if e.rules == RulesVersion1 {
-		prepare = prepareVersion1Change
-	}
-	next, err := prepare(e.nextCatalog, operation.Body)
+	next, err := prepareSchemaChange(e.rules, e.nextCatalog, operation.Body)
 	if err != nil {
 		return &rejection{write.InvalidSchema, err}
 	}

@@ -43,8 +43,8 @@ func (e *execution) restartBackfills() {
 		return true
 	}))
 	if len(e.nextCatalog.Pending) > 0 && len(e.nextCatalog.Running) == 0 {
-		next, err := e.nextCatalog.Change(e.nextCatalog.Declared)
-		if e.recordError(err); err == nil {
+		// A schema that is too large for a change keeps its tasks until an admin sends a smaller one.
+		if next, err := e.nextCatalog.ChangeUnderVersion2(e.nextCatalog.Declared); err == nil {
 			e.setCatalog(next)
 		}
 	}

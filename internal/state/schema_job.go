@@ -14,6 +14,9 @@ import (
 // Its state is the number of items so far, as a uvarint, and the key at which the scan continues.
 const schemaJobName = "scan"
 
+// endOfScanKey is greater than every key of a tree.
+var endOfScanKey = bytes.Repeat([]byte{0xff}, trie.MaxKeyBytes+1)
+
 // encodeFirstScanState returns nil if c has no running task.
 func encodeFirstScanState(c *catalog.Catalog) []byte {
 	if len(c.Running) == 0 {
@@ -106,8 +109,8 @@ func (e *execution) continueSchemaJob(j *job) {
 	j.state = append(binary.AppendUvarint(nil, doneCount), nextKey...)
 	// A violation can end the scan early.
 	hasEnded := func() bool { return e.nextCatalog != e.catalog && e.nextCatalog.IsScanNew }
-	if nextKey == nil && !hasEnded() {
-		e.finishScan(task)
+	if nextKey == nil && !hasEnded() && !e.finishScan(task) && task.Kind != catalog.ClearTree {
+		j.state = append(j.state, endOfScanKey...) // The next step must visit no document again.
 	}
 	if hasEnded() {
 		j.state = encodeFirstScanState(e.nextCatalog)
@@ -115,9 +118,14 @@ func (e *execution) continueSchemaJob(j *job) {
 }
 
 func (e *execution) executeTask(task catalog.Task, documents []*document) {
-	if task.Kind == catalog.CheckUnique {
+	switch task.Kind {
+	case catalog.CheckUnique:
 		e.checkUniqueness(task, documents)
 		return
+	case catalog.FinishDeletions:
+		e.deleteIfOwnerIsDeleted(e.collectionsByName[task.Collection], documents)
+		return
+	default:
 	}
 	for _, d := range documents {
 		if task.Kind != catalog.EraseFields {
@@ -158,8 +166,9 @@ func (e *execution) checkUniqueness(task catalog.Task, documents []*document) {
 	}
 }
 
-// finishScan starts the tasks that follow those of a scan, one of which is task.
-func (e *execution) finishScan(task catalog.Task) {
+// finishScan starts the tasks that follow those of a scan, one of which is task. It returns false if the public schema would then be too
+// large, which only RulesVersion2 has admitted. The tasks keep running, without items, until an admin sends a smaller schema.
+func (e *execution) finishScan(task catalog.Task) (isFinished bool) {
 	// What a scan has removed may have been taken down before, when no purge could erase it.
 	switch task.Kind {
 	case catalog.ClearTree:
@@ -168,7 +177,11 @@ func (e *execution) finishScan(task catalog.Task) {
 		e.recordTakedown(e.collectionsByName[task.Collection])
 	default:
 	}
-	e.advanceCatalog(e.nextCatalog.FinishScan())
+	next, err := e.nextCatalog.FinishScan()
+	if err == nil {
+		e.nextCatalog = next
+	}
+	return err == nil
 }
 
 func (e *execution) advanceCatalog(next *catalog.Catalog, err error) {

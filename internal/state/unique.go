@@ -25,17 +25,22 @@ func (e *execution) claimUniqueValues(d *document) *rejection {
 	return nil
 }
 
+// uniqueKeyCache holds the sorted keys of documents in one index, while none of them changes.
+type uniqueKeyCache map[*document][][]byte
+
 // claimValues takes the values of d in a unique index, or returns another document that has them.
 func (e *execution) claimValues(index *schema.Index, d *document) (holder *document) {
-	c := d.collection
+	c, cache := d.collection, uniqueKeyCache{}
 	for _, key := range e.getUniqueKeys(index, d) {
-		e.addWorkBytes(readOverheadBytes + len(key))
+		if e.addWorkBytes(readOverheadBytes + len(key)); e.err != nil {
+			return nil
+		}
 		prefix := index.GetDeclaredPrefix(key)
 		claim := uniqueClaim{index, string(prefix)}
 		claimant := c.uniqueClaims[claim]
 		if claimant == nil {
-			holder = e.findStoredHolder(index, prefix, d)
-		} else if claimant != d && e.hasKeyWithPrefix(claimant, index, prefix) {
+			holder = e.findStoredHolder(cache, index, prefix, d)
+		} else if claimant != d && e.hasKeyWithPrefix(cache, claimant, index, prefix) {
 			holder = claimant
 		}
 		if holder != nil {
@@ -47,25 +52,42 @@ func (e *execution) claimValues(index *schema.Index, d *document) (holder *docum
 	return nil
 }
 
+// addUniqueWork adds work that versions before RulesVersion3 did not count.
+func (e *execution) addUniqueWork(byteCount int) {
+	if e.rules >= RulesVersion3 {
+		e.addWorkBytes(byteCount)
+	}
+}
+
 // findStoredHolder returns a document other than d that had a key with prefix in index before the group and
 // still has, or nil. Only an index whose uniqueness is being checked can have several such keys.
-func (e *execution) findStoredHolder(index *schema.Index, prefix []byte, d *document) (holder *document) {
+func (e *execution) findStoredHolder(cache uniqueKeyCache, index *schema.Index, prefix []byte, d *document) (holder *document) {
+	e.addUniqueWork(WorkUnitBytes)
 	e.recordError(e.snapshot.Tree(index.Tree).ScanKeys(trie.NewPrefixRange(prefix), false, 0, func(key []byte) bool {
-		if other := e.loadDocument(d.collection, index.AppendPrimaryKey(nil, key)); other != d && e.hasKeyWithPrefix(other, index, prefix) {
+		if other := e.loadDocument(d.collection, index.AppendPrimaryKey(nil, key)); other != d && e.hasKeyWithPrefix(cache, other, index, prefix) {
 			holder = other
 		}
-		return holder == nil
+		return holder == nil && e.err == nil
 	}))
 	return holder
 }
 
-// getUniqueKeys returns the current keys of d in a unique index, which has no embedded count.
+// getUniqueKeys returns the current keys of d, sorted, in a unique index, which has no embedded count.
 func (e *execution) getUniqueKeys(index *schema.Index, d *document) [][]byte {
 	e.getValues(d, &d.current)
 	var builder keyBuilder
-	return builder.buildKeys(index, d, &d.current)
+	keys := builder.buildKeys(index, d, &d.current)
+	e.addUniqueWork(len(builder.buffer)) // It includes the keys of repeated elements.
+	return keys
 }
 
-func (e *execution) hasKeyWithPrefix(d *document, index *schema.Index, prefix []byte) bool {
-	return slices.ContainsFunc(e.getUniqueKeys(index, d), func(key []byte) bool { return bytes.HasPrefix(key, prefix) })
+func (e *execution) hasKeyWithPrefix(cache uniqueKeyCache, d *document, index *schema.Index, prefix []byte) bool {
+	keys, isCached := cache[d]
+	if !isCached {
+		keys = e.getUniqueKeys(index, d)
+		cache[d] = keys
+		e.addUniqueWork((1+len(keys))*readOverheadBytes + max(len(d.primaryValue), len(d.current.body)))
+	}
+	position, _ := slices.BinarySearchFunc(keys, prefix, bytes.Compare)
+	return position < len(keys) && bytes.HasPrefix(keys[position], prefix)
 }

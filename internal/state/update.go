@@ -19,6 +19,10 @@ func (e *execution) mergeStoredValues(d *document, removed write.FieldSet, value
 		if number >= len(values) || values[number] != nil || !c.Fields[number].Optional {
 			return rejectf(write.InvalidDocument, "the update removes field %d of %q, expected an optional field that it does not set", number, c.Name)
 		}
+		// The client means the field that has taken the name of this placeholder, and that field would keep its value.
+		if field := c.Fields[number]; e.rules >= RulesVersion3 && field.IsDropped && field.Name == schema.GetDropMarker(number) {
+			return rejectf(write.InvalidDocument, "the update removes dropped field %d of %q, whose name is in use again", number, c.Name)
+		}
 	}
 	for number, stored := range e.getValues(d, &d.current) {
 		if values[number] == nil && !removed.Contains(number) && !c.Fields[number].IsDropped {

@@ -81,3 +81,20 @@ func TestUpdateIsChargedForTheStoredBytes(t *testing.T) {
 	f.expectStatus(write.InvalidDocument, "admin", f.newUpdate("notes", fields{"id": 1, "second": strings.Repeat("x", 40_000)}))
 	f.expectStatus(write.TooExpensive, "admin", slices.Repeat([]write.Operation{f.newUpdate("notes", fields{"id": 1})}, 1000)...)
 }
+
+func TestRemovalOfADroppedFieldWhoseNameIsInUseAgainIsRejected(t *testing.T) {
+	f := newDefaultFixture(t)
+	staleRemoval := f.newUpdate("settings", fields{"owner": "ann", "theme": nil})
+	original, dropped := f.machine.GetSchema().CopyDefinition(), f.machine.GetSchema().CopyDefinition()
+	dropped.Collections[1].Fields, dropped.Drop = dropped.Collections[1].Fields[:1], []string{"settings.theme"}
+	f.expectStatus(write.Applied, "admin", f.newSetSchema(dropped))
+	f.expectStatus(write.Applied, "ann", staleRemoval)
+
+	f.expectStatus(write.Applied, "admin", f.newSetSchema(original))
+	f.expectStatus(write.Applied, "ann", f.newPut("settings", fields{"owner": "ann", "theme": 1}))
+	f.expectStatus(write.InvalidDocument, "ann", staleRemoval)
+	f.expectStatus(write.Applied, "ann", f.newUpdate("settings", fields{"owner": "ann", "theme": nil}))
+	if theme := f.readFields("settings", "ann")["theme"]; theme != nil {
+		t.Errorf("theme is %v, expected it to be absent", theme)
+	}
+}

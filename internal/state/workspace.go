@@ -111,6 +111,8 @@ type collection struct {
 
 	// uniqueClaims maps a unique index and a declared prefix to the last document that took it in this block.
 	uniqueClaims map[uniqueClaim]*document
+	// ownersWithoutAccount holds the owners that had no account when the group gave them a document.
+	ownersWithoutAccount map[string]bool
 	// mayHaveTombstones is nil until the block needs it.
 	mayHaveTombstones *bool
 	hasTakedown       bool
@@ -120,7 +122,7 @@ type collection struct {
 
 func newCollection(definition *schema.Collection) *collection {
 	c := &collection{
-		Collection: definition, documents: map[string]*document{}, uniqueClaims: map[uniqueClaim]*document{},
+		Collection: definition, documents: map[string]*document{}, uniqueClaims: map[uniqueClaim]*document{}, ownersWithoutAccount: map[string]bool{},
 		corePartCount: 1 + len(definition.Embedded), copies: newCopyWriter(definition), tiersTree: definition.GetTiersTree(),
 	}
 	for _, index := range definition.Indexes {
@@ -146,6 +148,7 @@ func (c *collection) reset() {
 	c.keySearch = nil
 	clear(c.documents)
 	clear(c.uniqueClaims)
+	clear(c.ownersWithoutAccount)
 	c.dirty, c.requested = c.dirty[:0], c.requested[:0]
 	c.partsLoadedCount, c.mayHaveTombstones, c.hasTakedown = 0, nil, false
 	for _, writer := range c.writers {

@@ -144,8 +144,8 @@ func (e *execution) visitRuleDocuments(source documentSource, named namedDocumen
 	if kind != write.Put && kind != write.Update {
 		return
 	}
-	values, err := e.splitOperation(c, named.operation)
-	if err != nil || kind == write.Update && e.mergeStoredValues(named.document, named.operation.Removed, values) != nil {
+	values := e.getProposedValues(named)
+	if values == nil {
 		return
 	}
 	for _, rule := range c.LookupRules {

@@ -179,3 +179,53 @@ func FuzzChange(f *testing.F) {
 		}
 	})
 }
+
+func TestChangeThatSuspendsAUniqueConstraintIsRefused(t *testing.T) {
+	const byScore, unique = `{"name": "by_score", "fields": ["score"]}`, `{"name": "u", "fields": ["score", "time"], "unique": true}`
+	const renamed = `{"name": "v", "fields": ["score", "time"], "unique": true, "countable": true}`
+	propose := func(indexes string, edits ...string) *schema.Schema {
+		if !strings.Contains(indexes, `"u"`) {
+			edits = append(edits, `"drop": []`, `"drop": ["posts/u"]`)
+		}
+		return editSample(t, append(edits, byScore, byScore+", "+indexes)...)
+	}
+	current := must(catalog.New(propose(unique)))
+	building := must(current.Change(propose(unique + ", " + renamed)))
+	_, built := finishTasks(building)
+	for name, test := range map[string]struct {
+		current   *catalog.Catalog
+		indexes   string
+		isRefused bool
+	}{
+		"countable":                    {current, `{"name": "u", "fields": ["score", "time"], "unique": true, "countable": true}`, true},
+		"sum":                          {current, `{"name": "u", "fields": ["score", "time"], "unique": true, "sum": "score"}`, true},
+		"other order":                  {current, `{"name": "u", "fields": ["time", "score"], "unique": true}`, true},
+		"more fields":                  {current, `{"name": "u", "fields": ["score", "time", "owner"], "unique": true}`, true},
+		"fewer fields":                 {current, `{"name": "u", "fields": ["score"], "unique": true}`, true},
+		"other name":                   {current, renamed, true},
+		"unique moves to a new index":  {current, `{"name": "u", "fields": ["score", "time"]}, ` + renamed, true},
+		"dropped before the new build": {building, renamed, true},
+		"dropped after the new build":  {built, renamed, false},
+		"rebuilt beside a finished":    {built, `{"name": "u", "fields": ["time", "score"], "unique": true}, ` + renamed, false},
+		"rebuilt without unique":       {current, `{"name": "u", "fields": ["time", "score"]}`, false},
+		"other fields":                 {current, `{"name": "u", "fields": ["owner"], "unique": true}`, false},
+	} {
+		_, err := test.current.Change(propose(test.indexes))
+		if (err != nil) != test.isRefused || err != nil && (!errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), "would accept duplicates")) {
+			t.Errorf("%s: error is %v, expected a refusal: %t", name, err, test.isRefused)
+		}
+		if _, err := test.current.ChangeUnderVersion2(propose(test.indexes)); err != nil {
+			t.Errorf("%s: rules version 2 gives the error %v, expected none", name, err)
+		}
+	}
+}
+
+func TestEmbeddedValueCannotTakeTheNameOfADroppedField(t *testing.T) {
+	dropBio := []string{`, {"name": "bio", "type": "string", "min_bytes": 1, "max_bytes": 9}`, "", `"drop": []`, `"drop": ["users.bio"]`}
+	proposed := editSample(t, append(dropBio, `"name": "users",`, `"name": "users", "embedded": [{"name": "bio", "count": "posts", "by": "owner"}],`)...)
+	for _, current := range []*catalog.Catalog{newSampleCatalog(), must(newSampleCatalog().Change(editSample(t, dropBio...)))} {
+		if _, err := current.Change(proposed); !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), "choose another name") {
+			t.Errorf("error is %v, expected a request for another name", err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,6 +15,22 @@ const maxStateBytes = trie.MaxPartBytes / 2
 // Change returns the catalog in which proposed is declared. What both schemas have in common is retained,
 // finished or not, so a change may amend or revert one that is running.
 func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
+	next, err := c.planChange(proposed, true)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(checkLargestSchema(next.Declared, clearPrivateKeys), checkUniquenessContinues(c, next), checkFieldNamesRemain(c, next)); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// ChangeUnderVersion2 is Change as rules version 2 defines it. It replays the logs of that version, so it must not change.
+func (c *Catalog) ChangeUnderVersion2(proposed *schema.Schema) (*Catalog, error) {
+	return c.planChange(proposed, false)
+}
+
+func (c *Catalog) planChange(proposed *schema.Schema, plansOwnerTasks bool) (*Catalog, error) {
 	definition, err := c.alignDefinition(proposed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", schema.ErrInvalidSchema, err)
@@ -22,13 +39,16 @@ func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
 	if next.Declared, err = schema.Compile(definition); err != nil {
 		return nil, err
 	}
-	if err := checkLargestActiveSchema(definition); err != nil {
+	if err := checkLargestSchema(next.Declared, func(*schema.Definition) {}); err != nil {
 		return nil, err
 	}
 	p := planner{c, next}
 	p.planCleanup()
 	for _, collection := range next.Declared.Collections {
-		p.planCollection(findCollection(c.Active, collection.Name), collection)
+		active := findCollection(c.Active, collection.Name)
+		if p.planCollection(active, collection); plansOwnerTasks && active != nil && collection.OwnerField != nil {
+			p.planBuild(Task{Kind: FinishDeletions, Collection: collection.Name}, active.OwnerField != nil && active.OwnerField.Number == collection.OwnerField.Number)
+		}
 	}
 	p.skipEmptyScans()
 	if err := next.continueFrom(c); err != nil {
@@ -38,17 +58,6 @@ func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
 		return nil, fmt.Errorf("%w: the schema and the tasks of its change have %d bytes, expected at most %d", schema.ErrInvalidSchema, len(next.encodedState), maxStateBytes)
 	}
 	return next, nil
-}
-
-// checkLargestActiveSchema ensures that no later stage of the change exceeds the size of a schema. It modifies definition.
-func checkLargestActiveSchema(definition schema.Definition) error {
-	for _, collection := range definition.Collections {
-		for number := range collection.Indexes {
-			collection.Indexes[number].Backfill = schema.BackfillRunning
-		}
-	}
-	_, err := schema.Compile(definition)
-	return err
 }
 
 // planner lists the tasks of next, whose Declared schema is aligned with the Active one of current.

@@ -24,6 +24,8 @@ const (
 	TrimEntries TaskKind = "trim_entries"
 	// EraseFields removes the values of the dropped fields from each document.
 	EraseFields TaskKind = "erase_fields"
+	// FinishDeletions deletes each document whose new owner field names a deleted account.
+	FinishDeletions TaskKind = "finish_deletions"
 	// ClearTree deletes each leaf of the tree Name. Of schema.TombstonesName, it deletes only those of Collection.
 	ClearTree TaskKind = "clear_tree"
 )
@@ -86,6 +88,11 @@ func (s *State) hasTask(kind TaskKind, collection, name string) bool {
 	return s.containsTask(func(task Task) bool { return task == Task{Kind: kind, Collection: collection, Name: name} })
 }
 
+// HasNewOwnerField reports whether a FinishDeletions task remains.
+func (s *State) HasNewOwnerField() bool {
+	return s.containsTask(func(task Task) bool { return task.Kind == FinishDeletions })
+}
+
 func (s *State) isClearing(treeName string) bool {
 	return s.containsTask(func(task Task) bool { return task.Kind == ClearTree && task.Name == treeName })
 }
@@ -123,7 +130,7 @@ func (c *Catalog) getRank(task Task) int {
 	if task.Kind == ClearTree && slices.ContainsFunc(listTrees(findCollection(c.Declared, task.Collection)), isReused) {
 		return 0
 	}
-	return slices.Index([]TaskKind{BuildIndex, CheckUnique, BuildEmbedded, TrimEntries, BuildPins, EraseFields, ClearTree}, task.Kind)
+	return slices.Index([]TaskKind{BuildIndex, CheckUnique, FinishDeletions, BuildEmbedded, TrimEntries, BuildPins, EraseFields, ClearTree}, task.Kind)
 }
 
 // startScan moves the next tasks from Pending to Running, which is empty. All indexes of a collection share a scan.
@@ -199,7 +206,8 @@ func (c *Catalog) clone() *Catalog {
 	return &Catalog{Declared: c.Declared, State: State{slices.Clone(c.Running), slices.Clone(c.Pending), slices.Clone(c.Violations), c.DroppedCollections}}
 }
 
-// FinishScan returns the catalog after the Running tasks have passed their last item.
+// FinishScan returns the catalog after the Running tasks have passed their last item. It fails only for a change that
+// Change would have refused, and whose next public schema is too large.
 func (c *Catalog) FinishScan() (*Catalog, error) {
 	next := c.clone()
 	next.Running = nil

@@ -59,7 +59,8 @@ type derivation struct {
 	consume func(derivedTree) error
 	now     time.Time
 	// stored is the state that Check compares with, or nil.
-	stored TreeSource
+	stored         TreeSource
+	onDeletedOwner func(owner string)
 
 	documentCount atomic.Int64
 	onProgress    func(Progress)
@@ -73,7 +74,7 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	d := &derivation{
-		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, stored: options.stored, onProgress: options.OnProgress,
+		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, stored: options.stored, onProgress: options.OnProgress, onDeletedOwner: options.OnDeletedOwner,
 		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)),
 	}
 	for _, collection := range dataSchema.Collections {
@@ -103,12 +104,14 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	if err := readers.Wait(); err != nil {
 		return 0, err
 	}
+	if err := d.resolveDeletedOwners(); err != nil {
+		return 0, err
+	}
 	for _, t := range d.tables {
 		runTask(&builders, func() error { return d.derivePrimaryIndex(t) })
 		runTask(&builders, func() error { return d.deriveSecondaryIndexes(t) })
 		runTask(&builders, func() error { return d.deriveDanglingCounts(t) })
 		runTask(&builders, func() error { return d.checkTombstones(t) })
-		runTask(&builders, func() error { return d.checkOwners(t) })
 	}
 	runTask(&builders, d.deriveDeletionJobs)
 	err := builders.Wait()

@@ -38,6 +38,9 @@ type Options struct {
 	Now time.Time
 	// OnProgress, if not nil, is called repeatedly, from one goroutine at a time.
 	OnProgress func(Progress)
+	// OnDeletedOwner, if not nil, receives each account whose deletion is done and that owns a document, as after a
+	// change of an owner field. Load stores that deletion as running.
+	OnDeletedOwner func(owner string)
 	// SortBufferBytes is the size of one sort buffer, of which each core uses about three.
 	// 0 selects 16 MiB.
 	SortBufferBytes int

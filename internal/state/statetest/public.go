@@ -3,6 +3,7 @@ package statetest
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -30,8 +31,29 @@ func CheckPublicTrees(snapshot *store.Snapshot, s *schema.Schema) error {
 				return err
 			}
 		}
+		if err := compareCopies(snapshot, collection, expected[collection.Primary().Tree]); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// compareCopies checks each copy in the frequent tree of collection against the expected, sorted entries of its primary index.
+func compareCopies(snapshot *store.Snapshot, collection *schema.Collection, entries []trie.Leaf) error {
+	copies, err := readLeaves(snapshot, collection.GetFrequentTree())
+	for _, leaf := range copies {
+		position, isFound := slices.BinarySearchFunc(entries, leaf.Key[1:], func(entry trie.Leaf, key []byte) int { return bytes.Compare(entry.Key, key) })
+		if !isFound || !bytes.Equal(getPublicValue(collection.Primary(), leaf.Value), entries[position].Value) {
+			return fmt.Errorf("tree %q: the copy %q with parts %q differs from its entry", collection.GetFrequentTree(), leaf.Key, leaf.Value.AppendData(nil))
+		}
+	}
+	return err
+}
+
+// getPublicValue returns the parts of value that index describes.
+func getPublicValue(index *schema.Index, value trie.Value) trie.Value {
+	parts := value.AppendData(nil)
+	return trie.NewValue(parts[:min(len(parts), index.PartCount)]...)
 }
 
 func compareIndex(snapshot *store.Snapshot, index *schema.Index, expected []trie.Leaf) error {
@@ -40,8 +62,7 @@ func compareIndex(snapshot *store.Snapshot, index *schema.Index, expected []trie
 		return err
 	}
 	for position, leaf := range leaves {
-		parts := leaf.Value.AppendData(nil)
-		leaves[position].Value = trie.NewValue(parts[:min(len(parts), index.PartCount)]...)
+		leaves[position].Value = getPublicValue(index, leaf.Value)
 		if index.Unique && position > 0 && bytes.HasPrefix(leaves[position-1].Key, index.GetDeclaredPrefix(leaf.Key)) {
 			return fmt.Errorf("unique index %q has the keys %q and %q", index.Tree, leaves[position-1].Key, leaf.Key)
 		}

@@ -71,7 +71,10 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 		return err
 	}
 	onProgress, finishProgress := newLoadProgress(progress, "checking")
-	documentCount, err := bulkload.Check(ctx, paths.Data, current, view, bulkload.Options{Now: time.Now(), OnProgress: onProgress})
+	var deletedOwners []string
+	documentCount, err := bulkload.Check(ctx, paths.Data, current, view, bulkload.Options{
+		Now: time.Now(), OnProgress: onProgress, OnDeletedOwner: func(owner string) { deletedOwners = append(deletedOwners, owner) },
+	})
 	finishProgress()
 	if err != nil {
 		return err
@@ -81,6 +84,9 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 		fmt.Fprintf(output, "schema:       what these tasks of a change have yet to build or remove was not checked: %v\n", tasks)
 	}
 	fmt.Fprintln(output, "documents:    none has a tombstone or is dated in the future")
+	for _, owner := range deletedOwners {
+		fmt.Fprintf(output, "accounts:     a changed owner_field gives documents to the deleted account %q; `account delete` deletes them\n", owner)
+	}
 	return nil
 }
 

@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// checkLargestSchema ensures that the schema that derive makes of declared has a valid size while all its indexes are being built.
+func checkLargestSchema(declared *schema.Schema, derive func(*schema.Definition)) error {
+	definition := declared.CopyDefinition()
+	for _, collection := range definition.Collections {
+		for number := range collection.Indexes {
+			collection.Indexes[number].Backfill = schema.BackfillRunning
+		}
+	}
+	derive(&definition)
+	if _, err := schema.Compile(definition); err != nil {
+		return fmt.Errorf("with the keys that the cluster adds: %w", err)
+	}
+	return nil
+}
+
+// checkUniquenessContinues fails if both catalogs forbid equal values in some fields, and only current checks every write for them.
+func checkUniquenessContinues(current, next *Catalog) error {
+	isEnforced := func(index *schema.Index) bool { return index.Unique && !index.Backfilling }
+	for _, declared := range next.Declared.Collections {
+		previous := findCollection(current.Active, declared.Name)
+		if previous == nil {
+			continue
+		}
+		remainsEnforced := func(constraint *schema.Index) bool {
+			return slices.ContainsFunc(findCollection(next.Active, declared.Name).Indexes, func(index *schema.Index) bool {
+				return isEnforced(index) && containsFields(constraint, index)
+			})
+		}
+		for _, stored := range previous.Indexes {
+			for _, index := range declared.Indexes {
+				if isEnforced(stored) && index.Unique &&
+					(containsFields(index, stored) && !remainsEnforced(index) || containsFields(stored, index) && !remainsEnforced(stored)) {
+					return fmt.Errorf("%w: collection %q would accept duplicates until unique index %q is built; keep index %q as it is, "+
+						"add the new one under another name, and drop the old one when that change is finished", schema.ErrInvalidSchema, declared.Name, index.Name, stored.Name)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// containsFields reports whether each declared field of subset is one of index. If subset is unique, index then is too.
+func containsFields(index, subset *schema.Index) bool {
+	return !slices.ContainsFunc(subset.Columns[:subset.DeclaredCount], func(column schema.Column) bool {
+		return !slices.ContainsFunc(index.Columns[:index.DeclaredCount], func(other schema.Column) bool { return other.Field.Number == column.Field.Number })
+	})
+}
+
+// checkFieldNamesRemain fails if an embedded value of next takes the name of a dropped field, which an app must still find absent.
+func checkFieldNamesRemain(current, next *Catalog) error {
+	for _, declared := range next.Declared.Collections {
+		previous := findCollection(current.Declared, declared.Name)
+		for _, embedded := range declared.Embedded {
+			if previous != nil && slices.ContainsFunc(previous.Fields, func(field *schema.Field) bool { return field.Name == embedded.Name }) {
+				return fmt.Errorf("%w: collection %q: embedded value %q has the name of a dropped field, which apps may still read; choose another name",
+					schema.ErrInvalidSchema, declared.Name, embedded.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package state_test
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
+)
+
+const (
+	aliasCount        = 256
+	aliasesSchemaJSON = `{"version": 1, "collections": [{"name": "users", "primary_key": ["id"], "indexes": [{"name": "by_alias", "fields": ["aliases"], "unique": true}],
+		"fields": [{"name": "id", "type": "int"}, {"name": "aliases", "type": "string_array", "max_bytes": 8, "max_items": 256}]}]}`
+)
+
+func (f *fixture) newAliasesPut(id int, getAlias func(index int) int) write.Operation {
+	aliases := make([]string, aliasCount)
+	for index := range aliases {
+		aliases[index] = fmt.Sprint(getAlias(index))
+	}
+	return f.newPut("users", fields{"id": id, "aliases": aliases})
+}
+
+// The allocated bytes stand for the time, because each key that the check builds is allocated.
+func TestWorkBoundsTheKeysThatAUniqueCheckBuilds(t *testing.T) {
+	const holderCount, maxBytesPerWorkByte = 64, 16
+	for name, getOperations := range map[string]func(*fixture) []write.Operation{
+		"one former holder": func(f *fixture) (operations []write.Operation) {
+			for round := range 60 {
+				operations = append(operations, f.newAliasesPut(round%2, func(index int) int { return round%3*aliasCount + index }))
+			}
+			return operations
+		},
+		"many former holders": func(f *fixture) (operations []write.Operation) {
+			for round := range 2 {
+				for id := range holderCount {
+					operations = append(operations, f.newAliasesPut(id, func(index int) int { return (round*holderCount+id)*aliasCount + index }))
+				}
+			}
+			for id := range holderCount {
+				operations = append(operations, f.newAliasesPut(holderCount+id, func(index int) int { return index*holderCount + id }))
+			}
+			// The rejection leaves only the work of the checks.
+			return append(operations, operations[len(operations)-1], write.Operation{Kind: write.Check, Collection: "unknown"})
+		},
+	} {
+		f := newFixture(t, schematest.Parse(t, aliasesSchemaJSON), state.Options{MaxBlockWork: 1 << 20})
+		signed := f.signWrite("admin", getOperations(f)...)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		effects := f.executeBlock(signed)
+		runtime.ReadMemStats(&after)
+		if status := effects.Outcomes[0].Result.Status; status != write.Applied && status != write.UnknownCollection {
+			t.Fatalf("%s: status is %v, expected each put to pass", name, status)
+		}
+		if allocatedBytes := int(after.TotalAlloc - before.TotalAlloc); allocatedBytes > maxBytesPerWorkByte*effects.WorkBytes {
+			t.Errorf("%s: allocated %d bytes for a work of %d, expected at most %d times as many", name, allocatedBytes, effects.WorkBytes, maxBytesPerWorkByte)
+		}
+	}
+}
