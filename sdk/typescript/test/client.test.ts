@@ -1,5 +1,6 @@
 // Retries, input checks and encodings, on recorded responses.
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -8,6 +9,8 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { Deadline } from "../src/client/deadline.js";
+import { EndpointPool } from "../src/client/failover.js";
 import { TimeEstimator } from "../src/verifier/freshness.js";
 import { createCryptoProvider } from "../src/crypto.js";
 import {
@@ -127,6 +130,86 @@ test("a failed call reports its most informative error and leaves the session as
   assert.deepEqual([codes, session.height], [["unavailable", "invalid_proof", "stale_root"], 0]);
 });
 
+test("a refusal that too few endpoints confirm is not the error of a call", async () => {
+  const { session } = createMockClient([refuseWith(3, 400), resetConnection, resetConnection], { maxAttempts: 6 });
+  await assert.rejects(readFeed(session, FEED), { code: "unavailable" });
+});
+
+test("a call that ends without a hedge makes the next one start at another endpoint", async () => {
+  for (const [options, createSignal] of [
+    [{ timeoutMs: 100, maxAttempts: 1 }, () => undefined],
+    [{}, () => AbortSignal.timeout(50)],
+  ] as const) {
+    const behaviors = [answerHonestly, neverAnswer];
+    const { session, requests } = createMockClient(behaviors, options);
+    await readFeed(session, FEED);
+    behaviors[0] = neverAnswer;
+    for (let call = 0; call < 2; call++) await assert.rejects(readFeed(session, FEED, { signal: createSignal() }), { code: "unavailable" });
+    assert.deepEqual(requests, [0, 0, 1]);
+  }
+});
+
+/** Returns a pool with one mock endpoint for each behavior. Its calls return the URL that answered. */
+function createMockPool(behaviors: Behavior[]) {
+  const pool = new EndpointPool({
+    endpoints: behaviors.map((_, index) => `http://${index}.invalid`),
+    fetch: (url, { signal }) => (behaviors[parseInt(new URL(url).hostname)] as Behavior)(url, signal),
+    maxAttempts: Infinity,
+    minHedgeDelayMs: 1,
+    onFailure: undefined,
+  });
+  const prepare = () => ({ body: new Uint8Array(), verify: (_: Uint8Array, endpoint: string) => Promise.resolve(endpoint) });
+  const call = (timeoutMs: number, preferredEndpoint?: string) => {
+    const deadline = new Deadline(timeoutMs, undefined);
+    return pool.call({ path: "/v1/query", prepare, preferredEndpoint }, deadline).finally(deadline.dispose);
+  };
+  return { pool, call };
+}
+
+test("a call is hedged however slow the earlier responses were", async () => {
+  const { pool, call } = createMockPool([neverAnswer, answerHonestly]);
+  pool.latencyMs = 20_000;
+  assert.equal(await call(30_000), "http://1.invalid");
+});
+
+test("no refusal of a leased height is final until the lease's replica has refused", async () => {
+  let refusalCount = 0;
+  const refuse: Behavior = (url, signal) => {
+    refusalCount++;
+    return refuseWith(5, 410)(url, signal);
+  };
+  const stall: Behavior = (url, signal) => (refusalCount < 4 ? neverAnswer : answerHonestly)(url, signal);
+  const behaviors = [stall, refuse, refuse];
+  const { pool, call } = createMockPool(behaviors);
+  pool.latencyMs = 0;
+  assert.equal(await call(30_000, "http://0.invalid"), "http://0.invalid");
+  behaviors[0] = neverAnswer;
+  await assert.rejects(call(500, "http://0.invalid"), { code: "unavailable" });
+  behaviors[0] = refuse;
+  await assert.rejects(call(30_000, "http://0.invalid"), { code: "not_retained" });
+});
+
+test("a client that only reads refreshes its endpoints, and repeats a refresh that fails", async () => {
+  let [monotonicMs, refreshCount] = [0, 0];
+  const client = createVectorClient(file, honest, {
+    maxAgeMs: 3_600_000,
+    // This is below the interval between two refreshes.
+    timeoutMs: 500,
+    clock: { getWallTime: () => honest.now / 1000, getMonotonicTime: () => monotonicMs },
+    fetch: (url) => {
+      if (url.includes("/v1/endpoints")) refreshCount++;
+      return Promise.resolve(answerFromVector(honest, url));
+    },
+  });
+  monotonicMs = 300_000;
+  for (let readCount = 0; refreshCount < 2 && readCount < 500; readCount++) {
+    await readFeed(client.createSession(), FEED);
+    await sleep(20);
+  }
+  client.close();
+  assert.equal(refreshCount, 2);
+});
+
 test("three refusals end a call, and overload gets few retries", async () => {
   const refusing = createMockClient([refuseWith(3, 400), refuseWith(3, 400)]);
   await assert.rejects(readFeed(refusing.session, FEED), { code: "upgrade_required" });
@@ -234,15 +317,44 @@ test("a replica that was removed does not keep a client in its epoch", async () 
   const client = createVectorClient(certificates, vector, {
     endpoints: ["http://removed.invalid", "http://current.invalid"],
     endpointOrder: "listed",
+    maxAttempts: Infinity,
     fetch: (url) => {
-      if (!url.startsWith("http://removed")) return Promise.resolve(answerFromVector(vector, url));
-      if (!url.includes("/v1/epochs")) return refuseWith(7, 503)(url, AbortSignal.abort());
+      // The removed replica is the last to respond before the client asks for transitions.
+      if (!url.startsWith("http://removed") && epochRequestCount === 0) return resetConnection(url, AbortSignal.abort());
+      if (!url.startsWith("http://removed") || !url.includes("/v1/epochs")) return Promise.resolve(answerFromVector(vector, url));
       epochRequestCount++;
       return Promise.resolve(new Response(Uint8Array.of(1, 0)));
     },
   });
   assert.deepEqual([await runCall(client, vector), epochRequestCount], [vector.expected, 1]);
   client.close();
+});
+
+test("a client asks for a later epoch where it saw that, and not at the dead endpoints before it", async () => {
+  const certificates = loadVectorFile("certificates.json");
+  const vector = findVector(certificates, "later epoch with its transition");
+  const epochHosts: string[] = [];
+  const client = createVectorClient(certificates, vector, {
+    endpoints: ["http://dead.invalid", "http://current.invalid"],
+    endpointOrder: "listed",
+    fetch: (url, { signal }) => {
+      if (url.includes("/v1/epochs")) epochHosts.push(new URL(url).hostname);
+      return url.startsWith("http://dead") ? resetConnection(url, signal) : Promise.resolve(answerFromVector(vector, url));
+    },
+  });
+  assert.deepEqual([await runCall(client, vector), epochHosts], [vector.expected, ["current.invalid"]]);
+  client.close();
+});
+
+test("a session that an earlier version saved keeps its unresolved write", () => {
+  const client = new Client(file.cluster);
+  const contentHash = "01".repeat(32);
+  const hashName = (name: string) => createHash("sha256").update(name).digest().readBigUint64BE();
+  const writeId = `0000000000000005${createHash("sha256").update(contentHash, "hex").update("ann").digest("hex")}`;
+  const writes = [{ writeId, account: "ann", expiry: 5, contentHash, targets: ["posts/a/b\0", "/é", "$schema"] }];
+  const session = client.restoreSession(JSON.stringify({ version: 1, cluster_id: client.clusterId, height: 9, writes }));
+  assert.deepEqual(session.listUnresolved(), [writeId]);
+  assert.ok(session.save().includes(`"targets":[${["posts\0a/b\0", "\0é", "\0"].map(hashName).join()}]`), session.save());
 });
 
 for (const encoding of ["identity", "gzip"]) {

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createHash, createPrivateKey, sign } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -404,6 +404,24 @@ test("a delayed write does not override a later one of a restored session", asyn
   assert.deepEqual((await readFeed(session, { liked: true, viewer: "dee" })).posts, []);
 });
 
+test("a saved session carries its unresolved writes to the Go SDK and back", async () => {
+  const session = openClient().createSession();
+  const [first, second] = [
+    await session.prepareWrite(admin, [likePost("carried", "first")]),
+    await session.prepareWrite(admin, [likePost("carried", "second")]),
+  ];
+  const sessionPath = join(directory, "carried.session");
+  writeFileSync(sessionPath, session.save());
+  const flags = ["--cluster", clusterPath, "--key", join(directory, "admin.key"), "--session", sessionPath];
+  execFileSync(EXECUTABLE, ["delete", ...flags, "likes", "owner=carried", "post=first"], { stdio: "pipe" });
+  await assert.rejects(first.send(), { reason: "superseded" });
+  // An app may store the parsed text.
+  const restored = openClient().restoreSession(JSON.stringify(JSON.parse(readFileSync(sessionPath, "utf8"))));
+  assert.ok(restored.listUnresolved().includes(second.writeId));
+  await restored.write(admin, [unlikePost("carried", "second")]);
+  await assert.rejects(second.send(), { reason: "superseded" });
+});
+
 test("an answer that a write of the session overtakes is not delivered", async () => {
   let overtake: (() => Promise<unknown>) | undefined;
   const delayAnswer: Fetch = async (url, init) => {
@@ -543,7 +561,8 @@ test("an app's own hash and signature functions are used", async () => {
 // These two tests are the last, because they change the members.
 test("a client follows a membership change, and a saved session carries the new voters", async () => {
   const session = openClient({ preferVerifiedRoot: false }).createSession();
-  assert.equal((await session.query(selectProfile("ann"))).voterCount, 4);
+  const { voterCount, height } = await session.query(selectProfile("ann"));
+  assert.equal(voterCount, 4);
   execFileSync(EXECUTABLE, ["member", "remove", "3", "--cluster", clusterPath, "--key", join(directory, "admin.key"), "--quorum", "2"], {
     stdio: "pipe",
   });
@@ -553,6 +572,7 @@ test("a client follows a membership change, and a saved session carries the new 
     url.includes("/v1/epochs") ? Promise.reject(new Error("unexpected request")) : fetch(url, init);
   const client = openClient({ fetch: withoutEpochs });
   assert.equal((await client.restoreSession(session.save()).query(selectProfile("ann"))).voterCount, 3);
+  await assert.rejects(client.getSnapshot(height).query(selectProfile("ann")), { code: "not_retained" });
 });
 
 test("a client that uses cluster.json learns of a new replica, and one with its own endpoints does not", async () => {

@@ -33,7 +33,8 @@ export class Client {
 
   /** Continues a session from the result of `Session.save`, usually in a later process. */
   restoreSession(saved: string): Session {
-    return new Session(this.services, decodeSession(saved, this.services.connection.trust));
+    const { trust, crypto } = this.services.connection;
+    return new Session(this.services, decodeSession(saved, trust, crypto.sha256));
   }
 
   /** Returns the snapshot at the height of a recent result or receipt. */

@@ -8,6 +8,7 @@ import { EndpointFollower } from "./endpoints.js";
 import { EndpointPool } from "./failover.js";
 import { type Clock, SYSTEM_CLOCK, TimeEstimator } from "../verifier/freshness.js";
 import { type CallOptions, type ClientOptions, resolveEndpoints, resolveLimits } from "./options.js";
+import { selectFetch } from "./xhr_fetch.js";
 import { type CertifiedHeader, type ClusterManifest, TrustStore } from "../verifier/trust.js";
 
 /** A verification on the same thread delays a reply, so a read is hedged later than in the Go SDK. */
@@ -46,13 +47,15 @@ export class Connection {
     this.time = new TimeEstimator(this.clock);
     const poolOptions = {
       endpoints: resolveEndpoints(options.endpoints ?? manifest.endpoints ?? [], options.endpointOrder),
-      fetch: options.fetch ?? fetch,
+      fetch: options.fetch ?? selectFetch(),
       maxAttempts: this.limits.maxAttempts,
       onFailure: options.onFailure,
     };
-    this.readPool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS });
-    this.epochPool = new EndpointPool(this.readPool.options);
-    this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS });
+    this.epochPool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS });
+    // After a change of members, most endpoints can be dead, and a call has no time for a second search among them.
+    const onResponse = this.epochPool.preferEndpoint.bind(this.epochPool);
+    this.readPool = new EndpointPool({ ...this.epochPool.options, onResponse });
+    this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS, onResponse });
     this.waitPool = new EndpointPool({ ...this.readPool.options, maxAttempts: 1 });
     this.clockChecker = new ClockChecker(this);
     if (!options.endpoints)
@@ -85,7 +88,6 @@ export class Connection {
   async verifyResponse(body: Uint8Array, known: CertifiedHeader | undefined): Promise<{ header: CertifiedHeader; proof: Proof }> {
     const { header, encodedProof } = await this.openResponse(body, known);
     this.trust.checkEpoch(header);
-    this.follower?.refreshIfDue();
     return { header, proof: verifyProof(encodedProof, header.stateRoot, this.crypto.sha256) };
   }
 
@@ -94,11 +96,12 @@ export class Connection {
     const reader = startResponse(body);
     const certificate = reader.readPrefixed();
     const header = certificate.length === 0 && known ? known : await this.trust.verifyCertificate(certificate);
+    this.follower?.refreshIfDue();
     return { header, encodedProof: reader.readRest() };
   }
 
   createTask(intervalMs: number): SharedTask {
-    return new SharedTask(intervalMs, (run) => this.runWithDeadline({}, run));
+    return new SharedTask(intervalMs, (run, isTimed) => this.runWithDeadline({}, run, isTimed));
   }
 
   /** A replica that was removed may have no transitions, so it asks others until one has. */

@@ -44,15 +44,17 @@ export class SharedTask {
 
   constructor(
     private readonly intervalMs: number,
-    private readonly runWithDeadline: (run: (deadline: Deadline) => Promise<void>) => Promise<void>,
+    private readonly runWithDeadline: (run: (deadline: Deadline) => Promise<void>, isTimed: boolean) => Promise<void>,
   ) {}
 
   /** Joins the run in progress, or starts `run` `intervalMs` after the last. Resolves to its error, if any. */
   start(run: (deadline: Deadline) => Promise<void>): Promise<unknown> {
-    return (this.current ??= this.runWithDeadline(async (deadline) => {
-      await deadline.race(undefined, Math.max(0, this.notBefore - performance.now()));
-      await run(deadline);
-    })
+    // The interval can exceed the client's timeout, so it does not count toward that.
+    return (this.current ??= this.runWithDeadline(
+      (deadline) => deadline.race<undefined>(undefined, Math.max(0, this.notBefore - performance.now())),
+      false,
+    )
+      .then(() => this.runWithDeadline(run, true))
       .catch((error: unknown) => error)
       .finally(() => {
         this.current = undefined;

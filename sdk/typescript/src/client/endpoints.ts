@@ -68,9 +68,6 @@ export class EndpointFollower {
 
   private refresh(deadline: Deadline): Promise<void> {
     const { connection } = this;
-    // A failure, as with a replica that lacks the path, waits for the next interval too.
-    this.epoch = connection.trust.signers.epoch;
-    this.dueTime = connection.clock.getMonotonicTime() + REFRESH_INTERVAL_MS;
     const prepare = () => {
       const known = connection.trust.newest;
       const knownHeight = known?.height ?? 0;
@@ -84,6 +81,9 @@ export class EndpointFollower {
         const entry = proof.getTree("$membership").lookup("m", ALL_PARTS);
         const { changes } = entry ? (JSON.parse(decodeUtf8(getPart(entry, 0))) as { changes: MembershipChange[] | null }) : {};
         const endpoints = resolveEndpoints(applyChanges(this.configured, genesis, changes ?? []), connection.options.endpointOrder);
+        // After a failure, the refresh stays due.
+        this.epoch = header.epoch;
+        this.dueTime = connection.clock.getMonotonicTime() + REFRESH_INTERVAL_MS;
         this.height = header.height;
         for (const pool of this.pools) pool.setEndpoints(endpoints);
       };

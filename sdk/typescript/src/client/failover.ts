@@ -16,6 +16,8 @@ export interface PoolOptions {
   readonly maxAttempts: number;
   readonly minHedgeDelayMs: number;
   readonly onFailure: ((endpoint: string, error: ProofjoinError) => void) | undefined;
+  /** Called for each response with status 200, before it is verified. */
+  readonly onResponse?: (endpoint: string) => void;
 }
 
 export interface PoolRequest<T> {
@@ -31,6 +33,9 @@ export class OutdatedError extends ProofjoinError {}
 
 /** A delta failed verification. Two colliding fingerprints also cause that, so its endpoint is avoided only briefly. */
 export class UnmatchedError extends ProofjoinError {}
+
+/** A response that `verify` cannot authenticate, and that says what a refusal of its class says. */
+export class ImpliedRefusalError extends ProofjoinError {}
 
 /** Carries an error that no other replica can change out of `verify`, and ends the call. */
 export class FinalError extends Error {
@@ -108,6 +113,11 @@ export class EndpointPool {
     this.endpoints = urls.map((url) => known.get(url) ?? new Endpoint(url));
   }
 
+  /** Makes `url` the endpoint of the next call, unless it is being avoided. */
+  preferEndpoint(url: string): void {
+    this.current = this.endpoints.find((endpoint) => endpoint.url === url);
+  }
+
   async call<T>(request: PoolRequest<T>, deadline: Deadline): Promise<T> {
     const call = new Call(this, request);
     try {
@@ -128,6 +138,7 @@ export class EndpointPool {
       const received = await readBody(response);
       if (response.status !== 200) return { attempt, error: decodeRefusal(response.status, received) };
       this.latencyMs += (performance.now() - startTime - this.latencyMs) / 8;
+      this.options.onResponse?.(attempt.endpoint.url);
       return { attempt, body: received };
     } catch (error) {
       attempt.controller.abort();
@@ -151,9 +162,9 @@ class Call<T> {
 
   async run(deadline: Deadline): Promise<T> {
     const { maxAttempts, minHedgeDelayMs } = this.pool.options;
-    let hedgeDelayMs = Math.max(minHedgeDelayMs, 3 * this.pool.latencyMs);
+    let hedgeDelayMs = Math.max(minHedgeDelayMs, Math.min(3 * this.pool.latencyMs, MAX_HEDGE_DELAY_MS));
     let nextAttemptTime = 0;
-    while (!deadline.isExpired && !this.isRefused()) {
+    while (!deadline.isExpired) {
       nextAttemptTime = Math.max(nextAttemptTime, this.getDownloadGraceEnd());
       if (this.attemptCount < maxAttempts && performance.now() >= nextAttemptTime) {
         if (this.inFlight.size > 0) hedgeDelayMs = Math.max(hedgeDelayMs, Math.min(2 * hedgeDelayMs, MAX_HEDGE_DELAY_MS));
@@ -176,9 +187,14 @@ class Call<T> {
       } catch (error) {
         if (error instanceof FinalError) throw error.error;
         if (!(error instanceof ProofjoinError)) throw error;
-        nextAttemptTime = performance.now() + this.recordFailure(endpoint, error, "error" in reply);
+        const isRefusal = "error" in reply ? FINAL_REFUSALS.includes(error.code) : error instanceof ImpliedRefusalError;
+        nextAttemptTime = performance.now() + this.recordFailure(endpoint, error, isRefusal);
+        if (isRefusal && (this.isRefused() || (!mayAttempt && this.inFlight.size === 0))) throw error;
       }
     }
+    // The next call must not start at the same endpoint, even if this one has ended before a hedge. Later attempts had less time.
+    const [oldest] = this.inFlight.keys();
+    if (oldest) this.penalizeEndpoint(oldest.endpoint, UNAVAILABLE_PENALTY_MS);
     throw this.worstError ?? new ProofjoinError("unavailable", "no replica answered before the call timed out or was aborted");
   }
 
@@ -211,7 +227,7 @@ class Call<T> {
   /** Prefers an endpoint without an attempt of this call, then a healthy one, then the one in use. */
   private chooseEndpoint(): Endpoint {
     const { endpoints, current } = this.pool;
-    const preferred = endpoints.find(({ url }) => url === this.request.preferredEndpoint);
+    const preferred = this.findPreferred();
     if (preferred && this.attemptCount % 2 === 0) return preferred;
     const busy = [...this.inFlight.keys()].map(({ endpoint }) => endpoint);
     const idle = endpoints.filter((endpoint) => !busy.includes(endpoint));
@@ -234,11 +250,17 @@ class Call<T> {
   /** Returns the delay before the next attempt. */
   private recordFailure(endpoint: Endpoint, error: ProofjoinError, isRefusal: boolean): number {
     const getPrecedence = ({ code }: ProofjoinError) => CLASSES_BY_PRECEDENCE.indexOf(code);
-    if (!this.worstError || getPrecedence(error) >= getPrecedence(this.worstError)) this.worstError = error;
+    // Until a refusal is final, its class is only one replica's word.
+    const outcome = isRefusal
+      ? new ProofjoinError("unavailable", `too few endpoints confirm the refusal of ${endpoint.url}: ${error.message}`, { cause: error })
+      : error;
+    if (!this.worstError || getPrecedence(outcome) >= getPrecedence(this.worstError)) this.worstError = outcome;
     if (error instanceof OutdatedError) return 0;
-    if (isRefusal && FINAL_REFUSALS.includes(error.code)) this.refusers.push(endpoint);
-    endpoint.penalize(error instanceof UnmatchedError ? UNAVAILABLE_PENALTY_MS : (PENALTIES_MS[error.code] ?? DEFAULT_PENALTY_MS));
-    if (this.pool.current === endpoint) this.pool.current = undefined;
+    if (isRefusal) this.refusers.push(endpoint);
+    this.penalizeEndpoint(
+      endpoint,
+      error instanceof UnmatchedError ? UNAVAILABLE_PENALTY_MS : (PENALTIES_MS[error.code] ?? DEFAULT_PENALTY_MS),
+    );
     this.pool.options.onFailure?.(endpoint.url, error);
     this.request.onFailure?.(error);
     const now = performance.now();
@@ -250,10 +272,21 @@ class Call<T> {
     return delayMs;
   }
 
-  /** A refusal is not signed, so it takes three, from a majority of the endpoints or from eight. */
+  private penalizeEndpoint(endpoint: Endpoint, durationMs: number): void {
+    endpoint.penalize(durationMs);
+    if (this.pool.current === endpoint) this.pool.current = undefined;
+  }
+
+  /** A refusal is not signed, so it takes three, from a majority of the endpoints or from eight, including the preferred one. */
   private isRefused(): boolean {
-    const endpointCount = new Set(this.refusers).size;
-    return this.refusers.length >= 3 && (2 * endpointCount > this.pool.endpoints.length || endpointCount >= 8);
+    const refusers = new Set(this.refusers);
+    const preferred = this.findPreferred();
+    if (preferred && !refusers.has(preferred)) return false;
+    return this.refusers.length >= 3 && (2 * refusers.size > this.pool.endpoints.length || refusers.size >= 8);
+  }
+
+  private findPreferred(): Endpoint | undefined {
+    return this.pool.endpoints.find(({ url }) => url === this.request.preferredEndpoint);
   }
 }
 

@@ -13,9 +13,9 @@ import { encodeChangesRequest, encodeQueryRequest, type RootSelector } from "./a
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { type Base, isDelta } from "./delta.js";
-import { FinalError, OutdatedError, UnmatchedError } from "./failover.js";
+import { FinalError, ImpliedRefusalError, OutdatedError, UnmatchedError } from "./failover.js";
 import { ProofCache } from "./proof_cache.js";
-import type { CertifiedHeader } from "../verifier/trust.js";
+import { type CertifiedHeader, RetiredEpochError } from "../verifier/trust.js";
 
 /** The part of the freshness bound that a request reserves for the way back. */
 const TRANSIT_MARGIN = 0.05;
@@ -214,7 +214,10 @@ export class QueryReader {
         : encodeQueryRequest(root, named?.hash, encoded, base?.encodeFingerprints());
       const verify = async (body: Uint8Array, endpoint: string) => {
         const startTime = performance.now();
-        const { header, encodedProof } = await connection.openResponse(body, known);
+        const { header, encodedProof } = await connection.openResponse(body, known).catch((error: unknown) => {
+          if (isFresh || !(error instanceof RetiredEpochError)) throw error;
+          throw new ImpliedRefusalError("not_retained", `the voters that certified height ${scope.height} have retired`, { cause: error });
+        });
         const usedBase = isDelta(encodedProof) ? base : undefined;
         const proof = this.verifyEncodedProof(encodedProof, header, usedBase);
         let value: T;

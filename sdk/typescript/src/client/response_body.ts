@@ -2,7 +2,7 @@ import { Writer } from "../bytes.js";
 
 export const MAX_RESPONSE_BYTES = 64 << 20;
 
-/** The part of a `Response` that the SDK uses. React Native has no `body`. */
+/** The part of a `Response` that the SDK uses. Without a `body`, only its source can end a download that is too long. */
 export interface FetchResponse {
   readonly status: number;
   readonly headers: { get(name: string): string | null };
@@ -32,7 +32,7 @@ export async function readBody(response: FetchResponse): Promise<Uint8Array> {
   return writer.finish();
 }
 
-function checkLength(length: number): void {
+export function checkLength(length: number): void {
   if (length > MAX_RESPONSE_BYTES)
     throw new RangeError(`the response has at least ${length} bytes, expected at most ${MAX_RESPONSE_BYTES}`);
 }

@@ -274,7 +274,7 @@ export class Snapshot implements Querier {
     return this.scope.height;
   }
 
-  /** Fails with `not_retained` once the replicas have dropped the height. */
+  /** Fails with `not_retained` once the replicas have dropped the height, or if its voters retired before its first answer. */
   query<Page>(query: Query<Page>, options: CallOptions = {}): Promise<QueryResult<Page>> {
     return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.runQuery(this.scope, query, deadline));
   }

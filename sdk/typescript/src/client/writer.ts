@@ -1,7 +1,7 @@
 import { ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
 import { formatTimestamp } from "../verifier/value.js";
 import { copyKey, type Key } from "../write/key.js";
-import { copyOperation, encodeOperations, type Operation } from "../write/operation.js";
+import { copyOperation, encodeOperations, hashTarget, type Operation } from "../write/operation.js";
 import { MAX_SUPERSEDED_COUNT, RESULT_RETENTION_MICROSECONDS, type SignedWrite, signWrite, type WriteResult } from "../write/write.js";
 import type { WriteBatcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
@@ -79,9 +79,10 @@ export class SessionWriter {
   private async signNext(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
     const { connection, reader } = this.services;
     const { crypto, time, trust, limits } = connection;
-    const { bytes, targets } = await reader.useSchema({ ...scope, isForWrite: true }, deadline, (schema) =>
+    const encoded = await reader.useSchema({ ...scope, isForWrite: true }, deadline, (schema) =>
       encodeOperations(schema, operations, crypto.sha256),
     );
+    const targets = encoded.targets.map((target) => hashTarget(target, crypto.sha256));
     for (;;) {
       checkUnexpired(deadline);
       const now = time.estimateTime();
@@ -97,7 +98,7 @@ export class SessionWriter {
         continue;
       }
       const expiry = Math.round(now + 1000 * limits.writeLifetimeMs);
-      const signed = await signWrite({ expiry, superseded, operations: bytes }, key, trust.manifest.cluster_id, crypto);
+      const signed = await signWrite({ expiry, superseded, operations: encoded.bytes }, key, trust.manifest.cluster_id, crypto);
       // An app's own signature function can be slow.
       checkUnexpired(deadline);
       const { writeId, contentHash } = signed;
@@ -107,14 +108,15 @@ export class SessionWriter {
   }
 
   /** Returns the writes to `targets` that can still execute, and forgets all whose result is no longer retained. */
-  private findPredecessors(targets: readonly string[]): WriteRecord[] {
+  private findPredecessors(targets: readonly bigint[]): WriteRecord[] {
     const { unresolved } = this.state;
     const { newestTimestamp } = this.services.connection.time;
-    const targetSet = new Set(targets);
+    // An app that parses a saved session and encodes it again rounds the hashes to doubles.
+    const targetSet = new Set(targets.map(Number));
     const predecessors: WriteRecord[] = [];
     for (const record of unresolved.values()) {
       if (record.expiry + RESULT_RETENTION_MICROSECONDS < newestTimestamp) unresolved.delete(record.writeId);
-      else if (record.expiry > newestTimestamp && record.targets.some((target) => targetSet.has(target))) predecessors.push(record);
+      else if (record.expiry > newestTimestamp && record.targets.some((target) => targetSet.has(Number(target)))) predecessors.push(record);
     }
     return predecessors;
   }

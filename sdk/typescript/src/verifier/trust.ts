@@ -16,6 +16,9 @@ export interface CertifiedHeader extends Header {
   readonly voterCount: number;
 }
 
+/** A header names an epoch whose signers have retired. Its code is `stale_root`. */
+export class RetiredEpochError extends ProofjoinError {}
+
 const HEADER_CACHE_SIZE = 64;
 
 /** The newest signer set and the headers that have been verified. */
@@ -61,8 +64,9 @@ export class TrustStore {
 
   /** Throws `stale_root` unless `header` is of the newest known epoch. */
   checkEpoch({ epoch }: Header): void {
-    if (epoch !== this.signers.epoch)
-      throw new ProofjoinError("stale_root", `the header is of epoch ${epoch}, and the client of epoch ${this.signers.epoch}`);
+    if (epoch === this.signers.epoch) return;
+    const message = `the header is of epoch ${epoch}, and the client of epoch ${this.signers.epoch}`;
+    throw epoch < this.signers.epoch ? new RetiredEpochError("stale_root", message) : new ProofjoinError("stale_root", message);
   }
 
   /** Advances from `signers` along `transitions`, and keeps a valid prefix. */

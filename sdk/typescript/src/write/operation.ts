@@ -1,4 +1,5 @@
 // The operations of docs/spec/write.md.
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { binaryToBytes, encodeUtf8, Writer } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { rejectRequest } from "../errors.js";
@@ -110,6 +111,15 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
     }
   }
   return { bytes: writer.finish(), targets: [...targets] };
+}
+
+/** Returns the 64-bit hash by which a saved session of either SDK names one of `EncodedOperations.targets`. */
+export function hashTarget(target: string, sha256: HashFunction): bigint {
+  const separator = target.indexOf("/");
+  const name = target.slice(separator + 1);
+  const isDocument = separator > 0;
+  const preimage = isDocument ? binaryToBytes(`${target.slice(0, separator)}\0${name}`) : encodeUtf8(separator < 0 ? "\0" : `\0${name}`);
+  return BigInt(`0x${bytesToHex(sha256(preimage).subarray(0, 8))}`);
 }
 
 /** Returns the document's primary key. */

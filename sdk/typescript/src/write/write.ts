@@ -1,7 +1,7 @@
 // Signed writes and their results, as in docs/spec/write.md.
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { bytesToBinary, encodeUtf8, Reader, Writer } from "../bytes.js";
-import type { CryptoProvider } from "../crypto.js";
+import type { CryptoProvider, HashFunction } from "../crypto.js";
 import { checkCount } from "../query/template.js";
 import type { Header } from "../verifier/certificate.js";
 import type { Proof } from "../verifier/proof.js";
@@ -78,8 +78,13 @@ export async function signWrite(
   checkCount(content.length + SIGNATURE_BYTES, MAX_WRITE_BYTES, "the byte length of the write");
   const contentHash = crypto.sha256(content);
   const signature = await crypto.signEd25519(concatBytes(encodeUtf8("proofjoin write\0"), contentHash, hexToBytes(clusterId)), key.seed);
-  const resultKey = new Writer().writeUint64(expiry).writeBytes(crypto.sha256(concatBytes(contentHash, encodeUtf8(key.account))));
-  return { expiry, contentHash: bytesToHex(contentHash), writeId: bytesToHex(resultKey.finish()), bytes: concatBytes(content, signature) };
+  const reference = { expiry, contentHash: bytesToHex(contentHash) };
+  return { ...reference, writeId: computeWriteId(reference, key.account, crypto.sha256), bytes: concatBytes(content, signature) };
+}
+
+export function computeWriteId({ expiry, contentHash }: WriteReference, account: string, sha256: HashFunction): string {
+  const hash = sha256(concatBytes(hexToBytes(contentHash), encodeUtf8(account)));
+  return bytesToHex(new Writer().writeUint64(expiry).writeBytes(hash).finish());
 }
 
 export interface WriteResult {

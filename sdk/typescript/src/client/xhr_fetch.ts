@@ -1,0 +1,64 @@
+// A `Fetch` for runtimes whose own cannot stream a response, such as React Native.
+import { getMessage } from "../errors.js";
+import type { Fetch } from "./failover.js";
+import { checkLength, type FetchResponse } from "./response_body.js";
+
+/** Returns the runtime's `fetch`, unless that would buffer a response of any length. */
+export function selectFetch(): Fetch {
+  return "XMLHttpRequest" in globalThis && "Response" in globalThis && !("body" in Response.prototype) ? fetchWithXhr : fetch;
+}
+
+/** Resolves when the headers have arrived. A progress event beyond the limit of a response aborts the download. */
+const fetchWithXhr: Fetch = (url, { method, body, signal }) =>
+  new Promise<FetchResponse>((resolveResponse, rejectResponse) => {
+    const request = new XMLHttpRequest();
+    const download = new Promise<ArrayBuffer>((resolve, reject) => {
+      const guard = (check: () => void) => {
+        try {
+          check();
+        } catch (error) {
+          reject(new Error(getMessage(error)));
+          request.abort();
+        }
+      };
+      request.onreadystatechange = () => {
+        if (request.readyState !== request.HEADERS_RECEIVED) return;
+        guard(() => {
+          checkUncompressed(request.getResponseHeader("content-encoding"));
+          resolveResponse({
+            status: request.status,
+            headers: { get: (name) => request.getResponseHeader(name) },
+            arrayBuffer: () => download,
+          });
+        });
+      };
+      request.onprogress = ({ loaded }) => {
+        guard(() => {
+          checkLength(loaded);
+        });
+      };
+      request.onload = () => {
+        resolve((request.response as ArrayBuffer | null) ?? new ArrayBuffer(0));
+      };
+      request.onerror =
+        request.onabort =
+        request.ontimeout =
+          ({ type }) => {
+            reject(new Error(`the request ended with the event ${type}`));
+          };
+    });
+    download.catch(rejectResponse);
+    signal.addEventListener("abort", () => {
+      request.abort();
+    });
+    request.open(method, url);
+    request.responseType = "arraybuffer";
+    request.setRequestHeader("Accept-Encoding", "identity");
+    request.send(body);
+  });
+
+/** On Android, progress events count the bytes before decompression, and so do not bound a compressed body. */
+function checkUncompressed(encoding: string | null): void {
+  if (encoding && encoding.toLowerCase() !== "identity")
+    throw new Error(`the response has Content-Encoding ${JSON.stringify(encoding)}, expected none`);
+}
