@@ -73,6 +73,7 @@ func (f *faultInjector) delayExecution(ctx context.Context, block *state.Block) 
 
 func (f *faultInjector) alterBlock(block *state.Block) {
 	block.Writes = append(block.Writes, f.faults.Load().ExtraWrites...)
+	block.Rules = state.RulesVersion(f.faults.Load().RulesVersion)
 }
 
 func (f *faultInjector) alterTimestamp(timestamp int64) int64 {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxDeletionBytes bounds the work of one delete or takedown. No deletion is refused, so the limit applies to schemas.
+	// MaxDeletionBytes bounds the work of one delete or takedown. The limit applies to schemas, so that no deletion reaches it.
 	MaxDeletionBytes = BlockWorkFactor * DefaultMaxBlockWork * WorkUnitBytes
 	// maxFixedWriteBytes bounds the work of a write that is independent of the schema: its account, its usage,
 	// a tombstone, its result and those of the writes that it supersedes.

@@ -124,3 +124,30 @@ func TestDeletionStaysWithinTheBoundOfItsSchema(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletionAboveTheLimitWaitsForASchemaChange(t *testing.T) {
+	// Each referrer has 256 entries of 128 KB, so those of 6 exceed state.MaxDeletionBytes and the work of a step.
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{})
+	f.rules = state.RulesVersion1
+	f.expectStatus(write.Applied, "ann", f.newNote("target", "ann", 1, 0, nil))
+	for index := range 7 {
+		f.expectStatus(write.Applied, "bob", f.newNote(fmt.Sprint("z", index), "bob", 128_000, 256, "target"))
+	}
+	f.rules = state.RulesVersion3
+	outcomes := f.executeBlock(f.signWrite("moderator", newKeyOperation(write.Takedown, "notes", "target")), f.signWrite("ann", newDeleteAccount("ann"))).Outcomes
+	if outcomes[0].Result.Status != write.TooExpensive || outcomes[1].Result.Status != write.Applied {
+		t.Fatalf("the outcomes are %+v, expected too_expensive and applied", outcomes)
+	}
+	// The job that rewrites the referrers runs first, and reaches one of them.
+	if f.executeBlock(); f.readBody("notes", "target") == nil {
+		t.Fatal("a step of the account's deletion exceeded the limit")
+	}
+	definition := f.machine.GetSchema().CopyDefinition()
+	definition.Collections[0].Pins.Paths[0].PinLimit = 1
+	f.expectStatus(write.Applied, "admin", f.newSetSchema(definition))
+	f.expectStatus(write.Applied, "moderator", newKeyOperation(write.Takedown, "notes", "target"))
+	if f.finishJobs(); !f.isDeletionDone("ann") {
+		t.Error("no job is left, but the deletion of ann is not done")
+	}
+	f.checkRoot()
+}

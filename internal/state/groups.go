@@ -124,6 +124,8 @@ func (b *blockExecution) executeSingleWrite(position int) error {
 	b.machine.release(prepared)
 	b.failedGroupCount++
 	switch {
+	case isOversized && b.Rules >= RulesVersion3 && single.maxWorkBytes >= MaxDeletionBytes:
+		single.isTooExpensive = true
 	case !isOversized, isSingleDeletion(signed) && b.hasOversizedDeletion:
 		single.isDeferred = true
 	case isSingleDeletion(signed):
@@ -156,9 +158,9 @@ func (b *blockExecution) chargeAccounts(g group, workBytes int) {
 	}
 }
 
-// isSingleDeletion reports whether signed is never too expensive. Other accounts decide what refers to a
-// document, and must not be able to prevent its removal. It exceeds the limit of a block only with a schema
-// or with entries that RulesVersion1 stored; see CheckDeletionWork and MaxArrayPinBytes.
+// isSingleDeletion reports whether signed may have MaxDeletionBytes of work. Other accounts decide what refers to a
+// document, and must not be able to prevent its removal. It exceeds that only with a schema or with entries that
+// RulesVersion1 stored; see CheckDeletionWork and MaxArrayPinBytes. RulesVersion2 executes it even then.
 func isSingleDeletion(signed *write.Signed) bool {
 	return signed != nil && len(signed.Operations) == 1 && (signed.Operations[0].Kind == write.Delete || signed.Operations[0].Kind == write.Takedown)
 }

@@ -109,9 +109,13 @@ func (b *blockExecution) skipJobs() error {
 	return prepared.err
 }
 
-// runStep retries with fewer items while the work is too far above its target. A single item has no limit.
+// runStep retries with fewer items while the work is too far above its target. A single item has no limit, except
+// that a deletion above MaxDeletionBytes waits until an arrayPinsJob or a schema change has made it smaller.
 func (b *blockExecution) runStep(kind jobKind) error {
-	step := group{jobKind: kind, maxWorkBytes: jobWorkFactor * b.machine.options.getStepWorkBytes()}
+	step, maxItemBytes := group{jobKind: kind, maxWorkBytes: jobWorkFactor * b.machine.options.getStepWorkBytes()}, math.MaxInt
+	if b.Rules >= RulesVersion3 && (kind == accountJob || kind == ownerScanJob) {
+		maxItemBytes = step.maxWorkBytes + MaxDeletionBytes
+	}
 	for {
 		prepared := b.prepareGroup(step)
 		if prepared.err == nil && len(prepared.listChangedTrees()) == 0 {
@@ -123,8 +127,11 @@ func (b *blockExecution) runStep(kind jobKind) error {
 		if err := b.submitGroup(prepared); !errors.Is(err, errWorkLimit) {
 			return err
 		}
+		if step.itemLimit == 1 {
+			return nil
+		}
 		if step.itemLimit = max(itemLimit/jobWorkFactor, 1); step.itemLimit == 1 {
-			step.maxWorkBytes = math.MaxInt
+			step.maxWorkBytes = maxItemBytes
 		}
 	}
 }

@@ -383,3 +383,15 @@ func TestSchemaChange(t *testing.T) {
 	f.expectStatus(write.Applied, "ann", oldPut)
 	f.checkRoot()
 }
+
+func TestMembershipDocumentAboveThePartLimitIsRejected(t *testing.T) {
+	options := state.Options{ChangeMembership: func(stored, request []byte) ([]byte, error) { return slices.Concat(stored, request), nil }}
+	for rules := state.RulesVersion1; rules <= state.CurrentRulesVersion; rules++ {
+		f := newFixture(t, schematest.Parse(t, testSchemaJSON), options)
+		f.rules = rules
+		half := write.Operation{Kind: write.SetMembership, Body: make([]byte, trie.MaxPartBytes/2)}
+		f.expectStatus(write.Applied, "admin", half)
+		f.expectStatus(write.Applied, "admin", half)
+		f.expectStatus(write.InvalidMembership, "admin", write.Operation{Kind: write.SetMembership, Body: []byte("m")})
+	}
+}

@@ -50,6 +50,10 @@ func (e *execution) changeMembership(operation *write.Operation) *rejection {
 	if err != nil {
 		return &rejection{write.InvalidMembership, err}
 	}
+	if len(next) > trie.MaxPartBytes {
+		e.addWorkBytes(getLeafWorkBytes([]byte(membershipKey), next)) // The work decided how older blocks were split.
+		return rejectf(write.InvalidMembership, "the membership document would have %d bytes, expected at most %d", len(next), trie.MaxPartBytes)
+	}
 	e.effects.Membership = next
 	e.writeLeaf(membershipTree, []byte(membershipKey), next)
 	return nil

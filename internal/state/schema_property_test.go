@@ -266,3 +266,49 @@ func TestSchemaChangesUnderWritesKeepThePublicTreesExact(t *testing.T) {
 		})
 	}
 }
+
+// Writes alone give few documents of these histories a copy, so each continues from a genesis state, in which every frequent target has one.
+func TestSchemaChangesUnderWritesKeepTheCopiesExact(t *testing.T) {
+	tasksWithCopies := map[catalog.TaskKind]bool{}
+	for seed := range *seedCount / 10 {
+		g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 5))}
+		genesis, err := g.drawSchema()
+		for err == nil && !slices.ContainsFunc(genesis.Collections, func(c *schema.Collection) bool { return len(c.Pins) > 0 }) {
+			genesis, err = g.drawSchema()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		options := state.Options{MaxBlockWork: 1000}
+		h := &changeHistory{fixture: newFixture(t, genesis, options), generator: g, older: []*schema.Schema{genesis}, events: map[string]bool{}}
+		h.current = h.loadCatalog()
+		h.applySchemaToModel(genesis)
+		for range 40 {
+			h.executeRandomBlock(0)
+		}
+		documents, err := statetest.ReadDocuments(h.store.Latest(), genesis)
+		if err != nil {
+			t.Fatal(err)
+		}
+		writeCount := h.writeCount
+		h.fixture = newFixture(t, genesis, options, documents...)
+		h.writeCount = writeCount
+		for range 70 {
+			changeCount := 0
+			if len(h.current.Running) == 0 {
+				changeCount = 1
+			}
+			h.executeAndCheck(changeCount)
+			for _, task := range h.current.Running {
+				if c, err := h.current.Public.FindCollection(task.Collection); err == nil && h.countLeaves(c.GetFrequentTree()) > 0 {
+					tasksWithCopies[task.Kind] = true
+				}
+			}
+		}
+	}
+	for _, kind := range []catalog.TaskKind{catalog.BuildEmbedded, catalog.BuildPins, catalog.TrimEntries} {
+		if !tasksWithCopies[kind] {
+			t.Errorf("no history ran %s on a collection with copies", kind)
+		}
+	}
+}

@@ -14,6 +14,8 @@ type Faults struct {
 	// ExtraWrites are encoded writes that the replica, while it leads, adds to
 	// each of its blocks without checking their signatures.
 	ExtraWrites [][]byte `json:"extra_writes"`
+	// RulesVersion, unless 0, is the rules version of the blocks that the replica proposes.
+	RulesVersion uint8 `json:"rules_version"`
 	// DeceivedPeers are the followers to which the replica, while it leads, sends other blocks than
 	// to the rest: the same heights and timestamps, without their writes.
 	DeceivedPeers []uint32 `json:"deceived_peers"`
