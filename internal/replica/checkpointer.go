@@ -68,11 +68,21 @@ func (c *checkpointer) requestIfNeeded() {
 	}
 }
 
+// requestIfLastCertified requests a checkpoint, and returns true, if certified is above the last checkpoint and no later
+// certificate is known. Without a quorum, only that root can give a backup all acknowledged writes.
+func (c *checkpointer) requestIfLastCertified(certified *Root) bool {
+	isLast := certified.Header.Height > c.height.Load() && certified.Header.Height >= c.pipeline.certificates.maxHeight.Load()
+	if isLast {
+		c.requestCheckpoint()
+	}
+	return isLast
+}
+
 // waitForSpace delays a commit, which has pinned base, while the store has no room for it. That happens if
 // the disk is full or slower than the writes, or if certificates are late.
 func (c *checkpointer) waitForSpace(ctx context.Context, base *store.Snapshot) {
 	p := c.pipeline
-	for (p.store.IsFull(base) || !p.store.CanFitCommit() && p.publisher.expectsCertificates()) && sleep(ctx, checkpointPollInterval) {
+	for (p.store.IsFull(base) || !p.store.CanFitCommit() && (p.publisher.expectsCertificates() || p.publisher.awaitsCheckpoint())) && sleep(ctx, checkpointPollInterval) {
 		c.requestIfNeeded()
 	}
 }
@@ -114,19 +124,29 @@ func (c *checkpointer) setReason(reason string) {
 	}
 }
 
-// saveNewest saves the newest certified root. An uncertified one cannot be the source of a state sync
-// or a backup, which may be what restores the quorum, so it is saved only to free disk space.
+// getNewestCertified returns the newest certified root that the last checkpoint has or the next one can have, or nil.
+func (c *checkpointer) getNewestCertified() *Root {
+	if root := c.pipeline.publisher.getCertified(); root != nil && root.Header.Height > c.height.Load() {
+		return root
+	}
+	return c.stored.Load()
+}
+
+// saveNewest saves the newest certified root. An uncertified one cannot be the source of a state sync or a backup,
+// which may be what restores the quorum. So it is saved only to free disk space in a replay, and only if the disk
+// also has a later block with its certificate. Without a quorum, a purge and the cleaner wait.
 func (c *checkpointer) saveNewest() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	root := c.pipeline.publisher.getCertified()
-	if (root == nil || root.Header.Height <= c.height.Load()) && c.pipeline.store.NeedsCheckpoint() {
-		root = c.pipeline.latest.Load()
+	p := c.pipeline
+	if root := p.publisher.getCertified(); root != nil && root.Header.Height > c.height.Load() {
+		return c.saveLocked(root)
 	}
-	if root == nil {
-		return nil
+	latest, durableHeight := p.latest.Load(), p.certificates.durableHeight.Load()
+	if latest != nil && p.store.NeedsCheckpoint() && latest.Header.Height < durableHeight && durableHeight <= p.node.GetStatus().Height {
+		return c.saveLocked(latest)
 	}
-	return c.saveLocked(root)
+	return p.store.CheckIntact()
 }
 
 func (c *checkpointer) save(root *Root) error {

@@ -50,6 +50,9 @@ func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *cer
 	p.certifier.Executed(root.Header, nextSigners, false) // The block of a change holds no nonces.
 	p.node.SetAwaitsCertificate(true)
 	defer p.node.SetAwaitsCertificate(false)
+	if recovered := p.certificates.findRecovered(&root.Header); recovered != nil {
+		return p.storeTransition(ctx, root, certificate.NewTransition(recovered, nextSigners))
+	}
 	for {
 		var transition *certificate.Transition
 		select {
@@ -65,24 +68,32 @@ func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *cer
 		if transition == nil {
 			continue
 		}
-		chain, err := p.chain.Extend(transition)
-		if err != nil {
+		if _, err := p.chain.Extend(transition); err != nil {
 			p.replica.logger.Warn("ignored an invalid transition", "error", err)
 			continue
 		}
-		if transition.Certificate.Header != root.Header {
-			return fmt.Errorf("%w: epoch %d ends with another header than this replica's at height %d", certifier.ErrDiverged, root.Header.Epoch, root.Header.Height)
-		}
-		p.chain, root.chain = chain, chain
-		root = root.withCertificate(transition.Certificate)
-		p.latest.Store(root)
-		p.publisher.addCertified(root)
-		p.replica.faults.delayTransition(ctx)
-		if err := p.checkpointer.save(root); err != nil {
-			return err
-		}
-		return p.updateRoster()
+		return p.storeTransition(ctx, root, transition)
 	}
+}
+
+// storeTransition ends the epoch of root with transition.
+func (p *pipeline) storeTransition(ctx context.Context, root *Root, transition *certificate.Transition) error {
+	if transition.Certificate.Header != root.Header {
+		return fmt.Errorf("%w: epoch %d ends with another header than this replica's at height %d", certifier.ErrDiverged, root.Header.Epoch, root.Header.Height)
+	}
+	chain, err := p.chain.Extend(transition)
+	if err != nil {
+		return err
+	}
+	p.chain, root.chain = chain, chain
+	root = root.withCertificate(transition.Certificate)
+	p.latest.Store(root)
+	p.publisher.addCertified(root)
+	p.replica.faults.delayTransition(ctx)
+	if err := p.checkpointer.save(root); err != nil {
+		return err
+	}
+	return p.updateRoster()
 }
 
 // fetchTransition asks a random peer for the transition that ends epoch. It returns nil on failure.

@@ -2,8 +2,7 @@ package replica
 
 import (
 	"context"
-	"fmt"
-	"io"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +22,14 @@ const (
 	maxLeaseCount       = 32
 )
 
+// The holder of a lease is a clientHolder, which stands for all clients, a peerHolder or a *backupHolder.
+type (
+	clientHolder struct{}
+	peerHolder   uint32
+	// A backupHolder has a size, so that each one has its own address.
+	backupHolder struct{ _ byte }
+)
+
 // lease keeps one certified root readable from disk, at no cost in memory however long it is held.
 type lease struct {
 	// root has the snapshot of view.
@@ -32,6 +39,7 @@ type lease struct {
 	// The leaseTable's mutex guards these. releaseLog is nil unless a state sync holds the log.
 	creation, lastUse time.Time
 	releaseLog        func()
+	holders           map[any]bool
 }
 
 type leaseTable struct {
@@ -39,42 +47,59 @@ type leaseTable struct {
 	leases []*lease // in ascending order of height
 }
 
-// find renews and returns the newest lease whose root matches, or nil.
-func (t *leaseTable) find(matches func(*Root) bool) *lease {
+// find renews for holder, and returns, the newest lease whose root matches. It returns nil if there is none.
+func (t *leaseTable) find(holder any, matches func(*Root) bool) *lease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, held := range slices.Backward(t.leases) {
 		if matches(held.root) && time.Since(held.creation) < maxLeaseAge {
-			held.lastUse = time.Now()
+			held.lastUse, held.holders[holder] = time.Now(), true
 			return held
 		}
 	}
 	return nil
 }
 
-func (t *leaseTable) findAtHeight(height uint64) *lease {
-	return t.find(func(root *Root) bool { return root.Header.Height == height })
+func (t *leaseTable) renewAtHeight(holder any, height uint64) *lease {
+	return t.find(holder, func(root *Root) bool { return root.Header.Height == height })
 }
 
+// findAtHeight is renewAtHeight for a client.
+func (t *leaseTable) findAtHeight(height uint64) *lease {
+	return t.renewAtHeight(clientHolder{}, height)
+}
+
+// getCount returns the number of leases that have not expired.
 func (t *leaseTable) getCount() int {
+	t.removeExpired(time.Now())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return len(t.leases)
 }
 
-func (t *leaseTable) add(root *Root, view *store.View) *lease {
+func (t *leaseTable) add(holder any, root *Root, view *store.View) *lease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	added := &lease{root: root, view: view, creation: time.Now(), lastUse: time.Now()}
+	added := &lease{root: root, view: view, creation: time.Now(), lastUse: time.Now(), holders: map[any]bool{holder: true}}
 	t.leases = append(t.leases, added)
 	return added
 }
 
-// holdLog calls hold unless held already holds the log.
+// releaseBelow takes holder from the leases below height, and ends those that have no other.
+func (t *leaseTable) releaseBelow(holder any, height uint64) {
+	t.remove(func(held *lease) bool {
+		if held.root.Header.Height < height {
+			delete(held.holders, holder)
+		}
+		return len(held.holders) == 0
+	})
+}
+
+// holdLog calls hold unless held already holds the log or has ended.
 func (t *leaseTable) holdLog(held *lease, hold func() (release func())) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if held.releaseLog == nil {
+	if held.releaseLog == nil && slices.Contains(t.leases, held) {
 		held.releaseLog = hold()
 	}
 }
@@ -100,14 +125,18 @@ func (t *leaseTable) remove(matches func(*lease) bool) {
 	})
 }
 
-// acquireLease checkpoints the root that selector selects, and leases that checkpoint.
+// acquireLease checkpoints the root that selector selects, and leases that checkpoint to a client.
 func (c *checkpointer) acquireLease(selector *api.RootSelector, maxCount int) (*lease, error) {
+	return c.acquireLeaseFor(clientHolder{}, selector, maxCount)
+}
+
+func (c *checkpointer) acquireLeaseFor(holder any, selector *api.RootSelector, maxCount int) (*lease, error) {
 	r := c.pipeline.replica
-	if held := c.leases.findAtHeight(selector.Height); held != nil {
+	if held := c.leases.renewAtHeight(holder, selector.Height); held != nil {
 		return held, nil
 	}
 	if c.leases.getCount() >= maxCount && selector.Height == 0 {
-		if held := c.leases.find(func(root *Root) bool { return root.isWithinBounds(selector) }); held != nil {
+		if held := c.leases.find(holder, func(root *Root) bool { return root.isWithinBounds(selector) }); held != nil {
 			return held, nil
 		}
 	}
@@ -121,14 +150,14 @@ func (c *checkpointer) acquireLease(selector *api.RootSelector, maxCount int) (*
 	if err != nil {
 		return nil, err
 	}
-	if held := c.leases.findAtHeight(root.Header.Height); held != nil {
+	if held := c.leases.renewAtHeight(holder, root.Header.Height); held != nil {
 		return held, nil
 	}
 	switch {
 	case c.isClosed:
 		return nil, r.refuseAsUnavailable()
 	case c.leases.getCount() >= maxCount:
-		return nil, api.Refusef(api.Overloaded, "the replica holds %d leases, which is its limit", maxCount)
+		return nil, refuseAsLeased(maxCount)
 	case root.Header.Height < c.height.Load() && selector.Height != 0:
 		return nil, api.Refusef(api.NotRetained, "height %d is below the last checkpoint, at height %d", root.Header.Height, c.height.Load())
 	case root.Header.Height < c.height.Load():
@@ -137,34 +166,50 @@ func (c *checkpointer) acquireLease(selector *api.RootSelector, maxCount int) (*
 	if err := c.saveLocked(root); err != nil {
 		return nil, err
 	}
-	return c.leaseLocked(*root)
+	return c.leaseLocked(holder, *root)
 }
 
-// acquireCopyLease leases the root at height, or the newest if height is 0, for a state sync or a
-// backup. A replica that does not serve offers its last checkpoint: after a restart it serves only
-// once a quorum is back, and that may take this copy.
-func (c *checkpointer) acquireCopyLease(height uint64) (*lease, error) {
+// acquireCopyLease leases the root at height, or the newest if height is 0, for a state sync or a backup. The replica
+// need not serve: after a restart it does so only once a quorum is back, and that may take this copy.
+func (c *checkpointer) acquireCopyLease(holder any, height uint64) (*lease, error) {
 	r := c.pipeline.replica
-	if r.GetNewestRoot() != nil {
-		return c.acquireLease(&api.RootSelector{Height: height}, maxLeaseCount)
+	if held := c.leases.renewAtHeight(holder, height); held != nil {
+		return held, nil
+	}
+	if height > c.height.Load() && r.GetNewestRoot() != nil {
+		return c.acquireLeaseFor(holder, &api.RootSelector{Height: height}, maxLeaseCount)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	stored := c.stored.Load()
-	if stored != nil && height == 0 {
-		height = stored.Header.Height
-	}
-	if held := c.leases.findAtHeight(height); held != nil {
-		return held, nil
-	}
-	if c.isClosed || stored == nil || stored.Header.Height != height || c.leases.getCount() >= maxLeaseCount {
+	root := c.getNewestCertified()
+	if c.isClosed || root == nil {
 		return nil, r.refuseAsUnavailable()
 	}
-	return c.leaseLocked(*stored)
+	if height == 0 || height == root.Header.Height {
+		// With a full disk, the newest root that the replica can supply is that of its last checkpoint.
+		if err := c.saveLocked(root); err != nil && (height != 0 || !errors.Is(err, store.ErrDiskFull)) {
+			return nil, err
+		}
+	}
+	stored := c.stored.Load()
+	if stored == nil || height != 0 && height != stored.Header.Height {
+		return nil, api.Refusef(api.NotRetained, "the last checkpoint, at height %d, is no certified root of height %d", c.height.Load(), height)
+	}
+	if held := c.leases.renewAtHeight(holder, stored.Header.Height); held != nil {
+		return held, nil
+	}
+	if c.leases.getCount() >= maxLeaseCount {
+		return nil, refuseAsLeased(maxLeaseCount)
+	}
+	return c.leaseLocked(holder, *stored)
+}
+
+func refuseAsLeased(maxCount int) error {
+	return api.Refusef(api.Overloaded, "the replica holds %d leases, which is its limit", maxCount)
 }
 
 // leaseLocked leases the last checkpoint, which is that of leased.
-func (c *checkpointer) leaseLocked(leased Root) (*lease, error) {
+func (c *checkpointer) leaseLocked(holder any, leased Root) (*lease, error) {
 	view, err := c.pipeline.store.OpenView()
 	if err != nil {
 		return nil, err
@@ -176,52 +221,36 @@ func (c *checkpointer) leaseLocked(leased Root) (*lease, error) {
 		}
 	}
 	leased.Snapshot = view.Snapshot()
-	return c.leases.add(&leased, view), nil
+	return c.leases.add(holder, &leased, view), nil
+}
+
+// syncSource is the statesync.Source for the requests of one peer.
+type syncSource struct {
+	*Replica
+	peer uint32
 }
 
 // GetCertifiedHeight implements statesync.Source.
-func (r *Replica) GetCertifiedHeight() (uint64, error) {
-	root := r.GetNewestRoot()
-	if p := r.pipeline.Load(); root == nil && p != nil {
-		root = p.checkpointer.stored.Load()
+func (s syncSource) GetCertifiedHeight() (uint64, error) {
+	if p := s.pipeline.Load(); p != nil {
+		if root := p.checkpointer.getNewestCertified(); root != nil {
+			return root.Header.Height, nil
+		}
 	}
-	if root == nil {
-		return 0, r.refuseAsUnavailable()
-	}
-	return root.Header.Height, nil
+	return 0, s.refuseAsUnavailable()
 }
 
-// RetainCheckpoint implements statesync.Source.
-func (r *Replica) RetainCheckpoint(_ context.Context, height uint64) (statesync.Checkpoint, error) {
-	p := r.pipeline.Load()
+// RetainCheckpoint implements statesync.Source. A peer runs one sync at a time, so the leases of its earlier attempts end.
+func (s syncSource) RetainCheckpoint(_ context.Context, height uint64) (statesync.Checkpoint, error) {
+	p := s.pipeline.Load()
 	if p == nil {
-		return statesync.Checkpoint{}, r.refuseAsUnavailable()
+		return statesync.Checkpoint{}, s.refuseAsUnavailable()
 	}
-	held, err := p.checkpointer.acquireCopyLease(height)
+	held, err := p.checkpointer.acquireCopyLease(peerHolder(s.peer), height)
 	if err != nil {
 		return statesync.Checkpoint{}, err
 	}
+	p.checkpointer.leases.releaseBelow(peerHolder(s.peer), held.root.Header.Height)
 	p.checkpointer.leases.holdLog(held, func() func() { return p.node.HoldLog(held.root.position) })
 	return statesync.Checkpoint{View: held.view, Metadata: held.root.getMetadata()}, nil
-}
-
-// PrepareBackup leases the newest certified root, and returns the function that writes its backup.
-func (r *Replica) PrepareBackup() (func(io.Writer) error, error) {
-	p := r.pipeline.Load()
-	if p == nil {
-		return nil, r.refuseAsUnavailable()
-	}
-	held, err := p.checkpointer.acquireCopyLease(0)
-	if err != nil {
-		return nil, err
-	}
-	renew := func() error {
-		if p.checkpointer.leases.findAtHeight(held.root.Header.Height) == nil {
-			return fmt.Errorf("the lease of height %d has ended", held.root.Header.Height)
-		}
-		return nil
-	}
-	return func(output io.Writer) error {
-		return statesync.WriteBackup(output, statesync.Checkpoint{View: held.view, Metadata: held.root.getMetadata()}, renew)
-	}, nil
 }

@@ -29,6 +29,7 @@ type pipeline struct {
 	certifier    *certifier.Certifier
 	publisher    *publisher
 	checkpointer *checkpointer
+	certificates *certificateRecorder
 	// failure holds the first error that fail received.
 	failure chan error
 	// initialChain is that of the checkpoint at which the pipeline started.
@@ -58,7 +59,12 @@ type pipeline struct {
 // sources of a state sync, and is called until the replica has caught up.
 func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *openedStore, renewLog func(context.Context)) error {
 	r.setCondition(api.Starting, "")
-	p, err := r.newPipeline(node, store)
+	certificates, err := openCertificateRecorder(r.paths.Certificates, r.logger)
+	if err != nil {
+		return fmt.Errorf("open the certificates: %w", err)
+	}
+	defer certificates.file.Close()
+	p, err := r.newPipeline(node, store, certificates)
 	if err != nil {
 		return err
 	}
@@ -71,6 +77,10 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	group.Go(func() error { return p.prepareBlocks(groupContext, checked, prepared) })
 	group.Go(func() error { return p.commitBlocks(groupContext, prepared) })
 	group.Go(func() error { return p.checkpointer.run(groupContext) })
+	group.Go(func() error {
+		certificates.run(groupContext)
+		return nil
+	})
 	group.Go(func() error { return p.purgeTakedowns(groupContext) })
 	group.Go(func() error { return p.preload(groupContext) })
 	group.Go(func() error { return p.settleChanges(groupContext) })
@@ -92,12 +102,12 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	return errors.Join(err, closeErr)
 }
 
-func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipeline, error) {
+func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore, certificates *certificateRecorder) (*pipeline, error) {
 	p := &pipeline{replica: r, node: node, store: opened.Store, position: opened.metadata.Position, headerHash: opened.metadata.HeaderHash}
 	p.failure, p.unprepared = make(chan error, 1), make(chan struct{}, maxUnpreparedCount)
-	p.commitStarts = make(chan struct{})
-	p.publisher = newPublisher(r, p.store)
+	p.commitStarts, p.certificates = make(chan struct{}), certificates
 	p.checkpointer = newCheckpointer(p)
+	p.publisher = newPublisher(r, p.store, p.checkpointer.requestIfLastCertified)
 	roster := r.roster.Load()
 	var err error
 	if p.chain, err = r.genesis.Extend(opened.metadata.Transitions...); err != nil {
@@ -123,7 +133,9 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipel
 	p.certifier, err = certifier.Start(certifier.Config{
 		ClusterID: roster.ClusterID, Self: r.config.Index, Key: r.keys.Signing, SignerSet: p.chain.GetSigners(), RecordPath: r.paths.Signed,
 		Send: r.network.Send, FindNextHop: r.network.FindNextHop, OnCertificate: p.publisher.addCertificate, OnFailure: p.fail, Logger: r.logger,
-		OnQuorum: func(timestamp int64) {
+		OnQuorum: func(verified *certificate.Certificate) {
+			certificates.addCertificate(verified)
+			timestamp := verified.Header.Timestamp
 			r.quorumTimestamp.Store(timestamp)
 			r.queue.ReportCertificate(time.Now())
 			r.jobPacer.addCertificate(time.Now(), timestamp)
@@ -131,6 +143,14 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore) (*pipel
 		},
 	})
 	return p, err
+}
+
+// getExecutedHeight returns the height of the newest executed root, or that of the checkpoint.
+func (p *pipeline) getExecutedHeight() uint64 {
+	if latest := p.latest.Load(); latest != nil {
+		return latest.Header.Height
+	}
+	return p.checkpointer.height.Load()
 }
 
 // fail stops the pipeline with err.
@@ -206,8 +226,11 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	if nextSigners != signers {
 		return p.finishEpoch(ctx, root, nextSigners)
 	}
-	p.latest.Store(root)
 	p.publisher.addExecuted(root)
+	if recovered := p.certificates.findRecovered(&root.Header); recovered != nil {
+		p.publisher.addRecovered(root.withCertificate(recovered))
+	}
+	p.latest.Store(root)
 	p.certifier.Executed(root.Header, signers, block.IsLate)
 	return nil
 }

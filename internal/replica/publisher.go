@@ -25,19 +25,23 @@ type publisher struct {
 	store   *store.Store
 	// lastCertificate holds the newest certificate that has not been received, for finishEpoch.
 	lastCertificate chan *certificate.Certificate
+	// mustKeep reports whether a certified root must stay although it retains too much. It must not block.
+	mustKeep func(*Root) bool
 
 	mutex sync.Mutex
 	// uncertified is in ascending order of height.
 	uncertified []*Root
 	// certified is the newest certified root, published or not, or nil.
 	certified *Root
+	// isRecovered means that the certificate of certified is from before the start, and isOverdue that only mustKeep keeps it.
+	isRecovered, isOverdue bool
 	// Roots are published from minHeight on, once isEnabled is set.
 	isEnabled bool
 	minHeight uint64
 }
 
-func newPublisher(replica *Replica, store *store.Store) *publisher {
-	return &publisher{replica: replica, store: store, lastCertificate: make(chan *certificate.Certificate, 1)}
+func newPublisher(replica *Replica, store *store.Store, mustKeep func(*Root) bool) *publisher {
+	return &publisher{replica: replica, store: store, mustKeep: mustKeep, lastCertificate: make(chan *certificate.Certificate, 1)}
 }
 
 // enable allows the roots from committedHeight on to be served. Only the first call has an effect.
@@ -59,13 +63,31 @@ func (p *publisher) addExecuted(root *Root) {
 		p.uncertified = slices.Delete(p.uncertified, 0, 1)
 	}
 	// A root retains all that later blocks replace, so one that execution has left far behind must go.
-	if old := p.certified; old != nil && root.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay && p.retainsTooMuch(old, root) {
+	old := p.certified
+	isTooOld := old != nil && (p.isRecovered || root.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay) && p.retainsTooMuch(old, root)
+	if p.isOverdue = isTooOld && p.mustKeep(old); isTooOld && !p.isOverdue {
 		if p.certified = nil; p.replica.GetNewestRoot() != nil {
 			p.replica.window.clear()
 			p.replica.setCondition(api.CatchingUp, "")
 		}
 	}
 	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
+}
+
+// addRecovered receives the last argument of addExecuted with a certificate from before the start. It may be
+// copied and checkpointed. It is not served, because the replica has not heard from a quorum since.
+func (p *publisher) addRecovered(root *Root) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.uncertified = slices.DeleteFunc(p.uncertified, func(waiting *Root) bool { return waiting.Header.Height < root.Header.Height })
+	p.certified, p.isRecovered, p.isOverdue = root, true, false
+}
+
+// awaitsCheckpoint reports whether a root that retains too much stays until a checkpoint has it.
+func (p *publisher) awaitsCheckpoint() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isOverdue && p.mustKeep(p.certified)
 }
 
 // expectsCertificates reports whether several roots await certificates that will probably come without
@@ -123,7 +145,7 @@ func (p *publisher) addCertified(root *Root) {
 
 func (p *publisher) publishLocked(root *Root) {
 	p.uncertified = slices.DeleteFunc(p.uncertified, func(waiting *Root) bool { return waiting.Header.Height <= root.Header.Height })
-	p.certified = root
+	p.certified, p.isRecovered, p.isOverdue = root, false, false
 	if !p.isEnabled || root.Header.Height < p.minHeight {
 		return
 	}

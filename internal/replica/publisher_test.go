@@ -18,11 +18,12 @@ func TestExecutionWithoutCertificatesExpiresTheServedRoot(t *testing.T) {
 	for name, test := range map[string]struct {
 		maxSupersededBytes int64
 		lastHeight         uint64
-		isServed           bool
+		mustKeep, isServed bool
 	}{
-		"within the delay":  {1, delayHeights, true},
-		"within the memory": {1 << 30, 3 * delayHeights, true},
-		"beyond both":       {1, 3 * delayHeights, false},
+		"within the delay":                     {1, delayHeights, false, true},
+		"within the memory":                    {1 << 30, 3 * delayHeights, false, true},
+		"beyond both":                          {1, 3 * delayHeights, false, false},
+		"beyond both, and not in a checkpoint": {1, 3 * delayHeights, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, err := store.Open("store", store.Options{FS: vfs.NewMem()})
@@ -32,7 +33,7 @@ func TestExecutionWithoutCertificatesExpiresTheServedRoot(t *testing.T) {
 			defer s.Close()
 			r := newServingReplica()
 			r.logger, r.window.maxSupersededBytes = slog.New(slog.DiscardHandler), test.maxSupersededBytes
-			p := newPublisher(r, s)
+			p := newPublisher(r, s, func(*Root) bool { return test.mustKeep })
 			served := newTestRoot(0, s.Latest())
 			p.certified = served
 			r.window.publish(served)
@@ -64,7 +65,7 @@ func TestExecutionWaitsOnlyForCertificatesOfSeveralRecentRoots(t *testing.T) {
 		"too few to expire":    {minWindowLength, -time.Hour, false},
 		"before an election":   {minWindowLength + 1, maxCertificateWait, false},
 	} {
-		p := newPublisher(newServingReplica(), nil)
+		p := newPublisher(newServingReplica(), nil, nil)
 		for range test.rootCount {
 			root := &Root{}
 			root.Header.Timestamp = time.Now().Add(-test.age).UnixMicro()

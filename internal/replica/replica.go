@@ -168,8 +168,8 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 			relay.ChannelWrites: r.receiveForwarded,
 		},
 		CallHandlers: map[relay.Channel]relay.CallHandler{
-			relay.ChannelSync: func(ctx context.Context, _ uint32, request []byte) ([]byte, error) {
-				return statesync.Serve(ctx, r, request)
+			relay.ChannelSync: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
+				return statesync.Serve(ctx, syncSource{r, peer}, request)
 			},
 			relay.ChannelCertifier: r.serveTransition,
 		},

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica"
 )
 
 // newAdminServer returns the server of the endpoints that are not for the public.
@@ -35,8 +37,12 @@ func (s *server) newAdminServer() *http.Server {
 	return &http.Server{Handler: mux, ReadHeaderTimeout: readTimeout}
 }
 
-func (s *server) handleBackup(response http.ResponseWriter, _ *http.Request) {
-	writeBackup, err := s.replica.PrepareBackup()
+func (s *server) handleBackup(response http.ResponseWriter, request *http.Request) {
+	writeBackup, err := s.replica.PrepareBackup(request.Context(), request.URL.Query().Get(api.AllowLossParameter) == "true")
+	if errors.Is(err, replica.ErrIncompleteBackup) {
+		http.Error(response, err.Error(), http.StatusConflict)
+		return
+	}
 	if err != nil {
 		http.Error(response, err.Error(), http.StatusServiceUnavailable)
 		return

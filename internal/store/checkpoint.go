@@ -17,6 +17,14 @@ func (s *Store) NeedsCheckpoint() bool {
 	return s.cleaner.needsCheckpoint() || s.corruption.Load() != nil || s.cache.isBlocked.Load()
 }
 
+// CheckIntact returns the first damage that a read has met, which wraps ErrCorrupt, or nil.
+func (s *Store) CheckIntact() error {
+	if corruption := s.corruption.Load(); corruption != nil {
+		return *corruption
+	}
+	return nil
+}
+
 // Checkpoint stores snapshot and metadata atomically and durably. It may run beside later batches.
 // snapshot must not be older than the last checkpoint. After an error that checkpoint is intact,
 // and the call can be repeated.

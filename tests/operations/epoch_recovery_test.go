@@ -1,12 +1,14 @@
 package operations
 
 import (
+	"os"
 	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
@@ -24,6 +26,8 @@ func TestNewVoterFetchesTheEndOfTheEpochFromTheReplacedVoter(t *testing.T) {
 	f.waitForStatus(0, "has certified the end of its epoch", func(status api.Status) bool { return status.Epoch == 1 })
 	f.Replicas[1].Kill()
 	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{}))
+	// A power loss can take the last second of certificates.
+	requireNoError(t, os.Remove(checkpoint.GetPaths(f.Replicas[1].Directory).Certificates))
 	f.startReplicas(1)
 	f.requireAcknowledged(1)
 }

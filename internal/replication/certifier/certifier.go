@@ -36,8 +36,8 @@ type Config struct {
 	FindNextHop func(leader uint32) uint32
 	// OnCertificate receives Output.Certificates.
 	OnCertificate func(*certificate.Certificate)
-	// OnQuorum, unless nil, receives each Output.QuorumTimestamp that is not 0.
-	OnQuorum func(timestamp int64)
+	// OnQuorum, unless nil, receives each Output.QuorumCertificate that is not nil.
+	OnQuorum func(*certificate.Certificate)
 	// OnFailure is called at most once, and is the last call. The error wraps ErrDiverged, reports
 	// that the record could not be written, or reports a header that Executed must not be given.
 	OnFailure func(error)
@@ -144,8 +144,8 @@ func (c *Certifier) run() error {
 		for _, verified := range output.Certificates {
 			c.config.OnCertificate(verified)
 		}
-		if output.QuorumTimestamp != 0 && c.config.OnQuorum != nil {
-			c.config.OnQuorum(output.QuorumTimestamp)
+		if output.QuorumCertificate != nil && c.config.OnQuorum != nil {
+			c.config.OnQuorum(output.QuorumCertificate)
 		}
 		for _, warning := range output.Warnings {
 			warnings.Do(func() { c.config.Logger.Warn("ignored an invalid certifier message", "error", warning) })

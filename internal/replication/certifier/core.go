@@ -58,6 +58,8 @@ type Output struct {
 	// QuorumTimestamp, unless 0, is that of a new highest verified certificate, whose header this
 	// replica need not have executed.
 	QuorumTimestamp int64
+	// QuorumCertificate is that certificate, or nil.
+	QuorumCertificate *certificate.Certificate
 	// Warnings describe invalid messages, which were ignored.
 	Warnings []error
 	// Deadline is the latest time for the next call of Flush. It is zero when there is no timer.
@@ -211,7 +213,7 @@ func (c *Core) acceptCertificate(verified *certificate.Certificate) {
 	height := verified.Header.Height
 	if height > c.certifiedHeight {
 		c.certifiedHeight, c.voter.waitingSince = height, time.Time{}
-		c.output.QuorumTimestamp = verified.Header.Timestamp
+		c.output.QuorumTimestamp, c.output.QuorumCertificate = verified.Header.Timestamp, verified
 	}
 	if c.last != nil && height <= c.last.header.Height {
 		c.matchCertificate(verified)

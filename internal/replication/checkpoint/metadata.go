@@ -26,6 +26,8 @@ type Paths struct {
 	Data string
 	// State holds the store, Log the Raft log, and Signed the record of signed headers.
 	State, Log, Signed string
+	// Certificates holds the CertificateFile.
+	Certificates string
 	// Incoming holds the store that a state sync is building.
 	Incoming string
 	// Corrupt holds a store that failed verification, until a state sync has replaced it.
@@ -40,6 +42,7 @@ func GetPaths(replicaDirectory string) Paths {
 	return Paths{
 		Data: data, State: filepath.Join(data, "state"), Log: filepath.Join(data, "log"), Signed: filepath.Join(data, "signed"),
 		Incoming: filepath.Join(data, "state.incoming"), Corrupt: filepath.Join(data, "state.corrupt"), Purged: filepath.Join(data, "purged.json"),
+		Certificates: filepath.Join(data, "certificates"),
 	}
 }
 

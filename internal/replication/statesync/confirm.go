@@ -11,8 +11,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 )
 
-// confirmationTimeout allows a voter to read the blocks after its last checkpoint.
-const confirmationTimeout = 5 * time.Second
+// confirmationTimeout allows a voter to be reached, and to read the blocks after its last checkpoint.
+const confirmationTimeout = heightTimeout + 5*time.Second
 
 // confirmPosition checks the parts of metadata.Position that no certificate covers: the Raft index, the
 // term and the Raft configuration. Voters must report the same from their own logs, and as many of them

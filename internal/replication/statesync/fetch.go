@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,7 +27,9 @@ const (
 	maxWorkersPerSource = 16
 	// candidateCount is the number of peers, chosen at random, that one attempt asks.
 	candidateCount = 8
-	heightTimeout  = time.Second
+	// heightTimeout covers the four round trips of a call on a new connection over a slow link. The other
+	// peers have heightGrace after the first has answered.
+	heightTimeout, heightGrace = 10 * time.Second, 100 * time.Millisecond
 	// callTimeout limits the other calls, which write a checkpoint or carry megabytes.
 	callTimeout = 30 * time.Second
 	// stragglerDelay is how long the other sources have after the first has retained the state.
@@ -62,13 +65,15 @@ func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (
 	if err != nil {
 		return Result{}, err
 	}
-	sources, _, err := f.callAll(ctx, candidates, encodeRequest(requestRetain, height, nil), callTimeout, stragglerDelay)
+	offered, sources, err := f.retainOffer(ctx, candidates, peers, height)
 	if err != nil {
-		return Result{}, err
-	}
-	offered, err := f.fetchOffer(ctx, sources, peers, height)
-	if err != nil {
-		return Result{}, err
+		// Under load or over a slow link, the candidates drop a height before the request for it arrives.
+		// Without a quorum, each has one root, and the voters' logs may confirm only the newer ones.
+		var newestErr error
+		if offered, sources, newestErr = f.retainOffer(ctx, candidates[rand.IntN(len(candidates)):][:1], peers, 0); newestErr != nil {
+			return Result{}, errors.Join(err, newestErr)
+		}
+		height = offered.metadata.Position.Height
 	}
 	f.Logger.Info("state sync started", "height", height, "sources", sources, "chunks", len(offered.chunkRequests))
 	importer, err := offered.newImporter(directory)
@@ -94,22 +99,23 @@ func (f *Fetcher) Renew(ctx context.Context, result Result) {
 }
 
 // chooseHeight returns the median of the peers' heights, which one lagging or lying peer of three
-// cannot distort, and the peers to ask for it.
+// cannot distort, and some of the peers that have reached it or are about to.
 func (f *Fetcher) chooseHeight(ctx context.Context, peers []uint32) (uint64, []uint32, error) {
 	peers = slices.Clone(peers)
 	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
-	responders, responses, err := f.callAll(ctx, peers[:min(len(peers), candidateCount)], encodeRequest(requestHeight, 0, nil), heightTimeout, heightTimeout/10)
+	responders, responses, err := f.callAll(ctx, peers[:min(len(peers), candidateCount)], encodeRequest(requestHeight, 0, nil), heightTimeout, heightGrace)
 	if err != nil {
 		return 0, nil, err
 	}
-	heights := make([]uint64, len(responses))
+	heights := make(map[uint32]uint64, len(responses))
 	for index, response := range responses {
 		if len(response) == 8 {
-			heights[index] = binary.BigEndian.Uint64(response)
+			heights[responders[index]] = binary.BigEndian.Uint64(response)
 		}
 	}
-	slices.Sort(heights)
-	return heights[(len(heights)-rand.IntN(2))/2], responders[:min(len(responders), maxSourceCount)], nil
+	slices.SortStableFunc(responders, func(a, b uint32) int { return cmp.Compare(heights[a], heights[b]) })
+	median := heights[responders[(len(responders)-rand.IntN(2))/2]]
+	return median, responders[max(0, len(responders)-maxSourceCount):], nil
 }
 
 // callAll sends request to all peers at once, and returns those that answered within timeout and
@@ -150,8 +156,14 @@ func (f *Fetcher) callOne(ctx context.Context, peer uint32, request []byte) ([]b
 	return f.Call(ctx, peer, request)
 }
 
-// fetchOffer returns the first valid offer of the state at height.
-func (f *Fetcher) fetchOffer(ctx context.Context, sources, peers []uint32, height uint64) (*offer, error) {
+// retainOffer returns the first valid offer of the state at height, and the candidates that retain it. A height
+// of 0 selects the newest state of a single candidate.
+func (f *Fetcher) retainOffer(ctx context.Context, candidates, peers []uint32, height uint64) (_ *offer, sources []uint32, err error) {
+	if sources = candidates; height != 0 {
+		if sources, _, err = f.callAll(ctx, candidates, encodeRequest(requestRetain, height, nil), callTimeout, stragglerDelay); err != nil {
+			return nil, nil, err
+		}
+	}
 	failures := []error{ErrNoSource}
 	for _, source := range sources {
 		response, err := f.callOne(ctx, source, encodeRequest(requestOffer, height, nil))
@@ -159,19 +171,24 @@ func (f *Fetcher) fetchOffer(ctx context.Context, sources, peers []uint32, heigh
 		if err == nil {
 			offered, err = verifyOffer(response, f.Genesis)
 		}
-		if err == nil && offered.metadata.Position.Height != height {
+		if err == nil && height != 0 && offered.metadata.Position.Height != height {
 			err = fmt.Errorf("offer has height %d, expected %d", offered.metadata.Position.Height, height)
 		}
 		if err == nil {
 			err = f.confirmPosition(ctx, offered.metadata, peers)
 		}
 		if err == nil {
-			return offered, nil
+			return offered, sources, nil
 		}
 		// The cause is a peer's, so it must not be classified as a fault of this replica's disk.
 		failures = append(failures, fmt.Errorf("replica %d: %s", source, err.Error()))
 	}
-	return nil, errors.Join(failures...)
+	return nil, nil, errors.Join(failures...)
+}
+
+// countWorkers returns the number of workers for each of sourceCount sources.
+func countWorkers(sourceCount int) int {
+	return min(max(2, 2*runtime.GOMAXPROCS(0)/sourceCount), maxWorkersPerSource)
 }
 
 // fetchChunks runs several workers for each source. They share one queue, so a fast source serves
@@ -189,8 +206,8 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var doneCount atomic.Int64
-	runWorker := func(source uint32) {
-		for failureCount := 0; failureCount < maxFailureCount && ctx.Err() == nil; {
+	runWorker := func(source uint32, failureLimit int) {
+		for failureCount := 0; failureCount < failureLimit && ctx.Err() == nil; {
 			var index int
 			select {
 			case index = <-queue:
@@ -220,10 +237,11 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 		}
 	}
 	var workers sync.WaitGroup
-	workersPerSource := min(max(2, 2*runtime.GOMAXPROCS(0)/len(sources)), maxWorkersPerSource)
 	for _, source := range sources {
-		for range workersPerSource {
-			workers.Go(func() { runWorker(source) })
+		// Concurrent chunks can all time out on a narrow link, so one worker outlasts the others.
+		workers.Go(func() { runWorker(source, 2*maxFailureCount) })
+		for range countWorkers(len(sources)) - 1 {
+			workers.Go(func() { runWorker(source, maxFailureCount) })
 		}
 	}
 	workers.Wait()

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replication/statesync"
+	"github.com/proofjoin/proofjoin/internal/state"
+)
+
+const (
+	// A backup waits backupReplayTimeout for each committed block to execute, and then backupCertificateTimeout
+	// for the certificate of the last write. That covers an election.
+	backupReplayTimeout      = 2 * maxReplayTime
+	backupCertificateTimeout = 5 * time.Second
+)
+
+// ErrIncompleteBackup is wrapped by the error for a backup that would lack writes of the replica's log.
+var ErrIncompleteBackup = errors.New("the backup would lack writes that may have been acknowledged")
+
+// loggedBlock describes a block with writes.
+type loggedBlock struct {
+	height     uint64
+	writeCount int
+}
+
+// PrepareBackup leases the newest certified root, and returns the function that writes its backup. Unless
+// allowsLoss is set, that root has every write that the log holds now, or the error wraps ErrIncompleteBackup.
+func (r *Replica) PrepareBackup(ctx context.Context, allowsLoss bool) (func(io.Writer) error, error) {
+	p := r.pipeline.Load()
+	if p == nil {
+		return nil, r.refuseAsUnavailable()
+	}
+	blocks, err := p.waitForLoggedWrites(ctx)
+	if err != nil {
+		return nil, err
+	}
+	leases, holder := &p.checkpointer.leases, &backupHolder{}
+	held, err := p.checkpointer.acquireCopyLease(holder, 0)
+	if err != nil {
+		return nil, err
+	}
+	height := held.root.Header.Height
+	release := func() { leases.releaseBelow(holder, height+1) }
+	if err := checkBackupHeight(height, blocks); err != nil && !allowsLoss {
+		release()
+		return nil, err
+	}
+	renew := func() error {
+		if leases.renewAtHeight(holder, height) == nil {
+			return fmt.Errorf("the lease of height %d has ended", height)
+		}
+		return nil
+	}
+	return func(output io.Writer) error {
+		defer release()
+		return statesync.WriteBackup(output, statesync.Checkpoint{View: held.view, Metadata: held.root.getMetadata()}, renew)
+	}, nil
+}
+
+// checkBackupHeight returns an error if one of blocks is above height.
+func checkBackupHeight(height uint64, blocks []loggedBlock) error {
+	first := slices.IndexFunc(blocks, func(block loggedBlock) bool { return block.height > height })
+	if first < 0 {
+		return nil
+	}
+	writeCount := 0
+	for _, block := range blocks[first:] {
+		writeCount += block.writeCount
+	}
+	return fmt.Errorf("%w: the replica can supply height %d, and its log has %d later writes, at heights %d to %d; pass --allow-loss to back it up anyway",
+		ErrIncompleteBackup, height, writeCount, blocks[first].height, blocks[len(blocks)-1].height)
+}
+
+// waitForLoggedWrites waits until the committed blocks have executed and a certified root has the writes of the
+// log, or until neither is likely to happen. It returns the blocks with writes that were above the first certified root.
+func (p *pipeline) waitForLoggedWrites(ctx context.Context) (blocks []loggedBlock, err error) {
+	committedHeight := p.node.GetStatus().Height
+	var executedHeight uint64
+	var deadline time.Time
+	for isListed := false; ; {
+		if height := min(p.getExecutedHeight(), committedHeight); height > executedHeight || deadline.IsZero() {
+			if executedHeight, deadline = height, time.Now().Add(backupReplayTimeout); height == committedHeight {
+				deadline = time.Now().Add(backupCertificateTimeout)
+			}
+		}
+		root := p.checkpointer.getNewestCertified()
+		if root != nil && !isListed {
+			if blocks, err = p.listBlocksWithWrites(root); err != nil {
+				return nil, err
+			}
+			isListed = true
+		}
+		isComplete := root != nil && executedHeight == committedHeight && checkBackupHeight(root.Header.Height, blocks) == nil
+		switch isExpired := time.Now().After(deadline); {
+		case isComplete || isExpired && isListed:
+			return blocks, nil
+		case isExpired || p.replica.pipeline.Load() != p:
+			return nil, p.replica.refuseAsUnavailable()
+		case !sleep(ctx, checkpointPollInterval):
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// listBlocksWithWrites returns those of the log above root, in ascending order of height.
+func (p *pipeline) listBlocksWithWrites(root *Root) (blocks []loggedBlock, err error) {
+	err = p.node.VisitLogTail(root.position, func(height uint64, payload []byte) {
+		// An empty or malformed payload executes no write.
+		if content, err := state.ParseBlock(payload); err == nil && len(content.Writes) > 0 {
+			blocks = append(blocks, loggedBlock{height, len(content.Writes)})
+		}
+	})
+	return blocks, err
+}

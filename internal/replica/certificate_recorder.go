@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+)
+
+// certificateSyncInterval bounds the age of the certificates that a power loss can take. No acknowledged
+// write depends on them, so they do not cost a sync for each block.
+const certificateSyncInterval = time.Second
+
+// certificateRecorder writes each new highest certificate to disk, whether or not its block has executed.
+type certificateRecorder struct {
+	file   *checkpoint.CertificateFile
+	logger *slog.Logger
+	// recovered holds the certificates that the file had at the start, by height. It is immutable.
+	recovered map[uint64]*certificate.Certificate
+	pending   chan *certificate.Certificate
+	// maxHeight is that of the highest known certificate, and durableHeight that of the highest synced one.
+	maxHeight, durableHeight atomic.Uint64
+}
+
+func openCertificateRecorder(path string, logger *slog.Logger) (*certificateRecorder, error) {
+	file, recovered, err := checkpoint.OpenCertificateFile(path)
+	if err != nil {
+		return nil, err
+	}
+	c := &certificateRecorder{file: file, logger: logger, recovered: recovered, pending: make(chan *certificate.Certificate, checkpoint.CertificateSlotCount)}
+	c.maxHeight.Store(c.getRecoveredHeight())
+	return c, nil
+}
+
+// getRecoveredHeight returns the greatest height in recovered, or 0.
+func (c *certificateRecorder) getRecoveredHeight() (maxHeight uint64) {
+	for height := range c.recovered {
+		maxHeight = max(maxHeight, height)
+	}
+	return maxHeight
+}
+
+// findRecovered returns the certificate of header that the file had at the start, or nil.
+func (c *certificateRecorder) findRecovered(header *certificate.Header) *certificate.Certificate {
+	if recovered := c.recovered[header.Height]; recovered != nil && recovered.Header == *header {
+		return recovered
+	}
+	return nil
+}
+
+// addCertificate queues a verified certificate, from one goroutine. It does not block.
+func (c *certificateRecorder) addCertificate(verified *certificate.Certificate) {
+	if verified.Header.Height <= c.maxHeight.Load() {
+		return
+	}
+	c.maxHeight.Store(verified.Header.Height)
+	if len(c.pending) == cap(c.pending) {
+		select {
+		case <-c.pending:
+		default:
+		}
+	}
+	c.pending <- verified
+}
+
+// run writes the queued certificates until ctx ends and none is left. A failed write only leaves durableHeight behind.
+func (c *certificateRecorder) run(ctx context.Context) {
+	writtenHeight := c.getRecoveredHeight()
+	warnings := rate.Sometimes{Interval: time.Minute}
+	ticker := time.NewTicker(certificateSyncInterval)
+	defer ticker.Stop()
+	for unsyncedCount := 0; ctx.Err() == nil || len(c.pending) > 0; {
+		var err error
+		isSyncDue := false
+		select {
+		case verified := <-c.pending:
+			if err = c.file.Write(verified); err == nil {
+				writtenHeight, unsyncedCount = verified.Header.Height, unsyncedCount+1
+			}
+			// The ring must not reach the slot of durableHeight. The first certificate may be the cluster's only one.
+			isSyncDue = unsyncedCount >= checkpoint.CertificateSlotCount/2 || c.durableHeight.Load() == 0
+		case <-ticker.C:
+			isSyncDue = true
+		case <-ctx.Done():
+		}
+		if isSyncDue && writtenHeight > c.durableHeight.Load() {
+			syncErr := c.file.Sync()
+			if err = errors.Join(err, syncErr); syncErr == nil {
+				unsyncedCount = 0
+				c.durableHeight.Store(writtenHeight)
+			}
+		}
+		if err != nil {
+			warnings.Do(func() { c.logger.Warn("cannot store a certificate", "error", err) })
+		}
+	}
+}

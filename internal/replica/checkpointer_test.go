@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newTestPipeline returns a pipeline that runs nothing, with an empty store and a log that is committed up to committedHeight.
+func newTestPipeline(t *testing.T, committedHeight uint64) *pipeline {
+	r, directory := newServingReplica(), t.TempDir()
+	r.logger = slog.New(slog.DiscardHandler)
+	r.metrics = &metrics{checkpointSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{})}
+	position, err := consensus.NewGenesisPosition(consensus.Genesis{Voters: []uint32{0}, Height: committedHeight})
+	requireNoError(t, err)
+	requireNoError(t, consensus.Bootstrap(directory, position))
+	p := &pipeline{replica: r, certificates: &certificateRecorder{}}
+	p.node, err = consensus.Open(consensus.Config{Directory: directory, Checkpoint: position, Logger: r.logger})
+	requireNoError(t, err)
+	p.store, err = store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 1 << 20})
+	requireNoError(t, err)
+	t.Cleanup(func() { p.store.Close() })
+	p.checkpointer = newCheckpointer(p)
+	p.publisher = newPublisher(r, p.store, p.checkpointer.requestIfLastCertified)
+	r.pipeline.Store(p)
+	return p
+}
+
+func TestUncertifiedRootIsCheckpointedOnlyBelowAStoredCertificate(t *testing.T) {
+	const executedHeight, committedHeight = 10, 20
+	for name, test := range map[string]struct{ certificateHeight, expectedHeight uint64 }{
+		"no certificate":                 {0, 0},
+		"no quorum since an earlier one": {executedHeight - 1, 0},
+		"replay toward a certificate":    {committedHeight, executedHeight},
+		"certificate beyond the log":     {committedHeight + 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPipeline(t, committedHeight)
+			p.certificates.durableHeight.Store(test.certificateHeight)
+			// The evictions of a state that exceeds the cache make the store ask for a checkpoint, as a purge does.
+			for number := 0; !p.store.NeedsCheckpoint(); time.Sleep(time.Millisecond) {
+				if number > 200_000 {
+					t.Fatalf("the store needs no checkpoint: %+v", p.store.GetStatistics())
+				}
+				batch := p.store.NewBatch()
+				for end := number + 100; number < end; number++ {
+					batch.Tree("tree", trie.Plain).Put(fmt.Appendf(nil, "%06d", number), trie.NewValue(make([]byte, 200)))
+				}
+				snapshot, err := batch.Commit()
+				requireNoError(t, err)
+				p.store.ExpireBefore(snapshot)
+			}
+			root := newTestRoot(executedHeight, p.store.Latest())
+			root.chain = &checkpoint.Chain{}
+			p.latest.Store(root)
+			requireNoError(t, p.checkpointer.saveNewest())
+			if height := p.checkpointer.height.Load(); height != test.expectedHeight {
+				t.Errorf("the checkpoint has height %d, expected %d", height, test.expectedHeight)
+			}
+		})
+	}
+}

@@ -1,0 +1,23 @@
+package consensus
+
+import "math"
+
+// VisitLogTail calls visit with the height and payload of each block that the log holds after position. Unlike
+// NextBlock it includes the blocks that this replica does not know to be committed, although they may be.
+func (n *Node) VisitLogTail(position Position, visit func(height uint64, payload []byte)) error {
+	for {
+		entries, err := n.log.Read(position.Index, math.MaxUint64, fetchBytes)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		for _, entry := range entries {
+			applied, err := position.advance(entry, 0)
+			if err != nil {
+				return err
+			}
+			if applied.isBlock() {
+				visit(position.Height, applied.payload)
+			}
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
+)
+
+// advancingSource has dropped the height that it reports by the time that a peer asks for it.
+type advancingSource struct{ fixedSource }
+
+func (s advancingSource) GetCertifiedHeight() (uint64, error) { return testHeight - 1, nil }
+
+func (s advancingSource) RetainCheckpoint(_ context.Context, height uint64) (Checkpoint, error) {
+	if height == testHeight-1 {
+		return Checkpoint{}, errors.New("the height is not retained")
+	}
+	return s.Checkpoint, nil
+}
+
+func TestFetchTakesTheNewestStateIfTheChosenHeightIsGone(t *testing.T) {
+	t.Parallel()
+	voters := certificatetest.NewVoters(t, 0, 4)
+	source := advancingSource{newSource(t, voters, testHeight, "value")}
+	if root, err := fetchRoot(t, newGenesis(t, voters), serveFrom(source), serveFrom(source)); err != nil || root != source.View.Root() {
+		t.Errorf("root is %x (%v), expected %x", root, err, source.View.Root())
+	}
+}
+
+func TestFetchOverASlowLink(t *testing.T) {
+	t.Parallel()
+	voters := certificatetest.NewVoters(t, 0, 4)
+	source := newSource(t, voters, testHeight, "value")
+	var isConnected [2]atomic.Bool
+	fetcher := &Fetcher{
+		Genesis: newGenesis(t, voters), Logger: slog.New(slog.DiscardHandler), OnProgress: func(int, int) {},
+		Call: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
+			if !isConnected[peer].Load() {
+				select {
+				case <-time.After(2 * time.Second): // The handshake and the first call, at a round trip of 500 ms.
+					isConnected[peer].Store(true)
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
+			return serveFrom(source)(request)
+		},
+	}
+	_, err := fetcher.Fetch(t.Context(), t.TempDir(), []uint32{0, 1})
+	requireNoError(t, err)
+}
+
+func TestFetchOverALinkThatCarriesOneChunkAtATime(t *testing.T) {
+	t.Parallel()
+	voters := certificatetest.NewVoters(t, 0, 4)
+	source := newSource(t, voters, testHeight, "value")
+	// The workers' chunks time out together. A later chunk has the link to itself once the other workers have ended.
+	var timeoutCount atomic.Int64
+	narrow := alterChunks(source, func(_, chunk []byte) ([]byte, error) {
+		if timeoutCount.Add(1) <= int64(countWorkers(1)*maxFailureCount) {
+			return nil, context.DeadlineExceeded
+		}
+		return chunk, nil
+	})
+	if root, err := fetchRoot(t, newGenesis(t, voters), narrow, servePosition(source)); err != nil || root != source.View.Root() {
+		t.Errorf("root is %x (%v), expected %x", root, err, source.View.Root())
+	}
+}

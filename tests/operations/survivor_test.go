@@ -1,0 +1,73 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+)
+
+// startWithoutCheckpoints returns a cluster in which only a backup or a state sync causes a checkpoint.
+func startWithoutCheckpoints(t *testing.T, options cluster.InitOptions) *fixture {
+	options.Settings.CheckpointInterval = config.Duration(10 * clustertest.ReadyTimeout)
+	return startFixture(t, options)
+}
+
+// waitUntilWritesAreCommitted waits until a replica has stored that the acknowledged writes are committed.
+func (f *fixture) waitUntilWritesAreCommitted(index int) {
+	f.t.Helper()
+	seen := f.waitForStatus(index, "serves the writes", func(status api.Status) bool { return status.CertifiedHeight >= f.session.Height() })
+	f.waitForStatus(index, "has stored later blocks", func(status api.Status) bool { return status.CertifiedHeight >= seen.CommittedHeight+3 })
+}
+
+// restartSurvivor kills all replicas, calls alterDisk, and starts replica 0.
+func (f *fixture) restartSurvivor(alterDisk func(checkpoint.Paths)) {
+	f.t.Helper()
+	f.waitUntilWritesAreCommitted(0)
+	f.Kill()
+	alterDisk(checkpoint.GetPaths(f.Replicas[0].Directory))
+	requireNoError(f.t, f.Replicas[0].Start())
+	f.waitForStatus(0, "has opened its state", func(status api.Status) bool { return status.ExecutedHeight > 0 })
+}
+
+func TestBackupOfARestartedSurvivorHasTheWritesAfterItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := startWithoutCheckpoints(t, cluster.InitOptions{})
+	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
+	f.mustWriteProfiles(20)
+	f.restartSurvivor(func(checkpoint.Paths) {})
+	path := filepath.Join(t.TempDir(), "backup")
+	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, path)
+	f.Kill()
+	f.removeData(0, 1, 2, 3)
+	mustRunCommand(t, "restore", "--dir", f.Directory, path)
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0)
+}
+
+func TestBackupThatWouldLackLoggedWritesIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startWithoutCheckpoints(t, cluster.InitOptions{})
+	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
+	f.mustWriteProfiles(20)
+	f.restartSurvivor(func(paths checkpoint.Paths) { requireNoError(t, os.RemoveAll(paths.Certificates)) })
+	path := filepath.Join(t.TempDir(), "backup")
+	requireCommandError(t, "later writes, at heights", "backup", "--dir", f.Replicas[0].Directory, path)
+	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Replicas[0].Directory, path)
+}
+
+func TestEmptyDiskSyncsBeforeTheFirstCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := startWithoutCheckpoints(t, cluster.InitOptions{Replicas: 3, Quorum: 3})
+	f.mustWriteProfiles(20)
+	f.waitUntilWritesAreCommitted(0)
+	f.Kill()
+	f.removeData(2)
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0, 1, 2)
+}
