@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/proofjoin/proofjoin/internal/store/diskread"
 )
 
 // The errors that callers distinguish with errors.Is. Package store documents them.
@@ -17,6 +19,15 @@ var (
 func classifyError(err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
+}
+
+// retryRead repeats read after a transient error of the disk, and reports a lasting one as ErrCorrupt.
+func retryRead(read func() error) error {
+	err := diskread.Retry(read)
+	if errors.Is(err, diskread.ErrUnreadable) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
 }

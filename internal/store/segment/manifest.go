@@ -36,12 +36,16 @@ func (s *Set) getPath(number uint32) string {
 }
 
 func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
-	handle, err := s.fs.Open(s.fs.PathJoin(s.directory, manifestName))
+	var data []byte
+	err := retryRead(func() error {
+		handle, err := s.fs.Open(s.fs.PathJoin(s.directory, manifestName))
+		if err != nil {
+			return err
+		}
+		data, err = io.ReadAll(handle)
+		return errors.Join(err, handle.Close())
+	})
 	if err != nil {
-		return nil, nil, err
-	}
-	data, err := io.ReadAll(handle)
-	if err = errors.Join(err, handle.Close()); err != nil {
 		return nil, nil, err
 	}
 	if data, err = parseFrame(data); err != nil {
@@ -70,11 +74,15 @@ func parseManifest(data []byte) ([]manifestEntry, []byte, error) {
 }
 
 // Commit makes every record appended so far durable, and then state, atomically. It unlinks the sealed
-// segments in removed, which stay readable until Release. After an error the call can be repeated, and
-// a crash recovers either state or that of the previous commit.
+// segments in removed, which stay readable until Release. After an error, a crash recovers either state
+// or that of the previous commit. The call can be repeated, unless a segment failed to sync: the kernel
+// may then have dropped its records and reports that only once, so the set must be opened again.
 func (s *Set) Commit(state []byte, removed []uint32) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
+	if s.syncErr != nil {
+		return s.syncErr
+	}
 	for _, stream := range s.listStreams() {
 		if err := stream.flush(false); err != nil {
 			return err
@@ -97,7 +105,9 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 		for _, next := range listed {
 			if length := next.writtenBytes.Load(); length > next.syncedBytes {
 				if err := next.Sync(); err != nil {
-					return err
+					// It does not wrap err, because ErrDiskFull tells the caller to repeat the call.
+					s.syncErr = fmt.Errorf("sync segment %d: %s", next.number, err.Error())
+					return s.syncErr
 				}
 				next.syncedBytes = length
 			}

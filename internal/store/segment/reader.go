@@ -49,7 +49,7 @@ func (r *Reader) Read(s *Set, locations []Location) ([][]byte, error) {
 			return err
 		}
 		s.readCount.Add(int64(len(r.reads)))
-		return r.runReads(s)
+		return retryRead(func() error { return r.runReads(s) })
 	})
 	if err != nil {
 		return nil, err
@@ -119,6 +119,10 @@ func (r *Reader) planReads(s *Set, locations []Location) error {
 
 // runReads fills the buffers, and shortens those that a file ends in.
 func (r *Reader) runReads(s *Set) error {
+	for index := range r.reads {
+		// A failed attempt may have shortened it, at the sector before a bad one.
+		r.reads[index].buffer = r.reads[index].buffer[:r.reads[index].length]
+	}
 	if len(r.reads) > 0 && r.reads[0].file.Fd() != vfs.InvalidFd {
 		if queue, err := s.getQueue(); err == nil {
 			return queue.run(&r.submission, r.reads)
@@ -127,9 +131,10 @@ func (r *Reader) runReads(s *Set) error {
 	for index := range r.reads {
 		next := &r.reads[index]
 		count, err := next.file.ReadAt(next.buffer, next.offset)
-		if next.buffer = next.buffer[:count]; err != nil && !errors.Is(err, io.EOF) {
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
+		next.buffer = next.buffer[:count]
 	}
 	return nil
 }
@@ -148,8 +153,10 @@ func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]
 		data := memory[:min(int64(cap(memory)), length-start)]
 		s.readCount.Add(1)
 		if err := s.use(func() error {
-			_, err := source.ReadAt(data, start)
-			return err
+			return retryRead(func() error {
+				_, err := source.ReadAt(data, start)
+				return err
+			})
 		}); errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: segment %d is shorter than %d bytes", ErrCorrupt, number, length)
 		} else if err != nil {

@@ -10,9 +10,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -45,6 +47,8 @@ type Set struct {
 	lock      io.Closer
 	// fixedSegmentBytes, unless 0, replaces the length at which a stream starts another segment.
 	fixedSegmentBytes int64
+	// segmentsPerSet is the size of the set over the length of a new segment.
+	segmentsPerSet int64
 	// files is indexed by number. Each change replaces the slice.
 	files                   atomic.Pointer[[]*file]
 	diskBytes, writtenBytes atomic.Int64
@@ -55,8 +59,10 @@ type Set struct {
 	// closeMutex is held for reading during each use of a file, and guards isClosed, as does mutex.
 	closeMutex sync.RWMutex
 	isClosed   bool
-	// commitMutex is held for the whole of a commit.
+	// commitMutex is held for the whole of a commit, and guards syncErr.
 	commitMutex sync.Mutex
+	// syncErr is the first failure to sync a segment, which fails every later commit.
+	syncErr error
 	// mutex guards the fields below, and stores to files.
 	mutex   sync.Mutex
 	streams []*Stream
@@ -68,7 +74,14 @@ type Set struct {
 // Open locks directory and opens its segments as of the last commit, or creates an empty set.
 // segmentBytes is 0 outside tests.
 func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Set, error) {
-	s := &Set{fs: fileSystem, directory: directory, fixedSegmentBytes: segmentBytes}
+	// Every segment stays open, and a growing set has about 6.5 × segmentsPerSet of them before their length
+	// reaches its maximum. Clients may take half of the limit, and a retained commit can double the set.
+	const maxSegmentsPerSet, openFilesDivisor = 512, 32
+	var openFiles syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
+		return nil, fmt.Errorf("read the limit of open files: %w", err)
+	}
+	s := &Set{fs: fileSystem, directory: directory, fixedSegmentBytes: segmentBytes, segmentsPerSet: int64(min(max(openFiles.Cur/openFilesDivisor, 1), maxSegmentsPerSet))}
 	s.files.Store(new([]*file))
 	s.getQueue = sync.OnceValues(func() (*readQueue, error) {
 		queue, err := newReadQueue()
@@ -112,8 +125,11 @@ func (s *Set) recoverFiles() error {
 	defer func() { s.files.Store(&files) }()
 	isListed := map[string]bool{}
 	for _, entry := range entries {
-		opened, err := s.openFile(entry)
-		if err != nil {
+		var opened *file
+		if err := retryRead(func() (err error) {
+			opened, err = s.openFile(entry)
+			return err
+		}); err != nil {
 			return err
 		}
 		files = append(files, make([]*file, int(entry.number)-len(files))...)
@@ -146,7 +162,9 @@ func (s *Set) openFile(entry manifestEntry) (*file, error) {
 	}
 	opened := &file{File: handle, readUnit: bypassCache(handle), number: entry.number, syncedBytes: entry.length, referenceCount: 1}
 	opened.writtenBytes.Store(entry.length)
-	opened.tags.Store(entry.tags)
+	if opened.tags.Store(entry.tags); info.Size() > entry.length {
+		opened.tags.Store(math.MaxUint64) // A crash has left records that no commit describes.
+	}
 	return opened, nil
 }
 
@@ -189,11 +207,11 @@ func (s *Set) findFile(number uint32) (*file, error) {
 
 // GetSegmentBytes returns the length at which a stream starts another segment.
 func (s *Set) GetSegmentBytes() int64 {
-	const minBytes, maxBytes, segmentsPerSet = 1 << 20, 256 << 20, 512
+	const minBytes, maxBytes = 1 << 20, 256 << 20
 	if s.fixedSegmentBytes != 0 {
 		return s.fixedSegmentBytes
 	}
-	return min(max(s.diskBytes.Load()/segmentsPerSet, minBytes), maxBytes)
+	return min(max(s.diskBytes.Load()/s.segmentsPerSet, minBytes), maxBytes)
 }
 
 // use calls operation unless the set is closed. Calls must not nest.
