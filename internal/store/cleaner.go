@@ -184,6 +184,7 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 	excessBytes := sealedBytes - totalLiveBytes - getAllowance(totalLiveBytes)*15/16
 	c.writeLimit.Store(c.store.segments.GetStatistics().WrittenBytes + max(getAllowance(totalLiveBytes)/2-excessBytes, getAllowance(totalLiveBytes)/16))
 	defer c.writeLimit.Store(0)
+	c.store.waitForLinks()
 	// One segment at a time would leave the cleaner waiting for a busy disk, and fall behind the writes.
 	const maxConcurrentCount = 3
 	group, groupContext := errgroup.WithContext(ctx)

@@ -93,6 +93,7 @@ func TestConcurrentUse(t *testing.T) {
 }
 
 // TestDiskFull fails each write of an eviction, a cleaning and a checkpoint in turn, and all after it.
+// TestFailedSyncIsNotRepeated covers the syncs of segments.
 func TestDiskFull(t *testing.T) {
 	for failingIndex := int64(1); ; failingIndex++ {
 		g, options := newGenerator(2), newSmallOptions()
@@ -100,7 +101,7 @@ func TestDiskFull(t *testing.T) {
 		var isFull atomic.Bool
 		var writeCount atomic.Int64
 		options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if isFull.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpRemove && writeCount.Add(1) >= failingIndex {
+			if isFull.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpRemove && !isSegmentSync(op) && writeCount.Add(1) >= failingIndex {
 				return syscall.ENOSPC
 			}
 			return nil

@@ -43,6 +43,7 @@ func (s *Store) cleanTagged(ctx context.Context, tags uint64) error {
 	for _, info := range c.listCandidates() {
 		c.purged[info.Number] = info.Tags&tags != 0
 	}
+	s.waitForLinks()
 	c.runMutex.Unlock()
 	for isFinished := false; !isFinished && err == nil; {
 		if isFinished, err = c.cleanNextPurged(ctx); err == nil && c.needsCheckpoint() {

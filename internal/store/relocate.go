@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/store/record"
@@ -23,8 +24,17 @@ type liveRecord struct {
 	isBlocked bool
 }
 
-// cleanSegment removes every reference of the latest tree to a sealed segment. It copies the leaves that
-// are on disk only, and marks the other pages as unsaved.
+// waitForLinks returns once each record that has been appended so far is linked from its page, or never will be.
+// A checkpoint and an eviction append a record before they link it, and until then it looks dead.
+func (s *Store) waitForLinks() {
+	for _, mutex := range []*sync.Mutex{&s.checkpointMutex, &s.maintenanceMutex} {
+		mutex.Lock()
+		mutex.Unlock() //nolint:staticcheck // Only the wait for its holder matters.
+	}
+}
+
+// cleanSegment removes every reference of the latest tree to a segment that was sealed before a call of
+// waitForLinks. It copies the leaves that are on disk only, and marks the other pages as unsaved.
 func (s *Store) cleanSegment(ctx context.Context, info segment.Info) error {
 	var live []liveRecord
 	err := s.segments.Scan(info.Number, func(locations []segment.Location, contents [][]byte) (err error) {

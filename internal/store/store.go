@@ -133,8 +133,8 @@ func Open(directory string, options Options) (*Store, error) {
 // return ErrClosed.
 func (s *Store) Close() error {
 	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
 	s.isClosed = true
+	s.checkpointMutex.Unlock() // The cleaner may be waiting for it.
 	s.stopBackground()
 	s.workers.Wait()
 	for _, view := range s.listViews() {
