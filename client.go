@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,14 +71,12 @@ type Options struct {
 	// MaxWait is how long Watch and FollowChanges rely on one replica's word that nothing has changed,
 	// before they read again. It is at most 30 seconds.
 	MaxWait time.Duration
-	// DistrustWallClock requires a nonce exchange before the first answer at any freshness bound. By
-	// default, a read with a bound above DefaultMaxAge falls back to the wall clock after 2 seconds,
-	// so that a new client can read while there is no quorum. Turn it on if old roots are worse than
-	// none. See journal/client-clock.md.
+	// DistrustWallClock has no effect. Every freshness bound requires the nonce exchange unless TrustWallClock is set.
 	DistrustWallClock bool
 	// TrustWallClock skips the nonce exchange, which saves the first read about one block. It is off
 	// because a single server can then pass off roots that are as much too old as the clock is slow.
-	// Turn it on for a short-lived process on a host with a synchronized clock. See journal/client-clock.md.
+	// Turn it on for a host with a synchronized clock, if a new client must read while there is no quorum or
+	// the process is short-lived. See journal/client-clock.md.
 	TrustWallClock bool
 	// PreferVerifiedRoot asks for the newest root that the client has verified for as long as it
 	// is within the freshness bound, which saves the pairing of each new block, about 1 ms. It is off
@@ -126,8 +123,6 @@ type Client struct {
 	follower *endpointFollower
 	// refreshLock is a mutex of capacity 1 whose wait can time out; see refreshIf.
 	refreshLock chan struct{}
-	// getOptionalExchangeDeadline returns the time of its first call plus optionalExchangeTimeout.
-	getOptionalExchangeDeadline func() time.Time
 	// background is the context of all HTTP requests. Close cancels it.
 	background       context.Context
 	cancelBackground context.CancelFunc
@@ -164,7 +159,6 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	client := &Client{options: options, trust: trust.NewStore(cluster.ClusterID, signers)}
 	client.batcher.client, client.refreshLock = client, make(chan struct{}, 1)
 	client.proofs = proofcache.New(options.ProofCacheBytes)
-	client.getOptionalExchangeDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(optionalExchangeTimeout) })
 	if followsMembers {
 		client.follower = &endpointFollower{}
 		client.postponeEndpointRefresh()

@@ -20,11 +20,15 @@ const (
 	// timestamp when the client dates a write.
 	confirmationAge = 10 * time.Second
 	// clockTaskInterval is the shortest time between two nonce exchanges.
-	clockTaskInterval = time.Second
+	clockTaskInterval = 200 * time.Millisecond
+	// maxExchangeAge starts the next nonce exchange of an active client, before the allowance for drift matters.
+	maxExchangeAge = 5 * time.Minute
+	// minUsefulAge is the least age up to which timestamps must prove roots fresh, for a read to rely on them.
+	minUsefulAge = time.Second
 	// suspectClockCount is the number of stale answers to one call that starts a nonce exchange.
 	suspectClockCount = 2
-	// optionalExchangeTimeout is how long a new client waits for a nonce exchange that its bound does not require.
-	optionalExchangeTimeout = 2 * time.Second
+	// transitMargin is the part of the freshness bound that a request reserves for the way back.
+	transitMargin = 0.05
 )
 
 // Clock is the client's source of time.
@@ -48,38 +52,69 @@ func (c *Client) readClock() freshness.Reading {
 // the age of a root.
 func (c *Client) EstimateTime() time.Time { return time.UnixMicro(c.time.Estimate(c.readClock())) }
 
-// needsExchange reports whether the wall clock is still to be checked by a nonce exchange.
-func (c *Client) needsExchange() bool { return !c.options.TrustWallClock && !c.time.IsSynchronized() }
+func (c *Client) getEvidence() freshness.Evidence { return c.time.GetEvidence(c.readClock()) }
 
-// prepareClock starts the nonce exchange that confirmFreshness waits for, so that it runs beside the read.
-func (c *Client) prepareClock() {
-	if c.needsExchange() {
+// needsExchange reports whether the wall clock is still to be checked by a nonce exchange.
+func (c *Client) needsExchange(evidence freshness.Evidence) bool {
+	return !c.options.TrustWallClock && !evidence.IsSynchronized
+}
+
+// subtractTransit returns the greatest age that a request with the bound maxAge asks for.
+func subtractTransit(maxAge time.Duration) time.Duration {
+	return time.Duration(float64(maxAge) * (1 - transitMargin))
+}
+
+// prepareClock starts the nonce exchange that a read needs, usually beside the read. If maxAge is too short for a
+// timestamp to prove, only a root that follows the nonce can pass, so it waits. An exchange that takes longer than
+// maxAge proves nothing, and the read then reports why it has no fresh root.
+func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) {
+	evidence := c.getEvidence()
+	if c.options.TrustWallClock && !evidence.IsSynchronized {
+		return
+	}
+	hasRecentExchange := evidence.IsSynchronized && evidence.ExchangeAge <= subtractTransit(maxAge)
+	if !hasRecentExchange && maxAge-evidence.GetUncertainty() < minUsefulAge {
+		select {
+		case <-c.startNonceExchange().done:
+		case <-time.After(maxAge):
+		case <-ctx.Done():
+		}
+	} else if !evidence.IsSynchronized || evidence.ExchangeAge > maxExchangeAge {
 		c.startNonceExchange()
 	}
 }
 
-// confirmFreshness is checkFreshness by a clock that a nonce exchange has checked. Without one, a
-// replica that replays the past looks current to a client whose clock is slow.
-//
-// An exchange needs a quorum, and a bound above the default is how an app reads while there is
-// none. So such a read falls back to the wall clock. See journal/client-clock.md.
-func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
-	if err := c.checkFreshness(ctx, header, maxAge); err != nil || !c.needsExchange() {
-		return err
-	}
-	if maxAge > DefaultMaxAge && !c.options.DistrustWallClock {
-		optional, cancel := context.WithDeadline(ctx, c.getOptionalExchangeDeadline())
-		defer cancel()
-		if err := c.synchronizeClock(optional); err != nil && ctx.Err() != nil {
-			return err
-		}
-	} else if err := c.synchronizeClock(ctx); err != nil {
-		return err
-	}
-	return c.checkFreshness(ctx, header, maxAge)
+// isProvenFresh reports whether header is at most maxAge old, whatever the clocks of the client and of leaders say.
+func (c *Client) isProvenFresh(header *certificate.Header, evidence freshness.Evidence, maxAge time.Duration) bool {
+	return !c.needsExchange(evidence) && header.Timestamp >= evidence.GetMinTimestamp(maxAge)
 }
 
-// checkFreshness fails the attempt if header is older than maxAge or its signers have retired. A certified
+// confirmFreshness fails the attempt unless header passes checkFreshness and isProvenFresh. Without a nonce exchange,
+// a replica that replays the past looks current to a client whose clock is slow. See journal/stale-roots.md.
+func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
+	for {
+		if err := c.checkFreshness(ctx, header, maxAge); err != nil {
+			return err
+		}
+		switch evidence := c.getEvidence(); {
+		case c.needsExchange(evidence):
+			if err := c.synchronizeClock(ctx); err != nil {
+				return err
+			}
+		case !c.isProvenFresh(header, evidence, maxAge):
+			return rejectResponse(fmt.Errorf("%w: height %d may be %v old, expected at most %v", ErrStaleRoot,
+				header.Height, time.UnixMicro(evidence.Estimate).Sub(header.Time())+evidence.GetUncertainty(), maxAge))
+		default:
+			// While only the exchange proves roots fresh, the next one has to end before this one is too old.
+			if evidence.ExchangeAge > maxAge/2 && !evidence.IsFreshByTimestamp(header.Timestamp, subtractTransit(maxAge)) {
+				c.startNonceExchange()
+			}
+			return nil
+		}
+	}
+}
+
+// checkFreshness fails the attempt if the estimated age of header exceeds maxAge or its signers have retired. A certified
 // header from the future shows that the client's clock is wrong, so it waits for a nonce exchange.
 func (c *Client) checkFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
 	now := c.readClock()
@@ -103,7 +138,7 @@ func (c *Client) newClockWatcher() func(failure, worst *failover.Failure) {
 		if failure.Kind != failover.Behind {
 			return
 		}
-		if behindCount++; behindCount >= suspectClockCount {
+		if behindCount++; behindCount >= suspectClockCount || c.options.MaxAttempts == 1 {
 			c.startNonceExchange()
 		}
 	}
@@ -119,10 +154,10 @@ func (c *Client) synchronizeClock(ctx context.Context) error {
 		run := c.startNonceExchange()
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%w: the nonce exchange did not finish: %w", ErrClockSkew, ctx.Err())
+			return fmt.Errorf("%w: the nonce exchange, which needs a quorum, did not finish: %w", ErrClockSkew, ctx.Err())
 		case <-run.done:
 		}
-		if run.err == nil && c.time.IsSynchronized() {
+		if run.err == nil && c.getEvidence().IsSynchronized {
 			return nil
 		}
 		// The run may have begun long before this call, so neither its timeout nor its epoch ends the call.

@@ -2,6 +2,7 @@ package proofjoin_test
 
 import (
 	"cmp"
+	"context"
 	"testing"
 	"time"
 
@@ -16,9 +17,26 @@ func (c *fakeCluster) replayNewest() {
 	c.intercept(c.serveAt(c.getBlock(0).header.Height))
 }
 
-func TestRootIsAcceptedUpToTheBound(t *testing.T) {
+func TestRootIsAcceptedWhileItsTimestampProvesTheBound(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(singleAttempt())
+		requireName(t, session, "")
+		time.Sleep(10*time.Second + time.Millisecond)
+		cluster.produceBlock()
+		cluster.replayNewest()
+		// The exchange took up to a block, and the allowance for drift is 13 ms.
+		time.Sleep(proofjoin.DefaultMaxAge - freshness.MaxTimestampError - blockInterval - 13*time.Millisecond)
+		requireName(t, session, "")
+		time.Sleep(blockInterval + 13*time.Millisecond)
+		requireReadError(t, session, proofjoin.ErrStaleRoot)
+		session.SetMaxAge(time.Minute)
+		requireName(t, session, "")
+	})
+}
+
+func TestTrustedWallClockAcceptsARootUpToTheBound(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{MaxAttempts: 1, TrustWallClock: true})
 		requireName(t, session, "")
 		time.Sleep(time.Second + time.Millisecond)
 		cluster.produceBlock()
@@ -148,7 +166,7 @@ func TestSingleEndpointCannotGiveOldRootsToANewClientWithASlowClock(t *testing.T
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		time.Sleep(time.Minute + time.Second)
 		cluster.intercept(cluster.replayLastMinute())
-		for _, options := range []proofjoin.Options{{}, {Endpoints: []string{"http://r0"}}, {MaxAge: 10 * time.Second, DistrustWallClock: true}} {
+		for _, options := range []proofjoin.Options{{}, {Endpoints: []string{"http://r0"}}, {MaxAge: 10 * time.Second}} {
 			options.Clock = newSkewedClock(-time.Minute)
 			requireReadError(t, cluster.openSession(options), proofjoin.ErrClockSkew)
 		}
@@ -179,7 +197,7 @@ func TestReadWithALongerBoundRepeatsAFailedExchange(t *testing.T) {
 		time.Sleep(time.Minute + time.Second)
 		cluster.intercept(cluster.replayLastMinute())
 		session := cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-time.Minute), MaxAge: 10 * time.Second})
-		requireName(t, session, "")
+		requireReadError(t, session, proofjoin.ErrClockSkew)
 		time.Sleep(time.Minute)
 		cluster.intercept(func(request exchange) ([]byte, error) {
 			if request.path == api.NoncePath {
@@ -187,9 +205,9 @@ func TestReadWithALongerBoundRepeatsAFailedExchange(t *testing.T) {
 			}
 			return cluster.replayLastMinute()(request)
 		})
-		requireName(t, session, "")
-		time.Sleep(time.Second)
 		requireReadError(t, session, proofjoin.ErrStaleRoot)
+		cluster.intercept(nil)
+		requireName(t, session, "")
 	})
 }
 
@@ -221,7 +239,7 @@ func TestRootFromTheFutureAgesOldRootsEvenIfNoExchangeSucceeds(t *testing.T) {
 	})
 }
 
-func TestSlowExchangeCostsARightClockItsDelayBeyondTheTolerance(t *testing.T) {
+func TestSlowExchangesServeReadsAndCostAtMostTheirDelay(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		const delay = 3 * time.Second
 		cluster.interceptPath(api.NoncePath, func(request exchange) ([]byte, error) {
@@ -235,22 +253,26 @@ func TestSlowExchangeCostsARightClockItsDelayBeyondTheTolerance(t *testing.T) {
 			requireName(t, client.NewSession(), "")
 			time.Sleep(time.Minute)
 		}
-		if lead, expected := time.Until(client.EstimateTime()), delay+blockInterval-freshness.Tolerance; lead > expected {
+		if lead, expected := time.Until(client.EstimateTime()), delay+blockInterval; lead > expected {
 			t.Errorf("the estimate leads by %v, expected at most %v", lead, expected)
 		}
 	})
 }
 
-func TestLoneReplicaServesANewClientWithinItsBound(t *testing.T) {
+func TestLoneReplicaServesACheckedOrTrustedClockWithinItsBound(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		checked := cluster.openSession(proofjoin.Options{MaxAge: time.Minute})
+		requireName(t, checked, "")
 		cluster.isHalted.Store(true)
 		cluster.intercept(hang, "r1", "r2", "r3")
-		session := cluster.openSession(proofjoin.Options{MaxAge: time.Minute})
-		requireName(t, session, "")
-		time.Sleep(50 * time.Second)
-		requireName(t, session, "")
+		requireReadError(t, cluster.openSession(proofjoin.Options{MaxAge: time.Minute}), proofjoin.ErrClockSkew)
+		trusted := cluster.openSession(proofjoin.Options{MaxAge: time.Minute, TrustWallClock: true})
+		time.Sleep(40 * time.Second)
+		requireName(t, checked, "")
+		requireName(t, trusted, "")
 		time.Sleep(10 * time.Second)
-		requireReadError(t, session, proofjoin.ErrStaleRoot)
+		requireReadError(t, checked, proofjoin.ErrStaleRoot)
+		requireReadError(t, trusted, proofjoin.ErrStaleRoot)
 	})
 }
 
@@ -259,8 +281,10 @@ func TestReadOutlastsTheTimeoutOfAnEarlierExchange(t *testing.T) {
 		cluster.interceptPath(api.NoncePath, hang)
 		clock := newSkewedClock(0)
 		session := cluster.openSession(proofjoin.Options{Clock: clock, MaxAge: time.Minute})
-		requireName(t, session, "")
-		time.Sleep(proofjoin.DefaultTimeout - 3*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), proofjoin.DefaultTimeout-time.Second)
+		defer cancel()
+		_, _, err := readName(ctx, session)
+		requireClass(t, err, proofjoin.ErrClockSkew)
 		clock.wallOffset.Store(-int64(time.Hour))
 		time.AfterFunc(time.Second, func() { cluster.intercept(nil) })
 		requireName(t, session, "")

@@ -98,7 +98,7 @@ func TestTimeFromRetiredVotersIsDiscardedAfterTheEpochChange(t *testing.T) {
 			}
 			return cluster.serve(request)
 		})
-		if name, _, err := readName(t.Context(), cluster.openSession(proofjoin.Options{DistrustWallClock: true})); err == nil {
+		if name, _, err := readName(t.Context(), cluster.openSession(proofjoin.Options{})); err == nil {
 			t.Errorf("the name %q was accepted under a root that is a minute old", name)
 		}
 	})

@@ -40,6 +40,8 @@ type fakeCluster struct {
 	manifest *manifest.Manifest
 	machine  *state.Machine
 	isHalted atomic.Bool
+	// timestampOffset is the error of the leader's clock, in nanoseconds.
+	timestampOffset atomic.Int64
 	// mutex guards the remaining fields.
 	mutex       sync.Mutex
 	voters      *certificatetest.Voters
@@ -141,7 +143,7 @@ func (c *fakeCluster) produceBlock() {
 	}
 	block := &fakeBlock{nonces: api.NewNonceSet(c.nonceRoots), header: certificate.Header{
 		ClusterID: c.manifest.ClusterID, Epoch: voters.Set.Epoch(), Height: uint64(len(c.blocks) + 1),
-		Timestamp: time.Now().UnixMicro(), NextSignerSetHash: next.Set.Hash(),
+		Timestamp: time.Now().Add(time.Duration(c.timestampOffset.Load())).UnixMicro(), NextSignerSetHash: next.Set.Hash(),
 	}}
 	if len(c.blocks) > 0 {
 		block.header.Timestamp = max(block.header.Timestamp, c.blocks[len(c.blocks)-1].header.Timestamp+1)

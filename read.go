@@ -18,9 +18,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// transitMargin is the part of the freshness bound that a request reserves for the way back.
-const transitMargin = 0.05
-
 // Querier is a source of verified answers: a *Session or a *Snapshot.
 type Querier interface {
 	Query(ctx context.Context, query Query) (*Result, error)
@@ -92,7 +89,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	if scope.changes != nil {
 		call.Path = api.ChangesPath
 	}
-	if err := c.prepareScope(scope, &call); err != nil {
+	if err := c.prepareScope(ctx, scope, &call); err != nil {
 		return nil, err
 	}
 	// A snapshot is for bulk reads, whose pages are not read again.
@@ -130,18 +127,18 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			c.proofs.Add(page, attempt.proof, attempt.heldParts, result.answer.SharesProofAcrossPages())
 		}
 		// A call ends by taking locks, for which a busy process can wait beyond the bound.
-		if scope.snapshot != nil {
+		if scope.snapshot != nil || scope.isForWrite {
 			return result, nil
 		}
 		now := c.readClock()
-		if result.CheckTime = time.UnixMicro(now.Wall); time.UnixMicro(c.time.Estimate(now)).Sub(result.RootTime) <= scope.maxAge {
+		if result.CheckTime = time.UnixMicro(now.Wall); c.isProvenFresh(result.header, c.time.GetEvidence(now), scope.maxAge) {
 			return result, nil
 		}
 		result.Release()
 	}
 }
 
-func (c *Client) prepareScope(scope readScope, call *failover.Request) error {
+func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failover.Request) error {
 	switch {
 	case scope.snapshot != nil && scope.snapshot.height == 0:
 		return fmt.Errorf("%w: the height of a snapshot is 0, expected at least 1", ErrInvalidRequest)
@@ -153,7 +150,7 @@ func (c *Client) prepareScope(scope readScope, call *failover.Request) error {
 	}
 	call.OnFailure = c.newClockWatcher()
 	if !scope.isForWrite {
-		c.prepareClock()
+		c.prepareClock(ctx, scope.maxAge)
 	}
 	return nil
 }
@@ -172,13 +169,23 @@ type readAttempt struct {
 	heldParts []trie.LongPart
 }
 
+// selectFreshRoot asks for a root that will pass acceptHeader.
+func (a *readAttempt) selectFreshRoot() {
+	root, evidence, maxAge := &a.request.Root, a.client.getEvidence(), subtractTransit(a.scope.maxAge)
+	a.known, root.Lease = a.client.trust.GetNewest(), a.scope.lease
+	if root.MinTimestamp = evidence.GetMinTimestamp(maxAge); a.scope.isForWrite {
+		root.MinTimestamp = evidence.Estimate - maxAge.Microseconds()
+	}
+	// A root that only the last exchange proves fresh would start the next one.
+	root.PreferKnown = a.client.options.PreferVerifiedRoot && !a.scope.prefersNewest && a.known != nil && evidence.IsFreshByTimestamp(a.known.Timestamp, maxAge)
+}
+
 func (a *readAttempt) encodeRequest() []byte {
 	root := &a.request.Root
 	if snapshot := a.scope.snapshot; snapshot != nil {
 		a.known, root.Height, root.Lease = snapshot.header.Load(), snapshot.height, snapshot.leaseEndpoint != ""
 	} else {
-		a.known, root.Lease, root.PreferKnown = a.client.trust.GetNewest(), a.scope.lease, a.client.options.PreferVerifiedRoot && !a.scope.prefersNewest
-		root.MinTimestamp = a.client.time.Estimate(a.client.readClock()) - int64(float64(a.scope.maxAge.Microseconds())*(1-transitMargin))
+		a.selectFreshRoot()
 	}
 	if a.scope.session != nil {
 		root.MinHeight = a.scope.session.Height()

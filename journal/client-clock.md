@@ -101,3 +101,5 @@ new epoch therefore resets the estimate, and costs each client one exchange.
 - `TrustWallClock` saves the first read about 150 ms. Turn it on for a short-lived process on a host with a synchronized clock.
 - `PreferVerifiedRoot` stays on a verified root until it nears the bound. It replaces one pairing per block with one per
   4.75 seconds at the default bound, and makes answers that much older. It is on in TypeScript, where a new root costs 40 times as much.
+
+The tolerance for a plausible wall clock, the fallback and `DistrustWallClock` were later removed; see [stale-roots.md](stale-roots.md).

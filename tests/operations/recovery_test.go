@@ -197,6 +197,10 @@ func TestMinorityRefusesWritesAndStaleReads(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{})
 	f.mustWriteProfiles(1)
+	// The first read checks the client's clock, which needs a quorum.
+	if _, err := listOwners(t.Context(), f.session); err != nil {
+		t.Fatal(err)
+	}
 	f.Replicas[2].Kill()
 	f.Replicas[3].Kill()
 	client, key := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 2 * time.Second, MaxAge: time.Second})

@@ -18,13 +18,12 @@ var ErrStaleRoot = errors.New("stale root")
 // Tolerance is how far ahead of the corrected wall clock a root may be dated.
 const Tolerance = time.Second
 
-const (
-	// driftDivisor bounds the rate by which the monotonic clock may outrun cluster time, at 0.1%.
-	driftDivisor = 1000
-	// maxRetainedLead exceeds the 2 s by which a signer lets the timestamp of a block with nonces lag its
-	// own clock. So a leader cannot set a right clock back.
-	maxRetainedLead = 2500 * time.Millisecond
-)
+// MaxTimestampError is how much older a root can be than the timestamps say. A signer lets the timestamp of a
+// block with nonces lag its own clock by 2 s, and that of any block lead it by 500 ms.
+const MaxTimestampError = 2500 * time.Millisecond
+
+// driftDivisor bounds the difference between the rates of the client's clocks and of cluster time, at 0.1%.
+const driftDivisor = 1000
 
 // Reading is the value of both of the client's clocks at one instant.
 type Reading struct {
@@ -52,7 +51,9 @@ type epochTimes struct {
 	// anchorTime is 0 until the first root.
 	anchorTime, anchorMonotonic int64
 	newestTimestamp             int64
-	isSynchronized              bool
+	// exchangeTimestamp is that of the block of the last nonce, which was sent at exchangeStart, or 0.
+	exchangeTimestamp int64
+	exchangeStart     Reading
 }
 
 // enterEpoch reports whether epoch is the estimator's, after a reset if it is later. It requires the mutex.
@@ -63,7 +64,7 @@ func (e *Estimator) enterEpoch(epoch uint64) bool {
 	return epoch == e.epoch
 }
 
-// CheckAge fails with ErrStaleRoot if header is older than maxAge at now.
+// CheckAge fails with ErrStaleRoot if the estimated age of header at now exceeds maxAge.
 func (e *Estimator) CheckAge(header *certificate.Header, now Reading, maxAge time.Duration) error {
 	if age := time.UnixMicro(e.Estimate(now)).Sub(header.Time()); age > maxAge {
 		return fmt.Errorf("%w: height %d is %v old, expected at most %v", ErrStaleRoot, header.Height, age, maxAge)
@@ -75,7 +76,16 @@ func (e *Estimator) CheckAge(header *certificate.Header, now Reading, maxAge tim
 func (e *Estimator) Estimate(now Reading) int64 {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
-	return max(now.Wall+e.wallOffset, e.getAnchorEstimate(now))
+	return e.getEstimate(now)
+}
+
+// getEstimate requires the mutex.
+func (e *Estimator) getEstimate(now Reading) int64 {
+	wall := now.Wall
+	if age, isSynchronized := e.getExchangeAge(now); isSynchronized {
+		wall = e.exchangeStart.Wall + age
+	}
+	return max(wall+e.wallOffset, e.getAnchorEstimate(now))
 }
 
 // getAnchorEstimate requires the mutex.
@@ -93,12 +103,61 @@ func (e *Estimator) GetNewestTimestamp() int64 {
 	return e.newestTimestamp
 }
 
-// IsSynchronized reports whether Synchronize has been called in the estimator's epoch. Until then, a
-// slow wall clock makes old roots look fresh.
-func (e *Estimator) IsSynchronized() bool {
+// getExchangeAge returns the time since the last nonce was sent. An exchange says nothing about now once the two
+// clocks disagree on that time, because a sleep and a step of the wall clock can each hide a part of it. It
+// requires the mutex.
+func (e *Estimator) getExchangeAge(now Reading) (age int64, isSynchronized bool) {
+	wall, monotonic := now.Wall-e.exchangeStart.Wall, now.Monotonic-e.exchangeStart.Monotonic
+	if e.exchangeTimestamp == 0 || max(wall-monotonic, monotonic-wall) > Tolerance.Microseconds() {
+		return 0, false
+	}
+	return max(wall, monotonic), true
+}
+
+// Evidence is what a client knows about cluster time at one instant.
+type Evidence struct {
+	// IsSynchronized means that a nonce exchange of the present epoch applies. Until then, a slow wall clock
+	// makes old roots look fresh, and the methods take Estimate for exact.
+	IsSynchronized bool
+	Estimate       int64
+	// ExchangeAge is the time since the last nonce was sent, and so the greatest age of its block and of later ones.
+	ExchangeAge       time.Duration
+	exchangeTimestamp int64
+}
+
+// GetEvidence returns the evidence at now.
+func (e *Estimator) GetEvidence(now Reading) Evidence {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
-	return e.isSynchronized
+	age, isSynchronized := e.getExchangeAge(now)
+	return Evidence{isSynchronized, e.getEstimate(now), time.Duration(age) * time.Microsecond, e.exchangeTimestamp}
+}
+
+// GetUncertainty returns how much older than estimated a root can be after an exchange.
+func (e Evidence) GetUncertainty() time.Duration {
+	return MaxTimestampError + e.ExchangeAge/driftDivisor
+}
+
+// IsFreshByTimestamp reports whether timestamp alone proves that its root is at most maxAge old.
+func (e Evidence) IsFreshByTimestamp(timestamp int64, maxAge time.Duration) bool {
+	return timestamp >= e.getTimestampLimit(maxAge)
+}
+
+func (e Evidence) getTimestampLimit(maxAge time.Duration) int64 {
+	if e.IsSynchronized {
+		maxAge -= e.GetUncertainty()
+	}
+	return e.Estimate - maxAge.Microseconds()
+}
+
+// GetMinTimestamp returns the least timestamp of a root that is proven to be at most maxAge old, by that timestamp
+// or because the root does not precede the block of a nonce that was sent within maxAge.
+func (e Evidence) GetMinTimestamp(maxAge time.Duration) int64 {
+	limit := e.getTimestampLimit(maxAge)
+	if e.IsSynchronized && e.ExchangeAge+e.ExchangeAge/driftDivisor <= maxAge {
+		return max(min(limit, e.exchangeTimestamp), e.Estimate-maxAge.Microseconds())
+	}
+	return limit
 }
 
 // GetLead returns how far timestamp is ahead of the corrected wall clock if that exceeds Tolerance,
@@ -139,27 +198,22 @@ func (e *Estimator) advanceAnchor(timestamp, monotonic int64) {
 	e.anchorTime, e.anchorMonotonic = timestamp, monotonic
 }
 
-// Synchronize records a nonce exchange: the block of header was created after sent and before
-// received. So its timestamp is an upper bound on cluster time at sent, and the estimate for sent
-// is at most Tolerance below it. A replica that delays the exchange can only make roots look older.
+// Synchronize records a nonce exchange: the block of header was created after sent and before received. So its
+// timestamp is an upper bound on the leader's time at sent, and a delay can only make roots look older. An earlier
+// exchange stays in use if its bound is lower and the block does not refute it.
 func (e *Estimator) Synchronize(header *certificate.Header, sent, received Reading) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if !e.enterEpoch(header.Epoch) {
 		return
 	}
-	e.wallOffset, e.isSynchronized = getWallOffset(header.Timestamp, sent, received), true
-	e.anchorTime, e.anchorMonotonic = sent.Wall+e.wallOffset, sent.Monotonic
-	e.advanceAnchor(header.Timestamp, received.Monotonic)
-}
-
-// getWallOffset prefers a plausible wall clock to the upper bound, which is late by the time that a
-// nonce takes to reach a block: over a second in a large or overloaded cluster.
-func getWallOffset(timestamp int64, sent, received Reading) int64 {
-	offset, tolerance := timestamp-sent.Wall, Tolerance.Microseconds()
-	// The leader's clock may be the slow one.
-	if offset < -maxRetainedLead.Microseconds() || timestamp > received.Wall+tolerance {
-		return offset
+	bound := header.Timestamp
+	if age, isSynchronized := e.getExchangeAge(sent); isSynchronized {
+		if earlier := e.getEstimate(sent) + age/driftDivisor; header.Timestamp <= earlier+received.Monotonic-sent.Monotonic {
+			bound = min(bound, earlier)
+		}
 	}
-	return max(offset-tolerance, 0)
+	e.wallOffset, e.exchangeTimestamp, e.exchangeStart = bound-sent.Wall, header.Timestamp, sent
+	e.anchorTime, e.anchorMonotonic = bound, sent.Monotonic
+	e.advanceAnchor(header.Timestamp, received.Monotonic)
 }

@@ -20,37 +20,48 @@ func readTrueClock(elapsed int64) freshness.Reading {
 
 func newHeader(timestamp int64) *certificate.Header { return &certificate.Header{Timestamp: timestamp} }
 
-func TestSlowLeaderDoesNotSetARightClockBack(t *testing.T) {
+func TestSlowExchangeDoesNotReplaceATighterOne(t *testing.T) {
 	var estimator freshness.Estimator
-	estimator.Synchronize(newHeader(origin-2*second), readTrueClock(0), readTrueClock(3*second))
-	if now := readTrueClock(3 * second); estimator.Estimate(now) != now.Wall {
-		t.Errorf("the estimate is %d, expected %d", estimator.Estimate(now), now.Wall)
+	estimator.Synchronize(newHeader(origin+second/10), readTrueClock(0), readTrueClock(second/5))
+	estimator.Synchronize(newHeader(origin+13*second), readTrueClock(10*second), readTrueClock(14*second))
+	if now := readTrueClock(20 * second); estimator.Estimate(now)-now.Wall != second/10+10*second/1000 {
+		t.Errorf("the estimate leads by %d µs, expected the first delay of 100 ms and 10 ms for drift", estimator.Estimate(now)-now.Wall)
 	}
 }
 
-func TestSlowExchangeMovesARightClockOnlyBeyondTheTolerance(t *testing.T) {
-	for delay, expectedLead := range map[int64]int64{second / 2: 0, second: 0, 3 * second: 2 * second} {
-		var estimator freshness.Estimator
-		estimator.Synchronize(newHeader(origin+delay), readTrueClock(0), readTrueClock(delay))
-		if now := readTrueClock(9 * second); estimator.Estimate(now)-now.Wall != expectedLead {
-			t.Errorf("after a delay of %d µs the estimate leads by %d µs, expected %d", delay, estimator.Estimate(now)-now.Wall, expectedLead)
-		}
-	}
-}
-
-func TestEstimateIsNeverEarlyAfterAnExchange(t *testing.T) {
+// Each trial has wrong client clocks, leaders that date blocks as wrongly as the signers allow, and delayed exchanges.
+func TestNoRootIsProvenFreshBeyondItsBound(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 10_000 {
-		skew := (random.Int64N(2*second) - second) << random.IntN(13)
-		read := func(now int64) freshness.Reading { return freshness.Reading{Wall: now + skew, Monotonic: now - origin} }
-		blockTime := origin + random.Int64N(3*second)
-		received := blockTime + random.Int64N(3*second)
-		var estimator freshness.Estimator
-		estimator.Synchronize(newHeader(blockTime), read(origin), read(received))
-		now := received + random.Int64N(100*second)
-		if lead := estimator.Estimate(read(now)) - now; lead < -freshness.Tolerance.Microseconds() || lead > blockTime-origin+5*second/2 {
-			t.Fatalf("with skew %d, the estimate leads by %d µs, expected from minus the tolerance to the delay of %d plus 2.5 s", skew, lead, blockTime-origin)
+	acceptedCount := 0
+	for range 50_000 {
+		skew, slowness := (random.Int64N(2*second)-second)<<random.IntN(13), random.Int64N(2)
+		read := func(now int64) freshness.Reading {
+			elapsed := now - origin - slowness*(now-origin)/2000
+			return freshness.Reading{Wall: origin + elapsed + skew, Monotonic: elapsed}
 		}
+		var estimator freshness.Estimator
+		var now, sent, nonceTimestamp int64 = origin, 0, 0
+		for range 1 + random.IntN(3) {
+			sent = now
+			blockTime := sent + random.Int64N(3*second)>>random.IntN(12)
+			nonceTimestamp = max(nonceTimestamp+1, blockTime-random.Int64N(2)*2*second)
+			now = blockTime + random.Int64N(3*second)>>random.IntN(12)
+			estimator.Synchronize(newHeader(nonceTimestamp), read(sent), read(now))
+			now += random.Int64N(1000*second) >> random.IntN(12)
+		}
+		maxAge, age := random.Int64N(8*second), random.Int64N(8*second)
+		timestamp := now - age + second/2
+		if now-age < sent {
+			timestamp = min(timestamp, nonceTimestamp-1)
+		}
+		if timestamp >= estimator.GetEvidence(read(now)).GetMinTimestamp(time.Duration(maxAge)*time.Microsecond) {
+			if acceptedCount++; age > maxAge {
+				t.Fatalf("with skew %d, a root of age %d µs is proven to be at most %d µs old", skew, age, maxAge)
+			}
+		}
+	}
+	if acceptedCount < 10_000 {
+		t.Errorf("%d roots were proven fresh, expected at least 10,000", acceptedCount)
 	}
 }
 

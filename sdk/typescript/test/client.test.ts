@@ -289,25 +289,11 @@ test("a wall clock that is set back does not make an old root look fresh", () =>
   assert.equal(time.estimateTime(), 1e9 + 0.999 * 60e6);
 });
 
-test("a slow leader does not move a right clock, a slow exchange moves it beyond the tolerance, and a new epoch resets it", () => {
-  let nowMs = 0;
-  const time = new TimeEstimator({ getWallTime: () => 1_000_000 + nowMs, getMonotonicTime: () => nowMs });
-  const sent = time.readClock();
-  nowMs = 4000;
-  time.synchronize({ epoch: 0, timestamp: 1e9 - 2e6 }, sent);
-  assert.equal(time.estimateTime(), 1e9 + 4e6);
-  time.synchronize({ epoch: 0, timestamp: 1e9 + 3e6 }, sent);
-  assert.equal(time.estimateTime(), 1e9 + 6e6);
-  time.observeHeader({ epoch: 1, timestamp: 1e9 });
-  time.synchronize({ epoch: 0, timestamp: 1e9 - 60e6 }, sent);
-  assert.deepEqual([time.estimateTime(), time.isSynchronized], [1e9 + 4e6, false]);
-});
-
 test("by default, a single endpoint that answers no nonce gives a new client no answer", async () => {
   const { session } = createMockClient([answerHonestly], { trustWallClock: false, timeoutMs: 500 });
   await assert.rejects(readFeed(session, FEED), { code: "clock_skew" });
-  const longerBound = createMockClient([answerHonestly], { trustWallClock: false, maxAgeMs: 60_000 });
-  assert.equal((await readFeed(longerBound.session, FEED)).posts.length, 3);
+  const longerBound = createMockClient([answerHonestly], { trustWallClock: false, maxAgeMs: 60_000, timeoutMs: 2500 });
+  await assert.rejects(readFeed(longerBound.session, FEED), { code: "clock_skew" });
 });
 
 test("a replica that was removed does not keep a client in its epoch", async () => {

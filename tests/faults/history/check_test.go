@@ -95,10 +95,14 @@ func addInvalidResponse(h *History, endpoint string, height int) {
 	h.InvalidResponses = []InvalidResponse{{Time: getBlockTime(height), Endpoint: endpoint}}
 }
 
-// addLateRead adds a fault from height 100 to 200, and a read that returns the answer of height 100 at laterHeight.
-func addLateRead(h *History, laterHeight int, hasWrongClock, isBlockTimeLate bool) {
+// addLateRead adds a fault from height 100 to 200, and a read that returns the answer of height 110 at laterHeight.
+// The timestamps of the reads at heights up to 110 are late by lag, and so differ from those of the receipts.
+func addLateRead(h *History, laterHeight int, lag time.Duration, isBlockTimeLate bool) {
 	h.Faults = []Fault{{Start: getBlockTime(100), End: getBlockTime(200), IsBlockTimeLate: isBlockTimeLate}}
-	repeatRead(h, 100, laterHeight).HasWrongClock = hasWrongClock
+	for index := range 110 {
+		h.Reads[index].BlockTime = h.Reads[index].BlockTime.Add(-lag)
+	}
+	repeatRead(h, 110, laterHeight)
 }
 
 // postponeChange moves the change of height to the next page.
@@ -146,10 +150,10 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"write visible after 2.9 s", nil, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 129) }},
 		{"write visible after 3 s", []Rule{RuleVisibility}, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 130) }},
 		{"write never visible", []Rule{RuleVisibility}, func(h *History) { h.Reads = h.Reads[:blockCount-1] }},
-		{"wrong clock accepts 6.9 s under late block times", nil, func(h *History) { addLateRead(h, 169, true, true) }},
-		{"wrong clock accepts 7.1 s under late block times", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 171, true, true) }},
-		{"right clock accepts 5.1 s under late block times", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 151, false, true) }},
-		{"wrong clock accepts 5.1 s under true block times", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 151, true, false) }},
+		{"5.1 s under late block times", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 161, 0, true) }},
+		{"4.9 s, dated 1.5 s late by a lying leader", []Rule{RuleOneHistory}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, true) }},
+		{"4.9 s, dated 2.5 s late by a lying leader", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 2500*time.Millisecond, true) }},
+		{"4.9 s, dated 1.5 s late without a lie", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, false) }},
 		{"memory is twice its setting", nil, func(h *History) { h.Faults = []Fault{{PeakMemory: 200, MemorySetting: 100}} }},
 		{"memory is over twice its setting", []Rule{RuleMemory}, func(h *History) { h.Faults = []Fault{{PeakMemory: 201, MemorySetting: 100}} }},
 		{"answer omits a post", []Rule{RuleAnswer}, func(h *History) { h.Reads[99].Digest = h.Reads[98].Digest }},

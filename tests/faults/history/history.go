@@ -70,8 +70,6 @@ type Read struct {
 	Call
 	Request workload.Request `json:"request"`
 	MaxAge  time.Duration    `json:"max_age"`
-	// HasWrongClock means that the client's wall clock was wrong when the call began.
-	HasWrongClock bool `json:"wrong_clock,omitempty"`
 	// StateRoot holds the first 8 bytes of the root, which suffice to detect a fork.
 	StateRoot uint64           `json:"state_root,omitempty"`
 	Digest    reference.Digest `json:"digest,omitzero"`

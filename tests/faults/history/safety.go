@@ -131,28 +131,27 @@ func (c *checker) checkDurability() {
 }
 
 // checkFreshness measures each answer's age in two ways: by its root's timestamp, and, in case that
-// is false, by the time since any client first saw a greater height.
+// is false, by the time since any client first saw that height or a greater one.
 func (c *checker) checkFreshness() {
 	for _, read := range c.answers {
 		age := read.End.Sub(read.BlockTime)
 		if age < -maxTimestampLead {
 			c.addViolation(RuleFreshness, read.Start, read.End, "client %s accepted height %d, which is dated %v in the future", read.Client, read.Height, -age)
 		}
-		if newer := c.seen.findFirstAtHeight(read.Height + 1); newer != nil {
-			age = max(age, read.End.Sub(newer.End))
-		}
-		if age > read.MaxAge+deliveryAllowance+c.getClockAllowance(read) {
+		firstSeen := c.seen.findFirstAtHeight(read.Height).End
+		age = max(age-c.getTimestampLag(firstSeen), read.End.Sub(firstSeen))
+		if age > read.MaxAge+deliveryAllowance {
 			c.addViolation(RuleFreshness, read.Start, read.End, "client %s accepted height %d at age %v, expected at most %v", read.Client, read.Height, age, read.MaxAge)
 		}
 		c.report.RootAge.add(age)
 	}
 }
 
-// getClockAllowance returns maxTimestampLag if a client with a wrong clock may have taken its time from a leader that
-// dated blocks late, and otherwise 0.
-func (c *checker) getClockAllowance(read *Read) time.Duration {
-	if read.HasWrongClock && slices.ContainsFunc(c.Faults, func(fault Fault) bool {
-		return fault.IsBlockTimeLate && fault.Start <= read.End && read.Start <= fault.End.Add(maxCallDuration)
+// getTimestampLag returns maxTimestampLag for a root that was first seen while a leader dated blocks late, and
+// otherwise 0. Such a timestamp overstates the age. The time since the root was first seen has no allowance.
+func (c *checker) getTimestampLag(firstSeen Time) time.Duration {
+	if slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		return fault.IsBlockTimeLate && fault.Start <= firstSeen && firstSeen <= fault.End
 	}) {
 		return maxTimestampLag
 	}

@@ -80,7 +80,7 @@ func (t *Traffic) readFeed(s *session, request workload.Request) []reference.Ent
 }
 
 func (t *Traffic) beginRead(s *session, request workload.Request) *history.Read {
-	return &history.Read{Request: request, MaxAge: s.maxAge, HasWrongClock: s.client.hasWrongClock(), Call: t.beginCall(s)}
+	return &history.Read{Request: request, MaxAge: s.maxAge, Call: t.beginCall(s)}
 }
 
 // endRead records read and releases feed. It returns the entries, or nil after an error.

@@ -53,8 +53,6 @@ type client struct {
 	name    string
 	replica int
 	timeout time.Duration
-	// clock is nil for the system's.
-	clock *clock
 	// sessions is indexed by a user's index modulo its length.
 	sessions []*session
 }
@@ -71,8 +69,6 @@ func (c *client) addSession(t *Traffic, maxAge time.Duration) *session {
 	added.SetMaxAge(maxAge)
 	return added
 }
-
-func (c *client) hasWrongClock() bool { return c.clock != nil && c.clock.offset.Load() != 0 }
 
 func (c *client) getSession(user int) *session { return c.sessions[user%len(c.sessions)] }
 
@@ -93,7 +89,6 @@ func (t *Traffic) newClient(name string, replica int, options proofjoin.Options)
 		return nil, err
 	}
 	created := &client{Client: opened, name: name, replica: replica, timeout: timeout}
-	created.clock, _ = options.Clock.(*clock)
 	for index := range sessionCount {
 		maxAge := proofjoin.DefaultMaxAge
 		if replica != history.AnyReplica && index%4 == 0 {
@@ -167,10 +162,10 @@ func (t *Traffic) ReadWithSlowClock(lag time.Duration, replica int, otherReplica
 }
 
 // CallFromNewClient records some reads and a write of a new client that knows only replica, so that
-// no earlier failure makes it avoid that replica. With a clockOffset, it distrusts its wall clock.
+// no earlier failure makes it avoid that replica. Its wall clock is wrong by clockOffset.
 func (t *Traffic) CallFromNewClient(replica int, clockOffset time.Duration) error {
 	created, err := t.newClient(fmt.Sprintf("new-client%+v", clockOffset), replica, proofjoin.Options{
-		MaxAttempts: 1, Clock: newClock(clockOffset), DistrustWallClock: clockOffset != 0,
+		MaxAttempts: 1, Clock: newClock(clockOffset),
 	})
 	if err != nil {
 		return err

@@ -22,16 +22,12 @@ export interface ClientOptions {
    * The default is 10,000, and the maximum 30,000.
    */
   readonly maxWaitMs?: number;
-  /**
-   * Requires a nonce exchange before the first answer at any freshness bound. By default, a read with a bound above
-   * 5,000 falls back to the wall clock after 2 seconds, so that a new client can read while there is no quorum. Turn
-   * it on if old roots are worse than none. See journal/client-clock.md.
-   */
+  /** Has no effect. Every freshness bound requires the nonce exchange unless `trustWallClock` is set. */
   readonly distrustWallClock?: boolean;
   /**
    * Skips the nonce exchange, which saves the first read about one block and one pairing. It is off because a single
-   * server can then pass off roots that are as much too old as the clock is slow. Turn it on for a short-lived process
-   * on a host with a synchronized clock. See journal/client-clock.md.
+   * server can then pass off roots that are as much too old as the clock is slow. Turn it on for a host with a
+   * synchronized clock, if a new client must read while there is no quorum or the process is short-lived. See journal/client-clock.md.
    */
   readonly trustWallClock?: boolean;
   /**

@@ -17,9 +17,6 @@ import { FinalError, ImpliedRefusalError, OutdatedError, UnmatchedError } from "
 import { ProofCache } from "./proof_cache.js";
 import { type CertifiedHeader, RetiredEpochError } from "../verifier/trust.js";
 
-/** The part of the freshness bound that a request reserves for the way back. */
-const TRANSIT_MARGIN = 0.05;
-
 /** How an answer was proven. */
 export interface ProofInfo {
   readonly height: number;
@@ -197,7 +194,7 @@ export class QueryReader {
     const [query, changes] = subject instanceof Query ? [subject] : [undefined, subject];
     const { connection } = this;
     const isFresh = "session" in scope;
-    if (isFresh && !scope.isForWrite) connection.clockChecker.prepareRead();
+    if (isFresh && !scope.isForWrite) await connection.clockChecker.prepareRead(scope.maxAgeMs, deadline);
     const encoded = query?.encode();
     // A snapshot is for bulk reads, whose pages are not read again.
     const page = isFresh ? encoded : undefined;
@@ -260,7 +257,7 @@ export class QueryReader {
       const read = await connection.readPool.call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline);
       // The verifications of concurrent calls can run between the check of an attempt and this point.
       const rootAgeMs = (connection.time.estimateTime() - read.header.timestamp) / 1000;
-      if (!isFresh || rootAgeMs <= scope.maxAgeMs) return { ...read, rootAgeMs };
+      if (!isFresh || scope.isForWrite || connection.clockChecker.isProvenFresh(read.header, scope.maxAgeMs)) return { ...read, rootAgeMs };
     }
   }
 
@@ -280,12 +277,13 @@ export class QueryReader {
   private selectRoot(scope: ReadScope, known: CertifiedHeader | undefined, mayPreferKnown: boolean, minHeight: number): RootSelector {
     const knownHeight = known?.height ?? 0;
     if (!("session" in scope)) return { knownHeight, height: scope.height, isLease: scope.leaseEndpoint !== undefined };
+    const { minTimestamp, mayReuseKnown } = this.connection.clockChecker.selectRoot(scope.maxAgeMs, scope.isForWrite ?? false, known);
     return {
       knownHeight,
-      prefersKnown: mayPreferKnown && !scope.prefersNewest && (this.connection.options.preferVerifiedRoot ?? true),
+      prefersKnown: mayPreferKnown && mayReuseKnown && !scope.prefersNewest && (this.connection.options.preferVerifiedRoot ?? true),
       isLease: scope.isLease ?? false,
       minHeight: Math.max(scope.session.height, minHeight),
-      minTimestamp: this.connection.time.estimateTime() - 1000 * scope.maxAgeMs * (1 - TRANSIT_MARGIN),
+      minTimestamp,
     };
   }
 

@@ -13,10 +13,10 @@ export interface Clock {
 export const SYSTEM_CLOCK: Clock = { getWallTime: () => Date.now(), getMonotonicTime: () => performance.now() };
 
 const TOLERANCE = 1_000_000;
-/** The share of elapsed monotonic time that an anchor keeps, which allows for a drift of 0.1%. */
-const DRIFT_FACTOR = 0.999;
-/** Exceeds the 2 s by which a signer lets the timestamp of a block with nonces lag its own clock. */
-const MAX_RETAINED_LEAD = 2_500_000;
+/** The greatest difference between the rates of the client's clocks and of cluster time. */
+const DRIFT_RATE = 0.001;
+/** A signer lets the timestamp of a block with nonces lag its own clock by 2 s, and that of any block lead it by 500 ms. */
+const MAX_TIMESTAMP_ERROR = 2_500_000;
 
 export interface ClockReading {
   readonly wall: number;
@@ -25,6 +25,32 @@ export interface ClockReading {
 
 type DatedHeader = Pick<Header, "epoch" | "timestamp">;
 
+/** What a client knows about cluster time at one instant. */
+export class Evidence {
+  constructor(
+    readonly estimate: number,
+    /** The block of the last nonce, and the time since that was sent. Without it, the methods take `estimate` for exact. */
+    readonly exchange: { readonly timestamp: number; readonly age: number } | undefined,
+  ) {}
+
+  /** How much older than estimated a root can be after an exchange. */
+  get uncertainty(): number {
+    return MAX_TIMESTAMP_ERROR + Math.floor(DRIFT_RATE * (this.exchange?.age ?? 0));
+  }
+
+  /** Returns the least timestamp that alone proves its root to be at most `maxAge` old. */
+  getTimestampLimit(maxAge: number): number {
+    return this.estimate - maxAge + (this.exchange ? this.uncertainty : 0);
+  }
+
+  /** `getTimestampLimit`, or less if a nonce was sent within `maxAge`: its block and later ones are no older than that. */
+  getMinTimestamp(maxAge: number): number {
+    const limit = this.getTimestampLimit(maxAge);
+    if (!this.exchange || this.exchange.age * (1 + DRIFT_RATE) > maxAge) return limit;
+    return Math.max(Math.min(limit, this.exchange.timestamp), this.estimate - maxAge);
+  }
+}
+
 /**
  * Uses the later of two estimates, so that either clock can only make a root look older. The first header of a
  * later epoch resets it, because the keys that signed its times have retired.
@@ -32,10 +58,10 @@ type DatedHeader = Pick<Header, "epoch" | "timestamp">;
 export class TimeEstimator {
   /** The greatest certified timestamp. */
   newestTimestamp = 0;
-  /** Until a nonce exchange in the present epoch, a slow wall clock makes old roots look fresh. */
-  isSynchronized = false;
   private epoch = 0;
   private wallOffset = 0;
+  /** Until a nonce exchange in the present epoch, a slow wall clock makes old roots look fresh. */
+  private exchange: { readonly timestamp: number; readonly sent: ClockReading } | undefined;
   /** Cluster time was at least `time` when the monotonic clock read `monotonic`. */
   private anchor: { readonly time: number; readonly monotonic: number } | undefined;
 
@@ -46,15 +72,30 @@ export class TimeEstimator {
   }
 
   estimateTime(): number {
-    const now = this.readClock();
-    return Math.max(now.wall + this.wallOffset, this.getAnchorEstimate(now));
+    return this.getEvidence().estimate;
+  }
+
+  /**
+   * An exchange says nothing about `now` once the two clocks disagree on the time since, because a sleep and a step of
+   * the wall clock can each hide a part of it.
+   */
+  getEvidence(now = this.readClock()): Evidence {
+    const anchorEstimate = this.getAnchorEstimate(now);
+    if (this.exchange) {
+      const { timestamp, sent } = this.exchange;
+      const [wallAge, monotonicAge] = [now.wall - sent.wall, now.monotonic - sent.monotonic];
+      const age = Math.max(wallAge, monotonicAge);
+      if (Math.abs(wallAge - monotonicAge) <= TOLERANCE)
+        return new Evidence(Math.max(sent.wall + age + this.wallOffset, anchorEstimate), { timestamp, age });
+    }
+    return new Evidence(Math.max(now.wall + this.wallOffset, anchorEstimate), undefined);
   }
 
   isInFuture(timestamp: number): boolean {
     return timestamp > this.readClock().wall + this.wallOffset + TOLERANCE;
   }
 
-  /** Throws `stale_root` if the header is older than `maxAgeMs`. */
+  /** Throws `stale_root` if the estimated age of the header exceeds `maxAgeMs`. */
   checkAge({ height, timestamp }: Header, maxAgeMs: number): void {
     const ageMs = (this.estimateTime() - timestamp) / 1000;
     if (ageMs > maxAgeMs)
@@ -66,13 +107,19 @@ export class TimeEstimator {
     if (this.enterEpoch(epoch) && timestamp > this.newestTimestamp) this.advanceAnchor(timestamp);
   }
 
-  /** Records that the header's block was created after `sent` and before now. */
+  /**
+   * Records that the header's block was created after `sent` and before now, so its timestamp is an upper bound on the
+   * leader's time at `sent`. An earlier exchange stays in use if its bound is lower and the block does not refute it.
+   */
   synchronize({ epoch, timestamp }: DatedHeader, sent: ClockReading): void {
     if (!this.enterEpoch(epoch)) return;
-    this.wallOffset = this.computeWallOffset(timestamp, sent);
-    this.anchor = { time: sent.wall + this.wallOffset, monotonic: sent.monotonic };
+    const { estimate, exchange } = this.getEvidence(sent);
+    const earlier = exchange ? estimate + Math.floor(DRIFT_RATE * exchange.age) : Infinity;
+    const bound = timestamp <= earlier + this.readClock().monotonic - sent.monotonic ? Math.min(timestamp, earlier) : timestamp;
+    this.wallOffset = bound - sent.wall;
+    this.exchange = { timestamp, sent };
+    this.anchor = { time: bound, monotonic: sent.monotonic };
     this.advanceAnchor(timestamp);
-    this.isSynchronized = true;
   }
 
   /** Reports whether `epoch` is the estimator's, after a reset if it is later. */
@@ -80,18 +127,9 @@ export class TimeEstimator {
     if (epoch > this.epoch) {
       this.epoch = epoch;
       this.newestTimestamp = this.wallOffset = 0;
-      this.isSynchronized = false;
-      this.anchor = undefined;
+      this.anchor = this.exchange = undefined;
     }
     return epoch === this.epoch;
-  }
-
-  /** `timestamp` is an upper bound on cluster time at `sent`. A plausible wall clock may stay up to `TOLERANCE` below it. */
-  private computeWallOffset(timestamp: number, sent: ClockReading): number {
-    const offset = timestamp - sent.wall;
-    // The leader's clock may be the slow one.
-    const isFast = offset < -MAX_RETAINED_LEAD;
-    return isFast || timestamp > this.readClock().wall + TOLERANCE ? offset : Math.max(offset - TOLERANCE, 0);
   }
 
   private getAnchorEstimate({ monotonic }: ClockReading): number {
@@ -100,7 +138,7 @@ export class TimeEstimator {
 
   private advanceAnchor(timestamp: number): void {
     const { monotonic } = this.readClock();
-    const progress = this.anchor ? this.anchor.time + Math.floor(DRIFT_FACTOR * (monotonic - this.anchor.monotonic)) : timestamp;
+    const progress = this.anchor ? this.anchor.time + Math.floor((1 - DRIFT_RATE) * (monotonic - this.anchor.monotonic)) : timestamp;
     this.anchor = { time: Math.max(timestamp, progress), monotonic };
     this.newestTimestamp = Math.max(this.newestTimestamp, timestamp);
   }

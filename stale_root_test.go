@@ -1,0 +1,155 @@
+package proofjoin_test
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// requireRefusalAfter reads repeatedly, from the time at which a replayed root that was created at creationTime is older than maxAge.
+func requireRefusalAfter(t *testing.T, session *proofjoin.Session, creationTime time.Time, maxAge time.Duration) {
+	t.Helper()
+	time.Sleep(time.Until(creationTime.Add(maxAge + time.Millisecond)))
+	for range 2 {
+		if _, info, err := readName(t.Context(), session); err == nil {
+			t.Fatalf("height %d was accepted at the age of %v, expected at most %v", info.Height, time.Since(creationTime), maxAge)
+		}
+	}
+}
+
+func TestSlightlySlowClockWithADelayedNonceResponseKeepsTheBound(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		const skew = 800 * time.Millisecond
+		creationTime, replay := time.Now(), cluster.serveAt(cluster.getBlock(0).header.Height)
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			body, err := replay(request)
+			if request.path == api.NoncePath {
+				err = cmp.Or(err, sleep(request.ctx, skew))
+			}
+			return body, err
+		})
+		time.Sleep(4300 * time.Millisecond)
+		if _, _, err := readName(t.Context(), cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-skew)})); err == nil {
+			t.Errorf("a root was accepted at the age of %v", time.Since(creationTime))
+		}
+	})
+}
+
+func TestLeaderWithALateClockDoesNotExtendTheBound(t *testing.T) {
+	const lag = 1900 * time.Millisecond
+	for _, offset := range []time.Duration{-time.Hour, -lag, time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				creationTime := time.Now()
+				cluster.replayNewest()
+				cluster.timestampOffset.Store(-int64(lag))
+				requireRefusalAfter(t, cluster.openSession(proofjoin.Options{Clock: newSkewedClock(offset)}), creationTime, proofjoin.DefaultMaxAge)
+			})
+		})
+	}
+}
+
+func TestPostDatedRootDoesNotExtendTheBound(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		requireName(t, session, "")
+		cluster.timestampOffset.Store(int64(500 * time.Millisecond))
+		cluster.produceBlock()
+		cluster.replayNewest()
+		cluster.timestampOffset.Store(0)
+		requireRefusalAfter(t, session, time.Now(), proofjoin.DefaultMaxAge)
+	})
+}
+
+func TestNewEpochDoesNotReturnToAnUncheckedClock(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		const maxAge = 10 * time.Second
+		session := cluster.openSession(proofjoin.Options{Clock: newSkewedClock(-time.Minute), MaxAge: maxAge})
+		requireName(t, session, "")
+		cluster.changeVoters(6)
+		creationTime, replay := time.Now(), cluster.serveAt(cluster.getBlock(0).header.Height)
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			if request.path == api.NoncePath {
+				return hang(request)
+			}
+			return replay(request)
+		})
+		time.Sleep(time.Minute)
+		requireRefusalAfter(t, session, creationTime, maxAge)
+	})
+}
+
+func TestClockThatIsSetBackDuringASleepKeepsTheBound(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		const correction, sleepTime = 20 * time.Second, 22 * time.Second
+		clock := newSkewedClock(correction)
+		session := cluster.openSession(proofjoin.Options{Clock: clock})
+		requireName(t, session, "")
+		creationTime := time.Now()
+		cluster.replayNewest()
+		time.Sleep(sleepTime)
+		clock.monotonicOffset.Store(-int64(sleepTime))
+		clock.wallOffset.Store(0)
+		requireRefusalAfter(t, session, creationTime, proofjoin.DefaultMaxAge)
+	})
+}
+
+func TestShortBoundIsServedWhateverTheClock(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, -900 * time.Millisecond, 0, 2 * time.Second, time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				session := cluster.openSession(proofjoin.Options{Clock: newSkewedClock(offset), MaxAge: time.Second, MaxAttempts: 1})
+				for _, interval := range []time.Duration{0, 700 * time.Millisecond, 3 * time.Second, time.Hour / 60} {
+					time.Sleep(interval)
+					requireName(t, session, "")
+				}
+				for range 100 {
+					start := time.Now()
+					if requireName(t, session, ""); time.Since(start) != 0 {
+						t.Fatalf("a read of an active client waited for %v of simulated time, expected 0", time.Since(start))
+					}
+					time.Sleep(50 * time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
+func TestRootsThatTakeTwoAndAHalfSecondsToCertifyAreServed(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		const latency = 2400 * time.Millisecond
+		time.Sleep(2 * latency)
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			if request.path == api.QueryPath {
+				block, query := cluster.getBlock(cluster.getBlock(0).header.Height-uint64(latency/blockInterval)), decode[api.QueryRequest](t, request.body)
+				if block.header.Timestamp < query.Root.MinTimestamp {
+					return nil, api.Refusef(api.Lagging, "no such root")
+				}
+				return proveQuery(block, query)
+			}
+			body, err := cluster.serve(request)
+			return body, cmp.Or(err, sleep(request.ctx, latency))
+		})
+		session := cluster.openSession(proofjoin.Options{})
+		for range 200 {
+			requireName(t, session, "")
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestDefaultBoundNeedsOneExchangeInFiveMinutes(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{PreferVerifiedRoot: true})
+		for range 310 {
+			requireName(t, session, "")
+			time.Sleep(time.Second)
+		}
+		if count := cluster.countRequests(api.NoncePath); count != 2 {
+			t.Errorf("the client sent %d nonces in 310 s, expected 2", count)
+		}
+	})
+}
