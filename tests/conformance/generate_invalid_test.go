@@ -205,9 +205,12 @@ func generateRequestVectors(t *testing.T) *vectorFile {
 
 // generateCursorVectors pages by a nullable bool and a string, whose components have invalid encodings.
 func generateCursorVectors(t *testing.T) *vectorFile {
-	flags := must(schema.Parse([]byte(`{"version":1,"collections":[{"name":"flags","primary_key":["id"],"indexes":[{"name":"by_flag","fields":["flag"]}],` +
-		`"fields":[{"name":"id","type":"string","max_bytes":8},{"name":"flag","type":"bool","optional":true}]}]}`)))
-	s := newCertifiedState(t, flags, encodeRecords(flags, []schema.Record{{Collection: "flags", Fields: map[string]any{"id": "a", "flag": true}}}), 1)
+	flags := must(schema.Parse([]byte(`{"version":1,"collections":[{"name":"flags","primary_key":["id"],"indexes":[{"name":"by_flag","fields":["flag"]},` +
+		`{"name":"by_topic","fields":["topic","created_at"]}],` +
+		`"fields":[{"name":"id","type":"string","max_bytes":8},{"name":"flag","type":"bool","optional":true},` +
+		`{"name":"topic","type":"string","max_bytes":8},{"name":"created_at","type":"timestamp"}]}]}`)))
+	document := map[string]any{"id": "a", "flag": true, "topic": "go", "created_at": "2020-01-01T00:00:00Z"}
+	s := newCertifiedState(t, flags, encodeRecords(flags, []schema.Record{{Collection: "flags", Fields: document}}), 1)
 	input := call{Template: `{"collection":"flags","order_by":["flag"]}`}
 	reply := encodeResponse(s.certify(), must(s.prove(input, 0)))
 	for _, cursor := range []struct{ name, position, class string }{
@@ -222,8 +225,23 @@ func generateCursorVectors(t *testing.T) *vectorFile {
 		{"string of 512 bytes", "\x00" + strings.Repeat("\x01\x01", 512) + "\x00", ""},
 		{"string of 513 bytes", "\x00" + strings.Repeat("x", 513) + "\x00", invalidRequest},
 	} {
-		s.addQuery(cursor.name, input.withCursor(base64.RawURLEncoding.EncodeToString([]byte("\x01\x01"+cursor.position))), reply, cursor.class)
+		s.addQuery(cursor.name, input.withCursor(base64.RawURLEncoding.EncodeToString([]byte("\x01\x09\x01\x00"+cursor.position))), reply, cursor.class)
 	}
+	for _, cursor := range []struct{ name, data, class string }{
+		{"false of a column that was required", "\x01\x01\x00a\x00", invalidRequest},
+		{"another nullable column", "\x01\x09\x00\x01\x00a\x00", invalidRequest},
+		{"names of the default layout", "\x01\x0did\x00\x00\x01\x00\x00a\x00", ""},
+		{"names of another index", "\x01\x0dnumber\x00id\x00\x00\x01\x00\x00a\x00", invalidRequest},
+		{"unknown flag", "\x01\x19\x01\x00\x00a\x00", invalidRequest},
+	} {
+		s.addQuery(cursor.name, input.withCursor(base64.RawURLEncoding.EncodeToString([]byte(cursor.data))), reply, cursor.class)
+	}
+	// The index has the implicit columns created_at and id. One without created_at gave this cursor.
+	notes := call{Template: `{"collection":"flags","where":[{"field":"topic","value":"go"}]}`}
+	reply = encodeResponse(s.certify(), must(s.prove(notes, 0)))
+	s.addHonestQuery("cursors that name their columns", notes)
+	s.addQuery("key of an index with fewer columns", notes.withCursor(base64.RawURLEncoding.EncodeToString([]byte("\x01\x01note-000002\x00"))), reply, invalidRequest)
+	s.addHonestQuery("cursors that mark a nullable column", input)
 	return s.file
 }
 

@@ -6,16 +6,25 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // The flags of a cursor. It is the version, the flags, the names of its implicit columns if it has
-// hasColumnsFlag, and a position if it has hasPositionFlag.
+// hasColumnsFlag, one byte for each column of a position if it has hasNullableFlag, and a position if it has
+// hasPositionFlag.
+//
+// A schema change can give a query other columns, or other encodings of them. So a position without the two
+// layoutFlags always means the default layout: no column is nullable, and the implicit columns are the rest of the
+// primary key, in its order.
 const (
 	hasPositionFlag = 1 << iota
 	backwardFlag
 	hasColumnsFlag
+	hasNullableFlag
+
+	layoutFlags = hasColumnsFlag | hasNullableFlag
 )
 
 // position orders the rows of a scan across all of its ranges. It does not depend on the row still
@@ -35,6 +44,8 @@ func (p position) compare(other position) int {
 type cursor struct {
 	flags byte
 	position
+	// lacksLayout means that the position is of a query without the default layout, and does not say so.
+	lacksLayout bool
 }
 
 func (c cursor) isBackward() bool { return c.flags&backwardFlag != 0 }
@@ -50,19 +61,59 @@ func (n *node) nameImplicitColumns() (names []byte) {
 	return append(names, 0)
 }
 
-// encodeCursor names the columns of a position if they depend on the choice of the index, which a schema
-// change can alter. The primary index never changes, and a single implicit column is the rest of the primary key.
+func (n *node) getPositionColumns() []schema.Column {
+	return getSortColumns(n.index)[len(n.equalities):]
+}
+
+// markNullableColumns returns 1 for each column of a position that is nullable, and 0 for each other one.
+func (n *node) markNullableColumns() []byte {
+	marks := make([]byte, len(n.getPositionColumns()))
+	for index, column := range n.getPositionColumns() {
+		if column.Nullable {
+			marks[index] = 1
+		}
+	}
+	return marks
+}
+
+// getLayoutFlags returns the flags that say how a position of n differs from the default layout.
+func (n *node) getLayoutFlags() (flags byte) {
+	previous := -1
+	for _, column := range n.implicitColumns {
+		keyIndex := slices.Index(n.collection.PrimaryKey, column.Field)
+		if keyIndex <= previous {
+			flags = hasColumnsFlag
+		}
+		previous = keyIndex
+	}
+	if slices.ContainsFunc(n.getPositionColumns(), func(column schema.Column) bool { return column.Nullable }) {
+		flags |= hasNullableFlag
+	}
+	return flags
+}
+
+// describeLayout returns what the layoutFlags among flags put before a position.
+func (n *node) describeLayout(flags byte) (description []byte) {
+	if flags&hasColumnsFlag != 0 {
+		description = n.nameImplicitColumns()
+	}
+	if flags&hasNullableFlag != 0 {
+		description = append(description, n.markNullableColumns()...)
+	}
+	return description
+}
+
 func (n *node) encodeCursor(c cursor) []byte {
-	if c.flags&hasPositionFlag != 0 && n.index.Number > 0 && len(n.implicitColumns) > 1 {
-		c.flags, c.suffix = c.flags|hasColumnsFlag, append(n.nameImplicitColumns(), c.suffix...)
+	if flags := n.getLayoutFlags(); flags != 0 && c.flags&hasPositionFlag != 0 {
+		c.flags, c.suffix = c.flags|flags, append(n.describeLayout(flags), c.suffix...)
 	}
 	return c.encode()
 }
 
 // NewCursor returns the cursor of the rows that follow a position, which need not be that of a row.
-// components holds the key component of each column by which the page is ordered.
+// components holds the key component of each column by which the page is ordered, in the default layout.
 func NewCursor(components []byte) []byte {
-	return cursor{hasPositionFlag, position{suffix: components}}.encode()
+	return cursor{flags: hasPositionFlag, position: position{suffix: components}}.encode()
 }
 
 func (n *node) hasTieBreaker() bool {
@@ -94,23 +145,42 @@ func (n *node) decodeCursor(data []byte) (cursor, error) {
 		return cursor{}, errors.New("found a cursor, but the query has only one page")
 	case data[0] != Version:
 		return cursor{}, fmt.Errorf("cursor version is %d, expected %d", data[0], Version)
-	case len(data) < 2 || data[1] > hasPositionFlag|backwardFlag|hasColumnsFlag:
+	case len(data) < 2 || data[1] > hasPositionFlag|backwardFlag|layoutFlags:
 		return cursor{}, errors.New("cursor has no valid flags")
 	}
-	result, rest, isValid := cursor{flags: data[1] &^ hasColumnsFlag}, data[2:], true
-	if data[1]&hasColumnsFlag != 0 {
-		rest, isValid = bytes.CutPrefix(rest, n.nameImplicitColumns())
-	}
+	result := cursor{flags: data[1] &^ layoutFlags}
+	rest, isValid := bytes.CutPrefix(data[2:], n.describeLayout(data[1]))
 	if isValid && result.flags&hasPositionFlag != 0 {
-		result.suffix, rest, isValid = cutColumns(rest, getSortColumns(n.index)[len(n.equalities):]...)
+		result.lacksLayout = n.getLayoutFlags()&^data[1] != 0
+		result.suffix, rest, isValid = cutColumns(rest, n.getPositionColumns()...)
 		if isValid && n.hasTieBreaker() {
 			result.element, rest, isValid = cutColumns(rest, schema.Column{Field: n.list.target})
 		}
 	}
-	if !isValid || len(rest) > 0 {
-		return cursor{}, fmt.Errorf("cursor is not a position in index %q; it is damaged, belongs to another query or predates a schema change", n.index.Tree)
+	if !isValid || len(rest) > 0 || result.lacksLayout && n.hasTextForNumber(result.suffix) {
+		return cursor{}, n.newCursorError()
 	}
 	return result, nil
+}
+
+func (n *node) newCursorError() error {
+	return fmt.Errorf("cursor is not a position in index %q; it is damaged, belongs to another query or predates a schema change", n.index.Tree)
+}
+
+// hasTextForNumber reports whether the well-formed suffix is text from an implicit column of type int or timestamp
+// to its end, and so is the string key of an index that lacked that column. The component of a number below 2^48 in
+// magnitude, or of a time since 1970, is never UTF-8. It is all that a replica can tell about a cursor that lacksLayout.
+func (n *node) hasTextForNumber(suffix []byte) bool {
+	columns := n.getPositionColumns()
+	for index, column := range columns[:max(len(columns)-1, 0)] {
+		isNumber := !column.Nullable && (column.Field.Type == schema.Int || column.Field.Type == schema.Timestamp)
+		isAdded := index >= len(columns)-len(n.implicitColumns) && !slices.Contains(n.collection.PrimaryKey, column.Field)
+		if isNumber && isAdded && utf8.Valid(suffix) {
+			return true
+		}
+		suffix = column.Skip(suffix)
+	}
+	return false
 }
 
 // cutColumns splits untrusted data after one component for each column.
@@ -178,5 +248,5 @@ func (e *Executor) getEdgeCursor(key []byte, flags byte) []byte {
 		return cursor{flags: flags}.encode()
 	}
 	page := e.plan.getPage()
-	return page.encodeCursor(cursor{flags | hasPositionFlag, page.getPosition(key)})
+	return page.encodeCursor(cursor{flags: flags | hasPositionFlag, position: page.getPosition(key)})
 }

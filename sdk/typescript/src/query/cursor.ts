@@ -10,6 +10,8 @@ import type { PlanNode } from "./plan_node.js";
 const HAS_POSITION = 1;
 const IS_BACKWARD = 2;
 const HAS_COLUMNS = 4;
+const HAS_NULLABLE = 8;
+const ALL_FLAGS = HAS_POSITION | IS_BACKWARD | HAS_COLUMNS | HAS_NULLABLE;
 
 /** Where an entry is in the order of its node. */
 export interface Position {
@@ -33,27 +35,44 @@ export function takesCursor(page: PlanNode): boolean {
   return page.operator === "scan" && !page.isSingle;
 }
 
-function nameImplicitColumns({ implicitColumns }: PlanNode): Binary {
-  return implicitColumns.map(({ field }) => `${field.name}\0`).join("") + "\0";
+function getPositionColumns({ index, equalities }: PlanNode): readonly Column[] {
+  return index.columns.slice(equalities.length);
 }
 
-/** A cursor of `page` names the columns of its position if they depend on the choice of the index, which a schema change can alter. */
+/**
+ * Returns the flags that say how a position of `page` differs from the default layout, in which no column is nullable and
+ * the implicit columns are the rest of the primary key, in its order. A schema change can give a query another layout.
+ */
+function getLayoutFlags(page: PlanNode): number {
+  const keyIndexes = page.implicitColumns.map(({ field }) => page.collection.primaryKey.indexOf(field));
+  const hasDefaultColumns = keyIndexes.every((keyIndex, index) => keyIndex > (keyIndexes[index - 1] ?? -1));
+  return (hasDefaultColumns ? 0 : HAS_COLUMNS) | (getPositionColumns(page).some(({ isNullable }) => isNullable) ? HAS_NULLABLE : 0);
+}
+
+/** Returns what `flags` put before a position of `page`. */
+function describeLayout(page: PlanNode, flags: number): Binary {
+  const names = flags & HAS_COLUMNS ? [...page.implicitColumns.map(({ field }) => `${field.name}\0`), "\0"] : [];
+  const marks = flags & HAS_NULLABLE ? getPositionColumns(page).map(({ isNullable }) => (isNullable ? "\x01" : "\0")) : [];
+  return [...names, ...marks].join("");
+}
+
+/** Without `page`, the position has the default layout. */
 export function encodeCursor({ isBackward, position }: Cursor, page?: PlanNode): Binary {
-  const names = position && page && !page.index.isPrimary && page.implicitColumns.length > 1 ? nameImplicitColumns(page) : "";
-  const flags = (isBackward ? IS_BACKWARD : 0) | (position ? HAS_POSITION : 0) | (names ? HAS_COLUMNS : 0);
-  return String.fromCharCode(1, flags) + names + (position ? position.suffix + position.element : "");
+  const flags = (isBackward ? IS_BACKWARD : 0) | (position ? HAS_POSITION : 0) | (position && page ? getLayoutFlags(page) : 0);
+  return String.fromCharCode(1, flags) + (page ? describeLayout(page, flags) : "") + (position ? position.suffix + position.element : "");
 }
 
 export function decodeCursor(data: Binary, page: PlanNode): Cursor {
   if (data === "") return START_CURSOR;
   if (!takesCursor(page)) rejectRequest("the query has a cursor, but its page is not a scan of several rows");
   const flags = data.charCodeAt(1);
-  const names = flags & HAS_COLUMNS ? nameImplicitColumns(page) : "";
-  const start = 2 + names.length;
-  let offset = data[0] === "\x01" && flags <= (HAS_POSITION | IS_BACKWARD | HAS_COLUMNS) && data.startsWith(names, 2) ? start : -1;
+  const layout = describeLayout(page, flags);
+  const start = 2 + layout.length;
+  const lacksLayout = (flags & HAS_POSITION) !== 0 && (getLayoutFlags(page) & ~flags) !== 0;
+  let offset = data[0] === "\x01" && flags <= ALL_FLAGS && !lacksLayout && data.startsWith(layout, 2) ? start : -1;
   let position: Position | undefined;
   if (flags & HAS_POSITION) {
-    for (const column of page.index.columns.slice(page.equalities.length)) offset = skipCursorColumn(column, data, offset);
+    for (const column of getPositionColumns(page)) offset = skipCursorColumn(column, data, offset);
     position = { suffix: data.slice(start, offset), element: data.slice(offset) };
     if (page.list && hasElement(page))
       offset = skipCursorColumn({ field: page.list.field, isNullable: false, isOmitting: false }, data, offset);
