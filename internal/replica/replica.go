@@ -33,6 +33,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/replication/slotfile"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
@@ -214,7 +215,8 @@ func (r *Replica) Run(ctx context.Context) error {
 }
 
 func isUnknownFormat(err error) bool {
-	return errors.Is(err, checkpoint.ErrUnknownVersion) || errors.Is(err, store.ErrUnknownVersion) || errors.Is(err, raftlog.ErrUnknownVersion)
+	return errors.Is(err, checkpoint.ErrUnknownVersion) || errors.Is(err, store.ErrUnknownVersion) || errors.Is(err, raftlog.ErrUnknownVersion) ||
+		errors.Is(err, slotfile.ErrUnknownVersion)
 }
 
 // setAsideCorruptStore keeps the files until a state sync succeeds: they may be the only copy.

@@ -3,6 +3,7 @@ package certifier
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/replication/slotfile"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
 )
@@ -46,12 +48,13 @@ func TestRecordFileSurvivesDamage(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	const recordBytes, recordSlotBytes = 53, 4096
 	for slot, expected := range []uint64{5, 4} {
 		for offset := range recordBytes {
 			torn := slices.Clone(intact)
 			torn[slot*recordSlotBytes+offset] ^= 1
 			replaceContent(torn)
-			if opened := readRecordFile(t, path); opened.record.Height != expected || opened.nextSlot != slot {
+			if opened := readRecordFile(t, path); opened.record.Height != expected {
 				t.Fatalf("byte %d of slot %d changed: height is %d, expected %d", offset, slot, opened.record.Height, expected)
 			}
 		}
@@ -60,9 +63,9 @@ func TestRecordFileSurvivesDamage(t *testing.T) {
 	if opened := readRecordFile(t, path); !opened.corrupt || opened.record != (Record{}) {
 		t.Errorf("a truncated file has record %+v, expected an empty one that is marked corrupt", opened.record)
 	}
-	future := append([]byte{recordVersion + 1}, intact[1:recordBytes-4]...)
+	future := append([]byte{2}, intact[1:recordBytes-4]...)
 	replaceContent(binary.BigEndian.AppendUint32(future, crc32.ChecksumIEEE(future)))
-	if _, err := openRecordFile(path); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := openRecordFile(path); !errors.Is(err, slotfile.ErrUnknownVersion) || !strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("error is %v, expected one that names format version 2", err)
 	}
 }

@@ -3,27 +3,17 @@ package certifier
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"hash/crc32"
-	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/replication/slotfile"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
-// The record file has two slots in different disk blocks, written alternately, so that a torn write
-// leaves the previous record. A slot is a version byte, a Record and a CRC-32 of both.
-const (
-	recordVersion   = 1
-	recordBytes     = 1 + 8 + 8 + 32 + 4
-	recordSlotBytes = 4096
-	recordSlotCount = 2
-)
+// Neither height of a Record ever decreases, so the encoded records are in lexicographic order.
+var recordFormat = slotfile.Format{Version: 1, RecordBytes: 8 + 8 + 32}
 
 // Record bounds what a voter may have signed. A header commits to its ancestors, so one hash stands
 // for the whole chain, and the record has a fixed size.
@@ -36,81 +26,39 @@ type Record struct {
 }
 
 func (r *Record) encode() []byte {
-	data := binary.BigEndian.AppendUint64([]byte{recordVersion}, r.FirstHeight)
-	data = append(binary.BigEndian.AppendUint64(data, r.Height), r.HeaderHash[:]...)
-	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.FirstHeight), r.Height), r.HeaderHash[:]...)
 }
 
 // recordFile stores the newest Record.
 type recordFile struct {
-	file *os.File
-	// record was read when the file was opened. corrupt means that no slot had a valid checksum.
-	record   Record
-	corrupt  bool
-	nextSlot int
+	file *slotfile.File
+	// record was read when the file was opened. corrupt means that no slot was valid.
+	record  Record
+	corrupt bool
 }
 
-// openRecordFile creates the file if it does not exist.
+// openRecordFile creates the file if it does not exist. The error may wrap slotfile.ErrUnknownVersion.
 func openRecordFile(path string) (*recordFile, error) {
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := createRecordFile(path); err != nil {
+	file, encoded, err := slotfile.Open(vfs.Default, path, recordFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := slotfile.Create(vfs.Default, path, recordFormat, new(Record).encode()); err != nil {
 			return nil, err
 		}
+		file, encoded, err = slotfile.Open(vfs.Default, path, recordFormat)
 	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
-	opened := &recordFile{file: file, corrupt: true}
-	for slot := range recordSlotCount {
-		if err := opened.readSlot(slot); err != nil {
-			file.Close()
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+	opened := &recordFile{file: file, corrupt: encoded == nil}
+	if !opened.corrupt {
+		reader := codec.NewReader(encoded)
+		opened.record = Record{FirstHeight: reader.ReadUint64(), Height: reader.ReadUint64()}
+		reader.ReadInto(opened.record.HeaderHash[:])
 	}
 	return opened, nil
 }
 
-func createRecordFile(path string) error {
-	content := make([]byte, recordSlotCount*recordSlotBytes)
-	copy(content, new(Record).encode())
-	if err := renameio.WriteFile(path, content, 0o600); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
-}
-
-func (f *recordFile) readSlot(slot int) error {
-	data := make([]byte, recordBytes)
-	if _, err := f.file.ReadAt(data, int64(slot*recordSlotBytes)); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	reader := codec.NewReader(data)
-	version := reader.ReadUint8()
-	record := Record{FirstHeight: reader.ReadUint64(), Height: reader.ReadUint64()}
-	reader.ReadInto(record.HeaderHash[:])
-	if reader.ReadUint32() != crc32.ChecksumIEEE(data[:recordBytes-4]) {
-		return nil
-	}
-	if version != recordVersion {
-		return fmt.Errorf("record of signed headers has format version %d, expected %d", version, recordVersion)
-	}
-	if f.corrupt || record.Height > f.record.Height {
-		f.record, f.corrupt, f.nextSlot = record, false, (slot+1)%recordSlotCount
-	}
-	return nil
-}
-
 // write returns when the record is durable.
 func (f *recordFile) write(record *Record) error {
-	if _, err := f.file.WriteAt(record.encode(), int64(f.nextSlot*recordSlotBytes)); err != nil {
-		return err
-	}
-	f.nextSlot = (f.nextSlot + 1) % recordSlotCount
-	return f.file.Sync()
+	return f.file.Write(record.encode())
 }
