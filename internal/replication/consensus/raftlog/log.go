@@ -1,9 +1,9 @@
 // Package raftlog stores a replica's Raft entries, term, vote and incarnation
 // in checksummed, append-only segment files.
 //
-// Every record is synced before the next one is written. Only the last record
-// can therefore be torn by a power loss, and any other invalid record is
-// reported as ErrCorrupt.
+// Every record is synced, and then its end is synced to a separate file. Only a
+// record after that end can be torn by a power loss. Any other invalid or
+// missing record is reported as ErrCorrupt.
 package raftlog
 
 import (
@@ -14,10 +14,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/proofjoin/proofjoin/internal/replication/slotfile"
 )
 
 var (
-	// ErrCorrupt means that synced data is missing or fails its checksum.
+	// ErrCorrupt means that synced data is missing, is unreadable or fails its checksum.
 	ErrCorrupt = errors.New("raft log is corrupt")
 	// ErrUnknownVersion means that a segment was written in a format that this code does not read.
 	ErrUnknownVersion = errors.New("unknown raft log format version")
@@ -62,6 +64,7 @@ type Log struct {
 
 	// These fields belong to the writing goroutine.
 	file          vfs.File
+	endFile       *slotfile.File
 	oldestSegment uint64
 	segment       uint64
 	length        int64
@@ -166,6 +169,9 @@ func (l *Log) Write(batch Batch) error {
 	if err := l.writeRecord(l.buffer); err != nil {
 		return err
 	}
+	if err := l.writeEnd(); err != nil {
+		return err
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.state = batch.State
@@ -186,8 +192,16 @@ func (l *Log) Compact(base Base) error {
 	return l.startSegment(l.state, base, slices.Clone(l.locations[base.Index-l.base.Index:]))
 }
 
-// Close closes the current segment.
+// Close closes the files.
 func (l *Log) Close() error {
+	err := l.closeSegment()
+	if l.endFile != nil {
+		err, l.endFile = errors.Join(err, l.endFile.Close()), nil
+	}
+	return err
+}
+
+func (l *Log) closeSegment() error {
 	if l.file == nil {
 		return nil
 	}
@@ -216,7 +230,7 @@ func (l *Log) writeRecord(record []byte) error {
 // startSegment atomically replaces the state, base and entries by creating the
 // next segment, then deletes the segments that are no longer needed.
 func (l *Log) startSegment(state State, base Base, locations []location) error {
-	if err := l.Close(); err != nil {
+	if err := l.closeSegment(); err != nil {
 		return fmt.Errorf("close raft log segment: %w", err)
 	}
 	head := segmentHead{oldestSegment: l.segment + 1, previousLength: uint64(l.length), state: state, base: base}
@@ -232,6 +246,9 @@ func (l *Log) startSegment(state State, base Base, locations []location) error {
 		return err
 	}
 	if err := syncDirectory(l.fileSystem, l.directory); err != nil {
+		return err
+	}
+	if err := l.writeEnd(); err != nil {
 		return err
 	}
 	l.mutex.Lock()

@@ -8,7 +8,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -143,52 +146,129 @@ func appendEntry(t testing.TB, log *Log, index uint64, data string) {
 	requireNoError(t, log.Write(Batch{State: State{Term: 1, Commit: index}, Entries: []*raftpb.Entry{entry}}))
 }
 
-// buildTwoSegments returns a log with entries 1 and 2, then 3 and 4, and the
-// offset of its last record.
-func buildTwoSegments(t testing.TB) (files *vfs.MemFS, log *Log, lastOffset int64) {
+// buildTwoSegments returns a log with entries 1 and 2, then 3 and 4.
+func buildTwoSegments(t testing.TB) (files *vfs.MemFS, log *Log) {
 	files = vfs.NewCrashableMem()
 	for index := range uint64(4) {
 		if index%2 == 0 {
 			log = openLog(t, files)
 		}
-		lastOffset = log.length
 		appendEntry(t, log, index+1, "payload")
 	}
-	return files, log, lastOffset
+	return files, log
 }
 
-func TestEveryDamagedByteIsDetected(t *testing.T) {
-	original, log, lastOffset := buildTwoSegments(t)
+func requireCorruption(t *testing.T, files vfs.FS, description string) {
+	t.Helper()
+	if _, err := Open(files, testDirectory); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("%s: error is %v, expected ErrCorrupt", description, err)
+	}
+}
+
+func TestEveryDamagedByteAndEveryLostTailIsDetected(t *testing.T) {
+	original, log := buildTwoSegments(t)
 	for segment := uint64(1); segment <= 2; segment++ {
 		path := log.getPath(segment)
 		content := readFile(t, original, path)
 		for offset := range content {
-			files, damaged := original.CrashClone(vfs.CrashCloneCfg{}), slices.Clone(content)
-			damaged[offset] ^= 0x10
-			writeFile(t, files, path, damaged)
-			reopened, err := Open(files, testDirectory)
-			if segment == 2 && int64(offset) >= lastOffset {
-				requireNoError(t, err)
-				if count := len(readModel(t, reopened).entries); count != 3 {
-					t.Fatalf("offset %d of the last record: log has %d entries, expected 3", offset, count)
-				}
-			} else if !errors.Is(err, ErrCorrupt) {
-				t.Fatalf("segment %d, offset %d: error is %v, expected ErrCorrupt", segment, offset, err)
+			flipped, zeroed := slices.Clone(content), slices.Clone(content)
+			flipped[offset] ^= 0x10
+			clear(zeroed[offset:])
+			for name, damaged := range map[string][]byte{"flipped": flipped, "zeroed": zeroed, "truncated": content[:offset]} {
+				files := original.CrashClone(vfs.CrashCloneCfg{})
+				writeFile(t, files, path, damaged)
+				requireCorruption(t, files, fmt.Sprintf("segment %d %s at offset %d", segment, name, offset))
 			}
 		}
 	}
 }
 
-func TestMissingSegmentIsCorruption(t *testing.T) {
-	files, log, _ := buildTwoSegments(t)
-	requireNoError(t, files.Remove(log.getPath(1)))
-	if _, err := Open(files, testDirectory); !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("error is %v, expected ErrCorrupt", err)
+func TestTornWriteIsDropped(t *testing.T) {
+	original, log := buildTwoSegments(t)
+	beforeWrite, path, start := original.CrashClone(vfs.CrashCloneCfg{}), log.getPath(2), log.length
+	appendEntry(t, log, 5, "payload")
+	for length := start; length < log.length; length++ {
+		files := beforeWrite.CrashClone(vfs.CrashCloneCfg{})
+		writeFile(t, files, path, readFile(t, original, path)[:length])
+		if count := len(readModel(t, openLog(t, files)).entries); count != 4 {
+			t.Fatalf("length %d: log has %d entries, expected 4", length, count)
+		}
+	}
+}
+
+func TestMissingFileIsCorruption(t *testing.T) {
+	original, log := buildTwoSegments(t)
+	endPath := testDirectory + "/" + endFileName
+	for _, paths := range [][]string{{log.getPath(1)}, {log.getPath(2)}, {log.getPath(1), log.getPath(2)}, {endPath}, {log.getPath(2), endPath}} {
+		files := original.CrashClone(vfs.CrashCloneCfg{})
+		for _, path := range paths {
+			requireNoError(t, files.Remove(path))
+		}
+		requireCorruption(t, files, fmt.Sprint("without ", paths))
+	}
+	writeFile(t, original, endPath, make([]byte, 8192))
+	requireCorruption(t, original, "zeroed end file")
+}
+
+func TestOnlyALastingReadErrorIsCorruption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, log := buildTwoSegments(t)
+		failReads := func(duration time.Duration) vfs.FS {
+			end := time.Now().Add(duration)
+			return errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileRead && operation.Path == log.getPath(1) && time.Now().Before(end) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		}
+		if count := len(readModel(t, openLog(t, failReads(5*time.Second))).entries); count != 4 {
+			t.Errorf("log has %d entries, expected 4", count)
+		}
+		requireCorruption(t, failReads(time.Hour), "unreadable segment")
+	})
+}
+
+// writeSegment writes segment 1 with the given record bodies, and no end file.
+func writeSegment(t testing.TB, bodies ...[]byte) *vfs.MemFS {
+	var content []byte
+	for _, body := range bodies {
+		record := append(make([]byte, frameBytes), body...)
+		sealRecord(record, 1, int64(len(content)))
+		content = append(content, record...)
+	}
+	files := vfs.NewMem()
+	requireNoError(t, files.MkdirAll(testDirectory, 0o700))
+	writeFile(t, files, (&Log{fileSystem: files, directory: testDirectory}).getPath(1), content)
+	return files
+}
+
+// encodeTestBodies returns a head of the given version and a record with one entry.
+func encodeTestBodies(version byte) (head, entries []byte) {
+	head = appendHead(nil, segmentHead{oldestSegment: 1})
+	head[0] = version
+	return head, appendEntries(nil, State{Commit: 1}, []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("a")}})
+}
+
+func TestFormatVersions(t *testing.T) {
+	head, entries := encodeTestBodies(1)
+	files := writeSegment(t, head, entries)
+	appendEntry(t, openLog(t, files), 2, "b")
+	log := openLog(t, files)
+	if count := len(readModel(t, log).entries); count != 2 {
+		t.Errorf("log has %d entries, expected 2", count)
+	}
+	requireNoError(t, files.Remove(log.getPath(log.segment)))
+	requireCorruption(t, files, "migrated log without its newest segment")
+
+	head, entries = encodeTestBodies(formatVersion + 1)
+	if _, err := Open(writeSegment(t, head, entries), testDirectory); !errors.Is(err, ErrUnknownVersion) {
+		t.Errorf("error is %v, expected ErrUnknownVersion", err)
 	}
 }
 
 func TestReadChecksData(t *testing.T) {
-	files, log, _ := buildTwoSegments(t)
+	files, log := buildTwoSegments(t)
 	path := log.getPath(1)
 	writeFile(t, files, path, bytes.ReplaceAll(readFile(t, files, path), []byte("payload"), []byte("PAYLOAD")))
 	if _, err := log.Read(0, 4, math.MaxInt); !errors.Is(err, ErrCorrupt) {
@@ -197,12 +277,12 @@ func TestReadChecksData(t *testing.T) {
 }
 
 func TestCompactDeletesSegments(t *testing.T) {
-	files, log, _ := buildTwoSegments(t)
+	files, log := buildTwoSegments(t)
 	requireNoError(t, log.Compact(Base{Index: 4, Term: 1}))
-	names, err := files.List(testDirectory)
+	segments, err := log.listSegments()
 	requireNoError(t, err)
-	if len(names) != 1 || bytes.Contains(readFile(t, files, files.PathJoin(testDirectory, names[0])), []byte("payload")) {
-		t.Errorf("files %v remain, expected one without entries", names)
+	if len(segments) != 1 || bytes.Contains(readFile(t, files, log.getPath(segments[0])), []byte("payload")) {
+		t.Errorf("segments %v remain, expected one without entries", segments)
 	}
 	if _, err := log.Read(3, 4, 1); !errors.Is(err, ErrCompacted) {
 		t.Errorf("error is %v, expected ErrCompacted", err)
@@ -226,17 +306,10 @@ func TestLargeLogSpansSegments(t *testing.T) {
 }
 
 func FuzzParseSegment(f *testing.F) {
-	f.Add(appendHead(nil, segmentHead{oldestSegment: 1}), appendEntries(nil, State{Commit: 1}, []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("a")}}))
+	head, entries := encodeTestBodies(1)
+	f.Add(head, entries)
 	f.Fuzz(func(t *testing.T, head, entries []byte) {
-		var content []byte
-		for _, body := range [][]byte{head, entries} {
-			record := append(make([]byte, frameBytes), body...)
-			sealRecord(record, 1, int64(len(content)))
-			content = append(content, record...)
-		}
-		files := vfs.NewMem()
-		requireNoError(t, files.MkdirAll(testDirectory, 0o700))
-		writeFile(t, files, (&Log{fileSystem: files, directory: testDirectory}).getPath(1), content)
+		files := writeSegment(t, head, entries)
 		if log, err := Open(files, testDirectory); err == nil {
 			if first, second := readModel(t, log), readModel(t, openLog(t, files)); first.describe() != second.describe() {
 				t.Fatalf("reopened log is %s, expected %s", second.describe(), first.describe())

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/diskread"
 )
 
 const segmentSuffix = ".raft"
@@ -27,7 +29,7 @@ func Open(fileSystem vfs.FS, directory string) (*Log, error) {
 	}
 	log := &Log{fileSystem: fileSystem, directory: directory, oldestSegment: 1}
 	if err := log.loadSegments(); err != nil {
-		return nil, fmt.Errorf("open raft log %s: %w", directory, err)
+		return nil, errors.Join(fmt.Errorf("open raft log %s: %w", directory, err), log.Close())
 	}
 	// A new segment leaves a torn record behind without truncating a file.
 	if err := log.startSegment(log.state, log.base, log.locations); err != nil {
@@ -57,19 +59,27 @@ func (l *Log) listSegments() ([]uint64, error) {
 // head gives the valid length of its predecessor.
 func (l *Log) loadSegments() error {
 	segments, err := l.listSegments()
-	if err != nil || len(segments) == 0 {
+	if err != nil {
 		return err
 	}
+	if len(segments) == 0 {
+		return l.openEndFile(0)
+	}
 	newest, err := l.readSegment(segments[len(segments)-1])
-	if errors.Is(err, errTornHead) && len(segments) > 1 {
-		// startSegment was interrupted. The next call overwrites the file.
-		segments = segments[:len(segments)-1]
+	if errors.Is(err, errTornHead) {
+		// startSegment was interrupted, unless the end file shows otherwise. The next call overwrites the file.
+		if segments = segments[:len(segments)-1]; len(segments) == 0 {
+			return l.openEndFile(formatVersion)
+		}
 		newest, err = l.readSegment(segments[len(segments)-1])
 	}
 	if err != nil {
 		return err
 	}
 	l.oldestSegment, l.segment, l.length = newest.head.oldestSegment, segments[len(segments)-1], newest.length
+	if err := l.openEndFile(newest.head.version); err != nil {
+		return err
+	}
 	l.state, l.base = newest.head.state, newest.head.base
 	if len(newest.records) > 0 {
 		l.state = newest.records[len(newest.records)-1].state
@@ -134,24 +144,43 @@ type segmentContent struct {
 // readSegment reads a segment and syncs it, since a killed process can leave
 // a complete record that is not yet durable.
 func (l *Log) readSegment(segment uint64) (segmentContent, error) {
-	file, err := l.fileSystem.Open(l.getPath(segment))
-	if err != nil {
-		return segmentContent{}, err
+	path := l.getPath(segment)
+	var data []byte
+	err := diskread.Retry(func() (err error) {
+		data, err = readWholeFile(l.fileSystem, path)
+		return err
+	})
+	if errors.Is(err, diskread.ErrUnreadable) {
+		return segmentContent{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	defer file.Close()
-	info, err := file.Stat()
 	if err != nil {
-		return segmentContent{}, err
-	}
-	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(file, data); err != nil {
 		return segmentContent{}, err
 	}
 	content, err := parseSegment(data, segment)
 	if err != nil {
-		return segmentContent{}, fmt.Errorf("%s: %w", l.getPath(segment), err)
+		return segmentContent{}, fmt.Errorf("%s: %w", path, err)
 	}
+	file, err := l.fileSystem.Open(path)
+	if err != nil {
+		return segmentContent{}, err
+	}
+	defer file.Close()
 	return content, file.Sync()
+}
+
+func readWholeFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
 }
 
 func parseSegment(data []byte, segment uint64) (segmentContent, error) {
@@ -167,8 +196,8 @@ func parseSegment(data []byte, segment uint64) (segmentContent, error) {
 			return content, errTornHead
 		case !valid:
 			return content, nil
-		case offset == 0 && body[0] != formatVersion:
-			return content, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, body[0], formatVersion)
+		case offset == 0 && (body[0] < oldestFormatVersion || body[0] > formatVersion):
+			return content, fmt.Errorf("%w %d, expected %d to %d", ErrUnknownVersion, body[0], oldestFormatVersion, formatVersion)
 		case offset == 0:
 			content.head, err = parseHead(body)
 		default:

@@ -17,13 +17,19 @@ import (
 // The frame checksum covers the first 8 bytes, the segment number and the
 // record's offset, so a record is valid at one location only. The first body
 // is a segmentHead, and every later body is a State followed by entries.
+//
+// Version 2 differs from 1 only in that the directory has an end file. Later
+// versions must keep the first frame, and the version as the first byte of its body.
 const (
-	formatVersion = 1
-	frameBytes    = 12
+	oldestFormatVersion = 1
+	formatVersion       = 2
+	frameBytes          = 12
 )
 
 // segmentHead is the first record of a segment.
 type segmentHead struct {
+	// version is set by parseHead.
+	version byte
 	// oldestSegment is the lowest segment number that the log still needs.
 	oldestSegment uint64
 	// previousLength is the valid length of the preceding segment, which may
@@ -120,7 +126,7 @@ func appendHead(destination []byte, head segmentHead) []byte {
 // parseHead decodes a body whose version byte the caller has checked.
 func parseHead(body []byte) (segmentHead, error) {
 	reader := codec.NewReader(body[1:])
-	head := segmentHead{oldestSegment: reader.ReadUvarint(), previousLength: reader.ReadUvarint(), state: readState(&reader)}
+	head := segmentHead{version: body[0], oldestSegment: reader.ReadUvarint(), previousLength: reader.ReadUvarint(), state: readState(&reader)}
 	head.base = Base{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()}
 	head.base.Data = append([]byte(nil), reader.ReadPrefixed("base data", len(body))...)
 	return head, reader.Finish()

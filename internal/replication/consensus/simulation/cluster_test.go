@@ -19,6 +19,7 @@ import (
 
 const (
 	logDirectory = "/data/raft"
+	logEndPath   = logDirectory + "/end"
 	// messageBudgetBytes, times the number of replicas, bounds the messages of one replica in one second.
 	messageBudgetBytes = 64 << 10
 	// originMicroseconds is the true wall clock at simulated time 0.
@@ -110,6 +111,8 @@ type machine struct {
 	isDiskFull  bool
 	hasLostData bool
 	clockOffset time.Duration
+	// epochEndHeight stands for members.json, which is not on the data disk.
+	epochEndHeight uint64
 	// stampOffset is added to the timestamps of its blocks, and not to the clock in its messages.
 	stampOffset time.Duration
 	// process is nil while the replica is down.

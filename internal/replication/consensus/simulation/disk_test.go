@@ -28,7 +28,7 @@ func (c *cluster) copyDisk(original disk) disk {
 	return duplicate
 }
 
-// listLogFiles returns the paths of the log's segments, oldest first.
+// listLogFiles returns the paths of the log's segments, oldest first, and then that of its end file.
 func (c *cluster) listLogFiles(m *machine) []string {
 	paths, err := m.disk.files.List(logDirectory)
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -41,12 +41,17 @@ func (c *cluster) listLogFiles(m *machine) []string {
 	return paths
 }
 
-func (c *cluster) editFile(m *machine, path string, edit func(content []byte) []byte) {
+func (c *cluster) readFile(m *machine, path string) []byte {
 	file, err := m.disk.files.Open(path)
 	c.check(err)
 	content, err := io.ReadAll(file)
 	c.check(errors.Join(err, file.Close()))
-	file, err = m.disk.files.Create(path, vfs.WriteCategoryUnspecified)
+	return content
+}
+
+func (c *cluster) editFile(m *machine, path string, edit func(content []byte) []byte) {
+	content := c.readFile(m, path)
+	file, err := m.disk.files.Create(path, vfs.WriteCategoryUnspecified)
 	c.check(err)
 	_, err = file.Write(edit(content))
 	c.check(errors.Join(err, file.Close()))
@@ -98,9 +103,12 @@ func (c *cluster) crashProcess(m *machine) {
 	case outcome == 1 && !m.isDiskFull:
 		p.commitWrite()
 	default:
+		// The end file is written only after the record is durable.
+		previousEnd := c.readFile(m, logEndPath)
 		c.check(p.log.Write(*p.activeWrite))
 		paths := c.listLogFiles(m)
-		c.editFile(m, paths[len(paths)-1], func(content []byte) []byte { return content[:len(content)-1-c.random.IntN(15)] })
+		c.editFile(m, paths[len(paths)-2], func(content []byte) []byte { return content[:len(content)-1-c.random.IntN(15)] })
+		c.editFile(m, logEndPath, func([]byte) []byte { return previousEnd })
 	}
 	c.check(p.log.Close())
 }
