@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -85,6 +86,9 @@ func (r *Replica) addConsensusStatus(status *api.Status, node consensus.Status) 
 	status.Term, status.CommittedHeight, status.ClockOffsetSeconds = node.Term, node.Height, (-node.LeaderClockOffset).Seconds()
 	if node.HasLeader {
 		status.Leader = &node.Leader
+	}
+	if node.WaitReason != "" {
+		status.Reason = strings.TrimPrefix(status.Reason+"; "+node.WaitReason, "; ")
 	}
 	switch {
 	case node.Phase == consensus.PhaseRemoved:

@@ -26,6 +26,9 @@ type CoreConfig struct {
 	// Checkpoint is the position of the application's state, or zero if it
 	// has none.
 	Checkpoint Position
+	// MinHeight is a height that is known to be committed from a source outside the log, such as the end of the
+	// last epoch. Below it, the log's configuration may be obsolete, so the replica only fetches entries.
+	MinHeight uint64
 	// BuildPayload returns the next block's payload, or nil if nothing is
 	// waiting. The payload should exceed targetBytes by at most one
 	// item. If targetBytes is 0, it has only small items that must not wait.
@@ -70,9 +73,9 @@ type Core struct {
 	// position is the last entry that is committed and durable here.
 	position Position
 	// voters and replicaCount cache position.Membership. The count includes
-	// the non-voters.
-	voters       []uint32
-	replicaCount int
+	// the non-voters. halfSize is the number of voters in each half.
+	voters                 []uint32
+	replicaCount, halfSize int
 	// leaderID is the Raft id of election.GetLeader.
 	leaderID         uint64
 	nextClockWarning time.Duration
@@ -83,6 +86,7 @@ type Core struct {
 	proposer  proposer
 	handover  handover
 	recovery  recovery
+	gate      quorumGate
 	catchUp   catchUp
 	filter    responseFilter
 	blockTime blockTime
@@ -133,6 +137,7 @@ func (c *Core) Tick(now Time) {
 	if c.raft.node == nil {
 		return
 	}
+	c.tickGate()
 	if c.raft.isLeader {
 		c.tickLeader()
 		return
@@ -150,6 +155,9 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 		return err
 	}
 	c.setTime(now)
+	if m.kind <= kindAnswer {
+		delete(c.recovery.isLost, m.peer) // Of these kinds, a replica without a Raft id sends only the answer that says so.
+	}
 	switch {
 	case m.kind == kindQuery:
 		c.answerQuery(&m)
@@ -178,7 +186,7 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 		c.handleVoteResponse(election.VoteResponse, &m)
 	case m.kind == kindTimeoutNow && !c.consultElection(election.Transfer, &m):
 	default:
-		c.step(m.toRaft(c.raft.id))
+		c.stepThroughGate(m.toRaft(c.raft.id), m.isUnconfirmed)
 	}
 	return nil
 }
@@ -240,6 +248,8 @@ func (c *Core) GetPosition() Position {
 func (c *Core) cacheMembership() {
 	c.voters = c.position.Membership.ListReplicas(RoleVoter)
 	c.replicaCount = len(c.position.Membership.ListReplicas(RoleNonVoter))
+	c.halfSize = len(c.position.Membership.ListVoters(IncomingHalf))
+	c.recovery.isLost = map[uint32]bool{} // A change may have given those replicas new ids.
 }
 
 func (c *Core) send(m *message) {

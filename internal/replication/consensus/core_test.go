@@ -14,7 +14,7 @@ import (
 )
 
 // These tests script the rules whose schedules are too rare for the simulation
-// to draw. The Core under test is replica 0 of four voters.
+// to draw. The Core under test is replica 0 of four voters, unless a test gives others.
 type scriptedCore struct {
 	t    *testing.T
 	log  *raftlog.Log
@@ -27,7 +27,11 @@ type scriptedCore struct {
 }
 
 func startScriptedCore(t *testing.T) *scriptedCore {
-	genesis, err := NewGenesisPosition(Genesis{Voters: []uint32{0, 1, 2, 3}})
+	return startScriptedCoreOf(t, Genesis{Voters: []uint32{0, 1, 2, 3}})
+}
+
+func startScriptedCoreOf(t *testing.T, members Genesis) *scriptedCore {
+	genesis, err := NewGenesisPosition(members)
 	requireNoError(t, err)
 	s := &scriptedCore{t: t}
 	s.log, err = raftlog.Open(vfs.NewMem(), testDirectory)

@@ -68,14 +68,15 @@ func (c *Core) consultElection(kind election.Kind, m *message) bool {
 func (c *Core) runAction(action election.Action) {
 	switch action {
 	case election.Campaign:
-		c.raft.shorterVoters = nil
+		c.raft.shorterVoters, c.gate = nil, quorumGate{}
 		c.fail(c.raft.node.Campaign())
 		c.processReady()
 	case election.Nominate:
 		c.send(&message{kind: kindNomination, peer: c.election.GetNominee(), term: c.disk.state.Term})
 	case election.Repeat:
 		request := c.raft.ownRequest
-		for _, voter := range c.voters {
+		// The quorum gate may need the vote of a replica whose promotion is not yet committed here.
+		for _, voter := range c.listVoterSets().listReplicas() {
 			if voter != c.config.Self && !c.election.HasAnswered(voter) && request.term != 0 {
 				request.peer, request.toIncarnation = voter, c.position.Membership.GetMember(voter).Incarnation
 				c.send(&request)
@@ -103,7 +104,7 @@ func (c *Core) handleVoteResponse(kind election.Kind, m *message) {
 		if kind == election.VoteResponse && !m.reject && m.term == c.disk.state.Term && m.rejectHint < m.entry.Index {
 			c.raft.shorterVoters = append(c.raft.shorterVoters, *m)
 		}
-		c.step(m.toRaft(c.raft.id))
+		c.stepThroughGate(m.toRaft(c.raft.id), m.isUnconfirmed)
 	}
 }
 

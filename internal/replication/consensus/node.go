@@ -39,6 +39,8 @@ type Config struct {
 	// Checkpoint is the position of the application's state, after which
 	// NextBlock starts. It is zero if the application has no state.
 	Checkpoint Position
+	// MinHeight is CoreConfig.MinHeight.
+	MinHeight uint64
 	// Send transmits messages on a best-effort basis, from any goroutine.
 	Send func(...relay.Message)
 	// BuildPayload returns the next block's payload of at most MaxPayloadBytes,
@@ -119,7 +121,7 @@ func Open(config Config) (*Node, error) {
 	n.core, err = NewCore(CoreConfig{
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
-		ListFastPeers: config.ListFastPeers, GetMaxBlockBytes: config.GetMaxBlockBytes,
+		ListFastPeers: config.ListFastPeers, GetMaxBlockBytes: config.GetMaxBlockBytes, MinHeight: config.MinHeight,
 	}, log, n.readClocks())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -137,6 +139,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.runCore(ctx) })
 	group.Go(func() error { return n.runWriter(ctx) })
 	group.Go(func() error { return n.runFetchServer(ctx) })
+	group.Go(func() error { return n.resumeRetention(ctx) })
 	return errors.Join(group.Wait(), n.log.Close())
 }
 
@@ -249,10 +252,14 @@ func (n *Node) ReportCheckpoint(position Position) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if base, isDue := n.retention.AddCheckpoint(position, current); isDue {
-		select {
-		case n.compactions <- base:
-		default: // The disk is busy, and a later checkpoint compacts further.
-		}
+		n.requestCompaction(base)
+	}
+}
+
+func (n *Node) requestCompaction(base raftlog.Base) {
+	select {
+	case n.compactions <- base:
+	default: // The disk is busy, and a later checkpoint compacts further.
 	}
 }
 

@@ -144,6 +144,15 @@ func (c *testCluster) requireIncarnation(index, expected uint32) {
 	}
 }
 
+func (c *testCluster) requireHeight(index uint32, height uint64) {
+	c.t.Helper()
+	for deadline := time.Now().Add(5 * time.Second); c.getNode(index).GetStatus().Height < height; time.Sleep(TickInterval) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("replica %d has status %+v, expected height %d", index, c.getNode(index).GetStatus(), height)
+		}
+	}
+}
+
 func (c *testCluster) compactLogs(blocks []Block) {
 	for _, block := range blocks {
 		for index := range uint32(len(c.replicas)) {
@@ -347,6 +356,25 @@ func TestCompactionErasesPayloadsFromDisk(t *testing.T) {
 		}
 		if bytes.Contains(content.Bytes(), erased.Payload) || !bytes.Contains(content.Bytes(), kept.Payload) {
 			t.Errorf("log files hold %q, expected %q but not %q", content.Bytes(), kept.Payload, erased.Payload)
+		}
+	})
+}
+
+func TestRestartsWithinTheRetentionDoNotPreventCompaction(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		// Each process lives for half of the retention, and its only checkpoint is written after it has stopped.
+		var checkpoint Position
+		for range 8 {
+			checkpoint = c.executeBlocks(5)[4].Position
+			c.requireHeight(1, checkpoint.Height)
+			requireNoError(t, c.replicas[1].stop())
+			c.startNode(1, checkpoint)
+		}
+		synctest.Wait()
+		base, err := DecodePosition(c.getNode(1).log.GetBase().Data)
+		requireNoError(t, err)
+		if kept := time.Duration(checkpoint.Timestamp-base.Timestamp) * time.Microsecond; base.Index == c.genesis.Index || kept < time.Second || kept > 2*time.Second {
+			t.Errorf("the log starts after index %d, %v before the checkpoint, expected a compaction that keeps 1s to 2s", base.Index, kept)
 		}
 	})
 }

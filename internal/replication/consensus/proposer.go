@@ -54,6 +54,8 @@ func (c *Core) setLeading(isLeader bool) {
 		return
 	}
 	c.skipProbes()
+	status := c.raft.node.BasicStatus()
+	c.recovery.leaderEnd = entryID{Term: status.GetTerm(), Index: c.disk.last.Index}
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins, p.sampler = c.disk.last.Index+1, map[uint32]join{}, acknowledgementSampler{}
@@ -133,7 +135,7 @@ func (c *Core) proposeConfChange() {
 		proposal.kind = commandJoins
 		proposal.joins = slices.SortedFunc(maps.Values(p.joins), func(a, b join) int { return cmp.Compare(a.replica, b.replica) })
 		clear(p.joins)
-	case p.change.Sequence > c.position.Membership.ChangeCount && c.position.Membership.checkChange(p.change) == nil:
+	case p.change.Sequence > c.position.Membership.ChangeCount && c.position.Membership.checkChange(p.change) == nil && !c.hasUnconfirmedFollower():
 		proposal.kind, proposal.change = commandChange, p.change
 	default:
 		return

@@ -210,7 +210,7 @@ func (c *Core) deliver(m *raftpb.Message) {
 		return
 	}
 	if m.GetTo() == c.raft.id {
-		c.step(m)
+		c.stepThroughGate(m, !c.recovery.isConfirmed)
 		return
 	}
 	types := getRaftTypes()
@@ -228,6 +228,8 @@ func (c *Core) deliver(m *raftpb.Message) {
 		return
 	}
 	switch outgoing.kind {
+	case kindAppendResponse, kindPreVoteResponse, kindVoteResponse:
+		outgoing.isUnconfirmed = !c.recovery.isConfirmed
 	case kindHeartbeat:
 		outgoing.commit = min(outgoing.commit, c.position.Index)
 		var err error
@@ -271,6 +273,7 @@ func (c *Core) applyEntries(m *raftpb.Message) {
 	}
 	c.trimWindow()
 	c.election.Commit()
+	c.updateConfirmation()
 	c.updateIncarnation(joins)
 }
 

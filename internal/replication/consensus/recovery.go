@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -8,11 +9,10 @@ import (
 const (
 	// queryInterval, plus one block interval, separates repeated queries.
 	queryInterval = 150 * time.Millisecond
-	// overlapTimeout is how long the start-up check of an odd number of voters
-	// waits for one more answer than a majority needs.
-	overlapTimeout = time.Second
 	// joinInterval separates repeated join requests.
 	joinInterval = 300 * time.Millisecond
+	// maxListedVoters bounds the voters that Status.WaitReason names.
+	maxListedVoters = 16
 )
 
 // recovery decides when a process may act under a Raft id.
@@ -36,6 +36,15 @@ type recovery struct {
 	// floor is the highest committed entry in any answer. The replica supports
 	// no candidate, itself included, whose log is behind it.
 	floor entryID
+	// isLost holds the replicas that have answered that they have no Raft id.
+	isLost map[uint32]bool
+	// awaitedVoters holds the voters that the last queries of the check were sent to.
+	awaitedVoters []uint32
+	// isConfirmed means that an entry which was created after this process started is committed and durable here.
+	// The log then has all that this id has acknowledged, and no vote that an old disk lacks can elect a leader.
+	isConfirmed bool
+	// leaderEnd is a leader's term, and the last index of its log at a time after this process started.
+	leaderEnd entryID
 	// replacementEnd is the index of the entry that removed this replica's previous id, or 0. The cluster
 	// tolerates the loss of another disk only once a commit index that includes it is durable.
 	replacementEnd uint64
@@ -128,10 +137,14 @@ func (c *Core) updateIncarnation(joins []join) {
 	if r.isJoining && slices.Contains(joins, join{replica: c.config.Self, replaces: current - 1, token: r.token}) {
 		c.config.Logger.Info("joined under a new raft id", "incarnation", current)
 		c.setIncarnation(current)
-		r.isJoining = false
+		r.isJoining, r.isConfirmed = false, true
 	} else if !r.isJoining && c.disk.state.Incarnation < current {
 		c.abandonIncarnation()
 	}
+}
+
+func (c *Core) getQueryInterval() time.Duration {
+	return queryInterval + c.getBlockInterval()
 }
 
 func (c *Core) tickRecovery() {
@@ -139,42 +152,58 @@ func (c *Core) tickRecovery() {
 	if r.isChecking {
 		c.finishCheck()
 	}
-	if r.isComplete() || c.now.Monotonic < r.nextRequest {
+	if c.now.Monotonic < r.nextRequest {
 		return
 	}
-	if r.isChecking {
-		r.nextRequest = c.now.Monotonic + queryInterval + c.getBlockInterval()
-		for _, voter := range c.voters {
-			if voter != c.config.Self && !r.answered[voter] {
-				c.send(&message{kind: kindQuery, peer: voter, token: r.token})
-			}
+	member, leader := c.position.Membership.GetMember(c.config.Self), c.election.GetLeader()
+	switch {
+	case r.isChecking:
+		r.nextRequest = c.now.Monotonic + c.getQueryInterval()
+		r.awaitedVoters = slices.DeleteFunc(c.listVoterSets().listReplicas(), func(voter uint32) bool { return voter == c.config.Self || r.answered[voter] })
+		for _, voter := range r.awaitedVoters {
+			c.send(&message{kind: kindQuery, peer: voter, token: r.token})
 		}
-		return
-	}
-	member := c.position.Membership.GetMember(c.config.Self)
-	if c.hasLeader() && c.position.Index+windowEntries/2 >= c.catchUp.target && member.Role != RoleNone {
+	case !c.hasLeader():
+	case r.isJoining && c.position.Index+windowEntries/2 >= c.catchUp.target && member.Role != RoleNone:
 		r.nextRequest = c.now.Monotonic + joinInterval
-		c.send(&message{kind: kindJoin, peer: c.election.GetLeader().Peer, fromIncarnation: member.Incarnation, token: r.token})
+		c.send(&message{kind: kindJoin, peer: leader.Peer, fromIncarnation: member.Incarnation, token: r.token})
+	case !r.isJoining && !r.isConfirmed && r.leaderEnd.Term < leader.Term:
+		r.nextRequest = c.now.Monotonic + c.getQueryInterval()
+		c.send(&message{kind: kindQuery, peer: leader.Peer, token: r.token})
 	}
 }
 
 // answerQuery answers even during this replica's own check, so that a restart
 // of the whole cluster does not deadlock. A replica that has lost data is no
-// witness of anything.
+// witness of anything, and says only that.
 func (c *Core) answerQuery(m *message) {
-	if c.recovery.isJoining {
-		return
+	answer := message{kind: kindAnswer, peer: m.peer, token: m.token, reject: c.recovery.isJoining}
+	if !answer.reject {
+		answer.term, answer.entry = max(c.disk.state.Term, c.recovery.highestTerm), c.position.getEntryID()
+		if answer.entry.Precedes(c.recovery.floor) {
+			answer.entry = c.recovery.floor
+		}
 	}
-	committed := c.position.getEntryID()
-	if committed.Precedes(c.recovery.floor) {
-		committed = c.recovery.floor
+	if c.raft.isLeader {
+		answer.commit = c.disk.last.Index
 	}
-	c.send(&message{kind: kindAnswer, peer: m.peer, token: m.token, term: max(c.disk.state.Term, c.recovery.highestTerm), entry: committed})
+	c.send(&answer)
 }
 
 func (c *Core) handleAnswer(m *message) {
 	r := &c.recovery
-	if !r.isChecking || m.token != r.token {
+	if m.token != r.token {
+		return
+	}
+	if m.reject {
+		r.isLost[m.peer] = true
+		c.releaseResponses()
+		return
+	}
+	if m.commit > 0 && m.term > r.leaderEnd.Term {
+		r.leaderEnd = entryID{Term: m.term, Index: m.commit}
+	}
+	if !r.isChecking {
 		return
 	}
 	r.answered[m.peer], r.highestTerm = true, max(r.highestTerm, m.term)
@@ -184,23 +213,64 @@ func (c *Core) handleAnswer(m *message) {
 	c.catchUp.target = max(c.catchUp.target, m.entry.Index)
 }
 
+// updateConfirmation follows an advance of c.position. An entry of a later term than that of leaderEnd proves
+// nothing, because the leader that answered may have been deposed before this process started.
+func (c *Core) updateConfirmation() {
+	if r := &c.recovery; c.position.Term == r.leaderEnd.Term && c.position.Index > r.leaderEnd.Index {
+		r.isConfirmed = true
+	}
+}
+
+// awaitsConfirmation reports whether the cluster tolerates one stopped voter less until this one is confirmed.
+func (c *Core) awaitsConfirmation() bool {
+	if c.recovery.isConfirmed || c.position.Membership.GetMember(c.config.Self).Role != RoleVoter {
+		return false
+	}
+	return c.halfSize > 1 && c.halfSize%2 == 1
+}
+
+// getWaitReason returns Status.WaitReason for PhaseChecking.
+func (c *Core) getWaitReason() string {
+	switch r := &c.recovery; {
+	case c.position.Height < c.config.MinHeight:
+		return fmt.Sprintf("the log ends at height %d, but the voters changed at height %d; waiting for a peer with the later blocks", c.position.Height, c.config.MinHeight)
+	case r.isChecking:
+		return fmt.Sprintf("waiting for more of the voters %v to answer, because they may have blocks that this disk has lost; start them, if necessary with an empty data directory",
+			r.awaitedVoters[:min(len(r.awaitedVoters), maxListedVoters)])
+	case c.awaitsConfirmation():
+		return fmt.Sprintf("waiting for a new block, for which %d of the %d voters must run, because this disk may have lost blocks", c.halfSize/2+2, c.halfSize)
+	default:
+		return ""
+	}
+}
+
 // finishCheck ends the start-up check if enough voters have answered to form a
-// majority with this replica. With an even number of voters, they include one
-// from every majority that this replica was ever part of.
+// majority with this replica, and to include one from every majority that this
+// replica was ever part of.
 func (c *Core) finishCheck() {
 	r := &c.recovery
+	if c.position.Height < c.config.MinHeight {
+		return
+	}
 	for _, half := range []Half{IncomingHalf, OutgoingHalf} {
 		voters := c.position.Membership.ListVoters(half)
-		count, majority := 0, len(voters)/2+1
+		count := 0
 		for _, voter := range voters {
 			if voter == c.config.Self || r.answered[voter] {
 				count++
 			}
 		}
-		overlaps := count == len(voters) || count-1+majority > len(voters)
-		if count < majority || (!overlaps && c.now.Monotonic < r.started+overlapTimeout) {
+		if count <= len(voters)/2 {
 			return
 		}
+	}
+	if !c.listVoterSets().isRollbackSafe(func(id uint64) participation {
+		if voter, _ := splitRaftID(id); voter == c.config.Self || r.answered[voter] {
+			return participationUnconfirmed
+		}
+		return participationNone
+	}, r.isLost) {
+		return
 	}
 	r.isChecking, r.answered = false, nil
 	c.stopRaft()

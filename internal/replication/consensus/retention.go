@@ -16,6 +16,8 @@ const (
 	MaxRetention = 6 * time.Hour
 	// fetchHoldTime is how long a peer's fetch retains the entries after it.
 	fetchHoldTime = 10 * time.Second
+	// compactionsPerRetention bounds the compactions within one retention.
+	compactionsPerRetention = 4
 )
 
 // Retention chooses where to compact the log. It is not safe for concurrent use.
@@ -57,13 +59,26 @@ func (r *Retention) AddFetch(fetch Fetch, committed Position) {
 // AddCheckpoint records a durable checkpoint. It returns the argument for
 // raftlog.Log.Compact, which is current if every entry must stay. It returns
 // false within a quarter of the retention after the last true, because each
-// compaction delays the log's writes by two syncs.
+// compaction delays the log's writes by three syncs.
 func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlog.Base, bool) {
 	r.checkpoints = append(r.checkpoints, newest)
 	if newest.Timestamp < r.nextCompaction {
 		return current, false
 	}
-	r.nextCompaction = newest.Timestamp + r.duration.Microseconds()/4
+	r.nextCompaction = newest.Timestamp + r.duration.Microseconds()/compactionsPerRetention
+	return r.chooseBase(newest, current), true
+}
+
+// addEarlierPositions records the checkpoint at which the process started, and positions before it in ascending
+// order. It returns the argument for raftlog.Log.Compact, as AddCheckpoint does.
+func (r *Retention) addEarlierPositions(positions []Position, start Position, current raftlog.Base) raftlog.Base {
+	r.checkpoints = slices.Concat(positions, []Position{start}, r.checkpoints)
+	return r.chooseBase(start, current)
+}
+
+// chooseBase returns the newest candidate that no hold and no retention of the checkpoint newest needs, or
+// current. It removes the candidates up to that one.
+func (r *Retention) chooseBase(newest Position, current raftlog.Base) raftlog.Base {
 	held := newest.Index
 	for active := range r.holds {
 		held = min(held, active.index)
@@ -79,8 +94,8 @@ func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlo
 		age := newest.Timestamp - checkpoint.Timestamp
 		if age >= MaxRetention.Microseconds() || (age >= r.duration.Microseconds() && checkpoint.Index <= held) {
 			r.checkpoints = r.checkpoints[index+1:]
-			return checkpoint.toBase(), true
+			return checkpoint.toBase()
 		}
 	}
-	return current, true
+	return current
 }

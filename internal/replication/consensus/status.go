@@ -8,6 +8,7 @@ type Phase string
 const (
 	// PhaseChecking means that the replica is comparing its disk with its
 	// peers', or has not yet reached the commit position that they reported,
+	// or has not yet stored a new block with an odd number of voters,
 	// or its previous Raft id still counts toward a majority.
 	PhaseChecking Phase = "checking"
 	// PhaseJoining means that the replica has no Raft id, because it is new or
@@ -22,7 +23,9 @@ const (
 // Status describes a replica's view of the cluster.
 type Status struct {
 	Phase Phase
-	Voter bool
+	// WaitReason tells an operator what a replica in PhaseChecking waits for. It may be empty.
+	WaitReason string
+	Voter      bool
 	// Leader is valid if HasLeader is set. It may be this replica.
 	HasLeader   bool
 	Leader      uint32
@@ -53,8 +56,8 @@ func (c *Core) GetStatus() Status {
 	case c.recovery.isJoining || (!c.recovery.isChecking && c.raft.id != makeRaftID(c.config.Self, status.Incarnation)):
 		// The library starts with a new id once that is durable. A crash before then loses it.
 		status.Phase = PhaseJoining
-	case c.recovery.isChecking || c.position.Index < c.recovery.floor.Index || member.Replacing || c.disk.durableCommit < c.recovery.replacementEnd:
-		status.Phase = PhaseChecking
+	case c.recovery.isChecking || c.position.Index < c.recovery.floor.Index || member.Replacing || c.disk.durableCommit < c.recovery.replacementEnd || c.awaitsConfirmation():
+		status.Phase, status.WaitReason = PhaseChecking, c.getWaitReason()
 	}
 	if c.raft.isLeader {
 		status.HasLeader, status.Leader = true, c.config.Self

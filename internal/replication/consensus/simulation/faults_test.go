@@ -27,7 +27,7 @@ const (
 
 // faultInjector draws faults within the fault model: any number of crashes,
 // pauses and partitions, one wrong clock, data loss on a minority of the voters,
-// and one rollback at a time if the voter count is even.
+// of which one at a time may be a rollback.
 type faultInjector struct {
 	*cluster
 	changesMembership bool
@@ -240,7 +240,7 @@ func (f *faultInjector) startDamage(m *machine) bool {
 // startRollback is startDamage for a loss that the replica may fail to notice.
 func (f *faultInjector) startRollback(m *machine) bool {
 	f.forgetRecovered()
-	if f.changesMembership || f.voterCount%2 == 1 || (f.rolledBack != nil && f.rolledBack != m) || !f.startDamage(m) {
+	if (f.rolledBack != nil && f.rolledBack != m) || !f.startDamage(m) {
 		return false
 	}
 	f.rolledBack = m
@@ -281,18 +281,29 @@ func (f *faultInjector) eraseDisk() {
 	}
 }
 
-// corruptLog flips a bit. In the last record that looks like a torn write, and
-// so amounts to a rollback.
+// corruptLog flips a bit of a file, zeroes or truncates its tail, or deletes it. The log must notice any loss,
+// so this does not count as a rollback.
 func (f *faultInjector) corruptLog() {
 	m := f.drawMachine()
-	if len(f.listLogFiles(m)) == 0 || !f.startRollback(m) {
+	if len(f.listLogFiles(m)) == 0 || !f.startDamage(m) {
 		return
 	}
 	paths := f.listLogFiles(m)
-	path := paths[f.random.IntN(len(paths))]
-	f.tracef("corrupt %s of replica %d", path, m.index)
+	path, kind := paths[f.random.IntN(len(paths))], f.random.IntN(4)
+	f.tracef("corrupt %s of replica %d, kind %d", path, m.index, kind)
+	if kind == 0 || len(f.readFile(m, path)) == 0 {
+		f.check(m.disk.files.Remove(path))
+		return
+	}
 	f.editFile(m, path, func(content []byte) []byte {
-		content[f.random.IntN(len(content))] ^= 1 << f.random.IntN(8)
+		switch offset := f.random.IntN(len(content)); kind {
+		case 1:
+			content[offset] ^= 1 << f.random.IntN(8)
+		case 2:
+			clear(content[offset:])
+		default:
+			content = content[:offset]
+		}
 		return content
 	})
 }

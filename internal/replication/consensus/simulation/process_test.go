@@ -60,6 +60,8 @@ type process struct {
 	// activeWrite is the batch that the disk is writing.
 	activeWrite *raftlog.Batch
 	isSyncing   bool
+	// isCheckpointSuspended also suspends the compaction of the log.
+	isCheckpointSuspended bool
 	// awaitsTransition stops execution at the last header of an epoch until that
 	// has a certificate, without which clients could not follow the epochs.
 	awaitsTransition bool
@@ -84,7 +86,7 @@ func (c *cluster) startProcess(m *machine) {
 		return
 	}
 	p.core, err = consensus.NewCore(consensus.CoreConfig{
-		Self: m.index, Checkpoint: p.state.position, BuildPayload: c.buildPayload,
+		Self: m.index, Checkpoint: p.state.position, MinHeight: m.epochEndHeight, BuildPayload: c.buildPayload,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)), Logger: logger, ListFastPeers: func() []uint32 { return p.router.ListFastPeers() },
 		AlterTimestamp: func(timestamp int64) int64 { return timestamp + m.stampOffset.Microseconds() },
 	}, p.log, p.readClocks())
@@ -351,7 +353,7 @@ func (p *process) flushCertifier() {
 }
 
 func (p *process) writeCheckpoint() {
-	if p.isSyncing || p.machine.isDiskFull || p.certifiedState.position.Index <= p.machine.disk.checkpoint.position.Index {
+	if p.isSyncing || p.isCheckpointSuspended || p.machine.isDiskFull || p.certifiedState.position.Index <= p.machine.disk.checkpoint.position.Index {
 		return
 	}
 	p.machine.disk.checkpoint = p.certifiedState
@@ -380,6 +382,7 @@ func (p *process) fetchTransition() {
 // that has signed a later header cannot sign this one again after a restart.
 func (p *process) finishEpoch() {
 	p.awaitsTransition, p.machine.disk.checkpoint = false, p.state
+	p.machine.epochEndHeight = max(p.machine.epochEndHeight, p.state.header.Height)
 }
 
 // startStateSync copies the checkpoint of a random peer, which takes longer than

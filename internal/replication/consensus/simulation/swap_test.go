@@ -7,7 +7,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 )
 
-// The random schedules roll back no disk while members change, because the voter count may be odd.
+// The random schedules seldom roll back a disk during a swap.
 func TestSwapToleratesARollbackAndCrashes(t *testing.T) {
 	keys := newKeyring(t, 5)
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount/5; seed++ {

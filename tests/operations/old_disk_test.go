@@ -1,0 +1,101 @@
+package operations
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+)
+
+// copyReplicaDirectory restarts replica 0 to copy path, and returns the function that puts the copy back.
+func (f *fixture) copyReplicaDirectory(path string) (rollBack func()) {
+	oldCopy := filepath.Join(f.t.TempDir(), "old")
+	requireNoError(f.t, f.Replicas[0].Stop())
+	requireNoError(f.t, os.CopyFS(oldCopy, os.DirFS(path)))
+	f.startReplicas(0)
+	return func() { requireNoError(f.t, errors.Join(os.RemoveAll(path), os.Rename(oldCopy, path))) }
+}
+
+// waitForReason waits until a replica that does not serve gives a reason with text.
+func (f *fixture) waitForReason(index int, text string) {
+	f.t.Helper()
+	f.waitForStatus(index, "waits with the reason "+text, func(status api.Status) bool {
+		return status.State != api.Serving && strings.Contains(status.Reason, text)
+	})
+}
+
+func TestOldDiskAmongThreeVotersWaitsForTheIntactOne(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 3, Quorum: 2})
+	rollBack := f.copyReplicaDirectory(f.Replicas[0].DataDirectory())
+	requireNoError(t, f.Replicas[2].Stop())
+	f.mustWriteProfiles(1)
+	f.Kill()
+	rollBack()
+	requireNoError(t, errors.Join(f.Replicas[0].Start(), f.Replicas[2].Start()))
+	f.waitForReason(0, "voters [1]")
+	f.startReplicas(1)
+	f.waitUntilVoting(0)
+	f.waitUntilVoting(2)
+	f.requireAcknowledged(0, 1, 2)
+}
+
+// growFromOneVoter adds and promotes replica 1, and writes a profile that both voters certify.
+func (f *fixture) growFromOneVoter() {
+	requireNoError(f.t, f.Replicas[f.addMember()].Start())
+	f.waitForStatus(1, "serves", func(status api.Status) bool { return status.State == api.Serving })
+	mustRunCommand(f.t, f.getMemberArguments("promote", "1")...)
+	f.mustWriteProfiles(1)
+}
+
+func TestOldDataOfTheFirstVoterDoesNotForkAGrownCluster(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	rollBack := f.copyReplicaDirectory(f.Replicas[0].DataDirectory())
+	f.growFromOneVoter()
+	f.Kill()
+	rollBack()
+	requireNoError(t, f.Replicas[0].Start())
+	f.waitForReason(0, "the voters changed at height")
+	f.startReplicas(1)
+	f.waitUntilVoting(0)
+	f.requireAcknowledged(0, 1)
+}
+
+// The copy holds all that the only voter of epoch 0 ever knew. See journal/old-disk-forked-a-grown-cluster.md.
+func TestKnownIssueOldDirectoryOfTheFirstVoterForksAGrownCluster(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)
+	f.growFromOneVoter()
+	f.Kill()
+	rollBack()
+	f.startReplicas(0)
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{f.getEndpoint(0)}})
+	if owners, err := listOwners(t.Context(), client.NewSession()); err != nil || len(owners) != 0 {
+		t.Fatalf("the answer is %v with error %v, expected the known issue: a verified answer without the acknowledged profile", owners, err)
+	}
+}
+
+func TestUnknownVersionOfTheSignedRecordEndsTheReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	requireNoError(t, f.Replicas[0].Stop())
+	path, slot := checkpoint.GetPaths(f.Replicas[0].Directory).Signed, append([]byte{99}, make([]byte, 56)...)
+	content := binary.BigEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	requireCommandError(t, "format version 99", "serve", "--dir", f.Replicas[0].Directory)
+	if actual, err := os.ReadFile(path); err != nil || !slices.Equal(actual, content) {
+		t.Errorf("the file holds %x with error %v, expected it to be unchanged", actual, err)
+	}
+}
