@@ -13,6 +13,9 @@ import (
 	"github.com/proofjoin/proofjoin"
 )
 
+// maxIndentationBytes bounds the indentation of one json.RawMessage, which is written on one line if it might need more.
+const maxIndentationBytes = 1 << 20
+
 // WriteJSON writes value and a line feed as encoding/json does, on one line or indented. It expands
 // each proofjoin.Row in value as it reaches it, so it holds one document at a time. It also escapes
 // the C1 control characters, on which a terminal can act.
@@ -88,6 +91,10 @@ func (w *jsonWriter) writeItems(opening, closing string, count int, prefix strin
 func (w *jsonWriter) writeLeaf(value any, prefix string) error {
 	w.leaf.Reset()
 	w.encoder.SetIndent(prefix, w.indent)
+	// Any account chooses the nesting of a stored value, whose indentation takes up to its length times its depth.
+	if raw, isRaw := value.(json.RawMessage); isRaw && len(raw)*(bytes.Count(raw, []byte("["))+bytes.Count(raw, []byte("{"))) > maxIndentationBytes {
+		w.encoder.SetIndent("", "")
+	}
 	if err := w.encoder.Encode(value); err != nil {
 		return err
 	}

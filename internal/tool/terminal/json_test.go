@@ -25,3 +25,13 @@ func TestWriteJSONEqualsTheStandardEncoderAndEscapesControls(t *testing.T) {
 		}
 	}
 }
+
+func TestDeepStoredValueIsNotIndented(t *testing.T) {
+	const depth = 9000
+	raw := strings.Repeat("[", depth) + strings.Repeat("]", depth)
+	var actual strings.Builder
+	err := WriteJSON(&actual, map[string]any{"raw": json.RawMessage(raw)}, true)
+	if expected := "{\n  \"raw\": " + raw + "\n}\n"; err != nil || actual.String() != expected {
+		t.Errorf("the output has %d bytes and the error is %v, expected %d bytes", actual.Len(), err, len(expected))
+	}
+}
