@@ -219,12 +219,25 @@ func (a *Admin) applyChange(ctx context.Context, change membership.Change) error
 	if err != nil {
 		return err
 	}
+	// The change's quorum and its checks hold only for the members that this command has read.
+	operation := write.Operation{Kind: write.SetMembership, Body: request, Condition: write.Condition{Kind: write.IfAbsent}}
+	if len(a.roster.Changes) > 0 {
+		stored, err := membership.EncodeChanges(a.roster.Changes)
+		if err != nil {
+			return err
+		}
+		operation.Condition = write.NewBodyCondition(stored)
+	}
 	client, err := proofjoin.NewClient(a.remote.Manifest.Marshal(), proofjoin.Options{TLSConfig: a.remote.tlsConfig})
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	if _, err := client.NewSession().Write(ctx, a.key, proofjoin.NewEncodedOperation(write.Operation{Kind: write.SetMembership, Body: request})); err != nil {
+	_, err = client.NewSession().Write(ctx, a.key, proofjoin.NewEncodedOperation(operation))
+	if rejected, isRejected := errors.AsType[*proofjoin.RejectedError](err); isRejected && rejected.Reason == write.ConditionFailed.String() {
+		return fmt.Errorf("the members have changed since this command read them, so it changed nothing; run it again: %w", err)
+	}
+	if err != nil {
 		return fmt.Errorf("record the change: %w", err)
 	}
 	a.roster.Changes = append(a.roster.Changes, change)
