@@ -130,7 +130,7 @@ func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOption
 		if g.seed, err = cluster.OpenSeed(command.Context(), g.backupPath, g.backupMembersPath); err != nil {
 			return err
 		}
-		options.SchemaJSON, options.Genesis = g.seed.SchemaJSON, g.seed.ListShards
+		options.SchemaJSON, options.IsSchemaInUse, options.Genesis = g.seed.SchemaJSON, true, g.seed.ListShards
 	}
 	for _, path := range g.identityPaths {
 		identity, err := membership.LoadIdentity(path)

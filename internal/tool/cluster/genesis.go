@@ -50,8 +50,8 @@ func (o *InitOptions) parseSchema() (*schema.Schema, error) {
 		return schema.Parse([]byte(socialschema.JSON))
 	}
 	dataSchema, err := schema.Parse(o.SchemaJSON)
-	if err != nil {
-		return nil, err
+	if err != nil || o.IsSchemaInUse {
+		return dataSchema, err
 	}
 	return dataSchema, state.CheckDeletionWork(nil, dataSchema)
 }

@@ -49,6 +49,8 @@ type InitOptions struct {
 	SkipState bool
 	// SchemaJSON defaults to the bundled social schema.
 	SchemaJSON []byte
+	// IsSchemaInUse means that SchemaJSON is that of another cluster, which may predate the limits of a new schema.
+	IsSchemaInUse bool
 	// Genesis, unless nil, returns the initial documents. Init adds the admin's account before them.
 	Genesis func(*schema.Schema, ed25519.PrivateKey) ([]bulkload.Shard, error)
 	// LinkState hard-links the replicas' initial tables instead of copying them. It saves time and
