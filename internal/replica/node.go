@@ -51,10 +51,26 @@ func (r *Replica) openStore() (*openedStore, error) {
 		}
 		return nil, errors.Join(err, opened.Close())
 	}
-	if err := r.roster.Load().CheckStateHeight(metadata.Position.Height); err != nil {
+	return &openedStore{opened, metadata}, nil
+}
+
+// openStoreOfLastRestore is openStore for a data directory that follows the roster's last restore, and marks it so.
+func (r *Replica) openStoreOfLastRestore() (*openedStore, error) {
+	roster := r.roster.Load()
+	if err := roster.CheckRestoreMark(r.paths.Data); err != nil {
+		return nil, err
+	}
+	opened, err := r.openStore()
+	if opened != nil {
+		err = roster.CheckStateHeight(opened.metadata.Position.Height)
+	}
+	if err == nil {
+		err = roster.CreateRestoreMark(r.paths.Data)
+	}
+	if err != nil && opened != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	return &openedStore{opened, metadata}, nil
+	return opened, err
 }
 
 // runNode runs consensus and execution from what is on disk, until ctx ends or an error occurs.
@@ -70,7 +86,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	store, err := r.openStore()
+	store, err := r.openStoreOfLastRestore()
 	if err != nil {
 		return err
 	}

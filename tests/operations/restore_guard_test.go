@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
@@ -61,15 +62,37 @@ func TestFailedRestoreLeavesTheRostersUnchanged(t *testing.T) {
 	}
 }
 
-func TestStateFromBeforeARestoreIsRefused(t *testing.T) {
+func TestDataOfAnotherRestoreIsRefused(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1})
-	backupPath, data, oldData := f.takeBackup(), f.Replicas[0].DataDirectory(), filepath.Join(f.Directory, "old-data")
-	f.Kill()
-	requireNoError(t, os.Rename(data, oldData))
-	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
-	requireNoError(t, errors.Join(os.RemoveAll(data), os.Rename(oldData, data)))
-	requireCommandError(t, "from before the last restore", "serve", "--dir", f.Replicas[0].Directory)
+	for name, mixFiles := range map[string]func(f *fixture, oldDirectory string) error{
+		"old data": replaceData,
+		"old log without a state": func(f *fixture, oldDirectory string) error {
+			return errors.Join(os.RemoveAll(checkpoint.GetPaths(oldDirectory).State), replaceData(f, oldDirectory))
+		},
+		"old data of an earlier release": func(f *fixture, oldDirectory string) error {
+			return errors.Join(os.Remove(filepath.Join(checkpoint.GetPaths(oldDirectory).Data, "restore-0-")), replaceData(f, oldDirectory))
+		},
+		"old roster": func(f *fixture, oldDirectory string) error {
+			return os.Rename(filepath.Join(oldDirectory, membership.RosterFileName), f.getRosterPath(0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, cluster.InitOptions{Replicas: 1})
+			backupPath, oldDirectory := f.takeBackup(), filepath.Join(f.Directory, "old")
+			f.Kill()
+			requireNoError(t, os.CopyFS(oldDirectory, os.DirFS(f.Replicas[0].Directory)))
+			f.removeData(0)
+			mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+			requireNoError(t, mixFiles(f, oldDirectory))
+			requireCommandError(t, "different sides of a restore", "serve", "--dir", f.Replicas[0].Directory)
+		})
+	}
+}
+
+func replaceData(f *fixture, sourceDirectory string) error {
+	f.removeData(0)
+	return os.Rename(checkpoint.GetPaths(sourceDirectory).Data, f.Replicas[0].DataDirectory())
 }
 
 // The size of a roster says nothing about its last restore.

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -97,17 +96,4 @@ func loadFile(path string, destination any, version int, olderVersions ...int) e
 func (r *Roster) ListMembers() ([]Member, error) {
 	current, err := r.Genesis.Apply(r.Changes)
 	return current.Members, err
-}
-
-// ErrMissedRestore is wrapped by the error of CheckStateHeight.
-var ErrMissedRestore = errors.New("the state is from before the last restore")
-
-// CheckStateHeight refuses a state that the roster's restore has replaced. Its replica would connect to
-// the restored ones, and could give them the blocks that the restore discarded.
-func (r *Roster) CheckStateHeight(height uint64) error {
-	if height >= r.RestoreHeight {
-		return nil
-	}
-	return fmt.Errorf("%w: its height is %d, and restore_height in %s is %d; move the data directory away, or put back the %[3]s from before the restore",
-		ErrMissedRestore, height, RosterFileName, r.RestoreHeight)
 }

@@ -104,6 +104,10 @@ func restoreReplicas(ctx context.Context, reader *statesync.BackupReader, roster
 	}
 	// The rosters come first: a crash must not leave a restored state beside the roster of the old cluster.
 	revertRosters, err := replaceRosters(roster, directories)
+	for index := 0; index < len(directories) && err == nil; index++ {
+		data := checkpoint.GetPaths(directories[index]).Data
+		err = errors.Join(os.MkdirAll(data, 0o700), roster.CreateRestoreMark(data))
+	}
 	if err == nil {
 		err = installGenesis(directories, position, false)
 	}
