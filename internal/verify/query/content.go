@@ -7,10 +7,11 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
-// WriteContent writes bytes that are equal for two results of one query exactly if their rows, joins and
-// aggregates are.
+// WriteContent writes bytes that are equal for two results of one query exactly if their rows, joins,
+// aggregates, HasMore and each IsTruncated are.
 func (r Result) WriteContent(destination hash.Hash) {
 	w := contentWriter{destination: destination}
+	w.writeFlag(r.HasMore())
 	for _, n := range r.executor.plan.roots {
 		w.writeRows(Rows{r.executor, n, 0})
 	}
@@ -31,12 +32,33 @@ func (w *contentWriter) writeRows(rows Rows) {
 		return
 	}
 	w.write(binary.AppendUvarint(w.buffer[:0], uint64(rows.Len())))
+	w.writeFlag(rows.IsTruncated())
 	for row := range rows.All() {
-		w.write(codec.AppendPrefixed(codec.AppendPrefixed(w.buffer[:0], row.Key()), row.Body()))
+		w.writeFields(row)
 		for name := range row.JoinNames() {
 			w.writeRows(row.GetJoin(name))
 		}
 	}
+}
+
+// writeFields writes what Row.Fields returns. The body would keep a dropped field until it is erased.
+func (w *contentWriter) writeFields(row Row) {
+	w.writeFlag(row.Exists())
+	encoded := w.buffer[:0]
+	for _, field := range row.Collection().VisibleFields {
+		if value := row.readValue(field); value != nil {
+			encoded = codec.AppendPrefixed(codec.AppendPrefixed(encoded, field.Name), []byte(value))
+		}
+	}
+	w.write(codec.AppendPrefixed(encoded, ""))
+}
+
+func (w *contentWriter) writeFlag(isSet bool) {
+	var flag byte
+	if isSet {
+		flag = 1
+	}
+	w.write(append(w.buffer[:0], flag))
 }
 
 func (w *contentWriter) write(data []byte) {

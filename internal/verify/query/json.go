@@ -7,6 +7,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
+// truncatedSuffix follows the name of a truncated result, in the key of its flag.
+const truncatedSuffix = "_truncated"
+
 // Decode returns a copy of the whole result that encoding/json can print. The key "page" holds
 // Rows.Decode of the page, and "siblings", if there are any, that of each sibling by name.
 func (r Result) Decode() map[string]any { return r.decode(Row.Decode) }
@@ -53,7 +56,7 @@ func (r Rows) decode(decodeRow func(Row) any) any {
 func (r Rows) decodeInto(object map[string]any, name string, decodeRow func(Row) any) {
 	object[name] = r.decode(decodeRow)
 	if r.IsTruncated() {
-		object[name+"_truncated"] = true
+		object[name+truncatedSuffix] = true
 	}
 }
 
@@ -69,6 +72,12 @@ func (r Row) decode(decodeRow func(Row) any) any {
 		return nil
 	}
 	object := r.Fields()
+	// A stored field must not pass as the flag of a join.
+	for _, n := range r.node.joins {
+		if len(n.excludes) > 0 {
+			delete(object, n.name+truncatedSuffix)
+		}
+	}
 	for _, n := range r.node.joins {
 		Rows{r.executor, n, r.index}.decodeInto(object, n.name, decodeRow)
 	}

@@ -182,6 +182,11 @@ func (e naiveEvaluator) joinRow(n *querytest.Node, row fields) any {
 	}
 	joined := maps.Clone(row)
 	for _, join := range n.Joins {
+		if len(join.Excludes) > 0 {
+			delete(joined, join.Name+"_truncated")
+		}
+	}
+	for _, join := range n.Joins {
 		e.evaluateInto(joined, join.Name, join, row)
 	}
 	return joined
