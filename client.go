@@ -1,6 +1,7 @@
 package proofjoin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -161,10 +162,10 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	client.proofs = proofcache.New(options.ProofCacheBytes)
 	if followsMembers {
 		client.follower = &endpointFollower{}
-		client.postponeEndpointRefresh()
+		client.postponeEndpointRefresh(signers.Epoch())
 	}
 	if options.ExpectedSchema != nil {
-		if client.expectedSchema, err = parsePublicSchema(options.ExpectedSchema); err != nil {
+		if client.expectedSchema, err = parsePublicSchema(bytes.Clone(options.ExpectedSchema)); err != nil {
 			return nil, fmt.Errorf("ExpectedSchema: %w", err)
 		}
 	}

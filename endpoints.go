@@ -35,16 +35,16 @@ func (c *Client) refreshEndpointsIfDue() {
 	}
 }
 
-func (c *Client) postponeEndpointRefresh() {
-	c.follower.epoch.Store(c.trust.GetSigners().Epoch())
+// postponeEndpointRefresh records that the endpoints are those of epoch.
+func (c *Client) postponeEndpointRefresh(epoch uint64) {
+	c.follower.epoch.Store(epoch)
 	c.follower.due.Store(int64(c.options.Clock.Elapsed() + endpointRefreshInterval))
 }
 
+// refreshEndpoints stays due after a failure, unless the replicas refuse the request, as those that lack the path do.
 func (c *Client) refreshEndpoints(ctx context.Context) error {
-	f := c.follower
-	// A failure, as with a replica that lacks the path, waits for the next interval too.
-	c.postponeEndpointRefresh()
-	_, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EndpointsPath, Prepare: func() ([]byte, failover.Verifier) {
+	f, epoch := c.follower, c.trust.GetSigners().Epoch()
+	_, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EndpointsPath, Suggest: c.listResponders, Prepare: func() ([]byte, failover.Verifier) {
 		known := c.trust.GetNewest()
 		request := api.EndpointsRequest{Root: api.RootSelector{MinHeight: max(getHeight(known), f.height), KnownHeight: getHeight(known)}}
 		return request.Append(nil), func(reply *failover.Response) error {
@@ -68,5 +68,14 @@ func (c *Client) refreshEndpoints(ctx context.Context) error {
 			return errors.Join(c.readPool.SetEndpoints(endpoints), c.writePool.SetEndpoints(endpoints), c.clockPool.SetEndpoints(endpoints), c.epochPool.SetEndpoints(endpoints), c.waitPool.SetEndpoints(endpoints))
 		}
 	}})
+	if err == nil || errors.Is(err, ErrInvalidRequest) {
+		c.postponeEndpointRefresh(epoch)
+	}
 	return err
+}
+
+// listResponders returns the endpoints that last responded to a read and to a write. The pools of the background
+// tasks send too few requests to know which endpoints are dead.
+func (c *Client) listResponders() []string {
+	return []string{c.readPool.GetLastResponder(), c.writePool.GetLastResponder()}
 }

@@ -75,7 +75,7 @@ func rejectResponse(err error) error {
 // others until one has. The certificate that started the task may be a lie, so the task has its own
 // pool, whose penalties do not divert reads.
 func (c *Client) followEpochs(ctx context.Context) error {
-	_, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EpochsPath, Prepare: func() ([]byte, failover.Verifier) {
+	_, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EpochsPath, Suggest: c.listResponders, Prepare: func() ([]byte, failover.Verifier) {
 		signers := c.trust.GetSigners()
 		request := api.EpochsRequest{Epoch: signers.Epoch()}
 		return request.Append(nil), func(reply *failover.Response) error {

@@ -53,6 +53,8 @@ type attempt struct {
 	failure    *Failure
 	latency    time.Duration
 	isPending  bool
+	// hasEnded is set by the attempt's goroutine, also after the call has returned.
+	hasEnded atomic.Bool
 	// isDeclinable allows the replica to refuse the request as api.Busy.
 	isDeclinable bool
 }

@@ -51,6 +51,9 @@ type Request struct {
 	// Preferred, unless empty, is the only endpoint that is likely to have the answer. Every other
 	// attempt goes there, hedges start late, and no refusal is final until it has refused.
 	Preferred string
+	// Suggest, unless nil, names endpoints that other pools know to be reachable. An attempt goes to the first one
+	// that is healthy and untried.
+	Suggest func() []string
 	// OnFailure, unless nil, is called on the caller's goroutine after each attempt that an endpoint
 	// failed, with the error that the call would return if it ended now.
 	OnFailure func(failure, worst *Failure)
@@ -156,6 +159,9 @@ func (c *call) requestAttempt() time.Duration {
 	if len(c.attempts)%2 == 0 {
 		target = c.preferred
 	}
+	if target == nil && c.request.Suggest != nil {
+		target = c.pool.findSuggested(c.request.Suggest(), c.tried)
+	}
 	if target, c.queued = c.pool.acquire(target, c.tried, c.start); target != nil {
 		c.startAttempt(target)
 	}
@@ -177,6 +183,7 @@ func (c *call) startAttempt(target *endpoint) {
 	go func() {
 		defer cancel()
 		started.run(ctx, c.pool.config.Transport, c.request.Path, route, body)
+		started.hasEnded.Store(true)
 		select {
 		case c.finished <- started:
 		case <-c.done:
@@ -232,6 +239,7 @@ func (c *call) verify(finished *attempt) error {
 		return finished.failure
 	}
 	finished.response.Endpoint = finished.target.name
+	c.pool.lastResponder.Store(finished.target)
 	err := finished.verify(finished.response)
 	if err != nil {
 		finished.response.Release()
@@ -346,8 +354,8 @@ func (c *call) isRefusalFinal() bool {
 // abandon returns the error of a call whose context has ended.
 func (c *call) abandon(cause error) error {
 	for _, unfinished := range c.attempts {
-		if unfinished.isPending && time.Since(unfinished.start) >= freeHedgeDelay && errors.Is(cause, context.DeadlineExceeded) {
-			c.pool.penalize(unfinished.target, Unreachable)
+		if unfinished.isPending && errors.Is(cause, context.DeadlineExceeded) {
+			c.penalizeIfSilent(unfinished)
 		}
 	}
 	switch {
@@ -358,6 +366,20 @@ func (c *call) abandon(cause error) error {
 	default:
 		return &Failure{Kind: Unreachable, Endpoint: c.tried[0].name, Err: cause}
 	}
+}
+
+// penalizeIfSilent penalizes the endpoint of a lingering attempt once that has run for freeHedgeDelay.
+func (c *call) penalizeIfSilent(lingering *attempt) {
+	remaining := freeHedgeDelay - time.Since(lingering.start)
+	if remaining <= 0 {
+		c.pool.penalize(lingering.target, Unreachable)
+		return
+	}
+	time.AfterFunc(remaining, func() {
+		if !lingering.hasEnded.Load() {
+			c.pool.penalize(lingering.target, Unreachable)
+		}
+	})
 }
 
 // localEndpoint stands for the endpoint in the failure of a call that sent nothing.

@@ -307,3 +307,27 @@ func TestEndlessResponseIsCutOff(t *testing.T) {
 		t.Errorf("error is %v, expected one about the size", err)
 	}
 }
+
+func TestSilentEndpointIsAvoidedByCallsWithAShortTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newConfiguredFleet(t, 2, failover.Config{ActiveCount: 1, MaxAttempts: 1})
+		if err := call(t.Context(), pool, ""); err != nil {
+			t.Fatal(err)
+		}
+		for host := range replicas.requestCounts {
+			replicas.faults[host] = answerAfter(time.Hour, "", nil)
+		}
+		failureCount := 0
+		for range 100 {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			if call(ctx, pool, "") != nil {
+				failureCount++
+			}
+			<-ctx.Done()
+			cancel()
+		}
+		if failureCount > 20 {
+			t.Errorf("%d of 100 calls failed, expected at most 20: those of the first second, and the probes", failureCount)
+		}
+	})
+}

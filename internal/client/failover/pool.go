@@ -72,6 +72,8 @@ type Pool struct {
 	budget  atomic.Int64
 	// successCount counts accepted attempts.
 	successCount atomic.Uint64
+	// lastResponder sent the last response with status 200, whether or not that was accepted.
+	lastResponder atomic.Pointer[endpoint]
 	// mutex guards queue, which holds each *waiter, oldest first, and the changes of endpoint.inFlight.
 	mutex      sync.Mutex
 	queue      list.List
@@ -215,6 +217,24 @@ func (p *Pool) findFallback(tried []*endpoint, now int64) *endpoint {
 func (p *Pool) findByName(name string) *endpoint {
 	for _, target := range p.listEndpoints() {
 		if target.name == name {
+			return target
+		}
+	}
+	return nil
+}
+
+// GetLastResponder returns the endpoint that last sent a response other than a refusal, or "".
+func (p *Pool) GetLastResponder() string {
+	if target := p.lastResponder.Load(); target != nil {
+		return target.name
+	}
+	return ""
+}
+
+// findSuggested returns the first of names that is healthy and not in tried, or nil.
+func (p *Pool) findSuggested(names []string, tried []*endpoint) *endpoint {
+	for _, name := range names {
+		if target := p.findByName(name); target != nil && target.isHealthy(int64(time.Since(p.origin))) && !slices.Contains(tried, target) {
 			return target
 		}
 	}
