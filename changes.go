@@ -185,6 +185,7 @@ func (c *Client) newChangePage(result *Result) (*ChangePage, error) {
 // nothing changes, it yields an empty page after each Options.MaxWait, whose Position is worth saving too.
 // It ends with the first error, which is that of ctx if that ends.
 func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq2[*ChangePage, error] {
+	query.Collections = slices.Clone(query.Collections)
 	return func(yield func(*ChangePage, error) bool) {
 		next, waiter := query, changeWaiter{client: s.client, request: api.WaitRequest{Collections: query.Collections}}
 		for {

@@ -2,6 +2,7 @@ package proofjoin_test
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -147,6 +148,74 @@ func TestRemovedReplicaDoesNotKeepAClientInItsEpoch(t *testing.T) {
 		}
 		if calls.Wait(); failureCount.Load() > 0 {
 			t.Errorf("%d calls failed after the outage, expected 0", failureCount.Load())
+		}
+	})
+}
+
+func TestSnapshotOfAnEarlierEpochIsNotRetained(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		client := cluster.openClient(proofjoin.Options{})
+		height := requireName(t, client.NewSession(), "").Height
+		started := client.AtHeight(height)
+		requireName(t, started, "")
+		cluster.changeVoters(6)
+		newHeight := requireName(t, client.NewSession(), "").Height
+		start := time.Now()
+		if requireReadError(t, client.AtHeight(height), proofjoin.ErrNotRetained); time.Since(start) >= time.Second {
+			t.Errorf("the refusal took %v of simulated time, expected no retries until the timeout", time.Since(start))
+		}
+		requireName(t, started, "")
+		cluster.intercept(cluster.serveAt(height), "r0")
+		for range 20 {
+			requireName(t, client.AtHeight(newHeight), "")
+		}
+	})
+}
+
+func TestEpochsAreFollowedWhileMostEndpointsAreSilent(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		var hosts, endpoints []string
+		for index := range 40 {
+			hosts, endpoints = append(hosts, fmt.Sprint("r", index)), append(endpoints, fmt.Sprint("http://r", index))
+		}
+		cluster.intercept(hang, hosts[1:]...)
+		session := cluster.openSession(proofjoin.Options{Endpoints: endpoints, ActiveEndpoints: 1, Timeout: time.Hour, MaxAge: time.Minute})
+		for range 3 {
+			requireName(t, session, "")
+		}
+		for voterCount := 2; voterCount < 6; voterCount++ {
+			cluster.changeVoters(voterCount)
+			var isFollowed atomic.Bool
+			var claimTime time.Time
+			cluster.intercept(func(request exchange) ([]byte, error) {
+				if request.path == api.QueryPath && claimTime.IsZero() {
+					claimTime = time.Now()
+				} else if request.path == api.EpochsPath && !isFollowed.Swap(true) && time.Since(claimTime) > time.Second {
+					t.Errorf("the live endpoint was asked for the epochs %v after its certificate, expected at once", time.Since(claimTime))
+				}
+				return cluster.serve(request)
+			}, "r0")
+			requireName(t, session, "")
+		}
+	})
+}
+
+func TestFailedRefreshOfTheEndpointsIsRepeated(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		requireName(t, session, "")
+		cluster.interceptPath(api.EndpointsPath, hang)
+		cluster.changeVoters(6)
+		requireName(t, session, "")
+		time.Sleep(10 * time.Second)
+		cluster.intercept(nil)
+		// The first refresh ends with the fixture's refusal, after which none is due.
+		for _, isDue := range []bool{true, false} {
+			count := cluster.countRequests(api.EndpointsPath)
+			requireName(t, session, "")
+			if time.Sleep(10 * time.Second); cluster.countRequests(api.EndpointsPath) > count != isDue {
+				t.Errorf("the requests for the endpoints went from %d to %d, expected a refresh: %t", count, cluster.countRequests(api.EndpointsPath), isDue)
+			}
 		}
 	})
 }

@@ -32,5 +32,9 @@ func validateKey(key *Key) error {
 	if key == nil || len(key.PrivateKey) != ed25519.PrivateKeySize {
 		return fmt.Errorf("%w: the key is nil or its PrivateKey does not have %d bytes", ErrInvalidRequest, ed25519.PrivateKeySize)
 	}
+	// Its signature would be invalid, for which a replica refuses the other writes of the request too.
+	if !key.PrivateKey.Equal(ed25519.NewKeyFromSeed(key.PrivateKey.Seed())) {
+		return fmt.Errorf("%w: the second half of the PrivateKey of account %q is not the public key of its first half", ErrInvalidRequest, key.Account)
+	}
 	return nil
 }

@@ -16,7 +16,8 @@ import (
 // Each operation also takes a struct, or a pointer to one, in place of Fields; see DecodeRow.
 type Fields = map[string]any
 
-// Operation is one step of an atomic write. It is checked against the schema when it is written.
+// Operation is one step of an atomic write. It refers to its document, which Session.Write or Session.Submit
+// encodes and checks against the schema before it returns.
 type Operation struct {
 	encoded write.Operation
 	// If hasDocument, document is encoded into the key and body, and expected into a condition.

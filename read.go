@@ -16,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
 // Querier is a source of verified answers: a *Session or a *Snapshot.
@@ -52,12 +53,17 @@ func (s *Session) newReadScope() readScope {
 }
 
 func (c *Client) runQuery(ctx context.Context, scope readScope, query *Query) (*Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
 	var request api.QueryRequest
 	if err := query.encode(&request); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
+	return c.runEncodedQuery(ctx, scope, query, request)
+}
+
+// runEncodedQuery takes the arguments and the cursor from request, which query.encode has set.
+func (c *Client) runEncodedQuery(ctx context.Context, scope readScope, query *Query, request api.QueryRequest) (*Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
 	validate := func(current *schema.Schema) error { return query.validate(&c.plans, current, &request) }
 	// A client without a schema gets it with its first answer.
 	if cached := c.schema.Load(); cached != nil && validate(cached.schema) != nil {
@@ -89,7 +95,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	if scope.changes != nil {
 		call.Path = api.ChangesPath
 	}
-	if err := c.prepareScope(ctx, scope, &call); err != nil {
+	if err := cmp.Or(scope.session.SyncShared(), c.prepareScope(ctx, scope, &call)); err != nil {
 		return nil, err
 	}
 	// A snapshot is for bulk reads, whose pages are not read again.
@@ -125,6 +131,9 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		}
 		if isCached {
 			c.proofs.Add(page, attempt.proof, attempt.heldParts, result.answer.SharesProofAcrossPages())
+		}
+		if err := scope.session.SyncShared(); err != nil {
+			return nil, err
 		}
 		// A call ends by taking locks, for which a busy process can wait beyond the bound.
 		if scope.snapshot != nil || scope.isForWrite {
@@ -176,8 +185,10 @@ func (a *readAttempt) selectFreshRoot() {
 	if root.MinTimestamp = evidence.GetMinTimestamp(maxAge); a.scope.isForWrite {
 		root.MinTimestamp = evidence.Estimate - maxAge.Microseconds()
 	}
-	// A root that only the last exchange proves fresh would start the next one.
-	root.PreferKnown = a.client.options.PreferVerifiedRoot && !a.scope.prefersNewest && a.known != nil && evidence.IsFreshByTimestamp(a.known.Timestamp, maxAge)
+	// A read of the schema alone is there to learn something new. A root that only the last exchange proves fresh
+	// would start the next one.
+	mayReuse := a.client.options.PreferVerifiedRoot && !a.scope.prefersNewest && len(a.request.Template) > 0
+	root.PreferKnown = mayReuse && a.known != nil && evidence.IsFreshByTimestamp(a.known.Timestamp, maxAge)
 }
 
 func (a *readAttempt) encodeRequest() []byte {
@@ -238,7 +249,10 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 		}
 	}()
 	header, encoded, err := a.client.openResponse(response.Body(), a.known)
-	if err != nil {
+	if a.scope.snapshot != nil && errors.Is(err, trust.ErrEarlierEpoch) {
+		// The epoch is unverified, so this is a refusal, which is final only if several replicas agree.
+		return nil, failover.Fail(failover.Refused, api.Refusef(api.NotRetained, "the voters that certified height %d have retired", a.scope.snapshot.height))
+	} else if err != nil {
 		return nil, rejectResponse(err)
 	}
 	isDelta, err := a.verifyProof(encoded, header.StateRoot, &workspace.proof)

@@ -3,6 +3,7 @@ package proofjoin
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ type Session struct {
 	// mutex orders the signing of writes, and guards unresolved.
 	mutex      sync.Mutex
 	unresolved unresolvedWrites
+	// shared is nil unless other processes have the same session. mutex guards its content.
+	shared *sharedSession
 }
 
 // NewSession returns a session that has seen no root.
@@ -55,18 +58,37 @@ type savedSession struct {
 // Save returns the state that Client.RestoreSession needs: the height, the writes whose outcome is
 // unknown, and the newest signer set. It holds no secret, but is trusted like cluster.json.
 func (s *Session) Save() ([]byte, error) {
-	store := s.client.trust
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return json.Marshal(s.captureState())
+}
+
+// captureState requires the mutex.
+func (s *Session) captureState() savedSession {
+	store := s.client.trust
 	saved := savedSession{Version: savedSessionVersion, ClusterID: store.ClusterID, Writes: s.unresolved.list(), Height: s.Height()}
 	if signers := store.GetSigners(); signers.Epoch() > store.FirstEpoch {
 		saved.Signers = manifest.New(store.ClusterID, signers, nil)
 	}
-	return json.Marshal(saved)
+	return saved
 }
 
 // RestoreSession continues a session from the result of Session.Save, usually in a later process.
 func (c *Client) RestoreSession(data []byte) (*Session, error) {
+	saved, err := c.loadSession(data)
+	if err != nil {
+		return nil, err
+	}
+	session := c.NewSession()
+	session.raiseHeight(saved.Height)
+	for _, record := range saved.Writes {
+		session.unresolved.add(record.getID(), record)
+	}
+	return session, nil
+}
+
+// loadSession decodes the result of Session.Save, and adopts its signer set if that is of a later epoch.
+func (c *Client) loadSession(data []byte) (*savedSession, error) {
 	var saved savedSession
 	if err := json.Unmarshal(data, &saved); err != nil {
 		return nil, fmt.Errorf("saved session: %w", err)
@@ -77,6 +99,9 @@ func (c *Client) RestoreSession(data []byte) (*Session, error) {
 	if saved.ClusterID != c.trust.ClusterID {
 		return nil, fmt.Errorf("the saved session is of cluster %s, expected %s", saved.ClusterID, c.trust.ClusterID)
 	}
+	if index := slices.Index(saved.Writes, nil); index >= 0 {
+		return nil, fmt.Errorf("saved session: unresolved write %d is null", index)
+	}
 	if saved.Signers != nil && saved.Signers.Epoch > c.trust.GetSigners().Epoch() {
 		signers, err := saved.Signers.NewSignerSet()
 		if err != nil {
@@ -84,13 +109,5 @@ func (c *Client) RestoreSession(data []byte) (*Session, error) {
 		}
 		c.trust.AdoptSigners(signers)
 	}
-	session := c.NewSession()
-	session.raiseHeight(saved.Height)
-	for index, record := range saved.Writes {
-		if record == nil {
-			return nil, fmt.Errorf("saved session: unresolved write %d is null", index)
-		}
-		session.unresolved.add(record.getID(), record)
-	}
-	return session, nil
+	return &saved, nil
 }

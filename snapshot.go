@@ -10,7 +10,8 @@ import (
 
 // Snapshot reads at one height, so that several queries see the same state. Its answers are
 // verified like any other, but are exempt from the freshness bound and do not affect a session.
-// Once no replica retains the height, its calls fail with ErrNotRetained.
+// Once no replica retains the height, its calls fail with ErrNotRetained. So does its first call if the client
+// has seen the voters of that height retire.
 // It is safe for concurrent use.
 type Snapshot struct {
 	client *Client

@@ -1,6 +1,7 @@
 package proofjoin
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -133,5 +134,7 @@ func (u *unresolvedWrites) findPredecessors(account string, targets []uint64, ce
 // list returns the records by ascending expiry.
 func (u *unresolvedWrites) list() []*writeRecord {
 	u.buildIndex()
-	return slices.SortedFunc(maps.Values(u.byID), func(a, b *writeRecord) int { return cmp.Compare(a.Expiry, b.Expiry) })
+	return slices.SortedFunc(maps.Values(u.byID), func(a, b *writeRecord) int {
+		return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), bytes.Compare(a.ContentHash, b.ContentHash))
+	})
 }

@@ -22,21 +22,23 @@ const (
 	maxWaitBackoff = 2 * time.Second
 )
 
-// Watch yields the verified answer of query, and then each answer whose documents, joins or counts differ
-// from those of the one before. It waits for them without polling. A caller that is slower than the changes
-// gets only the newest answer. It ends with the first error, which is that of ctx if that ends.
+// Watch yields the verified answer of query, and then each answer whose documents, joins, counts, truncation or
+// HasMore differ from those of the one before. It waits for them without polling. A caller that is slower than the
+// changes gets only the newest answer. It ends with the first error, which is that of ctx if that ends.
 func (s *Session) Watch(ctx context.Context, query Query) iter.Seq2[*Result, error] {
+	// The caller may reuse a bound slice once Watch has returned.
+	var encoded api.QueryRequest
+	encodingErr := query.encode(&encoded)
 	return func(yield func(*Result, error) bool) {
-		var encoded api.QueryRequest
-		if err := query.encode(&encoded); err != nil {
-			yield(nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
+		if encodingErr != nil {
+			yield(nil, fmt.Errorf("%w: %w", ErrInvalidRequest, encodingErr))
 			return
 		}
 		waiter := changeWaiter{client: s.client, request: api.WaitRequest{Template: encoded.Template, Arguments: encoded.Arguments, Cursor: encoded.Cursor}}
 		for previous := []byte(nil); ; {
 			scope := s.newReadScope()
 			scope.prefersNewest = true
-			result, err := s.client.runQuery(ctx, scope, &query)
+			result, err := s.client.runEncodedQuery(ctx, scope, &query, encoded)
 			if err != nil {
 				yield(nil, err)
 				return

@@ -117,6 +117,9 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 		if unsigned.Expiry, err = s.client.chooseExpiry(ctx); err != nil {
 			return nil, err
 		}
+		if err := ctx.Err(); err != nil {
+			return nil, fmt.Errorf("%w (%w)", ErrUnavailable, err)
+		}
 		pending, blocker, err := s.signWrite(&unsigned, key, targets)
 		if blocker == nil {
 			return pending, err
@@ -148,6 +151,9 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err := s.syncSharedLocked(); err != nil {
+		return nil, nil, err
+	}
 	certifiedTimestamp := s.client.time.GetNewestTimestamp()
 	s.unresolved.removeExpired(certifiedTimestamp - write.ResultRetention.Microseconds())
 	var blocker *writeRecord
@@ -160,6 +166,10 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (
 	}
 	pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
 	s.unresolved.add(pending.id, &writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})
+	if err := s.syncSharedLocked(); err != nil {
+		s.unresolved.remove(pending.id)
+		return nil, nil, err
+	}
 	pending.submission = s.client.batcher.enqueue(pending)
 	return pending, nil, nil
 }
@@ -181,7 +191,10 @@ func (p *PendingWrite) ID() WriteID { return p.id }
 // signed write again, which applies at most once.
 func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
 	p.mutex.Lock()
-	if p.submission == nil {
+	if p.submission == nil && ctx.Err() != nil {
+		p.mutex.Unlock()
+		return Receipt{}, &UnknownOutcomeError{p.id, fmt.Errorf("%w (%w)", ErrUnavailable, ctx.Err())}
+	} else if p.submission == nil {
 		p.submission = p.session.client.batcher.enqueue(p)
 	}
 	current := p.submission
@@ -214,6 +227,7 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 	s.raiseHeight(height)
 	s.mutex.Lock()
 	s.unresolved.remove(id)
+	_ = s.syncSharedLocked() // An error would hide the outcome. The next SyncShared repeats the attempt, and reports it.
 	s.mutex.Unlock()
 	if cached := s.client.schema.Load(); cached != nil && (result.Status == write.InvalidDocument || result.Status == write.UnknownCollection) {
 		cached.isSuspect.Store(true)

@@ -4,9 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io/fs"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
@@ -77,29 +75,21 @@ func (f *clientFlags) openClient() (*proofjoin.Client, error) {
 	return proofjoin.Open(f.clusterPath, f.options)
 }
 
-// runSession calls function with the session of --session, or a new one, and saves it afterwards.
+// runSession calls function with the session of --session, or a new one.
 func (f *clientFlags) runSession(function func(*proofjoin.Client, *proofjoin.Session) error) error {
 	client, err := f.openClient()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	session := client.NewSession()
 	if f.sessionPath == "" {
-		return function(client, session)
+		return function(client, client.NewSession())
 	}
-	saved, err := configfile.Read(f.sessionPath)
-	if err == nil {
-		session, err = client.RestoreSession(saved)
+	session := client.NewSharedSession(sessionFile(f.sessionPath).update)
+	if err := session.SyncShared(); err != nil {
+		return err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("--session %s: %w", f.sessionPath, err)
-	}
-	functionErr := function(client, session)
-	if saved, err = session.Save(); err == nil {
-		err = renameio.WriteFile(f.sessionPath, saved, 0o600)
-	}
-	return errors.Join(functionErr, err)
+	return errors.Join(function(client, session), session.SyncShared())
 }
 
 // readFlags are the flags of the commands that run one query.

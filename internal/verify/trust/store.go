@@ -19,6 +19,9 @@ const headerCacheSize = 256
 // ErrLaterEpoch means that a certificate cannot be checked until the store has followed the epochs.
 var ErrLaterEpoch = errors.New("certificate of a later epoch")
 
+// ErrEarlierEpoch means that a certificate names signers that have retired. It wraps freshness.ErrStaleRoot.
+var ErrEarlierEpoch = fmt.Errorf("%w: certificate of an earlier epoch", freshness.ErrStaleRoot)
+
 // Store holds what a client has authenticated: the newest signer set and its recent headers. It is
 // safe for concurrent use.
 type Store struct {
@@ -94,7 +97,7 @@ func (e *epoch) checkHeader(header *certificate.Header) error {
 	case header.Epoch > known:
 		return fmt.Errorf("%w: %d, while the client knows epoch %d", ErrLaterEpoch, header.Epoch, known)
 	case header.Epoch < known:
-		return fmt.Errorf("%w: its epoch is %d, expected %d", freshness.ErrStaleRoot, header.Epoch, known)
+		return fmt.Errorf("%w: its epoch is %d, expected %d", ErrEarlierEpoch, header.Epoch, known)
 	}
 	return nil
 }

@@ -1,0 +1,99 @@
+package proofjoin_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// requireNoWriteRequest waits for any batch to be sent, and requires that no request has followed the first earlierCount.
+func (c *fakeCluster) requireNoWriteRequest(earlierCount int) {
+	c.t.Helper()
+	if time.Sleep(time.Second); c.countRequests(api.WritePath) != earlierCount {
+		c.t.Errorf("the client sent %d write requests, expected %d", c.countRequests(api.WritePath), earlierCount)
+	}
+}
+
+func TestWatchKeepsTheValuesThatItWasGiven(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Ada"), putProfile("bob", "Bob"))
+		owners := []string{"ada"}
+		answers := cluster.openSession(proofjoin.Options{}).Watch(t.Context(), proofjoin.From("profiles").Where("owner", proofjoin.In, proofjoin.Parameter("owners")).Build().Bind("owners", owners))
+		owners[0] = "bob"
+		for result, err := range answers {
+			if requireSuccess(t, err); result.Page().At(0).GetString("name") != "Ada" {
+				t.Errorf("the watch yields %v, expected the profile of ada", result.Decode())
+			}
+			break
+		}
+	})
+}
+
+func TestFollowChangesKeepsTheCollectionsThatItWasGiven(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		var requested []string
+		cluster.interceptPath(api.ChangesPath, func(request exchange) ([]byte, error) {
+			requested = decode[api.ChangesRequest](t, request.body).Collections
+			return nil, errors.New("connection reset")
+		})
+		collections := []string{"posts"}
+		pages := cluster.openSession(singleAttempt()).FollowChanges(t.Context(), proofjoin.ChangeQuery{Collections: collections})
+		collections[0] = "likes"
+		for _, err := range pages {
+			requireClass(t, err, proofjoin.ErrUnavailable)
+		}
+		if !slices.Equal(requested, []string{"posts"}) {
+			t.Errorf("the request names %q, expected posts", requested)
+		}
+	})
+}
+
+func TestEndedContextSendsNoWrite(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(singleAttempt())
+		cluster.interceptPath(api.WritePath, func(exchange) ([]byte, error) { return nil, errors.New("connection reset") })
+		pending, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+		requireSuccess(t, err)
+		_, err = pending.Wait(t.Context())
+		requireClass(t, err, proofjoin.ErrUnknownOutcome)
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err = pending.Wait(ended)
+		requireClass(t, err, proofjoin.ErrUnknownOutcome)
+		if _, err = session.Write(ended, cluster.admin, putProfile("bob", "Bob")); !errors.Is(err, context.Canceled) || errors.Is(err, proofjoin.ErrUnknownOutcome) {
+			t.Errorf("error is %v, expected a cancellation with a known outcome", err)
+		}
+		cluster.requireNoWriteRequest(1)
+	})
+}
+
+func TestKeyWithAWrongPublicHalfIsRefusedBeforeItJoinsABatch(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		key := &proofjoin.Key{Account: cluster.admin.Account, PrivateKey: slices.Concat(proofjoin.GenerateKey("other").PrivateKey[:32], cluster.admin.PrivateKey[32:])}
+		_, err := cluster.openSession(proofjoin.Options{}).Write(t.Context(), key, putProfile("ada", "Ada"))
+		requireClass(t, err, proofjoin.ErrInvalidRequest)
+		cluster.requireNoWriteRequest(0)
+	})
+}
+
+func TestPreferVerifiedRootDoesNotApplyToAReadOfTheSchema(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{PreferVerifiedRoot: true})
+		requireName(t, session, "")
+		var preferences []bool
+		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+			preferences = append(preferences, decode[api.QueryRequest](t, request.body).Root.PreferKnown)
+			return cluster.serve(request)
+		})
+		requireName(t, session, "")
+		_, err := session.FetchSchema(t.Context())
+		if requireSuccess(t, err); !slices.Equal(preferences, []bool{true, false}) {
+			t.Errorf("a query and a read of the schema have PreferKnown %v, expected true and false", preferences)
+		}
+	})
+}
