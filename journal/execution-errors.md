@@ -59,4 +59,4 @@ built. Malformed keys and bodies are read before their validation only by `ReadV
 ## Work that is not counted
 
 A schema change, a membership change and the search for an imported tombstone need an admin; the search is bounded for each group. The scan of a target's referrers reads at most
-256 keys for each changed entry. An index on an array builds the keys of repeated elements once for each changed document and counts only the distinct ones; I did not measure that case.
+256 keys for each changed entry.

@@ -156,7 +156,7 @@ func (e *execution) prefetchUniqueValues() {
 				ranges[index] = append(ranges[index], trie.NewPrefixRange(e.byteSlab.clone(index.GetDeclaredPrefix(key))))
 				remainingBytes -= WorkUnitBytes
 			}
-			remainingBytes -= len(builder.buffer)
+			remainingBytes -= getKeyWorkBytes(index, values, &builder)
 		}
 	}
 	var group errgroup.Group

@@ -28,7 +28,9 @@ var errDeferred = errors.New("the write is deferred, because the block reached i
 func (e *execution) executeWrites(writes []*write.Signed, outcomes []Outcome) {
 	var results errgroup.Group
 	storedResults := e.startResultLookups(&results, writes)
-	e.loadNamedDocuments(writes)
+	if !e.isTooExpensive { // Such a write executes no operation, and its group has no work limit to bound the reads.
+		e.loadNamedDocuments(writes)
+	}
 	e.recordError(results.Wait())
 	for index := 0; index < len(writes) && e.err == nil; index++ {
 		outcomes[index] = e.executeWrite(e.start+index, writes[index], storedResults[index])

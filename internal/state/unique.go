@@ -74,11 +74,22 @@ func (e *execution) findStoredHolder(cache uniqueKeyCache, index *schema.Index, 
 
 // getUniqueKeys returns the current keys of d, sorted, in a unique index, which has no embedded count.
 func (e *execution) getUniqueKeys(index *schema.Index, d *document) [][]byte {
-	e.getValues(d, &d.current)
+	values := e.getValues(d, &d.current)
 	var builder keyBuilder
 	keys := builder.buildKeys(index, d, &d.current)
-	e.addUniqueWork(len(builder.buffer)) // It includes the keys of repeated elements.
+	if values != nil {
+		e.addUniqueWork(getKeyWorkBytes(index, values, &builder))
+	}
 	return keys
+}
+
+// getKeyWorkBytes returns the work of the last call of builder: the indexed values, repeated elements included, and their keys.
+func getKeyWorkBytes(index *schema.Index, values []schema.Value, builder *keyBuilder) int {
+	byteCount := len(builder.buffer)
+	for _, column := range index.Columns {
+		byteCount += len(values[column.Field.Number])
+	}
+	return byteCount
 }
 
 func (e *execution) hasKeyWithPrefix(cache uniqueKeyCache, d *document, index *schema.Index, prefix []byte) bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -173,5 +174,22 @@ func TestBoolComponentIsZeroOrOne(t *testing.T) {
 		if value := schema.Bool.DecodeComponent([]byte{byte(number)}); (value != nil) != (number <= 1) {
 			t.Errorf("the component %#x decodes to %v, expected a value only for 0 and 1", number, value)
 		}
+	}
+}
+
+func TestRepeatedElementGetsNoKey(t *testing.T) {
+	c := schematest.Parse(t, `{"version": 1, "collections": [{"name": "c", "primary_key": ["id"], "indexes": [{"name": "i", "fields": ["tags"]}],
+		"fields": [{"name": "id", "type": "bool"}, {"name": "tags", "type": "string_array", "max_bytes": 8}]}]}`).Collections[2]
+	document, err := c.Encode(map[string]any{"id": true, "tags": []string{"b", "a\x00", "", "b", "a", "", "a\x02"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	values, err := c.Split(nil, document.Key, document.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const expected = "\x00\x01" + "a\x00\x01" + "a\x01\x01\x00\x01" + "a\x02\x00\x01" + "b\x00\x01"
+	if keys, buffer := c.Indexes[1].AppendKeys(nil, nil, values, nil); string(bytes.Join(keys, nil)) != expected || len(buffer) != len(expected) {
+		t.Errorf("the keys are %q in a buffer of %d bytes, expected %q and nothing more", keys, len(buffer), expected)
 	}
 }

@@ -143,14 +143,19 @@ func (i *Index) AppendKeys(keys [][]byte, buffer []byte, values []Value, parts [
 		buffer = i.appendKey(buffer, values, parts, nil)
 		return append(keys, slices.Clip(buffer[start:])), buffer
 	}
+	// The keys sort like their elements, so no key is built for a repeated element.
 	firstKey := len(keys)
 	for element := range values[array.Number].Elements() {
-		start := len(buffer)
-		buffer = i.appendKey(buffer, values, parts, element)
-		keys = append(keys, slices.Clip(buffer[start:]))
+		keys = append(keys, element)
 	}
 	slices.SortFunc(keys[firstKey:], bytes.Compare)
-	return keys[:firstKey+len(slices.CompactFunc(keys[firstKey:], bytes.Equal))], buffer
+	elements := slices.CompactFunc(keys[firstKey:], bytes.Equal)
+	for position, element := range elements {
+		start := len(buffer)
+		buffer = i.appendKey(buffer, values, parts, element)
+		keys[firstKey+position] = slices.Clip(buffer[start:])
+	}
+	return keys[:firstKey+len(elements)], buffer
 }
 
 func (i *Index) appendKey(destination []byte, values []Value, parts [][]byte, element Value) []byte {
