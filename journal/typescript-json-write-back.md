@@ -8,4 +8,4 @@ number. Writing back a row with 3,000 nested arrays failed.
 **Fix.** A token is kept only if the member is identical to the value that was decoded from it. The encoder has its own stack, and refuses more than the 10,000
 levels that a replica accepts.
 
-**Tests.** The last three of json.test.ts.
+**Tests.** "the deepest value that a replica accepts is written back…" and "a number that replaces another value is written…" in json.test.ts.

@@ -69,3 +69,20 @@ test("toJSON, boxed values, holes, omitted values and cycles are treated as by J
   cycle.push({ cycle });
   assert.throws(() => encodeJson(cycle), /circular/);
 });
+
+test("a text with a long integer is decoded as by JSON.parse", () => {
+  const text = String.raw` { "a" : [true,false,null,-0,1.5e3,{},[[]],"]\"{"], "a\u0062":"1234567890123456", "__proto__":{"":1}, "2":0, "d":1, "d":[2] } `;
+  assert.deepEqual(decodeJson(text), JSON.parse(text));
+});
+
+test("a stored text is decoded and written back within the limits of Hermes", (context) => {
+  const parse = JSON.parse;
+  const rejectInput = () => {
+    throw new RangeError("the engine's limit is exceeded");
+  };
+  context.mock.method(JSON, "parse", (text: string): unknown => (text.includes("[".repeat(500)) ? rejectInput() : parse(text)));
+  context.mock.method(globalThis, "BigInt", rejectInput);
+  const [deep, long] = [`${"[".repeat(600)}1${"]".repeat(600)}`, "9".repeat(20_000)];
+  assert.deepEqual([JSON.stringify(decodeJson(deep)), decodeJson(long)], [deep, Infinity]);
+  for (const text of [deep, long]) assert.equal(encodeJson(decodeJson(text), text), text);
+});

@@ -1,6 +1,6 @@
 import { getMessage, rejectRequest } from "../errors.js";
 
-const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|-?\d[\d.eE+-]*/g;
+const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}[\]]|-?\d[\d.eE+-]*|true|false|null/g;
 /** The deepest nesting that a replica accepts. */
 const MAX_DEPTH = 10_000;
 
@@ -11,9 +11,9 @@ type Container = Record<string, unknown>;
 export function parseJson(text: string, name: string): unknown {
   const source = text.replace(/^\ufeff/, "");
   try {
-    const value = decodeJson(source);
+    JSON.parse(source);
     checkKeys(source);
-    return value;
+    return decodeJson(source);
   } catch (error) {
     return rejectRequest(`${name}: ${getMessage(error)}`);
   }
@@ -33,24 +33,52 @@ function checkKeys(validText: string): void {
   }
 }
 
-/** Returns the value of `validText` under the key "", with each number as the string of its token. */
-function parseNumberTokens(validText: string): Container {
-  return { "": JSON.parse(validText.replace(TOKEN_PATTERN, (token) => (/^[-\d]/.test(token) ? `"${token}"` : token))) as unknown };
-}
-
-/** `JSON.parse` that returns an integer beyond 2^53 as a bigint. It does not recurse, because any account chooses the nesting. */
-export function decodeJson(text: string): unknown {
-  const root: Container = { "": JSON.parse(text) as unknown };
-  const pairs: [values: Container, tokens: Container][] = /\d{16}/.test(text) ? [[root, parseNumberTokens(text)]] : [];
-  for (const [values, tokens] of pairs) {
-    for (const [key, value] of Object.entries(values)) {
-      const token = tokens[key];
-      if (isContainer(value)) pairs.push([value, token as Container]);
-      else if (typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(token as string))
-        values[key] = BigInt(token as string);
+/** Returns the value of `validText` under the key "". It does not recurse, because any account chooses the nesting. */
+function parseTokens(validText: string, convertNumber: (token: string) => unknown): Container {
+  const root: Container = {};
+  const stack: (Container | unknown[])[] = [root];
+  let key = "";
+  for (const [token, quoted, colon] of validText.matchAll(TOKEN_PATTERN)) {
+    if (token === "]" || token === "}") {
+      stack.pop();
+    } else if (quoted && colon) {
+      key = JSON.parse(quoted) as string;
+    } else {
+      const value: unknown = token === "[" ? [] : token === "{" ? {} : /^[-\d]/.test(token) ? convertNumber(token) : JSON.parse(token);
+      const holder = stack[stack.length - 1];
+      if (Array.isArray(holder)) holder.push(value);
+      // An assignment to the key `__proto__` would set the prototype.
+      else Object.defineProperty(holder, key, { value, enumerable: true, writable: true, configurable: true });
+      if (isContainer(value)) stack.push(value);
     }
   }
-  return root[""];
+  return root;
+}
+
+/** Returns the value of `validText` under the key "", with each number as the string of its token. */
+function parseNumberTokens(validText: string): Container {
+  return parseTokens(validText, String);
+}
+
+/** `JSON.parse` that returns an integer beyond 2^53 as a bigint, and takes any nesting. */
+export function decodeJson(validText: string): unknown {
+  try {
+    if (!/\d{16}/.test(validText)) return JSON.parse(validText);
+  } catch (error) {
+    // The parser of Hermes takes only about 500 levels.
+    if (!(error instanceof RangeError)) throw error;
+  }
+  return parseTokens(validText, decodeNumber)[""];
+}
+
+function decodeNumber(token: string): number | bigint {
+  const number = Number(token);
+  try {
+    return Number.isSafeInteger(number) || !/^-?\d+$/.test(token) ? number : BigInt(token);
+  } catch {
+    // A bigint of Hermes has fewer than 20,000 digits.
+    return number;
+  }
 }
 
 /**
