@@ -14,15 +14,22 @@ import (
 
 // CheckReady returns nil if the replica serves a root that clients will accept as fresh.
 func (r *Replica) CheckReady() error {
-	root := r.GetNewestRoot()
-	if root == nil {
+	roots := r.window.current.Load()
+	if roots.getNewest() == nil {
 		current := r.condition.Load()
 		return fmt.Errorf("state is %s: %s", current.state, current.reason)
 	}
-	if age := r.faults.readClock().Sub(root.Header.Time()); age > api.MaxReadyRootAge {
+	if age := r.getRootAge(roots, r.faults.readClock()); age > api.MaxReadyRootAge {
 		return fmt.Errorf("the newest root is %s old, expected at most %s", age.Round(time.Millisecond), api.MaxReadyRootAge)
 	}
 	return nil
+}
+
+// getRootAge returns the age of the newest root of roots at the wall time now. A replica whose clock is slow
+// stops following the log, so the age is at least what the monotonic clock and the newest certificate show.
+func (r *Replica) getRootAge(roots *windowState, now time.Time) time.Duration {
+	rootTime := roots.getNewest().Header.Time()
+	return max(now.Sub(rootTime), time.Since(roots.publishTime), time.UnixMicro(r.quorumTimestamp.Load()).Sub(rootTime))
 }
 
 // GetExecutionLag returns the block time by which execution is behind the committed log. It does
@@ -78,6 +85,11 @@ func (r *Replica) GetStatus() api.Status {
 	}
 	if roots := r.window.current.Load(); roots.getNewest() != nil {
 		addWindowStatus(&status, roots)
+		status.RootAgeSeconds = r.getRootAge(roots, status.Time).Seconds()
+		lag := time.UnixMicro(r.quorumTimestamp.Load()).Sub(roots.getNewest().Header.Time())
+		if status.State == api.Serving && lag > api.MaxReadyRootAge {
+			status.State, status.Reason = api.CatchingUp, fmt.Sprintf("the newest root is %s behind the newest certificate", lag.Round(time.Millisecond))
+		}
 	}
 	return status
 }
@@ -110,7 +122,6 @@ func addWindowStatus(status *api.Status, current *windowState) {
 	newest := current.getNewest()
 	signers := newest.chain.GetSigners()
 	status.CertifiedHeight, status.OldestHeight = newest.Header.Height, current.roots[0].Header.Height
-	status.RootAgeSeconds = status.Time.Sub(newest.Header.Time()).Seconds()
 	status.Epoch, status.VoterCount, status.Quorum = signers.Epoch(), signers.Len(), signers.Quorum()
 	status.MembershipChanges, status.SchemaChange = newest.position.Membership.ChangeCount, newest.schemaChange
 	recent := current.roots[max(0, len(current.roots)-signerSampleCount):]

@@ -69,6 +69,8 @@ type windowState struct {
 	roots []*Root
 	// replaced is closed when the next version is published.
 	replaced chan struct{}
+	// publishTime has a reading of the monotonic clock.
+	publishTime time.Time
 }
 
 func newWindow(retention time.Duration, maxSupersededBytes int64) *window {
@@ -91,7 +93,7 @@ func (w *window) publish(root *Root) {
 func (w *window) clear() { w.replace(nil) }
 
 func (w *window) replace(roots []*Root) {
-	close(w.current.Swap(&windowState{roots, make(chan struct{})}).replaced)
+	close(w.current.Swap(&windowState{roots, make(chan struct{}), time.Now()}).replaced)
 }
 
 // getNewest returns the highest root, or nil.

@@ -50,7 +50,8 @@ type Status struct {
 	// OldestHeight is the lowest height that a request can still name.
 	OldestHeight uint64 `json:"oldest_height"`
 
-	// Time is the replica's clock, and RootAgeSeconds the age of its newest root by that clock.
+	// Time is the replica's clock, and RootAgeSeconds the age of its newest root: by that clock, or
+	// by the monotonic one or the newest certificate if that gives more.
 	Time           time.Time `json:"time"`
 	RootAgeSeconds float64   `json:"root_age_seconds"`
 	// ClockOffsetSeconds is the replica's clock minus the leader's, plus the network delay between them.
