@@ -20,7 +20,7 @@ import (
 
 const (
 	// targetPageBytes is the response size above which an export asks for smaller pages.
-	targetPageBytes = 4 << 20
+	targetPageBytes = 2 << 20
 	renewalInterval = api.LeaseSeconds * time.Second / 4
 )
 
@@ -75,7 +75,7 @@ func renewLease(ctx context.Context, snapshot *proofjoin.Snapshot) {
 
 func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *schema.Collection, pages chan<- exportedPage) error {
 	scan := proofjoin.From(collection.Name).UseIndex(schema.PrimaryIndexName).Build()
-	for limit, cursor := query.MaxLimit, ""; ; {
+	for limit, cursor := targetPageBytes/schema.MaxBodyBytes, ""; ; {
 		result, err := snapshot.Query(ctx, scan.WithLimit(limit).WithCursor(cursor))
 		if errors.Is(err, proofjoin.ErrInvalidRequest) && limit > 1 {
 			// The page exceeds the replica's limit on a response.
