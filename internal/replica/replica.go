@@ -128,6 +128,7 @@ func New(options Options) (*Replica, error) {
 		waiters: watch.NewRegistry(int(settings.GetSmallReadBytes())),
 		intake:  newIntake(roster.ClusterID, settings.GetKeyCacheBytes()), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}
+	roster.Version = membership.RosterVersion // It tells the member commands which release runs.
 	r.roster.Store(roster)
 	r.settledChangeCount = roster.GetSettledChangeCount()
 	r.leadership.Store(&leadership{replaced: make(chan struct{})})

@@ -14,7 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -183,8 +183,8 @@ func TestUnknownFormatVersionsAreRefused(t *testing.T) {
 	for _, name := range []string{config.FileName, membership.RosterFileName, membership.KeyFileName} {
 		path := filepath.Join(directory, name)
 		content, err := os.ReadFile(path)
-		requireNoError(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(content), `"version": 1`, `"version": 2`, 1)), 0o600)))
-		requireCommandError(t, name+": format version is 2", "serve", "--dir", directory)
+		requireNoError(t, errors.Join(err, os.WriteFile(path, regexp.MustCompile(`"version": \d+`).ReplaceAll(content, []byte(`"version": 99`)), 0o600)))
+		requireCommandError(t, name+": format version is 99", "serve", "--dir", directory)
 		requireNoError(t, os.WriteFile(path, content, 0o600))
 	}
 

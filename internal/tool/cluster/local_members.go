@@ -49,7 +49,7 @@ func findLocalMembers(directory string) (*localMembers, error) {
 			local.absentIndexes = append(local.absentIndexes, member.Index)
 		case member.Role != membership.Removed:
 			local.current = append(local.current, replicaDirectory)
-		case keyErr == nil && index < len(settled.Members) && settled.Members[index].Role == membership.Voter:
+		case keyErr == nil && index < len(settled.Members) && settled.Members[index].Role == membership.Voter && local.hasLastRestore(replicaDirectory):
 			local.leaving = append(local.leaving, replicaDirectory)
 		}
 	}
@@ -57,6 +57,12 @@ func findLocalMembers(directory string) (*localMembers, error) {
 		return nil, fmt.Errorf("every replica in %s was removed from the cluster", directory)
 	}
 	return local, nil
+}
+
+// hasLastRestore reports whether the replica in directory can connect to the others. A restore skips removed members.
+func (l *localMembers) hasLastRestore(directory string) bool {
+	roster, err := membership.LoadRoster(filepath.Join(directory, membership.RosterFileName))
+	return err == nil && roster.RestoreHeight == l.roster.RestoreHeight
 }
 
 // reportAbsent names the members that a command on a cluster directory cannot reach.

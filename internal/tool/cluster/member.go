@@ -62,11 +62,15 @@ func (r *Remote) fetchRoster(ctx context.Context, endpoints []string) (*membersh
 	if rosters = slices.DeleteFunc(rosters, func(roster *membership.Roster) bool { return roster == nil }); len(rosters) == 0 {
 		return nil, errors.Join(fmt.Errorf("no replica of cluster %s answered", r.Manifest.ClusterID), fetchErr)
 	}
-	newest := slices.MaxFunc(rosters, func(a, b *membership.Roster) int { return cmp.Compare(len(a.Changes), len(b.Changes)) })
+	newest := slices.MaxFunc(rosters, func(a, b *membership.Roster) int {
+		return cmp.Or(cmp.Compare(a.RestoreHeight, b.RestoreHeight), cmp.Compare(len(a.Changes), len(b.Changes)))
+	})
 	for _, roster := range rosters {
+		// A replica that has missed a restore is outside the cluster, and must not prevent its own replacement.
+		hasMissedRestore := roster.RestoreHeight < newest.RestoreHeight
 		if !slices.Equal(roster.Genesis.Members, newest.Genesis.Members) || roster.Genesis.Quorum != newest.Genesis.Quorum ||
-			roster.RestoreHeight != newest.RestoreHeight || !slices.Equal(roster.RestoreDigest, newest.RestoreDigest) ||
-			!slices.EqualFunc(roster.Changes, newest.Changes[:len(roster.Changes)], membership.Change.IsEqual) {
+			!hasMissedRestore && (!slices.Equal(roster.RestoreDigest, newest.RestoreDigest) ||
+				!slices.EqualFunc(roster.Changes, newest.Changes[:len(roster.Changes)], membership.Change.IsEqual)) {
 			return nil, fmt.Errorf("the replicas disagree about the members; compare their %s", api.MembersPath)
 		}
 	}
@@ -159,6 +163,10 @@ func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role,
 func (a *Admin) ReplaceVoter(ctx context.Context, replacedIndex, index uint32, isForced bool) error {
 	if err := a.checkIndex(max(index, replacedIndex)); err != nil {
 		return err
+	}
+	// The first release ignores Change.Replaces, and would only promote.
+	if a.roster.Version < membership.RosterVersion {
+		return fmt.Errorf("the replicas serve version %d of %s, expected %d; upgrade them first", a.roster.Version, api.MembersPath, membership.RosterVersion)
 	}
 	change := membership.Change{Member: a.Current.Members[index], Quorum: a.Current.Quorum, Replaces: &replacedIndex}
 	change.Member.Role = membership.Voter
