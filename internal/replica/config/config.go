@@ -78,7 +78,7 @@ func (r *Replica) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, FileName), append(content, '\n'), 0o644)
+	return errors.Join(renameio.WriteFile(filepath.Join(directory, FileName), append(content, '\n'), 0o644), configfile.SyncDirectory(directory))
 }
 
 func (r *Replica) validate() error {

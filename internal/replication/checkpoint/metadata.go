@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
@@ -120,11 +120,4 @@ func (m *Metadata) Verify(genesis *Chain) error {
 }
 
 // SyncDirectory makes the creations and renames in directory durable.
-func SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
-}
+func SyncDirectory(directory string) error { return configfile.SyncDirectory(directory) }

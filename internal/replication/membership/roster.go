@@ -2,6 +2,7 @@ package membership
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -78,7 +79,7 @@ func saveFile(path string, value any, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(content, '\n'), mode)
+	return errors.Join(renameio.WriteFile(path, append(content, '\n'), mode), configfile.SyncDirectory(filepath.Dir(path)))
 }
 
 func loadFile(path string, destination any, version int, olderVersions ...int) error {

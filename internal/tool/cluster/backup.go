@@ -14,6 +14,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
@@ -103,5 +104,8 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 	if err := reader.Import(ctx, trialDirectory); err != nil {
 		return header, err
 	}
-	return header, file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return header, err
+	}
+	return header, configfile.SyncDirectory(filepath.Dir(path))
 }

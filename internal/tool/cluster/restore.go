@@ -16,6 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
@@ -122,7 +123,7 @@ func replaceRosters(roster *membership.Roster, directories []string) (revert fun
 	originals := map[string][]byte{}
 	revert = func() (err error) {
 		for path, content := range originals {
-			err = errors.Join(err, renameio.WriteFile(path, content, 0o644))
+			err = errors.Join(err, renameio.WriteFile(path, content, 0o644), configfile.SyncDirectory(filepath.Dir(path)))
 		}
 		return err
 	}
