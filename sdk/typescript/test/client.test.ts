@@ -172,6 +172,23 @@ test("a call is hedged however slow the earlier responses were", async () => {
   assert.equal(await call(30_000), "http://1.invalid");
 });
 
+test("a download that advances is not hedged, but one that trickles without end is", async () => {
+  const sendChunks =
+    (chunkCount: number): Behavior =>
+    (_, signal) => {
+      const pull = async (controller: ReadableStreamDefaultController) => {
+        if (chunkCount-- > 0) controller.enqueue(await sleep(250, Uint8Array.of(0), { signal }));
+        else controller.close();
+      };
+      return Promise.resolve(new Response(new ReadableStream({ pull })));
+    };
+  const endpoints = await Promise.all([
+    createMockPool([sendChunks(12), answerHonestly]).call(60_000),
+    createMockPool([sendChunks(Infinity), answerHonestly]).call(10_000),
+  ]);
+  assert.deepEqual(endpoints, ["http://0.invalid", "http://1.invalid"]);
+});
+
 test("no refusal of a leased height is final until the lease's replica has refused", async () => {
   let refusalCount = 0;
   const refuse: Behavior = (url, signal) => {

@@ -3,10 +3,13 @@ export class Deadline {
   /** Resolves, and never rejects, when the call has to end. */
   readonly expiry: Promise<undefined>;
   isExpired = false;
+  /** The reading of `performance.now` at which half of the timeout has passed. */
+  readonly halfTime: number;
   readonly expire: () => void;
   readonly dispose: () => void;
 
   constructor(timeoutMs: number | undefined, signal: AbortSignal | undefined) {
+    this.halfTime = performance.now() + (timeoutMs ?? Infinity) / 2;
     let resolveExpiry: (value: undefined) => void;
     this.expiry = new Promise((resolve) => (resolveExpiry = resolve));
     const expire = () => {

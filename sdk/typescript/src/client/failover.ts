@@ -91,6 +91,8 @@ interface Attempt<T> {
   readonly controller: AbortController;
   /** When the response's headers arrived, and its body began to. */
   headerTime?: number;
+  /** When the latest bytes of that body arrived. */
+  progressTime?: number;
   readonly verify: (body: Uint8Array, endpoint: string) => Promise<T>;
 }
 
@@ -135,7 +137,7 @@ export class EndpointPool {
       const queryString = `route=${attempt.route}${attempt.isDeclinable ? "&declinable" : ""}`;
       const response = await fetch(`${attempt.endpoint.url}${path}?${queryString}`, init);
       attempt.headerTime = performance.now();
-      const received = await readBody(response);
+      const received = await readBody(response, () => (attempt.progressTime = performance.now()));
       if (response.status !== 200) return { attempt, error: decodeRefusal(response.status, received) };
       this.latencyMs += (performance.now() - startTime - this.latencyMs) / 8;
       this.options.onResponse?.(attempt.endpoint.url);
@@ -165,7 +167,7 @@ class Call<T> {
     let hedgeDelayMs = Math.max(minHedgeDelayMs, Math.min(3 * this.pool.latencyMs, MAX_HEDGE_DELAY_MS));
     let nextAttemptTime = 0;
     while (!deadline.isExpired) {
-      nextAttemptTime = Math.max(nextAttemptTime, this.getDownloadGraceEnd());
+      nextAttemptTime = Math.max(nextAttemptTime, this.getDownloadGraceEnd(deadline));
       if (this.attemptCount < maxAttempts && performance.now() >= nextAttemptTime) {
         if (this.inFlight.size > 0) hedgeDelayMs = Math.max(hedgeDelayMs, Math.min(2 * hedgeDelayMs, MAX_HEDGE_DELAY_MS));
         this.startAttempt();
@@ -202,9 +204,15 @@ class Call<T> {
     for (const { controller } of this.inFlight.keys()) controller.abort();
   }
 
-  /** A hedge would compete with a download for a slow link, so it waits for that for a while. */
-  private getDownloadGraceEnd(): number {
-    return Math.max(0, ...[...this.inFlight.keys()].map(({ headerTime }) => (headerTime ?? -Infinity) + MAX_HEDGE_DELAY_MS));
+  /**
+   * A hedge would compete with a download for a slow link, so it waits until that stalls. A replica can trickle a body
+   * without end, so progress counts only in the first half of the timeout.
+   */
+  private getDownloadGraceEnd({ halfTime }: Deadline): number {
+    const ends = [...this.inFlight.keys()].map(({ headerTime = -Infinity, progressTime = -Infinity }) =>
+      Math.max(headerTime + MAX_HEDGE_DELAY_MS, Math.min(progressTime + MAX_HEDGE_DELAY_MS, halfTime)),
+    );
+    return Math.max(0, ...ends);
   }
 
   private startAttempt(): void {

@@ -1,4 +1,5 @@
 // A `Fetch` for runtimes whose own cannot stream a response, such as React Native.
+import { EMPTY_BYTES } from "../bytes.js";
 import { getMessage } from "../errors.js";
 import type { Fetch } from "./failover.js";
 import { checkLength, type FetchResponse } from "./response_body.js";
@@ -12,6 +13,15 @@ export function selectFetch(): Fetch {
 const fetchWithXhr: Fetch = (url, { method, body, signal }) =>
   new Promise<FetchResponse>((resolveResponse, rejectResponse) => {
     const request = new XMLHttpRequest();
+    let reportProgress: (() => void) | undefined;
+    let isRead = false;
+    // The bytes are available only at the end, so each progress event before that is an empty chunk.
+    const read = async () => {
+      if (isRead) return {};
+      const whole = await Promise.race([download, new Promise<void>((resolve) => (reportProgress = resolve))]);
+      isRead = Boolean(whole);
+      return { value: whole ? new Uint8Array(whole) : EMPTY_BYTES };
+    };
     const download = new Promise<ArrayBuffer>((resolve, reject) => {
       const guard = (check: () => void) => {
         try {
@@ -28,6 +38,7 @@ const fetchWithXhr: Fetch = (url, { method, body, signal }) =>
           resolveResponse({
             status: request.status,
             headers: { get: (name) => request.getResponseHeader(name) },
+            body: { getReader: () => ({ read }) },
             arrayBuffer: () => download,
           });
         });
@@ -35,6 +46,7 @@ const fetchWithXhr: Fetch = (url, { method, body, signal }) =>
       request.onprogress = ({ loaded }) => {
         guard(() => {
           checkLength(loaded);
+          reportProgress?.();
         });
       };
       request.onload = () => {
