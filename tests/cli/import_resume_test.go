@@ -85,3 +85,12 @@ func TestImportRepeatsABatchThatWasWritten(t *testing.T) {
 		})
 	}
 }
+
+// A later run can supersede only the batches that the checkpoint has, so one that cannot be saved must not be sent.
+func TestImportSendsNoBatchThatItsCheckpointLacks(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	output := s.requireFailure("absent", "import $A --checkpoint absent/progress", s.writeFile("input", formatPost(0, "text")))
+	requireContains(t, output, "wrote no document")
+	s.requirePosts(nil)
+}

@@ -103,5 +103,5 @@ const (
 // BackupPath answers a GET with a backup of the newest root. Only the admin address serves it.
 const BackupPath = "/backup"
 
-// AllowLossParameter, with the value "true" in the query of BackupPath, accepts a backup that lacks acknowledged writes.
+// AllowLossParameter is in the query of BackupPath. The value "true" accepts a backup that lacks acknowledged writes.
 const AllowLossParameter = "allow_loss"

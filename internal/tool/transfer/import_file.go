@@ -4,56 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
-	"github.com/google/renameio/v2"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
-
-const checkpointVersion = 1
-
-// checkpoint is the content of the file from which an interrupted import resumes.
-type checkpoint struct {
-	Version  int      `json:"version"`
-	Position Position `json:"position"`
-	// FirstHeight is that of the first receipt of the lines up to Position, or 0 if it is not known.
-	FirstHeight uint64 `json:"first_height,omitempty"`
-	// Session lets the next run supersede the batches that were in flight, so that none of them can
-	// execute after a later line with the same key.
-	Session json.RawMessage `json:"session"`
-}
-
-// GetCheckpointPath returns the default checkpoint of the import of inputPath into a cluster.
-func GetCheckpointPath(clusterID, inputPath string) (string, error) {
-	directory, err := os.UserCacheDir()
-	if err != nil {
-		return "", err
-	}
-	absolutePath, err := filepath.Abs(inputPath)
-	if err != nil {
-		return "", err
-	}
-	hash := sha256.Sum256([]byte(clusterID + absolutePath))
-	directory = filepath.Join(directory, "proofjoin")
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return "", err
-	}
-	return filepath.Join(directory, fmt.Sprintf("import-%x.json", hash[:12])), nil
-}
 
 // FileImport is a resumable import.
 type FileImport struct {
@@ -73,9 +34,13 @@ type FileImport struct {
 
 // Run imports the input, less the lines that an interrupted run has written.
 func (f *FileImport) Run(ctx context.Context) (Report, error) {
-	session, saved, err := f.loadCheckpoint()
+	file, session, err := openCheckpoint(f.CheckpointPath, f.Client)
 	if err != nil {
 		return Report{}, err
+	}
+	saved := file.content
+	if f.Restart {
+		saved = checkpoint{}
 	}
 	if saved.Position.LineCount > 0 {
 		saved.FirstHeight = cmp.Or(saved.FirstHeight, session.Height())
@@ -107,9 +72,10 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	if reader.LineNumber() == 0 {
 		saved.FirstHeight = 0
 	}
+	file.start(Position{reader.LineNumber(), reader.GetDigest()}, saved.FirstHeight)
 	importer := Importer{Session: session, Key: f.Key, Reader: reader, OnProgress: func(position Position, report Report) error {
 		f.OnProgress(report.DocumentCount)
-		return f.saveCheckpoint(session, position, cmp.Or(saved.FirstHeight, report.FirstHeight))
+		return file.saveProgress(position, cmp.Or(saved.FirstHeight, report.FirstHeight))
 	}}
 	report, err := importer.Run(ctx)
 	if firstHeight := cmp.Or(saved.FirstHeight, report.FirstHeight); err == nil && firstHeight > 0 {
@@ -118,10 +84,8 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	if reader.HasAmendedImporter() {
 		f.Notify(fmt.Sprintf("the input has a record of account %q; it was amended to keep the importing key, the admin role and any current recovery key, with no suspension or write limit", f.Key.Account))
 	}
-	if err == nil && f.CheckpointPath != "" {
-		if err = os.Remove(f.CheckpointPath); errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
+	if err == nil {
+		err = file.remove()
 	}
 	return report, err
 }
@@ -140,43 +104,6 @@ func (f *FileImport) fetchAccount(ctx context.Context, session *proofjoin.Sessio
 	}
 	account.Keys = []write.PublicKey{f.Key.PublicKey()}
 	return account, nil
-}
-
-func (f *FileImport) loadCheckpoint() (*proofjoin.Session, checkpoint, error) {
-	data, err := configfile.Read(f.CheckpointPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return f.Client.NewSession(), checkpoint{}, nil
-	}
-	var saved checkpoint
-	var session *proofjoin.Session
-	if err == nil {
-		err = configfile.DecodeVersioned(data, checkpointVersion, &saved)
-	}
-	if err == nil {
-		session, err = f.Client.RestoreSession(saved.Session)
-	}
-	if err != nil {
-		return nil, checkpoint{}, fmt.Errorf("checkpoint %s: %w; delete it to import from the first line", f.CheckpointPath, err)
-	}
-	if f.Restart {
-		return session, checkpoint{}, nil
-	}
-	return session, saved, nil
-}
-
-func (f *FileImport) saveCheckpoint(session *proofjoin.Session, position Position, firstHeight uint64) error {
-	if f.CheckpointPath == "" {
-		return nil
-	}
-	savedSession, err := session.Save()
-	if err != nil {
-		return err
-	}
-	data, err := json.Marshal(checkpoint{checkpointVersion, position, firstHeight, savedSession})
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(f.CheckpointPath, data, 0o600)
 }
 
 // openReader returns a reader that is past position if the input starts with those lines.
