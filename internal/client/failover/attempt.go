@@ -55,6 +55,11 @@ type attempt struct {
 	isPending  bool
 	// hasEnded is set by the attempt's goroutine, also after the call has returned.
 	hasEnded atomic.Bool
+	// progressTime is the time after start at which a body last advanced, or 0. Until transferDeadline, that
+	// postpones hedges, which sets hasPostponedHedge.
+	progressTime      atomic.Int64
+	transferDeadline  time.Time
+	hasPostponedHedge bool
 	// isDeclinable allows the replica to refuse the request as api.Busy.
 	isDeclinable bool
 }
@@ -69,17 +74,23 @@ func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path str
 	if a.isDeclinable {
 		address.RawQuery += "&" + api.DeclinableParameter
 	}
+	openBody := func() io.ReadCloser {
+		if len(body) < minTrackedUploadBytes {
+			return io.NopCloser(bytes.NewReader(body))
+		}
+		return io.NopCloser(progressReader{bytes.NewReader(body), a})
+	}
 	request := http.Request{
-		Method: http.MethodPost, URL: &address, ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
-		GetBody: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil },
+		Method: http.MethodPost, URL: &address, ContentLength: int64(len(body)), Body: openBody(),
+		GetBody: func() (io.ReadCloser, error) { return openBody(), nil },
 		// Empty values send neither header. The key lets net/http resend on a stale idle connection.
 		Header: http.Header{"User-Agent": nil, "Idempotency-Key": nil},
 	}
-	a.response, a.failure = exchange(transport, request.WithContext(ctx))
+	a.response, a.failure = a.exchange(transport, request.WithContext(ctx))
 	a.latency = time.Since(a.start)
 }
 
-func exchange(transport http.RoundTripper, request *http.Request) (*Response, *Failure) {
+func (a *attempt) exchange(transport http.RoundTripper, request *http.Request) (*Response, *Failure) {
 	reply, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, &Failure{Kind: Unreachable, Err: err}
@@ -87,7 +98,7 @@ func exchange(transport http.RoundTripper, request *http.Request) (*Response, *F
 	defer reply.Body.Close()
 	response := responsePool.Get().(*Response)
 	response.body.Grow(int(min(max(reply.ContentLength, 0), maxPooledBytes)) + bytes.MinRead)
-	length, err := response.body.ReadFrom(io.LimitReader(reply.Body, api.MaxResponseBytes+1))
+	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, a}, api.MaxResponseBytes+1))
 	if err == nil && length > api.MaxResponseBytes {
 		err = fmt.Errorf("response exceeds %d bytes", api.MaxResponseBytes)
 	}

@@ -70,6 +70,7 @@ const (
 
 // call is the state of one Pool.Call, which only its goroutine uses.
 type call struct {
+	ctx       context.Context
 	pool      *Pool
 	request   Request
 	preferred *endpoint
@@ -97,7 +98,7 @@ type call struct {
 // allowed, it returns the most informative *Failure; for a call without one, that wraps ctx.Err().
 func (p *Pool) Call(ctx context.Context, request Request) (*Response, error) {
 	p.earnBudget()
-	c := &call{pool: p, request: request, start: time.Now(), finished: make(chan *attempt), done: make(chan struct{}), hedgeDelay: p.getHedgeDelay(), backoff: minBackoff}
+	c := &call{ctx: ctx, pool: p, request: request, start: time.Now(), finished: make(chan *attempt), done: make(chan struct{}), hedgeDelay: p.getHedgeDelay(), backoff: minBackoff}
 	defer c.close()
 	if request.Preferred != "" {
 		c.preferred, c.hedgeDelay = p.findByName(request.Preferred), maxHedgeDelay
@@ -176,7 +177,7 @@ func (c *call) startAttempt(target *endpoint) {
 	}
 	body, verify := c.request.Prepare()
 	ctx, cancel := context.WithCancel(c.pool.ctx)
-	started := &attempt{target: target, verify: verify, start: time.Now(), cancel: cancel, isPending: true}
+	started := &attempt{target: target, verify: verify, start: time.Now(), cancel: cancel, isPending: true, transferDeadline: getTransferDeadline(c.ctx)}
 	started.isDeclinable = len(c.attempts) == 0 && c.preferred == nil && c.pool.hasAlternative(target)
 	c.attempts, c.tried, c.next = append(c.attempts, started), append(c.tried, target), hedge
 	c.pendingCount, c.successCount = c.pendingCount+1, c.pool.successCount.Load()
@@ -203,6 +204,9 @@ func (c *call) hasAttemptsLeft() bool {
 func (c *call) handleTimer() time.Duration {
 	switch c.next {
 	case hedge:
+		if delay := c.postponeHedge(); delay > 0 {
+			return delay
+		}
 		untilFree := freeHedgeDelay - time.Since(c.attempts[len(c.attempts)-1].start)
 		hasBacklog := c.pool.hasWriteBacklog()
 		if hasBacklog {
@@ -269,7 +273,11 @@ func (c *call) handleFailure(failed *attempt, err error) (time.Duration, error) 
 func (c *call) recordSuccess(accepted *attempt) {
 	c.pool.recordSuccess(accepted.target, accepted.latency)
 	for _, earlier := range c.attempts[:slices.Index(c.attempts, accepted)] {
-		if earlier.isPending {
+		switch {
+		case earlier.isPending && earlier.hasPostponedHedge && time.Now().After(earlier.transferDeadline):
+			// Its trickle has cost half of the call's time, and the link was not the cause.
+			c.pool.penalize(earlier.target, Invalid)
+		case earlier.isPending:
 			c.pool.penalize(earlier.target, Unreachable)
 		}
 	}

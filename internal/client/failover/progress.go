@@ -1,0 +1,53 @@
+package failover
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// A hedge would compete with a transfer for the client's link, so it waits while a body advances.
+const (
+	// stallTimeout is how long a body may pause and still count as advancing.
+	stallTimeout = 500 * time.Millisecond
+	// maxTransferTime is the time after which a replica closes a response.
+	maxTransferTime = 20 * time.Second
+	// minTrackedUploadBytes leaves out the requests that a socket's buffer takes at once, whatever the link does.
+	minTrackedUploadBytes = 64 << 10
+)
+
+// progressReader records in attempt when a body advances.
+type progressReader struct {
+	io.Reader
+	attempt *attempt
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if count > 0 {
+		r.attempt.progressTime.Store(max(int64(time.Since(r.attempt.start)), 1))
+	}
+	return count, err
+}
+
+// getTransferDeadline returns the transferDeadline of an attempt that starts now. It leaves half of the call's
+// remaining time to other endpoints, because a replica can trickle its response.
+func getTransferDeadline(ctx context.Context) time.Time {
+	transferTime := maxTransferTime
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		transferTime = min(transferTime, time.Until(deadline)/2)
+	}
+	return time.Now().Add(transferTime)
+}
+
+// postponeHedge returns how long the transfers of the pending attempts postpone a hedge, or 0.
+func (c *call) postponeHedge() (delay time.Duration) {
+	for _, started := range c.attempts {
+		if progressTime := time.Duration(started.progressTime.Load()); started.isPending && progressTime > 0 {
+			if remaining := min(progressTime+stallTimeout-time.Since(started.start), time.Until(started.transferDeadline)); remaining > 0 {
+				delay, started.hasPostponedHedge = max(delay, remaining), true
+			}
+		}
+	}
+	return delay
+}
