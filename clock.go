@@ -65,8 +65,7 @@ func subtractTransit(maxAge time.Duration) time.Duration {
 }
 
 // prepareClock starts the nonce exchange that a read needs, usually beside the read. If maxAge is too short for a
-// timestamp to prove, only a root that follows the nonce can pass, so it waits. An exchange that takes longer than
-// maxAge proves nothing, and the read then reports why it has no fresh root.
+// timestamp to prove, only a root that follows the nonce can pass, so it waits.
 func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) {
 	evidence := c.getEvidence()
 	if c.options.TrustWallClock && !evidence.IsSynchronized {
@@ -74,13 +73,19 @@ func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) {
 	}
 	hasRecentExchange := evidence.IsSynchronized && evidence.ExchangeAge <= subtractTransit(maxAge)
 	if !hasRecentExchange && maxAge-evidence.GetUncertainty() < minUsefulAge {
-		select {
-		case <-c.startNonceExchange().done:
-		case <-time.After(maxAge):
-		case <-ctx.Done():
-		}
+		c.awaitExchange(ctx, maxAge)
 	} else if !evidence.IsSynchronized || evidence.ExchangeAge > maxExchangeAge {
 		c.startNonceExchange()
+	}
+}
+
+// awaitExchange waits for a nonce exchange that the next request needs. One that takes longer than maxAge proves
+// nothing, and the request then reports why it has no fresh root.
+func (c *Client) awaitExchange(ctx context.Context, maxAge time.Duration) {
+	select {
+	case <-c.startNonceExchange().done:
+	case <-time.After(maxAge):
+	case <-ctx.Done():
 	}
 }
 
@@ -91,8 +96,9 @@ func (c *Client) isProvenFresh(header *certificate.Header, evidence freshness.Ev
 
 // confirmFreshness fails the attempt unless header passes checkFreshness and isProvenFresh. Without a nonce exchange,
 // a replica that replays the past looks current to a client whose clock is slow. See journal/stale-roots.md.
-func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
-	for {
+// minTimestamp is that of the request.
+func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration, minTimestamp int64) error {
+	for hasExchanged := false; ; hasExchanged = true {
 		if err := c.checkFreshness(ctx, header, maxAge); err != nil {
 			return err
 		}
@@ -102,6 +108,10 @@ func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Heade
 				return err
 			}
 		case !c.isProvenFresh(header, evidence, maxAge):
+			// The root has aged in transit, as the next one will, so only a new nonce before the next request helps.
+			if !hasExchanged && header.Timestamp >= minTimestamp {
+				c.awaitExchange(ctx, maxAge)
+			}
 			return rejectResponse(fmt.Errorf("%w: height %d may be %v old, expected at most %v", ErrStaleRoot,
 				header.Height, time.UnixMicro(evidence.Estimate).Sub(header.Time())+evidence.GetUncertainty(), maxAge))
 		default:

@@ -299,11 +299,13 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 	if header.Height < a.request.Root.MinHeight {
 		return rejectResponse(fmt.Errorf("%w: its height is %d, expected at least %d", ErrStaleRoot, header.Height, a.request.Root.MinHeight))
 	}
-	checkFreshness := a.client.confirmFreshness
+	var err error
 	if a.scope.isForWrite {
-		checkFreshness = a.client.checkFreshness
+		err = a.client.checkFreshness(ctx, header, a.scope.maxAge)
+	} else {
+		err = a.client.confirmFreshness(ctx, header, a.scope.maxAge, a.request.Root.MinTimestamp)
 	}
-	if err := checkFreshness(ctx, header, a.scope.maxAge); err != nil {
+	if err != nil {
 		return err
 	}
 	if session := a.scope.session; session != nil && !session.raiseHeight(header.Height) {

@@ -2,6 +2,8 @@ package proofjoin_test
 
 import (
 	"cmp"
+	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -152,4 +154,51 @@ func TestDefaultBoundNeedsOneExchangeInFiveMinutes(t *testing.T) {
 			t.Errorf("the client sent %d nonces in 310 s, expected 2", count)
 		}
 	})
+}
+
+func TestResponseThatIsSecondsInTransitIsServed(t *testing.T) {
+	for name, test := range map[string]struct {
+		options proofjoin.Options
+		transit time.Duration
+	}{
+		"beyond what a timestamp proves":     {proofjoin.Options{MaxAttempts: 2}, 3 * time.Second},
+		"while the next nonce exchange ends": {proofjoin.Options{MaxAttempts: 1, MaxAge: 3 * time.Second}, 700 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				test.options.Transport = slowResponses{cluster, test.transit}
+				client, err := proofjoin.NewClient(cluster.manifest.Marshal(), test.options)
+				requireSuccess(t, err)
+				defer client.Close()
+				for range 10 {
+					requireName(t, client.NewSession(), "")
+				}
+			})
+		})
+	}
+}
+
+// slowResponses is a transport on which the body of each answer advances steadily for transit.
+type slowResponses struct {
+	cluster *fakeCluster
+	transit time.Duration
+}
+
+func (s slowResponses) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.cluster.RoundTrip(request)
+	if err != nil || request.URL.Path != api.QueryPath {
+		return response, err
+	}
+	body, err := io.ReadAll(response.Body)
+	reader, writer := io.Pipe()
+	go func() {
+		for index := range body {
+			if _, err := writer.Write(body[index : index+1]); cmp.Or(err, sleep(request.Context(), s.transit/time.Duration(len(body)))) != nil {
+				break
+			}
+		}
+		writer.Close()
+	}()
+	response.Body = reader
+	return response, err
 }

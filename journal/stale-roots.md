@@ -32,6 +32,10 @@ A root passes only if one of two upper bounds on its age is within the client's 
 Every bound needs the exchange. It is void once the wall clock and the monotonic clock disagree by over 1 s about the time since. A later
 exchange replaces an earlier one only if it is tighter or refutes it, because exchanges start when roots look stale, which is when they are slow.
 
+The first version of the fix failed two cases. A response that took 3 s to arrive never passed, because each exchange began during the next
+download; such an attempt now waits for an exchange before its retry. And the end of an exchange refused the responses in flight, whose roots
+preceded its block; the client now keeps the last two.
+
 ## Rejected
 
 | Option | Why |
@@ -46,6 +50,7 @@ exchange replaces an earlier one only if it is tighter or refutes it, because ex
 - With roots older than that, or a bound below 3.5 s, an active client exchanges a nonce after each half of its bound, and a read after a
   pause waits for one. A bound that is 2.5 s longer restores the old availability. The 1,000-voter fleet, whose exchanges take 1.7 to 3 s,
   was not run again, and probably needs that.
+- At the default bound, a response that takes over 2.3 s to arrive is fetched twice, unless an exchange has just ended.
 - A new client cannot read without a quorum at any bound, unless it sets `TrustWallClock`. `DistrustWallClock` has no effect.
 - The first read after a sleep waits for an exchange, an active client repeats it every 5 minutes, and `PreferVerifiedRoot` verifies a new
   root about every 2.2 s, not 4.75 s.

@@ -51,9 +51,24 @@ type epochTimes struct {
 	// anchorTime is 0 until the first root.
 	anchorTime, anchorMonotonic int64
 	newestTimestamp             int64
-	// exchangeTimestamp is that of the block of the last nonce, which was sent at exchangeStart, or 0.
-	exchangeTimestamp int64
-	exchangeStart     Reading
+	// previous still proves the responses that were in flight when last ended.
+	last, previous exchange
+}
+
+// exchange is a nonce that was sent at start, and the timestamp of its block. The zero value is none.
+type exchange struct {
+	timestamp int64
+	start     Reading
+}
+
+// getAge returns the time since the nonce was sent. An exchange says nothing about now once the two clocks disagree
+// on that time, because a sleep and a step of the wall clock can each hide a part of it.
+func (x exchange) getAge(now Reading) (age int64, isValid bool) {
+	wall, monotonic := now.Wall-x.start.Wall, now.Monotonic-x.start.Monotonic
+	if x.timestamp == 0 || max(wall-monotonic, monotonic-wall) > Tolerance.Microseconds() {
+		return 0, false
+	}
+	return max(wall, monotonic), true
 }
 
 // enterEpoch reports whether epoch is the estimator's, after a reset if it is later. It requires the mutex.
@@ -82,8 +97,8 @@ func (e *Estimator) Estimate(now Reading) int64 {
 // getEstimate requires the mutex.
 func (e *Estimator) getEstimate(now Reading) int64 {
 	wall := now.Wall
-	if age, isSynchronized := e.getExchangeAge(now); isSynchronized {
-		wall = e.exchangeStart.Wall + age
+	if age, isSynchronized := e.last.getAge(now); isSynchronized {
+		wall = e.last.start.Wall + age
 	}
 	return max(wall+e.wallOffset, e.getAnchorEstimate(now))
 }
@@ -103,17 +118,6 @@ func (e *Estimator) GetNewestTimestamp() int64 {
 	return e.newestTimestamp
 }
 
-// getExchangeAge returns the time since the last nonce was sent. An exchange says nothing about now once the two
-// clocks disagree on that time, because a sleep and a step of the wall clock can each hide a part of it. It
-// requires the mutex.
-func (e *Estimator) getExchangeAge(now Reading) (age int64, isSynchronized bool) {
-	wall, monotonic := now.Wall-e.exchangeStart.Wall, now.Monotonic-e.exchangeStart.Monotonic
-	if e.exchangeTimestamp == 0 || max(wall-monotonic, monotonic-wall) > Tolerance.Microseconds() {
-		return 0, false
-	}
-	return max(wall, monotonic), true
-}
-
 // Evidence is what a client knows about cluster time at one instant.
 type Evidence struct {
 	// IsSynchronized means that a nonce exchange of the present epoch applies. Until then, a slow wall clock
@@ -121,16 +125,17 @@ type Evidence struct {
 	IsSynchronized bool
 	Estimate       int64
 	// ExchangeAge is the time since the last nonce was sent, and so the greatest age of its block and of later ones.
-	ExchangeAge       time.Duration
-	exchangeTimestamp int64
+	ExchangeAge time.Duration
+	now         Reading
+	exchanges   [2]exchange
 }
 
 // GetEvidence returns the evidence at now.
 func (e *Estimator) GetEvidence(now Reading) Evidence {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
-	age, isSynchronized := e.getExchangeAge(now)
-	return Evidence{isSynchronized, e.getEstimate(now), time.Duration(age) * time.Microsecond, e.exchangeTimestamp}
+	age, isSynchronized := e.last.getAge(now)
+	return Evidence{isSynchronized, e.getEstimate(now), time.Duration(age) * time.Microsecond, now, [...]exchange{e.last, e.previous}}
 }
 
 // GetUncertainty returns how much older than estimated a root can be after an exchange.
@@ -154,10 +159,12 @@ func (e Evidence) getTimestampLimit(maxAge time.Duration) int64 {
 // or because the root does not precede the block of a nonce that was sent within maxAge.
 func (e Evidence) GetMinTimestamp(maxAge time.Duration) int64 {
 	limit := e.getTimestampLimit(maxAge)
-	if e.IsSynchronized && e.ExchangeAge+e.ExchangeAge/driftDivisor <= maxAge {
-		return max(min(limit, e.exchangeTimestamp), e.Estimate-maxAge.Microseconds())
+	for _, x := range e.exchanges {
+		if age, isValid := x.getAge(e.now); e.IsSynchronized && isValid && age+age/driftDivisor <= maxAge.Microseconds() {
+			limit = min(limit, x.timestamp)
+		}
 	}
-	return limit
+	return max(limit, e.Estimate-maxAge.Microseconds())
 }
 
 // GetLead returns how far timestamp is ahead of the corrected wall clock if that exceeds Tolerance,
@@ -208,12 +215,12 @@ func (e *Estimator) Synchronize(header *certificate.Header, sent, received Readi
 		return
 	}
 	bound := header.Timestamp
-	if age, isSynchronized := e.getExchangeAge(sent); isSynchronized {
+	if age, isSynchronized := e.last.getAge(sent); isSynchronized {
 		if earlier := e.getEstimate(sent) + age/driftDivisor; header.Timestamp <= earlier+received.Monotonic-sent.Monotonic {
 			bound = min(bound, earlier)
 		}
 	}
-	e.wallOffset, e.exchangeTimestamp, e.exchangeStart = bound-sent.Wall, header.Timestamp, sent
+	e.wallOffset, e.last, e.previous = bound-sent.Wall, exchange{header.Timestamp, sent}, e.last
 	e.anchorTime, e.anchorMonotonic = bound, sent.Monotonic
 	e.advanceAnchor(header.Timestamp, received.Monotonic)
 }

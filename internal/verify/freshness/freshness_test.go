@@ -40,19 +40,24 @@ func TestNoRootIsProvenFreshBeyondItsBound(t *testing.T) {
 			return freshness.Reading{Wall: origin + elapsed + skew, Monotonic: elapsed}
 		}
 		var estimator freshness.Estimator
-		var now, sent, nonceTimestamp int64 = origin, 0, 0
+		var now, nonceTimestamp int64 = origin, 0
+		nonceTimestamps := map[int64]int64{}
 		for range 1 + random.IntN(3) {
-			sent = now
+			sent := now
 			blockTime := sent + random.Int64N(3*second)>>random.IntN(12)
 			nonceTimestamp = max(nonceTimestamp+1, blockTime-random.Int64N(2)*2*second)
-			now = blockTime + random.Int64N(3*second)>>random.IntN(12)
+			nonceTimestamps[sent] = nonceTimestamp
+			now = 1 + blockTime + random.Int64N(3*second)>>random.IntN(12)
 			estimator.Synchronize(newHeader(nonceTimestamp), read(sent), read(now))
 			now += random.Int64N(1000*second) >> random.IntN(12)
 		}
 		maxAge, age := random.Int64N(8*second), random.Int64N(8*second)
 		timestamp := now - age + second/2
-		if now-age < sent {
-			timestamp = min(timestamp, nonceTimestamp-1)
+		// Timestamps increase, so a root from before a nonce has a lower one than the nonce's block.
+		for sent, nonceTimestamp := range nonceTimestamps {
+			if now-age < sent {
+				timestamp = min(timestamp, nonceTimestamp-1)
+			}
 		}
 		if timestamp >= estimator.GetEvidence(read(now)).GetMinTimestamp(time.Duration(maxAge)*time.Microsecond) {
 			if acceptedCount++; age > maxAge {

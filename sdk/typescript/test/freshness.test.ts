@@ -66,3 +66,10 @@ test("a clock that is set back during a sleep, and a new epoch, each end the syn
   exchangeNonce(-60 * SECOND, SECOND, 0);
   assert.deepEqual([time.estimateTime(), time.getEvidence().exchange], [clock.now, undefined]);
 });
+
+test("an exchange still proves its block after the next one has ended", () => {
+  const { time, exchangeNonce } = createEstimator(0);
+  const first = exchangeNonce(0.1 * SECOND, 0.5 * SECOND);
+  const second = exchangeNonce(0.1 * SECOND, 0.2 * SECOND);
+  assert.deepEqual([time.getEvidence().getMinTimestamp(SECOND), time.getEvidence().getMinTimestamp(0.6 * SECOND)], [first, second]);
+});

@@ -71,8 +71,11 @@ export class ClockChecker {
     return !this.needsExchange(evidence) && header.timestamp >= evidence.getMinTimestamp(1000 * maxAgeMs);
   }
 
-  /** Fails the attempt unless `header` passes `checkFreshness` and `isProvenFresh`. See journal/stale-roots.md. */
-  async confirmFreshness(header: CertifiedHeader, maxAgeMs: number, deadline: Deadline): Promise<void> {
+  /**
+   * Fails the attempt unless `header` passes `checkFreshness` and `isProvenFresh`. `minTimestamp` is that of the request,
+   * unless this call has already waited for an exchange. See journal/stale-roots.md.
+   */
+  async confirmFreshness(header: CertifiedHeader, maxAgeMs: number, deadline: Deadline, minTimestamp = Infinity): Promise<void> {
     await this.checkFreshness(header, maxAgeMs, deadline);
     const evidence = this.connection.time.getEvidence();
     if (this.needsExchange(evidence)) {
@@ -81,6 +84,8 @@ export class ClockChecker {
       return this.confirmFreshness(header, maxAgeMs, deadline);
     }
     if (!this.isProvenFresh(header, maxAgeMs, evidence)) {
+      // The root has aged in transit, as the next one will, so only a new nonce before the next request helps.
+      if (header.timestamp >= minTimestamp) await deadline.race(this.startExchange(), maxAgeMs);
       const ageMs = Math.round((evidence.estimate - header.timestamp + evidence.uncertainty) / 1000);
       throw new ProofjoinError("stale_root", `height ${header.height} may be ${ageMs} ms old, expected at most ${maxAgeMs} ms`);
     }

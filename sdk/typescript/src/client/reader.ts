@@ -307,7 +307,9 @@ export class QueryReader {
     }
     if (height < (root.minHeight ?? 0))
       throw new ProofjoinError("stale_root", `its height is ${height}, expected at least ${root.minHeight ?? 0}`);
-    await this.connection.clockChecker[scope.isForWrite ? "checkFreshness" : "confirmFreshness"](header, scope.maxAgeMs, deadline);
+    const { clockChecker } = this.connection;
+    if (scope.isForWrite) await clockChecker.checkFreshness(header, scope.maxAgeMs, deadline);
+    else await clockChecker.confirmFreshness(header, scope.maxAgeMs, deadline, root.minTimestamp);
     const { session } = scope;
     if (height < session.height)
       throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${height} to ${session.height}`);

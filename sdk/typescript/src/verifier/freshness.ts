@@ -25,12 +25,20 @@ export interface ClockReading {
 
 type DatedHeader = Pick<Header, "epoch" | "timestamp">;
 
+/** The timestamp of a nonce's block, and the time since the nonce was sent. */
+interface AgedExchange {
+  readonly timestamp: number;
+  readonly age: number;
+}
+
 /** What a client knows about cluster time at one instant. */
 export class Evidence {
   constructor(
     readonly estimate: number,
-    /** The block of the last nonce, and the time since that was sent. Without it, the methods take `estimate` for exact. */
-    readonly exchange: { readonly timestamp: number; readonly age: number } | undefined,
+    /** The last exchange. Without it, the methods take `estimate` for exact. */
+    readonly exchange?: AgedExchange,
+    /** It still proves the responses that were in flight when the last one ended. */
+    private readonly previousExchange?: AgedExchange,
   ) {}
 
   /** How much older than estimated a root can be after an exchange. */
@@ -45,9 +53,10 @@ export class Evidence {
 
   /** `getTimestampLimit`, or less if a nonce was sent within `maxAge`: its block and later ones are no older than that. */
   getMinTimestamp(maxAge: number): number {
-    const limit = this.getTimestampLimit(maxAge);
-    if (!this.exchange || this.exchange.age * (1 + DRIFT_RATE) > maxAge) return limit;
-    return Math.max(Math.min(limit, this.exchange.timestamp), this.estimate - maxAge);
+    let limit = this.getTimestampLimit(maxAge);
+    for (const exchange of [this.exchange, this.previousExchange])
+      if (exchange && exchange.age * (1 + DRIFT_RATE) <= maxAge) limit = Math.min(limit, exchange.timestamp);
+    return Math.max(limit, this.estimate - maxAge);
   }
 }
 
@@ -60,8 +69,8 @@ export class TimeEstimator {
   newestTimestamp = 0;
   private epoch = 0;
   private wallOffset = 0;
-  /** Until a nonce exchange in the present epoch, a slow wall clock makes old roots look fresh. */
-  private exchange: { readonly timestamp: number; readonly sent: ClockReading } | undefined;
+  /** The last two nonce exchanges, newest first. Until one in the present epoch, a slow wall clock makes old roots look fresh. */
+  private exchanges: readonly { readonly timestamp: number; readonly sent: ClockReading }[] = [];
   /** Cluster time was at least `time` when the monotonic clock read `monotonic`. */
   private anchor: { readonly time: number; readonly monotonic: number } | undefined;
 
@@ -80,15 +89,12 @@ export class TimeEstimator {
    * the wall clock can each hide a part of it.
    */
   getEvidence(now = this.readClock()): Evidence {
-    const anchorEstimate = this.getAnchorEstimate(now);
-    if (this.exchange) {
-      const { timestamp, sent } = this.exchange;
+    const [last, previous] = this.exchanges.map(({ timestamp, sent }) => {
       const [wallAge, monotonicAge] = [now.wall - sent.wall, now.monotonic - sent.monotonic];
       const age = Math.max(wallAge, monotonicAge);
-      if (Math.abs(wallAge - monotonicAge) <= TOLERANCE)
-        return new Evidence(Math.max(sent.wall + age + this.wallOffset, anchorEstimate), { timestamp, age });
-    }
-    return new Evidence(Math.max(now.wall + this.wallOffset, anchorEstimate), undefined);
+      return Math.abs(wallAge - monotonicAge) <= TOLERANCE ? { timestamp, age, wall: sent.wall + age } : undefined;
+    });
+    return new Evidence(Math.max((last ?? now).wall + this.wallOffset, this.getAnchorEstimate(now)), last, last && previous);
   }
 
   isInFuture(timestamp: number): boolean {
@@ -117,7 +123,7 @@ export class TimeEstimator {
     const earlier = exchange ? estimate + Math.floor(DRIFT_RATE * exchange.age) : Infinity;
     const bound = timestamp <= earlier + this.readClock().monotonic - sent.monotonic ? Math.min(timestamp, earlier) : timestamp;
     this.wallOffset = bound - sent.wall;
-    this.exchange = { timestamp, sent };
+    this.exchanges = [{ timestamp, sent }, ...this.exchanges.slice(0, 1)];
     this.anchor = { time: bound, monotonic: sent.monotonic };
     this.advanceAnchor(timestamp);
   }
@@ -127,7 +133,8 @@ export class TimeEstimator {
     if (epoch > this.epoch) {
       this.epoch = epoch;
       this.newestTimestamp = this.wallOffset = 0;
-      this.anchor = this.exchange = undefined;
+      this.anchor = undefined;
+      this.exchanges = [];
     }
     return epoch === this.epoch;
   }
