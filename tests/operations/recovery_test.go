@@ -88,7 +88,7 @@ func TestLaggingReplicaSyncsOnceTheLogIsTruncated(t *testing.T) {
 	f.Replicas[1].Kill()
 	// The killed replica lacks this write, which must leave the peers' logs and the leader's memory.
 	f.mustWriteProfiles(1000)
-	oldSegments, err := filepath.Glob(filepath.Join(f.Directory, "replica-[023]", "data", "log", "*"))
+	oldSegments, err := filepath.Glob(filepath.Join(f.Directory, "replica-[023]", "data", "log", "*.raft"))
 	requireNoError(t, err)
 	const blocksInMemory = 16
 	f.waitForStatus(0, "is beyond the leader's window", func(status api.Status) bool { return status.CertifiedHeight > f.session.Height()+blocksInMemory })
