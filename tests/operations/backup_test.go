@@ -54,7 +54,7 @@ func TestRestoreOnEachHostAfterAMembershipChange(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 4, NonVoting: 1})
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	mustRunCommand(t, f.getMemberArguments("promote", "4")...)
+	mustRunCommand(t, f.getMemberArguments("promote", "4", "--quorum", "4")...)
 	f.requireAcknowledged(0, 2)
 	mustRunCommand(t, "backup", "--dir", f.Replicas[2].Directory, backupPath)
 	f.Kill()

@@ -112,7 +112,7 @@ func TestRemovedVoterKeepsItsKeyUntilTheNewVotersHaveACertificate(t *testing.T) 
 	f := startFixture(t, cluster.InitOptions{})
 	// The old quorum is 0, 1 and 2. The new one needs replica 3.
 	f.Replicas[3].Kill()
-	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("remove", "0", "--force")...)
+	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("remove", "0", "--force", "--quorum", "3")...)
 	requireNoError(t, command.Start())
 	defer command.Wait() //nolint:errcheck // The restart may fail it.
 	f.waitForStatus(0, "has stored the end of its epoch", func(status api.Status) bool {
@@ -145,10 +145,10 @@ func TestPromotingAndRemovingAVoterUnderLoad(t *testing.T) {
 	stopLoad := f.startLoad()
 
 	added := f.addMember()
-	requireCommandError(t, "replica 4 is not serving", f.getMemberArguments("promote", "4")...)
+	requireCommandError(t, "replica 4 is not serving", f.getMemberArguments("promote", "4", "--quorum", "4")...)
 	clustertest.StartAll(t, f.Cluster)
 	f.waitForStatus(added, "is a non-voter", func(status api.Status) bool { return status.Role == "non-voter" && status.Epoch == 0 })
-	requireContains(t, mustRunCommand(t, f.getMemberArguments("promote", "4")...), "quorum is 4")
+	requireContains(t, mustRunCommand(t, f.getMemberArguments("promote", "4", "--quorum", "4")...), "quorum is 4")
 	f.waitUntilVoting(added)
 
 	leader := int(*f.waitForStatus(added, "knows the leader", func(status api.Status) bool { return status.Leader != nil }).Leader)
@@ -181,7 +181,7 @@ func TestClusterDirectoryIgnoresAReplicaThatWasRemovedWhileDown(t *testing.T) {
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	mustRunCommand(t, "backup", "--dir", f.Directory, backupPath)
 	f.Replicas[0].Kill()
-	mustRunCommand(t, f.getMemberArguments("remove", "0")...)
+	mustRunCommand(t, f.getMemberArguments("remove", "0", "--quorum", "3")...)
 	requireNoError(t, f.Stop())
 
 	up := startClusterUp(t, f.Directory)
@@ -220,13 +220,26 @@ func TestReplicaThatMissedAnEpochCatchesUp(t *testing.T) {
 	f := startFixture(t, cluster.InitOptions{NonVoting: 2})
 	f.requireAcknowledged(4, 5)
 	f.Replicas[5].Kill()
-	mustRunCommand(t, f.getMemberArguments("promote", "4")...)
+	mustRunCommand(t, f.getMemberArguments("promote", "4", "--quorum", "4")...)
 	f.mustWriteProfiles(10)
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(5)
 	f.Kill()
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0, 4, 5)
+}
+
+func TestOddVoterCountNeedsAnExplicitQuorum(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{NonVoting: 1})
+	requireCommandError(t, "5 voters need an explicit quorum", f.getMemberArguments("promote", "4")...)
+	requireCommandError(t, "3 voters need an explicit quorum", f.getMemberArguments("remove", "3")...)
+	requireContains(t, mustRunCommand(t, f.getMemberArguments("remove", "3", "--quorum", "2")...), "quorum is 2")
+	requireContains(t, mustRunCommand(t, f.getMemberArguments("remove", "4")...), "quorum is 2") // It is no voter.
+	for _, index := range []int{2, 3, 4} {
+		f.Replicas[index].Kill()
+	}
+	f.requireAcknowledged(0, 1)
 }
 
 func TestOnlyAnAdminChangesMembers(t *testing.T) {

@@ -49,7 +49,7 @@ func TestNonVotingReplicaRecoversFromAForgedWrite(t *testing.T) {
 	t.Parallel()
 	const promoted, nonVoting = 2, 3
 	f := newFixture(t, clustertest.Start(t, cluster.InitOptions{Replicas: 2, NonVoting: 2}), proofjoin.Options{})
-	mustRunCommand(t, f.getMemberArguments("promote", "2")...)
+	mustRunCommand(t, f.getMemberArguments("promote", "2", "--quorum", "3")...)
 	f.waitForStatus(promoted, "is in epoch 1", func(status api.Status) bool { return status.Epoch == 1 })
 	f.mustWriteProfiles(3)
 

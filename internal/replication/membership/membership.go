@@ -152,10 +152,6 @@ func (c *Configuration) checkNewMember(added Member) error {
 	return nil
 }
 
-// SuggestQuorum returns the smallest quorum of voterCount voters of which any two share two voters,
-// so that one dishonest voter is harmless. For an even count, that is a majority.
-func SuggestQuorum(voterCount int) int { return min(voterCount, (voterCount+3)/2) }
-
 type document struct {
 	Version int      `json:"version"`
 	Changes []Change `json:"changes"`

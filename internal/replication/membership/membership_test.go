@@ -102,14 +102,6 @@ func TestReplacementKeepsTheVoterCount(t *testing.T) {
 	}
 }
 
-func TestAnyTwoSuggestedQuorumsShareTwoVoters(t *testing.T) {
-	for voterCount := 2; voterCount <= 1001; voterCount++ {
-		if shared := 2*SuggestQuorum(voterCount) - voterCount; shared != 2+voterCount%2 {
-			t.Fatalf("quorums of %d voters share %d, expected %d", voterCount, shared, 2+voterCount%2)
-		}
-	}
-}
-
 func FuzzAppendChange(f *testing.F) {
 	genesis := newGenesis(f)
 	f.Add(encodeChange(f, newMember(f, 3, NonVoter), 2))

@@ -18,6 +18,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 const (
@@ -142,17 +143,21 @@ func (a *Admin) AddMember(ctx context.Context, options AddOptions) (membership.M
 	return member, errors.Join(a.roster.Save(options.Directory), placements[0].newConfig(member.Index, options.Settings).Save(options.Directory))
 }
 
-// SetRole promotes or removes a member, and returns the new quorum. quorum may be 0 for the default.
+// SetRole promotes or removes a member, and returns the new quorum. quorum may be 0 for certificate.DefaultQuorum.
 // Unless isForced, it refuses a change after which fewer voters than a quorum are serving.
 func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role, quorum int, isForced bool) (int, error) {
 	if err := a.checkIndex(index); err != nil {
 		return 0, err
 	}
 	change := membership.Change{Member: a.Current.Members[index], Quorum: cmp.Or(quorum, a.Current.Quorum)}
-	if voterCount := len(a.Current.ListIndexes(membership.Voter)); quorum == 0 && role == membership.Voter {
-		change.Quorum = membership.SuggestQuorum(voterCount + 1)
-	} else if quorum == 0 && change.Member.Role == membership.Voter {
-		change.Quorum = membership.SuggestQuorum(voterCount - 1)
+	voterCount, err := len(a.Current.ListIndexes(membership.Voter)), error(nil)
+	if quorum == 0 && change.Member.Role == membership.NonVoter && role == membership.Voter {
+		change.Quorum, err = certificate.DefaultQuorum(voterCount + 1)
+	} else if quorum == 0 && change.Member.Role == membership.Voter && role == membership.Removed {
+		change.Quorum, err = certificate.DefaultQuorum(voterCount - 1)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("after the change, %w", err)
 	}
 	change.Member.Role = role
 	return change.Quorum, a.checkAndApplyChange(ctx, change, isForced)

@@ -49,8 +49,8 @@ type SignerSet struct {
 func DefaultQuorum(voterCount int) (int, error) {
 	majority := voterCount/2 + 1
 	if voterCount > 1 && voterCount%2 == 1 {
-		return 0, fmt.Errorf("%d voters need an explicit quorum: at %d, one faulty voter could certify two states at one height; use an even voter count or a quorum of %d",
-			voterCount, majority, majority+1)
+		return 0, fmt.Errorf("%d voters need an explicit quorum: at %d, one dishonest voter could certify two states at one height, and at %d, certificates stop if %d of the voters are down; pass --quorum, or use an even voter count",
+			voterCount, majority, majority+1, voterCount-majority)
 	}
 	return majority, CheckQuorum(voterCount, majority)
 }

@@ -104,7 +104,7 @@ func (v *replacement) killQuorum(remove func() error) error {
 		return err
 	}
 	survivors, voterCount := v.listSurvivors(), len(v.listVoters())
-	deadCount := voterCount - membership.SuggestQuorum(voterCount)
+	deadCount := voterCount - computeQuorum(voterCount)
 	dead, running := survivors[:deadCount], survivors[deadCount:]
 	v.addDetail("killed %v first", v.order[1:1+deadCount])
 	killProcesses(dead)

@@ -102,11 +102,14 @@ func (v *replacement) waitForSurvivors() error {
 	return err
 }
 
+// computeQuorum returns the smallest quorum of voterCount voters of which any two share two voters.
+func computeQuorum(voterCount int) int { return min(voterCount, (voterCount+3)/2) }
+
 // requestPromotion does what `member promote` does, unless the roster has the change already.
 func (v *replacement) requestPromotion(ctx context.Context) error {
 	admin, err := v.newAdmin(ctx)
 	if err == nil && admin.Current.Members[v.member.Index].Role != membership.Voter {
-		_, err = admin.SetRole(ctx, v.member.Index, membership.Voter, 0, false)
+		_, err = admin.SetRole(ctx, v.member.Index, membership.Voter, computeQuorum(len(admin.Current.ListIndexes(membership.Voter))+1), false)
 	}
 	return err
 }
@@ -121,7 +124,7 @@ func (v *replacement) requestRemoval(ctx context.Context) error {
 	if v.isSingleChange {
 		return admin.ReplaceVoter(ctx, index, v.member.Index, false)
 	}
-	_, err = admin.SetRole(ctx, index, membership.Removed, 0, false)
+	_, err = admin.SetRole(ctx, index, membership.Removed, computeQuorum(len(admin.Current.ListIndexes(membership.Voter))-1), false)
 	return err
 }
 
