@@ -12,7 +12,8 @@ A search for other stored values that can end a read found one. Each row decoded
 (Node 20, 3 vCPUs). One such profile that is joined to 250 rows would take longer than the freshness bound. `Document.decode` now decodes once, and a later
 row parses a `json` field when it is first read. Sharing the parsed value was simpler, but a change to one row would have shown in the others.
 
-**Tests.** "a watch reports each stored json text, and each row can be written back" and "a document that is joined to many rows is parsed once, and its rows
+**Tests.** "a watch reports each stored json text, and each row can be written back", "a watch reports a truncation, a further page and a dropped field" and
+"a document that is joined to many rows is parsed once, and its rows
 share no object" in cluster.test.ts.
 
 **Cost.** A watch hashes each answer's distinct documents once more. In a repeated row, a `json` field is an accessor property.

@@ -25,6 +25,8 @@ import {
   type Row,
   UnknownOutcomeError,
 } from "../src/index.js";
+import type { Services } from "../src/client/writer.js";
+import { hashContent } from "../src/query/content.js";
 import {
   createFeedCursor,
   deletePost,
@@ -356,6 +358,46 @@ test("a watch reports each stored json text, and each row can be written back", 
     assert.equal(typeof row.data, text === deepest ? "object" : "number");
     await adminSession.write(admin, [{ kind: "put", collection: "texts", fields: row, if: { unchanged: row } }]);
   }
+});
+
+test("a watch reports a truncation, a further page and a dropped field", { timeout: 120_000 }, async () => {
+  await addCollection("flags", { hidden_by: "int", note: "string" });
+  const put = (...documents: Row[]) =>
+    adminSession.write(
+      admin,
+      documents.map((fields) => ({ kind: "put", collection: "flags", fields })),
+    );
+  await put({ id: 0, note: "kept" });
+  const session = openClient({ maxWaitMs: 1000 }).restoreSession(adminSession.save());
+  const filtered = session.watch(
+    from("flags")
+      .exclude(from("flags").where("id", "eq", parent("hidden_by")))
+      .scanLimit(3)
+      .build(),
+  );
+  const first = session.watch(from("flags").limit(1).build());
+  const readFlags = async () => [(await filtered.next()).value?.isTruncated, (await first.next()).value?.hasMore];
+  assert.deepEqual(await readFlags(), [false, false]);
+  await put({ id: 1, hidden_by: 0 }, { id: 2, hidden_by: 0 }, { id: 3 });
+  assert.deepEqual(await readFlags(), [true, true]);
+
+  // At the height of the change, no body is erased yet.
+  const hashAnswer = async (height: number) => {
+    const { services } = session as unknown as { services: Services };
+    const { answer } = await services.connection.runWithDeadline({}, (deadline) =>
+      services.reader.proveAnswer({ height }, from("flags").limit(1).build(), deadline),
+    );
+    return hashContent(answer, services.connection.crypto.sha256);
+  };
+  const before = await hashAnswer(adminSession.height);
+  const schema = JSON.parse(await adminSession.fetchSchema()) as { collections: CollectionDefinition[] };
+  schema.collections.find(({ name }) => name === "flags")?.fields.pop();
+  const { height } = await adminSession.write(admin, [
+    { kind: "set_schema", schemaJson: JSON.stringify({ ...schema, drop: ["flags.note"] }) },
+  ]);
+  assert.notDeepEqual(await hashAnswer(height), before);
+  assert.deepEqual((await first.next()).value?.page, [{ id: 0 }]);
+  await adminSession.waitForSchemaChange();
 });
 
 test("a document that is joined to many rows is parsed once, and its rows share no object", async (context) => {
