@@ -56,7 +56,7 @@ preceded its block; the client now keeps the last two.
   root about every 2.2 s, not 4.75 s.
 
 No message changed. One case remains, which no client can detect without an exchange for each read: a wall clock that is set back during a
-sleep by the length of that sleep, to within 1 s.
+sleep by the length of that sleep, to within 1 s. `TestKnownIssueSleepAndStepOfEqualLengthHideTime` shows it.
 
 ## The fault check
 
