@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -53,15 +53,22 @@ func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *cer
 	if recovered := p.certificates.findRecovered(&root.Header); recovered != nil {
 		return p.storeTransition(ctx, root, certificate.NewTransition(recovered, nextSigners))
 	}
-	for {
+	// The requests run beside this loop, so that a silent peer delays neither the others nor the certificate.
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	fetchContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fetched, epoch := make(chan *certificate.Transition), root.Header.Epoch
+	for ticks := time.Tick(transitionPollInterval); ; {
 		var transition *certificate.Transition
 		select {
 		case verified := <-p.publisher.lastCertificate:
 			if verified.Header.Height == root.Header.Height {
 				transition = certificate.NewTransition(verified, nextSigners)
 			}
-		case <-time.After(transitionPollInterval):
-			transition = p.replica.fetchTransition(ctx, root.Header.Epoch)
+		case <-ticks:
+			fetches.Go(func() { sendUnlessDone(fetchContext, fetched, p.replica.fetchTransition(fetchContext, epoch)) })
+		case transition = <-fetched:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -96,19 +103,25 @@ func (p *pipeline) storeTransition(ctx context.Context, root *Root, transition *
 	return p.updateRoster()
 }
 
-// fetchTransition asks a random peer for the transition that ends epoch. It returns nil on failure.
-func (r *Replica) fetchTransition(ctx context.Context, epoch uint64) *certificate.Transition {
-	peers := r.listPeerIndexes()
-	if len(peers) == 0 {
+// findTransition returns the transition that ends epoch if the roster has it, and otherwise nil.
+func (r *Replica) findTransition(epoch uint64) *certificate.Transition {
+	roster := r.roster.Load()
+	if epoch >= uint64(len(roster.EpochCertificates)) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	response, err := r.network.Call(ctx, peers[rand.IntN(len(peers))], relay.ChannelCertifier, binary.BigEndian.AppendUint64(nil, epoch))
+	transitions, err := roster.ListTransitions()
 	if err != nil {
 		return nil
 	}
-	transition, _ := certificate.DecodeTransition(response) // It is nil after an error.
+	return transitions[epoch]
+}
+
+// fetchTransition returns the transition that ends epoch, from the roster or a random peer. It returns nil on failure.
+func (r *Replica) fetchTransition(ctx context.Context, epoch uint64) *certificate.Transition {
+	if transition := r.findTransition(epoch); transition != nil {
+		return transition
+	}
+	transition, _ := certificate.DecodeTransition(r.callRandomPeer(ctx, relay.ChannelCertifier, binary.BigEndian.AppendUint64(nil, epoch))) // It is nil after an error.
 	return transition
 }
 
@@ -117,7 +130,11 @@ func (r *Replica) serveTransition(_ context.Context, _ uint32, request []byte) (
 	if len(request) != 8 {
 		return nil, fmt.Errorf("transition request has %d bytes, expected 8", len(request))
 	}
-	transitions, err := r.ListTransitions(binary.BigEndian.Uint64(request))
+	epoch := binary.BigEndian.Uint64(request)
+	if transition := r.findTransition(epoch); transition != nil {
+		return transition.Append(nil), nil
+	}
+	transitions, err := r.ListTransitions(epoch)
 	if err != nil || len(transitions) == 0 {
 		return nil, errors.Join(errors.New("the transition is not known"), err)
 	}

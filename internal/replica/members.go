@@ -11,6 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // removalDelay is how long a removed replica stays connected after the new voters have a certificate.
@@ -95,23 +96,32 @@ func (p *pipeline) setChanges(document []byte) (err error) {
 
 // updateRoster saves the changes and the epoch certificates that the roster lacks.
 func (p *pipeline) updateRoster() error {
-	r, transitions := p.replica, p.chain.ListTransitions(0)
-	roster := *r.roster.Load()
-	if len(p.changes) <= len(roster.Changes) && len(transitions) <= len(roster.EpochCertificates) {
-		return nil
+	if isExtended, err := p.replica.extendRoster(p.changes, p.chain.ListTransitions(0)); !isExtended {
+		return err
 	}
-	if len(p.changes) > len(roster.Changes) {
-		roster.Changes = p.changes
+	return p.replica.updatePeers(0)
+}
+
+// extendRoster saves what the roster lacks of verified changes and transitions, and reports whether it lacked any.
+func (r *Replica) extendRoster(changes []membership.Change, transitions []*certificate.Transition) (bool, error) {
+	r.peersMutex.Lock()
+	defer r.peersMutex.Unlock()
+	roster := *r.roster.Load()
+	if len(changes) <= len(roster.Changes) && len(transitions) <= len(roster.EpochCertificates) {
+		return false, nil
+	}
+	if len(changes) > len(roster.Changes) {
+		roster.Changes = changes
 	}
 	roster.AddTransitions(transitions)
 	if _, err := roster.ListMembers(); err != nil {
-		return err
+		return false, err
 	}
 	if err := roster.Save(r.directory); err != nil {
-		return err
+		return false, err
 	}
 	r.roster.Store(&roster)
-	return r.updatePeers(0)
+	return true, nil
 }
 
 // updatePeers connects to the members of the roster, of whose changes at least settledCount have settled.
@@ -178,6 +188,7 @@ func (p *pipeline) advanceMembership(ctx context.Context) error {
 // finishRemoval erases the keys, so that they cannot sign for an old epoch later. It first waits for the
 // certificate of a block after the removal. Its signers have stored the epoch's transition, so no crash
 // can make them need this replica again. Until then the replica serves that transition, also after a restart.
+// If the certificates are of a later epoch than the certifier knows, the rosterFollower erases the keys.
 func (p *pipeline) finishRemoval(ctx context.Context) error {
 	r := p.replica
 	// A replaced voter is in the Raft configuration until the joint configuration ends.
@@ -191,6 +202,11 @@ func (p *pipeline) finishRemoval(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+	return r.eraseKeys(ctx)
+}
+
+// eraseKeys returns an error that wraps errRemoved.
+func (r *Replica) eraseKeys(ctx context.Context) error {
 	if err := os.Remove(filepath.Join(r.directory, membership.KeyFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w, but its keys were not erased: %w", errRemoved, err)
 	}

@@ -113,6 +113,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return node.Run(ctx) })
+	group.Go(func() error { return r.rosterFollower.run(ctx) })
 	group.Go(func() error { return r.followLog(ctx, node, store) })
 	return group.Wait()
 }

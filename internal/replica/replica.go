@@ -80,6 +80,8 @@ type Replica struct {
 	leaderReads leaderReadLimit
 	nonces      nonceBatcher
 	forwarded   forwardedRequests
+
+	rosterFollower *rosterFollower
 	// quorumTimestamp is that of the newest certificate, which may be ahead of this replica's execution.
 	quorumTimestamp atomic.Int64
 	// hasTriedSync means that the replica has not caught up since its last attempt of a state sync. The
@@ -89,7 +91,7 @@ type Replica struct {
 	// hasDivergedWithoutChecks makes the next pipelines check all signatures. It changes only between two.
 	hasDivergedWithoutChecks bool
 
-	// peersMutex orders the updates of the network's peers, and guards settledChangeCount. That is the
+	// peersMutex orders the updates of the roster and of the network's peers, and guards settledChangeCount. That is the
 	// number of membership changes whose removed members may no longer connect.
 	peersMutex         sync.Mutex
 	settledChangeCount int
@@ -130,6 +132,7 @@ func New(options Options) (*Replica, error) {
 	}
 	roster.Version = membership.RosterVersion // It tells the member commands which release runs.
 	r.roster.Store(roster)
+	r.rosterFollower = newRosterFollower(r)
 	r.settledChangeCount = roster.GetSettledChangeCount()
 	r.leadership.Store(&leadership{replaced: make(chan struct{})})
 	r.setCondition(api.Starting, "")
@@ -153,7 +156,7 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 	}
 	return relay.New(relay.Config{
 		ClusterID: sha256.Sum256(append(binary.BigEndian.AppendUint64(roster.ClusterID[:], roster.RestoreHeight), roster.RestoreDigest...)),
-		Self:      r.config.Index, Key: r.keys.Peer, Listener: listener, Peers: peers, Logger: r.logger,
+		Self:      r.config.Index, Key: r.keys.Peer, Listener: listener, Peers: peers, Introducer: r.rosterFollower, Logger: r.logger,
 		Handlers: map[relay.Channel]func(relay.Message){
 			relay.ChannelConsensus: func(message relay.Message) {
 				if node := r.node.Load(); node != nil {
@@ -173,7 +176,8 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 			relay.ChannelSync: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
 				return statesync.Serve(ctx, syncSource{r, peer}, request)
 			},
-			relay.ChannelCertifier: r.serveTransition,
+			relay.ChannelCertifier:  r.serveTransition,
+			relay.ChannelMembership: r.rosterFollower.serveProof,
 		},
 	})
 }

@@ -3,9 +3,11 @@ package operations
 import (
 	"os"
 	"os/exec"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -30,4 +32,80 @@ func TestNewVoterFetchesTheEndOfTheEpochFromTheReplacedVoter(t *testing.T) {
 	requireNoError(t, os.Remove(checkpoint.GetPaths(f.Replicas[1].Directory).Certificates))
 	f.startReplicas(1)
 	f.requireAcknowledged(1)
+}
+
+// withShortLogs returns the options of a cluster in which a short absence takes a state sync.
+func withShortLogs() cluster.InitOptions {
+	options := withFrequentCheckpoints()
+	options.Settings.LogRetention = config.Duration(time.Second)
+	return options
+}
+
+// replaceWithNewMember adds and starts a replica, which then replaces voter.
+func (f *fixture) replaceWithNewMember(voter int) {
+	f.t.Helper()
+	added := f.addMember()
+	requireNoError(f.t, f.Replicas[added].Start())
+	f.t.Cleanup(f.Replicas[added].Kill)
+	f.waitForStatus(added, "serves", func(status api.Status) bool { return status.State == api.Serving })
+	mustRunCommand(f.t, f.getMemberArguments("replace", strconv.Itoa(voter), strconv.Itoa(added))...)
+	f.waitUntilKeyIsErased(voter)
+	f.Replicas[voter].Kill()
+}
+
+func TestVoterThatMissedReplacementsReturns(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct {
+		options        cluster.InitOptions
+		replaced, dead []int
+		losesDisk      bool
+	}{
+		"two, with an empty disk":           {cluster.InitOptions{}, []int{2, 3}, nil, true},
+		"one, and the quorum needs it":      {withShortLogs(), []int{2}, []int{3}, false},
+		"all of its peers, with its log":    {cluster.InitOptions{}, []int{1, 2, 3}, nil, false},
+		"all of its peers, with empty disk": {cluster.InitOptions{}, []int{1, 2, 3}, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, scenario.options)
+			f.mustWriteProfiles(10)
+			f.Replicas[0].Kill()
+			for _, voter := range scenario.replaced {
+				f.replaceWithNewMember(voter)
+			}
+			for _, index := range scenario.dead {
+				seen := f.waitForStatus(1, "answers", func(api.Status) bool { return true })
+				f.waitForStatus(1, "has truncated its log", func(status api.Status) bool { return status.CheckpointHeight > seen.CommittedHeight+12 })
+				f.Replicas[index].Kill()
+			}
+			if scenario.losesDisk {
+				f.removeData(0)
+			}
+			f.startReplicas(0)
+			f.client, f.key = clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{f.getEndpoint(0)}})
+			f.session = f.client.NewSession()
+			f.requireAcknowledged(0)
+		})
+	}
+}
+
+func TestRemovedVoterErasesItsKeyAfterMissingLaterEpochs(t *testing.T) {
+	t.Parallel()
+	for name, restartsPeers := range map[string]bool{"while its peers accept it": false, "while its peers refuse it": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, cluster.InitOptions{NonVoting: 2})
+			f.Replicas[0].Kill()
+			mustRunCommand(t, f.getMemberArguments("replace", "0", "4")...)
+			mustRunCommand(t, f.getMemberArguments("replace", "1", "5")...)
+			if restartsPeers {
+				// At its start, a replica disconnects the members that earlier changes have removed.
+				f.waitUntilKeyIsErased(1)
+				f.Kill()
+				f.startReplicas(2, 3, 4, 5)
+			}
+			requireNoError(t, f.Replicas[0].Start())
+			f.waitUntilKeyIsErased(0)
+		})
+	}
 }

@@ -38,12 +38,21 @@ type hello struct {
 	lane      lane
 	// refusal is the reason why the accepting side closes the connection, or empty.
 	refusal string
+	// needsIntroduction is the result of the sender's Introducer. startsIntroductions means that each side that needs one gets one next.
+	needsIntroduction, startsIntroductions bool
 }
 
 func (h *hello) encode() [][]byte {
 	data := append(binary.BigEndian.AppendUint32(nil, h.version), h.clusterID[:]...)
 	data = append(binary.BigEndian.AppendUint32(data, h.replica), byte(h.lane))
-	return [][]byte{codec.AppendPrefixed(data, h.refusal)}
+	var flags byte
+	if h.needsIntroduction {
+		flags |= 1
+	}
+	if h.startsIntroductions {
+		flags |= 2
+	}
+	return [][]byte{append(codec.AppendPrefixed(data, h.refusal), flags)}
 }
 
 func decodeHello(data []byte) (hello, error) {
@@ -56,6 +65,8 @@ func decodeHello(data []byte) (hello, error) {
 	decoded.replica = reader.ReadUint32()
 	decoded.lane = lane(reader.ReadCount("lane", int(laneCall)))
 	decoded.refusal = string(reader.ReadPrefixed("refusal", maxHelloBytes))
+	flags := reader.ReadCount("flags", 3)
+	decoded.needsIntroduction, decoded.startsIntroductions = flags&1 != 0, flags&2 != 0
 	return decoded, reader.Finish()
 }
 
@@ -82,7 +93,7 @@ func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
 }
 
 func (t *transport) newHello(connectionLane lane) *hello {
-	return &hello{version: ProtocolVersion, clusterID: t.config.ClusterID, replica: t.config.Self, lane: connectionLane}
+	return &hello{version: ProtocolVersion, clusterID: t.config.ClusterID, replica: t.config.Self, lane: connectionLane, needsIntroduction: t.needsIntroduction()}
 }
 
 // checkHello authenticates the peer that sent frame on c.
@@ -114,7 +125,8 @@ func (t *transport) dial(ctx context.Context, peer Peer, connectionLane lane) (*
 	c := newConnection(socket, tls.Client(socket, t.tlsConfig))
 	c.peer, c.lane = peer.ID, connectionLane
 	return c, runHandshake(ctx, c, func() error {
-		if err := c.writeFrames(t.newHello(connectionLane).encode()); err != nil {
+		request := t.newHello(connectionLane)
+		if err := c.writeFrames(request.encode()); err != nil {
 			return err
 		}
 		frame, err := c.readFrame(maxHelloBytes)
@@ -127,7 +139,7 @@ func (t *transport) dial(ctx context.Context, peer Peer, connectionLane lane) (*
 		case reply.replica != peer.ID:
 			return fmt.Errorf("%w: the address belongs to replica %d, expected %d", ErrIncompatiblePeer, reply.replica, peer.ID)
 		case reply.refusal != "":
-			return fmt.Errorf("%w: it refuses this replica: %q", ErrIncompatiblePeer, reply.refusal)
+			return errors.Join(fmt.Errorf("%w: it refuses this replica: %q", ErrIncompatiblePeer, reply.refusal), t.exchangeIntroductions(c, request, &reply))
 		}
 		return nil
 	})
@@ -146,7 +158,11 @@ func (t *transport) accept(ctx context.Context, socket net.Conn) (*connection, e
 		reply := t.newHello(request.lane)
 		if err != nil {
 			reply.refusal = fmt.Sprintf("%.500s", err)
-			return errors.Join(fmt.Errorf("%w: %w", ErrIncompatiblePeer, err), c.writeFrames(reply.encode()))
+			refusal := fmt.Errorf("%w: %w", ErrIncompatiblePeer, err)
+			if errors.Is(err, errUnknownPeer) {
+				return errors.Join(refusal, t.refuseUnknownPeer(c, &request, reply))
+			}
+			return errors.Join(refusal, c.writeFrames(reply.encode()))
 		}
 		c.peer, c.lane = request.replica, request.lane
 		return c.writeFrames(reply.encode())

@@ -33,6 +33,7 @@ const (
 	ChannelCertifier
 	ChannelStatus
 	ChannelSync
+	ChannelMembership
 )
 
 // Message is a datagram from one replica to another. Neither the sender nor a receiver may modify

@@ -39,6 +39,8 @@ type Config struct {
 	// handler blocks, its messages are queued up to a limit and then dropped.
 	Handlers     map[Channel]func(Message)
 	CallHandlers map[Channel]CallHandler
+	// Introducer may be nil.
+	Introducer Introducer
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -81,7 +83,7 @@ func New(config Config) (*Network, error) {
 	n := &Network{cancel: cancel, inboxes: make(map[Channel]*queue[Message]), flushNeeded: make(chan struct{}, 1), router: router}
 	n.transport = &transport{
 		config: config, tlsConfig: tlsConfig, ctx: ctx, peers: make(map[uint32]*peerState),
-		acceptWarnings: rate.Sometimes{Interval: warningInterval},
+		acceptWarnings: rate.Sometimes{Interval: warningInterval}, introductionLimiter: rate.NewLimiter(rate.Every(introductionInterval), 1),
 		receivePacket: func(peer uint32, bulk bool, data []byte) (err error) {
 			n.updateRouter(func(now time.Time) { err = router.Receive(now, peer, bulk, data) })
 			return err

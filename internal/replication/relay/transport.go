@@ -35,6 +35,10 @@ type transport struct {
 	mutex sync.Mutex
 	peers map[uint32]*peerState
 
+	// introductionMutex is held during an exchange of introductions on an accepted connection.
+	introductionMutex   sync.Mutex
+	introductionLimiter *rate.Limiter
+
 	acceptWarnings                             rate.Sometimes
 	sentBytes, receivedBytes                   atomic.Uint64
 	sentPackets, receivedPackets, droppedCount atomic.Uint64
@@ -96,7 +100,7 @@ func (t *transport) findPeer(id uint32) (*peerState, error) {
 	if peer := t.peers[id]; peer != nil {
 		return peer, nil
 	}
-	return nil, fmt.Errorf("replica %d is not a peer of replica %d", id, t.config.Self)
+	return nil, fmt.Errorf("replica %d is %w of replica %d", id, errUnknownPeer, t.config.Self)
 }
 
 // sendPacket queues a packet, or drops it if the queue is full.

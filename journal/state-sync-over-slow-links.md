@@ -1,0 +1,19 @@
+# A state sync could not finish over a slow link
+
+**Found by** the fault check, where a new member on links with a round trip of 2 s never synced ([fault-check.md](fault-check.md)).
+
+**Causes.**
+
+1. The first call had a timeout of 1 s, and a call on a new connection takes four round trips. So it failed above a round trip of 250 ms, and the connection was never kept. The request for a
+   missed transition had the same timeout, and the confirmations had 5 s.
+2. The receiver asked for a height that the peers had reported a round trip earlier. Under load, they have dropped it by then, or have a later checkpoint.
+3. All workers' chunks share the link, so on a narrow one they all timed out together, and the sync started again.
+
+**Fix.** Those calls have 10 and 15 s, and the requests for a transition run concurrently. If no peer has the chosen height, the receiver takes the newest root of one of them. One worker for
+each source tolerates twice as many failures, and so continues alone.
+
+**Tests.** `TestFetchOverASlowLink`, `TestFetchTakesTheNewestStateIfTheChosenHeightIsGone` and `TestFetchOverALinkThatCarriesOneChunkAtATime` in internal/replication/statesync.
+
+**Cost.** If the only peers that do not refuse are silent, an attempt takes 10 s and not 1 s.
+
+**Not addressed.** The speed of a sync of 100 million documents under full load was not measured again.
