@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -17,29 +19,40 @@ const (
 	leaseTimeout = api.LeaseSeconds * time.Second
 	// maxLeaseAge ends a lease however often it is used, because it keeps deleted data on disk.
 	maxLeaseAge = 12 * time.Hour
-	// Clients may hold fewer leases than peers and backups, so they cannot prevent a state sync.
-	maxClientLeaseCount = 8
-	maxLeaseCount       = 32
+	// From sharedLeaseCount leases on, a client gets an existing one if that is within its bounds.
+	sharedLeaseCount = 8
+	// A finished export keeps its lease for leaseTimeout. At the default bound of 5 s, any number of them
+	// therefore hold at most 12 more than sharedLeaseCount, and maxLeasesPerClient leaves 4 for long ones.
+	maxLeasesPerClient = 24
+	// One client cannot take all of the clients' leases, and clients cannot prevent a state sync or a backup.
+	maxClientLeaseCount = 32
+	maxLeaseCount       = 56
 )
 
-// The holder of a lease is a clientHolder, which stands for all clients, a peerHolder or a *backupHolder.
+// The holder of a lease is a clientHolder, a peerHolder or a *backupHolder.
 type (
-	clientHolder struct{}
+	clientHolder netip.Prefix
 	peerHolder   uint32
 	// A backupHolder has a size, so that each one has its own address.
 	backupHolder struct{ _ byte }
 )
 
+// newClientHolder returns the holder for an IPv4 address, or for the /64 network of an IPv6 address.
+func newClientHolder(address netip.Addr) clientHolder {
+	prefix, _ := address.Unmap().Prefix(min(address.Unmap().BitLen(), 64)) // The length is valid.
+	return clientHolder(prefix)
+}
+
 // lease keeps one certified root readable from disk, at no cost in memory however long it is held.
 type lease struct {
 	// root has the snapshot of view.
-	root *Root
-	view *store.View
+	root     *Root
+	view     *store.View
+	creation time.Time
 
 	// The leaseTable's mutex guards these. releaseLog is nil unless a state sync holds the log.
-	creation, lastUse time.Time
-	releaseLog        func()
-	holders           map[any]bool
+	releaseLog      func()
+	lastUseByHolder map[any]time.Time
 }
 
 type leaseTable struct {
@@ -47,13 +60,17 @@ type leaseTable struct {
 	leases []*lease // in ascending order of height
 }
 
-// find renews for holder, and returns, the newest lease whose root matches. It returns nil if there is none.
+// find renews for holder, and returns, the newest lease whose root matches. It returns nil if there is none,
+// or if holder may not hold another.
 func (t *leaseTable) find(holder any, matches func(*Root) bool) *lease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, held := range slices.Backward(t.leases) {
-		if matches(held.root) && time.Since(held.creation) < maxLeaseAge {
-			held.lastUse, held.holders[holder] = time.Now(), true
+		if !matches(held.root) || time.Since(held.creation) >= maxLeaseAge {
+			continue
+		}
+		if _, isHeld := held.lastUseByHolder[holder]; isHeld || t.checkClientLimitsLocked(holder, held) == nil {
+			held.lastUseByHolder[holder] = time.Now()
 			return held
 		}
 	}
@@ -64,14 +81,50 @@ func (t *leaseTable) renewAtHeight(holder any, height uint64) *lease {
 	return t.find(holder, func(root *Root) bool { return root.Header.Height == height })
 }
 
-// findAtHeight is renewAtHeight for a client.
-func (t *leaseTable) findAtHeight(height uint64) *lease {
-	return t.renewAtHeight(clientHolder{}, height)
+// checkClientLimitsLocked returns a refusal if holder is a client that may not also hold added, which is nil for a new lease.
+func (t *leaseTable) checkClientLimitsLocked(holder any, added *lease) error {
+	if _, isClient := holder.(clientHolder); !isClient {
+		return nil
+	}
+	var ownCount, clientCount int
+	for _, held := range t.leases {
+		if _, isHeld := held.lastUseByHolder[holder]; isHeld {
+			ownCount++
+		}
+		if held != added && held.hasClient() {
+			clientCount++
+		}
+	}
+	switch {
+	case ownCount >= maxLeasesPerClient:
+		return api.Refusef(api.Overloaded, "the client's address holds %d leases, which is its limit", maxLeasesPerClient)
+	case clientCount >= maxClientLeaseCount:
+		return api.Refusef(api.Overloaded, "clients hold %d leases, which is their limit", maxClientLeaseCount)
+	}
+	return nil
 }
 
-// getCount returns the number of leases that have not expired.
-func (t *leaseTable) getCount() int {
+func (l *lease) hasClient() bool {
+	for holder := range l.lastUseByHolder {
+		if _, isClient := holder.(clientHolder); isClient {
+			return true
+		}
+	}
+	return false
+}
+
+// checkLimits returns a refusal if holder may not add a lease.
+func (t *leaseTable) checkLimits(holder any) error {
 	t.removeExpired(time.Now())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.leases) >= maxLeaseCount {
+		return api.Refusef(api.Overloaded, "the replica holds %d leases, which is its limit", maxLeaseCount)
+	}
+	return t.checkClientLimitsLocked(holder, nil)
+}
+
+func (t *leaseTable) getCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return len(t.leases)
@@ -80,7 +133,7 @@ func (t *leaseTable) getCount() int {
 func (t *leaseTable) add(holder any, root *Root, view *store.View) *lease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	added := &lease{root: root, view: view, creation: time.Now(), lastUse: time.Now(), holders: map[any]bool{holder: true}}
+	added := &lease{root: root, view: view, creation: time.Now(), lastUseByHolder: map[any]time.Time{holder: time.Now()}}
 	t.leases = append(t.leases, added)
 	return added
 }
@@ -89,9 +142,9 @@ func (t *leaseTable) add(holder any, root *Root, view *store.View) *lease {
 func (t *leaseTable) releaseBelow(holder any, height uint64) {
 	t.remove(func(held *lease) bool {
 		if held.root.Header.Height < height {
-			delete(held.holders, holder)
+			delete(held.lastUseByHolder, holder)
 		}
-		return len(held.holders) == 0
+		return len(held.lastUseByHolder) == 0
 	})
 }
 
@@ -105,7 +158,10 @@ func (t *leaseTable) holdLog(held *lease, hold func() (release func())) {
 }
 
 func (t *leaseTable) removeExpired(now time.Time) {
-	t.remove(func(held *lease) bool { return now.Sub(held.lastUse) > leaseTimeout })
+	t.remove(func(held *lease) bool {
+		maps.DeleteFunc(held.lastUseByHolder, func(_ any, lastUse time.Time) bool { return now.Sub(lastUse) > leaseTimeout })
+		return len(held.lastUseByHolder) == 0
+	})
 }
 
 func (t *leaseTable) removeAll() { t.remove(func(*lease) bool { return true }) }
@@ -125,17 +181,13 @@ func (t *leaseTable) remove(matches func(*lease) bool) {
 	})
 }
 
-// acquireLease checkpoints the root that selector selects, and leases that checkpoint to a client.
-func (c *checkpointer) acquireLease(selector *api.RootSelector, maxCount int) (*lease, error) {
-	return c.acquireLeaseFor(clientHolder{}, selector, maxCount)
-}
-
-func (c *checkpointer) acquireLeaseFor(holder any, selector *api.RootSelector, maxCount int) (*lease, error) {
+// acquireLease checkpoints the root that selector selects, and leases that checkpoint.
+func (c *checkpointer) acquireLease(holder any, selector *api.RootSelector) (*lease, error) {
 	r := c.pipeline.replica
 	if held := c.leases.renewAtHeight(holder, selector.Height); held != nil {
 		return held, nil
 	}
-	if c.leases.getCount() >= maxCount && selector.Height == 0 {
+	if c.leases.getCount() >= sharedLeaseCount && selector.Height == 0 {
 		if held := c.leases.find(holder, func(root *Root) bool { return root.isWithinBounds(selector) }); held != nil {
 			return held, nil
 		}
@@ -153,11 +205,11 @@ func (c *checkpointer) acquireLeaseFor(holder any, selector *api.RootSelector, m
 	if held := c.leases.renewAtHeight(holder, root.Header.Height); held != nil {
 		return held, nil
 	}
-	switch {
+	switch err := c.leases.checkLimits(holder); {
 	case c.isClosed:
 		return nil, r.refuseAsUnavailable()
-	case c.leases.getCount() >= maxCount:
-		return nil, refuseAsLeased(maxCount)
+	case err != nil:
+		return nil, err
 	case root.Header.Height < c.height.Load() && selector.Height != 0:
 		return nil, api.Refusef(api.NotRetained, "height %d is below the last checkpoint, at height %d", root.Header.Height, c.height.Load())
 	case root.Header.Height < c.height.Load():
@@ -177,7 +229,7 @@ func (c *checkpointer) acquireCopyLease(holder any, height uint64) (*lease, erro
 		return held, nil
 	}
 	if height > c.height.Load() && r.GetNewestRoot() != nil {
-		return c.acquireLeaseFor(holder, &api.RootSelector{Height: height}, maxLeaseCount)
+		return c.acquireLease(holder, &api.RootSelector{Height: height})
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -198,14 +250,10 @@ func (c *checkpointer) acquireCopyLease(holder any, height uint64) (*lease, erro
 	if held := c.leases.renewAtHeight(holder, stored.Header.Height); held != nil {
 		return held, nil
 	}
-	if c.leases.getCount() >= maxLeaseCount {
-		return nil, refuseAsLeased(maxLeaseCount)
+	if err := c.leases.checkLimits(holder); err != nil {
+		return nil, err
 	}
 	return c.leaseLocked(holder, *stored)
-}
-
-func refuseAsLeased(maxCount int) error {
-	return api.Refusef(api.Overloaded, "the replica holds %d leases, which is its limit", maxCount)
 }
 
 // leaseLocked leases the last checkpoint, which is that of leased.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -28,10 +29,10 @@ func (r *Replica) WatchNewestRoot() (*Root, <-chan struct{}) {
 func (r *Replica) GetWaiters() *watch.Registry { return r.waiters }
 
 // SelectRoot returns the certified root that selector selects. If the replica is slightly behind,
-// it waits briefly. An error is an *api.Refusal, or a storage error.
+// it waits briefly. An error is an *api.Refusal, or a storage error. A lease counts against the limit of client.
 //
 // A request that the window can answer takes no lock and allocates nothing.
-func (r *Replica) SelectRoot(selector *api.RootSelector) (*Root, error) {
+func (r *Replica) SelectRoot(selector *api.RootSelector, client netip.Addr) (*Root, error) {
 	if !selector.Lease && selector.Height == 0 {
 		return r.waitForRoot(selector)
 	}
@@ -40,7 +41,7 @@ func (r *Replica) SelectRoot(selector *api.RootSelector) (*Root, error) {
 		return nil, r.refuseAsUnavailable()
 	}
 	if selector.Lease {
-		held, err := p.checkpointer.acquireLease(selector, maxClientLeaseCount)
+		held, err := p.checkpointer.acquireLease(newClientHolder(client), selector)
 		if err != nil {
 			return nil, err
 		}
@@ -48,7 +49,7 @@ func (r *Replica) SelectRoot(selector *api.RootSelector) (*Root, error) {
 	}
 	root, err := r.waitForRoot(selector)
 	if err != nil {
-		if held := p.checkpointer.leases.findAtHeight(selector.Height); held != nil {
+		if held := p.checkpointer.leases.renewAtHeight(newClientHolder(client), selector.Height); held != nil {
 			return held.root, nil
 		}
 	}

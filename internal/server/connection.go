@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,11 @@ func newConnection(accepted *net.TCPConn, polled *poller, tlsConfig *tls.Config)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.idleDeadline.Store(time.Now().Add(readTimeout).UnixNano())
 	return c, nil
+}
+
+func (c *connection) getRemoteAddress() netip.Addr {
+	address, _ := c.socket.RemoteAddr().(*net.TCPAddr) // AddrPort accepts nil.
+	return address.AddrPort().Addr()
 }
 
 // leaveLoop must precede any wait or long computation for the connection.

@@ -65,7 +65,7 @@ func (s *server) selectRoot(r *request) (*replica.Root, error) {
 		return root, nil
 	}
 	r.connection.leaveLoop()
-	return s.replica.SelectRoot(&r.read.Root)
+	return s.replica.SelectRoot(&r.read.Root, r.connection.getRemoteAddress())
 }
 
 // answerRead implements loopHandler.

@@ -112,7 +112,7 @@ func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Tim
 	if response.reservation, err = s.transfers.reserve(c.ctx, deadline, limitBytes, buildUsage, c.abort); err != nil {
 		return err
 	}
-	root, err := s.replica.SelectRoot(&r.read.Root)
+	root, err := s.replica.SelectRoot(&r.read.Root, c.getRemoteAddress())
 	if err != nil {
 		return err
 	}

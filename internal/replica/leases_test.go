@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"io"
+	"net/netip"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/state/statetest"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
+	"github.com/proofjoin/proofjoin/social/socialschema"
+)
+
+// newLeasingPipeline returns a pipeline, and a function that makes it serve a root at height.
+func newLeasingPipeline(t *testing.T) (*pipeline, func(height uint64)) {
+	p := newTestPipeline(t, 0)
+	parsed := schematest.Parse(t, socialschema.JSON)
+	p.store = statetest.NewStore(t, parsed, nil)
+	return p, func(height uint64) {
+		root := newTestRoot(height, p.store.Latest())
+		root.Schema, root.chain, root.position.Index = parsed, &checkpoint.Chain{}, 1
+		p.publisher.certified = root.withCertificate(&certificate.Certificate{Header: root.Header})
+		p.replica.window.publish(p.publisher.certified)
+	}
+}
+
+func TestFailedSyncsAndFinishedBackupsLeaveNoLeases(t *testing.T) {
+	p, publishRoot := newLeasingPipeline(t)
+	publishRoot(1)
+	_, err := syncSource{p.replica, 2}.RetainCheckpoint(t.Context(), 1)
+	requireNoError(t, err)
+	for height := uint64(1); height < 4*maxLeaseCount; height += 2 {
+		_, err := syncSource{p.replica, 1}.RetainCheckpoint(t.Context(), height)
+		requireNoError(t, err)
+		publishRoot(height + 1)
+		p.latest.Store(p.publisher.certified)
+		writeBackup, err := p.replica.PrepareBackup(t.Context(), false)
+		requireNoError(t, err)
+		requireNoError(t, writeBackup(io.Discard))
+		publishRoot(height + 2)
+	}
+	if count := p.checkpointer.leases.getCount(); count != 2 || p.checkpointer.leases.renewAtHeight(peerHolder(2), 1) == nil {
+		t.Errorf("the replica holds %d leases, expected that of height 1 and the last one of the other peer", count)
+	}
+}
+
+func TestFinishedExportsLeaveRoomForTheNext(t *testing.T) {
+	const heightsPerSecond, boundSeconds = 1e6 / blockMicroseconds, 5
+	p, publishRoot := newLeasingPipeline(t)
+	// An export starts at each block until the first lease expires.
+	for height := uint64(1); height <= api.LeaseSeconds*heightsPerSecond; height++ {
+		publishRoot(height)
+		selector := api.RootSelector{Lease: true, MinTimestamp: int64(height)*blockMicroseconds - boundSeconds*1e6}
+		if _, err := p.replica.SelectRoot(&selector, netip.MustParseAddr("192.0.2.1")); err != nil {
+			t.Fatalf("export at height %d: %v", height, err)
+		}
+	}
+}
+
+func TestOneClientCannotHoldAllLeases(t *testing.T) {
+	p, publishRoot := newLeasingPipeline(t)
+	var height uint64
+	// takeLeases returns the number of new leases that address gets.
+	takeLeases := func(address string) (count int) {
+		for ; ; count++ {
+			height++
+			publishRoot(height)
+			if _, err := p.replica.SelectRoot(&api.RootSelector{Lease: true, MinHeight: height}, netip.MustParseAddr(address)); err != nil {
+				return count
+			}
+		}
+	}
+	if count := takeLeases("2001:db8::1") + takeLeases("2001:db8::2"); count != maxLeasesPerClient {
+		t.Errorf("one network got %d leases, expected %d", count, maxLeasesPerClient)
+	}
+	if count := takeLeases("192.0.2.1"); count != maxClientLeaseCount-maxLeasesPerClient {
+		t.Errorf("another client got %d leases, expected %d", count, maxClientLeaseCount-maxLeasesPerClient)
+	}
+	if p.checkpointer.leases.renewAtHeight(newClientHolder(netip.MustParseAddr("2001:db8::1")), height-1) != nil {
+		t.Error("a client at its limit renewed the lease of another")
+	}
+	_, err := syncSource{p.replica, 1}.RetainCheckpoint(t.Context(), height)
+	requireNoError(t, err)
+}
