@@ -10,6 +10,10 @@ The first 30 s after a restore were the same.
 **Fix.** Replicas store their newest certificates ([the survivor's backup](survivor-backup-omits-logged-writes.md)), and sync the first one at once. A replica that does not serve offers the newest
 certified root of its replay, and checkpoints it on demand. If the peers' roots differ and the median is not available or not confirmed, the receiver takes the newest root of one peer.
 
-**Test.** `TestEmptyDiskSyncsBeforeTheFirstCheckpoint` in tests/operations.
+That leaves a cluster that has not certified any root since its creation or a restore. Its initial state can now be synced without a certificate, because the receiver's own `members.json` has
+its digest: `restore_digest`, or `genesis_digest`, which a replica records when it first opens that state. Accepting it on the word of a majority was rejected, since a majority below the quorum could
+then make an empty replica sign a false state. A replica that never started lacks `genesis_digest`, and needs another's `members.json`.
 
-**Cost.** That of the certificate file.
+**Tests.** `TestEmptyDiskSyncsBeforeTheFirstCheckpoint` and `TestEmptyDiskSyncsBeforeTheFirstCertificate` in tests/operations, and `TestFetchAcceptsOnlyTheInitialStateOfItsRoster`.
+
+**Cost.** That of the certificate file, and one more field in `members.json`.

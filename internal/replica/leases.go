@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,9 +11,11 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 const (
@@ -65,8 +68,9 @@ type leaseTable struct {
 func (t *leaseTable) find(holder any, matches func(*Root) bool) *lease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	_, isPeer := holder.(peerHolder)
 	for _, held := range slices.Backward(t.leases) {
-		if !matches(held.root) || time.Since(held.creation) >= maxLeaseAge {
+		if !matches(held.root) || held.root.certificate == nil && !isPeer || time.Since(held.creation) >= maxLeaseAge {
 			continue
 		}
 		if _, isHeld := held.lastUseByHolder[holder]; isHeld || t.checkClientLimitsLocked(holder, held) == nil {
@@ -228,12 +232,15 @@ func (c *checkpointer) acquireCopyLease(holder any, height uint64) (*lease, erro
 	if held := c.leases.renewAtHeight(holder, height); held != nil {
 		return held, nil
 	}
-	if height > c.height.Load() && r.GetNewestRoot() != nil {
+	if height > c.height.Load() && height != statesync.InitialHeight && r.GetNewestRoot() != nil {
 		return c.acquireLease(holder, &api.RootSelector{Height: height})
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	root := c.getNewestCertified()
+	if height == statesync.InitialHeight && !c.isClosed && c.height.Load() == r.roster.Load().RestoreHeight {
+		return c.leaseInitialLocked(holder)
+	}
 	if c.isClosed || root == nil {
 		return nil, r.refuseAsUnavailable()
 	}
@@ -254,6 +261,15 @@ func (c *checkpointer) acquireCopyLease(holder any, height uint64) (*lease, erro
 		return nil, err
 	}
 	return c.leaseLocked(holder, *stored)
+}
+
+// leaseInitialLocked leases the last checkpoint, which is the initial state, under statesync.InitialHeight.
+func (c *checkpointer) leaseInitialLocked(holder any) (*lease, error) {
+	metadata, err := checkpoint.DecodeMetadata(c.pipeline.store.Metadata())
+	if err := cmp.Or(err, c.leases.checkLimits(holder)); err != nil {
+		return nil, err
+	}
+	return c.leaseLocked(holder, Root{Header: certificate.Header{Height: statesync.InitialHeight}, position: metadata.Position, chain: c.pipeline.initialChain})
 }
 
 // leaseLocked leases the last checkpoint, which is that of leased.
@@ -300,5 +316,9 @@ func (s syncSource) RetainCheckpoint(_ context.Context, height uint64) (statesyn
 	}
 	p.checkpointer.leases.releaseBelow(peerHolder(s.peer), held.root.Header.Height)
 	p.checkpointer.leases.holdLog(held, func() func() { return p.node.HoldLog(held.root.position) })
-	return statesync.Checkpoint{View: held.view, Metadata: held.root.getMetadata()}, nil
+	metadata := held.root.getMetadata()
+	if height == statesync.InitialHeight {
+		metadata.HeaderHash = certificate.Hash{}
+	}
+	return statesync.Checkpoint{View: held.view, Metadata: metadata}, nil
 }

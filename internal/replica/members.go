@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
@@ -122,6 +123,23 @@ func (r *Replica) extendRoster(changes []membership.Change, transitions []*certi
 	}
 	r.roster.Store(&roster)
 	return true, nil
+}
+
+// recordGenesis saves the digest of the state at height 0 outside the data directory, so that the replica can
+// verify a peer's copy if it loses its disk before any root is certified.
+func (r *Replica) recordGenesis(opened *openedStore) error {
+	r.peersMutex.Lock()
+	defer r.peersMutex.Unlock()
+	roster := *r.roster.Load()
+	if opened.metadata.Position.Height != 0 || roster.GenesisDigest != nil {
+		return nil
+	}
+	roster.GenesisDigest = checkpoint.HashInitialState(opened.metadata.Position, opened.Latest().Root())
+	if err := roster.Save(r.directory); err != nil {
+		return err
+	}
+	r.roster.Store(&roster)
+	return nil
 }
 
 // updatePeers connects to the members of the roster, of whose changes at least settledCount have settled.

@@ -141,6 +141,9 @@ func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *op
 			}
 		}
 		fetcher := r.newFetcher()
+		if store == nil { // Any other state is at least as new as the initial one.
+			fetcher.Roster = r.roster.Load()
+		}
 		r.hasTriedSync = true
 		result, err := r.syncState(ctx, fetcher, isOptional)
 		if err != nil {

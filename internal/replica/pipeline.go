@@ -59,6 +59,9 @@ type pipeline struct {
 // sources of a state sync, and is called until the replica has caught up.
 func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *openedStore, renewLog func(context.Context)) error {
 	r.setCondition(api.Starting, "")
+	if err := r.recordGenesis(store); err != nil {
+		return err
+	}
 	certificates, err := openCertificateRecorder(r.paths.Certificates, r.logger)
 	if err != nil {
 		return fmt.Errorf("open the certificates: %w", err)

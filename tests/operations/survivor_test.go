@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -70,4 +71,30 @@ func TestEmptyDiskSyncsBeforeTheFirstCheckpoint(t *testing.T) {
 	f.removeData(2)
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0, 1, 2)
+}
+
+func TestEmptyDiskSyncsBeforeTheFirstCertificate(t *testing.T) {
+	t.Parallel()
+	created := clustertest.Init(t, cluster.InitOptions{Replicas: 3, Quorum: 3})
+	f := newFixture(t, created, proofjoin.Options{})
+	requireNoError(t, f.Replicas[2].Start())
+	clustertest.WaitUntil(t, "replica 2 has opened its state", func() error {
+		_, err := os.Stat(checkpoint.GetPaths(f.Replicas[2].Directory).Signed)
+		return err
+	})
+	f.Kill()
+	f.removeData(2)
+	clustertest.StartAll(t, f.Cluster)
+	f.mustWriteProfiles(20)
+
+	// The same after a restore, with a state of a later epoch.
+	f.replaceWithNewMember(0)
+	path := filepath.Join(t.TempDir(), "backup")
+	mustRunCommand(t, "backup", "--dir", f.Replicas[1].Directory, path)
+	f.Kill()
+	f.removeData(1, 2, 3)
+	mustRunCommand(t, "restore", "--dir", f.Directory, path)
+	f.removeData(2)
+	f.startReplicas(1, 2, 3)
+	f.requireAcknowledged(2)
 }

@@ -3,6 +3,7 @@
 package checkpoint
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // Version is the first byte of encoded Metadata.
@@ -117,6 +119,12 @@ func (m *Metadata) Verify(genesis *Chain) error {
 		return err
 	}
 	return chain.verifyTip(m.Certificate)
+}
+
+// HashInitialState returns the digest of the state that a cluster is created or restored with.
+func HashInitialState(position consensus.Position, root trie.Hash) []byte {
+	digest := sha256.Sum256(append(position.Encode(), root[:]...))
+	return digest[:]
 }
 
 // SyncDirectory makes the creations and renames in directory durable.

@@ -18,7 +18,7 @@ const RosterFileName = "members.json"
 
 // RosterVersion is the version of a saved Roster. Every release reads members.json before it opens the data
 // directory, so this version rises with each format or rule in that directory that an older release lacks.
-// The file has the same fields since Version.
+// The file has the fields of Version, and genesis_digest.
 const RosterVersion = 3
 
 // Roster is the content of members.json, which is public. It lets a replica with an empty disk find
@@ -31,6 +31,8 @@ type Roster struct {
 	RestoreHeight uint64 `json:"restore_height"`
 	// RestoreDigest identifies the state and the voters of that restore, and is compared likewise.
 	RestoreDigest []byte `json:"restore_digest,omitempty"`
+	// GenesisDigest identifies the state that the cluster was created with. A replica that starts with that state records it.
+	GenesisDigest []byte `json:"genesis_digest,omitempty"`
 	// Genesis is the same on every replica, and never changes.
 	Genesis Configuration `json:"genesis"`
 	// Changes is the longest list of changes that the replica has seen. It is used to connect to peers
@@ -91,6 +93,14 @@ func loadFile(path string, destination any, version int, olderVersions ...int) e
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// GetInitialStateDigest returns the digest of the state at RestoreHeight, or nil if the roster lacks it.
+func (r *Roster) GetInitialStateDigest() []byte {
+	if r.RestoreHeight != 0 {
+		return r.RestoreDigest
+	}
+	return r.GenesisDigest
 }
 
 // ListMembers returns the members after all changes of the roster.

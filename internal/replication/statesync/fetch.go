@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
@@ -47,7 +48,9 @@ type Fetcher struct {
 	// Call sends a request to the Serve function of a peer.
 	Call    func(ctx context.Context, peer uint32, request []byte) ([]byte, error)
 	Genesis *checkpoint.Chain
-	Logger  *slog.Logger
+	// Roster, unless nil, allows the initial state while no peer has a certified one.
+	Roster *membership.Roster
+	Logger *slog.Logger
 	// OnProgress is called, from any goroutine, after each chunk.
 	OnProgress func(doneCount, totalCount int)
 }
@@ -57,25 +60,17 @@ type Result struct {
 	Metadata *checkpoint.Metadata
 	// Sources lists the peers that retain the log after the state.
 	Sources []uint32
+
+	requestHeight uint64
 }
 
 // Fetch writes a recent certified state of some of peers to a new store in directory.
 func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (Result, error) {
-	height, candidates, err := f.chooseHeight(ctx, peers)
+	offered, sources, err := f.findOffer(ctx, peers)
 	if err != nil {
 		return Result{}, err
 	}
-	offered, sources, err := f.retainOffer(ctx, candidates, peers, height)
-	if err != nil {
-		// Under load or over a slow link, the candidates drop a height before the request for it arrives.
-		// Without a quorum, each has one root, and the voters' logs may confirm only the newer ones.
-		var newestErr error
-		if offered, sources, newestErr = f.retainOffer(ctx, candidates[rand.IntN(len(candidates)):][:1], peers, 0); newestErr != nil {
-			return Result{}, errors.Join(err, newestErr)
-		}
-		height = offered.metadata.Position.Height
-	}
-	f.Logger.Info("state sync started", "height", height, "sources", sources, "chunks", len(offered.chunkRequests))
+	f.Logger.Info("state sync started", "height", offered.metadata.Position.Height, "sources", sources, "chunks", len(offered.chunkRequests))
 	importer, err := offered.newImporter(directory)
 	if err != nil {
 		return Result{}, err
@@ -87,12 +82,34 @@ func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (
 	if err := importer.Finish(offered.metadata.Encode()); err != nil {
 		return Result{}, err
 	}
-	return Result{offered.metadata, sources}, importer.Close()
+	return Result{offered.metadata, sources, offered.getRequestHeight()}, importer.Close()
+}
+
+// findOffer returns a verified offer, and the peers that retain its state.
+func (f *Fetcher) findOffer(ctx context.Context, peers []uint32) (*offer, []uint32, error) {
+	height, candidates, err := f.chooseHeight(ctx, peers)
+	if err != nil {
+		if offered, sources, initialErr := f.retainInitialOffer(ctx, peers); initialErr == nil {
+			return offered, sources, nil
+		}
+		return nil, nil, err
+	}
+	offered, sources, err := f.retainOffer(ctx, candidates, peers, height)
+	if err == nil {
+		return offered, sources, nil
+	}
+	// Under load or over a slow link, the candidates drop a height before the request for it arrives.
+	// Without a quorum, each has one root, and the voters' logs may confirm only the newer ones.
+	offered, sources, newestErr := f.retainOffer(ctx, []uint32{candidates[rand.IntN(len(candidates))]}, peers, 0)
+	if newestErr != nil {
+		return nil, nil, errors.Join(err, newestErr)
+	}
+	return offered, sources, nil
 }
 
 // Renew asks the sources of result to retain the log for longer. A failure costs at most another sync.
 func (f *Fetcher) Renew(ctx context.Context, result Result) {
-	request := encodeRequest(requestRetain, result.Metadata.Position.Height, nil)
+	request := encodeRequest(requestRetain, result.requestHeight, nil)
 	if _, _, err := f.callAll(ctx, result.Sources, request, RenewalInterval, RenewalInterval); err != nil && ctx.Err() == nil {
 		f.Logger.Warn("no source of the state sync retains the log", "error", err)
 	}
@@ -215,7 +232,7 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 			case <-ctx.Done():
 				return
 			}
-			chunk, err := f.callOne(ctx, source, encodeRequest(requestChunk, offered.metadata.Position.Height, offered.chunkRequests[index]))
+			chunk, err := f.callOne(ctx, source, encodeRequest(requestChunk, offered.getRequestHeight(), offered.chunkRequests[index]))
 			if err == nil {
 				if err = importer.AddChunk(index, chunk); err != nil && !errors.Is(err, store.ErrInvalidChunk) {
 					cancel(err)

@@ -51,12 +51,7 @@ func VerifyMembershipProof(data []byte, roster *membership.Roster, genesis *chec
 
 // decodeMembershipProof verifies the changes against the root in the certificate, but no signature.
 func decodeMembershipProof(data []byte) (*MembershipProof, error) {
-	reader := codec.NewReader(data)
-	encodedMetadata, encodedProof := reader.ReadPrefixed("metadata", len(data)), reader.ReadBytes(reader.Remaining())
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	metadata, err := checkpoint.DecodeMetadata(encodedMetadata)
+	metadata, encodedProof, err := splitOffer(data)
 	if err != nil {
 		return nil, err
 	}

@@ -10,9 +10,10 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// Checkpoint is a certified state that a replica has retained for a transfer.
+// Checkpoint is a certified state, or the initial one, that a replica has retained for a transfer.
 type Checkpoint struct {
 	View     *store.View
 	Metadata *checkpoint.Metadata
@@ -24,37 +25,61 @@ func (c Checkpoint) encodeOffer() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append(codec.AppendPrefixed(nil, c.Metadata.Encode()), manifest...), nil
+	data := codec.AppendPrefixed(nil, c.Metadata.Encode())
+	if root := c.View.Root(); c.Metadata.Certificate == nil {
+		data = append(data, root[:]...)
+	}
+	return append(data, manifest...), nil
 }
 
 // offer is a verified description of a state.
 type offer struct {
 	metadata      *checkpoint.Metadata
+	root          trie.Hash
 	manifest      []byte
 	chunkRequests [][]byte
 }
 
-func verifyOffer(data []byte, genesis *checkpoint.Chain) (*offer, error) {
+// splitOffer returns the unverified metadata at the start of data, and the rest.
+func splitOffer(data []byte) (*checkpoint.Metadata, []byte, error) {
 	reader := codec.NewReader(data)
 	encodedMetadata := reader.ReadPrefixed("metadata", len(data))
-	manifest := reader.ReadBytes(reader.Remaining())
+	rest := reader.ReadBytes(reader.Remaining())
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("state offer: %w", err)
+		return nil, nil, fmt.Errorf("state offer: %w", err)
 	}
 	metadata, err := checkpoint.DecodeMetadata(encodedMetadata)
+	return metadata, rest, err
+}
+
+func verifyOffer(data []byte, genesis *checkpoint.Chain) (*offer, error) {
+	metadata, manifest, err := splitOffer(data)
 	if err != nil {
 		return nil, err
 	}
 	if err := metadata.Verify(genesis); err != nil {
 		return nil, err
 	}
-	requests, err := store.ListChunkRequests(metadata.Certificate.Header.StateRoot, manifest)
+	return newOffer(metadata, metadata.Certificate.Header.StateRoot, manifest)
+}
+
+// newOffer verifies manifest against the trusted root.
+func newOffer(metadata *checkpoint.Metadata, root trie.Hash, manifest []byte) (*offer, error) {
+	requests, err := store.ListChunkRequests(root, manifest)
 	if err != nil {
 		return nil, err
 	}
-	return &offer{metadata, manifest, requests}, nil
+	return &offer{metadata, root, manifest, requests}, nil
+}
+
+// getRequestHeight returns the height that selects the offered state in a request.
+func (o *offer) getRequestHeight() uint64 {
+	if o.metadata.Certificate == nil {
+		return InitialHeight
+	}
+	return o.metadata.Position.Height
 }
 
 func (o *offer) newImporter(directory string) (*store.Importer, error) {
-	return store.NewImporter(directory, store.Options{}, o.metadata.Certificate.Header.StateRoot, o.manifest)
+	return store.NewImporter(directory, store.Options{}, o.root, o.manifest)
 }

@@ -31,7 +31,8 @@ type Source interface {
 	// GetCertifiedHeight returns the newest certified height.
 	GetCertifiedHeight() (uint64, error)
 	// RetainCheckpoint retains the state at height and the log after it, or extends their retention.
-	// A height of 0 selects the newest state. They remain for at least three times RenewalInterval.
+	// A height of 0 selects the newest state, and InitialHeight the initial one.
+	// They remain for at least three times RenewalInterval.
 	RetainCheckpoint(ctx context.Context, height uint64) (Checkpoint, error)
 	// FindPosition returns the position of the block at height in the replica's own log.
 	FindPosition(height uint64) (consensus.Position, error)
