@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,8 @@ const maxBlockWriteBytes = consensus.MaxPayloadBytes - state.MaxBlockNonceRootCo
 
 // The first byte of a message of relay.ChannelWrites.
 const (
-	// kindRequest goes to the leader. It has a request id of 8 bytes and a state.Block.
+	// kindRequest goes to the leader. It has a request id of 8 bytes, the number and the indexes of the
+	// unauthorized writes as uvarints, and a state.Block.
 	kindRequest = iota
 	// kindRefusal answers it only if the leader will not propose a write. For each flow.Refusal, it has the
 	// request id, and a uvarint of twice the write's index, plus 1 if the refusal IsAccountOnly.
@@ -35,6 +37,8 @@ type forwardedRequests struct {
 type forwardedRequest struct {
 	id     uint64
 	writes [][]byte
+	// unauthorizedIndexes lists, in ascending order, the writes whose key their account lacks.
+	unauthorizedIndexes []int
 	// hasRefusals is signaled when refusedIndexes, which forwardedRequests.mutex guards, has grown.
 	hasRefusals    chan struct{}
 	refusedIndexes []int
@@ -42,8 +46,8 @@ type forwardedRequest struct {
 
 // open returns a request that the caller must close. Its id is random, so that it differs from those
 // before a restart.
-func (f *forwardedRequests) open(writes [][]byte) *forwardedRequest {
-	request := &forwardedRequest{id: rand.Uint64(), writes: writes, hasRefusals: make(chan struct{}, 1)}
+func (f *forwardedRequests) open(writes [][]byte, unauthorizedIndexes ...int) *forwardedRequest {
+	request := &forwardedRequest{id: rand.Uint64(), writes: writes, unauthorizedIndexes: unauthorizedIndexes, hasRefusals: make(chan struct{}, 1)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.byID[request.id] = request
@@ -76,7 +80,10 @@ func (f *forwardedRequests) addRefusals(reader *codec.Reader, gate *flow.Gate) {
 			// A lagging replica ends its requests at once. Without a limit, it would take the whole overload.
 			gate.AddRefusal(now, nil, false)
 		case request != nil && index < len(request.writes):
-			gate.AddRefusal(now, request.writes[index], isAccountOnly)
+			// An unauthorized write must not start a limit for the account that it names.
+			if _, isUnauthorized := slices.BinarySearch(request.unauthorizedIndexes, index); !isUnauthorized || !isAccountOnly {
+				gate.AddRefusal(now, request.writes[index], isAccountOnly)
+			}
 			request.refusedIndexes = append(request.refusedIndexes, index)
 			select {
 			case request.hasRefusals <- struct{}{}:
@@ -88,8 +95,32 @@ func (f *forwardedRequests) addRefusals(reader *codec.Reader, gate *flow.Gate) {
 
 func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, content *state.Block) {
 	r.metrics.forwardedWrites.Add(float64(len(content.Writes)))
-	payload := content.Append(binary.BigEndian.AppendUint64([]byte{kindRequest}, request.id))
-	r.network.Send(relay.Message{To: leader, Channel: relay.ChannelWrites, Bulk: true, Payload: payload})
+	r.network.Send(relay.Message{To: leader, Channel: relay.ChannelWrites, Bulk: true, Payload: request.encode(content)})
+}
+
+// encode returns a message of kindRequest. content holds the writes of f.
+func (f *forwardedRequest) encode(content *state.Block) []byte {
+	payload := binary.AppendUvarint(binary.BigEndian.AppendUint64([]byte{kindRequest}, f.id), uint64(len(f.unauthorizedIndexes)))
+	for _, index := range f.unauthorizedIndexes {
+		payload = binary.AppendUvarint(payload, uint64(index))
+	}
+	return content.Append(payload)
+}
+
+// readForwardedRequest reads the content of a message of kindRequest. The results are valid unless reader has failed.
+func readForwardedRequest(reader *codec.Reader) (id uint64, unauthorizedIndexes []int, content *state.Block) {
+	id, maxIndex := reader.ReadUint64(), -1
+	for range reader.ReadCount("number of unauthorized writes", min(state.MaxBlockWriteCount, reader.Remaining())) {
+		index := reader.ReadCount("index of an unauthorized write", state.MaxBlockWriteCount)
+		unauthorizedIndexes, maxIndex = append(unauthorizedIndexes, index), max(maxIndex, index)
+	}
+	content, err := state.ParseBlock(reader.ReadBytes(reader.Remaining()))
+	if err != nil {
+		reader.Failf("%v", err)
+	} else if maxIndex >= len(content.Writes) {
+		reader.Failf("index of an unauthorized write is %d, expected less than %d", maxIndex, len(content.Writes))
+	}
+	return id, unauthorizedIndexes, content
 }
 
 // receiveForwarded handles relay.ChannelWrites.
@@ -99,12 +130,10 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 	case kindRefusal:
 		r.forwarded.addRefusals(&reader, &r.gate)
 	case kindRequest:
-		origin := flow.Origin{Replica: message.From, RequestID: reader.ReadUint64()}
-		if content, err := state.ParseBlock(reader.ReadBytes(reader.Remaining())); err != nil {
-			reader.Failf("%v", err)
-		} else if r.isLeader(r.leadership.Load().Status) {
+		id, unauthorizedIndexes, content := readForwardedRequest(&reader)
+		if reader.Err() == nil && r.isLeader(r.leadership.Load().Status) {
 			r.nonceRoots.add(content.NonceRoots)
-			r.sendRefusals(r.queue.Add(time.Now(), origin, content.Writes))
+			r.sendRefusals(r.queue.Add(time.Now(), flow.Origin{Replica: message.From, RequestID: id}, content.Writes, unauthorizedIndexes...))
 		}
 	}
 	if err := reader.Finish(); err != nil {

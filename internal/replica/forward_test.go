@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
@@ -53,4 +54,26 @@ func FuzzRefusals(f *testing.F) {
 			t.Errorf("the refused indexes are %v, expected less than %d", indexes, len(request.writes))
 		}
 	})
+}
+
+func TestRefusalOfAnUnauthorizedWriteDoesNotLimitTheAccountThatItNames(t *testing.T) {
+	forwarded, other := openTestRequest()
+	request := forwarded.open(other.writes, 1)
+	gate, start, reader := &flow.Gate{}, time.Now(), codec.NewReader(append(binary.BigEndian.AppendUint64(nil, request.id), 3))
+	forwarded.addRefusals(&reader, gate)
+	if indexes, isAdmitted := forwarded.takeRefusals(request), gate.Admit(start, request.writes[1:]); !slices.Equal(indexes, []int{1}) || !isAdmitted {
+		t.Errorf("the refused indexes are %v and admission of the account is %v, expected [1] and true", indexes, isAdmitted)
+	}
+}
+
+func TestForwardedRequestCarriesItsUnauthorizedIndexes(t *testing.T) {
+	for index, isValid := range []bool{true, true, false} {
+		_, request := openTestRequest()
+		request.unauthorizedIndexes = []int{index}
+		reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
+		id, indexes, content := readForwardedRequest(&reader)
+		if err := reader.Finish(); (err == nil) != isValid || id != request.id || !slices.Equal(indexes, []int{index}) || len(content.Writes) != 2 {
+			t.Errorf("index %d of 2 writes was read as %v with error %v, expected validity %v", index, indexes, err, isValid)
+		}
+	}
 }

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,168 +19,165 @@ import (
 )
 
 const (
-	// intakeInterval is the shortest time between two batches of signature checks. A signature in a
-	// batch costs about half of one alone.
-	intakeInterval = 10 * time.Millisecond
-	// maxUnverifiedWriteCount bounds the writes that wait for their signature check, to about a second of one core.
-	maxUnverifiedWriteCount = 1 << 16
 	// A replica forwards this many KiB a second, and in a burst, of writes whose key no account has.
 	unauthorizedRate  = 200
 	unauthorizedBurst = 5000
+	// decodingChunkBytes of a request's writes are decoded before the next request has its turn.
+	decodingChunkBytes = 8 << 10
 )
 
 // signaturePrefix is the first half of a signature, which differs between honestly signed writes.
 type signaturePrefix [ed25519.SignatureSize / 2]byte
 
-// intake checks the signatures of the writes that clients submit to this replica, in batches that
-// span requests. It remembers those writes while their requests wait, so that each signature is
-// checked once although it comes back in a block.
+// intake checks the writes that clients submit to this replica, from the cheapest check to the most
+// expensive: the header, the account's key, the signature, the operations. It remembers their bytes
+// while their requests wait, so that each signature is checked once although it comes back in a block.
 type intake struct {
-	clusterID certificate.ClusterID
-	verifier  *write.Verifier
-	requests  chan *intakeRequest
-	stopped   chan struct{}
+	clusterID  certificate.ClusterID
+	verifier   *write.Verifier
+	signatures *signatureQueue
+	// decoders is a semaphore that limits decoding to half of the processors.
+	decoders chan struct{}
 	// unauthorized limits the writes that will probably be rejected for their key.
 	unauthorized *rate.Limiter
 
-	unverifiedCount atomic.Int64
-
 	mutex    sync.Mutex
-	verified map[signaturePrefix]*write.Signed
-}
-
-type intakeRequest struct {
-	encoded [][]byte
-	// verified receives the result of state.VerifyWrites.
-	verified chan []*write.Signed
+	verified map[signaturePrefix][]byte
 }
 
 func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
+	verifier := write.NewVerifier(clusterID[:], keyCacheBytes)
 	return &intake{
-		clusterID: clusterID, verifier: write.NewVerifier(clusterID[:], keyCacheBytes),
-		requests: make(chan *intakeRequest, 1024), stopped: make(chan struct{}),
-		verified: make(map[signaturePrefix]*write.Signed), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
+		clusterID: clusterID, verifier: verifier, signatures: newSignatureQueue(verifier.VerifySignatures),
+		decoders: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		verified: make(map[signaturePrefix][]byte), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
 
-func (i *intake) run(ctx context.Context) {
-	defer close(i.stopped)
-	for {
-		var batch []*intakeRequest
-		select {
-		case first := <-i.requests:
-			batch = append(batch, first)
-		case <-ctx.Done():
-			return
-		}
-		start := time.Now()
-		for range len(i.requests) {
-			batch = append(batch, <-i.requests)
-		}
-		var encoded [][]byte
-		for _, request := range batch {
-			encoded = append(encoded, request.encoded...)
-		}
-		verified := state.VerifyWrites(encoded, i.verifier)
-		for _, request := range batch {
-			count := len(request.encoded)
-			request.verified <- verified[:count:count]
-			verified = verified[count:]
-		}
-		sleep(ctx, intakeInterval-time.Since(start))
-	}
-}
+func (i *intake) run(ctx context.Context) { i.signatures.run(ctx) }
 
-// hold returns the parsed writes if all are well formed and validly signed. The caller passes them
-// to release when its request ends.
-func (i *intake) hold(encoded [][]byte) ([]*write.Signed, error) {
-	defer i.unverifiedCount.Add(-int64(len(encoded)))
-	if i.unverifiedCount.Add(int64(len(encoded))) > maxUnverifiedWriteCount {
-		return nil, api.Refusef(api.Overloaded, "more than %d writes wait for their signature check", maxUnverifiedWriteCount)
-	}
-	writes, err := i.verifyRequest(encoded)
+// hold returns the result keys of all encoded writes, and the writes to forward if those are all well formed
+// and validly signed. The caller passes them to release when its request ends.
+func (i *intake) hold(root *Root, encoded [][]byte) (keys []write.ResultKey, admitted []*pendingWrite, err error) {
+	keys, admitted, headers, err := i.admitWrites(root, encoded)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	validCount, err := i.signatures.check(headers)
+	if err != nil {
+		return nil, nil, err
+	}
+	if validCount < len(admitted) {
+		return nil, nil, api.Refusef(api.BadRequest, "write %d: the signature is not valid for cluster %s", admitted[validCount].index, i.clusterID)
+	}
+	forwarded := make([][]byte, len(admitted))
+	for position, pending := range admitted {
+		forwarded[position] = pending.data
+	}
+	for position := 0; position < len(forwarded); {
+		if position, err = i.decodeChunk(forwarded, position, write.Validate); err != nil {
+			return nil, nil, refuseMalformedWrite(admitted[position].index, forwarded[position], err)
+		}
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for _, signed := range writes {
-		i.verified[getSignaturePrefix(signed.Bytes)] = signed
+	for _, data := range forwarded {
+		i.verified[getSignaturePrefix(data)] = data
 	}
-	return writes, nil
+	return keys, admitted, nil
 }
 
 // release forgets the writes of a request that has ended.
-func (i *intake) release(writes []*write.Signed) {
+func (i *intake) release(admitted []*pendingWrite) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for _, signed := range writes {
-		delete(i.verified, getSignaturePrefix(signed.Bytes))
+	for _, pending := range admitted {
+		delete(i.verified, getSignaturePrefix(pending.data))
 	}
 }
 
-func (i *intake) verifyRequest(encoded [][]byte) ([]*write.Signed, error) {
-	request := &intakeRequest{encoded, make(chan []*write.Signed, 1)}
-	select {
-	case i.requests <- request:
-	case <-i.stopped:
-	}
-	var writes []*write.Signed
-	select {
-	case writes = <-request.verified:
-	case <-i.stopped:
-		return nil, api.Refusef(api.Unavailable, "the replica has stopped")
-	}
-	for index, signed := range writes {
-		if signed != nil {
-			continue
-		}
-		_, err := write.Parse(encoded[index])
-		if len(encoded[index]) > 0 && encoded[index][0] != write.Version {
-			return nil, api.Refusef(api.UpgradeRequired, "write %d: %v", index, err)
-		}
+// admitWrites returns the result keys of all encoded writes, and the writes to forward with their headers.
+// Anyone can make a key and a valid signature, so writes whose key their account lacks under root must not be
+// able to fill the log or the signature queue. A few are forwarded all the same: their clients get a proven
+// rejection, or success if the key is newer than root.
+func (i *intake) admitWrites(root *Root, encoded [][]byte) (keys []write.ResultKey, admitted []*pendingWrite, headers []*write.Signed, err error) {
+	keys = make([]write.ResultKey, len(encoded))
+	var chunk []*write.Signed
+	for start, end := 0, 0; start < len(encoded); start, chunk = end, chunk[:0] {
+		end, err = i.decodeChunk(encoded, start, func(data []byte) error {
+			header, parseErr := write.ParseHeader(data)
+			chunk = append(chunk, header)
+			return parseErr
+		})
 		if err != nil {
-			return nil, api.Refusef(api.BadRequest, "write %d: %v", index, err)
+			return nil, nil, nil, refuseMalformedWrite(end, encoded[end], err)
 		}
-		return nil, api.Refusef(api.BadRequest, "write %d: the signature is not valid for cluster %s", index, i.clusterID)
+		// A lookup may wait for the disk, so it does not count as decoding.
+		for offset, header := range chunk {
+			index := start + offset
+			keys[index] = header.GetResultKey()
+			isAuthorized, err := root.isAuthorized(header)
+			if err != nil {
+				return nil, nil, nil, err
+			}
+			if isAuthorized || i.unauthorized.AllowN(time.Now(), 1+len(header.Bytes)>>10) {
+				admitted, headers = append(admitted, &pendingWrite{key: &keys[index], data: header.Bytes, index: index, isAuthorized: isAuthorized}), append(headers, header)
+			}
+		}
 	}
-	return writes, nil
+	return keys, admitted, headers, nil
 }
 
-// admit reports whether to forward signed. Anyone can make a key and a valid signature, so writes
-// whose key their account lacks under root must not be able to fill the log. A few are forwarded
-// all the same: their clients get a proven rejection, or success if the key is newer than root.
-func (i *intake) admit(root *Root, signed *write.Signed) (bool, error) {
+// decodeChunk waits for its turn, and calls decode for about decodingChunkBytes of encoded[start:]. It returns
+// the index of the first write that it has not decoded, or for which decode has failed.
+func (i *intake) decodeChunk(encoded [][]byte, start int, decode func([]byte) error) (end int, err error) {
+	i.decoders <- struct{}{}
+	defer func() { <-i.decoders }()
+	byteCount := 0
+	for end = start; end < len(encoded) && byteCount < decodingChunkBytes; end++ {
+		if err := decode(encoded[end]); err != nil {
+			return end, err
+		}
+		byteCount += len(encoded[end])
+	}
+	return end, nil
+}
+
+func refuseMalformedWrite(index int, data []byte, cause error) error {
+	if len(data) > 0 && data[0] != write.Version {
+		return api.Refusef(api.UpgradeRequired, "write %d: %v", index, cause)
+	}
+	return api.Refusef(api.BadRequest, "write %d: %v", index, cause)
+}
+
+// isAuthorized reports whether the account of signed may write with its key under r.
+func (r *Root) isAuthorized(signed *write.Signed) (bool, error) {
 	key := write.AppendAccountKey(nil, signed.Account)
-	value, isFound, err := root.Snapshot.CopyValue(schema.AccountsName, key)
-	if err != nil {
+	value, isFound, err := r.Snapshot.CopyValue(schema.AccountsName, key)
+	if err != nil || !isFound {
 		return false, err
 	}
-	if isFound {
-		account, err := write.DecodeAccount(root.Schema, key, value.GetPart(0).Data)
-		if err == nil && (!account.Suspended && slices.Contains(account.Keys, signed.PublicKey) || account.RecoveryKey != nil && *account.RecoveryKey == signed.PublicKey) {
-			return true, nil
-		}
-	}
-	return i.unauthorized.AllowN(time.Now(), 1+len(signed.Bytes)>>10), nil
+	account, err := write.DecodeAccount(r.Schema, key, value.GetPart(0).Data)
+	return err == nil && (!account.Suspended && slices.Contains(account.Keys, signed.PublicKey) || account.RecoveryKey != nil && *account.RecoveryKey == signed.PublicKey), nil
 }
 
-// verifyBlock is state.VerifyWrites, except that it reuses the result for a write that is held.
+// verifyBlock is state.VerifyWrites, except that it skips the signature check of a write that is held.
 func (i *intake) verifyBlock(encoded [][]byte) []*write.Signed {
-	writes := make([]*write.Signed, len(encoded))
+	writes, isHeld := make([]*write.Signed, len(encoded)), make([]bool, len(encoded))
 	unknown := make([][]byte, 0, len(encoded))
 	i.mutex.Lock()
 	for index, data := range encoded {
-		if held := i.verified[getSignaturePrefix(data)]; held != nil && bytes.Equal(held.Bytes, data) {
-			writes[index] = held
-		} else {
+		held, isFound := i.verified[getSignaturePrefix(data)]
+		if isHeld[index] = isFound && bytes.Equal(held, data); !isHeld[index] {
 			unknown = append(unknown, data)
 		}
 	}
 	i.mutex.Unlock()
 	verified := state.VerifyWrites(unknown, i.verifier)
-	for index := range writes {
-		if writes[index] == nil {
+	for index, data := range encoded {
+		if isHeld[index] {
+			writes[index], _ = write.Parse(data) // hold has validated these bytes.
+		} else {
 			writes[index], verified = verified[0], verified[1:]
 		}
 	}

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"reflect"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,11 +33,43 @@ func signWrite(t *testing.T, key *manifest.Key) *write.Signed {
 	return signed
 }
 
-func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
+// newAccountsRoot returns a root with the accounts of keys, of which "sue" is suspended.
+func newAccountsRoot(t *testing.T, keys ...*manifest.Key) *Root {
+	store, openErr := store.Open("", store.Options{FS: vfs.NewMem()})
+	dataSchema, parseErr := schema.Parse([]byte(socialschema.JSON))
+	if err := errors.Join(openErr, parseErr); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { store.Close() })
+	batch := store.NewBatch()
+	for _, key := range keys {
+		document := (&write.Account{Owner: key.Account, Keys: []write.PublicKey{key.PublicKey()}, Suspended: key.Account == "sue"}).Encode(dataSchema)
+		batch.Tree(schema.AccountsName, trie.Plain).Put(document.Key, trie.NewValue(document.Body))
+	}
+	snapshot, err := batch.Commit()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Root{Snapshot: snapshot, Schema: dataSchema}
+}
+
+func startIntake(t *testing.T) *intake {
 	i := newIntake(certificate.ClusterID{}, 0)
 	go i.run(t.Context())
+	return i
+}
+
+func requireRefusalCode(t *testing.T, err error, expected api.Code) {
+	t.Helper()
+	if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != expected {
+		t.Fatalf("the error is %v, expected %s", err, expected)
+	}
+}
+
+func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
+	i, root := startIntake(t), newAccountsRoot(t, manifest.GenerateKey("ann"))
 	own, foreign := signWrite(t, manifest.GenerateKey("ann")).Bytes, signWrite(t, manifest.GenerateKey("bob")).Bytes
-	held, err := i.hold([][]byte{own})
+	_, held, err := i.hold(root, [][]byte{own})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,49 +77,91 @@ func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
 	otherContent[2]++
 	otherSignature[len(own)-20]++
 	writes := i.verifyBlock([][]byte{otherContent, own, nil, foreign, otherSignature})
-	if writes[0] != nil || writes[1] != held[0] || writes[2] != nil || writes[3].Account != "bob" || writes[4] != nil {
+	if expected, _ := write.Parse(own); writes[0] != nil || !reflect.DeepEqual(writes[1], expected) || writes[2] != nil || writes[3].Account != "bob" || writes[4] != nil {
 		t.Errorf("verified writes are %v, expected only the held one and bob's", writes)
 	}
-	i.release(held)
-	if _, err := i.hold([][]byte{own, otherSignature}); err == nil || i.unverifiedCount.Load() != 0 || len(i.verified) != 0 {
-		t.Errorf("a bad signature gave error %v and left %d unverified and %d verified writes, expected a refusal and none", err, i.unverifiedCount.Load(), len(i.verified))
+	// A verifier of another cluster accepts no signature.
+	i.verifier = write.NewVerifier([]byte("other"), 0)
+	if writes := i.verifyBlock([][]byte{own, foreign}); writes[0] == nil || writes[1] != nil {
+		t.Errorf("verified writes are %v, expected the held one without a second check", writes)
 	}
-}
-
-func TestIntakeRefusesWritesBeyondItsLimit(t *testing.T) {
-	i := newIntake(certificate.ClusterID{}, 0)
-	_, err := i.hold(make([][]byte, maxUnverifiedWriteCount+1))
-	if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.Overloaded {
-		t.Errorf("hold returned %v, expected Overloaded", err)
+	i.release(held)
+	_, _, err = i.hold(root, [][]byte{own, otherSignature})
+	if requireRefusalCode(t, err, api.BadRequest); len(i.verified) != 0 || !strings.Contains(err.Error(), "write 1:") {
+		t.Errorf("a bad signature gave error %v and left %d verified writes, expected index 1 and none", err, len(i.verified))
 	}
 }
 
 func TestOnlyUnauthorizedWritesAreRateLimited(t *testing.T) {
-	store, openErr := store.Open("", store.Options{FS: vfs.NewMem()})
-	dataSchema, parseErr := schema.Parse([]byte(socialschema.JSON))
-	if err := errors.Join(openErr, parseErr); err != nil {
-		t.Fatal(err)
+	ann, suspended := manifest.GenerateKey("ann"), manifest.GenerateKey("sue")
+	i := startIntake(t)
+	i.unauthorized = rate.NewLimiter(0, 1)
+	var encoded [][]byte
+	for _, key := range []*manifest.Key{ann, manifest.GenerateKey("new"), manifest.GenerateKey("new"), manifest.GenerateKey("ann"), suspended, ann} {
+		encoded = append(encoded, signWrite(t, key).Bytes)
 	}
-	defer store.Close()
-	ann, suspended, batch := manifest.GenerateKey("ann"), manifest.GenerateKey("sue"), store.NewBatch()
-	for _, key := range []*manifest.Key{ann, suspended} {
-		document := (&write.Account{Owner: key.Account, Keys: []write.PublicKey{key.PublicKey()}, Suspended: key == suspended}).Encode(dataSchema)
-		batch.Tree(schema.AccountsName, trie.Plain).Put(document.Key, trie.NewValue(document.Body))
-	}
-	snapshot, err := batch.Commit()
+	keys, admitted, err := i.hold(newAccountsRoot(t, ann, suspended), encoded)
 	if err != nil {
 		t.Fatal(err)
 	}
-	i := &intake{unauthorized: rate.NewLimiter(0, 1)}
-	var admitted []bool
-	for _, key := range []*manifest.Key{ann, manifest.GenerateKey("new"), manifest.GenerateKey("new"), manifest.GenerateKey("ann"), suspended, ann} {
-		isAdmitted, err := i.admit(&Root{Snapshot: snapshot, Schema: dataSchema}, signWrite(t, key))
-		if err != nil {
-			t.Fatal(err)
-		}
-		admitted = append(admitted, isAdmitted)
+	content, unauthorizedIndexes := (&writeSubmission{pending: admitted}).getContent()
+	if !reflect.DeepEqual(content.Writes, [][]byte{encoded[0], encoded[1], encoded[5]}) || !slices.Equal(unauthorizedIndexes, []int{1}) {
+		t.Errorf("admitted %d writes of which %v are unauthorized, expected the writes 0, 1 and 5 and [1]", len(admitted), unauthorizedIndexes)
 	}
-	if expected := []bool{true, true, false, false, false, true}; !slices.Equal(admitted, expected) {
-		t.Errorf("admitted %v, expected %v", admitted, expected)
+	for index, data := range encoded {
+		if signed, _ := write.Parse(data); keys[index] != signed.GetResultKey() {
+			t.Errorf("result key %d is %x, expected %x", index, keys[index], signed.GetResultKey())
+		}
+	}
+}
+
+func TestSignedWriteWithMalformedOperationsIsRefused(t *testing.T) {
+	ann := manifest.GenerateKey("ann")
+	data := signWrite(t, ann).Bytes
+	data[len(data)-ed25519.SignatureSize-1] = 0xff // The kind of the condition.
+	header, err := write.ParseHeader(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	copy(header.GetSignature(), ed25519.Sign(ann.PrivateKey, header.AppendMessage(nil, make([]byte, 32))))
+	_, _, err = startIntake(t).hold(newAccountsRoot(t, ann), [][]byte{signWrite(t, ann).Bytes, data})
+	if requireRefusalCode(t, err, api.BadRequest); !strings.Contains(err.Error(), "write 1: write: malformed") {
+		t.Errorf("the error is %v, expected it to name the malformed write 1", err)
+	}
+}
+
+func TestIntakeMemoryFollowsTheSizeOfARequest(t *testing.T) {
+	ann := manifest.GenerateKey("ann")
+	root := newAccountsRoot(t, ann)
+	for name, test := range map[string]struct {
+		key     *manifest.Key
+		isValid bool
+	}{"invalid signature": {ann, false}, "no account": {manifest.GenerateKey("new"), true}, "account": {ann, true}} {
+		operations := slices.Repeat([]write.Operation{{Kind: write.DeleteAccount, Account: &write.Account{Owner: "a"}}}, write.MaxOperationCount)
+		var encoded [][]byte
+		for expiry := range int64(500) {
+			signed, err := write.Sign(&write.Write{Account: test.key.Account, Expiry: expiry, Operations: operations}, make([]byte, 32), test.key.PrivateKey)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if encoded = append(encoded, signed.Bytes); !test.isValid {
+				signed.GetSignature()[0]++
+			}
+		}
+		var before, after runtime.MemStats
+		i := startIntake(t)
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		_, admitted, err := i.hold(root, encoded)
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		i.release(admitted)
+		usedBytes := int64(after.HeapAlloc) - int64(before.HeapAlloc)
+		if !test.isValid {
+			usedBytes = int64(after.TotalAlloc - before.TotalAlloc)
+		}
+		if maxBytes := 4 * sumLengths(encoded); (err == nil) != test.isValid || usedBytes > maxBytes {
+			t.Errorf("%s: the request has error %v and takes %d bytes, expected at most %d", name, err, usedBytes, maxBytes)
+		}
 	}
 }

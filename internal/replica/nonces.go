@@ -95,8 +95,8 @@ func (b *nonceBatch) isFinished(current *windowState) (bool, error) {
 	return false, nil
 }
 
-func (b *nonceBatch) getContent() *state.Block {
-	return &state.Block{NonceRoots: []trie.Hash{b.set.Root()}}
+func (b *nonceBatch) getContent() (*state.Block, []int) {
+	return &state.Block{NonceRoots: []trie.Hash{b.set.Root()}}, nil
 }
 
 // markRefused does nothing, because a batch has no writes.

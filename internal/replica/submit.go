@@ -22,8 +22,8 @@ const (
 type submission interface {
 	// isFinished is called for each new window, which has a root.
 	isFinished(*windowState) (bool, error)
-	// getContent returns what still has to be put in a block.
-	getContent() *state.Block
+	// getContent returns what still has to be put in a block, and the indexes of its unauthorized writes.
+	getContent() (*state.Block, []int)
 	// markRefused receives indexes of the writes that getContent returned last.
 	markRefused(indexes []int)
 }
@@ -52,8 +52,8 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 		}
 		if leader.HasLeader && leader != forwardedUnder {
 			r.forwarded.close(request)
-			content := submitted.getContent()
-			request, forwardedUnder = r.forwarded.open(content.Writes), leader
+			content, unauthorizedIndexes := submitted.getContent()
+			request, forwardedUnder = r.forwarded.open(content.Writes, unauthorizedIndexes...), leader
 			r.forwardRequest(leader.Leader, request, content)
 		}
 		// The content has been forwarded, so a client that knows no other replica gets its result from a retry.
@@ -73,37 +73,31 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 // SubmitWrites has the encoded writes, which it retains, put in a block. It returns their result keys
 // and the newest root, once that decides every write that is not refused or api.WriteWaitSeconds have passed.
 func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, error) {
-	if r.GetNewestRoot() == nil {
-		return nil, nil, r.refuseAsUnavailable()
-	}
-	if !r.gate.Admit(time.Now(), encoded) {
-		return nil, nil, refuseAsOverloaded()
-	}
-	writes, err := r.intake.hold(encoded)
-	if err != nil {
-		return nil, nil, err
-	}
-	keys, submitted := make([]write.ResultKey, len(writes)), &writeSubmission{pending: make([]*pendingWrite, 0, len(writes))}
-	defer func() {
-		r.intake.release(writes)
-		r.gate.AddResults(time.Now(), submitted.decided)
-	}()
 	newest := r.GetNewestRoot()
 	if newest == nil {
 		return nil, nil, r.refuseAsUnavailable()
 	}
-	for index, signed := range writes {
-		keys[index] = signed.GetResultKey()
-		isAdmitted, err := r.intake.admit(newest, signed)
-		if err != nil {
-			return nil, nil, err
-		}
-		if isAdmitted {
-			submitted.pending = append(submitted.pending, &pendingWrite{key: &keys[index], data: signed.Bytes})
+	if !r.gate.MayAdmit(time.Now(), encoded) {
+		return nil, nil, refuseAsOverloaded()
+	}
+	keys, admitted, err := r.intake.hold(newest, encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer r.intake.release(admitted)
+	authorized := make([][]byte, 0, len(admitted))
+	for _, pending := range admitted {
+		if pending.isAuthorized {
+			authorized = append(authorized, pending.data)
 		}
 	}
+	if !r.gate.Admit(time.Now(), authorized) {
+		return nil, nil, refuseAsOverloaded()
+	}
+	submitted := &writeSubmission{pending: admitted}
 	root, err := r.forwardUntilFinished(submitted, submitTimeout)
-	if err == nil && submitted.refusedCount > 0 && submitted.refusedCount == len(writes) {
+	r.gate.AddResults(time.Now(), submitted.decided)
+	if err == nil && submitted.refusedCount > 0 && submitted.refusedCount == len(encoded) {
 		err = refuseAsOverloaded()
 	}
 	return keys, root, err
@@ -123,9 +117,13 @@ type writeSubmission struct {
 }
 
 type pendingWrite struct {
-	key       *write.ResultKey
-	data      []byte
-	isRefused bool
+	key  *write.ResultKey
+	data []byte
+	// index is the position in the client's request.
+	index int
+	// isAuthorized means that the write's account had its key when the request arrived.
+	isAuthorized bool
+	isRefused    bool
 }
 
 func (s *writeSubmission) isFinished(current *windowState) (bool, error) {
@@ -142,13 +140,16 @@ func (s *writeSubmission) isFinished(current *windowState) (bool, error) {
 	return true, nil
 }
 
-func (s *writeSubmission) getContent() *state.Block {
+func (s *writeSubmission) getContent() (content *state.Block, unauthorizedIndexes []int) {
 	s.forwarded = slices.DeleteFunc(slices.Clone(s.pending), func(pending *pendingWrite) bool { return pending.isRefused })
-	content := &state.Block{Writes: make([][]byte, len(s.forwarded))}
+	content = &state.Block{Writes: make([][]byte, len(s.forwarded))}
 	for index, pending := range s.forwarded {
 		content.Writes[index] = pending.data
+		if !pending.isAuthorized {
+			unauthorizedIndexes = append(unauthorizedIndexes, index)
+		}
 	}
-	return content
+	return content, unauthorizedIndexes
 }
 
 func (s *writeSubmission) markRefused(indexes []int) {

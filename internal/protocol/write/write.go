@@ -91,40 +91,79 @@ func Sign(unsigned *Write, clusterID []byte, privateKey ed25519.PrivateKey) (*Si
 
 // Parse decodes a signed write without verifying its signature. The result aliases data.
 func Parse(data []byte) (*Signed, error) {
-	if len(data) > MaxBytes {
-		return nil, fmt.Errorf("write: %w: it has %d bytes, expected at most %d", codec.ErrMalformed, len(data), MaxBytes)
-	}
 	reader := codec.NewReader(data)
+	signed := readHeader(&reader, data)
+	readOperations(&reader, func(operation Operation) { signed.Operations = append(signed.Operations, operation) })
+	return finishParsing(&reader, signed)
+}
+
+// ParseHeader is Parse, except that it skips the operations, whose decoded form can be 85 times their size.
+// The result has no Operations, and suffices to check the signature and to find the write's result.
+func ParseHeader(data []byte) (*Signed, error) {
+	reader := codec.NewReader(data)
+	signed := readHeader(&reader, data)
+	reader.ReadBytes(max(0, reader.Remaining()-ed25519.SignatureSize))
+	return finishParsing(&reader, signed)
+}
+
+// Validate returns the error of Parse for data, and retains no decoded operation.
+func Validate(data []byte) error {
+	reader := codec.NewReader(data)
+	readHeader(&reader, data)
+	readOperations(&reader, func(Operation) {})
+	return readSignature(&reader)
+}
+
+// readHeader reads what precedes the operations in data.
+func readHeader(reader *codec.Reader, data []byte) *Signed {
+	if len(data) > MaxBytes {
+		reader.Failf("it has %d bytes, expected at most %d", len(data), MaxBytes)
+	}
 	if version := reader.ReadUint8(); version != Version {
 		reader.Failf("version is %d, expected %d", version, Version)
 	}
 	signed := &Signed{Bytes: data}
-	signed.Account = readName(&reader, "account", MaxOwnerBytes)
+	signed.Account = readName(reader, "account", MaxOwnerBytes)
 	reader.ReadInto(signed.PublicKey[:])
 	reader.ReadInto(signed.ID[:])
-	signed.Expiry = readExpiry(&reader, math.MaxInt64/2)
+	signed.Expiry = readExpiry(reader, math.MaxInt64/2)
 	for range reader.ReadCount("number of superseded writes", MaxSupersedesCount) {
-		reference := Reference{Expiry: readExpiry(&reader, signed.Expiry+MaxLifetime.Microseconds())}
+		reference := Reference{Expiry: readExpiry(reader, signed.Expiry+MaxLifetime.Microseconds())}
 		reader.ReadInto(reference.ContentHash[:])
 		signed.Supersedes = append(signed.Supersedes, reference)
 	}
+	return signed
+}
+
+func readOperations(reader *codec.Reader, visit func(Operation)) {
 	operationCount := reader.ReadCount("number of operations", MaxOperationCount)
 	if operationCount == 0 {
 		reader.Failf("number of operations is 0, expected at least 1")
 	}
-	for len(signed.Operations) < operationCount && reader.Err() == nil {
-		operation := readOperation(&reader)
+	for index := 0; index < operationCount && reader.Err() == nil; index++ {
+		operation := readOperation(reader)
 		if (operation.Kind == SetSchema || operation.Kind == SetMembership) && operationCount > 1 {
 			reader.Failf("%v is one of %d operations, expected it to be the only one", operation.Kind, operationCount)
 		}
-		signed.Operations = append(signed.Operations, operation)
+		visit(operation)
 	}
-	content := data[:reader.Offset()]
+}
+
+// readSignature reads the end of a write, and returns the first error of reader.
+func readSignature(reader *codec.Reader) error {
 	reader.ReadBytes(ed25519.SignatureSize)
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("write: %w", err)
+		return fmt.Errorf("write: %w", err)
 	}
-	signed.ContentHash = sha256.Sum256(content)
+	return nil
+}
+
+// finishParsing reads the end of signed, and sets its hashes.
+func finishParsing(reader *codec.Reader, signed *Signed) (*Signed, error) {
+	if err := readSignature(reader); err != nil {
+		return nil, err
+	}
+	signed.ContentHash = sha256.Sum256(signed.Bytes[:len(signed.Bytes)-ed25519.SignatureSize])
 	signed.resultKey = NewResultKey(signed.Account, signed.GetReference())
 	return signed, nil
 }

@@ -128,8 +128,15 @@ func FuzzParse(f *testing.F) {
 	f.Add(signWrite(f, newWrite()).Bytes)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := write.Parse(data)
+		if validationErr := write.Validate(data); (validationErr == nil) != (err == nil) {
+			t.Fatalf("Validate(%x) returned %v, expected %v", data, validationErr, err)
+		}
+		header, headerErr := write.ParseHeader(data)
 		if err != nil {
 			return
+		}
+		if headerErr != nil || header.GetResultKey() != parsed.GetResultKey() || header.PublicKey != parsed.PublicKey {
+			t.Fatalf("the header of %x is %+v with error %v, expected that of %+v", data, header, headerErr, parsed)
 		}
 		privateKey := append(make([]byte, ed25519.SeedSize), parsed.PublicKey[:]...)
 		encoded, err := write.Sign(&parsed.Write, nil, privateKey)

@@ -91,28 +91,47 @@ func (g *Gate) findLimit(now time.Time, data []byte) *limit {
 	return nil
 }
 
-// Admit reports whether a request of encoded writes may be verified and forwarded. It may if any of them
-// could be alone, because a client puts the writes of many accounts in one request.
+// MayAdmit reports whether Admit would accept a request whose signatures have not been checked. It spends no
+// credit, because anyone can put any account's name into a write.
+func (g *Gate) MayAdmit(now time.Time, writes [][]byte) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return !now.Before(g.lastEnd) || g.checkLimits(now, writes)
+}
+
+// Admit reports whether a request of encoded writes, which their accounts have signed, may be forwarded.
 func (g *Gate) Admit(now time.Time, writes [][]byte) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !now.Before(g.lastEnd) {
 		return true
 	}
-	isAdmitted := len(writes) == 0 || slices.ContainsFunc(writes, func(data []byte) bool {
-		applied := g.findLimit(now, data)
-		return applied == nil || applied.credit > 0 || now.Sub(applied.lastAdmission) >= probeInterval
-	})
+	if !g.checkLimits(now, writes) {
+		return false
+	}
 	for _, data := range writes {
 		switch applied := g.findLimit(now, data); {
 		case applied == nil:
-		case !isAdmitted:
-			// Ending while the demand exceeds the credit would let the whole overload in at once.
-			g.prolong(now, applied)
 		case now.Sub(applied.lastAdmission) >= probeInterval:
 			applied.credit, applied.lastAdmission = max(applied.credit, 0)-1, now
 		default:
 			applied.credit, applied.lastAdmission = applied.credit-1, now
+		}
+	}
+	return true
+}
+
+// checkLimits reports whether any of writes could be admitted alone. That admits all, because a client puts
+// the writes of many accounts in one request.
+func (g *Gate) checkLimits(now time.Time, writes [][]byte) bool {
+	isAdmitted := len(writes) == 0 || slices.ContainsFunc(writes, func(data []byte) bool {
+		applied := g.findLimit(now, data)
+		return applied == nil || applied.credit > 0 || now.Sub(applied.lastAdmission) >= probeInterval
+	})
+	if !isAdmitted {
+		// Ending while the demand exceeds the credit would let the whole overload in at once.
+		for _, data := range writes {
+			g.prolong(now, g.findLimit(now, data))
 		}
 	}
 	return isAdmitted

@@ -128,3 +128,15 @@ func TestFloodingAccountLimitsNoOtherAccount(t *testing.T) {
 		}
 	}
 }
+
+func TestUnverifiedWritesSpendNoCredit(t *testing.T) {
+	gate, now, writes := &Gate{}, time.Unix(1e9, 0), encodeWrites("ann")
+	gate.AddRefusal(now, nil, false)
+	if gate.MayAdmit(now, writes) {
+		t.Fatal("a request passed the limit without credit")
+	}
+	gate.AddResults(now, writes)
+	if !gate.MayAdmit(now, encodeWrites(listNames("ann/", 1000)...)) || !gate.Admit(now, writes) {
+		t.Error("a request was refused, expected the credit of one result to remain for the verified write")
+	}
+}

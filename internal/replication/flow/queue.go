@@ -141,20 +141,25 @@ func (q *Queue) getStallCredit(now time.Time) time.Duration {
 }
 
 // Add queues the writes of a request, which it retains, and refuses those for which it has no memory.
-func (q *Queue) Add(now time.Time, origin Origin, writes [][]byte) []Refusal {
-	return q.addRequest(&request{origin: origin, arrival: now}, writes)
+// The writes at unauthorizedIndexes have a key that their account lacks. Anyone can sign those, so they count
+// together as one account, and not toward the accounts that they name.
+func (q *Queue) Add(now time.Time, origin Origin, writes [][]byte, unauthorizedIndexes ...int) []Refusal {
+	return q.addRequest(&request{origin: origin, arrival: now}, writes, unauthorizedIndexes)
 }
 
 // AddDeferred queues the writes that did not fit the work limit of their block, ahead of their class.
 // No refusal names them, so the retry of a client replaces one that is dropped.
 func (q *Queue) AddDeferred(now time.Time, writes [][]byte) {
-	q.addRequest(&request{arrival: now, isDeferred: true}, writes)
+	q.addRequest(&request{arrival: now, isDeferred: true}, writes, nil)
 }
 
-func (q *Queue) addRequest(from *request, writes [][]byte) (refusals []Refusal) {
+func (q *Queue) addRequest(from *request, writes [][]byte, unauthorizedIndexes []int) (refusals []Refusal) {
 	entries := make([]entry, len(writes))
 	for index, data := range writes {
 		entries[index] = entry{data: data, hash: maphash.Bytes(q.seed, data), accountHash: maphash.Bytes(q.seed, write.PeekAccount(data)), request: from, index: index}
+	}
+	for _, index := range unauthorizedIndexes {
+		entries[index].accountHash = maphash.Bytes(q.seed, nil) // No account has an empty name.
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

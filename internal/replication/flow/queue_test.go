@@ -359,3 +359,14 @@ func BenchmarkQueue(b *testing.B) {
 		})
 	}
 }
+
+func TestUnauthorizedWritesAreNoBacklogOfTheAccountThatTheyName(t *testing.T) {
+	d, forged := newQueueDriver(), listNames("ann/forged", 4*backlogBytes/testWriteBytes)
+	var indexes []int
+	for index := range forged {
+		indexes = append(indexes, index)
+	}
+	d.Add(d.now, Origin{}, encodeWrites(forged...), indexes...)
+	d.addRequest("ann/1")
+	d.requireBlock(t, 0, 1, "ann/1")
+}
