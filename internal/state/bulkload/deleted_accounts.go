@@ -69,6 +69,7 @@ func (d *derivation) listDeletedOwners(t *table, output *extsort.Sorter) error {
 	if t.OwnerField == nil {
 		return nil
 	}
+	defer d.startPass()()
 	accounts := d.newCursor(d.tables[d.schema.Accounts.Number])
 	for getDeletion(accounts) != write.DeletionDone {
 		if !accounts.readNext() {

@@ -57,7 +57,9 @@ type derivation struct {
 	pool    *extsort.Pool
 	tables  []*table
 	consume func(derivedTree) error
-	now     time.Time
+	// passSlots holds one token for each running pass; see startPass.
+	passSlots chan struct{}
+	now       time.Time
 	// stored is the state that Check compares with, or nil.
 	stored         TreeSource
 	onDeletedOwner func(owner string)
@@ -75,7 +77,7 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	defer cancel(nil)
 	d := &derivation{
 		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, stored: options.stored, onProgress: options.OnProgress, onDeletedOwner: options.OnDeletedOwner,
-		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)),
+		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)), passSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	for _, collection := range dataSchema.Collections {
 		t := &table{Collection: collection, documents: d.pool.NewSorter(), embedded: d.pool.NewSorter(), pins: d.pool.NewSorter(), pinTiers: d.pool.NewSorter()}
@@ -118,6 +120,13 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	return d.documentCount.Load(), err
 }
 
+// startPass waits until fewer passes run than there are cores, so that the memory of their writers and iterators does not grow with the
+// number of trees. A pass must not wait for another before it calls endPass.
+func (d *derivation) startPass() (endPass func()) {
+	d.passSlots <- struct{}{}
+	return func() { <-d.passSlots }
+}
+
 // runEach calls run for all items concurrently, and returns the first error.
 func runEach[T any](items []T, run func(T) error) error {
 	var group errgroup.Group
@@ -142,11 +151,12 @@ func (d *derivation) addProgress(step Progress) error {
 
 // readShard validates the documents of a shard and adds them to their tables.
 func (d *derivation) readShard(shardIndex int, shard Shard) error {
-	writers := make([]*extsort.Writer, len(d.tables))
+	sorters := make([]*extsort.Sorter, len(d.tables))
 	for number, t := range d.tables {
-		writers[number] = t.documents.NewWriter()
-		defer writers[number].Close()
+		sorters[number] = t.documents
 	}
+	writer := d.pool.NewWriter(sorters...)
+	defer writer.Close()
 	var (
 		step     Progress
 		values   []schema.Value
@@ -171,7 +181,7 @@ func (d *derivation) readShard(shardIndex int, shard Shard) error {
 			return fmt.Errorf("document with key %q of collection %q: %w", document.Key, collection.Name, err)
 		}
 		key, sequence = binary.BigEndian.AppendUint64(append(key[:0], document.Key...), sequence), sequence+1
-		writers[collection.Number].Add(key, document.Body)
+		writer.AddTo(collection.Number, key, document.Body)
 		step.DocumentsRead++
 		step.EntriesEstimated += int64(len(collection.Indexes))
 		if step.DocumentsRead == progressInterval {

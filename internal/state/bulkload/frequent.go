@@ -20,14 +20,11 @@ type copyCollector struct {
 	copyWriter, tiersWriter *extsort.Writer
 }
 
-// newCopyCollector waits until the referrers of the documents of t are counted.
-func (d *derivation) newCopyCollector(t *table) (*copyCollector, error) {
-	if err := runEach(t.PinnedBy, func(pin *schema.Pin) error { return d.tables[pin.Collection.Number].awaitPins() }); err != nil {
-		return nil, err
-	}
+// newCopyCollector requires that t.pinTiers is complete.
+func (d *derivation) newCopyCollector(t *table) *copyCollector {
 	c := &copyCollector{collection: t.Collection, pinTiers: t.pinTiers.Iterate(), copies: d.pool.NewSorter(), tiers: d.pool.NewSorter()}
 	c.copyWriter, c.tiersWriter = c.copies.NewWriter(), c.tiers.NewWriter()
-	return c, nil
+	return c
 }
 
 func (c *copyCollector) addEntry(key []byte, parts [][]byte, stripped []byte) {

@@ -15,23 +15,21 @@ import (
 // trie.Value.AppendStripped.
 type strippedEntries func(visit func(key, stripped []byte) error) error
 
-// openJoinedCursor waits for the joins of a table, and returns a cursor over its complete entries.
-func (d *derivation) openJoinedCursor(t *table) (*cursor, error) {
-	if err := runEach([]func() error{t.awaitEmbedded, t.awaitPins}, func(await func() error) error { return await() }); err != nil {
-		return nil, err
-	}
-	return d.newCursor(t, t.embedded, t.pins), nil
+// awaitJoins waits until t.embedded and t.pins are complete.
+func (t *table) awaitJoins() error {
+	return runEach([]func() error{t.awaitEmbedded, t.awaitPins}, func(await func() error) error { return await() })
 }
 
 func (d *derivation) derivePrimaryIndex(t *table) error {
-	documents, err := d.openJoinedCursor(t)
-	if err != nil {
+	if err := t.awaitJoins(); err != nil {
 		return err
 	}
-	copies, err := d.newCopyCollector(t)
-	if err != nil {
+	// The pins that target t count the referrers of its documents.
+	if err := runEach(t.PinnedBy, func(pin *schema.Pin) error { return d.tables[pin.Collection.Number].awaitPins() }); err != nil {
 		return err
 	}
+	defer d.startPass()()
+	documents, copies := d.newCursor(t, t.embedded, t.pins), d.newCopyCollector(t)
 	return d.consumeCopies(copies, d.consumeIndex(t.Primary(), func(visit func(key, stripped []byte) error) error {
 		var stripped []byte
 		for documents.readNext() {
@@ -48,11 +46,11 @@ func (d *derivation) derivePrimaryIndex(t *table) error {
 
 func (d *derivation) deriveSecondaryIndexes(t *table) error {
 	return runEach(t.Indexes[1:], func(index *schema.Index) error {
-		documents, err := d.openJoinedCursor(t)
-		if err != nil {
+		if err := t.awaitJoins(); err != nil {
 			return err
 		}
-		entries := d.pool.NewSorter()
+		defer d.startPass()()
+		documents, entries := d.newCursor(t, t.embedded, t.pins), d.pool.NewSorter()
 		defer entries.Close()
 		writer := entries.NewWriter()
 		var keys [][]byte

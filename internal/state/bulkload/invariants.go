@@ -29,6 +29,7 @@ func (d *derivation) checkBlockTime(collection *schema.Collection, values []sche
 // checkTombstones checks that no document of t has a tombstone. A tombstone holds only the hash of a
 // key, so it sorts the hashes of all keys, unless t has no tombstone.
 func (d *derivation) checkTombstones(t *table) error {
+	defer d.startPass()()
 	tombstones := d.newCursor(d.tables[d.schema.Tombstones.Number])
 	prefix := schema.String.AppendComponent(nil, schema.Value(t.Name))
 	if tombstones.skipTo(prefix); !bytes.HasPrefix(tombstones.key, prefix) {

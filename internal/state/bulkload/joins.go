@@ -13,6 +13,7 @@ import (
 
 // deriveEmbedded adds one embedded value of each referenced document to its table.
 func (d *derivation) deriveEmbedded(embedded *schema.Embedded) error {
+	defer d.startPass()()
 	output := d.tables[embedded.Collection.Number].embedded.NewWriter()
 	defer output.Close()
 	references := d.pool.NewSorter()
@@ -57,6 +58,7 @@ func (d *derivation) deriveDanglingCounts(t *table) error {
 		if !embedded.IsCount {
 			return nil
 		}
+		defer d.startPass()()
 		return d.consume(derivedTree{name: embedded.GetCountsTree(), kind: trie.Plain, visitEntries: func(visit func([]byte, trie.Value) error) error {
 			targets := d.newCursor(t)
 			err := visitSorted(t.embedded)(func(key, part []byte) error {
@@ -75,33 +77,36 @@ func (d *derivation) deriveDanglingCounts(t *table) error {
 type referrerSet struct {
 	pin    *schema.Pin
 	sorter *extsort.Sorter
-	writer *extsort.Writer
 }
 
 // referrerSets holds the sets of the pins that have one parent.
 type referrerSets struct {
-	sets                  []referrerSet
+	sets []referrerSet
+	// writer has the sorter of each of sets.
+	writer                *extsort.Writer
 	targetKey, reverseKey []byte
 }
 
 func (d *derivation) newReferrerSets(t *table, parent *schema.Pin) *referrerSets {
 	result := new(referrerSets)
+	var sorters []*extsort.Sorter
 	for _, pin := range t.Pins {
 		if pin.Parent == parent {
 			sorter := d.pool.NewSorter()
-			result.sets = append(result.sets, referrerSet{pin, sorter, sorter.NewWriter()})
+			result.sets, sorters = append(result.sets, referrerSet{pin, sorter}), append(sorters, sorter)
 		}
 	}
+	result.writer = d.pool.NewWriter(sorters...)
 	return result
 }
 
 // addReferrer adds a referrer to each set for which holder, the document with the pins' fields, has a reference.
 func (r *referrerSets) addReferrer(referrer, holder []schema.Value) {
-	for _, set := range r.sets {
+	for index, set := range r.sets {
 		if reference := holder[set.pin.Field.Number]; reference != nil {
 			r.targetKey = set.pin.Field.Type.AppendComponent(r.targetKey[:0], reference)
 			r.reverseKey = set.pin.AppendReverseKey(r.reverseKey[:0], r.targetKey, referrer)
-			set.writer.Add(r.reverseKey, referrer[set.pin.Collection.PinOrder.Number])
+			r.writer.AddTo(index, r.reverseKey, referrer[set.pin.Collection.PinOrder.Number])
 		}
 	}
 }
@@ -111,17 +116,19 @@ func (d *derivation) derivePins(t *table) error {
 	if len(t.Pins) == 0 {
 		return nil
 	}
+	endPass := d.startPass()
 	referrers, documents := d.newReferrerSets(t, nil), d.newCursor(t)
 	for documents.readNextValues() {
 		referrers.addReferrer(documents.values, documents.values)
 	}
+	referrers.writer.Close()
+	endPass()
 	return d.resolveSets(referrers, documents.getError())
 }
 
 // resolveSets pins the targets of each set, unless filling the sets failed with fillErr, and closes them.
 func (d *derivation) resolveSets(referrers *referrerSets, fillErr error) error {
 	for _, set := range referrers.sets {
-		set.writer.Close()
 		defer set.sorter.Close()
 	}
 	if fillErr != nil {
@@ -139,6 +146,7 @@ func (d *derivation) resolveSets(referrers *referrerSets, fillErr error) error {
 }
 
 func (d *derivation) consumeReverseTree(set referrerSet) error {
+	defer d.startPass()()
 	return d.consume(derivedTree{name: set.pin.ReverseTree, kind: trie.Plain, visitEntries: func(visit func([]byte, trie.Value) error) error {
 		return visitSorted(set.sorter)(func(key, _ []byte) error { return visit(key, nil) })
 	}})
@@ -155,6 +163,8 @@ func (d *derivation) pinTargets(set referrerSet, children *referrerSets) error {
 	if err := targetTable.awaitEmbedded(); err != nil {
 		return err
 	}
+	defer d.startPass()()
+	defer children.writer.Close()
 	output := d.tables[pin.Collection.Number].pins.NewWriter()
 	defer output.Close()
 	tiers := targetTable.pinTiers.NewWriter()

@@ -23,7 +23,7 @@ type Iterator struct {
 func (s *Sorter) Iterate() *Iterator {
 	iterator := &Iterator{err: s.flushes.Wait()}
 	for _, run := range s.runs {
-		reader := &runReader{input: bufio.NewReaderSize(io.NewSectionReader(s.file, run.offset, run.length), runBufferBytes)}
+		reader := &runReader{input: bufio.NewReaderSize(io.NewSectionReader(s.file, run.offset, run.length), int(min(run.length, runBufferBytes)))}
 		iterator.err = errors.Join(iterator.err, reader.readRecord())
 		iterator.readers = append(iterator.readers, reader)
 	}

@@ -13,7 +13,9 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -67,10 +69,11 @@ func (s *Sorter) Close() {
 	}
 }
 
-// Writer adds records to a sorter from one goroutine. Iterate reports its errors.
+// Writer adds records to one or more sorters from one goroutine, through one buffer. Iterate reports its errors.
 type Writer struct {
-	sorter *Sorter
-	buffer *buffer
+	pool    *Pool
+	sorters []*Sorter
+	buffer  *buffer
 }
 
 type buffer struct {
@@ -80,51 +83,68 @@ type buffer struct {
 
 type bufferedRecord struct {
 	// abbreviation is the first 16 bytes of the key, which decide most comparisons.
-	abbreviation                 [2]uint64
-	offset, keyBytes, valueBytes uint32
+	abbreviation                              [2]uint64
+	offset, keyBytes, valueBytes, sorterIndex uint32
 }
 
 const bufferedRecordBytes = 32
 
 // NewWriter returns a writer, which the caller closes before the sorter is read.
-func (s *Sorter) NewWriter() *Writer { return &Writer{sorter: s} }
+func (s *Sorter) NewWriter() *Writer { return s.pool.NewWriter(s) }
 
-// Add copies one record into the sorter.
-func (w *Writer) Add(key, value []byte) {
+// NewWriter returns a writer for several sorters of p, whose memory does not grow with their number.
+func (p *Pool) NewWriter(sorters ...*Sorter) *Writer { return &Writer{pool: p, sorters: sorters} }
+
+// Add copies one record into the first sorter.
+func (w *Writer) Add(key, value []byte) { w.AddTo(0, key, value) }
+
+// AddTo copies one record into the sorter with this index.
+func (w *Writer) AddTo(sorterIndex int, key, value []byte) {
 	if w.buffer == nil {
-		w.buffer = w.sorter.pool.buffers.Get().(*buffer)
+		w.buffer = w.pool.buffers.Get().(*buffer)
 	}
 	b := w.buffer
 	var padded [16]byte
 	copy(padded[:], key)
 	abbreviation := [2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
-	b.records = append(b.records, bufferedRecord{abbreviation, uint32(len(b.data)), uint32(len(key)), uint32(len(value))})
+	b.records = append(b.records, bufferedRecord{abbreviation, uint32(len(b.data)), uint32(len(key)), uint32(len(value)), uint32(sorterIndex)})
 	b.data = append(append(b.data, key...), value...)
-	if len(b.data)+bufferedRecordBytes*len(b.records) >= w.sorter.pool.bufferBytes {
+	if len(b.data)+bufferedRecordBytes*len(b.records) >= w.pool.bufferBytes {
 		w.Close()
 	}
 }
 
-// Close hands the buffered records to the sorter.
+// Close hands the buffered records to their sorters.
 func (w *Writer) Close() {
-	b, pool := w.buffer, w.sorter.pool
+	b, pool := w.buffer, w.pool
 	if b == nil {
 		return
 	}
 	w.buffer = nil
 	pool.sortSlots <- struct{}{}
-	w.sorter.flushes.Go(func() error {
-		defer func() {
-			b.data, b.records = b.data[:0], b.records[:0]
-			pool.buffers.Put(b)
-			<-pool.sortSlots
-		}()
-		b.sortRecords()
-		if err := w.sorter.appendRun(b); err != nil {
-			return fmt.Errorf("write a sorted run in %s: %w", pool.directory, err)
-		}
-		return nil
-	})
+	slices.SortFunc(b.records, func(x, y bufferedRecord) int { return cmp.Compare(x.sorterIndex, y.sorterIndex) })
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(len(b.records)))
+	for rest := b.records; len(rest) > 0; {
+		sorterIndex := rest[0].sorterIndex
+		count := sort.Search(len(rest), func(index int) bool { return rest[index].sorterIndex > sorterIndex })
+		sorter, part := w.sorters[sorterIndex], &buffer{b.data, rest[:count]}
+		rest = rest[count:]
+		sorter.flushes.Go(func() error {
+			defer func() {
+				if remainingCount.Add(-int64(count)) == 0 {
+					b.data, b.records = b.data[:0], b.records[:0]
+					pool.buffers.Put(b)
+					<-pool.sortSlots
+				}
+			}()
+			part.sortRecords()
+			if err := sorter.appendRun(part); err != nil {
+				return fmt.Errorf("write a sorted run in %s: %w", pool.directory, err)
+			}
+			return nil
+		})
+	}
 }
 
 func (b *buffer) getKey(record *bufferedRecord) []byte {

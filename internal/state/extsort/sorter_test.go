@@ -63,3 +63,25 @@ func TestIteratorReportsAWriteError(t *testing.T) {
 		t.Fatal("the iterator of a sorter without a directory reports no error")
 	}
 }
+
+func TestWriterKeepsTheRecordsOfItsSortersApart(t *testing.T) {
+	pool, random := extsort.NewPool(t.TempDir(), 4096), rand.New(rand.NewPCG(1, 1))
+	sorters, expected := []*extsort.Sorter{pool.NewSorter(), pool.NewSorter(), pool.NewSorter(), pool.NewSorter()}, make([][]string, 4)
+	writer := pool.NewWriter(sorters...)
+	for range 5000 {
+		index, key := []int{0, 0, 1, 3}[random.IntN(4)], fmt.Sprint(random.IntN(1000))
+		writer.AddTo(index, []byte(key), nil)
+		expected[index] = append(expected[index], key)
+	}
+	writer.Close()
+	for index, sorter := range sorters {
+		var actual []string
+		iterator := sorter.Iterate()
+		for ; iterator.IsValid(); iterator.Next() {
+			actual = append(actual, string(iterator.Key()))
+		}
+		if sorter.Close(); iterator.Err() != nil || !slices.Equal(actual, slices.Sorted(slices.Values(expected[index]))) {
+			t.Errorf("sorter %d has %d of %d keys, error %v, or their order differs", index, len(actual), len(expected[index]), iterator.Err())
+		}
+	}
+}
