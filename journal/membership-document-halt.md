@@ -1,11 +1,14 @@
 # A membership document above 1 MiB stopped every replica
 
-**Found** while [listing the errors of a commit](execution-errors.md), and confirmed by the test below, which on bbfbd88 fails with `part 1 has 1048577 bytes`.
+**Found** while [listing the errors of a commit](execution-errors.md), and at the same time by an independent test of the core, which halted a cluster with about 1,425
+additions and removals of non-voters.
 
-**Cause.** The document lists every change and is one part of a leaf. Nothing bounded it, so an admin reached the limit with long addresses, or with roughly 2,000 changes (calculated).
+**Cause.** The document lists every change, at about 735 bytes each, and is one part of a leaf. Nothing bounded it, and the commit failed.
 
-**Fix.** Such a change is `invalid_membership`, under every rules version, because the old code could never commit it. Its work is still charged.
+**Fix.** Such a change is `invalid_membership`, under every rules version, because the old code could never commit it. Its work is still charged. So that a cluster does
+not lose the means to remove a voter without notice, `member add` stops 128 KiB earlier and names the limit.
 
-**Cost.** The number of changes in the life of a cluster stays bounded by that size.
+**Cost.** The number of changes in the life of a cluster stays bounded, and only a new cluster from a backup starts a new list. I designed a document in several leaves, with
+a summary in the first for installed clients, and did not build it: it only multiplies the limit, applying the list takes quadratic time, and a state sync proves the members from that one leaf.
 
-**Test.** `TestMembershipDocumentAboveThePartLimitIsRejected`.
+**Tests.** `TestMembershipDocumentAboveThePartLimitIsRejected` and `TestAdditionsLeaveSpaceForRemovals`.

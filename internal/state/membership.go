@@ -46,7 +46,11 @@ func (e *execution) changeMembership(operation *write.Operation) *rejection {
 	if !operation.Condition.Holds(stored) {
 		return rejectf(write.ConditionFailed, "the condition on the membership does not hold")
 	}
-	next, err := e.options.ChangeMembership(stored, operation.Body)
+	request := operation.Body
+	if e.rules == RulesVersion1 {
+		request = keepVersion1Keys(request)
+	}
+	next, err := e.options.ChangeMembership(stored, request)
 	if err != nil {
 		return &rejection{write.InvalidMembership, err}
 	}

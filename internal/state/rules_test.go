@@ -3,6 +3,7 @@ package state_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -77,6 +78,20 @@ func TestRulesVersion1GivesTheRootsOfItsRelease(t *testing.T) {
 	} {
 		if root := runVersion1History(t, seed); root != expected {
 			t.Errorf("seed %d: root starts with %s, expected %s", seed, root, expected)
+		}
+	}
+}
+
+func TestRulesVersion1IgnoresTheReplacementInAMembershipChange(t *testing.T) {
+	const promotion = `{"version":1,"changes":[{"member":{"index":4,"role":"voter"},"quorum":3}]}`
+	replacement := strings.Replace(promotion, `"quorum":3`, `"quorum":3,"replaces":3`, 1)
+	for rules, expected := range map[state.RulesVersion]string{state.RulesVersion1: promotion, state.RulesVersion2: replacement} {
+		f := newDefaultFixture(t)
+		f.restartMachine(state.Options{ChangeMembership: func(_, request []byte) ([]byte, error) { return request, nil }})
+		f.rules = rules
+		effects := f.executeBlock(f.signWrite("admin", write.Operation{Kind: write.SetMembership, Body: []byte(replacement)}))
+		if string(effects.Membership) != expected {
+			t.Errorf("rules version %d applied %s, expected %s", rules, effects.Membership, expected)
 		}
 	}
 }
