@@ -19,3 +19,4 @@ beyond the rate for unauthorized writes is no longer checked, so an invalid one 
 **Tests.** `TestIntakeMemoryFollowsTheSizeOfARequest`, `TestRequestEndsAtItsFirstInvalidSignature`, `TestInvalidSignaturesDoNotFillTheLimitOfUnverifiedWrites`,
 and `TestFloodOfOneKeyLosesItsOwnRequestsAndGetsAnEqualShare`, which replaces `TestIntakeRefusesWritesBeyondItsLimit`. With one replica of 512 MiB on 3 cores,
 under each of the floods and under one by an account, a `put` took at most 0.4 s and the process at most 282 MiB.
+Before, validly signed writes without an account took it to 2,284 MiB, and small writes with invalid signatures delayed a `put` by 8 s. One run each.

@@ -3,7 +3,9 @@ package server
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -16,26 +18,38 @@ const (
 	stallTimeout       = time.Second
 )
 
-// budget divides a fixed amount of memory among requests, so that a large or slow one cannot
-// take the share of a smaller one. See journal/overload-control.md.
+// budget divides a fixed amount of memory among requests, so that those of one size cannot
+// take the share of others. See journal/overload-control.md.
 //
 // Invariants:
 //   - The reservations in holders have at most capacity bytes, and at most maxBuildCount are builds.
-//   - Waiters are served smallest first, and in their order of arrival within one size.
+//   - The next waiter is from the sizeClass that would then hold the fewest bytes, and the oldest of that class.
 //   - A waiter that does not fit evicts transfers that have stalled or are at least twice its size,
 //     largest first, and only if that makes it fit. So transfers of similar size never evict each other
 //     while they progress.
+//   - Partial reservations have at most half of capacity, so uploads never all wait for each other.
 type budget struct {
 	capacity      int64
 	maxBuildCount int
 
-	mutex     sync.Mutex
-	holders   map[*reservation]struct{}
-	waiters   []*reservation // in ascending order of byteCount
+	mutex   sync.Mutex
+	holders map[*reservation]struct{}
+	// classes is indexed by twice the bit length of reservation.totalBytes, plus 1 for a build.
+	classes   [2 * (bits.UintSize + 1)]sizeClass
 	usedBytes int64
+	// partialBytes is the size of the partial holders and waiters.
+	partialBytes int64
 	// buildCount of the holders are builds, with buildBytes in total.
 	buildCount int
 	buildBytes int64
+}
+
+// sizeClass has the builds with their responses, or the other transfers, whose sizes are within one power of two.
+type sizeClass struct {
+	waiters   []*reservation // in order of arrival
+	heldBytes int64
+	// bypassedBytes is the size of the builds that have started while the first waiter, a build, waited.
+	bypassedBytes int64
 }
 
 // usage is what a request does with its reservation.
@@ -46,14 +60,19 @@ const (
 	transferUsage usage = iota
 	// buildUsage builds a large response, which also takes a processor.
 	buildUsage
-	// writeUsage holds a body while its writes wait for a block.
+	// writeUsage holds a body that waits for the replica: for a block, or for the memory of its next part.
 	writeUsage
 )
 
 // reservation is a share of a budget, whose mutex guards its fields.
 type reservation struct {
-	budget       *budget
-	byteCount    int64
+	budget *budget
+	class  *sizeClass
+	// totalBytes is the size of the whole transfer, as far as it is known, and arrival the time of its start.
+	byteCount, totalBytes int64
+	arrival               time.Time
+	// isPartial means that an upload may need more than byteCount.
+	isPartial    bool
 	usage        usage
 	progressTime time.Time
 	// evict ends the request, which then frees its memory. It must not block.
@@ -68,11 +87,47 @@ func newBudget(capacity int64, maxBuildCount int) *budget {
 // reserve waits for byteCount bytes until deadline or the end of ctx, and otherwise returns an
 // *api.Refusal. With a deadline in the past it does not block.
 func (b *budget) reserve(ctx context.Context, deadline time.Time, byteCount int, purpose usage, evict func()) (*reservation, error) {
-	r := &reservation{budget: b, byteCount: int64(byteCount), usage: purpose, evict: evict, granted: make(chan struct{})}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	index, _ := slices.BinarySearchFunc(b.waiters, r.byteCount+1, func(waiter *reservation, byteCount int64) int { return cmp.Compare(waiter.byteCount, byteCount) })
-	b.waiters = slices.Insert(b.waiters, index, r)
+	return b.waitForGrant(ctx, deadline, &reservation{byteCount: int64(byteCount), totalBytes: int64(byteCount), arrival: time.Now(), usage: purpose, evict: evict})
+}
+
+// upload describes a body whose memory is reserved as it arrives.
+type upload struct {
+	arrival time.Time
+	// maxBytes is the declared length if isLengthKnown, and otherwise the limit.
+	maxBytes      int
+	isLengthKnown bool
+	evict         func()
+}
+
+// reserveUpload is reserve for the first byteCount bytes of body. If partial reservations have used up
+// their share, it reserves body.maxBytes instead.
+func (b *budget) reserveUpload(ctx context.Context, deadline time.Time, byteCount int, body *upload) (*reservation, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	r := &reservation{byteCount: int64(body.maxBytes), totalBytes: int64(body.maxBytes), arrival: body.arrival, usage: transferUsage, evict: body.evict}
+	if byteCount < body.maxBytes {
+		b.evictTransfers(b.partialBytes+int64(byteCount)-b.capacity/2, func(holder *reservation) bool { return holder.isPartial && holder.hasStalled() })
+		if r.isPartial = b.partialBytes+int64(byteCount) <= b.capacity/2; r.isPartial {
+			r.byteCount, b.partialBytes = int64(byteCount), b.partialBytes+int64(byteCount)
+		}
+	}
+	if !body.isLengthKnown {
+		r.totalBytes = r.byteCount
+	}
+	return b.waitForGrant(ctx, deadline, r)
+}
+
+// waitForGrant needs the mutex, and releases it while it waits.
+func (b *budget) waitForGrant(ctx context.Context, deadline time.Time, r *reservation) (*reservation, error) {
+	classIndex := 2 * bits.Len64(uint64(r.totalBytes))
+	if r.usage == buildUsage {
+		classIndex++
+	}
+	r.budget, r.class, r.granted = b, &b.classes[classIndex], make(chan struct{})
+	index := sort.Search(len(r.class.waiters), func(index int) bool { return r.class.waiters[index].arrival.After(r.arrival) })
+	r.class.waiters = slices.Insert(r.class.waiters, index, r)
 	for {
 		b.grantWaiters()
 		if !r.progressTime.IsZero() {
@@ -80,8 +135,10 @@ func (b *budget) reserve(ctx context.Context, deadline time.Time, byteCount int,
 		}
 		remaining := time.Until(deadline)
 		if remaining <= 0 || ctx.Err() != nil {
-			b.waiters = slices.DeleteFunc(b.waiters, func(waiter *reservation) bool { return waiter == r })
-			return nil, api.Refusef(api.Overloaded, "the replica has no capacity for another request or response of up to %d bytes", byteCount)
+			r.class.waiters = slices.DeleteFunc(r.class.waiters, func(waiter *reservation) bool { return waiter == r })
+			b.endPartial(r)
+			b.grantWaiters()
+			return nil, api.Refusef(api.Overloaded, "the replica has no capacity for another request or response of up to %d bytes", r.totalBytes)
 		}
 		b.mutex.Unlock()
 		select {
@@ -94,32 +151,64 @@ func (b *budget) reserve(ctx context.Context, deadline time.Time, byteCount int,
 }
 
 func (b *budget) grantWaiters() {
-	for index := 0; index < len(b.waiters); {
-		waiter := b.waiters[index]
-		if waiter.usage == buildUsage && b.buildCount == b.maxBuildCount {
-			index++
-			continue
-		}
+	for waiter := b.selectWaiter(); waiter != nil; waiter = b.selectWaiter() {
 		// A build soon shrinks to its response, so its bytes are no reason to evict.
-		b.evictTransfers(b.usedBytes-b.buildBytes+waiter.byteCount-b.capacity, waiter.byteCount)
+		b.evictTransfers(b.usedBytes-b.buildBytes+waiter.byteCount-b.capacity, func(holder *reservation) bool {
+			return holder.byteCount >= 2*waiter.totalBytes || holder.hasStalled()
+		})
 		if b.usedBytes+waiter.byteCount > b.capacity {
 			return
 		}
-		b.waiters = slices.Delete(b.waiters, index, index+1)
+		waiter.class.waiters = slices.Delete(waiter.class.waiters, 0, 1)
+		if waiter.usage == buildUsage {
+			b.recordBuild(waiter)
+		}
 		b.addHolder(waiter)
 		close(waiter.granted)
 	}
 }
 
-// evictTransfers frees missingBytes for a waiter of waiterBytes, or frees nothing.
-func (b *budget) evictTransfers(missingBytes, waiterBytes int64) {
+// selectWaiter returns nil if no waiter can be next. A build that fits gains priority from those that have
+// bypassed it, so a flood of smaller builds does not keep it from the processors.
+func (b *budget) selectWaiter() (selected *reservation) {
+	var minBytes int64
+	for index := range b.classes {
+		class := &b.classes[index]
+		if len(class.waiters) == 0 || class.waiters[0].usage == buildUsage && b.buildCount == b.maxBuildCount {
+			continue
+		}
+		first := class.waiters[0]
+		shareBytes := class.heldBytes + first.byteCount
+		if b.usedBytes+first.byteCount <= b.capacity {
+			shareBytes -= class.bypassedBytes
+		}
+		if selected == nil || shareBytes < minBytes {
+			selected, minBytes = first, shareBytes
+		}
+	}
+	return selected
+}
+
+// recordBuild updates bypassedBytes for the start of a build.
+func (b *budget) recordBuild(started *reservation) {
+	for index := 1; index < len(b.classes); index += 2 {
+		if class := &b.classes[index]; class == started.class || len(class.waiters) == 0 {
+			class.bypassedBytes = 0
+		} else {
+			class.bypassedBytes += started.byteCount
+		}
+	}
+}
+
+// evictTransfers frees missingBytes from the transfers that are isEvictable, or frees nothing.
+func (b *budget) evictTransfers(missingBytes int64, isEvictable func(*reservation) bool) {
 	if missingBytes <= 0 {
 		return
 	}
 	var victims []*reservation
-	evictableBytes, stallTime := int64(0), time.Now().Add(-stallTimeout)
+	var evictableBytes int64
 	for holder := range b.holders {
-		if holder.usage == transferUsage && (holder.byteCount >= 2*waiterBytes || holder.progressTime.Before(stallTime)) {
+		if holder.usage == transferUsage && isEvictable(holder) {
 			victims, evictableBytes = append(victims, holder), evictableBytes+holder.byteCount
 		}
 	}
@@ -132,12 +221,14 @@ func (b *budget) evictTransfers(missingBytes, waiterBytes int64) {
 	for ; missingBytes > 0; victims = victims[1:] {
 		missingBytes -= victims[0].byteCount
 		b.removeHolder(victims[0])
+		b.endPartial(victims[0])
 		victims[0].evict()
 	}
 }
 
 func (b *budget) addHolder(r *reservation) {
 	b.holders[r], b.usedBytes, r.progressTime = struct{}{}, b.usedBytes+r.byteCount, time.Now()
+	r.class.heldBytes += r.byteCount
 	if r.usage == buildUsage {
 		b.buildCount, b.buildBytes = b.buildCount+1, b.buildBytes+r.byteCount
 	}
@@ -149,11 +240,18 @@ func (b *budget) removeHolder(r *reservation) bool {
 		return false
 	}
 	delete(b.holders, r)
-	b.usedBytes -= r.byteCount
+	b.usedBytes, r.class.heldBytes = b.usedBytes-r.byteCount, r.class.heldBytes-r.byteCount
 	if r.usage == buildUsage {
 		b.buildCount, b.buildBytes = b.buildCount-1, b.buildBytes-r.byteCount
 	}
 	return true
+}
+
+// endPartial accepts any reservation.
+func (b *budget) endPartial(r *reservation) {
+	if r.isPartial {
+		r.isPartial, b.partialBytes = false, b.partialBytes-r.byteCount
+	}
 }
 
 func (b *budget) getUsedBytes() int64 {
@@ -170,11 +268,21 @@ func (r *reservation) shrink(byteCount int, purpose usage) bool {
 	if !r.budget.removeHolder(r) {
 		return false
 	}
+	r.budget.endPartial(r)
 	r.byteCount, r.usage = int64(byteCount), purpose
 	r.budget.addHolder(r)
 	r.budget.grantWaiters()
 	return true
 }
+
+// pauseUpload keeps r from being evicted while its upload waits for more memory.
+func (r *reservation) pauseUpload() {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.usage = writeUsage
+}
+
+func (r *reservation) hasStalled() bool { return time.Since(r.progressTime) > stallTimeout }
 
 // recordProgress notes that transferChunkBytes have moved.
 func (r *reservation) recordProgress() {
@@ -202,6 +310,7 @@ func (r *reservation) release() {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	if r.budget.removeHolder(r) {
+		r.budget.endPartial(r)
 		r.budget.grantWaiters()
 	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -90,11 +91,11 @@ func TestBudgetEvictsAStalledTransferAndKeepsOneThatProgresses(t *testing.T) {
 		s.reserve("stalled", 45, transferUsage)
 		s.reserve("oversized", 50, transferUsage)
 		s.requireEvents("grant progressing", "grant stalled")
-		for range 4 {
+		for range 7 {
 			time.Sleep(stallTimeout * 3 / 4)
 			s.reservations["progressing"].recordProgress()
 		}
-		s.requireEvents() // The eviction would not free enough.
+		s.requireEvents("refuse oversized") // The eviction would not free enough.
 		s.reserve("similar", 45, transferUsage)
 		s.requireEvents("evict stalled", "grant similar")
 	})
@@ -110,5 +111,58 @@ func TestBudgetLimitsBuildsAndWaitsForThemInsteadOfEvicting(t *testing.T) {
 		s.requireEvents("grant download", "grant first build", "grant upload")
 		s.reservations["first build"].shrink(20, transferUsage)
 		s.requireEvents("grant second build", "grant second upload")
+	})
+}
+
+func TestFloodOfSmallerRequestsDoesNotStarveALargerOne(t *testing.T) {
+	runBudgetScenario(t, func(s *budgetScenario) {
+		for index := range 20 {
+			if s.reserve(fmt.Sprint(index), 10, writeUsage); index < 10 {
+				s.requireEvents(fmt.Sprint("grant ", index))
+			}
+		}
+		s.reserve("build", 20, buildUsage)
+		s.reservations["0"].release()
+		s.reservations["1"].release()
+		s.requireEvents("grant build")
+	})
+}
+
+func TestFloodOfSmallerBuildsSharesTheProcessors(t *testing.T) {
+	runBudgetScenario(t, func(s *budgetScenario) {
+		for index := range 10 {
+			s.reserve(fmt.Sprint(index), 10, buildUsage)
+		}
+		s.reserve("large", 35, buildUsage)
+		for _, name := range []string{"0", "1", "2", "3", "large", "4"} {
+			s.requireEvents("grant " + name)
+			s.reservations[name].release()
+		}
+	})
+}
+
+func TestPartialUploadsTakeAtMostHalfOfTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, evictedCount := newBudget(100, 1), 0
+		body := &upload{maxBytes: 40, isLengthKnown: true, evict: func() { evictedCount++ }}
+		reserveUpload := func(expectedBytes int64) *reservation {
+			t.Helper()
+			granted, err := b.reserveUpload(t.Context(), time.Time{}, 25, body)
+			if err != nil || granted.byteCount != expectedBytes {
+				t.Fatalf("the reservation is %+v with error %v, expected %d bytes", granted, err, expectedBytes)
+			}
+			return granted
+		}
+		paused := reserveUpload(25)
+		paused.pauseUpload()
+		stalled := reserveUpload(25)
+		reserveUpload(40).release()
+		time.Sleep(2 * stallTimeout)
+		for _, granted := range []*reservation{reserveUpload(25), stalled, paused} {
+			granted.release()
+		}
+		if evictedCount != 1 || b.partialBytes != 0 || b.usedBytes != 0 {
+			t.Errorf("%d uploads were evicted, and %d partial of %d bytes remain, expected 1 and none", evictedCount, b.partialBytes, b.usedBytes)
+		}
 	})
 }

@@ -109,7 +109,7 @@ func (s *server) submitWrites(r *request) (knownHeight uint64, _ []write.ResultK
 	// The replica retains the writes.
 	if r.bodyReservation == nil {
 		r.body = bytes.Clone(r.body)
-	} else if !r.bodyReservation.shrink(len(r.body), writeUsage) {
+	} else if !r.bodyReservation.shrink(cap(r.body), writeUsage) {
 		return 0, nil, nil, api.Refusef(api.Overloaded, "the body's memory went to a smaller request")
 	}
 	var decoded api.WriteRequest

@@ -28,7 +28,7 @@ type request struct {
 	uri                  fasthttp.URI
 	// route is nil unless the request is a POST to the binary API.
 	route *route
-	// body aliases the reader's buffer if bodyReservation is nil.
+	// body may alias the reader's buffer if bodyReservation is nil.
 	body            []byte
 	bodyReservation *reservation
 	// hasUnreadInput means that the end of the request has not been read, so no other can follow.
@@ -84,60 +84,82 @@ func (r *request) readHeader() error {
 	return nil
 }
 
-// readBody reserves a large body in transfers before it allocates it. An error is an *api.Refusal.
+// readBody reserves a large body in transfers as it arrives. An error is an *api.Refusal.
 func (r *request) readBody(transfers *budget) (err error) {
 	const chunkedLength = -1
-	c, length := r.connection, r.header.ContentLength()
-	isChunked := length == chunkedLength
-	if isChunked {
-		length = api.MaxRequestBytes + 1
-	} else if length > api.MaxRequestBytes {
+	length := r.header.ContentLength()
+	if length > api.MaxRequestBytes {
 		return api.Refusef(api.TooLarge, "the body has %d bytes, expected at most %d", length, api.MaxRequestBytes)
 	}
-	if length > smallBodyBytes {
-		c.leaveLoop()
-		if r.bodyReservation, err = transfers.reserve(c.ctx, r.arrival.Add(maxQueueTimeout), length, transferUsage, c.abort); err != nil {
-			return err
-		}
-		_ = c.socket.SetDeadline(time.Now().Add(readTimeout)) // An error fails the read too.
-	}
 	if bytes.EqualFold(r.header.Peek("Expect"), []byte("100-continue")) {
-		_, _ = io.WriteString(c.stream, "HTTP/1.1 100 Continue\r\n\r\n") // An error fails the read too.
+		_, _ = io.WriteString(r.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // An error fails the read too.
 	}
 	switch {
-	case isChunked:
-		err = r.readChunkedBody()
+	case length == chunkedLength:
+		if err = r.readUpload(transfers, httputil.NewChunkedReader(r.reader), api.MaxRequestBytes+1, false); err == nil {
+			return api.Refusef(api.TooLarge, "the body has more than %d bytes", api.MaxRequestBytes)
+		} else if errors.Is(err, io.EOF) {
+			err = r.header.ReadTrailer(r.reader)
+		}
+		if err == nil && r.bodyReservation != nil {
+			r.bodyReservation.shrink(cap(r.body), transferUsage)
+		}
 	case length > smallBodyBytes:
-		r.body = make([]byte, length)
-		err = r.bodyReservation.transfer(r.body, func(chunk []byte) (int, error) { return io.ReadFull(r.reader, chunk) })
+		err = r.readUpload(transfers, r.reader, length, true)
 	case length > 0:
 		r.body, err = r.reader.Peek(length)
 		_, _ = r.reader.Discard(len(r.body)) // Buffered bytes cannot fail, and stay valid until the next read.
 	}
-	switch {
-	case err != nil:
-		return api.Refusef(api.Unavailable, "the body did not arrive: %v", err)
-	case len(r.body) > api.MaxRequestBytes:
-		return api.Refusef(api.TooLarge, "the body has more than %d bytes", api.MaxRequestBytes)
+	if err == nil {
+		r.hasUnreadInput = false
+		return nil
 	}
-	r.hasUnreadInput = false
+	if _, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
+		return err
+	}
+	return api.Refusef(api.Unavailable, "the body did not arrive: %v", err)
+}
+
+// readUpload reads maxBytes of source into r.body, or returns the error of source or an *api.Refusal. Beyond
+// smallBodyBytes it reserves twice what has arrived, so a client gets memory only by sending bytes.
+func (r *request) readUpload(transfers *budget, source io.Reader, maxBytes int, isLengthKnown bool) error {
+	c := r.connection
+	c.leaveLoop()
+	body := &upload{arrival: r.arrival, maxBytes: maxBytes, isLengthKnown: isLengthKnown, evict: c.abort}
+	var queueTime time.Duration
+	for r.body = make([]byte, 0, smallBodyBytes); len(r.body) < maxBytes; {
+		if len(r.body) == cap(r.body) {
+			start := time.Now()
+			if err := r.growBody(transfers, start.Add(maxQueueTimeout-queueTime), body); err != nil {
+				return err
+			}
+			queueTime += time.Since(start)
+			_ = c.socket.SetDeadline(r.arrival.Add(readTimeout + queueTime)) // An error fails the read too.
+		}
+		chunkEnd := min(cap(r.body), (len(r.body)/transferChunkBytes+1)*transferChunkBytes)
+		count, err := source.Read(r.body[len(r.body):chunkEnd])
+		if r.body = r.body[:len(r.body)+count]; err != nil && len(r.body) < maxBytes {
+			return err
+		}
+		if len(r.body) == chunkEnd && r.bodyReservation != nil {
+			r.bodyReservation.recordProgress()
+		}
+	}
 	return nil
 }
 
-// readChunkedBody reads at most one byte more than api.MaxRequestBytes.
-func (r *request) readChunkedBody() error {
-	source := io.LimitReader(httputil.NewChunkedReader(r.reader), api.MaxRequestBytes+1)
-	for len(r.body) <= api.MaxRequestBytes {
-		chunk, err := io.ReadAll(io.LimitReader(source, transferChunkBytes))
-		if r.body = append(r.body, chunk...); err != nil {
-			return err
-		}
-		if len(chunk) < transferChunkBytes && len(r.body) <= api.MaxRequestBytes {
-			r.bodyReservation.shrink(len(r.body), transferUsage)
-			return r.header.ReadTrailer(r.reader)
-		}
-		r.bodyReservation.recordProgress()
+// growBody moves r.body, which is full, to a larger reservation.
+func (r *request) growBody(transfers *budget, deadline time.Time, body *upload) error {
+	if r.bodyReservation != nil {
+		r.bodyReservation.pauseUpload()
 	}
+	grown, err := transfers.reserveUpload(r.connection.ctx, deadline, 2*len(r.body), body)
+	if err != nil {
+		return err
+	}
+	r.body = append(make([]byte, 0, grown.byteCount), r.body...)
+	r.bodyReservation.release()
+	r.bodyReservation = grown
 	return nil
 }
 

@@ -105,6 +105,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	for len(buffer) > 0 {
 		if s.state.Swap(ownedState) == notifiedState || !s.isDrained {
 			count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+			// No event follows the end of the input or an error, so the next read must not wait for one.
+			s.isDrained = false
 			switch {
 			case errno == 0 && count == 0:
 				return 0, io.EOF
