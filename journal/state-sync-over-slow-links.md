@@ -14,6 +14,10 @@ each source tolerates twice as many failures, and so continues alone.
 
 **Tests.** `TestFetchOverASlowLink`, `TestFetchTakesTheNewestStateIfTheChosenHeightIsGone` and `TestFetchOverALinkThatCarriesOneChunkAtATime` in internal/replication/statesync.
 
+The fault check was also run once with the new member on the slow links again, and their delay fixed at 1 s each way (`--scale 0.005 --read-rate 30 --write-rate 100 --kinds
+slow-links/member-replace-kill-all --faults 2 --seed 3`, 4 vCPUs). It passed, and both syncs took 26 s. The committed fault still gives a new member its own links: its delay goes up to 1.5 s, where a first
+call takes about as long as its timeout.
+
 **Cost.** If the only peers that do not refuse are silent, an attempt takes 10 s and not 1 s.
 
 **Not addressed.** The speed of a sync of 100 million documents under full load was not measured again.
