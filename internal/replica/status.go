@@ -88,7 +88,7 @@ func (r *Replica) GetStatus() api.Status {
 		status.RootAgeSeconds = r.getRootAge(roots, status.Time).Seconds()
 		lag := time.UnixMicro(r.quorumTimestamp.Load()).Sub(roots.getNewest().Header.Time())
 		if status.State == api.Serving && lag > api.MaxReadyRootAge {
-			status.State, status.Reason = api.CatchingUp, fmt.Sprintf("the newest root is %s behind the newest certificate", lag.Round(time.Millisecond))
+			status.State, status.Reason = api.CatchingUp, fmt.Sprintf("the newest root is %s behind the log of the quorum", lag.Round(time.Millisecond))
 		}
 	}
 	return status
