@@ -2,6 +2,7 @@ package proofjoin
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/proofjoin/proofjoin/internal/client/structs"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -155,6 +156,20 @@ func encodeOperations(current *schema.Schema, operations []Operation) ([]write.O
 	return encoded, nil
 }
 
+// getFields is structs.GetFields without the dropped fields that document leaves absent, as an app from before the drop may.
+func getFields(collection *schema.Collection, document any) (Fields, error) {
+	fields, err := structs.GetFields(collection, document)
+	for _, field := range collection.Fields {
+		if input, isNamed := fields[field.Name]; field.IsDropped && isNamed {
+			if value, err := field.Type.Encode(input); err == nil && value == nil {
+				fields = maps.Clone(fields)
+				delete(fields, field.Name)
+			}
+		}
+	}
+	return fields, err
+}
+
 func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 	encoded := o.encoded
 	if !o.hasDocument {
@@ -166,7 +181,7 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 	}
 	if encoded.Condition.Kind == write.IfBodyHash {
 		var expected schema.Document
-		fields, err := structs.GetFields(collection, o.expected)
+		fields, err := getFields(collection, o.expected)
 		if err == nil {
 			expected, err = collection.Encode(fields)
 		}
@@ -175,7 +190,7 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 		}
 		encoded.Condition = write.NewBodyCondition(expected.Body)
 	}
-	fields, err := structs.GetFields(collection, o.document)
+	fields, err := getFields(collection, o.document)
 	if err != nil {
 		return encoded, err
 	}

@@ -23,7 +23,8 @@ type Snapshot struct {
 }
 
 // AtHeight returns the snapshot at the height of an earlier Result or Receipt. Replicas retain
-// recent heights only; Session.LeaseSnapshot is for longer work.
+// recent heights only; Session.LeaseSnapshot is for longer work. A receipt's block may have no
+// certificate of its own, and its snapshot then fails with ErrNotRetained.
 func (c *Client) AtHeight(height uint64) *Snapshot { return &Snapshot{client: c, height: height} }
 
 // LeaseSnapshot returns a snapshot of a fresh root, which one replica retains until a minute after
