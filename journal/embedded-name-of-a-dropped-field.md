@@ -4,6 +4,6 @@
 
 **Cause.** The placeholder gave up its name, as it does for a new field, but no field took the name.
 
-**Fix.** Rules version 3 refuses that schema and asks for another name, which also protects installed SDKs. A schema that already has such a name stays valid.
+**Fix.** Rules version 3 refuses that schema and asks for another name, which also protects installed SDKs. A schema that already has such a name stays valid. The repro script now stops in its set-up, at that refusal.
 
 **Test.** `TestEmbeddedValueCannotTakeTheNameOfADroppedField`.
