@@ -7,14 +7,17 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// maxCachedPlans bounds a Cache, whose templates may come from anyone.
-const maxCachedPlans = 256
+// These bound a Cache, whose templates may come from anyone. A plan can take many times the bytes of its template.
+const (
+	maxCachedPlans         = 256
+	maxCachedTemplateBytes = 4 * MaxTemplateBytes
+)
 
 // Cache holds recent plans. The zero Cache is ready for use, and is safe for concurrent use.
 type Cache struct {
-	mutex     sync.RWMutex
-	plans     map[trie.Hash]map[string]*Plan
-	planCount int
+	mutex                    sync.RWMutex
+	plans                    map[trie.Hash]map[string]*Plan
+	planCount, templateBytes int
 }
 
 // GetPlan returns NewPlan of its arguments. It allocates nothing if the plan is cached.
@@ -31,13 +34,13 @@ func (c *Cache) GetPlan(s *schema.Schema, template []byte) (*Plan, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.planCount%maxCachedPlans == 0 {
-		c.plans = map[trie.Hash]map[string]*Plan{}
+	if c.plans == nil || c.planCount == maxCachedPlans || c.templateBytes+len(template) > maxCachedTemplateBytes {
+		c.plans, c.planCount, c.templateBytes = map[trie.Hash]map[string]*Plan{}, 0, 0
 	}
 	if c.plans[s.Hash] == nil {
 		c.plans[s.Hash] = map[string]*Plan{}
 	}
 	c.plans[s.Hash][string(template)] = plan
-	c.planCount++
+	c.planCount, c.templateBytes = c.planCount+1, c.templateBytes+len(template)
 	return plan, nil
 }
