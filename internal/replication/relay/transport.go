@@ -35,6 +35,8 @@ type transport struct {
 	mutex sync.Mutex
 	peers map[uint32]*peerState
 
+	handshakes pendingHandshakes
+
 	// introductionMutex is held during an exchange of introductions on an accepted connection.
 	introductionMutex   sync.Mutex
 	introductionLimiter *rate.Limiter
@@ -157,13 +159,21 @@ func (t *transport) acceptConnections() {
 			sleep(t.ctx, acceptRetryDelay)
 			continue
 		}
+		t.handshakes.add(socket, t.getMaxHandshakeCount())
 		t.group.Go(func() { t.serveConnection(socket) })
 	}
+}
+
+func (t *transport) getMaxHandshakeCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return spareHandshakeCount + int(laneCall+1)*len(t.peers)
 }
 
 func (t *transport) serveConnection(socket net.Conn) {
 	defer socket.Close()
 	c, err := t.accept(t.ctx, socket)
+	t.handshakes.remove(socket)
 	if err != nil {
 		if errors.Is(err, ErrIncompatiblePeer) {
 			t.acceptWarnings.Do(func() { t.config.Logger.Warn("refused a peer", "address", socket.RemoteAddr(), "error", err) })
