@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -10,21 +11,47 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
-func TestListenerResetsAQueueThatIsAboutToOverflow(t *testing.T) {
-	const backlog = 8
+func listenWithLimit(t *testing.T, isFull func() bool) (_ *limitedListener, address string) {
 	// The kernel keeps only a port that was named in bind.
 	reserved, reserveErr := net.Listen("tcp", "127.0.0.1:0")
 	if reserveErr != nil {
 		t.Fatal(reserveErr)
 	}
-	address := reserved.Addr().String()
+	address = reserved.Addr().String()
 	closeErr := reserved.Close()
 	clients, listenErr := listenForClients("", &config.Replica{ClientListen: address})
 	if err := errors.Join(closeErr, listenErr); err != nil {
 		t.Fatal(err)
 	}
-	limited := newLimitedListener(clients, 100, func() int { return 0 })
-	defer limited.Close()
+	limited := &limitedListener{clientListener: clients, isFull: isFull}
+	t.Cleanup(func() { limited.Close() })
+	return limited, address
+}
+
+func TestKernelRefusesConnectionsWhileTheListenerIsFull(t *testing.T) {
+	var hasRoom atomic.Bool
+	limited, address := listenWithLimit(t, func() bool { return !hasRoom.Load() })
+	go limited.waitUntilBelowLimit()
+	for _, expected := range []error{syscall.ECONNREFUSED, nil} {
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(acceptPause) {
+			connection, err := net.Dial("tcp", address)
+			if err == nil {
+				connection.Close()
+			}
+			if errors.Is(err, expected) {
+				break
+			}
+			if time.Now().After(deadline) {
+				t.Fatalf("dialing returned %v, expected %v", err, expected)
+			}
+		}
+		hasRoom.Store(true)
+	}
+}
+
+func TestListenerResetsAQueueThatIsAboutToOverflow(t *testing.T) {
+	const backlog = 8
+	limited, address := listenWithLimit(t, func() bool { return false })
 	if err := limited.controlSocket(func(descriptor int) error { return syscall.Listen(descriptor, backlog) }); err != nil {
 		t.Fatal(err)
 	}

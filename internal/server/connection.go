@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
 )
 
 // errIdle means that no request has started. It is a temporary net.Error, after which crypto/tls can read on.
@@ -29,6 +31,11 @@ type connection struct {
 	cancel context.CancelFunc
 	// idleDeadline is the time, in Unix nanoseconds, by which the next request must start. It is 0 during a request.
 	idleDeadline atomic.Int64
+	// waitStart is the time, in Unix nanoseconds, since which the connection has waited for its client, or 0.
+	waitStart atomic.Int64
+	client    netip.Prefix
+	// isEvicted belongs to the connectionSet.
+	isEvicted bool
 }
 
 // recordBuffer collects the records that crypto/tls writes one by one, so that one system call sends them.
@@ -48,7 +55,7 @@ func (b *recordBuffer) Write(record []byte) (int, error) {
 
 // newConnection takes over accepted. It returns a plain connection if tlsConfig is nil.
 func newConnection(accepted *net.TCPConn, polled *poller, tlsConfig *tls.Config) (c *connection, err error) {
-	c = &connection{}
+	c = &connection{client: clientaddress.GetRemotePrefix(accepted)}
 	c.beforeWait = c.leaveLoop
 	if c.socket, err = polled.newSocket(accepted, c); err != nil {
 		return nil, err
@@ -58,9 +65,24 @@ func newConnection(accepted *net.TCPConn, polled *poller, tlsConfig *tls.Config)
 		c.stream = c.tlsConnection
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.idleDeadline.Store(time.Now().Add(readTimeout).UnixNano())
+	c.markIdle(readTimeout)
 	return c, nil
 }
+
+// markIdle starts the wait for the next request.
+func (c *connection) markIdle(timeout time.Duration) {
+	now := time.Now()
+	c.waitStart.Store(now.UnixNano())
+	c.idleDeadline.Store(now.Add(timeout).UnixNano())
+}
+
+// beginClientWait must precede a read or write that blocks. The caller ends it with endClientWait.
+func (c *connection) beginClientWait() {
+	c.leaveLoop()
+	c.waitStart.Store(time.Now().UnixNano())
+}
+
+func (c *connection) endClientWait() { c.waitStart.Store(0) }
 
 func (c *connection) getRemoteAddress() netip.Addr {
 	address, _ := c.socket.RemoteAddr().(*net.TCPAddr) // AddrPort accepts nil.
@@ -108,18 +130,36 @@ func (c *connection) close() {
 type connectionSet struct {
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
+	// evictedCount of the connections are about to close. clientCounts counts the others.
+	evictedCount int
+	clientCounts map[netip.Prefix]int
+}
+
+func newConnectionSet() *connectionSet {
+	return &connectionSet{connections: map[*connection]struct{}{}, clientCounts: map[netip.Prefix]int{}}
 }
 
 func (s *connectionSet) add(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.connections[c] = struct{}{}
+	s.clientCounts[c.client]++
 }
 
 func (s *connectionSet) remove(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.connections, c)
+	if delete(s.connections, c); c.isEvicted {
+		s.evictedCount--
+	} else {
+		s.decrementClientCount(c.client)
+	}
+}
+
+func (s *connectionSet) decrementClientCount(client netip.Prefix) {
+	if s.clientCounts[client]--; s.clientCounts[client] == 0 {
+		delete(s.clientCounts, client)
+	}
 }
 
 func (s *connectionSet) getCount() int {

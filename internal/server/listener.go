@@ -66,22 +66,12 @@ func listenForClients(directory string, replicaConfig *config.Replica) (clientLi
 	return listener, nil
 }
 
-// limitedListener has the kernel refuse connections beyond a limit. Accepting and refusing one costs as
+// limitedListener has the kernel refuse connections while isFull. Accepting and refusing one costs as
 // much as a feed, and one that is left in the kernel's queue keeps its client from trying another replica.
 type limitedListener struct {
 	clientListener
-	limit        int
-	getOpenCount func() int
-	isClosed     atomic.Bool
-}
-
-// newLimitedListener leaves half of the process's file descriptors to the store and the peers.
-func newLimitedListener(listener clientListener, limit int, getOpenCount func() int) *limitedListener {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		limit = int(min(uint64(limit), files.Cur/2))
-	}
-	return &limitedListener{clientListener: listener, limit: limit, getOpenCount: getOpenCount}
+	isFull   func() bool
+	isClosed atomic.Bool
 }
 
 // Accept also waits while no file descriptor is free.
@@ -99,7 +89,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 func (l *limitedListener) waitUntilBelowLimit() {
 	isSuspended := false
 	for start := time.Now(); !l.isClosed.Load(); time.Sleep(acceptPause) {
-		isAtLimit := l.getOpenCount() >= l.limit
+		isAtLimit := l.isFull()
 		if !isSuspended && (isAtLimit && time.Since(start) >= refusalDelay || isBacklogHalfFull(l.socket)) {
 			// Linux stops listening and keeps the port. Other systems return an error and keep queueing.
 			isSuspended = l.controlSocket(func(descriptor int) error { return syscall.Shutdown(descriptor, syscall.SHUT_RD) }) == nil

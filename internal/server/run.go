@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
@@ -93,18 +94,19 @@ func configureGarbageCollector(ctx context.Context, settings config.Settings) {
 // run keeps the replica running until the open requests, which may wait for a block, have ended.
 func (s *server) run(ctx context.Context, clients clientListener, adminListener net.Listener) error {
 	adminServer := s.newAdminServer()
-	limited := newLimitedListener(clients, s.settings.MaxConnections, s.connections.getCount)
+	limit := newConnectionLimit(s.connections, s.settings.MaxConnections, s.loop.getQueueLength)
+	limited := &limitedListener{clientListener: clients, isFull: limit.isFull}
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.replica.Run(running) })
-	s.maxWaiterCount = limited.limit / waiterConnectionDivisor
+	s.maxWaiterCount = limit.maxCount / waiterConnectionDivisor
 	// The waiters of connections that are still open must be released after the replica has stopped too.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	go s.releaseWaiters(serving)
 	s.loop.wake()
-	group.Go(func() error { return s.acceptConnections(limited) })
+	group.Go(func() error { return s.acceptConnections(limited, limit) })
 	group.Go(func() error { return s.checkTimeouts(running) })
 	group.Go(func() error {
 		if err := adminServer.Serve(adminListener); !errors.Is(err, http.ErrServerClosed) {
@@ -129,13 +131,18 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	return nil
 }
 
-func (s *server) acceptConnections(listener *limitedListener) error {
+func (s *server) acceptConnections(listener *limitedListener, limit *connectionLimit) error {
 	for {
 		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if !limit.admit(time.Now(), clientaddress.GetRemotePrefix(accepted)) {
+			_ = accepted.(*net.TCPConn).SetLinger(0) // The close is then a reset. An error leaves it an ordinary one.
+			accepted.Close()
+			continue
 		}
 		c, err := newConnection(accepted.(*net.TCPConn), s.loop.poller, listener.tlsConfig)
 		if err != nil {

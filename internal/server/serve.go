@@ -17,6 +17,7 @@ func (s *server) openConnection(c *connection) {
 		s.closeConnection(c)
 		return
 	}
+	c.waitStart.CompareAndSwap(0, time.Now().UnixNano()) // A handshake has ended the wait.
 	s.serveConnection(c)
 }
 
@@ -56,6 +57,7 @@ func (s *server) checkInput(r *request) bool {
 func (s *server) startRequest(r *request) {
 	c := r.connection
 	c.idleDeadline.Store(0)
+	c.endClientWait()
 	r.arrival, r.response.statusCode, r.response.contentType = time.Now(), http.StatusOK, api.ContentType
 	err := errors.Join(c.socket.SetDeadline(r.arrival.Add(readTimeout)), r.readHeader())
 	if err == nil {
@@ -117,7 +119,7 @@ func (s *server) finishRequest(r *request, cause error) {
 		s.closeConnection(c)
 		return
 	}
-	c.idleDeadline.Store(time.Now().Add(idleTimeout).UnixNano())
+	c.markIdle(idleTimeout)
 	if s.checkInput(r) {
 		// A client that pipelines its requests must not keep the worker.
 		c.worker = nil

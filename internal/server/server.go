@@ -43,7 +43,7 @@ type server struct {
 	logger       *slog.Logger
 	metrics      *metrics
 	routes       map[string]*route
-	connections  connectionSet
+	connections  *connectionSet
 	loop         *eventLoop
 	plans        query.Cache
 	sharedProofs sharedProofCache
@@ -66,7 +66,7 @@ type route struct {
 func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics, polled *poller) *server {
 	s := &server{
 		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, startTime: time.Now().UTC(),
-		connections: connectionSet{connections: map[*connection]struct{}{}},
+		connections: newConnectionSet(),
 		// Large reads get at most half of the processors.
 		transfers: newBudget(settings.GetTransferBytes(), max(1, runtime.GOMAXPROCS(0)/2)), unsentResponses: newBudget(settings.GetSmallReadBytes(), 0),
 	}

@@ -87,7 +87,8 @@ func (s *socket) park() bool { return s.state.CompareAndSwap(ownedState, parkedS
 
 // waitForEvent may return without a new event.
 func (s *socket) waitForEvent() error {
-	s.owner.leaveLoop()
+	s.owner.beginClientWait()
+	defer s.owner.endClientWait()
 	timer := time.NewTimer(time.Until(s.deadline))
 	defer timer.Stop()
 	select {

@@ -31,25 +31,28 @@ func (p *poller) appendReady(ready []*connection, mayBlock bool) (_ []*connectio
 // socket is a client's TCP connection. socket_linux.go documents its methods.
 type socket struct {
 	*net.TCPConn
-	raw        syscall.RawConn
-	beforeWait func()
-	isIdle     bool
+	raw    syscall.RawConn
+	owner  *connection
+	isIdle bool
 }
 
 func (p *poller) newSocket(accepted *net.TCPConn, owner *connection) (*socket, error) {
 	raw, err := accepted.SyscallConn()
-	return &socket{TCPConn: accepted, raw: raw, beforeWait: owner.beforeWait}, err
+	return &socket{TCPConn: accepted, raw: raw, owner: owner}, err
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.beforeWait(); s.isIdle {
+	s.owner.beginClientWait()
+	defer s.owner.endClientWait()
+	if s.isIdle {
 		_ = s.SetDeadline(time.Time{}) // An error fails the read too.
 	}
 	return s.TCPConn.Read(buffer)
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	s.beforeWait()
+	s.owner.beginClientWait()
+	defer s.owner.endClientWait()
 	return s.TCPConn.Write(data)
 }
 

@@ -8,11 +8,10 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
+	"os"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -106,36 +105,43 @@ func TestRequestBodyLimits(t *testing.T) {
 	f.mustWriteProfiles(1000)
 }
 
-func TestConnectionsBeyondTheLimitAreRefusedUntilOneCloses(t *testing.T) {
+func TestIdleAndStalledConnectionsAtTheLimitAreReplaced(t *testing.T) {
 	t.Parallel()
-	if runtime.GOOS != "linux" {
-		t.Skip("other systems leave such connections in the kernel's queue")
-	}
-	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{MaxConnections: 2}})
-	openConnection := func() (net.Conn, error) {
-		connection, err := net.Dial("tcp", loadConfig(t, f.Replicas[0]).ClientListen)
-		if err != nil {
-			return nil, err
+	const maxConnections = 8
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{MaxConnections: maxConnections}})
+	const ready = "GET " + api.ReadyPath + " HTTP/1.1\r\nHost: test\r\n\r\n"
+	// After its first response, a connection is idle for longer than this test, or stalls in the next request.
+	for _, nextRequest := range []string{"", "POST /v1/wri", "POST /v1/write HTTP/1.1\r\nHost: test\r\nContent-Length: 100000\r\n\r\n"} {
+		var open []net.Conn
+		for range 2 * maxConnections {
+			clustertest.WaitUntil(t, "a new connection is answered", func() error {
+				connection, err := net.Dial("tcp", loadConfig(t, f.Replicas[0]).ClientListen)
+				if err != nil {
+					return err
+				}
+				t.Cleanup(func() { connection.Close() })
+				open = append(open, connection)
+				_, writeErr := io.WriteString(connection, ready+nextRequest)
+				deadlineErr := connection.SetReadDeadline(time.Now().Add(clustertest.ReadyTimeout))
+				_, readErr := connection.Read(make([]byte, 1))
+				return errors.Join(writeErr, deadlineErr, readErr)
+			})
 		}
-		t.Cleanup(func() { connection.Close() })
-		_, writeErr := fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: test\r\n\r\n", api.ReadyPath)
-		deadlineErr := connection.SetReadDeadline(time.Now().Add(clustertest.ReadyTimeout))
-		_, readErr := connection.Read(make([]byte, 1))
-		return connection, errors.Join(writeErr, deadlineErr, readErr)
+		clustertest.WaitUntil(t, "the connections beyond the limit are closed", func() error {
+			open = slices.DeleteFunc(open, func(connection net.Conn) bool {
+				requireNoError(t, connection.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+				rest, err := io.ReadAll(connection)
+				if bytes.Contains(rest, []byte("did not arrive")) {
+					t.Fatalf("a connection ended with %q, expected its replacement before the timeout", rest)
+				}
+				return !errors.Is(err, os.ErrDeadlineExceeded)
+			})
+			if len(open) > maxConnections {
+				return fmt.Errorf("%d are open", len(open))
+			}
+			return nil
+		})
 	}
-	first, firstErr := openConnection()
-	_, secondErr := openConnection()
-	requireNoError(t, errors.Join(firstErr, secondErr))
-	for range 2 { // The first may have been queued, and the second finds the port closed.
-		if _, err := openConnection(); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.ECONNREFUSED) {
-			t.Fatalf("a third connection ended with %v, expected a reset or a refusal", err)
-		}
-	}
-	requireNoError(t, first.Close())
-	clustertest.WaitUntil(t, "a new connection is answered", func() error {
-		_, err := openConnection()
-		return err
-	})
 	requireNoError(t, f.Stop())
 }
 

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
+)
+
+// openConnection describes a connection of address that has waited for its client, or is busy if wait is 0.
+type openConnection struct {
+	address string
+	wait    time.Duration
+}
+
+func parseClient(address string) netip.Prefix {
+	return clientaddress.GetPrefix(netip.MustParseAddr(address))
+}
+
+// newReachedLimit returns a limit of exactly the connections in open.
+func newReachedLimit(t *testing.T, now time.Time, open []openConnection) (*connectionLimit, []*connection) {
+	polled, limit := startTestPoller(t), newConnectionLimit(newConnectionSet(), len(open), func() int { return 0 })
+	var connections []*connection
+	for _, described := range open {
+		c, _ := openTestConnection(t, polled)
+		c.client, connections = parseClient(described.address), append(connections, c)
+		if c.endClientWait(); described.wait > 0 {
+			c.waitStart.Store(now.Add(-described.wait).UnixNano())
+		}
+		limit.connections.add(c)
+	}
+	return limit, connections
+}
+
+func TestConnectionAtTheLimitReplacesOneOfTheLargestOrAnIdleClient(t *testing.T) {
+	const first, second, third, noVictim = "192.0.2.1", "192.0.2.2", "192.0.2.3", -1
+	for name, test := range map[string]struct {
+		open          []openConnection
+		newAddress    string
+		expectedIndex int
+	}{
+		"busy load balancer":          {[]openConnection{{first, 0}, {first, refusalDelay / 2}}, first, noVictim},
+		"idle behind a load balancer": {[]openConnection{{first, 0}, {first, 2 * refusalDelay}, {first, refusalDelay}}, first, 1},
+		"largest client":              {[]openConnection{{second, time.Minute}, {first, 0}, {first, 1}}, third, 2},
+		"one IPv6 network":            {[]openConnection{{first, 1}, {"2001:db8::1", 1}, {"2001:db8::2", 0}}, third, 1},
+		"smaller client":              {[]openConnection{{first, 0}, {first, 0}, {second, stallTimeout / 2}}, first, noVictim},
+		"stalled smaller client":      {[]openConnection{{first, 0}, {first, 0}, {second, stallTimeout}}, first, 2},
+		"equal shares":                {[]openConnection{{first, 0}, {first, 0}, {second, 0}}, second, noVictim},
+	} {
+		now := time.Now()
+		limit, connections := newReachedLimit(t, now, test.open)
+		isAdmitted := limit.admit(now, parseClient(test.newAddress))
+		index := slices.IndexFunc(connections, func(c *connection) bool { return c.ctx.Err() != nil })
+		if index != test.expectedIndex || isAdmitted != (index != noVictim) {
+			t.Errorf("%s: admission is %v and aborts connection %d, expected %d", name, isAdmitted, index, test.expectedIndex)
+		}
+		for _, c := range connections {
+			limit.connections.remove(c)
+		}
+		if set := limit.connections; set.evictedCount != 0 || len(set.clientCounts) != 0 {
+			t.Errorf("%s: %d evicted connections and the counts %v remain, expected none", name, set.evictedCount, set.clientCounts)
+		}
+	}
+}
+
+func TestKernelRefusesOnlyInAReadOverloadOrWhileEvictionsAreUnfinished(t *testing.T) {
+	now, busy := time.Now().Add(time.Hour), openConnection{address: "192.0.2.1"}
+	limit, _ := newReachedLimit(t, now, []openConnection{busy, busy})
+	requireFull := func(queuedReadCount int, expected bool) {
+		t.Helper()
+		if limit.getQueuedReadCount = func() int { return queuedReadCount }; limit.isFull() != expected {
+			t.Fatalf("with %d queued reads and %d excess connections, isFull is %v, expected %v", queuedReadCount, limit.excessCount, !expected, expected)
+		}
+	}
+	requireFull(2, false)
+	for range overloadAcceptCount {
+		limit.admit(now, parseClient(busy.address))
+	}
+	requireFull(2, true)
+	requireFull(0, false)
+	added, _ := openTestConnection(t, startTestPoller(t))
+	limit.admit(now, added.client)
+	limit.connections.add(added)
+	requireFull(0, true)
+}
