@@ -31,6 +31,8 @@ type Block struct {
 	Rules RulesVersion
 	// RunsJobs means that the block executes a step of each kind of job. Rules version 1 has no jobs.
 	RunsJobs bool
+	// StepDivisor divides the size of those steps, from RulesVersion3 on. 0 means 1.
+	StepDivisor uint8
 	// NonceRoots are the roots of replicas' client nonces. The state machine ignores them.
 	NonceRoots []trie.Hash
 	// Writes are signed writes in wire form, which need not be valid.
@@ -47,7 +49,7 @@ func (b *Block) Append(destination []byte) []byte {
 	if destination = append(destination, byte(cmp.Or(b.Rules, CurrentRulesVersion))); b.Rules != RulesVersion1 {
 		destination = append(destination, 0)
 		if b.RunsJobs {
-			destination[len(destination)-1] = 1
+			destination[len(destination)-1] = max(b.StepDivisor, 1)
 		}
 	}
 	destination = binary.AppendUvarint(destination, uint64(len(b.NonceRoots)))
@@ -72,7 +74,12 @@ func ParseBlock(data []byte) (*Block, error) {
 	if block.Rules < RulesVersion1 {
 		reader.Failf("rules version is %d, expected %d to %d", block.Rules, RulesVersion1, CurrentRulesVersion)
 	}
-	block.RunsJobs = block.Rules != RulesVersion1 && reader.ReadCount("flag for jobs", 1) == 1
+	if block.Rules != RulesVersion1 {
+		if block.StepDivisor = reader.ReadUint8(); block.Rules == RulesVersion2 && block.StepDivisor > 1 {
+			reader.Failf("flag for jobs is %d, expected 0 or 1", block.StepDivisor)
+		}
+		block.RunsJobs = block.StepDivisor != 0
+	}
 	block.NonceRoots = make([]trie.Hash, reader.ReadCount("number of nonce roots", min(MaxBlockNonceRootCount, reader.Remaining())))
 	for index := range block.NonceRoots {
 		reader.ReadInto(block.NonceRoots[index][:])

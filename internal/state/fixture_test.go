@@ -115,6 +115,9 @@ func (f *fixture) executeBlock(writes ...*write.Signed) *state.Effects {
 	f.timestamp += blockInterval.Microseconds()
 	input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes}
 	input.SkipsJobs = f.jobRandom != nil && f.jobRandom.IntN(2) == 0
+	if f.jobRandom != nil && input.Rules >= state.RulesVersion3 {
+		input.StepDivisor = uint8(f.height % 3)
+	}
 	snapshot, effects, err := f.machine.ExecuteBlock(input)
 	if err != nil {
 		f.Fatal(err)

@@ -50,9 +50,9 @@ type group struct {
 	isLast bool
 	// isDeferred and isTooExpensive decide each write that could execute.
 	isDeferred, isTooExpensive bool
-	// jobKind, if not 0, makes the group a step of jobs, without writes. An itemLimit of 0 selects the stored one.
-	jobKind   jobKind
-	itemLimit int
+	// jobKind, if not 0, makes the group a step of jobs, without writes. An itemLimit of 0 selects the stored one, over stepDivisor.
+	jobKind                jobKind
+	itemLimit, stepDivisor int
 }
 
 func (b *blockExecution) getMaxGroupBytes() int {

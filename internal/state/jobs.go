@@ -20,7 +20,7 @@ const JobsTree = "$jobs"
 const (
 	// jobWorkDivisor is the ratio of a group's work limit to the work at which a step aims.
 	jobWorkDivisor = 16
-	// jobWorkFactor bounds both the work of a step, relative to that target, and the change of the item limit.
+	// jobWorkFactor bounds the change of the item limit, and under RulesVersion2 the work of a step, relative to that target.
 	jobWorkFactor = 4
 	// initialItemLimit is the item limit of the first step.
 	initialItemLimit = 256
@@ -116,6 +116,10 @@ func (b *blockExecution) runStep(kind jobKind) error {
 	if b.Rules >= RulesVersion3 && (kind == accountJob || kind == ownerScanJob) {
 		maxItemBytes = step.maxWorkBytes + MaxDeletionBytes
 	}
+	if step.stepDivisor = max(int(b.StepDivisor), 1); b.Rules >= RulesVersion3 {
+		// The leader chooses the divisor by the time of the last step, so the next must not have much more work.
+		step.maxWorkBytes = 2 * b.machine.options.getStepWorkBytes() / step.stepDivisor
+	}
 	for {
 		prepared := b.prepareGroup(step)
 		if prepared.err == nil && len(prepared.listChangedTrees()) == 0 {
@@ -147,6 +151,7 @@ func (e *execution) executeStep() {
 		if e.itemLimit = int(schema.DecodeCount(storedLimit)); storedLimit == nil {
 			e.itemLimit = initialItemLimit
 		}
+		e.itemLimit = max(e.itemLimit/e.stepDivisor, 1)
 	}
 	keys := trie.Range{Start: trie.AppendPrefixEnd(nil, limitKey), End: []byte{byte(e.jobKind + 1)}}
 	remainingItemCount := e.itemLimit
@@ -159,9 +164,9 @@ func (e *execution) executeStep() {
 	}))
 	e.deriveChanges()
 	if itemCount := e.itemLimit - remainingItemCount; itemCount > 0 {
-		nextLimit := min(itemCount*e.options.getStepWorkBytes()/e.getWorkBytes(), itemCount*jobWorkFactor)
+		nextLimit := min(itemCount*e.options.getStepWorkBytes()/e.getWorkBytes(), itemCount*jobWorkFactor*e.stepDivisor)
 		if remainingItemCount > 0 {
-			nextLimit = e.itemLimit // The jobs ended before they measured the limit.
+			nextLimit = e.itemLimit * e.stepDivisor // The jobs ended before they measured the limit.
 		}
 		e.writeLeaf(JobsTree, limitKey, schema.AppendCount(nil, uint64(max(nextLimit, 1))))
 	} else if storedLimit != nil {

@@ -122,6 +122,8 @@ type Input struct {
 	Rules RulesVersion
 	// SkipsJobs is the opposite of Block.RunsJobs.
 	SkipsJobs bool
+	// StepDivisor is Block.StepDivisor.
+	StepDivisor uint8
 	// Writes come from VerifyWrites.
 	Writes []*write.Signed
 }
