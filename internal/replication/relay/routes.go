@@ -158,9 +158,11 @@ func (t *topology) computeRoute(links tier, destination uint32) *link {
 	}
 	row := t.grid.getRow(destination)
 	reaches := func(l *link) bool { return l.leadsTo(links, destination) }
+	// A peer that has only an extra link to destination would route by row, which can lead back to this replica.
+	isBypass := func(l *link) bool { return reaches(l) && t.grid.areNeighbors(l.peer, destination) }
 	distance := t.reach[links].rowDistances[row]
 	if distance == 0 {
-		return t.selectLink(row, reaches)
+		return t.selectLink(row, isBypass)
 	}
 	if distance < unreachable {
 		// All members of a row share one route, so that a body enters the row once.
@@ -170,7 +172,7 @@ func (t *topology) computeRoute(links tier, destination uint32) *link {
 		})
 		// A third member of the row can bypass a slow last hop, which costs this replica no copy of a body.
 		if distance == 1 && !reaches(shortest) && (len(t.grid.rows[row]) < 3 || !shortest.leadsTo(tierUp, destination)) {
-			if detour := t.selectLink(row, reaches); detour != nil {
+			if detour := t.selectLink(row, isBypass); detour != nil {
 				return detour
 			}
 		}

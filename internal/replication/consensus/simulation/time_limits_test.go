@@ -28,6 +28,20 @@ func (c *cluster) measureLeaderCrash() time.Duration {
 	return c.measureFailover(leader)
 }
 
+// measureBareQuorumAfterSlowLinks crashes the leader and all other voters but a quorum, while the extra links that
+// bypassed a slow minority are still open.
+func (c *cluster) measureBareQuorumAfterSlowLinks() time.Duration {
+	c.delayLinks(c.drawDuration(50*time.Millisecond, 1500*time.Millisecond), c.drawMinority(c.random.IntN(2) == 0)...)
+	c.runFor(6 * time.Second)
+	c.network.getDelay = nil
+	c.requireProgress(25 * time.Second)
+	leader := c.findLeader()
+	for _, index := range c.drawMinority(true) {
+		c.crashProcess(c.machines[index])
+	}
+	return c.measureFailover(leader)
+}
+
 func listTimedScenarios() []timedScenario {
 	const near, far = 2 * time.Millisecond, 40 * time.Millisecond
 	return []timedScenario{
@@ -57,6 +71,7 @@ func listTimedScenarios() []timedScenario {
 			c.runFor(4 * time.Second)
 			return c.measureLeaderCrash()
 		}},
+		{"bare_quorum_after_slow_links", []int{10, 12, 16}, far, failoverLimit, (*cluster).measureBareQuorumAfterSlowLinks},
 		{"wrong_clock_in_quorum", []int{4}, far, failoverLimit, func(c *cluster) time.Duration {
 			leader := c.findLeader().index
 			c.crashProcess(c.machines[(leader+1)%4])
@@ -94,6 +109,19 @@ func TestTimeLimits(t *testing.T) {
 			t.Logf("%s: median %v, maximum %v", t.Name(), durations[len(durations)/2], durations[len(durations)-1])
 		})
 	}
+}
+
+// These seeds are the slowest of the first 1,000. See journal/routing-loop-after-slow-links.md.
+func TestKnownIssueFailoverToABareQuorumCanExceedTheLimit(t *testing.T) {
+	keys := newKeyring(t, 16)
+	for _, seed := range []uint64{597, 926, 623, 667, 408, 513, 768} {
+		c := startSteadyCluster(t, options{seed: seed, voterCount: []int{10, 12, 16}[seed%3], latency: 40 * time.Millisecond, keys: keys})
+		duration := c.measureBareQuorumAfterSlowLinks()
+		if requireNoViolation(t, c); duration > failoverLimit {
+			return
+		}
+	}
+	t.Errorf("every failover took at most %v, expected the known issue", failoverLimit)
 }
 
 // A relay that syncs its state cannot add signatures, and the quorum needs those of its subtree.
