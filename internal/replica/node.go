@@ -82,10 +82,6 @@ func (r *Replica) runNode(ctx context.Context) error {
 	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), os.RemoveAll(r.paths.Incoming)); err != nil {
 		return err
 	}
-	minHeight, err := r.roster.Load().GetLastEpochEndHeight()
-	if err != nil {
-		return err
-	}
 	store, err := r.openStoreOfLastRestore()
 	if err != nil {
 		return err
@@ -95,7 +91,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		AlterTimestamp: r.faults.alterTimestamp, BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
 		GetMaxBlockBytes: func() int { return r.blockSizer.limitBlockBytes(int(r.settings.Memory / blockMemoryDivisor)) },
-		MinHeight:        minHeight,
+		GetMinHeight:     func() uint64 { return r.roster.Load().GetLastEpochEndHeight() },
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position

@@ -72,8 +72,19 @@ func TestOldDataOfTheFirstVoterDoesNotForkAGrownCluster(t *testing.T) {
 	f.requireAcknowledged(0, 1)
 }
 
+func TestOldDirectoryOfTheFirstVoterLearnsOfTheRunningVoters(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)
+	f.growFromOneVoter()
+	f.Replicas[0].Kill()
+	rollBack()
+	f.startReplicas(0)
+	f.requireAcknowledged(0, 1)
+}
+
 // The copy holds all that the only voter of epoch 0 ever knew. See journal/old-disk-forked-a-grown-cluster.md.
-func TestKnownIssueOldDirectoryOfTheFirstVoterForksAGrownCluster(t *testing.T) {
+func TestKnownIssueOldDirectoryOfTheFirstVoterForksWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 1})
 	rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)

@@ -26,9 +26,10 @@ type CoreConfig struct {
 	// Checkpoint is the position of the application's state, or zero if it
 	// has none.
 	Checkpoint Position
-	// MinHeight is a height that is known to be committed from a source outside the log, such as the end of the
-	// last epoch. Below it, the log's configuration may be obsolete, so the replica only fetches entries.
-	MinHeight uint64
+	// GetMinHeight, unless nil, returns a height that is known to be committed from a source outside the log, such
+	// as the end of the last epoch. The start-up check does not end below it, because the log's configuration may be
+	// obsolete. It must not block.
+	GetMinHeight func() uint64
 	// BuildPayload returns the next block's payload, or nil if nothing is
 	// waiting. The payload should exceed targetBytes by at most one
 	// item. If targetBytes is 0, it has only small items that must not wait.

@@ -39,8 +39,8 @@ type Config struct {
 	// Checkpoint is the position of the application's state, after which
 	// NextBlock starts. It is zero if the application has no state.
 	Checkpoint Position
-	// MinHeight is CoreConfig.MinHeight.
-	MinHeight uint64
+	// GetMinHeight is CoreConfig.GetMinHeight.
+	GetMinHeight func() uint64
 	// Send transmits messages on a best-effort basis, from any goroutine.
 	Send func(...relay.Message)
 	// BuildPayload returns the next block's payload of at most MaxPayloadBytes,
@@ -121,7 +121,7 @@ func Open(config Config) (*Node, error) {
 	n.core, err = NewCore(CoreConfig{
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
-		ListFastPeers: config.ListFastPeers, GetMaxBlockBytes: config.GetMaxBlockBytes, MinHeight: config.MinHeight,
+		ListFastPeers: config.ListFastPeers, GetMaxBlockBytes: config.GetMaxBlockBytes, GetMinHeight: config.GetMinHeight,
 	}, log, n.readClocks())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

@@ -111,16 +111,17 @@ func TestUncommittedPromotionRaisesTheQuorumOfUnconfirmedVoters(t *testing.T) {
 	s.requireSent(kindVote, true)
 }
 
-func TestSoleVoterBelowMinHeightDoesNotLead(t *testing.T) {
-	s := startScriptedCoreOf(t, Genesis{Voters: []uint32{0}})
-	config := s.core.config
-	config.MinHeight = 100
-	var err error
-	s.core, err = NewCore(config, s.log, s.now)
-	requireNoError(t, err)
-	s.advanceTime(5 * time.Second)
-	s.requireStatus(PhaseChecking, "height 100")
-	if s.core.GetStatus().HasLeader {
-		t.Error("the replica leads, expected it to wait for its peers")
+func TestSoleVoterLeadsUnlessItLearnsOfALaterEpoch(t *testing.T) {
+	for _, minHeight := range []uint64{0, 100} {
+		s := startScriptedCoreOf(t, Genesis{Voters: []uint32{0}})
+		s.advanceTime(time.Second)
+		s.core.config.GetMinHeight = func() uint64 { return minHeight }
+		s.advanceTime(5 * time.Second)
+		if status := s.core.GetStatus(); status.HasLeader != (minHeight == 0) {
+			t.Errorf("status is %+v with the minimum height %d", status, minHeight)
+		}
+		if minHeight > 0 {
+			s.requireStatus(PhaseChecking, "height 100")
+		}
 	}
 }

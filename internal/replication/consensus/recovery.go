@@ -9,6 +9,9 @@ import (
 const (
 	// queryInterval, plus one block interval, separates repeated queries.
 	queryInterval = 150 * time.Millisecond
+	// soleVoterDelay is the duration of the check of a voter that has no other to ask. If its disk predates their
+	// promotion, they need that time to connect and to prove the later epoch. See CoreConfig.GetMinHeight.
+	soleVoterDelay = 2 * time.Second
 	// joinInterval separates repeated join requests.
 	joinInterval = 300 * time.Millisecond
 	// maxListedVoters bounds the voters that Status.WaitReason names.
@@ -36,6 +39,8 @@ type recovery struct {
 	// floor is the highest committed entry in any answer. The replica supports
 	// no candidate, itself included, whose log is behind it.
 	floor entryID
+	// minHeight is the last result of CoreConfig.GetMinHeight in the check.
+	minHeight uint64
 	// isLost holds the replicas that have answered that they have no Raft id.
 	isLost map[uint32]bool
 	// awaitedVoters holds the voters that the last queries of the check were sent to.
@@ -229,11 +234,17 @@ func (c *Core) awaitsConfirmation() bool {
 	return c.halfSize > 1 && c.halfSize%2 == 1
 }
 
+func (c *Core) isSoleVoter() bool {
+	return len(c.voters) == 1 && c.voters[0] == c.config.Self
+}
+
 // getWaitReason returns Status.WaitReason for PhaseChecking.
 func (c *Core) getWaitReason() string {
 	switch r := &c.recovery; {
-	case c.position.Height < c.config.MinHeight:
-		return fmt.Sprintf("the log ends at height %d, but the voters changed at height %d; waiting for a peer with the later blocks", c.position.Height, c.config.MinHeight)
+	case c.position.Height < r.minHeight:
+		return fmt.Sprintf("the log ends at height %d, but the voters changed at height %d; waiting for a peer with the later blocks", c.position.Height, r.minHeight)
+	case r.isChecking && c.isSoleVoter():
+		return "waiting briefly for voters that this disk does not know, in case it is an old copy"
 	case r.isChecking:
 		return fmt.Sprintf("waiting for more of the voters %v to answer, because they may have blocks that this disk has lost; start them, if necessary with an empty data directory",
 			r.awaitedVoters[:min(len(r.awaitedVoters), maxListedVoters)])
@@ -249,7 +260,10 @@ func (c *Core) getWaitReason() string {
 // replica was ever part of.
 func (c *Core) finishCheck() {
 	r := &c.recovery
-	if c.position.Height < c.config.MinHeight {
+	if c.config.GetMinHeight != nil {
+		r.minHeight = c.config.GetMinHeight()
+	}
+	if c.position.Height < r.minHeight || c.isSoleVoter() && c.now.Monotonic < r.started+soleVoterDelay {
 		return
 	}
 	for _, half := range []Half{IncomingHalf, OutgoingHalf} {

@@ -1,10 +1,17 @@
 package membership
 
-// GetLastEpochEndHeight returns the height at which the last epoch with a certificate in r ended, or 0.
-func (r *Roster) GetLastEpochEndHeight() (uint64, error) {
-	transitions, err := r.ListTransitions()
-	if err != nil || len(transitions) == 0 {
-		return 0, err
+import (
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+)
+
+// GetLastEpochEndHeight returns the height at which the last epoch with a decodable certificate in r ended, or 0.
+func (r *Roster) GetLastEpochEndHeight() uint64 {
+	for _, encoded := range slices.Backward(r.EpochCertificates) {
+		if last, err := certificate.Decode(encoded); err == nil {
+			return last.Header.Height
+		}
 	}
-	return transitions[len(transitions)-1].Certificate.Header.Height, nil
+	return 0
 }

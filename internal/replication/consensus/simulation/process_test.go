@@ -86,7 +86,7 @@ func (c *cluster) startProcess(m *machine) {
 		return
 	}
 	p.core, err = consensus.NewCore(consensus.CoreConfig{
-		Self: m.index, Checkpoint: p.state.position, MinHeight: m.epochEndHeight, BuildPayload: c.buildPayload,
+		Self: m.index, Checkpoint: p.state.position, BuildPayload: c.buildPayload, GetMinHeight: func() uint64 { return m.epochEndHeight },
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)), Logger: logger, ListFastPeers: func() []uint32 { return p.router.ListFastPeers() },
 		AlterTimestamp: func(timestamp int64) int64 { return timestamp + m.stampOffset.Microseconds() },
 	}, p.log, p.readClocks())
