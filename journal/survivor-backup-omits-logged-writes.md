@@ -12,7 +12,7 @@ height 52. The 20 acknowledged posts in between were gone after the restore.
 - `data/certificates` is a ring of the 32 newest certificates. A replay attaches them to its roots. Such a root can be checkpointed and copied, but is not served.
 - A root with the newest known certificate stays in memory until a checkpoint has it. Before, it was dropped when later blocks had replaced enough pages.
 - A backup waits for the replay, and then for up to 5 s for the certificate of the last write in the log. If the log, committed or not, still has writes above the
-  root, the replica answers 409 with their number and heights. `--allow-loss` overrides that.
+  root, the replica answers 409 with their number and heights. It also refuses if it has the certificate of a later, different state, as after the loss of its log. `--allow-loss` overrides both.
 
 | Option | Verdict |
 |---|---|

@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	backupCertificateTimeout = 5 * time.Second
 )
 
-// ErrIncompleteBackup is wrapped by the error for a backup that would lack writes of the replica's log.
+// ErrIncompleteBackup is wrapped by the error for a backup that would lack writes of which the replica knows.
 var ErrIncompleteBackup = errors.New("the backup would lack writes that may have been acknowledged")
 
 // loggedBlock describes a block with writes.
@@ -35,7 +36,8 @@ func (r *Replica) PrepareBackup(ctx context.Context, allowsLoss bool) (func(io.W
 	if p == nil {
 		return nil, r.refuseAsUnavailable()
 	}
-	blocks, err := p.waitForLoggedWrites(ctx)
+	highest := p.certificates.getHighestHeader()
+	blocks, err := p.waitForLoggedWrites(ctx, &highest)
 	if err != nil {
 		return nil, err
 	}
@@ -46,9 +48,9 @@ func (r *Replica) PrepareBackup(ctx context.Context, allowsLoss bool) (func(io.W
 	}
 	height := held.root.Header.Height
 	release := func() { leases.releaseBelow(holder, height+1) }
-	if err := checkBackupHeight(height, blocks); err != nil && !allowsLoss {
+	if err := checkBackupRoot(&held.root.Header, &highest, blocks); err != nil && !allowsLoss {
 		release()
-		return nil, err
+		return nil, fmt.Errorf("%w; pass --allow-loss to back it up anyway", err)
 	}
 	renew := func() error {
 		if leases.renewAtHeight(holder, height) == nil {
@@ -62,9 +64,15 @@ func (r *Replica) PrepareBackup(ctx context.Context, allowsLoss bool) (func(io.W
 	}, nil
 }
 
-// checkBackupHeight returns an error if one of blocks is above height.
-func checkBackupHeight(height uint64, blocks []loggedBlock) error {
+// checkBackupRoot returns an error if one of blocks is above supplied, or if highest is a later certified state. The log
+// lacks the blocks of highest if it was behind or corrupt.
+func checkBackupRoot(supplied, highest *certificate.Header, blocks []loggedBlock) error {
+	height := supplied.Height
 	first := slices.IndexFunc(blocks, func(block loggedBlock) bool { return block.height > height })
+	if first < 0 && highest.Height > height && highest.StateRoot != supplied.StateRoot {
+		return fmt.Errorf("%w: the replica can supply height %d, and has the certificate of another state at height %d, from %s",
+			ErrIncompleteBackup, height, highest.Height, highest.Time().UTC().Format(time.RFC3339))
+	}
 	if first < 0 {
 		return nil
 	}
@@ -72,13 +80,13 @@ func checkBackupHeight(height uint64, blocks []loggedBlock) error {
 	for _, block := range blocks[first:] {
 		writeCount += block.writeCount
 	}
-	return fmt.Errorf("%w: the replica can supply height %d, and its log has %d later writes, at heights %d to %d; pass --allow-loss to back it up anyway",
+	return fmt.Errorf("%w: the replica can supply height %d, and its log has %d later writes, at heights %d to %d",
 		ErrIncompleteBackup, height, writeCount, blocks[first].height, blocks[len(blocks)-1].height)
 }
 
-// waitForLoggedWrites waits until the committed blocks have executed and a certified root has the writes of the
-// log, or until neither is likely to happen. It returns the blocks with writes that were above the first certified root.
-func (p *pipeline) waitForLoggedWrites(ctx context.Context) (blocks []loggedBlock, err error) {
+// waitForLoggedWrites waits until the committed blocks have executed and a certified root passes
+// checkBackupRoot, or until neither is likely to happen. It returns the blocks with writes that were above the first certified root.
+func (p *pipeline) waitForLoggedWrites(ctx context.Context, highest *certificate.Header) (blocks []loggedBlock, err error) {
 	committedHeight := p.node.GetStatus().Height
 	var executedHeight uint64
 	var deadline time.Time
@@ -95,7 +103,7 @@ func (p *pipeline) waitForLoggedWrites(ctx context.Context) (blocks []loggedBloc
 			}
 			isListed = true
 		}
-		isComplete := root != nil && executedHeight == committedHeight && checkBackupHeight(root.Header.Height, blocks) == nil
+		isComplete := root != nil && executedHeight == committedHeight && checkBackupRoot(&root.Header, highest, blocks) == nil
 		switch isExpired := time.Now().After(deadline); {
 		case isComplete || isExpired && isListed:
 			return blocks, nil

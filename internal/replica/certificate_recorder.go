@@ -24,8 +24,9 @@ type certificateRecorder struct {
 	// recovered holds the certificates that the file had at the start, by height. It is immutable.
 	recovered map[uint64]*certificate.Certificate
 	pending   chan *certificate.Certificate
-	// maxHeight is that of the highest known certificate, and durableHeight that of the highest synced one.
-	maxHeight, durableHeight atomic.Uint64
+	// highest is the highest known certificate, or nil. durableHeight is that of the highest synced one.
+	highest       atomic.Pointer[certificate.Certificate]
+	durableHeight atomic.Uint64
 }
 
 func openCertificateRecorder(path string, logger *slog.Logger) (*certificateRecorder, error) {
@@ -34,7 +35,7 @@ func openCertificateRecorder(path string, logger *slog.Logger) (*certificateReco
 		return nil, err
 	}
 	c := &certificateRecorder{file: file, logger: logger, recovered: recovered, pending: make(chan *certificate.Certificate, checkpoint.CertificateSlotCount)}
-	c.maxHeight.Store(c.getRecoveredHeight())
+	c.highest.Store(recovered[c.getRecoveredHeight()])
 	return c, nil
 }
 
@@ -44,6 +45,14 @@ func (c *certificateRecorder) getRecoveredHeight() (maxHeight uint64) {
 		maxHeight = max(maxHeight, height)
 	}
 	return maxHeight
+}
+
+// getHighestHeader returns the header of the highest known certificate, or the zero header.
+func (c *certificateRecorder) getHighestHeader() certificate.Header {
+	if highest := c.highest.Load(); highest != nil {
+		return highest.Header
+	}
+	return certificate.Header{}
 }
 
 // findRecovered returns the certificate of header that the file had at the start, or nil.
@@ -56,10 +65,10 @@ func (c *certificateRecorder) findRecovered(header *certificate.Header) *certifi
 
 // addCertificate queues a verified certificate, from one goroutine. It does not block.
 func (c *certificateRecorder) addCertificate(verified *certificate.Certificate) {
-	if verified.Header.Height <= c.maxHeight.Load() {
+	if verified.Header.Height <= c.getHighestHeader().Height {
 		return
 	}
-	c.maxHeight.Store(verified.Header.Height)
+	c.highest.Store(verified)
 	if len(c.pending) == cap(c.pending) {
 		select {
 		case <-c.pending:

@@ -71,7 +71,7 @@ func (c *checkpointer) requestIfNeeded() {
 // requestIfLastCertified requests a checkpoint, and returns true, if certified is above the last checkpoint and no later
 // certificate is known. Without a quorum, only that root can give a backup all acknowledged writes.
 func (c *checkpointer) requestIfLastCertified(certified *Root) bool {
-	isLast := certified.Header.Height > c.height.Load() && certified.Header.Height >= c.pipeline.certificates.maxHeight.Load()
+	isLast := certified.Header.Height > c.height.Load() && certified.Header.Height >= c.pipeline.certificates.getHighestHeader().Height
 	if isLast {
 		c.requestCheckpoint()
 	}

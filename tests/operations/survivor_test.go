@@ -53,13 +53,24 @@ func TestBackupOfARestartedSurvivorHasTheWritesAfterItsCheckpoint(t *testing.T) 
 
 func TestBackupThatWouldLackLoggedWritesIsRefused(t *testing.T) {
 	t.Parallel()
-	f := startWithoutCheckpoints(t, cluster.InitOptions{})
-	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
-	f.mustWriteProfiles(20)
-	f.restartSurvivor(func(paths checkpoint.Paths) { requireNoError(t, os.RemoveAll(paths.Certificates)) })
-	path := filepath.Join(t.TempDir(), "backup")
-	requireCommandError(t, "later writes, at heights", "backup", "--dir", f.Replicas[0].Directory, path)
-	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Replicas[0].Directory, path)
+	for name, scenario := range map[string]struct {
+		getLostPath  func(checkpoint.Paths) string
+		expectedText string
+	}{
+		"without certificates": {func(paths checkpoint.Paths) string { return paths.Certificates }, "later writes, at heights"},
+		"without a log":        {func(paths checkpoint.Paths) string { return paths.Log }, "certificate of another state"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startWithoutCheckpoints(t, cluster.InitOptions{})
+			mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
+			f.mustWriteProfiles(20)
+			f.restartSurvivor(func(paths checkpoint.Paths) { requireNoError(t, os.RemoveAll(scenario.getLostPath(paths))) })
+			path := filepath.Join(t.TempDir(), "backup")
+			requireCommandError(t, scenario.expectedText, "backup", "--dir", f.Replicas[0].Directory, path)
+			mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Replicas[0].Directory, path)
+		})
+	}
 }
 
 func TestEmptyDiskSyncsBeforeTheFirstCheckpoint(t *testing.T) {
