@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
@@ -40,10 +41,8 @@ type (
 	backupHolder struct{ _ byte }
 )
 
-// newClientHolder returns the holder for an IPv4 address, or for the /64 network of an IPv6 address.
 func newClientHolder(address netip.Addr) clientHolder {
-	prefix, _ := address.Unmap().Prefix(min(address.Unmap().BitLen(), 64)) // The length is valid.
-	return clientHolder(prefix)
+	return clientHolder(clientaddress.GetPrefix(address))
 }
 
 // lease keeps one certified root readable from disk, at no cost in memory however long it is held.
