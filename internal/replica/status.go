@@ -14,6 +14,11 @@ import (
 
 // CheckReady returns nil if the replica serves a root that clients will accept as fresh.
 func (r *Replica) CheckReady() error {
+	if node := r.node.Load(); node != nil {
+		if fault := node.GetStatus().ClockFault; fault != "" {
+			return errors.New(fault)
+		}
+	}
 	roots := r.window.current.Load()
 	if roots.getNewest() == nil {
 		current := r.condition.Load()
@@ -99,8 +104,13 @@ func (r *Replica) addConsensusStatus(status *api.Status, node consensus.Status) 
 	if node.HasLeader {
 		status.Leader = &node.Leader
 	}
-	if node.WaitReason != "" {
-		status.Reason = strings.TrimPrefix(status.Reason+"; "+node.WaitReason, "; ")
+	for _, reason := range []string{node.WaitReason, node.ClockFault} {
+		if reason != "" {
+			status.Reason = strings.TrimPrefix(status.Reason+"; "+reason, "; ")
+		}
+	}
+	if node.ClockFault != "" && status.State == api.Serving {
+		status.State = api.CatchingUp
 	}
 	switch {
 	case node.Phase == consensus.PhaseRemoved:

@@ -91,6 +91,7 @@ type Core struct {
 	catchUp   catchUp
 	filter    responseFilter
 	blockTime blockTime
+	clockStep clockStep
 }
 
 // NewCore returns the Core for the content of log, which it does not retain.
@@ -98,7 +99,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 	if interval := config.BlockInterval; interval != 0 && (interval < TickInterval || interval > MaxBlockInterval) {
 		return nil, fmt.Errorf("block interval is %v, expected %v to %v", interval, TickInterval, MaxBlockInterval)
 	}
-	c := &Core{config: config, now: now, election: election.NewMachine(config.Self)}
+	c := &Core{config: config, now: now, election: election.NewMachine(config.Self), clockStep: clockStep{acceptedOrigin: getWallOrigin(now)}}
 	c.disk.state, c.handover.executedTimestamp = log.GetState(), config.Checkpoint.Timestamp
 	if base := log.GetBase(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {
 		c.position = config.Checkpoint
@@ -272,6 +273,7 @@ func (c *Core) fail(err error) {
 func (c *Core) setTime(now Time) {
 	step := c.now.getClockOffset(now.Wall) - (now.Monotonic - c.now.Monotonic)
 	c.now = now
+	c.clockStep.update(now)
 	if step.Abs() > ClockTolerance/2 && c.raft.node != nil && !c.isFollower() {
 		c.config.Logger.Warn("resigning because the wall clock stepped", "step", step)
 		c.stopRaft()

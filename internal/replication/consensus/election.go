@@ -22,7 +22,7 @@ func (c *Core) getElectionView() election.View {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.recovery.isComplete() && !c.handover.isRetiring && !c.disk.last.Precedes(c.recovery.floor) &&
+	return c.recovery.isComplete() && !c.handover.isRetiring && !c.awaitsClock() && !c.disk.last.Precedes(c.recovery.floor) &&
 		c.position.Membership.GetMember(c.config.Self).Role == RoleVoter
 }
 
@@ -47,7 +47,7 @@ func (c *Core) tickElection() {
 func (c *Core) consultElection(kind election.Kind, m *message) bool {
 	view, input := c.getElectionView(), election.Message{
 		Kind: kind, Peer: m.peer, Term: m.term, Last: m.entry, IsRejection: m.reject, Commit: m.senderCommit,
-		HasFalseStamps: c.blockTime.invalidTerm == m.term, RoundTrip: m.roundTrip,
+		HasFalseStamps: c.blockTime.invalidTerm == m.term, RoundTrip: m.roundTrip, IsForHandover: m.isForHandover,
 	}
 	if kind != election.PreVoteResponse && kind != election.VoteResponse && kind != election.Nomination {
 		input.ClockOffset = c.now.getClockOffset(m.clock)

@@ -20,7 +20,7 @@ const (
 )
 
 // handover moves the leadership away from a replica that is about to stop or to
-// lose its vote, or that does not execute its log. The leader collects the
+// lose its vote, that has a wrong clock, or that does not execute its log. The leader collects the
 // signatures, which it cannot do while it copies a state, and proposes deferred
 // writes again.
 // Times are monotonic.
@@ -73,7 +73,7 @@ func (c *Core) isLosingVote() bool {
 }
 
 // tickHandover starts or ends a transfer of the leadership to a random voter
-// that is up to date. It reports whether one is running, which bars proposals.
+// that is up to date. It reports whether proposals must wait for one.
 func (c *Core) tickHandover() bool {
 	h, now := &c.handover, c.now.Monotonic
 	if c.raft.node.BasicStatus().LeadTransferee != raft.None {
@@ -82,7 +82,7 @@ func (c *Core) tickHandover() bool {
 		}
 		c.raft.node.TransferLeader(c.raft.id) // This cancels the transfer.
 	}
-	if !h.isRetiring && (!c.isLagging() && !c.isLosingVote() || now < h.nextTransfer) {
+	if !h.isRetiring && !c.election.MustHandOver() && (!c.isLagging() && !c.isLosingVote() || now < h.nextTransfer) {
 		return false
 	}
 	var candidates []uint64
@@ -92,7 +92,7 @@ func (c *Core) tickHandover() bool {
 		}
 	})
 	if len(candidates) == 0 {
-		return false
+		return c.election.MustHandOver()
 	}
 	h.transferEnd, h.nextTransfer = now+election.CampaignWindow, now+election.CampaignWindow+transferInterval
 	c.raft.node.TransferLeader(candidates[c.config.Random.IntN(len(candidates))])

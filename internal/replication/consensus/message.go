@@ -69,6 +69,8 @@ type message struct {
 	rejectHint                     uint64
 	// isUnconfirmed marks a vote or an acknowledgement of a replica whose disk may be an old copy.
 	isUnconfirmed bool
+	// isForHandover is election.Message.IsForHandover.
+	isForHandover bool
 	// senderCommit is the sender's Position.Index. Unlike commit, it does not
 	// depend on the receiver's log.
 	senderCommit uint64
@@ -84,7 +86,7 @@ type message struct {
 func (m *message) encode(self uint32) relay.Message {
 	payload := appendUvarints(append(make([]byte, 0, 40), messageVersion, byte(m.kind)),
 		uint64(m.fromIncarnation), uint64(m.toIncarnation), m.term, m.entry.Term, m.entry.Index, m.commit,
-		encodeBool(m.reject), m.rejectHint, m.senderCommit, uint64(m.clock), m.token, encodeBool(m.isUnconfirmed))
+		encodeBool(m.reject), m.rejectHint, m.senderCommit, uint64(m.clock), m.token, encodeBool(m.isUnconfirmed), encodeBool(m.isForHandover))
 	var bodies [][]byte
 	for _, entry := range m.entries {
 		payload = appendUvarints(payload, entry.GetTerm(), uint64(entry.GetType()))
@@ -107,7 +109,7 @@ func decodeMessage(input relay.Message) (message, error) {
 		term: reader.ReadUvarint(), entry: entryID{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()},
 		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),
 		senderCommit: reader.ReadUvarint(), clock: int64(reader.ReadUvarint()), token: reader.ReadUvarint(),
-		isUnconfirmed: reader.ReadCount("unconfirmed flag", 1) == 1,
+		isUnconfirmed: reader.ReadCount("unconfirmed flag", 1) == 1, isForHandover: reader.ReadCount("handover flag", 1) == 1,
 	}
 	if m.kind < kindQuery && (m.term == 0 || m.fromIncarnation == 0) {
 		reader.Failf("raft message has term %d and incarnation %d, expected both above 0", m.term, m.fromIncarnation)

@@ -25,6 +25,8 @@ type Status struct {
 	Phase Phase
 	// WaitReason tells an operator what a replica in PhaseChecking waits for. It may be empty.
 	WaitReason string
+	// ClockFault, unless empty, tells an operator why the local clock keeps this replica from doing its part.
+	ClockFault string
 	Voter      bool
 	// Leader is valid if HasLeader is set. It may be this replica.
 	HasLeader   bool
@@ -49,6 +51,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		Phase: PhaseActive, Voter: member.Role == RoleVoter, Term: c.disk.state.Term, Incarnation: c.disk.state.Incarnation,
 		CommitIndex: c.position.Index, Height: c.position.Height, Timestamp: c.position.Timestamp, ReplicaCount: c.replicaCount,
+		ClockFault: c.getClockFault(),
 	}
 	switch {
 	case member.Role == RoleNone && member.Incarnation > 0:

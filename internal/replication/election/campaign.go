@@ -41,6 +41,8 @@ type campaign struct {
 	startClock int64
 	end        time.Duration
 	hasYielded bool
+	// isForHandover is the result of Machine.MustHandOver.
+	isForHandover bool
 	// answered lists the voters that have responded to the current request. The others are asked again at repeatAt.
 	answered []uint32
 	repeatAt time.Duration
@@ -104,7 +106,7 @@ func (e *Machine) startCampaign(view *View) Action {
 // receiveRequest reports whether to deliver a pre-vote or a vote. The clock of a vote is checked too, because
 // its candidate may have counted responses to a pre-vote from before its clock stepped.
 func (e *Machine) receiveRequest(view *View, message *Message) bool {
-	if message.Kind == PreVote && e.hasLease(view) || !message.HasValidClock() {
+	if message.Kind == PreVote && e.hasLease(view) || !e.acceptsClock(view, message) {
 		return false
 	}
 	if message.Kind == Vote || message.Term <= view.Term || message.Last.Precedes(view.Last) {
@@ -140,8 +142,15 @@ func (e *Machine) receiveResponse(view *View, message *Message) bool {
 
 // receiveNomination starts a campaign without the stagger, unless one with as long a log is running.
 func (e *Machine) receiveNomination(view *View, message *Message) Action {
-	if message.Term != view.Term || view.Role == Leader || !view.IsEligible || view.IsLagging || e.hasLease(view) || view.Now < e.schedule.nominationsFrom {
+	if message.Term != view.Term || view.Role == Leader || !view.IsEligible || view.IsLagging || e.hasLease(view) {
 		return Ignore
 	}
-	return e.startCampaign(view)
+	// An ordinary campaign with a refused clock cannot win, so it is no reason to wait.
+	isForHandover := e.isLocalClockRefused(view)
+	if view.Now < e.schedule.nominationsFrom && (!isForHandover || e.campaign.isForHandover) {
+		return Ignore
+	}
+	action := e.startCampaign(view)
+	e.campaign.isForHandover = isForHandover
+	return action
 }

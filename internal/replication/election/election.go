@@ -102,13 +102,15 @@ type Message struct {
 	HasFalseStamps bool
 	// ClockOffset is the clock of a leader or candidate at sending, minus View.Wall.
 	ClockOffset time.Duration
+	// IsForHandover is Machine.MustHandOver of a candidate, or of the leader that sends a Transfer.
+	IsForHandover bool
 	// RoundTrip is the longest round trip of the links that the message has crossed.
 	RoundTrip time.Duration
 }
 
 // HasValidClock reports whether the sender's clock qualifies it to lead.
 func (m *Message) HasValidClock() bool {
-	return m.ClockOffset <= ClockTolerance && m.ClockOffset >= -MaxClockLag
+	return isValidOffset(m.ClockOffset)
 }
 
 // Action is what the driver must do after an input.
@@ -134,13 +136,15 @@ const (
 //   - A voter with a lease answers no pre-vote, and starts no campaign. So a leader that a majority hears
 //     promptly, and that commits, is never deposed, whatever the other voters do.
 //   - A lease ends at least leaseMargin before the voter's own deadline, so the first candidate finds no leases.
-//   - No vote and no contact goes to a sender whose clock is wrong.
+//   - No contact goes to a sender whose clock is wrong. A vote does only if the sender will stamp no block, or if two
+//     voters contradict the local clock.
 //   - Appends are withheld only for a bounded time, so a leader that no election replaces makes progress.
 type Machine struct {
 	self     uint32
 	leader   leaderState
 	schedule schedule
 	campaign campaign
+	clocks   clockReadings
 	// lastContact is the time of the leader's last valid message that was not late, and lastProgress that of its
 	// last new commit. A new term renews both, and a granted vote the former.
 	lastContact, lastProgress time.Duration
@@ -192,6 +196,9 @@ func (e *Machine) Receive(view *View, message *Message) Action {
 	if message.Kind != Append && message.Kind != Heartbeat {
 		e.observeCampaign(view, message)
 	}
+	if message.Kind == Append || message.Kind == Heartbeat || message.Kind == PreVote {
+		e.observeClock(view, message) // A Vote may be repeated for seconds with its first reading.
+	}
 	isDelivered := false
 	switch message.Kind {
 	case Append, Heartbeat:
@@ -201,7 +208,7 @@ func (e *Machine) Receive(view *View, message *Message) Action {
 	case PreVoteResponse, VoteResponse:
 		isDelivered = e.receiveResponse(view, message)
 	case Transfer:
-		isDelivered = view.IsEligible && !view.IsLagging && message.HasValidClock()
+		isDelivered = view.IsEligible && !view.IsLagging && (message.HasValidClock() || message.IsForHandover)
 	case Nomination:
 		return e.receiveNomination(view, message)
 	}

@@ -31,6 +31,8 @@ type leaderState struct {
 	// commit is the highest commit index that the leader has announced.
 	commit   uint64
 	baseline delayBaseline
+	// clockValidAt is the time of its first message, or of the last whose clock was valid apart from the delay.
+	clockValidAt time.Duration
 }
 
 // GetLeader returns the last known leader, which may have failed.
@@ -51,6 +53,9 @@ func (e *Machine) receiveFromLeader(view *View, message *Message) bool {
 	}
 	if message.Term > leader.Term {
 		leader.baseline = delayBaseline{clockOffset: message.ClockOffset, roundTrip: message.RoundTrip}
+	}
+	if message.Term > leader.Term || message.ClockOffset <= ClockTolerance && message.ClockOffset+message.RoundTrip >= -MaxClockLag {
+		leader.clockValidAt = view.Now
 	}
 	if message.Term > leader.Term || message.Commit > leader.commit {
 		leader.commit, e.lastProgress = message.Commit, view.Now
