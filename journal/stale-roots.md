@@ -55,6 +55,10 @@ preceded its block; the client now keeps the last two.
 - The first read after a sleep waits for an exchange, an active client repeats it every 5 minutes, and `PreferVerifiedRoot` verifies a new
   root about every 2.2 s, not 4.75 s.
 
+Under `faultcheck run --kinds write-overload` (4 voters, scale 0.005, 20 reads/s, seeds 1 to 4, on 3 vCPUs of a shared machine), no call failed before
+or after. The longest time from a proposal to a read was 2.23 to 2.48 s with the old client and 2.26 to 2.53 s with the new. The slowest read of a
+run took 0.2 to 0.8 s before and 0.3 to 4.2 s after. The two series did not alternate, and their replicas were of different commits.
+
 No message changed. One case remains, which no client can detect without an exchange for each read: a wall clock that is set back during a
 sleep by the length of that sleep, to within 1 s. `TestKnownIssueSleepAndStepOfEqualLengthHideTime` shows it.
 
