@@ -84,6 +84,9 @@ func (r *Replica) GetStatus() api.Status {
 		status.CheckpointHeight = p.checkpointer.height.Load()
 		status.ExecutedHeight, status.IsPreloading = status.CheckpointHeight, !p.isPreloaded.Load()
 		status.DiskBytes = uint64(p.store.GetStatistics().DiskBytes)
+		if root := p.checkpointer.getNewestCertified(); root != nil {
+			status.BackupHeight = root.Header.Height
+		}
 		if latest := p.latest.Load(); latest != nil {
 			status.ExecutedHeight = latest.Header.Height
 		}

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +32,17 @@ func TestBackupDoesNotUseADisconnectedReplica(t *testing.T) {
 		t.Errorf("%s exists, expected no file after a failed backup", stalePath)
 	}
 	mustRunCommand(t, "backup", "--dir", stale.Directory, "--allow-loss", stalePath)
+
+	// A survivor that is restarted without a quorum serves no root, and still has the newest.
+	f.requireAcknowledged(1)
+	requireNoError(t, f.Replicas[1].Stop())
+	f.Replicas[2].Kill()
+	f.Replicas[3].Kill()
+	requireNoError(t, errors.Join(stale.Stop(), f.Replicas[1].Start(), stale.Start()))
+	for index := range 2 {
+		f.waitForStatus(index, "has opened its checkpoint", func(status api.Status) bool { return status.CheckpointHeight > 0 })
+	}
+	requireCommandError(t, "--allow-loss", "backup", "--dir", stale.Directory, stalePath+"-again")
 
 	backupPath := f.takeBackup()
 	f.Kill()

@@ -47,6 +47,8 @@ type Status struct {
 	ExecutedHeight   uint64 `json:"executed_height"`
 	CertifiedHeight  uint64 `json:"certified_height"`
 	CheckpointHeight uint64 `json:"checkpoint_height"`
+	// BackupHeight is that of the newest certified root that the replica can supply, also while it does not serve.
+	BackupHeight uint64 `json:"backup_height,omitempty"`
 	// OldestHeight is the lowest height that a request can still name.
 	OldestHeight uint64 `json:"oldest_height"`
 

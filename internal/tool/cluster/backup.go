@@ -91,9 +91,9 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 	if err != nil {
 		return header, err
 	}
-	if header = reader.GetMetadata().Certificate.Header; header.Height < newest.CertifiedHeight && !options.AllowsLoss {
+	if header = reader.GetMetadata().Certificate.Header; header.Height < getBackupHeight(newest) && !options.AllowsLoss {
 		return header, fmt.Errorf("its state has height %d and would lack the writes after %s, because replica %d has certified height %d; back up that replica, or pass --allow-loss",
-			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, newest.CertifiedHeight)
+			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, getBackupHeight(newest))
 	}
 	// The verification is a trial restore.
 	trialDirectory, err := os.MkdirTemp(filepath.Dir(path), ".verify-*")

@@ -20,18 +20,23 @@ type backupSource struct {
 	status    api.Status
 }
 
+// getBackupHeight also accepts the status of an earlier release, which has no BackupHeight.
+func getBackupHeight(status api.Status) uint64 {
+	return max(status.BackupHeight, status.CertifiedHeight)
+}
+
 // selectBackupSources returns the directories of the local replicas, the most advanced first, and the status of
 // the reachable member with the greatest certified height.
 func selectBackupSources(ctx context.Context, local *localMembers) (directories []string, newest api.Status) {
 	sources := fetchBackupSources(ctx, local.current)
 	newest = sources[0].status
 	for _, member := range fetchMemberStatuses(ctx, local.roster) {
-		if member.Status != nil && member.CertifiedHeight > newest.CertifiedHeight {
+		if member.Status != nil && getBackupHeight(*member.Status) > getBackupHeight(newest) {
 			newest = *member.Status
 		}
 	}
 	isRunning := func(source backupSource) bool { return source.status.State != "" }
-	for deadline := time.Now().Add(backupCatchUpTimeout); sources[0].status.CertifiedHeight < newest.CertifiedHeight &&
+	for deadline := time.Now().Add(backupCatchUpTimeout); getBackupHeight(sources[0].status) < getBackupHeight(newest) &&
 		slices.ContainsFunc(sources, isRunning) && time.Now().Before(deadline); {
 		time.Sleep(heightPollInterval)
 		sources = fetchBackupSources(ctx, local.current)
@@ -52,7 +57,7 @@ func fetchBackupSources(ctx context.Context, directories []string) []backupSourc
 		return nil
 	})
 	slices.SortStableFunc(sources, func(a, b backupSource) int {
-		return cmp.Or(cmp.Compare(b.status.CertifiedHeight, a.status.CertifiedHeight), cmp.Compare(b.status.CommittedHeight, a.status.CommittedHeight))
+		return cmp.Or(cmp.Compare(getBackupHeight(b.status), getBackupHeight(a.status)), cmp.Compare(b.status.CommittedHeight, a.status.CommittedHeight))
 	})
 	return sources
 }
