@@ -180,11 +180,14 @@ func TestRollingRestartAndCrashBehindHAProxy(t *testing.T) {
 func TestUnknownFormatVersionsAreRefused(t *testing.T) {
 	t.Parallel()
 	directory := clustertest.Init(t, cluster.InitOptions{Replicas: 1}).Replicas[0].Directory
-	for _, name := range []string{config.FileName, membership.RosterFileName, membership.KeyFileName} {
+	for name, versions := range map[string][]int{config.FileName: {2}, membership.RosterFileName: {2, membership.RosterVersion + 1}, membership.KeyFileName: {2}} {
 		path := filepath.Join(directory, name)
 		content, err := os.ReadFile(path)
-		requireNoError(t, errors.Join(err, os.WriteFile(path, regexp.MustCompile(`"version": \d+`).ReplaceAll(content, []byte(`"version": 99`)), 0o600)))
-		requireCommandError(t, name+": format version is 99", "serve", "--dir", directory)
+		requireNoError(t, err)
+		for _, version := range versions {
+			requireNoError(t, os.WriteFile(path, regexp.MustCompile(`"version": \d+`).ReplaceAll(content, fmt.Appendf(nil, `"version": %d`, version)), 0o600))
+			requireCommandError(t, fmt.Sprintf("%s: format version is %d", name, version), "serve", "--dir", directory)
+		}
 		requireNoError(t, os.WriteFile(path, content, 0o600))
 	}
 

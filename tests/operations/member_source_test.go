@@ -14,18 +14,28 @@ import (
 
 func TestReplicaThatMissedARestoreCanBeRemoved(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{})
-	backupPath := f.takeBackup()
-	f.Kill()
-	f.removeData(0, 1, 2)
-	height := strings.TrimSuffix(strings.TrimSpace(strings.SplitAfter(mustRunCommand(t, "restore", "--dir", f.Replicas[0].Directory, backupPath), "--height ")[1]), ".")
-	for _, process := range f.Replicas[1:3] {
-		mustRunCommand(t, "restore", "--dir", process.Directory, "--height", height, backupPath)
+	for name, hasLaterRestore := range map[string]bool{"no restore": false, "later restore": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, cluster.InitOptions{})
+			backupPath := f.takeBackup()
+			f.Kill()
+			f.removeData(0, 1, 2)
+			height := findRestoreHeight(mustRunCommand(t, "restore", "--dir", f.Replicas[0].Directory, backupPath))
+			for _, process := range f.Replicas[1:3] {
+				mustRunCommand(t, "restore", "--dir", process.Directory, "--height", height, backupPath)
+			}
+			if hasLaterRestore {
+				f.removeData(3)
+				mustRunCommand(t, "restore", "--dir", f.Replicas[3].Directory, backupPath)
+			}
+			requireNoError(t, f.Replicas[3].Start())
+			f.startReplicas(0, 1, 2)
+			f.waitForStatus(3, "answers", func(api.Status) bool { return true })
+			f.addMember()
+			mustRunCommand(t, f.getMemberArguments("remove", "3", "--quorum", "3")...)
+		})
 	}
-	requireNoError(t, f.Replicas[3].Start())
-	f.startReplicas(0, 1, 2)
-	f.waitForStatus(3, "answers", func(api.Status) bool { return true })
-	mustRunCommand(t, f.getMemberArguments("remove", "3", "--quorum", "3")...)
 }
 
 func TestReplaceRefusesReplicasOfAnEarlierRelease(t *testing.T) {

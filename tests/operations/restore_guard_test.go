@@ -26,6 +26,10 @@ func (f *fixture) takeBackup() string {
 	return path
 }
 
+func findRestoreHeight(output string) string {
+	return regexp.MustCompile(`--height (\d+)`).FindStringSubmatch(output)[1]
+}
+
 func TestRestoreRefusesAUsedOrFutureHeight(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 1})
@@ -33,7 +37,7 @@ func TestRestoreRefusesAUsedOrFutureHeight(t *testing.T) {
 	f.Kill()
 	f.removeData(0)
 	requireCommandError(t, "expected at most the Unix time", "restore", "--dir", f.Directory, "--height", fmt.Sprint(10*time.Now().UnixMilli()), backupPath)
-	first := regexp.MustCompile(`--height (\d+)`).FindStringSubmatch(mustRunCommand(t, "restore", "--dir", f.Directory, backupPath))[1]
+	first := findRestoreHeight(mustRunCommand(t, "restore", "--dir", f.Directory, backupPath))
 	clustertest.StartAll(t, f.Cluster)
 	f.mustWriteProfiles(1)
 	f.Kill()
@@ -102,7 +106,7 @@ func TestRestoreUsesTheLastRestoreOfAnyRoster(t *testing.T) {
 	backupPath := f.takeBackup()
 	f.Kill()
 	f.removeData(0, 1)
-	height := regexp.MustCompile(`--height (\d+)`).FindStringSubmatch(mustRunCommand(t, "restore", "--dir", f.Replicas[1].Directory, backupPath))[1]
+	height := findRestoreHeight(mustRunCommand(t, "restore", "--dir", f.Replicas[1].Directory, backupPath))
 	f.removeData(1)
 	content, err := os.ReadFile(f.getRosterPath(0))
 	requireNoError(t, errors.Join(err, os.WriteFile(f.getRosterPath(0), fmt.Appendf(content, "%1000s", ""), 0o644)))

@@ -52,26 +52,23 @@ func (r *Remote) NewAdmin(ctx context.Context, key *proofjoin.Key) (*Admin, erro
 // answer must agree, also with the manifest; the state machine checks the resulting change in any case.
 func (r *Remote) fetchRoster(ctx context.Context, endpoints []string) (*membership.Roster, error) {
 	rosters := make([]*membership.Roster, min(len(endpoints), maxRosterSourceCount))
+	sources := make([]string, len(rosters))
 	fetchErr := runForEach(len(rosters), func(index int) error {
 		roster := &membership.Roster{}
-		err := fetchJSON(ctx, r.client, strings.TrimSuffix(endpoints[index*len(endpoints)/len(rosters)], "/")+api.MembersPath, roster)
+		sources[index] = endpoints[index*len(endpoints)/len(rosters)]
+		err := fetchJSON(ctx, r.client, strings.TrimSuffix(sources[index], "/")+api.MembersPath, roster)
 		if err == nil && roster.ClusterID == r.Manifest.ClusterID {
 			rosters[index] = roster
 		}
 		return err
 	})
-	if rosters = slices.DeleteFunc(rosters, func(roster *membership.Roster) bool { return roster == nil }); len(rosters) == 0 {
+	if rosters = r.selectServingRestore(ctx, sources, rosters); len(rosters) == 0 {
 		return nil, errors.Join(fmt.Errorf("no replica of cluster %s answered", r.Manifest.ClusterID), fetchErr)
 	}
-	newest := slices.MaxFunc(rosters, func(a, b *membership.Roster) int {
-		return cmp.Or(cmp.Compare(a.RestoreHeight, b.RestoreHeight), cmp.Compare(len(a.Changes), len(b.Changes)))
-	})
+	newest := slices.MaxFunc(rosters, func(a, b *membership.Roster) int { return cmp.Compare(len(a.Changes), len(b.Changes)) })
 	for _, roster := range rosters {
-		// A replica that has missed a restore is outside the cluster, and must not prevent its own replacement.
-		hasMissedRestore := roster.RestoreHeight < newest.RestoreHeight
-		if !slices.Equal(roster.Genesis.Members, newest.Genesis.Members) || roster.Genesis.Quorum != newest.Genesis.Quorum ||
-			!hasMissedRestore && (!slices.Equal(roster.RestoreDigest, newest.RestoreDigest) ||
-				!slices.EqualFunc(roster.Changes, newest.Changes[:len(roster.Changes)], membership.Change.IsEqual)) {
+		if !slices.Equal(roster.Genesis.Members, newest.Genesis.Members) || roster.Genesis.Quorum != newest.Genesis.Quorum || !haveSameRestore(roster, newest) ||
+			!slices.EqualFunc(roster.Changes, newest.Changes[:len(roster.Changes)], membership.Change.IsEqual) {
 			return nil, fmt.Errorf("the replicas disagree about the members; compare their %s", api.MembersPath)
 		}
 	}
@@ -81,6 +78,34 @@ func (r *Remote) fetchRoster(ctx context.Context, endpoints []string) (*membersh
 	}
 	_, err := newest.ListMembers()
 	return newest, err
+}
+
+// selectServingRestore returns the rosters, which are those of sources, that are not nil. If they differ in their
+// last restore, it returns only those of serving replicas, if any: a replica that has missed the restore or had
+// another is outside the cluster, and must not prevent its own replacement.
+func (r *Remote) selectServingRestore(ctx context.Context, sources []string, rosters []*membership.Roster) []*membership.Roster {
+	answered := slices.DeleteFunc(slices.Clone(rosters), func(roster *membership.Roster) bool { return roster == nil })
+	if !slices.ContainsFunc(answered, func(roster *membership.Roster) bool { return !haveSameRestore(roster, answered[0]) }) {
+		return answered
+	}
+	var serving []*membership.Roster
+	for index, entry := range r.fetchStatuses(ctx, sources) {
+		if rosters[index] != nil && entry.isServing() {
+			serving = append(serving, rosters[index])
+		}
+	}
+	if len(serving) == 0 {
+		return answered
+	}
+	return serving
+}
+
+func haveSameRestore(a, b *membership.Roster) bool {
+	return a.RestoreHeight == b.RestoreHeight && slices.Equal(a.RestoreDigest, b.RestoreDigest)
+}
+
+func (e EndpointStatus) isServing() bool {
+	return e.Status != nil && e.State == api.Serving && e.RootAgeSeconds < api.MaxReadyRootAge.Seconds()
 }
 
 // listChangedEndpoints returns the endpoints of added members that known lacks, and those that only
@@ -201,7 +226,7 @@ func (a *Admin) checkAndApplyChange(ctx context.Context, change membership.Chang
 func (a *Admin) checkServing(ctx context.Context, next membership.Configuration, changed membership.Member) error {
 	var serving []uint32
 	for _, entry := range a.remote.fetchStatuses(ctx, listEndpoints(next)) {
-		if entry.Status != nil && entry.State == api.Serving && entry.RootAgeSeconds < api.MaxReadyRootAge.Seconds() {
+		if entry.isServing() {
 			serving = append(serving, entry.Replica)
 		}
 	}
