@@ -9,6 +9,9 @@
 **Fix.** It asks for 16, which fit a page at the largest size, and doubles from there. A page aims at 2 MiB, not 4. Large documents
 that follow many small ones in one collection can still give one response of up to 64 MiB.
 
+A tester of the fix measured 284 to 287 MiB for that case, which stays open as `TestKnownIssueExportOfLargeDocumentsAfterSmallOnes`. The only bound that
+the command knows beforehand is the schema's, which would give a collection with one default string 32 rows a request in place of 1,000.
+
 **Cost.** Six more requests for each collection.
 
 **Test.** `TestExportOfLargeDocumentsStaysWithinItsMemory`.

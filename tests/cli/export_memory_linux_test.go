@@ -13,14 +13,34 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
+const maxExportKiB = 128 << 10
+
 func TestExportOfLargeDocumentsStaysWithinItsMemory(t *testing.T) {
 	t.Parallel()
-	const documentCount, maxKiB = 1000, 128 << 10
+	if peakKiB := measureExportKiB(t, 0, 1000); peakKiB > maxExportKiB {
+		t.Errorf("the export took %d KiB, expected at most %d", peakKiB, maxExportKiB)
+	}
+}
+
+// The pages have grown to 1,000 rows when the large documents start.
+func TestKnownIssueExportOfLargeDocumentsAfterSmallOnes(t *testing.T) {
+	t.Parallel()
+	if peakKiB := measureExportKiB(t, 1008, 2000); peakKiB <= maxExportKiB {
+		t.Errorf("the export took %d KiB, so the known issue is fixed; make this a regression test and remove the issue from the README", peakKiB)
+	}
+}
+
+// measureExportKiB returns the peak memory of an export of smallCount empty documents, followed by largeCount of 55 KB.
+func measureExportKiB(t *testing.T, smallCount, largeCount int) int {
 	s := startShell(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{Memory: 1500 << 20}, SchemaJSON: []byte(`{"version": 1, "collections": [
 		{"name": "notes", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "text", "type": "string"}]}]}`)})
 	var input strings.Builder
-	for index := range documentCount {
-		fmt.Fprintf(&input, `{"collection":"notes","id":"%d","text":"%s"}`+"\n", index, strings.Repeat("x", 55_000))
+	for index := range smallCount + largeCount {
+		text := ""
+		if index >= smallCount {
+			text = strings.Repeat("x", 55_000)
+		}
+		fmt.Fprintf(&input, `{"collection":"notes","id":"%05d","text":"%s"}`+"\n", index, text)
 	}
 	s.run("import $A", s.writeFile("input", input.String()))
 	command := s.newCommand("export $C")
@@ -36,7 +56,7 @@ func TestExportOfLargeDocumentsStaysWithinItsMemory(t *testing.T) {
 	requireSuccess(t, err)
 	requireSuccess(t, command.Wait())
 	peakKiB, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
-	if t.Logf("peak: %d KiB", peakKiB); err != nil || peakKiB > maxKiB {
-		t.Errorf("the export took %d KiB with error %v, expected at most %d", peakKiB, err, maxKiB)
-	}
+	requireSuccess(t, err)
+	t.Logf("peak: %d KiB", peakKiB)
+	return peakKiB
 }
