@@ -153,6 +153,9 @@ func (r *request) growBody(transfers *budget, deadline time.Time, body *upload) 
 	if r.bodyReservation != nil {
 		r.bodyReservation.pauseUpload()
 	}
+	// The request is incomplete, so its connection can be replaced like one that waits for the client.
+	r.connection.beginClientWait()
+	defer r.connection.endClientWait()
 	grown, err := transfers.reserveUpload(r.connection.ctx, deadline, 2*len(r.body), body)
 	if err != nil {
 		return err

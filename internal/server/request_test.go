@@ -97,3 +97,20 @@ func TestConcurrentUploadsBeyondTheBudgetAllArrive(t *testing.T) {
 		t.Errorf("%d bytes remain reserved, %d of them partial, expected none", transfers.usedBytes, transfers.partialBytes)
 	}
 }
+
+func TestUploadThatWaitsForMemoryCanBeReplacedAtTheConnectionLimit(t *testing.T) {
+	const address = "192.0.2.1"
+	limit, connections := newReachedLimit(t, time.Now(), []openConnection{{address, 0}})
+	r, done := newUploadRequest(t, connections[0], "Content-Length: 900000", bytes.NewReader(make([]byte, 900_000))), make(chan error, 1)
+	go func() { done <- r.readBody(newBudget(0, 1)) }()
+	for !limit.admit(time.Now().Add(refusalDelay), parseClient(address)) {
+		select {
+		case err := <-done:
+			t.Fatalf("the upload ended with %v, expected its replacement before that", err)
+		case <-time.After(time.Millisecond):
+		}
+	}
+	if err := <-done; err == nil {
+		t.Error("the replaced upload succeeded, expected a refusal")
+	}
+}
