@@ -128,6 +128,9 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 	reader := codec.NewReader(message.Payload)
 	switch reader.ReadCount("message kind", kindRefusal) {
 	case kindRefusal:
+		if message.IsFromNonVoter {
+			return // Only a leader refuses writes.
+		}
 		r.forwarded.addRefusals(&reader, &r.gate)
 	case kindRequest:
 		id, unauthorizedIndexes, content := readForwardedRequest(&reader)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -55,12 +56,13 @@ func (r *Replica) listPeers(roster *membership.Roster) ([]relay.Peer, error) {
 			isUnsettled[index] = true
 		}
 	}
+	hasVoted := roster.GetPastAndPresentVoters()
 	var peers []relay.Peer
 	for _, member := range members {
 		if member.Role == membership.Removed && !isUnsettled[member.Index] {
 			continue
 		}
-		peer := relay.Peer{ID: member.Index, Address: member.PeerAddress, PublicKey: member.Identity.PeerKey[:]}
+		peer := relay.Peer{ID: member.Index, Address: member.PeerAddress, PublicKey: member.Identity.PeerKey[:], IsNonVoter: !hasVoted[member.Index]}
 		if int(member.Index) < len(r.config.Peers) && r.config.Peers[member.Index] != "" {
 			peer.Address = r.config.Peers[member.Index]
 		}
@@ -82,6 +84,17 @@ func (r *Replica) listPeerIndexes() []uint32 {
 		}
 	}
 	return indexes
+}
+
+// listSyncSources is listPeerIndexes, without the non-voters if this replica is one of several voters. It accepts no
+// blocks from those, so the log that they retain for it would be of no use.
+func (r *Replica) listSyncSources() []uint32 {
+	peers, hasVoted := r.listPeerIndexes(), r.roster.Load().GetPastAndPresentVoters()
+	voters := slices.DeleteFunc(slices.Clone(peers), func(peer uint32) bool { return !hasVoted[peer] })
+	if hasVoted[r.config.Index] && len(voters) > 0 {
+		return voters
+	}
+	return peers
 }
 
 // GetRoster returns the members as far as the replica knows them. The caller must not modify it.

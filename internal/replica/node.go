@@ -171,12 +171,13 @@ func (r *Replica) newFetcher() *statesync.Fetcher {
 // An optional sync makes one attempt, and keeps the store and returns an empty result if that fails.
 func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isOptional bool) (statesync.Result, error) {
 	r.setCondition(api.Syncing, "looking for peers")
-	for {
+	// The attempts alternate, because a non-voter may have the only state.
+	for listSources, listNextSources := r.listSyncSources, r.listPeerIndexes; ; listSources, listNextSources = listNextSources, listSources {
 		if err := os.RemoveAll(r.paths.Incoming); err != nil {
 			return statesync.Result{}, err
 		}
 		start := time.Now()
-		result, err := fetcher.Fetch(ctx, r.paths.Incoming, r.listPeerIndexes())
+		result, err := fetcher.Fetch(ctx, r.paths.Incoming, listSources())
 		switch {
 		case err == nil:
 			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))

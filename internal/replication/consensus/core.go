@@ -153,7 +153,7 @@ func (c *Core) Tick(now Time) {
 // and changes nothing, if the message is malformed.
 func (c *Core) Receive(now Time, input relay.Message) error {
 	m, err := decodeMessage(input)
-	if err != nil || m.peer == c.config.Self {
+	if err != nil || m.peer == c.config.Self || input.IsFromNonVoter && !c.admitFromNonVoter(&m) {
 		return err
 	}
 	c.setTime(now)

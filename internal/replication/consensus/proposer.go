@@ -126,6 +126,10 @@ func (c *Core) handleJoin(m *message) {
 	}
 }
 
+func (c *Core) hasPendingChange() bool {
+	return c.proposer.change.Sequence > c.position.Membership.ChangeCount && c.position.Membership.checkChange(c.proposer.change) == nil
+}
+
 // proposeConfChange proposes all queued joins in one entry, or else the change.
 func (c *Core) proposeConfChange() {
 	p := &c.proposer
@@ -135,7 +139,7 @@ func (c *Core) proposeConfChange() {
 		proposal.kind = commandJoins
 		proposal.joins = slices.SortedFunc(maps.Values(p.joins), func(a, b join) int { return cmp.Compare(a.replica, b.replica) })
 		clear(p.joins)
-	case p.change.Sequence > c.position.Membership.ChangeCount && c.position.Membership.checkChange(p.change) == nil && !c.hasUnconfirmedFollower():
+	case c.hasPendingChange() && !c.hasUnconfirmedFollower():
 		proposal.kind, proposal.change = commandChange, p.change
 	default:
 		return

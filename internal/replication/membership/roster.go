@@ -43,6 +43,20 @@ type Roster struct {
 	EpochCertificates [][]byte `json:"epoch_certificates,omitempty"`
 }
 
+// GetPastAndPresentVoters returns the set of the members that Genesis or a change has made voters.
+func (r *Roster) GetPastAndPresentVoters() map[uint32]bool {
+	voters := map[uint32]bool{}
+	for _, index := range r.Genesis.ListIndexes(Voter) {
+		voters[index] = true
+	}
+	for _, change := range r.Changes {
+		if change.Member.Role == Voter {
+			voters[change.Member.Index] = true
+		}
+	}
+	return voters
+}
+
 // LoadRoster reads the members.json at path.
 func LoadRoster(path string) (*Roster, error) {
 	roster := &Roster{}

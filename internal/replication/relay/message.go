@@ -41,7 +41,9 @@ const (
 type Message struct {
 	// From is set by Send. For a relayed message it is what the relay states.
 	From, To uint32
-	Channel  Channel
+	// IsFromNonVoter is set only on delivery to a voter. If it is false there, only voters have handled the message.
+	IsFromNonVoter bool
+	Channel        Channel
 	// Bulk selects the connection for large data, which other messages overtake. Messages with equal
 	// From, To and Bulk keep their order while their route is stable. Bodies imply Bulk.
 	Bulk bool

@@ -23,6 +23,8 @@ type Peer struct {
 	// Address is the host and port of the replica's Config.Listener.
 	Address   string
 	PublicKey ed25519.PublicKey
+	// IsNonVoter means that the replica has never been a voter, and is not assumed honest.
+	IsNonVoter bool
 }
 
 // Config configures a Network.
@@ -141,12 +143,15 @@ func (n *Network) Call(ctx context.Context, peer uint32, channel Channel, reques
 
 // SetPeers replaces Config.Peers, and closes the connections of peers that are removed or changed.
 func (n *Network) SetPeers(peers []Peer) (err error) {
-	members := make([]uint32, len(peers))
-	for index, peer := range peers {
-		members[index] = peer.ID
+	var members, nonVoters []uint32
+	for _, peer := range peers {
+		if members = append(members, peer.ID); peer.IsNonVoter {
+			nonVoters = append(nonVoters, peer.ID)
+		}
 	}
 	n.updateRouter(func(now time.Time) {
 		if err = n.transport.setPeers(peers); err == nil {
+			n.router.SetNonVoters(nonVoters)
 			err = n.router.SetMembers(now, members)
 		}
 	})

@@ -33,7 +33,7 @@ type Router struct {
 type RouterStats struct {
 	// SlowLinks counts the working links that routes avoid.
 	Links, UpLinks, SlowLinks int
-	// DroppedMessages had no route, lacked a body or exceeded the hop limit.
+	// DroppedMessages had no route, lacked a body, exceeded the hop limit or came through a non-voter.
 	DroppedMessages uint64
 	BodyFetches     uint64
 }
@@ -148,15 +148,16 @@ func (r *Router) ReportDisconnect(now time.Time, peer uint32) {
 func (r *Router) FindNextHop(now time.Time, destination uint32) uint32 {
 	if destination != r.topology.self {
 		if route, _ := r.topology.findTreeRoute(now, destination); route != nil {
-			return route.peer
+			return r.topology.avoidNonVoter(now, route, r.topology.self, destination).peer
 		}
 	}
 	return destination
 }
 
-// ListFastPeers returns the adjacent replicas whose links are fast, in ascending order.
+// ListFastPeers returns the adjacent replicas whose links are fast, in ascending order. A voter lists only voters.
 func (r *Router) ListFastPeers() []uint32 {
-	return slices.Clone(r.topology.reach[tierFast].peers)
+	t := &r.topology
+	return slices.DeleteFunc(slices.Clone(t.reach[tierFast].peers), func(peer uint32) bool { return !t.mayRelay(peer, t.self, t.self) })
 }
 
 // GetStats returns the router's link counts and counters.
@@ -215,7 +216,11 @@ func (r *Router) routeArrival(now time.Time, a *arrival) {
 	}
 	for _, from := range a.from {
 		for _, to := range a.to {
-			r.routeMessage(now, from, to, &relayed, deadline)
+			if r.topology.mayRelay(a.peer, from, to) {
+				r.routeMessage(now, from, to, &relayed, deadline)
+			} else {
+				r.counters.DroppedMessages++
+			}
 		}
 	}
 }
@@ -236,11 +241,12 @@ func (r *Router) getWriteDelay(channel Channel) time.Duration {
 func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, deadline time.Time) {
 	if to == r.topology.self {
 		delivered := Message{From: from, To: to, Channel: message.channel, Bulk: message.bulk, RoundTrip: message.roundTrip, Payload: message.payload}
+		delivered.IsFromNonVoter = r.topology.isNonVoter(from) && !r.topology.isNonVoter(to)
 		for _, b := range message.bodies {
 			delivered.Bodies = append(delivered.Bodies, b.data)
 		}
 		r.delivered = append(r.delivered, delivered)
-	} else if route := r.selectRoute(now, to, message); route != nil {
+	} else if route := r.topology.avoidNonVoter(now, r.selectRoute(now, to, message), from, to); route != nil {
 		r.queueMessage(now, route, from, to, message, deadline)
 	} else {
 		r.counters.DroppedMessages++

@@ -94,6 +94,7 @@ type cluster struct {
 	history    history
 	// pendingChange is the membership change that the state has authorized.
 	pendingChange consensus.Change
+	nonVoters     []uint32
 	// isOverloaded makes every payload as large as the leader allows.
 	isOverloaded bool
 	// payloadBytes, if not 0, is the size of every payload that the leader allows.
@@ -132,6 +133,9 @@ func newCluster(config options) *cluster {
 	genesis := consensus.Genesis{Timestamp: originMicroseconds}
 	for index := range uint32(config.voterCount + config.nonVoterCount + config.spareCount) {
 		c.machines = append(c.machines, &machine{index: index, disk: disk{files: vfs.NewMem()}, diskLatency: time.Millisecond})
+		if int(index) >= config.voterCount {
+			c.nonVoters = append(c.nonVoters, index)
+		}
 		if int(index) < config.voterCount {
 			genesis.Voters = append(genesis.Voters, index)
 		} else if int(index) < config.voterCount+config.nonVoterCount {

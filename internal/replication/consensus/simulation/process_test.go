@@ -100,10 +100,12 @@ func (c *cluster) startProcess(m *machine) {
 	}
 	p.router, err = relay.NewRouter(p.getMonotonicTime(), m.index, members)
 	c.check(err)
+	p.router.SetNonVoters(c.updateNonVoters())
 	p.status.Incarnation = p.log.GetState().Incarnation
 	m.process = p
 	p.startCertifier()
 	p.repeat(consensus.TickInterval, func() {
+		p.router.SetNonVoters(c.updateNonVoters())
 		p.core.ProposeChange(c.pendingChange)
 		p.core.ReportExecuted(p.state.position.Timestamp)
 		p.core.SetAwaitsCertificate(p.awaitsTransition)
@@ -111,6 +113,14 @@ func (c *cluster) startProcess(m *machine) {
 	})
 	p.repeat(checkpointInterval, p.writeCheckpoint)
 	p.repeat(200*time.Millisecond, p.fetchTransition)
+}
+
+// updateNonVoters returns the replicas for which no promotion has been requested.
+func (c *cluster) updateNonVoters() []uint32 {
+	if change := c.pendingChange; change.Role == consensus.RoleVoter {
+		c.nonVoters = slices.DeleteFunc(c.nonVoters, func(replica uint32) bool { return replica == change.Replica })
+	}
+	return c.nonVoters
 }
 
 func (c *cluster) buildPayload(targetBytes int) []byte {
@@ -242,6 +252,7 @@ func (p *process) flushRouter(now time.Time) {
 		case message.Channel == relay.ChannelConsensus:
 			p.inputs |= inputConsensus
 			p.cluster.check(p.core.Receive(p.readClocks(), message))
+		case message.IsFromNonVoter:
 		case p.certifier != nil:
 			p.inputs |= inputCertifier
 			p.certifier.Receive(now, message)

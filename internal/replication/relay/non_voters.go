@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// A relay states who sent a message, and only voters are assumed honest. So a message between two voters passes
+// through no non-voter, and one that claims to have is dropped. See journal/non-voter-disturbed-ordering.md.
+
+// SetNonVoters replaces the list of the members that have never been voters, in any order.
+func (r *Router) SetNonVoters(nonVoters []uint32) {
+	r.topology.nonVoters = slices.Sorted(slices.Values(nonVoters))
+}
+
+func (t *topology) isNonVoter(replica uint32) bool {
+	return containsReplica(t.nonVoters, replica)
+}
+
+// mayRelay reports whether peer may carry a message with this sender and receiver.
+func (t *topology) mayRelay(peer, from, to uint32) bool {
+	return !t.isNonVoter(peer) || t.isNonVoter(from) || t.isNonVoter(to)
+}
+
+// avoidNonVoter returns route, which may be nil, or its replacement if its peer may not relay the message.
+func (t *topology) avoidNonVoter(now time.Time, route *link, from, to uint32) *link {
+	if route == nil || t.mayRelay(route.peer, from, to) {
+		return route
+	}
+	row := t.grid.getRow(to)
+	for links := range tierCount {
+		if direct := t.findLink(to); direct != nil && direct.inGrid && direct.isIn(links) {
+			return direct
+		}
+		reaches := func(l *link) bool {
+			return !t.isNonVoter(l.peer) && (l.peer == to && l.isIn(links) || t.grid.areNeighbors(l.peer, to) && l.leadsTo(links, to))
+		}
+		// The voters of a row share one entry, so that a body enters the row once.
+		if entry := t.selectLink(row, func(l *link) bool { return t.grid.getRow(l.peer) == row && reaches(l) }); entry != nil {
+			entry.neededUntil = now.Add(extraLinkLifetime)
+			return entry
+		}
+		t.ensureLink(now, to).neededUntil = now.Add(extraLinkLifetime)
+		if detour := t.selectLink(row, reaches); detour != nil {
+			return detour
+		}
+	}
+	return t.findLink(to)
+}
