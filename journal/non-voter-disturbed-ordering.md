@@ -3,7 +3,7 @@
 **Found by** a review of the documents: only voters are assumed honest, but a limit said that any member can disturb ordering.
 
 **Symptom.** A mock member with a non-voter's keys sent one heartbeat with the term 1,000,000, and the real voters adopted that term. In the scripted core, its appends and its responses to fetches entered a voter's log
-as committed, and its requests for a Raft id delayed its own removal. A router also delivered its messages under a voter's index.
+as committed, and its request for a Raft id went before its own removal. A router also delivered its messages under a voter's index.
 
 **Causes.** Consensus did not look at the role of a sender. And any relay could state any sender.
 
