@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"slices"
 	"sync"
 
@@ -16,14 +15,16 @@ const (
 )
 
 // startPrefetch starts in group the disk reads of block. It returns once the last has started.
-func (p *pipeline) startPrefetch(ctx context.Context, group *errgroup.Group, block *checkedBlock) {
+func (p *pipeline) startPrefetch(group *errgroup.Group, block *checkedBlock) {
 	block.prefetches = new(sync.WaitGroup)
 	// A prefetch executes the writes once more, which pays only if they would wait anyway.
 	if p.store.IsResident() || len(p.unprepared) <= 1 && len(block.writes) <= maxPrefetchCount*prefetchWriteCount {
 		return
 	}
 	for writes := range slices.Chunk(block.writes, prefetchWriteCount) {
-		p.checkpointer.waitForSpace(ctx, p.store.Latest())
+		if !p.store.CanFitCommit() {
+			return // The block loads its own pages. Waiting for space would also hold back the next blocks.
+		}
 		input, pending := block.getInput(), block.prefetches
 		input.Writes = writes
 		pending.Add(1)

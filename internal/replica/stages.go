@@ -37,7 +37,7 @@ type checkedBlock struct {
 }
 
 func (b *checkedBlock) getInput() state.Input {
-	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, SkipsJobs: !b.content.RunsJobs, Writes: b.writes}
+	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, SkipsJobs: !b.content.RunsJobs, StepDivisor: b.content.StepDivisor, Writes: b.writes}
 }
 
 // preparedBlock is a block, or a group of a large one, that has executed and awaits its commit.
@@ -89,7 +89,7 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		checked.checkTime = time.Since(start)
 		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
 		gate.waitForPreload(ctx, p, &checked)
-		p.startPrefetch(ctx, &prefetches, &checked)
+		p.startPrefetch(&prefetches, &checked)
 		if !sendUnlessDone(ctx, output, checked) {
 			return nil
 		}
@@ -161,6 +161,7 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 }
 
 func (p *pipeline) commitBlocks(ctx context.Context, input <-chan preparedBlock) error {
+	p.store.ExpectCommits()
 	for {
 		if err := p.advanceMembership(ctx); err != nil {
 			return err

@@ -108,7 +108,7 @@ func (s *Store) CanFitCommit() bool { return !s.exceedsLimit(s.cache.commitBytes
 // passes without it: cleaning or eviction is behind, or a reader or a checkpoint holds an expired snapshot.
 // The caller's own pin of base is no such cause.
 func (s *Store) IsFull(base *Snapshot) bool {
-	if s.cleaner.isBehind() {
+	if s.cleaner.isBehind() && !s.cleaner.needsCommit() {
 		return true
 	}
 	if s.CanFitCommit() {

@@ -37,6 +37,10 @@ type cleaner struct {
 	// writeLimit is 0 between the passes of removeGarbage. In a pass, it is the count of written bytes above which
 	// commits wait. Each cleaned segment raises it by a little less than it frees, so the garbage cannot keep growing.
 	writeLimit atomic.Int64
+	// loadedBytes is the growth of the cache during the cleaner's loads since the last commit.
+	loadedBytes atomic.Int64
+	// expectsCommits is set by Store.ExpectCommits.
+	expectsCommits atomic.Bool
 
 	// mutex guards cleaned.
 	mutex   sync.Mutex
@@ -69,6 +73,18 @@ func (c *cleaner) needsCheckpoint() bool {
 func (c *cleaner) isBehind() bool {
 	limit := c.writeLimit.Load()
 	return limit != 0 && c.store.segments.GetStatistics().WrittenBytes > limit
+}
+
+// ExpectCommits declares that the caller keeps committing and expiring snapshots, and that it waits while IsFull.
+// Cleaning and purges then wait for commits instead of exceeding Options.CacheBytes.
+func (s *Store) ExpectCommits() { s.cleaner.expectsCommits.Store(true) }
+
+// needsCommit reports whether the cleaner must wait for memory. The pages that its loads evict are freed only after
+// later commits, so above the limit it may load a share of the cache for each.
+func (c *cleaner) needsCommit() bool {
+	const loadDivisor = 16
+	s := c.store
+	return c.loadedBytes.Load() > s.cache.limitBytes/loadDivisor && s.exceedsLimit(0) && c.expectsCommits.Load()
 }
 
 // addCleaned records that the snapshots from version on do not refer to a segment.
@@ -182,9 +198,10 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 	slices.SortFunc(candidates, func(a, b segment.Info) int { return cmp.Compare(getBenefit(b), getBenefit(a)) })
 	// Going a little further spreads the cost of the measurement.
 	excessBytes := sealedBytes - totalLiveBytes - getAllowance(totalLiveBytes)*15/16
+	waitForHolder(&c.store.checkpointMutex) // Commits must not wait for a cleaner that waits for a whole checkpoint.
 	c.writeLimit.Store(c.store.segments.GetStatistics().WrittenBytes + max(getAllowance(totalLiveBytes)/2-excessBytes, getAllowance(totalLiveBytes)/16))
 	defer c.writeLimit.Store(0)
-	c.store.waitForLinks()
+	waitForHolder(&c.store.maintenanceMutex) // This completes waitForLinks.
 	// One segment at a time would leave the cleaner waiting for a busy disk, and fall behind the writes.
 	const maxConcurrentCount = 3
 	group, groupContext := errgroup.WithContext(ctx)

@@ -26,6 +26,11 @@ func (s *Snapshot) Pin() (*Pin, error) {
 // Release ends one call of Snapshot.Pin.
 func (p *Pin) Release() { p.readerCount.Add(-1) }
 
+// expire makes each later Snapshot.Pin fail and returns true, unless p has a reader.
+func (p *Pin) expire() bool {
+	return p.readerCount.CompareAndSwap(0, math.MinInt64) || p.readerCount.Load() < 0
+}
+
 // pinLatest returns the latest snapshot, and its pin.
 func (s *Store) pinLatest() (*Snapshot, *Pin) {
 	for {
@@ -147,7 +152,7 @@ func (r *recycler) recycleExpired(belowVersion uint32) (isDelayed bool) {
 	for {
 		r.mutex.Lock()
 		isExpired := len(r.retired) > 0 && r.retired[0].snapshot.version < r.oldestVersion
-		if !isExpired || !r.retired[0].snapshot.pin.readerCount.CompareAndSwap(0, math.MinInt64) {
+		if !isExpired || !r.retired[0].snapshot.pin.expire() {
 			defer r.mutex.Unlock()
 			return isExpired && r.retired[0].snapshot.version < belowVersion || len(r.held) > 0
 		}

@@ -27,10 +27,13 @@ type liveRecord struct {
 // waitForLinks returns once each record that has been appended so far is linked from its page, or never will be.
 // A checkpoint and an eviction append a record before they link it, and until then it looks dead.
 func (s *Store) waitForLinks() {
-	for _, mutex := range []*sync.Mutex{&s.checkpointMutex, &s.maintenanceMutex} {
-		mutex.Lock()
-		mutex.Unlock() //nolint:staticcheck // Only the wait for its holder matters.
-	}
+	waitForHolder(&s.checkpointMutex)
+	waitForHolder(&s.maintenanceMutex)
+}
+
+func waitForHolder(mutex *sync.Mutex) {
+	mutex.Lock()
+	mutex.Unlock() //nolint:staticcheck // Only the wait matters.
 }
 
 // cleanSegment removes every reference of the latest tree to a segment that was sealed before a call of
@@ -45,7 +48,7 @@ func (s *Store) cleanSegment(ctx context.Context, info segment.Info) error {
 	})
 	for isFinished := false; !isFinished && err == nil; {
 		// A turn pauses the evictor, and may load pages.
-		for s.cache.isBehind() && !s.cache.isBlocked.Load() && ctx.Err() == nil {
+		for (s.cache.isBehind() && !s.cache.isBlocked.Load() || s.cleaner.needsCommit()) && ctx.Err() == nil {
 			s.cache.wake.send()
 			sleep(ctx, time.Millisecond)
 		}
@@ -70,7 +73,9 @@ func (s *Store) redirectTurn(info segment.Info, records []liveRecord) (remaining
 	if len(turn) > 0 && turn[0].isBlocked {
 		turn = turn[:min(len(turn), maxBlockedTurnLength)]
 		latest, pin := s.pinLatest()
+		residentBytes := s.cache.residentBytes.Load()
 		err = completeSearches(advanceInMemory(startSearches(latest, turn)), latest, cacheAlways)
+		s.cleaner.loadedBytes.Add(max(s.cache.residentBytes.Load()-residentBytes, 0))
 		if pin.Release(); err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -69,11 +70,21 @@ func (s *Snapshot) Tree(name string) Tree {
 	return Tree{treeState: state, snapshot: s, readers: s.store.commitReaders, caching: cacheWhileCommitting}
 }
 
-// GetPrefetchTree is Tree for reads ahead of a commit. They do not queue with those for which a commit waits.
+// GetPrefetchTree is Tree for reads ahead of a commit. They do not queue with those for which a commit waits,
+// and they fail unless Store.CanFitCommit, because they would evict the pages of earlier prefetches before their use.
 func (s *Snapshot) GetPrefetchTree(name string) Tree {
 	tree := s.Tree(name)
-	tree.readers = s.store.prefetchReaders
+	tree.readers, tree.beforeRead = s.store.prefetchReaders, checkPrefetchSpace
 	return tree
+}
+
+var errCacheFull = errors.New("the cache has no space for a prefetch")
+
+func checkPrefetchSpace(loads []*childLoad) error {
+	if !loads[0].tree.snapshot.store.CanFitCommit() {
+		return errCacheFull
+	}
+	return nil
 }
 
 // getQueryTree is Tree for the reads of clients.

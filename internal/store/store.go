@@ -143,6 +143,26 @@ func (s *Store) Close() error {
 	return s.segments.Close()
 }
 
+// ReleaseCache returns the memory of all pages to the kernel, which otherwise waits for the garbage collector. It follows
+// Close, and expires every snapshot. If ctx ends while one is pinned, it returns that error and releases nothing.
+func (s *Store) ReleaseCache(ctx context.Context) error {
+	s.recycler.mutex.Lock()
+	snapshots := []*Snapshot{s.Latest()}
+	for _, retired := range s.recycler.retired {
+		snapshots = append(snapshots, retired.snapshot)
+	}
+	s.recycler.mutex.Unlock()
+	for _, snapshot := range snapshots {
+		for !snapshot.pin.expire() {
+			if sleep(ctx, time.Millisecond); ctx.Err() != nil {
+				return fmt.Errorf("snapshot %d is still pinned: %w", snapshot.version, ctx.Err())
+			}
+		}
+	}
+	s.recycler.pool.Discard()
+	return nil
+}
+
 // Latest returns the snapshot of the last commit.
 func (s *Store) Latest() *Snapshot { return s.latest.Load() }
 
@@ -158,6 +178,7 @@ func (s *Store) publish(base, next *Snapshot, updates []*treeUpdate) {
 	retiredBytes := s.recycler.retire(base, updates)
 	next.version, next.supersededBytes = base.version+1, base.supersededBytes+retiredBytes
 	s.latest.Store(next)
+	s.cleaner.loadedBytes.Store(0)
 	s.cache.recordCommit(time.Now(), retiredBytes, s.recycler.pool.GetUsedBytes()-s.cache.residentBytes.Load()-growth.totalBytes)
 	if s.cache.addSizes(growth); s.isFragmented() {
 		s.cache.wake.send()

@@ -76,8 +76,12 @@ func (m *mapping) cutSlab(slabBytes int) (memory []byte) {
 // slows every later access to it.
 func (m *mapping) releaseIdle(keptBytes int64) {
 	for ; m.releasedCount < len(m.idle) && int64((len(m.idle)-m.releasedCount)*len(m.idle[0])) > keptBytes; m.releasedCount++ {
-		_ = unix.Madvise(m.idle[m.releasedCount], unix.MADV_DONTNEED) // It fails only for an invalid range.
+		releaseMemory(m.idle[m.releasedCount])
 	}
+}
+
+func releaseMemory(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_DONTNEED) // It fails only for an invalid range.
 }
 
 func (m *mapping) unmap() {

@@ -221,6 +221,15 @@ func (p *Pool) Reclaim(targetBytes int64) []bool {
 	return slices.Clone(p.isDraining)
 }
 
+// Discard returns the memory of all slabs to the kernel. No block may be used afterwards.
+func (p *Pool) Discard() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, region := range p.mapping.regions {
+		releaseMemory(region)
+	}
+}
+
 // ClearFreeBlocks zeroes the free blocks, so that a test fails if it reads a page that was freed too early.
 func (p *Pool) ClearFreeBlocks() {
 	p.mutex.Lock()
