@@ -171,7 +171,11 @@ func (r *Replica) sendRefusals(refusals []flow.Refusal) {
 func (r *Replica) buildPayload(targetBytes int) []byte {
 	writes, refusals := r.queue.TakeBlock(time.Now(), targetBytes, maxBlockWriteBytes)
 	r.sendRefusals(refusals)
-	block := &state.Block{RunsJobs: targetBytes > 0 && r.jobPacer.startStep(time.Now()), NonceRoots: r.nonceRoots.take(), Writes: writes}
+	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: writes}
+	if targetBytes > 0 {
+		block.StepDivisor = r.jobPacer.startStep(time.Now(), int64(r.settings.Memory))
+		block.RunsJobs = block.StepDivisor != 0
+	}
 	r.faults.alterBlock(block)
 	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 && !block.RunsJobs {
 		return nil

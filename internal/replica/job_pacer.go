@@ -5,10 +5,22 @@ import (
 	"time"
 )
 
+const (
+	// targetStepTime is the time that a step should add to the latency of its block. Steps shrink above twice that,
+	// and one can have twice the work of the last, which still leaves a read within 3 s.
+	targetStepTime = 500 * time.Millisecond
+	// maxStepDivisor bounds how much a delay that does not depend on the size of a step slows a job.
+	maxStepDivisor = 64
+	// maxStepPause keeps an outage during a step from stopping the jobs for as long again.
+	maxStepPause = 10 * time.Second
+	// wholeStepMemoryBytes is the memory setting that a whole step needs. The pages that it replaces take up to 40 MiB.
+	wholeStepMemoryBytes = 512 << 20
+)
+
 // jobPacer decides which of a leader's blocks run a step of the state's jobs. A step is not in the payload, so the
 // window cannot limit it. Instead, one block with a step is uncertified at a time, and a pause as long as its latency
 // follows. So steps take at most half of a quorum's time, however slow they are, and less while writes queue.
-// It is safe for concurrent use.
+// It also divides the steps that take too long. It is safe for concurrent use.
 type jobPacer struct {
 	mutex sync.Mutex
 	// hasJobs is that of the last executed block.
@@ -17,27 +29,33 @@ type jobPacer struct {
 	proposalTime                   time.Time
 	stepTimestamp, quorumTimestamp int64
 	nextStepTime                   time.Time
+	// quorumLatency is that of the last block that was certified between two steps.
+	quorumLatency time.Duration
+	// divisor is that of the last executed step, whichever leader proposed it, until its latency has adjusted it.
+	divisor int
 }
 
-// startStep reports whether the block that is proposed at now runs a step.
-func (p *jobPacer) startStep(now time.Time) bool {
+// startStep returns the divisor of the step that the block proposed at now runs, or 0 if it runs none.
+func (p *jobPacer) startStep(now time.Time, memoryBytes int64) uint8 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.hasJobs || !p.proposalTime.IsZero() || now.Before(p.nextStepTime) {
-		return false
+		return 0
 	}
 	p.proposalTime, p.stepTimestamp = now, 0
-	return true
+	return uint8(min(max(p.divisor, int((wholeStepMemoryBytes+memoryBytes-1)/memoryBytes)), maxStepDivisor))
 }
 
-// addBlock takes a block that this replica has executed.
-func (p *jobPacer) addBlock(now time.Time, timestamp int64, hasStep, hasJobs bool) {
+// addBlock takes a block that this replica has executed. divisor is 0 if it has no step.
+func (p *jobPacer) addBlock(now time.Time, timestamp int64, divisor uint8, hasJobs bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.hasJobs = hasJobs; hasStep {
-		p.stepTimestamp = timestamp
-		p.finishStepLocked(now)
+	p.hasJobs = hasJobs
+	if divisor == 0 {
+		return
 	}
+	p.stepTimestamp, p.divisor = timestamp, int(divisor)
+	p.finishStepLocked(now)
 }
 
 // addCertificate takes the timestamp of a certified block, which this replica may not have executed.
@@ -45,13 +63,20 @@ func (p *jobPacer) addCertificate(now time.Time, timestamp int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.quorumTimestamp = timestamp
+	if p.proposalTime.IsZero() {
+		p.quorumLatency = max(now.Sub(time.UnixMicro(timestamp)), 0)
+	}
 	p.finishStepLocked(now)
 }
 
 func (p *jobPacer) finishStepLocked(now time.Time) {
-	if !p.proposalTime.IsZero() && p.stepTimestamp != 0 && p.stepTimestamp <= p.quorumTimestamp {
-		p.nextStepTime, p.proposalTime = now.Add(now.Sub(p.proposalTime)), time.Time{}
+	if p.proposalTime.IsZero() || p.stepTimestamp == 0 || p.stepTimestamp > p.quorumTimestamp {
+		return
 	}
+	latency := now.Sub(p.proposalTime)
+	p.nextStepTime, p.proposalTime = now.Add(min(latency, maxStepPause)), time.Time{}
+	// Links and queued writes delay every block, and a smaller step would not shorten that part.
+	p.divisor = max(int(time.Duration(p.divisor)*(latency-p.quorumLatency)/targetStepTime), p.divisor/2)
 }
 
 // cancelStep forgets the uncertified step, whose block a later term or a state sync may keep from executing here.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -12,17 +13,17 @@ func TestJobStepsTakeAtMostHalfOfTheTime(t *testing.T) {
 		for _, leaderDelay := range []time.Duration{-5 * time.Millisecond, 5 * time.Millisecond} {
 			var pacer jobPacer
 			origin := time.Unix(1e9, 0)
-			pacer.addBlock(origin, 1, false, true)
+			pacer.addBlock(origin, 1, 0, true)
 			var busyTime, certified time.Duration
 			var timestamp int64
 			for now := time.Millisecond; now < duration; now += time.Millisecond {
 				if now == certified+leaderDelay {
-					pacer.addBlock(origin.Add(now), timestamp, true, true)
+					pacer.addBlock(origin.Add(now), timestamp, 1, true)
 				}
 				if now == certified {
 					pacer.addCertificate(origin.Add(now), timestamp)
 				}
-				if now%interval == 0 && pacer.startStep(origin.Add(now)) {
+				if now%interval == 0 && pacer.startStep(origin.Add(now), wholeStepMemoryBytes) != 0 {
 					if now < certified {
 						t.Fatalf("a step of %v starts at %v, expected none before the last one's certificate at %v", stepTime, now, certified)
 					}
@@ -39,12 +40,60 @@ func TestJobStepsTakeAtMostHalfOfTheTime(t *testing.T) {
 func TestJobPacerNeedsJobsAndSurvivesALostBlock(t *testing.T) {
 	var pacer jobPacer
 	now := time.Unix(1e9, 0)
-	if pacer.startStep(now) {
+	if pacer.startStep(now, wholeStepMemoryBytes) != 0 {
 		t.Error("a step starts without a job")
 	}
-	pacer.addBlock(now, 1, false, true)
-	pacer.startStep(now)
-	if pacer.cancelStep(); !pacer.startStep(now) {
+	pacer.addBlock(now, 1, 0, true)
+	pacer.startStep(now, wholeStepMemoryBytes)
+	if pacer.cancelStep(); pacer.startStep(now, wholeStepMemoryBytes) == 0 {
 		t.Error("no step starts after the last one was canceled")
+	}
+}
+
+// runSteps returns the divisors of stepCount steps, each of which adds getStepTime to the latency that every block has.
+func runSteps(memoryBytes int64, blockLatency time.Duration, stepCount int, getStepTime func(index int, divisor uint8) time.Duration) (divisors []uint8) {
+	var pacer jobPacer
+	now := time.Unix(1e9, 0)
+	pacer.addBlock(now, 1, 0, true)
+	for index := range stepCount {
+		now = now.Add(maxStepPause)
+		pacer.addCertificate(now, now.Add(-blockLatency).UnixMicro())
+		divisor, timestamp := pacer.startStep(now, memoryBytes), now.UnixMicro()
+		now, divisors = now.Add(blockLatency+getStepTime(index, divisor)), append(divisors, divisor)
+		pacer.addBlock(now, timestamp, divisor, true)
+		pacer.addCertificate(now, timestamp)
+	}
+	return divisors
+}
+
+func TestStepsShrinkOnlyIfTheyAreSlowOrTheMemoryIsSmall(t *testing.T) {
+	for _, test := range []struct {
+		name                        string
+		memoryBytes                 int64
+		blockLatency, wholeStepTime time.Duration
+		expected                    []uint8
+	}{
+		{"fast steps", 1 << 30, 0, 100 * time.Millisecond, []uint8{1, 1, 1}},
+		{"slow links", 1 << 30, 2 * time.Second, 100 * time.Millisecond, []uint8{1, 1, 1}},
+		{"slow steps", 1 << 30, 100 * time.Millisecond, 4 * time.Second, []uint8{1, 8, 8}},
+		{"very slow steps", 1 << 30, 0, time.Minute, []uint8{1, maxStepDivisor, maxStepDivisor}},
+		{"little memory", 128 << 20, 0, 100 * time.Millisecond, []uint8{4, 4, 4}},
+	} {
+		divisors := runSteps(test.memoryBytes, test.blockLatency, 3, func(_ int, divisor uint8) time.Duration { return test.wholeStepTime / time.Duration(divisor) })
+		if !slices.Equal(divisors, test.expected) {
+			t.Errorf("%s: the divisors are %v, expected %v", test.name, divisors, test.expected)
+		}
+	}
+}
+
+func TestJobsRegainTheirSpeedAfterAnOutageDuringAStep(t *testing.T) {
+	divisors := runSteps(1<<30, 0, 8, func(index int, _ uint8) time.Duration {
+		if index == 0 {
+			return time.Hour
+		}
+		return 10 * time.Millisecond
+	})
+	if expected := []uint8{1, 64, 32, 16, 8, 4, 2, 1}; !slices.Equal(divisors, expected) {
+		t.Errorf("the divisors are %v, expected %v", divisors, expected)
 	}
 }
