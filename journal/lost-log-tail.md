@@ -28,6 +28,6 @@ The first replaces a test that required the damage of the last record to go unno
 
 **Cost.**
 
-- Each write of the log takes two syncs in a row instead of one.
+- Each write of the log takes two syncs in a row instead of one. A write of 16 KiB took 0.67 to 0.97 ms, against 0.58 to 0.64 ms before, in three alternating runs of 1,000 writes on ext4 in a busy KVM guest.
 - Segments have format 2, which means that the end file must exist. Format 1 opens, and gets the file.
 - A cluster of one or two voters now stops for a damaged last record, and needs `restore`. It used to drop the record. So does a cluster in which a majority of the disks skips syncs and loses power.

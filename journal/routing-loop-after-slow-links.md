@@ -1,6 +1,6 @@
 # A routing loop delayed failovers to a bare quorum
 
-**Found by** the simulation's random schedules: in seeds 42427, 54020, 54202 and 67727 of 100,000, a failover took over 6 s. They had not been traced.
+**Found by** the simulation's random schedules: in seeds 42427, 54020, 54202 and 67727 of 100,000, a failover took over 6 s. They had not been traced. Another 30 missed a time limit under a slow minority, with up to 5.9 s to a read.
 
 **Symptom.** Votes reached some voters seconds late, so terms failed or were split, and each failed term added its backoff.
 
