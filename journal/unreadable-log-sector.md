@@ -11,4 +11,4 @@ shared storage would make all replicas discard their logs. A failed read of a ru
 
 **Tests.** `TestOnlyALastingReadErrorIsCorruption` in raftlog, `TestUnreadableSlotIsIgnored` and `TestOnlyALastingMediaErrorIsUnreadable`.
 
-**Cost.** A start with a bad sector takes 6.3 s longer. A disk that fails reads for longer than that, but can still rename and write, costs the replica its Raft id. Its log stays in `data/log.corrupt` until it has rejoined.
+**Cost.** A start with a bad sector takes 6.3 s longer. Calling the file corrupt after that time [was a mistake](read-outage-discarded-every-disk.md).

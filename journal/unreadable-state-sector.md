@@ -10,3 +10,5 @@
 lasts is corruption, so the replica syncs its state. The delay keeps a short outage of shared storage from setting every state aside.
 
 **Test.** `TestOnlyALastingReadErrorIsCorruption`.
+
+A longer outage still set every state aside, which [has its own entry](read-outage-discarded-every-disk.md).

@@ -35,9 +35,9 @@ type openedStore struct {
 	metadata *checkpoint.Metadata
 }
 
-// openStore returns nil if the replica has no state.
+// openStore returns nil if the replica has no state, or if isStateUnreadable is set.
 func (r *Replica) openStore() (*openedStore, error) {
-	if _, err := os.Stat(r.paths.State); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(r.paths.State); errors.Is(err, fs.ErrNotExist) || r.isStateUnreadable {
 		return nil, nil
 	}
 	opened, err := store.Open(r.paths.State, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger})
@@ -178,10 +178,14 @@ func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isO
 		}
 		start := time.Now()
 		result, err := fetcher.Fetch(ctx, r.paths.Incoming, listSources())
+		if err == nil && r.isStateUnreadable {
+			err = checkReplacement(r.node.Load(), result.Metadata.Position, start)
+		}
 		switch {
 		case err == nil:
 			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))
 			r.metrics.stateSyncs.Inc()
+			r.isStateUnreadable = false
 			return result, r.installIncomingStore()
 		case isOptional && ctx.Err() == nil:
 			r.logger.Warn("state sync failed, so the replay continues", "error", err)
@@ -189,7 +193,7 @@ func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isO
 		case errors.Is(err, store.ErrDiskFull):
 			// Peers have offered a newer certified state, so the old ones are not needed.
 			return result, errors.Join(err, os.RemoveAll(r.paths.Incoming), r.removeOldStores())
-		case !errors.Is(err, statesync.ErrNoSource):
+		case !errors.Is(err, statesync.ErrNoSource) || r.isStateUnreadable:
 			return result, err
 		}
 		r.setCondition(api.Syncing, err.Error())
@@ -197,6 +201,19 @@ func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isO
 			return result, ctx.Err()
 		}
 	}
+}
+
+// checkReplacement returns an error unless a peer's state at position, which it offered at offerTime, makes an
+// unreadable state unnecessary. It does if the local log continues from it, or if it is from a running cluster.
+func checkReplacement(node *consensus.Node, position consensus.Position, offerTime time.Time) error {
+	if status := node.GetStatus(); status.CommitIndex > 0 && position.Height >= status.Height ||
+		offerTime.Sub(time.UnixMicro(position.Timestamp)) < consensus.DefaultRetention {
+		return nil
+	}
+	if _, err := node.FindPosition(position.Height); err != nil {
+		return fmt.Errorf("the state of the peers may be older than the unreadable one: %w", err)
+	}
+	return nil
 }
 
 // removeOldStores renames the store first, so that a crash never leaves a part of it in use.

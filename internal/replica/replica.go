@@ -36,6 +36,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/slotfile"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/store/diskread"
 )
 
 // recoveryDelay is the pause before the replica restarts after an error, such as a full disk.
@@ -87,6 +88,9 @@ type Replica struct {
 	// hasTriedSync means that the replica has not caught up since its last attempt of a state sync. The
 	// executing goroutine and followLog use it in turn.
 	hasTriedSync bool
+	// isStateUnreadable makes the next node try a state sync in place of opening the state. The state stays where it
+	// is, and is opened again if that fails: it may be intact, and the disks of all peers may have failed too.
+	isStateUnreadable bool
 
 	// hasDivergedWithoutChecks makes the next pipelines check all signatures. It changes only between two.
 	hasDivergedWithoutChecks bool
@@ -200,6 +204,7 @@ func (r *Replica) Run(ctx context.Context) error {
 
 	for {
 		err := r.runNode(ctx)
+		r.isStateUnreadable = false
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -210,6 +215,8 @@ func (r *Replica) Run(ctx context.Context) error {
 			r.setCondition(api.Stopped, err.Error())
 			<-ctx.Done()
 			return nil
+		case errors.Is(err, store.ErrCorrupt) && errors.Is(err, diskread.ErrUnreadable):
+			r.isStateUnreadable = true
 		case errors.Is(err, store.ErrCorrupt):
 			err = errors.Join(err, r.setAsideCorruptStore())
 		}

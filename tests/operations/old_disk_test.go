@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -109,4 +110,26 @@ func TestUnknownVersionOfTheSignedRecordEndsTheReplica(t *testing.T) {
 	if actual, err := os.ReadFile(path); err != nil || !slices.Equal(actual, content) {
 		t.Errorf("the file holds %x with error %v, expected it to be unchanged", actual, err)
 	}
+}
+
+func TestUnreadableStateIsKeptWhileNoPeerHasOne(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc/self/mem")
+	}
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(10)
+	requireNoError(t, f.Replicas[0].Stop())
+	// A process gets EIO when it reads its own memory at address 0.
+	path, savedPath := filepath.Join(checkpoint.GetPaths(f.Replicas[0].Directory).State, "checkpoint"), filepath.Join(t.TempDir(), "checkpoint")
+	requireNoError(t, errors.Join(os.Rename(path, savedPath), os.Symlink("/proc/self/mem", path), f.Replicas[0].Start()))
+	clustertest.WaitUntil(t, "a state sync has failed", func() error {
+		if log := f.Replicas[0].ReadLogTail(); !strings.Contains(log, "state sync: ") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	requireNoError(t, os.Rename(savedPath, path))
+	f.waitUntilVoting(0)
+	f.requireAcknowledged(0)
 }

@@ -140,6 +140,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.runWriter(ctx) })
 	group.Go(func() error { return n.runFetchServer(ctx) })
 	group.Go(func() error { return n.resumeRetention(ctx) })
+	group.Go(func() error { return n.watchUnreadableLog(ctx) })
 	return errors.Join(group.Wait(), n.log.Close())
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -35,9 +36,24 @@ type testCluster struct {
 type testReplica struct {
 	files      *vfs.MemFS
 	isDiskFull atomic.Bool
-	node       atomic.Pointer[Node]
+	// unreadableSuffix, unless nil, selects the files whose reads fail by the end of their paths.
+	unreadableSuffix atomic.Pointer[string]
+	node             atomic.Pointer[Node]
 	// stop ends the Node and returns the result of Run.
 	stop func() error
+}
+
+func (replica *testReplica) getFileSystem() vfs.FS {
+	return errorfs.Wrap(replica.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && replica.isDiskFull.Load() {
+			return syscall.ENOSPC
+		}
+		isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+		if suffix := replica.unreadableSuffix.Load(); isRead && suffix != nil && strings.HasSuffix(operation.Path, *suffix) {
+			return syscall.EIO
+		}
+		return nil
+	}))
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -67,12 +83,7 @@ func (c *testCluster) startNode(index uint32, checkpoint Position) *Node {
 	replica := &c.replicas[index]
 	node, err := Open(Config{
 		Directory: testDirectory, Self: index, Checkpoint: checkpoint, Retention: time.Second, Logger: slog.New(slog.DiscardHandler),
-		FileSystem: errorfs.Wrap(replica.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileWrite && replica.isDiskFull.Load() {
-				return syscall.ENOSPC
-			}
-			return nil
-		})),
+		FileSystem: replica.getFileSystem(),
 		BuildPayload: func(targetBytes int) []byte {
 			if targetBytes == 0 {
 				return nil
@@ -265,6 +276,57 @@ func TestCorruptLogRejoinsFromItsCheckpoint(t *testing.T) {
 		c.requireIncarnation(3, 2)
 		if _, err := replica.files.Stat(testDirectory + corruptSuffix); err == nil {
 			t.Error("the corrupt log remains after the replica has rejoined")
+		}
+	})
+}
+
+func TestLogsOfAllReplicasReturnAfterAReadOutage(t *testing.T) {
+	for _, suffix := range []string{".raft", "/end"} {
+		runClusterTest(t, func(c *testCluster) {
+			blocks := c.executeBlocks(20)
+			for index := range c.replicas {
+				requireNoError(t, c.replicas[index].stop())
+				c.replicas[index].unreadableSuffix.Store(&suffix)
+			}
+			// The second start finds the replacement unreadable too. An unreadable end file fails each start.
+			for range 2 {
+				for index := range uint32(len(c.replicas)) {
+					if log, err := OpenLog(c.replicas[index].getFileSystem(), testDirectory, slog.New(slog.DiscardHandler)); err == nil {
+						requireNoError(t, log.Close())
+					}
+				}
+			}
+			for index := range uint32(len(c.replicas)) {
+				c.replicas[index].unreadableSuffix.Store(new("3.raft")) // Only the first log has that segment.
+				c.startNode(index, blocks[4].Position)
+			}
+			for index := range c.replicas {
+				c.replicas[index].unreadableSuffix.Store(nil)
+			}
+			time.Sleep(20 * time.Second)
+			for index := range uint32(len(c.replicas)) {
+				if err := c.replicas[index].stop(); !errors.Is(err, errLogIsReadable) {
+					t.Fatalf("replica %d stopped with %v, expected errLogIsReadable", index, err)
+				}
+				c.startNode(index, blocks[4].Position)
+			}
+			c.requireBlocks(3, blocks[5:])
+			c.requireIncarnation(3, 1)
+		})
+	}
+}
+
+func TestUnreadableLogIsDeletedOnceTheReplicaHasANewID(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		blocks, replica := c.executeBlocks(20), &c.replicas[3]
+		requireNoError(t, replica.stop())
+		replica.unreadableSuffix.Store(new("3.raft"))
+		c.startNode(3, blocks[4].Position)
+		c.requireBlocks(3, blocks[5:])
+		c.requireIncarnation(3, 2)
+		time.Sleep(20 * time.Second)
+		if exists, err := hasUnreadableLog(replica.files, testDirectory); exists || err != nil {
+			t.Errorf("the unreadable log exists: %t, with error %v", exists, err)
 		}
 	})
 }

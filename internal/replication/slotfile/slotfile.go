@@ -37,6 +37,9 @@ type Format struct {
 
 // File is an open slot file. It is not safe for concurrent use.
 type File struct {
+	// ReadError wraps diskread.ErrUnreadable if Open could not read a slot, and is otherwise nil.
+	ReadError error
+
 	file     vfs.File
 	format   Format
 	nextSlot int
@@ -99,6 +102,7 @@ func (f *File) readSlot(slot int) ([]byte, error) {
 		return err
 	})
 	if errors.Is(err, diskread.ErrUnreadable) {
+		f.ReadError = err
 		return nil, nil
 	}
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -8,14 +8,14 @@ import (
 	"time"
 )
 
-// The delays between the attempts double, and add up to 6.3 s. That outlasts a short outage of a storage
-// system that many replicas share, after which they must not all discard their files.
+// The delays between the attempts double, and add up to 6.3 s. A shorter outage of the disk costs no recovery.
 const (
 	attemptCount = 7
 	firstDelay   = 100 * time.Millisecond
 )
 
-// ErrUnreadable means that a read keeps failing. The caller treats the data as corrupt.
+// ErrUnreadable means that a read keeps failing. The data may still be intact, so the caller keeps it until
+// it has a replacement.
 var ErrUnreadable = errors.New("data is unreadable")
 
 // IsMediaError reports whether err is how Linux reports a bad sector, or a failed checksum of the file system.

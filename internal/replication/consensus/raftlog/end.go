@@ -40,6 +40,8 @@ func (l *Log) openEndFile(newestVersion byte) error {
 		return fmt.Errorf("%w: %w", ErrUnknownVersion, err)
 	case err != nil:
 		return err
+	case end == nil && file.ReadError != nil:
+		return fmt.Errorf("%w: %s: %w", ErrCorrupt, path, file.ReadError)
 	case end == nil:
 		return fmt.Errorf("%w: %s has no valid record", ErrCorrupt, path)
 	case bytes.Compare(l.encodeEnd(), end) < 0:
