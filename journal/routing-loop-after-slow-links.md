@@ -23,6 +23,6 @@ on the code in which they were found.
 
 **Tests.** `TestTimeLimits/bare_quorum_after_slow_links`, of whose 10 seeds 9 failed before.
 
-**Still open.** The remaining 2% were not traced. `TestKnownIssueFailoverToABareQuorumCanExceedTheLimit` runs the slowest.
+The remaining 2% mostly had [another cause](silent-relay-kept-its-routes.md).
 
 **Cost.** None was measured.

@@ -15,8 +15,8 @@ each source tolerates twice as many failures, and so continues alone.
 **Tests.** `TestFetchOverASlowLink`, `TestFetchTakesTheNewestStateIfTheChosenHeightIsGone` and `TestFetchOverALinkThatCarriesOneChunkAtATime` in internal/replication/statesync.
 
 The fault check was also run once with the new member on the slow links again, and their delay fixed at 1 s each way (`--scale 0.005 --read-rate 30 --write-rate 100 --kinds
-slow-links/member-replace-kill-all --faults 2 --seed 3`, 4 vCPUs). It passed, and both syncs took 26 s. The committed fault still gives a new member its own links: its delay goes up to 1.5 s, where a first
-call takes about as long as its timeout.
+slow-links/member-replace-kill-all --faults 2 --seed 3`, 4 vCPUs). It passed, and both syncs took 26 s. With the fault's greatest delay, 1.5 s, it passed too (3 vCPUs): the syncs took 42 and 46 s, and none of
+27,492 calls with a quorum failed. So the fault gives a new member the slow links again.
 
 **Cost.** If the only peers that do not refuse are silent, an attempt takes 10 s and not 1 s.
 

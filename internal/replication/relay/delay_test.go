@@ -44,8 +44,8 @@ func (r *replication) countSlowLinks() (count int) {
 	return count
 }
 
-// Forwarded writes are the bulk messages to the leader. Those of the first second meet slow relays, so they
-// arrive in time only together with their clients' hedges.
+// Forwarded writes are the bulk messages to the leader. Those of the first second meet slow relays. The longest delay
+// holds them beyond the limit, since the relay sends no copies, so only that case gets the clients' hedges.
 func TestSlowMinorityDelaysNoOtherReplica(t *testing.T) {
 	runAtSizes(t, []int{12, 60, 200}, func(t *testing.T, count int) {
 		const onsetLimit, settledLimit, hedgeDelay = 1500 * time.Millisecond, 150 * time.Millisecond, 750 * time.Millisecond
@@ -55,7 +55,10 @@ func TestSlowMinorityDelaysNoOtherReplica(t *testing.T) {
 			r.replicateFor(3 * time.Second)
 			ranks := r.Random.Perm(count)
 			leader, isFast := uint32(slices.Index(ranks, 0)), func(id uint32) bool { return ranks[id] <= count/2 }
-			r.delayLinks([]time.Duration{200 * time.Millisecond, 600 * time.Millisecond, 1100 * time.Millisecond}[seed%3], isFast)
+			delay, sendInterval := []time.Duration{200 * time.Millisecond, 600 * time.Millisecond, 1100 * time.Millisecond}[seed%3], onsetLimit
+			if r.delayLinks(delay, isFast); 2*delay > onsetLimit {
+				sendInterval = hedgeDelay
+			}
 			for _, limit := range []time.Duration{onsetLimit, settledLimit} {
 				senders := map[uint32]bool{}
 				r.Deliver = func(message relay.Message) {
@@ -63,11 +66,11 @@ func TestSlowMinorityDelaysNoOtherReplica(t *testing.T) {
 						senders[message.From] = true
 					}
 				}
-				for elapsed := time.Duration(0); elapsed < limit; elapsed += hedgeDelay {
+				for elapsed := time.Duration(0); elapsed < limit; elapsed += sendInterval {
 					for id := range uint32(count) {
 						r.Send(id, relay.Message{To: leader, Channel: relay.ChannelWrites, Bulk: true, Payload: []byte(limit.String())})
 					}
-					r.RunFor(min(hedgeDelay, limit))
+					r.RunFor(min(sendInterval, limit))
 				}
 				if len(senders) != count/2+1 {
 					t.Fatalf("seed %d: the writes of %d fast replicas arrived within %v, expected %d", seed, len(senders), limit, count/2+1)

@@ -54,6 +54,8 @@ type link struct {
 	// up means that the link works in both directions, since upAt.
 	up   bool
 	upAt time.Time
+	// isSilent means that the link is still up only because its last round trip was long. Routes avoid it.
+	isSilent bool
 	linkDelay
 	// generation counts the times that the link came up. The peer may have restarted in between.
 	generation  uint64
@@ -78,9 +80,14 @@ func (l *link) isInUse(now time.Time) bool { return l.up && now.Before(l.usedUnt
 // getExpiry returns when the link is down unless a packet arrives.
 func (l *link) getExpiry() time.Time {
 	if l.isMonitored {
-		return getLater(l.heardAt.Add(linkTimeout), l.monitoredAt.Add(max(answerTimeout, l.roundTrip+slowLinkMargin)))
+		return getLater(l.getSilenceTime(), l.monitoredAt.Add(l.roundTrip+slowLinkMargin))
 	}
 	return l.heardAt.Add(idleLinkTimeout)
+}
+
+// getSilenceTime returns the expiry that a monitored link would have with a short round trip.
+func (l *link) getSilenceTime() time.Time {
+	return getLater(l.heardAt.Add(linkTimeout), l.monitoredAt.Add(answerTimeout))
 }
 
 func (l *link) getNextStatusTime() time.Time {
@@ -179,7 +186,7 @@ func (t *topology) recordPacket(now time.Time, peer uint32, packet *wirePacket) 
 	if !l.heard || (status != nil && (l.status.hearsReceiver && !status.hearsReceiver || status.isMonitored && !l.status.isMonitored)) {
 		l.statusDue, t.nextCheck = true, now
 	}
-	l.heard, l.heardAt = true, now
+	l.heard, l.heardAt, l.isSilent, t.stale = true, now, false, t.stale || l.isSilent
 	if status != nil {
 		if status.width != l.status.width || !slices.EqualFunc(status.reach[:], l.status.reach[:], reach.equals) {
 			t.stale = true
@@ -250,6 +257,9 @@ func (t *topology) checkLinks(now time.Time) (disconnect []uint32) {
 	for _, l := range t.links {
 		if l.isMonitored && !now.Before(t.getOverdueTime(l)) {
 			t.setFast(now, l, false)
+		}
+		if l.up && l.isMonitored && !l.isSilent && !now.Before(l.getSilenceTime()) {
+			l.isSilent, t.stale = true, true
 		}
 		if !now.Before(l.getExpiry()) {
 			t.failLink(now, l)
@@ -339,6 +349,9 @@ func (t *topology) emitStatuses(now time.Time, emit func(peer uint32, status *li
 			}
 			addTimer(l.getNextStatusTime())
 			addTimer(l.getExpiry())
+			if l.up && l.isMonitored {
+				addTimer(l.getSilenceTime())
+			}
 			if l.isMonitored && l.isFast {
 				addTimer(t.getOverdueTime(l))
 			}

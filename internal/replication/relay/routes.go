@@ -23,7 +23,7 @@ type tier int
 
 const (
 	tierFast tier = iota
-	// tierUp has all working links, fast or slow.
+	// tierUp has all working links, fast or slow, except the silent ones.
 	tierUp
 	tierCount
 )
@@ -51,7 +51,7 @@ type rowProbe struct {
 	nextAt     time.Time
 }
 
-func (l *link) isIn(links tier) bool { return l.up && (l.isFast || links == tierUp) }
+func (l *link) isIn(links tier) bool { return l.up && (l.isFast || links == tierUp && !l.isSilent) }
 
 // leadsTo reports whether l and the link from its peer to destination are both in the tier.
 func (l *link) leadsTo(links tier, destination uint32) bool {

@@ -16,6 +16,14 @@ type timedScenario struct {
 	run         func(c *cluster) time.Duration
 }
 
+func (s timedScenario) runSeed(t *testing.T, seed uint64, keys *keyring) time.Duration {
+	t.Helper()
+	c := startSteadyCluster(t, options{seed: seed, voterCount: s.voterCounts[seed%uint64(len(s.voterCounts))], latency: s.latency, keys: keys})
+	duration := s.run(c)
+	requireNoViolation(t, c)
+	return duration
+}
+
 // measureWorstTime returns the longest time without a certificate or from a proposal to a read.
 func (c *cluster) measureWorstTime(duration time.Duration, excluded []uint32) time.Duration {
 	times := c.measureService(duration, excluded)
@@ -97,10 +105,7 @@ func TestTimeLimits(t *testing.T) {
 			keys := newKeyring(t, slices.Max(scenario.voterCounts))
 			var durations []time.Duration
 			for seed := *firstSeed; seed < *firstSeed+10**scenarioSeeds; seed++ {
-				voterCount := scenario.voterCounts[seed%uint64(len(scenario.voterCounts))]
-				c := startSteadyCluster(t, options{seed: seed, voterCount: voterCount, latency: scenario.latency, keys: keys})
-				duration := scenario.run(c)
-				requireNoViolation(t, c)
+				duration := scenario.runSeed(t, seed, keys)
 				if durations = append(durations, duration); duration > scenario.limit {
 					t.Errorf("seed %d: %v, expected at most %v", seed, duration, scenario.limit)
 				}
@@ -111,17 +116,30 @@ func TestTimeLimits(t *testing.T) {
 	}
 }
 
-// These seeds are the slowest of the first 1,000. See journal/routing-loop-after-slow-links.md.
-func TestKnownIssueFailoverToABareQuorumCanExceedTheLimit(t *testing.T) {
-	keys := newKeyring(t, 16)
-	for _, seed := range []uint64{597, 926, 623, 667, 408, 513, 768} {
-		c := startSteadyCluster(t, options{seed: seed, voterCount: []int{10, 12, 16}[seed%3], latency: 40 * time.Millisecond, keys: keys})
-		duration := c.measureBareQuorumAfterSlowLinks()
-		if requireNoViolation(t, c); duration > failoverLimit {
-			return
-		}
+// measureSlowestSeed returns the longest time of the named scenario over seeds.
+func measureSlowestSeed(t *testing.T, name string, seeds ...uint64) (longest time.Duration) {
+	t.Helper()
+	scenarios := listTimedScenarios()
+	scenario := scenarios[slices.IndexFunc(scenarios, func(listed timedScenario) bool { return listed.name == name })]
+	keys := newKeyring(t, slices.Max(scenario.voterCounts))
+	for _, seed := range seeds {
+		longest = max(longest, scenario.runSeed(t, seed, keys))
 	}
-	t.Errorf("every failover took at most %v, expected the known issue", failoverLimit)
+	return longest
+}
+
+// In these seeds, a voter has an idle link to a crashed relay whose last round trip took seconds.
+func TestVotesAvoidASilentRelay(t *testing.T) {
+	if duration := measureSlowestSeed(t, "bare_quorum_after_slow_links", 597, 926, 623, 667, 408, 513, 768); duration > failoverLimit {
+		t.Errorf("a failover took %v, expected at most %v", duration, failoverLimit)
+	}
+}
+
+// These seeds are the slowest of the first 1,000. See journal/silent-relay-kept-its-routes.md.
+func TestKnownIssueFailoverToABareQuorumCanExceedTheLimit(t *testing.T) {
+	if duration := measureSlowestSeed(t, "bare_quorum_after_slow_links", 683, 560, 923, 23); duration <= failoverLimit {
+		t.Errorf("every failover took at most %v, expected the known issue", duration)
+	}
 }
 
 // A relay that syncs its state cannot add signatures, and the quorum needs those of its subtree.

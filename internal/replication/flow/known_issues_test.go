@@ -1,0 +1,51 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// journal/window-limits.md has the attempts to fix the cases in this file.
+
+func runSeed(seed uint64, newModel func(*rand.Rand) clusterModel) modelResult {
+	random := rand.New(rand.NewPCG(seed, 1))
+	return newModel(random).run(random)
+}
+
+func TestKnownIssueSteepLossOfCapacityDelaysACertificate(t *testing.T) {
+	scenarios := listSlowdowns()
+	burst := scenarios[slices.IndexFunc(scenarios, func(listed scenario) bool { return listed.name == "slowdown by 6 during a burst" })]
+	if result := runSeed(1174, burst.newModel); result.maxLatency <= 3*time.Second {
+		t.Errorf("the longest latency is %v, expected the known issue", result.maxLatency)
+	}
+}
+
+func TestKnownIssueWritesAreRefusedBelowTheCapacity(t *testing.T) {
+	for name, newModel := range map[string]func(*rand.Rand) clusterModel{
+		"certificates become 2s late": func(*rand.Rand) clusterModel {
+			return clusterModel{end: 30 * time.Second, getLoad: newConstant(5000.0), getCapacity: newConstant(modelCapacity), getDelay: newPulse(changeTime, endTime, 2*time.Second, 4*ms)}
+		},
+		"a load starts on 1,000 voters": func(random *rand.Rand) clusterModel {
+			getDelay := func(time.Duration) time.Duration { return drawDuration(random, 500*ms, 1200*ms) }
+			return clusterModel{interval: 500 * ms, end: 30 * time.Second, getLoad: newPulse(changeTime, endTime, 5000.0, 0), getCapacity: newConstant(8000.0), getDelay: getDelay}
+		},
+	} {
+		if runSeed(0, newModel).refusedCount == 0 {
+			t.Errorf("%s: no write was refused, expected the known issue", name)
+		}
+	}
+}
+
+// The pauses of seed 50 leave 87.8% of the capacity. Every other seed must meet the limits.
+func TestKnownIssueShortOverloadWithPausesLosesThroughput(t *testing.T) {
+	for seed := range uint64(100) {
+		result := runSeed(seed, func(random *rand.Rand) clusterModel {
+			return clusterModel{start: changeTime, end: 30 * time.Second, getLoad: newConstant(10_000.0), getCapacity: newConstant(5000.0), getPause: newPauses(random, 200*ms, 500*ms)}
+		})
+		if (result.rate < 0.85*5000) != (seed == 50) || result.maxLatency > 1500*ms {
+			t.Errorf("seed %d: %+v, expected a latency of at most 1.5s, and a rate below 85%% of the capacity only for seed 50", seed, result)
+		}
+	}
+}
