@@ -32,10 +32,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	heavyClients := newOptions("heavy-array-write", "heavy-slow-downloads", "heavy-stalled-uploads")
 	heavyClients.Settings.Memory = 512 << 20 // A smaller replica refuses a response of 33 MB.
-	// 12 replicas use the relay tree. Two cores carry them only with fewer blocks and calls.
+	maintenance := newOptions("schema-change/account-deletion/kill-all", "schema-change/kill-all", "slow-steps/account-deletion")
+	maintenance.SchemaChangeTimeout = 2 * time.Minute
+	// 12 replicas use the relay tree.
 	slowLinks := newOptions("slow-links", "slow-links-inbound", "slow-links-outbound")
-	slowLinks.ReplicaCount, slowLinks.Settings.BlockInterval = 12, config.Duration(200*time.Millisecond)
-	slowLinks.WriteRate, slowLinks.SingleReplicaRate = 20, 1
+	slowLinks.ReplicaCount = 12
+	if runtime.GOMAXPROCS(0) < coresPerRun { // Fewer cores carry them only with fewer blocks and calls.
+		slowLinks.Settings.BlockInterval, slowLinks.WriteRate, slowLinks.SingleReplicaRate = config.Duration(200*time.Millisecond), 20, 1
+	}
 	for _, run := range []struct {
 		name    string
 		options injector.Options
@@ -48,7 +52,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			"old-disk", "corrupt-log", "kill-all-empty-disk",
 		), true},
 		{"membership", newOptions("member-replace-kill-leader", "member-replace-kill-all", "member-remove-kill-after-erasure", "member-replace-isolated"), true},
-		{"maintenance", newOptions("schema-change/kill-all", "slow-steps/account-deletion"), true},
+		{"maintenance", maintenance, true},
 		{"heavy clients", heavyClients, false},
 		{"write overload", newOptions("write-overload"), false},
 		{"slow links", slowLinks, false},

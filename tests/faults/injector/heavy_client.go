@@ -42,6 +42,8 @@ type heavyClient struct {
 	schema *schema.Schema
 	// lastID makes the ids of documents unique in the run.
 	lastID int
+	// schemaChangeTimeout is Options.SchemaChangeTimeout.
+	schemaChangeTimeout time.Duration
 }
 
 // writer signs with one key, and outlasts the faults of a run.
@@ -69,7 +71,9 @@ func newHeavyClient(ctx context.Context, cluster *manifest.Manifest, adminKey *p
 
 func (r *round) getHeavyClient() (_ *heavyClient, err error) {
 	if r.heavyClient == nil {
-		r.heavyClient, err = newHeavyClient(r.ctx, r.manifest, r.adminKey, r.recorder)
+		if r.heavyClient, err = newHeavyClient(r.ctx, r.manifest, r.adminKey, r.recorder); err == nil {
+			r.heavyClient.schemaChangeTimeout = r.SchemaChangeTimeout
+		}
 	}
 	return r.heavyClient, err
 }

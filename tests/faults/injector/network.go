@@ -25,9 +25,6 @@ type linkState struct {
 	delay     time.Duration
 }
 
-// noReplica is the replica index of a member that has no endpoint of the manifest yet. It is in no minority.
-const noReplica = -1
-
 // member is one end of a link.
 type member struct {
 	// replica is the index that getState takes, and address is where the member listens for its peers.

@@ -68,7 +68,7 @@ func (v *replacement) addMember() error {
 	}
 	v.addDetail("added member %d", v.member.Index)
 	v.added = cluster.NewProcess(directory, v.Start)
-	if err := errors.Join(v.connectMember(v.added, noReplica), v.added.Start()); err != nil {
+	if err := errors.Join(v.connectMember(v.added, v.replica), v.added.Start()); err != nil {
 		return err
 	}
 	return waitUntil(v.ctx, func() error {
@@ -154,7 +154,6 @@ func (v *replacement) moveEndpoint() error {
 	v.removed.Kill()
 	v.checkLog(v.replica, true)
 	v.cluster.Replicas[v.replica], v.memberIndexes[v.replica], v.checkedLogBytes[v.replica] = v.added, v.member.Index, 0
-	v.network.editMember(v.member.Index, func(edited *member) { edited.replica = v.replica })
 	endpoint := v.manifest.Endpoints[v.replica]
 	err := errors.Join(v.added.Stop(), editConfig(v.added.Directory, func(edited *config.Replica) { edited.ClientListen = strings.TrimPrefix(endpoint, "http://") }))
 	return errors.Join(err, v.added.Start(), v.forwardEndpoint(v.member.Endpoint, endpoint))

@@ -46,6 +46,8 @@ type Options struct {
 	FaultCount int
 	// Interval separates the recovery from the next fault. Near the capacity, the backlog of an outage needs it.
 	Interval time.Duration
+	// SchemaChangeTimeout, unless 0, replaces the 10 minutes in which each schema change must finish.
+	SchemaChangeTimeout time.Duration
 	// Progress receives a line for each fault.
 	Progress io.Writer
 }

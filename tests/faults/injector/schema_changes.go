@@ -1,6 +1,7 @@
 package injector
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,8 +21,8 @@ import (
 // Only the variant has these indexes. The order of the first is that of "by_owner".
 const builtIndexName, uniqueIndexName = "counted_by_owner", "unique_by_topic"
 
-// schemaChangeTimeout only ends a run whose change is stuck. No promise limits that time.
-const schemaChangeTimeout = 10 * time.Minute
+// defaultSchemaChangeTimeout only ends a run whose change is stuck. No promise limits that time.
+const defaultSchemaChangeTimeout = 10 * time.Minute
 
 // newVariant returns a schema that gives the same feeds as current from other trees: with two more indexes, one
 // of them unique, without the embedded like count, and with other pins.
@@ -79,7 +80,7 @@ func (h *heavyClient) startSchemaChanges(ctx context.Context) (finish func() err
 
 // changeSchema returns once the change to next is finished.
 func (h *heavyClient) changeSchema(ctx context.Context, next *schema.Schema) error {
-	ctx, cancel := context.WithTimeout(ctx, schemaChangeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(h.schemaChangeTimeout, defaultSchemaChangeTimeout))
 	defer cancel()
 	definition := next.CopyDefinition()
 	if next == h.schema {

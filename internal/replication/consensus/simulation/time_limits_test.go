@@ -155,3 +155,23 @@ func TestStatelessRelaysDelayNoCertificate(t *testing.T) {
 		t.Errorf("%v, expected a first read of at most %v", times, limit)
 	}
 }
+
+// A busy voter wins the election, and must be replaced too. See journal/failovers-above-the-limit.md.
+func TestKnownIssueBusyMinorityCanExceedTheLimit(t *testing.T) {
+	if duration := measureSlowestSeed(t, "busy_minority", 199, 181, 545); duration <= readLimit {
+		t.Errorf("every seed took at most %v, expected the known issue", duration)
+	}
+}
+
+// See journal/failovers-above-the-limit.md.
+func TestKnownIssueFailoverOnSlowDisksExceedsTheLimit(t *testing.T) {
+	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 40 * time.Millisecond, keys: newKeyring(t, 4)})
+	for _, m := range c.machines {
+		m.diskLatency = 500 * time.Millisecond
+	}
+	c.runFor(5 * time.Second)
+	duration := c.measureLeaderCrash()
+	if requireNoViolation(t, c); duration <= failoverLimit {
+		t.Errorf("the failover took %v, expected the known issue", duration)
+	}
+}

@@ -1,0 +1,26 @@
+# Failovers that still take over 3 s
+
+**Found by** the simulation, and recorded as limits. All figures are simulated, with [the silent relay](silent-relay-kept-its-routes.md) fixed.
+
+| Scenario of `TestTimeLimits` | Over 3 s before | Now | Longest |
+|---|---|---|---|
+| `slow_leader` | 1 of 1,000 | 0 of 1,000 | 2.55 s |
+| `gradual_partition` | 2 of 144 | 0 of 150 | 2.92 s |
+| `busy_minority` | 2 of 320 | 2 of 320, and 3 of 1,500 | 3.51 s |
+
+Other fixes have changed the schedules since the first column, so its differences may be chance.
+
+## A busy minority
+
+In seed 199, a voter that runs for 3 ms between pauses of 490 ms campaigns first. Its pre-vote postpones the others, and it wins a second later. It must then be replaced too.
+
+**Attempt.** A pre-vote that shows a pause or a slow link postpones nobody. That fixed seeds 181 and 199 and broke 581, which leaves 2 of 1,500. It is no measurable gain, and on an overloaded fleet it would remove the
+rule that keeps all voters from campaigning at once. Not kept. `TestKnownIssueBusyMinorityCanExceedTheLimit` runs the seeds.
+
+## Slow disks
+
+With writes of 250 to 500 ms on every disk and round trips of 80 ms, all of 200 failovers take over 3 s, with a median of 3.5 s and a maximum of 4.8 s. After the timeout of 1 s, the candidate's term, the votes, the first
+block and the record of signed headers are written one after another.
+
+**Attempt.** The candidate sends its requests while it writes its term. The median falls to 3.13 s and the maximum to 3.36 s, but 179 of 200 still miss. It would also need a new rule that keeps a crash from letting one
+replica lead a term twice. Not kept. The other writes are what makes a vote, a block and a signature durable. `TestKnownIssueFailoverOnSlowDisksExceedsTheLimit` shows it.
