@@ -95,3 +95,26 @@ func TestBothImportsFinishTheDeletionThatAnExportInterrupted(t *testing.T) {
 		offline.requireAnnIsDeleted()
 	}
 }
+
+// The export is at the height of the change, before finish_deletions has removed the document.
+func TestExportWithADocumentOfADeletedAccountImports(t *testing.T) {
+	t.Parallel()
+	const schemaJSON = `{"version": 1, "collections": [{"name": "notes", "primary_key": ["id"], "write": {%s}, "fields": [{"name": "id", "type": "string", "max_bytes": 64}]}]}`
+	owned := fmt.Appendf(nil, schemaJSON, `"owner_field": "id"`)
+	source := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, schemaJSON, "")})
+	source.createAccount(source.admin, "ann")
+	_, err := source.session.Write(t.Context(), source.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "ann"}), proofjoin.DeleteAccount("ann"))
+	requireNoError(t, err)
+	_, err = source.session.WaitForAccountDeletion(t.Context(), "ann")
+	requireNoError(t, err)
+	receipt, err := source.session.Write(t.Context(), source.admin, proofjoin.SetSchema(owned))
+	requireNoError(t, err)
+	var exported bytes.Buffer
+	requireNoError(t, transfer.Export(t.Context(), source.client.AtHeight(receipt.Height), &exported, func(int) {}))
+	for _, record := range []string{`"deletion":"done"`, `{"collection":"notes","id":"ann"}`} {
+		if !bytes.Contains(exported.Bytes(), []byte(record)) {
+			t.Fatalf("the export lacks %s", record)
+		}
+	}
+	requireNoError(t, startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: owned}).importFile(writeTemporaryFile(t, exported.Bytes())))
+}

@@ -24,7 +24,7 @@ func (r record) getID() string { return r.Collection + "\x00" + string(r.Key) }
 
 // getDeletedAccount returns the name of the account that r deletes, or nil.
 func (r record) getDeletedAccount() schema.Value {
-	if r.Collection != schema.AccountsName || len(r.collection.Fields[schema.AccountDeletion].ReadBodyValue(r.Body)) == 0 {
+	if !isDeletedAccount(r.collection, r.Body) {
 		return nil
 	}
 	return r.collection.ReadValue(r.collection.PrimaryKey[0], r.Key, r.Body)

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
-	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -25,8 +25,8 @@ const (
 )
 
 // Export writes every document at the height of a leased snapshot to output, system collections
-// first, each collection in key order. The accounts whose deletion is running come last, so that an import
-// deletes their remaining documents too. It writes only verified pages, and calls onPage with the number
+// first, each collection in key order. The deleted accounts come last, so that an import
+// deletes any documents that they still have. It writes only verified pages, and calls onPage with the number
 // of documents in each.
 func Export(ctx context.Context, snapshot *proofjoin.Snapshot, output io.Writer, onPage func(documentCount int)) error {
 	schemaJSON, err := snapshot.FetchSchema(ctx)
@@ -45,8 +45,8 @@ func Export(ctx context.Context, snapshot *proofjoin.Snapshot, output io.Writer,
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(pages)
-		for _, collection := range current.Collections {
-			if err := fetchPages(groupContext, snapshot, collection, pages); err != nil {
+		for index, collection := range append(slices.Clip(current.Collections), current.Accounts) {
+			if err := fetchPages(groupContext, snapshot, collection, index == len(current.Collections), pages); err != nil {
 				return fmt.Errorf("read collection %q at height %d: %w", collection.Name, snapshot.Height(), err)
 			}
 		}
@@ -59,6 +59,8 @@ func Export(ctx context.Context, snapshot *proofjoin.Snapshot, output io.Writer,
 type exportedPage struct {
 	collection *schema.Collection
 	result     *proofjoin.Result
+	// selectsDeleted means that only the deleted accounts of the page are written. Otherwise all other rows are.
+	selectsDeleted bool
 }
 
 // renewLease keeps the snapshot while a slow reader blocks the output. A failure shows in the next page.
@@ -73,7 +75,7 @@ func renewLease(ctx context.Context, snapshot *proofjoin.Snapshot) {
 	}
 }
 
-func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *schema.Collection, pages chan<- exportedPage) error {
+func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *schema.Collection, selectsDeleted bool, pages chan<- exportedPage) error {
 	scan := proofjoin.From(collection.Name).UseIndex(schema.PrimaryIndexName).Build()
 	for limit, cursor := targetPageBytes/schema.MaxBodyBytes, ""; ; {
 		result, err := snapshot.Query(ctx, scan.WithLimit(limit).WithCursor(cursor))
@@ -90,7 +92,7 @@ func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *s
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case pages <- exportedPage{collection, result}:
+		case pages <- exportedPage{collection, result, selectsDeleted}:
 		}
 		if cursor == "" {
 			return nil
@@ -99,9 +101,10 @@ func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *s
 }
 
 func writePages(output io.Writer, current *schema.Schema, pages <-chan exportedPage, onPage func(documentCount int)) (err error) {
-	var lines, lastLines []byte
+	var lines []byte
 	for page := range pages {
 		lines = lines[:0]
+		documentCount := 0
 		for row := range page.result.Page().All() {
 			// A schema change deletes the tombstones of a dropped collection in steps.
 			if page.collection == current.Tombstones {
@@ -109,25 +112,24 @@ func writePages(output io.Writer, current *schema.Schema, pages <-chan exportedP
 					continue
 				}
 			}
-			destination := &lines
-			if isRunningDeletion(page.collection, row.Body()) {
-				destination = &lastLines
+			if isDeletedAccount(page.collection, row.Body()) != page.selectsDeleted {
+				continue
 			}
-			if *destination, err = jsonl.AppendLine(*destination, page.collection, row.Fields()); err != nil {
+			if lines, err = jsonl.AppendLine(lines, page.collection, row.Fields()); err != nil {
 				return err
 			}
+			documentCount++
 		}
 		if _, err := output.Write(lines); err != nil {
 			return err
 		}
-		onPage(page.result.Page().Len())
+		onPage(documentCount)
 		page.result.Release()
 	}
-	_, err = output.Write(lastLines)
-	return err
+	return nil
 }
 
-// isRunningDeletion reports whether body, of a document of collection, is an account that may still own documents.
-func isRunningDeletion(collection *schema.Collection, body []byte) bool {
-	return collection.Name == schema.AccountsName && string(collection.Fields[schema.AccountDeletion].ReadBodyValue(body)) == write.DeletionRunning
+// isDeletedAccount reports whether body, of a document of collection, is that of an account with any deletion.
+func isDeletedAccount(collection *schema.Collection, body []byte) bool {
+	return collection.Name == schema.AccountsName && len(collection.Fields[schema.AccountDeletion].ReadBodyValue(body)) > 0
 }
