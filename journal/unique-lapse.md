@@ -14,3 +14,6 @@ Building the new tree beside the old one would need a second tree name for one i
 **Cost.** Such a change takes two schema changes and another index name, also on an empty collection. The repro script ends at the refusal, which it accepts.
 
 **Test.** `TestChangeThatSuspendsAUniqueConstraintIsRefused`.
+
+A tester of the fix dropped a unique index in the change that made an existing one unique. That check found duplicates, and no constraint remained. An index
+with a `check_unique` task no longer counts as a successor: `TestUniqueIndexIsNotDroppedForOneThatIsUnchecked`.

@@ -32,7 +32,8 @@ func checkUniquenessContinues(current, next *Catalog) error {
 		}
 		remainsEnforced := func(constraint *schema.Index) bool {
 			return slices.ContainsFunc(findCollection(next.Active, declared.Name).Indexes, func(index *schema.Index) bool {
-				return isEnforced(index) && containsFields(constraint, index)
+				// A check that finds duplicates removes the constraint.
+				return isEnforced(index) && !next.hasTask(CheckUnique, declared.Name, index.Name) && containsFields(constraint, index)
 			})
 		}
 		for _, stored := range previous.Indexes {

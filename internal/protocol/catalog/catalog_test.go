@@ -229,3 +229,13 @@ func TestEmbeddedValueCannotTakeTheNameOfADroppedField(t *testing.T) {
 		}
 	}
 }
+
+// The check of by_score can find duplicates, and then no constraint would remain.
+func TestUniqueIndexIsNotDroppedForOneThatIsUnchecked(t *testing.T) {
+	const byScore = `{"name": "by_score", "fields": ["score"]}`
+	current := must(catalog.New(editSample(t, byScore, byScore+`, {"name": "u", "fields": ["score", "time"], "unique": true}`)))
+	_, err := current.Change(editSample(t, byScore, `{"name": "by_score", "fields": ["score"], "unique": true}`, `"drop": []`, `"drop": ["posts/u"]`))
+	if !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), "would accept duplicates") {
+		t.Errorf("error is %v, expected a refusal", err)
+	}
+}
