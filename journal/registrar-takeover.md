@@ -12,3 +12,7 @@ without an account would have to be derived at genesis, which changes the root o
 **Cost.** A sign-up by a registrar reads one leaf for each such collection. An app that lets users claim imported names needs an admin key for that.
 
 **Tests.** `TestRegistrarCannotCreateTheAccountOfAnOwnerOfDocuments`, and `TestKnownIssueRegistrarGainsDocumentsWithoutAnIndexByOwner` for the open case.
+
+A tester of the fix showed that the check also lapses while the index by owner is rebuilt. That stays open as
+`TestKnownIssueRegistrarGainsDocumentsWhileTheIndexByOwnerIsRebuilt`. Refusing every sign-up for the hours of a rebuild would be an outage. Refusing the rebuild, as for a
+unique index, is not tried yet; it would burden every cluster, also those whose owners all have accounts.

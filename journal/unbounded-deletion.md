@@ -13,3 +13,6 @@ being maintained in the block after that change. Schemas and data of later versi
 One item of the migration job or of a schema change still has no limit; no ordinary write starts those.
 
 **Test.** `TestDeletionAboveTheLimitWaitsForASchemaChange`.
+
+A tester of the fix reached such a document through `finish_deletions`, whose single item had no limit: 659 to 687 MiB with `memory` at 256 MiB. That step now
+waits too: `TestNewOwnerFieldWaitsAtADeletionAboveTheLimit`.

@@ -151,3 +151,25 @@ func TestDeletionAboveTheLimitWaitsForASchemaChange(t *testing.T) {
 	}
 	f.checkRoot()
 }
+
+func TestNewOwnerFieldWaitsAtADeletionAboveTheLimit(t *testing.T) {
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{})
+	f.rules = state.RulesVersion1
+	f.expectStatus(write.Applied, "bob", f.newNote("ann", "bob", 1, 0, nil))
+	for index := range 8 {
+		f.expectStatus(write.Applied, "bob", f.newNote(fmt.Sprint("z", index), "bob", 128_000, 256, "ann"))
+	}
+	f.rules = state.RulesVersion3
+	definition := f.machine.GetSchema().CopyDefinition()
+	definition.Collections[0].Write.OwnerField = "id"
+	f.executeBlock(f.signWrite("ann", newDeleteAccount("ann")), f.signWrite("admin", f.newSetSchema(definition)))
+	if f.executeBlock(); f.readBody("notes", "ann") == nil {
+		t.Fatal("a step of finish_deletions exceeded the limit")
+	}
+	definition.Collections[0].Pins.Paths[0].PinLimit = 1
+	f.expectStatus(write.Applied, "admin", f.newSetSchema(definition))
+	if f.finishJobs(); f.readBody("notes", "ann") != nil || !f.isDeletionDone("ann") {
+		t.Error("no job is left, but the deletion of ann is not done")
+	}
+	f.checkRoot()
+}

@@ -53,6 +53,8 @@ type group struct {
 	// jobKind, if not 0, makes the group a step of jobs, without writes. An itemLimit of 0 selects the stored one, over stepDivisor.
 	jobKind                jobKind
 	itemLimit, stepDivisor int
+	// skipsStep makes a group of the schema job only read its position.
+	skipsStep bool
 }
 
 func (b *blockExecution) getMaxGroupBytes() int {

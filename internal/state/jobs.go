@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -103,7 +105,7 @@ func (b *blockExecution) skipJobs() error {
 	if len(b.catalog.Running) == 0 {
 		return nil
 	}
-	prepared := b.prepareGroup(group{jobKind: schemaJob, maxWorkBytes: math.MaxInt})
+	prepared := b.prepareGroup(group{jobKind: schemaJob, skipsStep: true, maxWorkBytes: math.MaxInt})
 	defer b.machine.release(prepared)
 	b.scan = prepared.scan
 	return prepared.err
@@ -113,7 +115,8 @@ func (b *blockExecution) skipJobs() error {
 // that a deletion above MaxDeletionBytes waits until an arrayPinsJob or a schema change has made it smaller.
 func (b *blockExecution) runStep(kind jobKind) error {
 	step, maxItemBytes := group{jobKind: kind, maxWorkBytes: jobWorkFactor * b.machine.options.getStepWorkBytes()}, math.MaxInt
-	if b.Rules >= RulesVersion3 && (kind == accountJob || kind == ownerScanJob) {
+	finishesDeletions := kind == schemaJob && slices.ContainsFunc(b.catalog.Running, func(task catalog.Task) bool { return task.Kind == catalog.FinishDeletions })
+	if b.Rules >= RulesVersion3 && (kind == accountJob || kind == ownerScanJob || finishesDeletions) {
 		maxItemBytes = step.maxWorkBytes + MaxDeletionBytes
 	}
 	if step.stepDivisor = max(int(b.StepDivisor), 1); b.Rules >= RulesVersion3 {
@@ -130,6 +133,9 @@ func (b *blockExecution) runStep(kind jobKind) error {
 		itemLimit := prepared.itemLimit
 		if err := b.submitGroup(prepared); !errors.Is(err, errWorkLimit) {
 			return err
+		}
+		if step.itemLimit == 1 && kind == schemaJob {
+			return b.skipJobs()
 		}
 		if step.itemLimit == 1 {
 			return nil

@@ -90,7 +90,7 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog, snapshot))
 	prepared.execution = e
 	switch {
-	case g.jobKind != 0 && b.SkipsJobs:
+	case g.skipsStep:
 		e.loadScanPosition()
 		return prepared
 	case g.jobKind != 0:
