@@ -18,7 +18,8 @@ import (
 // checkIndexes runs the check of an operator, which accepts the entries of all rules versions.
 func (f *fixture) checkIndexes() {
 	f.Helper()
-	if _, err := bulkload.Check(f.Context(), f.TempDir(), f.loadCatalog(), f.store.Latest(), bulkload.Options{}); err != nil {
+	options := bulkload.Options{OnDeletedOwner: func(owner string) { f.Errorf("height %d: the deleted account %q has documents", f.height, owner) }}
+	if _, err := bulkload.Check(f.Context(), f.TempDir(), f.loadCatalog(), f.store.Latest(), options); err != nil {
 		f.Fatalf("height %d: %v", f.height, err)
 	}
 }

@@ -94,7 +94,9 @@ func TestCopyOfAStateWithDocumentsOfADeletedAccountDeletesThem(t *testing.T) {
 	f.expectStatus(write.Applied, "admin", newDeleteAccount("ann"), newDeleteAccount("cat"))
 	f.finishJobs()
 	f.setOwnerField("creator")
-	f.checkIndexes()
+	if _, err := bulkload.Check(t.Context(), t.TempDir(), f.loadCatalog(), f.store.Latest(), bulkload.Options{}); err != nil {
+		t.Fatal(err)
+	}
 
 	directory, s := t.TempDir(), f.machine.GetSchema()
 	if _, err := bulkload.Load(t.Context(), directory, s, bulkload.ListShards(s, f.store.Latest()), bulkload.Options{}); err != nil {

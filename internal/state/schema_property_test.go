@@ -229,7 +229,10 @@ func runChangeHistory(t *testing.T, seed int) (events map[string]bool) {
 			h.restartMachine(options)
 		}
 		if round%35 == 34 {
-			if _, err := bulkload.Check(t.Context(), t.TempDir(), h.current, h.store.Latest(), bulkload.Options{SortBufferBytes: 64 << 10}); err != nil {
+			checkOptions := bulkload.Options{SortBufferBytes: 64 << 10, OnDeletedOwner: func(owner string) {
+				t.Errorf("height %d: the deleted account %q has documents", h.height, owner)
+			}}
+			if _, err := bulkload.Check(t.Context(), t.TempDir(), h.current, h.store.Latest(), checkOptions); err != nil {
 				t.Fatalf("height %d, tasks %v: %v", h.height, h.current.ListTasks(), err)
 			}
 		}

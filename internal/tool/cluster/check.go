@@ -15,6 +15,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
+// DeletedOwnerText is in the line by which Check reports an account whose deletion is done and that has documents.
+const DeletedOwnerText = "documents remain of the deleted account"
+
 // Check recomputes every hash and index of a stopped replica's last checkpoint from its stored
 // bytes, and verifies its certificate. directory is that replica's, or a cluster's, of which every
 // replica is checked. It reports each step to output.
@@ -85,7 +88,7 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	}
 	fmt.Fprintln(output, "documents:    none has a tombstone or is dated in the future")
 	for _, owner := range deletedOwners {
-		fmt.Fprintf(output, "accounts:     a changed owner_field gives documents to the deleted account %q; `account delete` deletes them\n", owner)
+		fmt.Fprintf(output, "accounts:     %s %q, as after a change of owner_field; `account delete` deletes them\n", DeletedOwnerText, owner)
 	}
 	return nil
 }
