@@ -11,6 +11,9 @@ stalled after 70 KB still kept their own address out. The victim comes from a sa
 I rejected a fixed limit for each address, which fails a load balancer or a carrier's NAT while connections are free. Accepting every excess connection
 would undo the result in overload-control.md, where refusals took the processors from the reads. So in a read overload only 100 a second are accepted, and the kernel refuses the rest.
 
+The new test then failed once: `abort` cancelled a request before it shut the socket down, so an evicted client could still receive a refusal, in mid-header a final
+`bad_request`. The socket is now shut down first.
+
 **Cost.** At the limit, idle keep-alive connections are closed, and the SDKs send again. An address that holds more than another can lose a running request to it.
 
 **Still open.** Busy connections from one address cannot be told apart, so 1,400 connections that repeat a nonce request kept another client of that address out

@@ -11,10 +11,13 @@
 
 Nonces bypass the leader's queue, and the window bounds what is ahead of them. So the first read did not fail at this size. I could not run 1,000 voters.
 
-**What does reproduce** is the cause of the fleet's failures. The fastest quorum sets the write rate, so a slower voter falls behind until it answers no read. Clients that know other replicas lose only
+**What does reproduce** is the cause of the fleet's failures. The fastest quorum sets the write rate, so a slower voter falls behind and fails reads, until a state sync starts the cycle again. Clients that know other replicas lose only
 that voter's read capacity. A client that knows no other fails.
 
 **Why it is not fixed.** I considered pausing the window while a share of the voters reports a lag, and did not build it. It would let a slow or lying minority throttle the
 writes, which the promises forbid and `TestSlowMinorityDelaysNoOtherReplica` checks, and it is a second controller on the window that only a fleet could validate.
+
+**A lead.** `faultcheck run --kinds heavy-queries,write-overload --read-rate 30 --write-rate 100` makes each write take 30 ms. Clients then saw no new height for 3.4 to 6.4 s, in
+five of five runs, two of them before the changes to intake. The smallest window, 14 KiB, may take that long to execute. I did not trace it. The default rates passed.
 
 **Test.** `TestKnownIssueWriteOverloadStopsTheReadsOfASlowerVoter`. It also requires that new clients that know every replica complete their first reads.

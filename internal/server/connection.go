@@ -109,8 +109,9 @@ func (c *connection) appendRecords(output *[]byte, parts ...[]byte) (err error) 
 
 // abort makes the owner's reads, writes and waits fail. It does not block.
 func (c *connection) abort() {
-	c.cancel()
+	// The socket is first, so that the owner cannot send the client a refusal that blames the request.
 	c.socket.shutDown()
+	c.cancel()
 }
 
 // close does not block.

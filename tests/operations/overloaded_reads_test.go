@@ -17,11 +17,11 @@ import (
 )
 
 // startWriteOverload keeps more writes in flight than the replicas execute in a second, until the test ends.
-// Replica 3 has a tenth of the capacity of the others.
+// Replica 3 has a quarter of the capacity of the others.
 func startWriteOverload(t *testing.T) *fixture {
 	const writeCost, writerCount = 2 * time.Millisecond, 600
 	f := startFixture(t, cluster.InitOptions{})
-	for index, cost := range []time.Duration{writeCost, writeCost, writeCost, 10 * writeCost} {
+	for index, cost := range []time.Duration{writeCost, writeCost, writeCost, 4 * writeCost} {
 		requireNoError(t, f.Replicas[index].SetFaults(config.Faults{WriteCost: cost}))
 	}
 	var writers sync.WaitGroup
@@ -50,15 +50,15 @@ func (f *fixture) readWithNewClient(ctx context.Context, options proofjoin.Optio
 	return err
 }
 
-// The fastest quorum sets the write rate, so a slower voter falls behind until it answers no read.
+// The fastest quorum sets the write rate, so a slower voter keeps falling behind, and fails reads until each state sync.
 func TestKnownIssueWriteOverloadStopsTheReadsOfASlowerVoter(t *testing.T) {
 	f := startWriteOverload(t)
 	clustertest.WaitUntil(t, "the slower voter fails a read", func() error {
-		if f.readWithNewClient(t.Context(), proofjoin.Options{Endpoints: []string{f.getEndpoint(3)}, Timeout: 3 * time.Second}) == nil {
-			return errors.New("it has answered")
-		}
-		if status := f.waitForStatus(3, "reports", func(api.Status) bool { return true }); status.RootAgeSeconds < 5 {
+		if status := f.waitForStatus(3, "reports", func(api.Status) bool { return true }); status.RootAgeSeconds < 2 {
 			return fmt.Errorf("its root is only %.1f s old", status.RootAgeSeconds)
+		}
+		if f.readWithNewClient(t.Context(), proofjoin.Options{Endpoints: []string{f.getEndpoint(3)}, Timeout: 2 * time.Second}) == nil {
+			return errors.New("it has answered")
 		}
 		return nil
 	})
