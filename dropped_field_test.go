@@ -8,14 +8,17 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
+const scoreField, dropScore = `,{"name":"score","type":"int","optional":true}`, `"drop":["notes.score"],`
+
+func declareNotes(drop, fields string) proofjoin.Operation {
+	notes := drop + `"collections": [{"name":"notes","primary_key":["id"],"fields":[{"name":"id","type":"string","max_bytes":8}` + fields + `]},`
+	return proofjoin.SetSchema([]byte(strings.Replace(socialschema.JSON, `"collections": [`, notes, 1)))
+}
+
 func TestWriteMayLeaveADroppedFieldAbsent(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		declareNotes := func(drop, fields string) proofjoin.Operation {
-			notes := drop + `"collections": [{"name":"notes","primary_key":["id"],"fields":[{"name":"id","type":"string","max_bytes":8}` + fields + `]},`
-			return proofjoin.SetSchema([]byte(strings.Replace(socialschema.JSON, `"collections": [`, notes, 1)))
-		}
-		cluster.apply(declareNotes("", `,{"name":"score","type":"int","optional":true}`))
-		cluster.apply(declareNotes(`"drop":["notes.score"],`, ""))
+		cluster.apply(declareNotes("", scoreField))
+		cluster.apply(declareNotes(dropScore, ""))
 		type note struct {
 			ID    string
 			Score *int
@@ -28,5 +31,24 @@ func TestWriteMayLeaveADroppedFieldAbsent(t *testing.T) {
 		}
 		_, err := cluster.openSession(proofjoin.Options{}).Write(t.Context(), cluster.admin, proofjoin.Put("notes", note{"a", new(0)}))
 		requireClass(t, err, proofjoin.ErrInvalidRequest)
+	})
+}
+
+func TestUpdateUnderACachedDropDoesNotSkipARedeclaredField(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(declareNotes("", scoreField))
+		cluster.apply(declareNotes(dropScore, ""))
+		session := cluster.openSession(proofjoin.Options{})
+		removal := proofjoin.Upsert("notes", proofjoin.Fields{"id": "a", "score": nil})
+		_, err := session.Write(t.Context(), cluster.admin, removal)
+		requireSuccess(t, err)
+		cluster.apply(declareNotes("", scoreField))
+		cluster.apply(proofjoin.Put("notes", proofjoin.Fields{"id": "a", "score": 7}))
+		_, err = session.Write(t.Context(), cluster.admin, removal)
+		requireClass(t, err, proofjoin.ErrWriteRejected)
+		// The rejection has invalidated the cached schema.
+		_, err = session.Write(t.Context(), cluster.admin, removal)
+		requireSuccess(t, err)
+		cluster.apply(proofjoin.Check("notes", proofjoin.Fields{"id": "a"}).IfUnchanged(proofjoin.Fields{"id": "a"}))
 	})
 }

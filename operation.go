@@ -157,17 +157,18 @@ func encodeOperations(current *schema.Schema, operations []Operation) ([]write.O
 }
 
 // getFields is structs.GetFields without the dropped fields that document leaves absent, as an app from before the drop may.
-func getFields(collection *schema.Collection, document any) (Fields, error) {
-	fields, err := structs.GetFields(collection, document)
+// It also returns the placeholders of those fields.
+func getFields(collection *schema.Collection, document any) (fields Fields, placeholders []*schema.Field, err error) {
+	fields, err = structs.GetFields(collection, document)
 	for _, field := range collection.Fields {
 		if input, isNamed := fields[field.Name]; field.IsDropped && isNamed {
 			if value, err := field.Type.Encode(input); err == nil && value == nil {
-				fields = maps.Clone(fields)
+				fields, placeholders = maps.Clone(fields), append(placeholders, field)
 				delete(fields, field.Name)
 			}
 		}
 	}
-	return fields, err
+	return fields, placeholders, err
 }
 
 func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
@@ -181,7 +182,7 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 	}
 	if encoded.Condition.Kind == write.IfBodyHash {
 		var expected schema.Document
-		fields, err := getFields(collection, o.expected)
+		fields, _, err := getFields(collection, o.expected)
 		if err == nil {
 			expected, err = collection.Encode(fields)
 		}
@@ -190,7 +191,7 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 		}
 		encoded.Condition = write.NewBodyCondition(expected.Body)
 	}
-	fields, err := getFields(collection, o.document)
+	fields, placeholders, err := getFields(collection, o.document)
 	if err != nil {
 		return encoded, err
 	}
@@ -201,6 +202,8 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 		document, err = collection.Encode(fields)
 	case write.Update:
 		document, removed, err = collection.EncodePartial(fields)
+		// current may be outdated. Replicas reject the removal of a placeholder whose name has been declared again.
+		removed = append(removed, placeholders...)
 	default:
 		document.Key, err = collection.EncodeKey(fields)
 	}
