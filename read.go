@@ -132,9 +132,6 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		if isCached {
 			c.proofs.Add(page, attempt.proof, attempt.heldParts, result.answer.SharesProofAcrossPages())
 		}
-		if err := scope.session.SyncShared(); err != nil {
-			return nil, err
-		}
 		// A call ends by taking locks, for which a busy process can wait beyond the bound.
 		if scope.snapshot != nil || scope.isForWrite {
 			return result, nil
@@ -308,7 +305,19 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 	if err != nil {
 		return err
 	}
-	if session := a.scope.session; session != nil && !session.raiseHeight(header.Height) {
+	session := a.scope.session
+	if session == nil {
+		return nil
+	}
+	isAccepted := session.raiseHeight(header.Height)
+	if isAccepted && session.shared != nil {
+		if err := session.SyncShared(); err != nil {
+			return err
+		}
+		// Another process may have delivered a greater height since the request. A read for a write delivers nothing.
+		isAccepted = a.scope.isForWrite || session.raiseHeight(header.Height)
+	}
+	if !isAccepted {
 		return failover.Fail(failover.Outdated, fmt.Errorf("%w: a concurrent call raised the session from height %d to %d", ErrStaleRoot, header.Height, session.Height()))
 	}
 	return nil

@@ -2,9 +2,11 @@ package proofjoin_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -91,5 +93,27 @@ func TestWriteThatCannotBeSavedIsNotSent(t *testing.T) {
 		_, err := session.Write(t.Context(), cluster.admin, putProfile("ada", "Ada"))
 		requireClass(t, err, errFull)
 		cluster.requireNoWriteRequest(0)
+	})
+}
+
+func TestAnswerInTransitIsNotBelowTheReceiptOfAnotherProcess(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		var file memoryFile
+		writer := cluster.openSharedSession(&file)
+		requireName(t, writer, "")
+		reader := cluster.openClient(proofjoin.Options{Endpoints: []string{"http://slow"}}).NewSharedSession(file.update)
+		requireName(t, reader, "")
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			body, err := cluster.serve(request)
+			return body, cmp.Or(err, sleep(request.ctx, time.Second))
+		}, "slow")
+		var writing sync.WaitGroup
+		defer writing.Wait()
+		writing.Go(func() {
+			if _, err := writer.Write(t.Context(), cluster.admin, putProfile("ada", "Ada")); err != nil {
+				t.Error(err)
+			}
+		})
+		requireName(t, reader, "Ada")
 	})
 }
