@@ -95,8 +95,11 @@ func (e *Executor) usesCompactProof() bool {
 
 // findsNothing reports whether n needs no read for parent, because that is absent or its bounding count is 0.
 func (e *Executor) findsNothing(n *node, parent *row) bool {
-	return parent.parts == nil ||
-		n.boundingCount != nil && parent.origin != noOrigin && len(parent.getPart(int(parent.bodyPart)+n.boundingCount.Part)) == 0 && e.usesCompactProof()
+	return parent.parts == nil || n.hasZeroBoundingCount(parent) && e.usesCompactProof()
+}
+
+func (n *node) hasZeroBoundingCount(parent *row) bool {
+	return n.boundingCount != nil && parent.origin != noOrigin && len(parent.getPart(int(parent.bodyPart)+n.boundingCount.Part)) == 0
 }
 
 func (n *node) getPin(parentOrigin int) *schema.Pin {

@@ -145,7 +145,8 @@ func (p *joinProver) VisitEntry(indexKey []byte, value trie.Value) {
 func (p *joinProver) visitRow(parent *joinStep, key, body []byte, parts [][]byte, origin int) {
 	for _, step := range parent.children {
 		state, arena, start := &p.states[step.number], p.arena, len(p.arena)
-		if !state.hasPrefix || step.boundingCount != nil && p.isCompact && origin != noOrigin && parent.hasZeroCount(step.boundingCount, parts, origin) {
+		isCountZero := step.boundingCount != nil && origin != noOrigin && parent.hasZeroCount(step.boundingCount, parts, origin)
+		if !state.hasPrefix || isCountZero && p.isCompact {
 			continue
 		}
 		if len(state.prefix) > 0 {
@@ -168,7 +169,7 @@ func (p *joinProver) visitRow(parent *joinStep, key, body []byte, parts [][]byte
 		if string(target) == schema.AbsentPin {
 			target = nil
 		}
-		if step.isRowSource {
+		if step.isRowSource && !isCountZero {
 			state.proven = append(state.proven, provenRow{joined, target})
 		}
 		if target != nil && len(step.children) > 0 {

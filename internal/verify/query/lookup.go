@@ -62,14 +62,16 @@ func (e *Executor) addSingleRows(n *node, state *nodeState, parents []row) {
 	for index := range parents {
 		parent, start := &parents[index], int32(len(state.rows))
 		key := builder.buildKey(e, parent)
-		if key == nil {
+		pin := n.getPin(int(parent.origin))
+		isPinned := key != nil && pin != nil && len(parent.getPart(pin.Part)) > 0
+		// A client has no row where the bounding count is 0, so no proof may rely on that pin as a row source.
+		if key == nil || isPinned && n.hasZeroBoundingCount(parent) {
 			state.spans[index] = span{start: start, end: start}
 			continue
 		}
 		state.spans[index] = span{start: start, end: start + 1}
 		added := appendRow(&state.rows, key, nil, unresolved)
-		pin := n.getPin(int(parent.origin))
-		if pin == nil || len(parent.getPart(pin.Part)) == 0 {
+		if !isPinned {
 			e.indexes = append(e.indexes, start)
 			continue
 		}
