@@ -157,7 +157,7 @@ func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *op
 
 func (r *Replica) newFetcher() *statesync.Fetcher {
 	return &statesync.Fetcher{
-		Genesis: r.genesis, Logger: r.logger,
+		Genesis: r.genesis, Logger: r.logger, MemoryBytes: r.settings.GetCacheBytes(),
 		Call: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
 			return r.network.Call(ctx, peer, relay.ChannelSync, request)
 		},

@@ -64,7 +64,8 @@ func (p *publisher) addExecuted(root *Root) {
 	}
 	// A root retains all that later blocks replace, so one that execution has left far behind must go.
 	old := p.certified
-	isTooOld := old != nil && (p.isRecovered || root.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay) && p.retainsTooMuch(old, root)
+	isTooOld := old != nil && p.retainsTooMuch(old, root) &&
+		(p.isRecovered || root.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay || p.delaysCatchUp(old, root, maxCertificateDelay))
 	if p.isOverdue = isTooOld && p.mustKeep(old); isTooOld && !p.isOverdue {
 		if p.certified = nil; p.replica.GetNewestRoot() != nil {
 			p.replica.window.clear()
@@ -103,7 +104,14 @@ func (p *publisher) expectsCertificates() bool {
 // maxCertificateDelay of blocks at once, so its roots also go when they exceed their memory.
 func (p *publisher) isAbandoned(old, newest *Root) bool {
 	return newest.Header.Time().Sub(old.Header.Time()) > maxCertificateDelay ||
-		p.replica.faults.readClock().Sub(old.Header.Time()) > maxCertificateDelay && p.retainsTooMuch(old, newest)
+		p.replica.faults.readClock().Sub(old.Header.Time()) > maxCertificateDelay && p.retainsTooMuch(old, newest) ||
+		p.delaysCatchUp(old, newest, maxCertificateWait)
+}
+
+// delaysCatchUp reports whether old is older than maxAge, and holds memory that the store lacks while the quorum is
+// ahead of newest. Execution does not wait for a certificate then, so nothing else would free it.
+func (p *publisher) delaysCatchUp(old, newest *Root, maxAge time.Duration) bool {
+	return p.replica.quorumTimestamp.Load() > newest.Header.Timestamp && p.replica.faults.readClock().Sub(old.Header.Time()) > maxAge && !p.store.CanFitCommit()
 }
 
 func (p *publisher) retainsTooMuch(old, newest *Root) bool {

@@ -76,3 +76,30 @@ func TestExecutionWaitsOnlyForCertificatesOfSeveralRecentRoots(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchingUpWithAFullCacheExpiresOldRoots(t *testing.T) {
+	for _, isQuorumAhead := range []bool{false, true} {
+		s, err := store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 1})
+		requireNoError(t, err)
+		defer s.Close()
+		r := newServingReplica()
+		r.logger, r.window.maxSupersededBytes = slog.New(slog.DiscardHandler), 1
+		if isQuorumAhead {
+			r.quorumTimestamp.Store(time.Now().UnixMicro())
+		}
+		p, served := newPublisher(r, s, func(*Root) bool { return false }), newTestRoot(0, s.Latest())
+		p.certified = served
+		r.window.publish(served)
+		// These blocks are old by the clock, and span less than maxCertificateDelay.
+		for height := uint64(1); height <= 3; height++ {
+			batch := s.NewBatch()
+			batch.Tree("tree", trie.Plain).Put([]byte("key"), trie.NewValue([]byte{byte(height)}))
+			snapshot, err := batch.Commit()
+			requireNoError(t, err)
+			p.addExecuted(newTestRoot(height, snapshot))
+		}
+		if isDropped := p.getCertified() == nil; isDropped != isQuorumAhead {
+			t.Errorf("the old root was dropped: %t, expected %t", isDropped, isQuorumAhead)
+		}
+	}
+}

@@ -161,6 +161,7 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 	return relay.New(relay.Config{
 		ClusterID: sha256.Sum256(append(binary.BigEndian.AppendUint64(roster.ClusterID[:], roster.RestoreHeight), roster.RestoreDigest...)),
 		Self:      r.config.Index, Key: r.keys.Peer, Listener: listener, Peers: peers, Introducer: r.rosterFollower, Logger: r.logger,
+		BufferBytes: r.settings.GetPeerBufferBytes(),
 		Handlers: map[relay.Channel]func(relay.Message){
 			relay.ChannelConsensus: func(message relay.Message) {
 				if node := r.node.Load(); node != nil {

@@ -77,6 +77,9 @@ func (s Settings) GetServerBytes() int64 {
 	return s.GetTransferBytes() + 2*s.GetSmallReadBytes() + s.GetSharedProofBytes() + int64(s.MaxConnections)*connectionBytes
 }
 
+// GetPeerBufferBytes returns the limit of each cache and queue of messages between replicas. The smallest holds a largest block.
+func (s Settings) GetPeerBufferBytes() int { return int(min(s.Memory/12, 64<<20)) }
+
 // GetKeyCacheBytes returns the share of Memory for the decompressed keys of frequent signers.
 func (s Settings) GetKeyCacheBytes() int64 { return int64(min(s.Memory/128, 256<<20)) }
 

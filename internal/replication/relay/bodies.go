@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"container/list"
 	"crypto/sha256"
 	"hash/crc32"
@@ -9,7 +10,8 @@ import (
 )
 
 const (
-	bodyCacheBytes = 64 << 20
+	// bodyCacheBytes is the default size of the cache.
+	bodyCacheBytes = DefaultBufferBytes
 	// bodyLifetime is the time for which an unused body stays in the cache.
 	bodyLifetime = 30 * time.Second
 )
@@ -49,6 +51,8 @@ type bodyCache struct {
 	// recent has the most recently used body at the front.
 	recent    list.List
 	byteCount int
+	// limitBytes replaces bodyCacheBytes unless it is 0.
+	limitBytes int
 }
 
 // find returns nil if the body is not cached.
@@ -84,7 +88,7 @@ func (c *bodyCache) intern(now time.Time, data []byte) *body {
 func (c *bodyCache) evict(now time.Time) {
 	for c.recent.Len() > 0 {
 		oldest := c.recent.Back().Value.(*body)
-		if c.byteCount <= bodyCacheBytes && now.Sub(oldest.usedAt) < bodyLifetime {
+		if c.byteCount <= cmp.Or(c.limitBytes, bodyCacheBytes) && now.Sub(oldest.usedAt) < bodyLifetime {
 			return
 		}
 		c.recent.Remove(oldest.element)

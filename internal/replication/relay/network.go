@@ -13,8 +13,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// handlerQueueBytes bounds the messages that wait for the handler of one channel.
-const handlerQueueBytes = 128 << 20
+// DefaultBufferBytes is the default of Config.BufferBytes.
+const DefaultBufferBytes = 64 << 20
 
 // Peer is the address and identity of a replica.
 type Peer struct {
@@ -41,6 +41,9 @@ type Config struct {
 	// handler blocks, its messages are queued up to a limit and then dropped.
 	Handlers     map[Channel]func(Message)
 	CallHandlers map[Channel]CallHandler
+	// BufferBytes bounds the cache of bodies, and the bulk packets that wait for one peer. Twice as much may wait
+	// for the handler of one channel. 0 selects DefaultBufferBytes.
+	BufferBytes int
 	// Introducer may be nil.
 	Introducer Introducer
 	// Logger defaults to slog.Default().
@@ -72,7 +75,7 @@ type Network struct {
 
 // New returns a network that queues what is sent until Start, so that the handlers may refer to it.
 func New(config Config) (*Network, error) {
-	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Logger, config.BufferBytes = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.BufferBytes, DefaultBufferBytes)
 	tlsConfig, err := newTLSConfig(config.Key)
 	if err != nil {
 		return nil, err
@@ -81,6 +84,7 @@ func New(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	router.cache.limitBytes = config.BufferBytes
 	ctx, cancel := context.WithCancel(context.Background())
 	n := &Network{cancel: cancel, inboxes: make(map[Channel]*queue[Message]), flushNeeded: make(chan struct{}, 1), router: router}
 	n.transport = &transport{
@@ -105,7 +109,7 @@ func New(config Config) (*Network, error) {
 func (n *Network) Start() {
 	t := n.transport
 	for channel, handler := range t.config.Handlers {
-		inbox := newQueue[Message](handlerQueueBytes)
+		inbox := newQueue[Message](2 * t.config.BufferBytes)
 		n.inboxes[channel] = inbox
 		t.group.Go(func() { runHandler(t.ctx, inbox, handler) })
 	}

@@ -11,7 +11,6 @@ import (
 
 const (
 	controlQueueBytes = 4 << 20
-	bulkQueueBytes    = 64 << 20
 	redialDelay       = 50 * time.Millisecond
 	// incompatibleRedialDelay is longer because each attempt costs both sides a TLS handshake.
 	incompatibleRedialDelay = 500 * time.Millisecond

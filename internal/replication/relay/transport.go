@@ -109,7 +109,7 @@ func (t *transport) findPeer(id uint32) (*peerState, error) {
 func (t *transport) sendPacket(packet Packet) {
 	packetLane, limit := laneControl, controlQueueBytes
 	if packet.Bulk {
-		packetLane, limit = laneBulk, bulkQueueBytes
+		packetLane, limit = laneBulk, t.config.BufferBytes
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

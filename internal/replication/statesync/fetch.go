@@ -26,6 +26,8 @@ const (
 	maxSourceCount = 4
 	// maxWorkersPerSource bounds the load on a source, where a chunk costs a quarter of what it costs here.
 	maxWorkersPerSource = 16
+	// workerBytes is the memory of a worker: the largest usual chunk, and the buffers of its segment.
+	workerBytes = 10 << 20
 	// candidateCount is the number of peers, chosen at random, that one attempt asks.
 	candidateCount = 8
 	// heightTimeout covers the four round trips of a call on a new connection over a slow link. The other
@@ -51,6 +53,8 @@ type Fetcher struct {
 	// Roster, unless nil, allows the initial state while no peer has a certified one.
 	Roster *membership.Roster
 	Logger *slog.Logger
+	// MemoryBytes, unless 0, limits the chunks in progress, but not below two for each source.
+	MemoryBytes int64
 	// OnProgress is called, from any goroutine, after each chunk.
 	OnProgress func(doneCount, totalCount int)
 }
@@ -204,8 +208,12 @@ func (f *Fetcher) retainOffer(ctx context.Context, candidates, peers []uint32, h
 }
 
 // countWorkers returns the number of workers for each of sourceCount sources.
-func countWorkers(sourceCount int) int {
-	return min(max(2, 2*runtime.GOMAXPROCS(0)/sourceCount), maxWorkersPerSource)
+func (f *Fetcher) countWorkers(sourceCount int) int {
+	totalCount := 2 * runtime.GOMAXPROCS(0)
+	if f.MemoryBytes > 0 {
+		totalCount = min(totalCount, int(f.MemoryBytes/workerBytes))
+	}
+	return min(max(2, totalCount/sourceCount), maxWorkersPerSource)
 }
 
 // fetchChunks runs several workers for each source. They share one queue, so a fast source serves
@@ -257,7 +265,7 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 	for _, source := range sources {
 		// Concurrent chunks can all time out on a narrow link, so one worker outlasts the others.
 		workers.Go(func() { runWorker(source, 2*maxFailureCount) })
-		for range countWorkers(len(sources)) - 1 {
+		for range f.countWorkers(len(sources)) - 1 {
 			workers.Go(func() { runWorker(source, maxFailureCount) })
 		}
 	}

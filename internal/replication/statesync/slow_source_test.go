@@ -62,7 +62,7 @@ func TestFetchOverALinkThatCarriesOneChunkAtATime(t *testing.T) {
 	// The workers' chunks time out together. A later chunk has the link to itself once the other workers have ended.
 	var timeoutCount atomic.Int64
 	narrow := alterChunks(source, func(_, chunk []byte) ([]byte, error) {
-		if timeoutCount.Add(1) <= int64(countWorkers(1)*maxFailureCount) {
+		if timeoutCount.Add(1) <= int64(new(Fetcher).countWorkers(1)*maxFailureCount) {
 			return nil, context.DeadlineExceeded
 		}
 		return chunk, nil

@@ -129,6 +129,7 @@ func (q *readQueue) run(batch *submission, reads []read) (err error) {
 	}
 	batch.pending.Add(len(reads))
 	q.submissions[slot].Store(batch)
+	defer q.submissions[slot].Store(nil) // It would keep the caller's Reader alive, with its buffers.
 	for submittedCount := 0; submittedCount < len(reads) && err == nil; {
 		count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(reads)-submittedCount), uintptr(unsafe.Pointer(&batch.pointers[submittedCount])))
 		if errno != 0 {

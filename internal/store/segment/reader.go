@@ -69,7 +69,7 @@ func (r *Reader) Read(s *Set, locations []Location) ([][]byte, error) {
 
 // Trim drops the references to buffers that only large records needed.
 func (r *Reader) Trim() {
-	clear(r.reads)
+	clear(r.reads[:cap(r.reads)])
 	clear(r.contents[:])
 }
 
