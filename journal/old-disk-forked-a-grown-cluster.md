@@ -10,7 +10,7 @@ A new client got a fresh verified answer without an acknowledged write, and a re
 **Fix.** The check does not end while the log is below the last epoch certificate in `members.json`. Until then the replica only fetches blocks, and `status` says so. It neither votes, signs nor answers.
 
 If the whole directory is old, the replica knows of no peer. But the running members dial it, and a refused handshake [carries a proof of the members](sync-stuck-after-missed-replacements.md), which updates `members.json`.
-So the check reads that height continuously, and a voter that is alone in its configuration waits 2 s for such a proof.
+So the check reads that height continuously, and a voter that is alone in its configuration waits 2 s for such a proof. It [also asks the members that it knows](sole-voter-asked-one-peer.md).
 
 **What no fix can cover.** Suppose that the whole directory is old and no member reaches the replica. It then has exactly the files and inputs of a one-voter cluster that has restarted, which must resume.
 Its key is the whole quorum of epoch 0, and a client that knows only epoch 0 has nothing to compare with. A new key at the growth would not help, because the copy holds the old one.

@@ -42,7 +42,7 @@ also during changes of the voters. All of the first 15,000 pass.
 
 **Cost.** An even count pays only during an uncommitted promotion or removal. With 2f + 1 voters:
 
-- While f voters are down, a restart of another stops the cluster until one of them is back. So do a power loss and the first start. An operator can start a voter with an empty `data` directory, which helps once all missing voters are such. Without their keys, only `restore` helps.
+- While f voters are down, a restart of another stops the cluster until one of them is back. So do a power loss and the first start. An operator can start a voter with an empty `data` directory, which helps once all missing voters are such. Without their keys, [`serve --lost-voters`](lost-voter-halted-an-odd-cluster.md) helps.
 - A restarted voter serves one query and one block later.
 
 Consensus messages have one more field, and their version is 2.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 
@@ -13,10 +14,18 @@ import (
 func newServeCommand() *cobra.Command {
 	var directory string
 	var level slog.Level
+	var lostVoterArguments []string
 	var isJSON, shouldWatchInput bool
 	command := &cobra.Command{
 		Use: "serve", Short: "Run one replica, until SIGTERM", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			lostVoters := make([]uint32, len(lostVoterArguments))
+			for position, argument := range lostVoterArguments {
+				var err error
+				if lostVoters[position], err = parseReplicaIndex(argument); err != nil {
+					return fmt.Errorf("--lost-voters: %w", err)
+				}
+			}
 			options := &slog.HandlerOptions{Level: level}
 			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
 			if isJSON {
@@ -30,7 +39,7 @@ func newServeCommand() *cobra.Command {
 					cancel()
 				}()
 			}
-			return server.Run(ctx, directory, slog.New(handler))
+			return server.Run(ctx, directory, slog.New(handler), lostVoters...)
 		},
 	}
 	flags := command.Flags()
@@ -38,6 +47,7 @@ func newServeCommand() *cobra.Command {
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
 	flags.BoolVar(&isJSON, "log-json", false, "log JSON objects instead of key=value lines")
 	flags.BoolVar(&shouldWatchInput, "stop-on-stdin-close", false, "stop when standard input ends, so that the replica does not outlive its parent")
+	flags.StringSliceVar(&lostVoterArguments, "lost-voters", nil, "comma-separated `indexes` of voters that are gone permanently, so that this start does not wait for them")
 	requireFlags(command, "dir")
 	return command
 }

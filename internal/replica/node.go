@@ -92,6 +92,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
 		GetMaxBlockBytes: func() int { return r.blockSizer.limitBlockBytes(int(r.settings.Memory / blockMemoryDivisor)) },
 		GetMinHeight:     func() uint64 { return r.roster.Load().GetLastEpochEndHeight() },
+		LostVoters:       r.config.LostVoters,
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position

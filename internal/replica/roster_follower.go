@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
@@ -17,6 +18,8 @@ import (
 const (
 	// rosterPollInterval is the time between two requests for a membership proof.
 	rosterPollInterval = time.Second
+	// soleVoterPollInterval replaces it in the start-up check of a sole voter, which lasts only 2 s.
+	soleVoterPollInterval = 150 * time.Millisecond
 	// peerCallTimeout covers a call on a new connection over a slow link.
 	peerCallTimeout = 10 * time.Second
 )
@@ -28,30 +31,45 @@ type rosterFollower struct {
 	// removed is closed once a peer has proven that this replica's removal is complete.
 	removed       chan struct{}
 	reportRemoval func()
+	// extended has a value after a proof has extended the roster.
+	extended chan struct{}
 }
 
 func newRosterFollower(r *Replica) *rosterFollower {
 	removed := make(chan struct{})
-	return &rosterFollower{replica: r, removed: removed, reportRemoval: sync.OnceFunc(func() { close(removed) })}
+	return &rosterFollower{replica: r, removed: removed, reportRemoval: sync.OnceFunc(func() { close(removed) }), extended: make(chan struct{}, 1)}
 }
 
-// run asks peers for proofs whenever the replica needs them, until ctx ends or the replica is removed.
+// run asks peers for proofs whenever the replica needs them, until ctx ends, the replica is removed, or the roster
+// contradicts its log.
 func (f *rosterFollower) run(ctx context.Context) error {
 	r := f.replica
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for interval := time.Duration(0); ; {
 		select {
-		case <-time.After(rosterPollInterval):
+		case <-time.After(interval):
+		case <-f.extended:
 		case <-f.removed:
 			return r.eraseKeys(ctx)
 		case <-ctx.Done():
 			return nil
 		}
-		if f.NeedsIntroduction() {
+		if err := r.checkSecondChain(); err != nil {
+			return err
+		}
+		var peers []uint32
+		if interval = rosterPollInterval; r.isSoleVoter() && r.node.Load().GetStatus().Phase == consensus.PhaseChecking {
+			peers, interval = r.listPeerIndexes(), soleVoterPollInterval
+		} else if f.NeedsIntroduction() {
+			peers = r.selectRandomPeer()
+		}
+		for _, peer := range peers {
 			calls.Go(func() {
 				request := binary.BigEndian.AppendUint64(nil, countRosterEntries(r.roster.Load()))
-				if proof := r.callRandomPeer(ctx, relay.ChannelMembership, request); len(proof) > 0 {
+				if proof := r.callPeer(ctx, peer, relay.ChannelMembership, request); len(proof) > 0 {
 					f.ReceiveIntroduction(proof, true)
 				}
 			})
@@ -59,15 +77,29 @@ func (f *rosterFollower) run(ctx context.Context) error {
 	}
 }
 
-// callRandomPeer returns nil on failure.
-func (r *Replica) callRandomPeer(ctx context.Context, channel relay.Channel, request []byte) []byte {
+// selectRandomPeer returns one index of listPeerIndexes, or none if that is empty.
+func (r *Replica) selectRandomPeer() []uint32 {
 	peers := r.listPeerIndexes()
 	if len(peers) == 0 {
 		return nil
 	}
+	return []uint32{peers[rand.IntN(len(peers))]}
+}
+
+// callRandomPeer returns nil on failure.
+func (r *Replica) callRandomPeer(ctx context.Context, channel relay.Channel, request []byte) []byte {
+	peers := r.selectRandomPeer()
+	if len(peers) == 0 {
+		return nil
+	}
+	return r.callPeer(ctx, peers[0], channel, request)
+}
+
+// callPeer returns nil on failure.
+func (r *Replica) callPeer(ctx context.Context, peer uint32, channel relay.Channel, request []byte) []byte {
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
-	response, _ := r.network.Call(ctx, peers[rand.IntN(len(peers))], channel, request) // It is nil after an error.
+	response, _ := r.network.Call(ctx, peer, channel, request) // It is nil after an error.
 	return response
 }
 
@@ -89,9 +121,10 @@ func (f *rosterFollower) serveProof(_ context.Context, peer uint32, request []by
 	return f.GetIntroduction(), nil
 }
 
-// NeedsIntroduction implements relay.Introducer. A replica with a fresh root has executed every change.
+// NeedsIntroduction implements relay.Introducer. A replica with a fresh root has executed every change, unless it
+// has certified that root alone.
 func (f *rosterFollower) NeedsIntroduction() bool {
-	return f.replica.condition.Load().state != api.Stopped && f.replica.CheckReady() != nil
+	return f.replica.condition.Load().state != api.Stopped && (f.replica.CheckReady() != nil || f.replica.isSoleVoter())
 }
 
 // GetIntroduction implements relay.Introducer.
@@ -134,6 +167,10 @@ func (f *rosterFollower) ReceiveIntroduction(data []byte, isFromPeer bool) {
 	isExtended, err := r.extendRoster(proven.Changes, proven.Metadata.Transitions)
 	if isExtended && err == nil {
 		r.logger.Info("learned of membership changes from a proof", "changes", len(proven.Changes), "height", proven.Metadata.Position.Height)
+		select {
+		case f.extended <- struct{}{}:
+		default:
+		}
 		err = r.updatePeers(r.roster.Load().GetSettledChangeCount())
 	}
 	if err != nil {

@@ -33,13 +33,13 @@ const (
 const unmanagedBytes = 48 << 20
 
 // Run serves the replica in directory until ctx ends, and then drains and stops it. It changes the
-// settings of the garbage collector, so a process calls it once.
-func Run(ctx context.Context, directory string, logger *slog.Logger) error {
+// settings of the garbage collector, so a process calls it once. See config.Replica for lostVoters.
+func Run(ctx context.Context, directory string, logger *slog.Logger, lostVoters ...uint32) error {
 	replicaConfig, err := config.Load(directory)
 	if err != nil {
 		return err
 	}
-	replicaConfig.Settings = replicaConfig.WithDefaults()
+	replicaConfig.Settings, replicaConfig.LostVoters = replicaConfig.WithDefaults(), lostVoters
 	logger = logger.With("replica", replicaConfig.Index)
 	configureScheduler()
 	configureGarbageCollector(ctx, replicaConfig.Settings)
@@ -63,6 +63,9 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 	metrics := newMetrics()
 	served, err := replica.New(replica.Options{Directory: directory, Config: replicaConfig, PeerListener: peerListener, Logger: logger, Metrics: metrics.registerer})
 	if err != nil {
+		return err
+	}
+	if err := served.CheckLostVoters(); err != nil {
 		return err
 	}
 	logger.Info("listening", "client", replicaConfig.ClientListen, "peer", replicaConfig.PeerListen, "admin", replicaConfig.AdminListen, "memory", replicaConfig.Memory.String())

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -82,6 +83,50 @@ func TestOldDirectoryOfTheFirstVoterLearnsOfTheRunningVoters(t *testing.T) {
 	rollBack()
 	f.startReplicas(0)
 	f.requireAcknowledged(0, 1)
+}
+
+func TestOldDirectoryOfTheFirstVoterAsksAllOfItsNonVoters(t *testing.T) {
+	t.Parallel()
+	const stoppedCount = 9
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 1})
+	for range stoppedCount {
+		f.addMember()
+	}
+	rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)
+	mustRunCommand(t, f.getMemberArguments("promote", "1")...)
+	f.mustWriteProfiles(1)
+	f.Replicas[0].Kill()
+	rollBack()
+	f.startReplicas(0)
+	f.requireAcknowledged(0, 1)
+}
+
+func TestSecondChainOfTheFirstVoterStopsWhenAnotherVoterReturns(t *testing.T) {
+	t.Parallel()
+	for name, nonVoterCount := range map[string]int{"unknown member": 0, "known member": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: nonVoterCount})
+			rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)
+			if nonVoterCount == 0 {
+				f.growFromOneVoter()
+			} else {
+				mustRunCommand(t, f.getMemberArguments("promote", "1")...)
+			}
+			endHeight := f.waitForStatus(1, "serves epoch 1", func(status api.Status) bool { return status.Epoch == 1 }).CertifiedHeight
+			f.Kill()
+			rollBack()
+			f.startReplicas(0)
+			f.waitForStatus(0, "has passed the end of epoch 0", func(status api.Status) bool { return status.CertifiedHeight > endHeight+1 })
+			requireNoError(t, f.Replicas[1].Start())
+			f.waitForReason(0, "has continued alone")
+			if result := sendRequest(t, http.MethodGet, f.getEndpoint(0)+api.ReadyPath, nil); result.statusCode == http.StatusOK {
+				t.Error("the stopped replica is ready")
+			}
+			requireNoError(t, errors.Join(f.Replicas[1].Stop(), f.Replicas[0].Stop(), f.Replicas[0].Start()))
+			f.waitForReason(0, "has continued alone")
+		})
+	}
 }
 
 // The copy holds all that the only voter of epoch 0 ever knew. See journal/old-disk-forked-a-grown-cluster.md.

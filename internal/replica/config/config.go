@@ -48,6 +48,8 @@ type Replica struct {
 	// Peers holds, by replica index, the host:port that this replica dials. For a
 	// missing or empty entry it dials the address in members.json.
 	Peers []string `json:"peers"`
+	// LostVoters is `serve --lost-voters`. No file holds it, so that an old copy of the directory cannot bring it back.
+	LostVoters []uint32 `json:"-"`
 	Settings
 }
 

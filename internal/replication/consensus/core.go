@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
@@ -30,6 +31,9 @@ type CoreConfig struct {
 	// as the end of the last epoch. The start-up check does not end below it, because the log's configuration may be
 	// obsolete. It must not block.
 	GetMinHeight func() uint64
+	// LostVoters holds the replicas whose logs an operator has declared lost. Each counts as if it had answered so,
+	// until it sends a message. A quorum still needs a majority.
+	LostVoters []uint32
 	// BuildPayload returns the next block's payload, or nil if nothing is
 	// waiting. The payload should exceed targetBytes by at most one
 	// item. If targetBytes is 0, it has only small items that must not wait.
@@ -80,6 +84,8 @@ type Core struct {
 	// leaderID is the Raft id of election.GetLeader.
 	leaderID         uint64
 	nextClockWarning time.Duration
+	// silentLostVoters holds those of CoreConfig.LostVoters that have sent no message.
+	silentLostVoters []uint32
 
 	raft      raftInstance
 	disk      writeQueue
@@ -101,6 +107,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 	}
 	c := &Core{config: config, now: now, election: election.NewMachine(config.Self), clockStep: clockStep{acceptedOrigin: getWallOrigin(now)}}
 	c.disk.state, c.handover.executedTimestamp = log.GetState(), config.Checkpoint.Timestamp
+	c.silentLostVoters = slices.Clone(config.LostVoters)
 	if base := log.GetBase(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {
 		c.position = config.Checkpoint
 	} else if base.Index > 0 {
@@ -157,6 +164,7 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 		return err
 	}
 	c.setTime(now)
+	c.revokeLostVoter(m.peer)
 	if m.kind <= kindAnswer {
 		delete(c.recovery.isLost, m.peer) // Of these kinds, a replica without a Raft id sends only the answer that says so.
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	Checkpoint Position
 	// GetMinHeight is CoreConfig.GetMinHeight.
 	GetMinHeight func() uint64
+	// LostVoters is CoreConfig.LostVoters.
+	LostVoters []uint32
 	// Send transmits messages on a best-effort basis, from any goroutine.
 	Send func(...relay.Message)
 	// BuildPayload returns the next block's payload of at most MaxPayloadBytes,
@@ -121,7 +123,7 @@ func Open(config Config) (*Node, error) {
 	n.core, err = NewCore(CoreConfig{
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
-		ListFastPeers: config.ListFastPeers, GetMaxBlockBytes: config.GetMaxBlockBytes, GetMinHeight: config.GetMinHeight,
+		ListFastPeers: config.ListFastPeers, GetMaxBlockBytes: config.GetMaxBlockBytes, GetMinHeight: config.GetMinHeight, LostVoters: config.LostVoters,
 	}, log, n.readClocks())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

@@ -106,7 +106,7 @@ func (c *Core) releaseResponses() {
 	}
 	// A quorum that is safe at an index is safe at all lower ones.
 	safeIndex := decided + uint64(sort.Search(int(highest-decided), func(offset int) bool {
-		return !sets.isRollbackSafe(func(id uint64) participation { return g.getParticipation(id, decided+uint64(offset)+1) }, c.recovery.isLost)
+		return !sets.isRollbackSafe(func(id uint64) participation { return g.getParticipation(id, decided+uint64(offset)+1) }, c.isLost)
 	}))
 	for _, id := range slices.Sorted(maps.Keys(g.withheld)) {
 		indexes := g.responses[id]

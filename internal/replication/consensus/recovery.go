@@ -16,6 +16,8 @@ const (
 	joinInterval = 300 * time.Millisecond
 	// maxListedVoters bounds the voters that Status.WaitReason names.
 	maxListedVoters = 16
+	// lostVotersHint ends each Status.WaitReason that CoreConfig.LostVoters can resolve.
+	lostVotersHint = "if a minority of the voters is gone permanently, restart the others with `serve --lost-voters INDEXES`"
 )
 
 // recovery decides when a process may act under a Raft id.
@@ -246,10 +248,10 @@ func (c *Core) getWaitReason() string {
 	case r.isChecking && c.isSoleVoter():
 		return "waiting briefly for voters that this disk does not know, in case it is an old copy"
 	case r.isChecking:
-		return fmt.Sprintf("waiting for more of the voters %v to answer, because they may have blocks that this disk has lost; start them, if necessary with an empty data directory",
-			r.awaitedVoters[:min(len(r.awaitedVoters), maxListedVoters)])
+		return fmt.Sprintf("waiting for more of the voters %v to answer, because they may have blocks that this disk has lost; start them, if necessary with an empty data directory; %s",
+			r.awaitedVoters[:min(len(r.awaitedVoters), maxListedVoters)], lostVotersHint)
 	case c.awaitsConfirmation():
-		return fmt.Sprintf("waiting for a new block, for which %d of the %d voters must run, because this disk may have lost blocks", c.halfSize/2+2, c.halfSize)
+		return fmt.Sprintf("waiting for a new block, for which %d of the %d voters must run, because this disk may have lost blocks; %s", c.halfSize/2+2, c.halfSize, lostVotersHint)
 	default:
 		return ""
 	}
@@ -283,7 +285,7 @@ func (c *Core) finishCheck() {
 			return participationUnconfirmed
 		}
 		return participationNone
-	}, r.isLost) {
+	}, c.isLost) {
 		return
 	}
 	r.isChecking, r.answered = false, nil

@@ -27,7 +27,12 @@ type Status struct {
 	WaitReason string
 	// ClockFault, unless empty, tells an operator why the local clock keeps this replica from doing its part.
 	ClockFault string
-	Voter      bool
+	// LostVoterWarning is not empty while CoreConfig.LostVoters names a member.
+	LostVoterWarning string
+	Voter            bool
+	// IsSoleVoter and ChangeCount describe the membership at CommitIndex.
+	IsSoleVoter bool
+	ChangeCount uint64
 	// Leader is valid if HasLeader is set. It may be this replica.
 	HasLeader   bool
 	Leader      uint32
@@ -51,7 +56,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		Phase: PhaseActive, Voter: member.Role == RoleVoter, Term: c.disk.state.Term, Incarnation: c.disk.state.Incarnation,
 		CommitIndex: c.position.Index, Height: c.position.Height, Timestamp: c.position.Timestamp, ReplicaCount: c.replicaCount,
-		ClockFault: c.getClockFault(),
+		ClockFault: c.getClockFault(), LostVoterWarning: c.getLostVoterWarning(), IsSoleVoter: c.isSoleVoter(), ChangeCount: c.position.Membership.ChangeCount,
 	}
 	switch {
 	case member.Role == RoleNone && member.Incarnation > 0:

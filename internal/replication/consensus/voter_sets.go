@@ -90,8 +90,8 @@ const (
 
 // isRollbackSafe reports whether a quorum shares a voter with every majority of every set, even without any one
 // unconfirmed voter. A quorum that has all voters of a set except lost ones is safe for that set, because no
-// other voter can know more. isLost is indexed by replica.
-func (s voterSets) isRollbackSafe(getParticipation func(id uint64) participation, isLost map[uint32]bool) bool {
+// other voter can know more.
+func (s voterSets) isRollbackSafe(getParticipation func(id uint64) participation, isLost func(replica uint32) bool) bool {
 	for _, set := range s.sets {
 		confirmedCount, unconfirmedCount, absentCount := 0, 0, 0
 		for _, id := range set {
@@ -104,7 +104,7 @@ func (s voterSets) isRollbackSafe(getParticipation func(id uint64) participation
 			case participationNone:
 				// A replica has one log, so an id is also lost if it has a successor, or if its predecessor takes part.
 				committedID := makeRaftID(replica, s.committed.GetMember(replica).Incarnation)
-				if !isLost[replica] && incarnation == s.newest.GetMember(replica).Incarnation && getParticipation(committedID) == participationNone {
+				if !isLost(replica) && incarnation == s.newest.GetMember(replica).Incarnation && getParticipation(committedID) == participationNone {
 					absentCount++
 				}
 			}

@@ -39,6 +39,8 @@ type StartOptions struct {
 	Executable string
 	// Environment holds extra NAME=value entries, such as GOMAXPROCS=1.
 	Environment []string
+	// Arguments are added to those of `serve`.
+	Arguments []string
 }
 
 // Cluster is a set of local replica processes.

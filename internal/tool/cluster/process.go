@@ -72,7 +72,7 @@ func (p *Process) Start() error {
 
 	// The replica stops when its standard input closes, so it never outlives
 	// this process, however that ends.
-	command := exec.Command(executable, "serve", "--dir", p.Directory, "--stop-on-stdin-close")
+	command := exec.Command(executable, append([]string{"serve", "--dir", p.Directory, "--stop-on-stdin-close"}, p.options.Arguments...)...)
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
