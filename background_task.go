@@ -8,9 +8,10 @@ import (
 
 // backgroundTask runs a function on behalf of all the calls that need it, one run at a time.
 type backgroundTask struct {
-	mutex     sync.Mutex
-	current   *taskRun
-	notBefore time.Time
+	skipsIntervalAfterSuccess bool
+	mutex                     sync.Mutex
+	current                   *taskRun
+	notBefore                 time.Time
 }
 
 type taskRun struct {
@@ -33,9 +34,18 @@ func (t *backgroundTask) start(ctx context.Context, interval, timeout time.Durat
 		defer cancel()
 		run.err = function(ctx)
 		t.mutex.Lock()
-		t.current, t.notBefore = nil, time.Now().Add(interval)
+		if t.current = nil; run.err != nil || !t.skipsIntervalAfterSuccess {
+			t.notBefore = time.Now().Add(interval)
+		}
 		t.mutex.Unlock()
 		close(run.done)
 	})
 	return run
+}
+
+// getCurrent returns the run in progress, or nil.
+func (t *backgroundTask) getCurrent() *taskRun {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.current
 }

@@ -118,8 +118,10 @@ type Client struct {
 	plans          query.Cache
 	proofs         *proofcache.Cache
 	batcher        writeBatcher
-	clockTask      backgroundTask
-	epochTask      backgroundTask
+	// readTransit is the time.Duration of the last response that only a nonce exchange could prove fresh, or 0.
+	readTransit atomic.Int64
+	clockTask   backgroundTask
+	epochTask   backgroundTask
 	// follower is nil if the app has chosen the endpoints.
 	follower *endpointFollower
 	// refreshLock is a mutex of capacity 1 whose wait can time out; see refreshIf.
@@ -159,6 +161,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	}
 	client := &Client{options: options, trust: trust.NewStore(cluster.ClusterID, signers)}
 	client.batcher.client, client.refreshLock = client, make(chan struct{}, 1)
+	client.time.TrustsWallClock, client.clockTask.skipsIntervalAfterSuccess = options.TrustWallClock, true
 	client.proofs = proofcache.New(options.ProofCacheBytes)
 	if followsMembers {
 		client.follower = &endpointFollower{}

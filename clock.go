@@ -1,7 +1,6 @@
 package proofjoin
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,7 +18,7 @@ const (
 	// confirmationAge is how far the estimate of cluster time may be ahead of the newest certified
 	// timestamp when the client dates a write.
 	confirmationAge = 10 * time.Second
-	// clockTaskInterval is the shortest time between two nonce exchanges.
+	// clockTaskInterval is the shortest time between a failed nonce exchange and the next. One that succeeds takes a block.
 	clockTaskInterval = 200 * time.Millisecond
 	// maxExchangeAge starts the next nonce exchange of an active client, before the allowance for drift matters.
 	maxExchangeAge = 5 * time.Minute
@@ -56,7 +55,7 @@ func (c *Client) getEvidence() freshness.Evidence { return c.time.GetEvidence(c.
 
 // needsExchange reports whether the wall clock is still to be checked by a nonce exchange.
 func (c *Client) needsExchange(evidence freshness.Evidence) bool {
-	return !c.options.TrustWallClock && !evidence.IsSynchronized
+	return !evidence.IsWallClockTrusted && !evidence.IsSynchronized
 }
 
 // subtractTransit returns the greatest age that a request with the bound maxAge asks for.
@@ -64,29 +63,70 @@ func subtractTransit(maxAge time.Duration) time.Duration {
 	return time.Duration(float64(maxAge) * (1 - transitMargin))
 }
 
-// prepareClock starts the nonce exchange that a read needs, usually beside the read. If maxAge is too short for a
-// timestamp to prove, only a root that follows the nonce can pass, so it waits.
+// reliesOnTimestamps reports whether timestamps prove enough of maxAge for a response that takes transit. If not,
+// only a root that follows a recent nonce can pass.
+func reliesOnTimestamps(evidence freshness.Evidence, maxAge, transit time.Duration) bool {
+	return maxAge-transit-evidence.GetUncertainty() >= min(minUsefulAge, maxAge/2)
+}
+
+// needsConcurrentExchange reports whether a read needs a nonce exchange, and would end beyond maxAge if it followed one.
+func (c *Client) needsConcurrentExchange(evidence freshness.Evidence, maxAge time.Duration) bool {
+	transit := time.Duration(c.readTransit.Load())
+	return evidence.IsSynchronized && !reliesOnTimestamps(evidence, maxAge, transit) && evidence.ExchangeDuration+transit > subtractTransit(maxAge)
+}
+
+// prepareClock starts the nonce exchange that a read needs, usually beside the read. It waits if the read has to follow it.
 func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) {
 	evidence := c.getEvidence()
-	if c.options.TrustWallClock && !evidence.IsSynchronized {
-		return
-	}
-	hasRecentExchange := evidence.IsSynchronized && evidence.ExchangeAge <= subtractTransit(maxAge)
-	if !hasRecentExchange && maxAge-evidence.GetUncertainty() < minUsefulAge {
-		c.awaitExchange(ctx, maxAge)
-	} else if !evidence.IsSynchronized || evidence.ExchangeAge > maxExchangeAge {
+	hasRecentExchange := evidence.IsSynchronized && evidence.ExchangeAge+time.Duration(c.readTransit.Load()) <= subtractTransit(maxAge)
+	if !hasRecentExchange && !reliesOnTimestamps(evidence, maxAge, 0) && !c.needsConcurrentExchange(evidence, maxAge) {
+		awaitExchange(ctx, c.startNonceExchange(), maxAge)
+	} else if c.needsExchange(evidence) || evidence.ExchangeAge > maxExchangeAge {
 		c.startNonceExchange()
 	}
 }
 
-// awaitExchange waits for a nonce exchange that the next request needs. One that takes longer than maxAge proves
-// nothing, and the request then reports why it has no fresh root.
-func (c *Client) awaitExchange(ctx context.Context, maxAge time.Duration) {
+// awaitExchange waits for run, unless it is nil. An exchange that takes longer than maxAge proves nothing, and the
+// request then reports why it has no fresh root.
+func awaitExchange(ctx context.Context, run *taskRun, maxAge time.Duration) {
+	if run == nil {
+		return
+	}
 	select {
-	case <-c.startNonceExchange().done:
+	case <-run.done:
 	case <-time.After(maxAge):
 	case <-ctx.Done():
 	}
+}
+
+// freshnessRequest is what one attempt of a read asks of a root's age.
+type freshnessRequest struct {
+	minTimestamp int64
+	// sendTime is a reading of Clock.Elapsed.
+	sendTime time.Duration
+	// exchange, unless nil, runs beside the attempt.
+	exchange *taskRun
+}
+
+// requestFreshness asks for a root that will pass confirmFreshness. If no existing root can, it sends a nonce and asks for
+// the next block, for which the replica holds the request. The estimate is an upper bound on the timestamp that a nonce
+// reaches, so that block rarely precedes the nonce's.
+func (c *Client) requestFreshness(evidence freshness.Evidence, maxAge time.Duration) freshnessRequest {
+	request := freshnessRequest{minTimestamp: evidence.GetMinTimestamp(subtractTransit(maxAge)), sendTime: c.options.Clock.Elapsed()}
+	if request.minTimestamp > evidence.Estimate || c.needsConcurrentExchange(evidence, maxAge) {
+		request.minTimestamp, request.exchange = evidence.Estimate, c.startNonceExchange()
+	}
+	return request
+}
+
+// explainShortBound adds the cause to the error of a read if the last nonce exchange was too slow to prove maxAge.
+func (c *Client) explainShortBound(err error, maxAge time.Duration) error {
+	evidence := c.getEvidence()
+	if !errors.Is(err, ErrStaleRoot) || reliesOnTimestamps(evidence, maxAge, 0) || evidence.ExchangeDuration <= subtractTransit(maxAge) {
+		return err
+	}
+	return fmt.Errorf("the freshness bound is %v, but the last nonce exchange took %v; raise the bound above that or trust the wall clock: %w",
+		maxAge, evidence.ExchangeDuration.Round(time.Millisecond), err)
 }
 
 // isProvenFresh reports whether header is at most maxAge old, whatever the clocks of the client and of leaders say.
@@ -94,39 +134,75 @@ func (c *Client) isProvenFresh(header *certificate.Header, evidence freshness.Ev
 	return !c.needsExchange(evidence) && header.Timestamp >= evidence.GetMinTimestamp(maxAge)
 }
 
-// confirmFreshness fails the attempt unless header passes checkFreshness and isProvenFresh. Without a nonce exchange,
+// confirmFreshness fails the attempt unless header passes checkLeadAndEpoch and isProvenFresh. Without a nonce exchange,
 // a replica that replays the past looks current to a client whose clock is slow. See journal/stale-roots.md.
-// minTimestamp is that of the request.
-func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration, minTimestamp int64) error {
+func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration, request freshnessRequest) error {
+	transit := c.options.Clock.Elapsed() - request.sendTime
+	if request.exchange != nil {
+		// This transit includes the wait for a block.
+		transit = min(transit, time.Duration(c.readTransit.Load()))
+	}
 	for hasExchanged := false; ; hasExchanged = true {
-		if err := c.checkFreshness(ctx, header, maxAge); err != nil {
+		if err := c.checkLeadAndEpoch(ctx, header); err != nil {
 			return err
 		}
-		switch evidence := c.getEvidence(); {
+		evidence := c.getEvidence()
+		ageErr := c.time.CheckAge(header, c.readClock(), maxAge)
+		switch isAsRequested := header.Timestamp >= request.minTimestamp; {
+		case c.isProvenFresh(header, evidence, maxAge):
+			c.recordFreshRead(header, evidence, maxAge, transit)
+			return nil
+		case ageErr != nil && (!isAsRequested || !evidence.IsSynchronized || evidence.GetUncertainty() == 0):
+			// No exchange can help: the replica has ignored the request, or the wall clock alone refuses the root.
+			return rejectResponse(ageErr)
 		case c.needsExchange(evidence):
 			if err := c.synchronizeClock(ctx); err != nil {
 				return err
 			}
-		case !c.isProvenFresh(header, evidence, maxAge):
-			// The root has aged in transit, as the next one will, so only a new nonce before the next request helps.
-			if !hasExchanged && header.Timestamp >= minTimestamp {
-				c.awaitExchange(ctx, maxAge)
-			}
-			return rejectResponse(fmt.Errorf("%w: height %d may be %v old, expected at most %v", ErrStaleRoot,
-				header.Height, time.UnixMicro(evidence.Estimate).Sub(header.Time())+evidence.GetUncertainty(), maxAge))
+		case isAsRequested && request.exchange != nil && !hasExchanged:
+			awaitExchange(ctx, request.exchange, maxAge)
 		default:
-			// While only the exchange proves roots fresh, the next one has to end before this one is too old.
-			if evidence.ExchangeAge > maxAge/2 && !evidence.IsFreshByTimestamp(header.Timestamp, subtractTransit(maxAge)) {
-				c.startNonceExchange()
+			err := fmt.Errorf("%w: height %d may be %v old, expected at most %v", ErrStaleRoot,
+				header.Height, time.UnixMicro(evidence.Estimate).Sub(header.Time())+evidence.GetUncertainty(), maxAge)
+			if !isAsRequested || hasExchanged && request.exchange == nil {
+				return rejectResponse(err)
 			}
-			return nil
+			// The root has aged in transit, as the next one will, so only a new nonce before or beside the next request helps.
+			if c.readTransit.Store(int64(transit)); c.needsConcurrentExchange(evidence, maxAge) {
+				awaitExchange(ctx, c.clockTask.getCurrent(), maxAge)
+			} else if request.exchange == nil {
+				awaitExchange(ctx, c.startNonceExchange(), maxAge)
+			}
+			return failover.Fail(failover.Outdated, err)
 		}
 	}
 }
 
-// checkFreshness fails the attempt if the estimated age of header exceeds maxAge or its signers have retired. A certified
-// header from the future shows that the client's clock is wrong, so it waits for a nonce exchange.
+// recordFreshRead prepares the proof of the next read.
+func (c *Client) recordFreshRead(header *certificate.Header, evidence freshness.Evidence, maxAge, transit time.Duration) {
+	if evidence.IsFreshByTimestamp(header.Timestamp, subtractTransit(maxAge)) || !evidence.IsSynchronized {
+		if c.readTransit.Load() != 0 {
+			c.readTransit.Store(0)
+		}
+		return
+	}
+	// While only the exchange proves roots fresh, the next one has to end before this one is too old.
+	if c.readTransit.Store(int64(transit)); evidence.ExchangeAge > maxAge/2 && !c.needsConcurrentExchange(evidence, maxAge) {
+		c.startNonceExchange()
+	}
+}
+
+// checkFreshness fails the attempt unless header passes checkLeadAndEpoch and its estimated age is within maxAge.
 func (c *Client) checkFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration) error {
+	if err := c.checkLeadAndEpoch(ctx, header); err != nil {
+		return err
+	}
+	return rejectResponse(c.time.CheckAge(header, c.readClock(), maxAge))
+}
+
+// checkLeadAndEpoch fails the attempt if the signers of header have retired. A certified header from the future shows
+// that the client's clock is wrong, so it waits for a nonce exchange.
+func (c *Client) checkLeadAndEpoch(ctx context.Context, header *certificate.Header) error {
 	now := c.readClock()
 	c.time.Observe(header, now)
 	if lead := c.time.GetLead(header.Timestamp, now); lead > 0 {
@@ -137,7 +213,7 @@ func (c *Client) checkFreshness(ctx context.Context, header *certificate.Header,
 			return fmt.Errorf("%w: the root at height %d is dated %v ahead of the cluster's own time", ErrClockSkew, header.Height, lead)
 		}
 	}
-	return rejectResponse(cmp.Or(c.time.CheckAge(header, c.readClock(), maxAge), c.trust.CheckEpoch(header)))
+	return rejectResponse(c.trust.CheckEpoch(header))
 }
 
 // newClockWatcher returns the OnFailure of one call. It starts a nonce exchange once several
@@ -148,6 +224,8 @@ func (c *Client) newClockWatcher() func(failure, worst *failover.Failure) {
 		if failure.Kind != failover.Behind {
 			return
 		}
+		// A replica may not hold a request until the next block, so the next attempt measures the transit again.
+		c.readTransit.Store(0)
 		if behindCount++; behindCount >= suspectClockCount || c.options.MaxAttempts == 1 {
 			c.startNonceExchange()
 		}

@@ -126,8 +126,10 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		}
 	}
 	for {
-		if _, err := c.call(ctx, c.readPool, call); err != nil {
+		if _, err := c.call(ctx, c.readPool, call); err != nil && (scope.snapshot != nil || scope.isForWrite) {
 			return nil, err
+		} else if err != nil {
+			return nil, c.explainShortBound(err, scope.maxAge)
 		}
 		if isCached {
 			c.proofs.Add(page, attempt.proof, attempt.heldParts, result.answer.SharesProofAcrossPages())
@@ -169,6 +171,7 @@ type readAttempt struct {
 	known        *certificate.Header
 	cached       *schemaCache
 	base         *delta.Base
+	freshness    freshnessRequest
 	requestBytes int
 	// proof and heldParts are the expanded response, once it is verified.
 	proof     []byte
@@ -179,8 +182,11 @@ type readAttempt struct {
 func (a *readAttempt) selectFreshRoot() {
 	root, evidence, maxAge := &a.request.Root, a.client.getEvidence(), subtractTransit(a.scope.maxAge)
 	a.known, root.Lease = a.client.trust.GetNewest(), a.scope.lease
-	if root.MinTimestamp = evidence.GetMinTimestamp(maxAge); a.scope.isForWrite {
+	if a.scope.isForWrite {
 		root.MinTimestamp = evidence.Estimate - maxAge.Microseconds()
+	} else {
+		a.freshness = a.client.requestFreshness(evidence, a.scope.maxAge)
+		root.MinTimestamp = a.freshness.minTimestamp
 	}
 	// A read of the schema alone is there to learn something new. A root that only the last exchange proves fresh
 	// would start the next one.
@@ -300,7 +306,7 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 	if a.scope.isForWrite {
 		err = a.client.checkFreshness(ctx, header, a.scope.maxAge)
 	} else {
-		err = a.client.confirmFreshness(ctx, header, a.scope.maxAge, a.request.Root.MinTimestamp)
+		err = a.client.confirmFreshness(ctx, header, a.scope.maxAge, a.freshness)
 	}
 	if err != nil {
 		return err

@@ -333,6 +333,10 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 		}
 		return c.hedgeDelay, nil
 	}
+	if failure.Kind == Outdated {
+		c.next = approvedRetry
+		return 0, nil
+	}
 	if backoff := c.pool.config.OverloadBackoff; failure.Kind == Overloaded && backoff > 0 {
 		backoff <<= min(c.overloadCount, maxOverloadDoublings)
 		c.overloadCount++

@@ -39,7 +39,9 @@ type Reading struct {
 // It holds the times of one epoch. The first header of a later epoch resets it, because the keys
 // that signed those times have retired, and a header of an earlier epoch has no effect.
 type Estimator struct {
-	mutex sync.RWMutex
+	// TrustsWallClock lets the wall clock prove roots fresh, unless an exchange shows it slow. Set it before the first use.
+	TrustsWallClock bool
+	mutex           sync.RWMutex
 	epochTimes
 }
 
@@ -47,18 +49,39 @@ type epochTimes struct {
 	epoch uint64
 	// wallOffset is cluster time minus wall time, as the last nonce exchange measured it.
 	wallOffset int64
-	// Cluster time was at least anchorTime when the monotonic clock read anchorMonotonic.
-	// anchorTime is 0 until the first root.
-	anchorTime, anchorMonotonic int64
-	newestTimestamp             int64
+	// Each exchange resets anchor to its bound. Only certified timestamps advance certifiedAnchor.
+	anchor, certifiedAnchor anchor
+	newestTimestamp         int64
+	// isWallClockSlow means that the block of the last exchange was over Tolerance ahead of the wall clock.
+	isWallClockSlow bool
 	// previous still proves the responses that were in flight when last ended.
 	last, previous exchange
 }
 
-// exchange is a nonce that was sent at start, and the timestamp of its block. The zero value is none.
+// anchor says that cluster time was at least time when the monotonic clock read monotonic. The zero value is none.
+type anchor struct{ time, monotonic int64 }
+
+func (a anchor) getEstimate(now Reading) int64 {
+	if a.time == 0 {
+		return math.MinInt64
+	}
+	return a.time + now.Monotonic - a.monotonic
+}
+
+// advance keeps the old anchor's progress, less the drift allowance. Otherwise a replica
+// could hold the estimate back by revealing ever older successors of the newest root.
+func (a *anchor) advance(timestamp, monotonic int64) {
+	if a.time != 0 {
+		elapsed := monotonic - a.monotonic
+		timestamp = max(timestamp, a.time+elapsed-elapsed/driftDivisor)
+	}
+	*a = anchor{timestamp, monotonic}
+}
+
+// exchange is a nonce that was sent at start and answered after duration, and the timestamp of its block. The zero value is none.
 type exchange struct {
-	timestamp int64
-	start     Reading
+	timestamp, duration int64
+	start               Reading
 }
 
 // getAge returns the time since the nonce was sent. An exchange says nothing about now once the two clocks disagree
@@ -88,27 +111,15 @@ func (e *Estimator) CheckAge(header *certificate.Header, now Reading, maxAge tim
 }
 
 // Estimate returns the cluster time at now. The age of a root is that minus its timestamp.
-func (e *Estimator) Estimate(now Reading) int64 {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	return e.getEstimate(now)
-}
+func (e *Estimator) Estimate(now Reading) int64 { return e.GetEvidence(now).Estimate }
 
-// getEstimate requires the mutex.
+// getEstimate returns the estimate that exchanges have corrected. It requires the mutex.
 func (e *Estimator) getEstimate(now Reading) int64 {
 	wall := now.Wall
 	if age, isSynchronized := e.last.getAge(now); isSynchronized {
 		wall = e.last.start.Wall + age
 	}
-	return max(wall+e.wallOffset, e.getAnchorEstimate(now))
-}
-
-// getAnchorEstimate requires the mutex.
-func (e *Estimator) getAnchorEstimate(now Reading) int64 {
-	if e.anchorTime == 0 {
-		return math.MinInt64
-	}
-	return e.anchorTime + now.Monotonic - e.anchorMonotonic
+	return max(wall+e.wallOffset, e.anchor.getEstimate(now))
 }
 
 // GetNewestTimestamp returns the timestamp of the newest root, or 0.
@@ -123,9 +134,14 @@ type Evidence struct {
 	// IsSynchronized means that a nonce exchange of the present epoch applies. Until then, a slow wall clock
 	// makes old roots look fresh, and the methods take Estimate for exact.
 	IsSynchronized bool
-	Estimate       int64
+	// IsWallClockTrusted means that a root needs no exchange to pass.
+	IsWallClockTrusted bool
+	Estimate           int64
 	// ExchangeAge is the time since the last nonce was sent, and so the greatest age of its block and of later ones.
-	ExchangeAge time.Duration
+	// ExchangeDuration is the time that its response took.
+	ExchangeAge, ExchangeDuration time.Duration
+	// uncertainty is the result of GetUncertainty.
+	uncertainty time.Duration
 	now         Reading
 	exchanges   [2]exchange
 }
@@ -135,13 +151,25 @@ func (e *Estimator) GetEvidence(now Reading) Evidence {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
 	age, isSynchronized := e.last.getAge(now)
-	return Evidence{isSynchronized, e.getEstimate(now), time.Duration(age) * time.Microsecond, now, [...]exchange{e.last, e.previous}}
+	evidence := Evidence{
+		IsSynchronized: isSynchronized, IsWallClockTrusted: e.TrustsWallClock && !e.isWallClockSlow, Estimate: e.getEstimate(now),
+		ExchangeAge: time.Duration(age) * time.Microsecond, ExchangeDuration: time.Duration(e.last.duration) * time.Microsecond,
+		now: now, exchanges: [...]exchange{e.last, e.previous},
+	}
+	evidence.uncertainty = MaxTimestampError + evidence.ExchangeAge/driftDivisor
+	if evidence.IsWallClockTrusted {
+		// An exchange is only an upper bound, so it can lower the trusted time but not raise it.
+		trusted := max(now.Wall, e.certifiedAnchor.getEstimate(now))
+		if !isSynchronized || trusted < evidence.Estimate {
+			evidence.Estimate = trusted
+		}
+		evidence.uncertainty = min(evidence.uncertainty, time.UnixMicro(trusted).Sub(time.UnixMicro(evidence.Estimate)))
+	}
+	return evidence
 }
 
-// GetUncertainty returns how much older than estimated a root can be after an exchange.
-func (e Evidence) GetUncertainty() time.Duration {
-	return MaxTimestampError + e.ExchangeAge/driftDivisor
-}
+// GetUncertainty returns how much older than estimated a root can be, after an exchange or by a trusted wall clock.
+func (e Evidence) GetUncertainty() time.Duration { return e.uncertainty }
 
 // IsFreshByTimestamp reports whether timestamp alone proves that its root is at most maxAge old.
 func (e Evidence) IsFreshByTimestamp(timestamp int64, maxAge time.Duration) bool {
@@ -193,16 +221,11 @@ func (e *Estimator) Observe(header *certificate.Header, now Reading) {
 	}
 }
 
-// advanceAnchor keeps the old anchor's progress, less the drift allowance. Otherwise a replica
-// could hold the estimate back by revealing ever older successors of the newest root. It requires
-// the mutex.
+// advanceAnchor requires the mutex.
 func (e *Estimator) advanceAnchor(timestamp, monotonic int64) {
 	e.newestTimestamp = max(e.newestTimestamp, timestamp)
-	if e.anchorTime != 0 {
-		elapsed := monotonic - e.anchorMonotonic
-		timestamp = max(timestamp, e.anchorTime+elapsed-elapsed/driftDivisor)
-	}
-	e.anchorTime, e.anchorMonotonic = timestamp, monotonic
+	e.anchor.advance(timestamp, monotonic)
+	e.certifiedAnchor.advance(timestamp, monotonic)
 }
 
 // Synchronize records a nonce exchange: the block of header was created after sent and before received. So its
@@ -220,7 +243,7 @@ func (e *Estimator) Synchronize(header *certificate.Header, sent, received Readi
 			bound = min(bound, earlier)
 		}
 	}
-	e.wallOffset, e.last, e.previous = bound-sent.Wall, exchange{header.Timestamp, sent}, e.last
-	e.anchorTime, e.anchorMonotonic = bound, sent.Monotonic
+	e.wallOffset, e.last, e.previous = bound-sent.Wall, exchange{header.Timestamp, received.Monotonic - sent.Monotonic, sent}, e.last
+	e.anchor, e.isWallClockSlow = anchor{bound, sent.Monotonic}, header.Timestamp > received.Wall+Tolerance.Microseconds()
 	e.advanceAnchor(header.Timestamp, received.Monotonic)
 }

@@ -744,3 +744,25 @@ test("a schema change builds an index, reports duplicates and hides a dropped fi
   assert.match(expectedSchema, /"max_changes":1000000/);
   assert.equal(await openClient({ expectedSchema }).restoreSession(adminSession.save()).fetchSchema(), expectedSchema);
 });
+
+/** Delays each request and each response by half of `roundTripMs`. */
+function addRoundTrip(roundTripMs: number): Fetch {
+  return async (url, init) => {
+    await sleep(roundTripMs / 2);
+    const response = await fetch(url, init);
+    await sleep(roundTripMs / 2);
+    return response;
+  };
+}
+
+test("a bound below two round trips is served, and one below a single round trip is named in the error", async () => {
+  const session = openClient({ fetch: addRoundTrip(1000), maxAgeMs: 1950, timeoutMs: 120_000 }).createSession();
+  for (let count = 0; count < 2; count++) await session.query(selectProfile("nobody"));
+  const strict = openClient({ fetch: addRoundTrip(400), maxAgeMs: 60_000, maxAttempts: 1, timeoutMs: 120_000 }).createSession();
+  await strict.query(selectProfile("nobody"));
+  strict.maxAgeMs = 150;
+  await assert.rejects(strict.query(selectProfile("nobody")), {
+    code: "stale_root",
+    message: /bound is 150 ms, but the last nonce exchange took/,
+  });
+});

@@ -8,12 +8,15 @@ const ORIGIN = 1e9;
 const MAX_AGE = 5 * SECOND;
 
 /** Returns an estimator whose clocks have the errors in `clock` at the true time `clock.now`. */
-function createEstimator(wallError: number) {
+function createEstimator(wallError: number, trustsWallClock = false) {
   const clock = { now: ORIGIN, wallError, monotonicError: 0 };
-  const time = new TimeEstimator({
-    getWallTime: () => (clock.now + clock.wallError) / 1000,
-    getMonotonicTime: () => (clock.now + clock.monotonicError) / 1000,
-  });
+  const time = new TimeEstimator(
+    {
+      getWallTime: () => (clock.now + clock.wallError) / 1000,
+      getMonotonicTime: () => (clock.now + clock.monotonicError) / 1000,
+    },
+    trustsWallClock,
+  );
   const exchangeNonce = (timestampOffset: number, duration: number, epoch = 0) => {
     const [sent, timestamp] = [time.readClock(), clock.now + timestampOffset];
     clock.now += duration;
@@ -72,4 +75,27 @@ test("an exchange still proves its block after the next one has ended", () => {
   const first = exchangeNonce(0.1 * SECOND, 0.5 * SECOND);
   const second = exchangeNonce(0.1 * SECOND, 0.2 * SECOND);
   assert.deepEqual([time.getEvidence().getMinTimestamp(SECOND), time.getEvidence().getMinTimestamp(0.6 * SECOND)], [first, second]);
+});
+
+test("an exchange that an outage has delayed does not tighten the bound of a trusted clock", () => {
+  const { clock, time, exchangeNonce } = createEstimator(0, true);
+  exchangeNonce(2 * SECOND, 2.1 * SECOND);
+  clock.now += 10 * SECOND;
+  assert.equal(time.getEvidence().getMinTimestamp(SECOND / 2), clock.now - SECOND / 2);
+});
+
+test("an exchange ends the trust in a slow clock", () => {
+  const { clock, time, exchangeNonce } = createEstimator(-60 * SECOND, true);
+  exchangeNonce(0, SECOND);
+  clock.now += 10 * SECOND;
+  assert.equal(time.getEvidence().trustedTime, undefined);
+  assert.ok(time.getEvidence().getMinTimestamp(MAX_AGE) >= clock.now - 2.5 * SECOND);
+});
+
+test("a trusted clock that is set right during a sleep drops its correction", () => {
+  const { clock, time, exchangeNonce } = createEstimator(20 * SECOND, true);
+  exchangeNonce(0, SECOND);
+  assert.equal(time.estimateTime(), clock.now);
+  Object.assign(clock, { now: clock.now + 22 * SECOND, wallError: 0, monotonicError: -22 * SECOND });
+  assert.equal(time.getEvidence().getMinTimestamp(MAX_AGE), clock.now - MAX_AGE);
 });

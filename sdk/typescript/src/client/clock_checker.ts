@@ -1,13 +1,13 @@
 // The checks of the client's clock of docs/spec/http.md, "Freshness".
 import type { CryptoProvider } from "../crypto.js";
-import { getMessage, ProofjoinError } from "../errors.js";
+import { getMessage, hasErrorCode, ProofjoinError } from "../errors.js";
 import type { Evidence, TimeEstimator } from "../verifier/freshness.js";
 import type { CertifiedHeader, TrustStore } from "../verifier/trust.js";
 import { decodeNonceResponse, startRequest, verifyNonce } from "./api.js";
 import type { Deadline, SharedTask } from "./deadline.js";
-import { type EndpointPool, FinalError } from "./failover.js";
-import type { ClientOptions } from "./options.js";
+import { AgedRootError, type EndpointPool, FinalError } from "./failover.js";
 
+/** The shortest time between a failed exchange and the next. One that succeeds takes a block. */
 const EXCHANGE_INTERVAL_MS = 200;
 /** The age, in microseconds, at which an active client repeats the exchange, before the allowance for drift matters. */
 const MAX_EXCHANGE_AGE = 300_000_000;
@@ -20,82 +20,133 @@ const SUSPECT_CLOCK_COUNT = 2;
 
 /** The part of a `Connection` that a `ClockChecker` uses. */
 interface ClockServices {
-  readonly options: ClientOptions;
   readonly crypto: CryptoProvider;
   readonly trust: TrustStore;
   readonly time: TimeEstimator;
   readonly writePool: EndpointPool;
-  createTask(intervalMs: number): SharedTask;
+  createTask(intervalMs: number, successIntervalMs: number): SharedTask;
+}
+
+/** What one attempt of a read asks of a root's age. */
+export interface FreshnessRequest {
+  readonly minTimestamp: number;
+  readonly mayReuseKnown: boolean;
+  /** A reading of the monotonic clock, in microseconds. */
+  readonly sendTime: number;
+  /** The nonce exchange that runs beside the attempt. */
+  readonly exchange: Promise<unknown> | undefined;
 }
 
 /** Decides whether a root is fresh, and checks the wall clock by nonce exchanges. */
 export class ClockChecker {
   private readonly exchangeTask: SharedTask;
+  /** The microseconds that the last response took, if only an exchange could prove it fresh, or 0. */
+  private readTransit = 0;
 
   constructor(private readonly connection: ClockServices) {
-    this.exchangeTask = connection.createTask(EXCHANGE_INTERVAL_MS);
+    this.exchangeTask = connection.createTask(EXCHANGE_INTERVAL_MS, 0);
   }
 
-  private needsExchange({ exchange }: Evidence): boolean {
-    return !this.connection.options.trustWallClock && !exchange;
+  /** Reports whether a read needs an exchange, and would end beyond the bound if it followed one. */
+  private needsConcurrentExchange(evidence: Evidence, maxAgeMs: number): boolean {
+    if (!evidence.exchange || reliesOnTimestamps(evidence, maxAgeMs, this.readTransit)) return false;
+    return evidence.exchange.duration + this.readTransit > subtractTransit(maxAgeMs);
   }
 
   /**
-   * Starts the nonce exchange that a read needs, usually beside the read. If the bound is too short for a timestamp to
-   * prove, only a root that follows the nonce can pass, so it returns a promise to wait for. An exchange that takes
-   * longer than the bound proves nothing, and the read then reports why it has no fresh root.
+   * Starts the nonce exchange that a read needs, usually beside the read. If the read has to follow it, it returns a promise
+   * to wait for. An exchange that takes longer than the bound proves nothing, and the read then reports why it has no fresh root.
    */
   prepareRead(maxAgeMs: number, deadline: Deadline): Promise<unknown> | undefined {
-    const { exchange, uncertainty } = this.connection.time.getEvidence();
-    if (this.connection.options.trustWallClock && !exchange) return undefined;
-    const exchangeAge = exchange?.age ?? Infinity;
-    if (exchangeAge > subtractTransit(maxAgeMs) && 1000 * maxAgeMs - uncertainty < MIN_USEFUL_AGE)
+    const evidence = this.connection.time.getEvidence();
+    const hasRecentExchange = (evidence.exchange?.age ?? Infinity) + this.readTransit <= subtractTransit(maxAgeMs);
+    if (!hasRecentExchange && !reliesOnTimestamps(evidence, maxAgeMs) && !this.needsConcurrentExchange(evidence, maxAgeMs))
       return deadline.race(this.startExchange(), maxAgeMs);
-    if (exchangeAge > MAX_EXCHANGE_AGE) void this.startExchange();
+    if (needsExchange(evidence) || (evidence.exchange?.age ?? 0) > MAX_EXCHANGE_AGE) void this.startExchange();
     return undefined;
   }
 
-  /** Returns the min timestamp of a request, and whether it may ask for `known`. */
-  selectRoot(maxAgeMs: number, isForWrite: boolean, known: CertifiedHeader | undefined) {
-    const evidence = this.connection.time.getEvidence();
+  /**
+   * Asks for a root that will pass `confirmFreshness`. If no existing root can, it sends a nonce and asks for the next block,
+   * for which the replica holds the request. The estimate is an upper bound on the timestamp that a nonce reaches, so that
+   * block rarely precedes the nonce's.
+   */
+  requestFreshness(maxAgeMs: number, isForWrite: boolean, known: CertifiedHeader | undefined): FreshnessRequest {
+    const now = this.connection.time.readClock();
+    const evidence = this.connection.time.getEvidence(now);
     const maxAge = subtractTransit(maxAgeMs);
+    const minTimestamp = isForWrite ? evidence.estimate - maxAge : evidence.getMinTimestamp(maxAge);
+    const isConcurrent = !isForWrite && (minTimestamp > evidence.estimate || this.needsConcurrentExchange(evidence, maxAgeMs));
     return {
-      minTimestamp: isForWrite ? evidence.estimate - maxAge : evidence.getMinTimestamp(maxAge),
+      minTimestamp: isConcurrent ? evidence.estimate : minTimestamp,
       // A root that only the last exchange proves fresh would start the next one.
       mayReuseKnown: !known || known.timestamp >= evidence.getTimestampLimit(maxAge),
+      sendTime: now.monotonic,
+      exchange: isConcurrent ? this.startExchange() : undefined,
     };
+  }
+
+  /** Adds the cause to the error of a read if the last exchange was too slow to prove the bound. */
+  explainShortBound(error: unknown, maxAgeMs: number): unknown {
+    const evidence = this.connection.time.getEvidence();
+    const duration = evidence.exchange?.duration ?? 0;
+    if (!hasErrorCode(error, "stale_root") || reliesOnTimestamps(evidence, maxAgeMs) || duration <= subtractTransit(maxAgeMs)) return error;
+    const problem = `the freshness bound is ${maxAgeMs} ms, but the last nonce exchange took ${Math.round(duration / 1000)} ms`;
+    return new ProofjoinError("stale_root", `${problem}; raise the bound above that or trust the wall clock`, { cause: error });
   }
 
   /** Reports whether `header` is at most `maxAgeMs` old, whatever the clocks of the client and of leaders say. */
   isProvenFresh(header: CertifiedHeader, maxAgeMs: number, evidence = this.connection.time.getEvidence()): boolean {
-    return !this.needsExchange(evidence) && header.timestamp >= evidence.getMinTimestamp(1000 * maxAgeMs);
+    return !needsExchange(evidence) && header.timestamp >= evidence.getMinTimestamp(1000 * maxAgeMs);
   }
 
-  /**
-   * Fails the attempt unless `header` passes `checkFreshness` and `isProvenFresh`. `minTimestamp` is that of the request,
-   * unless this call has already waited for an exchange. See journal/stale-roots.md.
-   */
-  async confirmFreshness(header: CertifiedHeader, maxAgeMs: number, deadline: Deadline, minTimestamp = Infinity): Promise<void> {
-    await this.checkFreshness(header, maxAgeMs, deadline);
-    const evidence = this.connection.time.getEvidence();
-    if (this.needsExchange(evidence)) {
-      const error = await this.synchronize(deadline);
-      if (error) throw new FinalError(error);
-      return this.confirmFreshness(header, maxAgeMs, deadline);
+  /** Fails the attempt unless `header` passes `checkLeadAndEpoch` and `isProvenFresh`. See journal/stale-roots.md. */
+  async confirmFreshness(header: CertifiedHeader, maxAgeMs: number, deadline: Deadline, request: FreshnessRequest): Promise<void> {
+    const { time } = this.connection;
+    // The time of a concurrent attempt includes the wait for a block.
+    const transit = Math.min(time.readClock().monotonic - request.sendTime, request.exchange ? this.readTransit : Infinity);
+    const isAsRequested = header.timestamp >= request.minTimestamp;
+    for (let hasExchanged = false; ; hasExchanged = true) {
+      await this.checkLeadAndEpoch(header, deadline);
+      const evidence = time.getEvidence();
+      if (this.isProvenFresh(header, maxAgeMs, evidence)) return this.recordFreshRead(header, evidence, maxAgeMs, transit);
+      // No exchange can help if the replica has ignored the request, or if the wall clock alone refuses the root.
+      if (!isAsRequested || !evidence.exchange || evidence.uncertainty === 0) time.checkAge(header, maxAgeMs);
+      if (needsExchange(evidence)) {
+        const error = await this.synchronize(deadline);
+        if (error) throw new FinalError(error);
+      } else if (isAsRequested && request.exchange && !hasExchanged) {
+        await deadline.race(request.exchange, maxAgeMs);
+      } else {
+        const ageMs = Math.round((evidence.estimate - header.timestamp + evidence.uncertainty) / 1000);
+        const message = `height ${header.height} may be ${ageMs} ms old, expected at most ${maxAgeMs} ms`;
+        if (!isAsRequested || (hasExchanged && !request.exchange)) throw new ProofjoinError("stale_root", message);
+        // The root has aged in transit, as the next one will, so only a new nonce before or beside the next request helps.
+        this.readTransit = transit;
+        const isConcurrent = this.needsConcurrentExchange(evidence, maxAgeMs);
+        const awaited = isConcurrent ? this.exchangeTask.current : request.exchange ? undefined : this.startExchange();
+        if (awaited) await deadline.race(awaited, maxAgeMs);
+        throw new AgedRootError("stale_root", message);
+      }
     }
-    if (!this.isProvenFresh(header, maxAgeMs, evidence)) {
-      // The root has aged in transit, as the next one will, so only a new nonce before the next request helps.
-      if (header.timestamp >= minTimestamp) await deadline.race(this.startExchange(), maxAgeMs);
-      const ageMs = Math.round((evidence.estimate - header.timestamp + evidence.uncertainty) / 1000);
-      throw new ProofjoinError("stale_root", `height ${header.height} may be ${ageMs} ms old, expected at most ${maxAgeMs} ms`);
-    }
+  }
+
+  /** Prepares the proof of the next read. */
+  private recordFreshRead(header: CertifiedHeader, evidence: Evidence, maxAgeMs: number, transit: number): void {
+    const exchange = header.timestamp < evidence.getTimestampLimit(subtractTransit(maxAgeMs)) ? evidence.exchange : undefined;
+    this.readTransit = exchange ? transit : 0;
     // While only the exchange proves roots fresh, the next one has to end before this one is too old.
-    const exchangeAgeMs = (evidence.exchange?.age ?? 0) / 1000;
-    if (exchangeAgeMs > maxAgeMs / 2 && header.timestamp < evidence.getTimestampLimit(subtractTransit(maxAgeMs))) void this.startExchange();
+    if (exchange && exchange.age / 1000 > maxAgeMs / 2 && !this.needsConcurrentExchange(evidence, maxAgeMs)) void this.startExchange();
   }
 
-  /** Fails the attempt if `header` is estimated too old or its signers have retired. One from the future waits for a nonce. */
+  /** Fails the attempt unless `header` passes `checkLeadAndEpoch` and its estimated age is within the bound. */
   async checkFreshness(header: CertifiedHeader, maxAgeMs: number, deadline: Deadline): Promise<void> {
+    await this.checkLeadAndEpoch(header, deadline);
+    this.connection.time.checkAge(header, maxAgeMs);
+  }
+
+  /** Fails the attempt if the signers of `header` have retired. A header from the future waits for a nonce. */
+  private async checkLeadAndEpoch(header: CertifiedHeader, deadline: Deadline): Promise<void> {
     const { time, trust } = this.connection;
     const { height, timestamp } = header;
     time.observeHeader(header);
@@ -107,16 +158,17 @@ export class ClockChecker {
         );
       }
     }
-    time.checkAge(header, maxAgeMs);
     trust.checkEpoch(header);
   }
 
   /** Returns the `onFailure` of one call. All replicas seem to lag to a client whose clock is fast. */
   createWatcher(): (error: ProofjoinError) => void {
     let staleCount = 0;
-    return ({ code }) => {
-      if (code === "stale_root" && ++staleCount >= Math.min(SUSPECT_CLOCK_COUNT, this.connection.writePool.options.maxAttempts))
-        void this.startExchange();
+    return (error) => {
+      if (error.code !== "stale_root" || error instanceof AgedRootError) return;
+      // A replica may not hold a request until the next block, so the next attempt measures the transit again.
+      this.readTransit = 0;
+      if (++staleCount >= Math.min(SUSPECT_CLOCK_COUNT, this.connection.writePool.options.maxAttempts)) void this.startExchange();
     };
   }
 
@@ -145,6 +197,15 @@ export class ClockChecker {
     };
     return this.exchangeTask.start((deadline) => writePool.call({ path: "/v1/nonce", prepare }, deadline));
   }
+}
+
+function needsExchange({ exchange, trustedTime }: Evidence): boolean {
+  return trustedTime === undefined && !exchange;
+}
+
+/** Reports whether timestamps prove enough of the bound for a response that takes `transit` microseconds. */
+function reliesOnTimestamps({ uncertainty }: Evidence, maxAgeMs: number, transit = 0): boolean {
+  return 1000 * maxAgeMs - transit - uncertainty >= Math.min(MIN_USEFUL_AGE, 500 * maxAgeMs);
 }
 
 /** Returns the greatest age, in microseconds, that a request with this bound asks for. */

@@ -44,7 +44,7 @@ export class Connection {
     this.crypto = createCryptoProvider(options.crypto);
     this.trust = new TrustStore(manifest, this.crypto, () => void this.epochTask.start((deadline) => this.followEpochs(deadline)));
     this.clock = options.clock ?? SYSTEM_CLOCK;
-    this.time = new TimeEstimator(this.clock);
+    this.time = new TimeEstimator(this.clock, options.trustWallClock);
     const poolOptions = {
       endpoints: resolveEndpoints(options.endpoints ?? manifest.endpoints ?? [], options.endpointOrder),
       fetch: options.fetch ?? selectFetch(),
@@ -100,8 +100,8 @@ export class Connection {
     return { header, encodedProof: reader.readRest() };
   }
 
-  createTask(intervalMs: number): SharedTask {
-    return new SharedTask(intervalMs, (run, isTimed) => this.runWithDeadline({}, run, isTimed));
+  createTask(intervalMs: number, successIntervalMs = intervalMs): SharedTask {
+    return new SharedTask(intervalMs, successIntervalMs, (run, isTimed) => this.runWithDeadline({}, run, isTimed));
   }
 
   /** A replica that was removed may have no transitions, so it asks others until one has. */

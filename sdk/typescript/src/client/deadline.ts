@@ -42,15 +42,17 @@ export class Deadline {
 
 /** Runs a function on behalf of all the calls that need it, one run at a time. */
 export class SharedTask {
-  private current: Promise<unknown> | undefined;
+  /** The run in progress. */
+  current: Promise<unknown> | undefined;
   private notBefore = 0;
 
   constructor(
     private readonly intervalMs: number,
+    private readonly successIntervalMs: number,
     private readonly runWithDeadline: (run: (deadline: Deadline) => Promise<void>, isTimed: boolean) => Promise<void>,
   ) {}
 
-  /** Joins the run in progress, or starts `run` `intervalMs` after the last. Resolves to its error, if any. */
+  /** Joins the run in progress, or starts `run` `intervalMs` after a failure or `successIntervalMs` after a success. Resolves to its error, if any. */
   start(run: (deadline: Deadline) => Promise<void>): Promise<unknown> {
     // The interval can exceed the client's timeout, so it does not count toward that.
     return (this.current ??= this.runWithDeadline(
@@ -59,9 +61,10 @@ export class SharedTask {
     )
       .then(() => this.runWithDeadline(run, true))
       .catch((error: unknown) => error)
-      .finally(() => {
+      .then((error) => {
         this.current = undefined;
-        this.notBefore = performance.now() + this.intervalMs;
+        this.notBefore = performance.now() + (error ? this.intervalMs : this.successIntervalMs);
+        return error;
       }));
   }
 }

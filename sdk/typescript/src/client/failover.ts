@@ -31,6 +31,9 @@ export interface PoolRequest<T> {
 /** A failed attempt that is not its endpoint's fault, and so is repeated at once. */
 export class OutdatedError extends ProofjoinError {}
 
+/** A root has aged in transit, and the attempt has already waited for the nonce exchange that the next one needs. */
+export class AgedRootError extends ProofjoinError {}
+
 /** A delta failed verification. Two colliding fingerprints also cause that, so its endpoint is avoided only briefly. */
 export class UnmatchedError extends ProofjoinError {}
 
@@ -271,6 +274,7 @@ class Call<T> {
     );
     this.pool.options.onFailure?.(endpoint.url, error);
     this.request.onFailure?.(error);
+    if (error instanceof AgedRootError) return 0;
     const now = performance.now();
     if (error instanceof OverloadedError) this.pool.nextDeclineTime = now + DECLINE_INTERVAL_MS;
     const isFirstRound = this.attemptCount < this.pool.endpoints.length;

@@ -10,6 +10,7 @@ import { type Proof, verifyProof } from "../verifier/proof.js";
 import { Schema } from "../verifier/schema.js";
 import { getPart } from "../verifier/tree.js";
 import { encodeChangesRequest, encodeQueryRequest, type RootSelector } from "./api.js";
+import type { FreshnessRequest } from "./clock_checker.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { type Base, isDelta } from "./delta.js";
@@ -205,7 +206,8 @@ export class QueryReader {
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = namesSchema ? (this.cached?.schema ?? this.expected) : undefined;
       // A request for the schema alone is there to learn something new, so it takes the newest root.
-      const root = { ...this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after)), acceptsCompact };
+      const { selector, freshness } = this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after));
+      const root = { ...selector, acceptsCompact };
       const request = changes
         ? encodeChangesRequest(root, named?.hash, changes)
         : encodeQueryRequest(root, named?.hash, encoded, base?.encodeFingerprints());
@@ -223,11 +225,11 @@ export class QueryReader {
         } catch (error) {
           if (hasErrorCode(error, "invalid_proof") || !(error instanceof ProofjoinError)) throw error;
           // A certified schema or certified data refuses the query, which counts only under an acceptable root.
-          await this.acceptHeader(scope, root, header, deadline);
+          await this.acceptHeader(scope, root, freshness, header, deadline);
           throw new FinalError(error);
         }
         const verificationMs = performance.now() - startTime;
-        await this.acceptHeader(scope, root, header, deadline);
+        await this.acceptHeader(scope, root, freshness, header, deadline);
         if (page) this.proofs.add(page, proof);
         return {
           value,
@@ -254,7 +256,11 @@ export class QueryReader {
     };
     const options = isFresh ? { onFailure } : { preferredEndpoint: scope.leaseEndpoint };
     for (;;) {
-      const read = await connection.readPool.call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline);
+      const read = await connection.readPool
+        .call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline)
+        .catch((error: unknown) => {
+          throw isFresh && !scope.isForWrite ? connection.clockChecker.explainShortBound(error, scope.maxAgeMs) : error;
+        });
       // The verifications of concurrent calls can run between the check of an attempt and this point.
       const rootAgeMs = (connection.time.estimateTime() - read.header.timestamp) / 1000;
       if (!isFresh || scope.isForWrite || connection.clockChecker.isProvenFresh(read.header, scope.maxAgeMs)) return { ...read, rootAgeMs };
@@ -274,17 +280,25 @@ export class QueryReader {
     }
   }
 
-  private selectRoot(scope: ReadScope, known: CertifiedHeader | undefined, mayPreferKnown: boolean, minHeight: number): RootSelector {
+  private selectRoot(
+    scope: ReadScope,
+    known: CertifiedHeader | undefined,
+    mayPreferKnown: boolean,
+    minHeight: number,
+  ): { selector: RootSelector; freshness: FreshnessRequest | undefined } {
     const knownHeight = known?.height ?? 0;
-    if (!("session" in scope)) return { knownHeight, height: scope.height, isLease: scope.leaseEndpoint !== undefined };
-    const { minTimestamp, mayReuseKnown } = this.connection.clockChecker.selectRoot(scope.maxAgeMs, scope.isForWrite ?? false, known);
-    return {
+    if (!("session" in scope))
+      return { selector: { knownHeight, height: scope.height, isLease: scope.leaseEndpoint !== undefined }, freshness: undefined };
+    const freshness = this.connection.clockChecker.requestFreshness(scope.maxAgeMs, scope.isForWrite ?? false, known);
+    const { minTimestamp, mayReuseKnown } = freshness;
+    const selector = {
       knownHeight,
       prefersKnown: mayPreferKnown && mayReuseKnown && !scope.prefersNewest && (this.connection.options.preferVerifiedRoot ?? true),
       isLease: scope.isLease ?? false,
       minHeight: Math.max(scope.session.height, minHeight),
       minTimestamp,
     };
+    return { selector, freshness: scope.isForWrite ? undefined : freshness };
   }
 
   private resolveSchema(proof: Proof, named: Schema | undefined, height: number): Schema {
@@ -298,7 +312,13 @@ export class QueryReader {
   }
 
   /** The last step of a read, so that a response that fails any check leaves the session as it was. */
-  private async acceptHeader(scope: ReadScope, root: RootSelector, header: CertifiedHeader, deadline: Deadline): Promise<void> {
+  private async acceptHeader(
+    scope: ReadScope,
+    root: RootSelector,
+    freshness: FreshnessRequest | undefined,
+    header: CertifiedHeader,
+    deadline: Deadline,
+  ): Promise<void> {
     const { height } = header;
     if (!("session" in scope)) {
       if (height !== scope.height) rejectProof(`the answer is at height ${height}, expected ${scope.height}`);
@@ -308,8 +328,8 @@ export class QueryReader {
     if (height < (root.minHeight ?? 0))
       throw new ProofjoinError("stale_root", `its height is ${height}, expected at least ${root.minHeight ?? 0}`);
     const { clockChecker } = this.connection;
-    if (scope.isForWrite) await clockChecker.checkFreshness(header, scope.maxAgeMs, deadline);
-    else await clockChecker.confirmFreshness(header, scope.maxAgeMs, deadline, root.minTimestamp);
+    if (freshness) await clockChecker.confirmFreshness(header, scope.maxAgeMs, deadline, freshness);
+    else await clockChecker.checkFreshness(header, scope.maxAgeMs, deadline);
     const { session } = scope;
     if (height < session.height)
       throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${height} to ${session.height}`);

@@ -25,10 +25,27 @@ export interface ClockReading {
 
 type DatedHeader = Pick<Header, "epoch" | "timestamp">;
 
-/** The timestamp of a nonce's block, and the time since the nonce was sent. */
+/** The timestamp of a nonce's block, the time since the nonce was sent, and the time that its response took. */
 interface AgedExchange {
   readonly timestamp: number;
   readonly age: number;
+  readonly duration: number;
+}
+
+/** Cluster time was at least `time` when the monotonic clock read `monotonic`. */
+interface Anchor {
+  readonly time: number;
+  readonly monotonic: number;
+}
+
+function getAnchorEstimate(anchor: Anchor | undefined, { monotonic }: ClockReading): number {
+  return anchor ? anchor.time + monotonic - anchor.monotonic : -Infinity;
+}
+
+/** Keeps the old anchor's progress, less the drift allowance. */
+function advanceAnchor(anchor: Anchor | undefined, timestamp: number, monotonic: number): Anchor {
+  const progress = anchor ? anchor.time + Math.floor((1 - DRIFT_RATE) * (monotonic - anchor.monotonic)) : timestamp;
+  return { time: Math.max(timestamp, progress), monotonic };
 }
 
 /** What a client knows about cluster time at one instant. */
@@ -39,11 +56,14 @@ export class Evidence {
     readonly exchange?: AgedExchange,
     /** It still proves the responses that were in flight when the last one ended. */
     private readonly previousExchange?: AgedExchange,
+    /** Cluster time by a wall clock that the client trusts, under which a root needs no exchange. */
+    readonly trustedTime?: number,
   ) {}
 
-  /** How much older than estimated a root can be after an exchange. */
+  /** How much older than estimated a root can be, after an exchange or by a trusted wall clock. */
   get uncertainty(): number {
-    return MAX_TIMESTAMP_ERROR + Math.floor(DRIFT_RATE * (this.exchange?.age ?? 0));
+    const proven = MAX_TIMESTAMP_ERROR + Math.floor(DRIFT_RATE * (this.exchange?.age ?? 0));
+    return Math.min(proven, (this.trustedTime ?? Infinity) - this.estimate);
   }
 
   /** Returns the least timestamp that alone proves its root to be at most `maxAge` old. */
@@ -70,11 +90,17 @@ export class TimeEstimator {
   private epoch = 0;
   private wallOffset = 0;
   /** The last two nonce exchanges, newest first. Until one in the present epoch, a slow wall clock makes old roots look fresh. */
-  private exchanges: readonly { readonly timestamp: number; readonly sent: ClockReading }[] = [];
-  /** Cluster time was at least `time` when the monotonic clock read `monotonic`. */
-  private anchor: { readonly time: number; readonly monotonic: number } | undefined;
+  private exchanges: readonly { readonly timestamp: number; readonly sent: ClockReading; readonly duration: number }[] = [];
+  /** Each exchange resets `anchor` to its bound. Only certified timestamps advance `certifiedAnchor`. */
+  private anchor: Anchor | undefined;
+  private certifiedAnchor: Anchor | undefined;
+  /** Whether the block of the last exchange was over `TOLERANCE` ahead of the wall clock, which ends the trust in it. */
+  private isWallClockSlow = false;
 
-  constructor(private readonly clock: Clock) {}
+  constructor(
+    private readonly clock: Clock,
+    private readonly trustsWallClock = false,
+  ) {}
 
   readClock(): ClockReading {
     return { wall: Math.round(this.clock.getWallTime() * 1000), monotonic: Math.round(this.clock.getMonotonicTime() * 1000) };
@@ -84,17 +110,29 @@ export class TimeEstimator {
     return this.getEvidence().estimate;
   }
 
+  getEvidence(now = this.readClock()): Evidence {
+    const { estimate, last, previous } = this.applyExchanges(now);
+    if (!this.trustsWallClock || this.isWallClockSlow) return new Evidence(estimate, last, previous);
+    // An exchange is only an upper bound, so it can lower the trusted time but not raise it.
+    const trustedTime = Math.max(now.wall, getAnchorEstimate(this.certifiedAnchor, now));
+    return new Evidence(last ? Math.min(estimate, trustedTime) : trustedTime, last, previous, trustedTime);
+  }
+
   /**
    * An exchange says nothing about `now` once the two clocks disagree on the time since, because a sleep and a step of
    * the wall clock can each hide a part of it.
    */
-  getEvidence(now = this.readClock()): Evidence {
-    const [last, previous] = this.exchanges.map(({ timestamp, sent }) => {
+  private applyExchanges(now: ClockReading) {
+    const [last, previous] = this.exchanges.map(({ timestamp, sent, duration }) => {
       const [wallAge, monotonicAge] = [now.wall - sent.wall, now.monotonic - sent.monotonic];
       const age = Math.max(wallAge, monotonicAge);
-      return Math.abs(wallAge - monotonicAge) <= TOLERANCE ? { timestamp, age, wall: sent.wall + age } : undefined;
+      return Math.abs(wallAge - monotonicAge) <= TOLERANCE ? { timestamp, age, duration, wall: sent.wall + age } : undefined;
     });
-    return new Evidence(Math.max((last ?? now).wall + this.wallOffset, this.getAnchorEstimate(now)), last, last && previous);
+    return {
+      estimate: Math.max((last ?? now).wall + this.wallOffset, getAnchorEstimate(this.anchor, now)),
+      last,
+      previous: last && previous,
+    };
   }
 
   isInFuture(timestamp: number): boolean {
@@ -110,7 +148,7 @@ export class TimeEstimator {
 
   /** Records a certified header, whose timestamp cluster time has reached whatever the wall clock says. */
   observeHeader({ epoch, timestamp }: DatedHeader): void {
-    if (this.enterEpoch(epoch) && timestamp > this.newestTimestamp) this.advanceAnchor(timestamp);
+    if (this.enterEpoch(epoch) && timestamp > this.newestTimestamp) this.advanceAnchors(timestamp);
   }
 
   /**
@@ -119,13 +157,16 @@ export class TimeEstimator {
    */
   synchronize({ epoch, timestamp }: DatedHeader, sent: ClockReading): void {
     if (!this.enterEpoch(epoch)) return;
-    const { estimate, exchange } = this.getEvidence(sent);
-    const earlier = exchange ? estimate + Math.floor(DRIFT_RATE * exchange.age) : Infinity;
-    const bound = timestamp <= earlier + this.readClock().monotonic - sent.monotonic ? Math.min(timestamp, earlier) : timestamp;
+    const { estimate, last } = this.applyExchanges(sent);
+    const earlier = last ? estimate + Math.floor(DRIFT_RATE * last.age) : Infinity;
+    const received = this.readClock();
+    const duration = received.monotonic - sent.monotonic;
+    this.isWallClockSlow = timestamp > received.wall + TOLERANCE;
+    const bound = timestamp <= earlier + duration ? Math.min(timestamp, earlier) : timestamp;
     this.wallOffset = bound - sent.wall;
-    this.exchanges = [{ timestamp, sent }, ...this.exchanges.slice(0, 1)];
+    this.exchanges = [{ timestamp, sent, duration }, ...this.exchanges.slice(0, 1)];
     this.anchor = { time: bound, monotonic: sent.monotonic };
-    this.advanceAnchor(timestamp);
+    this.advanceAnchors(timestamp);
   }
 
   /** Reports whether `epoch` is the estimator's, after a reset if it is later. */
@@ -133,20 +174,17 @@ export class TimeEstimator {
     if (epoch > this.epoch) {
       this.epoch = epoch;
       this.newestTimestamp = this.wallOffset = 0;
-      this.anchor = undefined;
+      this.anchor = this.certifiedAnchor = undefined;
+      this.isWallClockSlow = false;
       this.exchanges = [];
     }
     return epoch === this.epoch;
   }
 
-  private getAnchorEstimate({ monotonic }: ClockReading): number {
-    return this.anchor ? this.anchor.time + monotonic - this.anchor.monotonic : -Infinity;
-  }
-
-  private advanceAnchor(timestamp: number): void {
+  private advanceAnchors(timestamp: number): void {
     const { monotonic } = this.readClock();
-    const progress = this.anchor ? this.anchor.time + Math.floor((1 - DRIFT_RATE) * (monotonic - this.anchor.monotonic)) : timestamp;
-    this.anchor = { time: Math.max(timestamp, progress), monotonic };
+    this.anchor = advanceAnchor(this.anchor, timestamp, monotonic);
+    this.certifiedAnchor = advanceAnchor(this.certifiedAnchor, timestamp, monotonic);
     this.newestTimestamp = Math.max(this.newestTimestamp, timestamp);
   }
 }
