@@ -8,6 +8,6 @@ schema again, and the write named nothing that a replica could reject.
 
 **Fix.** `Update` and `Upsert` remove the dropped field's placeholder. Replicas apply that while the name is unused, and otherwise reject it as
 `invalid_document`, after which the client reads the schema again. A `Put` replaces the whole document, and a condition fails by its hash, so both
-still leave the name out. The TypeScript SDK does not leave out a dropped name.
+still leave the name out. The TypeScript SDK [does the same](typescript-absent-dropped-field.md).
 
 **Test.** `TestUpdateUnderACachedDropDoesNotSkipARedeclaredField`.

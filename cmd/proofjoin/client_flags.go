@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -46,7 +47,9 @@ func (f *clusterFlags) openRemote() (*cluster.Remote, error) {
 type clientFlags struct {
 	clusterFlags
 	sessionPath string
-	options     proofjoin.Options
+	// getContext returns the context of the command that has --session.
+	getContext func() context.Context
+	options    proofjoin.Options
 }
 
 func (f *clientFlags) register(command *cobra.Command) {
@@ -61,6 +64,7 @@ func (f *clientFlags) register(command *cobra.Command) {
 // registerWithSession is register for a command that calls runSession.
 func (f *clientFlags) registerWithSession(command *cobra.Command) {
 	f.register(command)
+	f.getContext = command.Context
 	command.Flags().StringVar(&f.sessionPath, "session", "", "file that carries the session from one command to the next, so that its height never decreases")
 }
 
@@ -85,7 +89,7 @@ func (f *clientFlags) runSession(function func(*proofjoin.Client, *proofjoin.Ses
 	if f.sessionPath == "" {
 		return function(client, client.NewSession())
 	}
-	session := client.NewSharedSession(sessionFile(f.sessionPath).update)
+	session := client.NewSharedSession(sessionFile{f.sessionPath, f.options.Timeout, f.getContext()}.update)
 	if err := session.SyncShared(); err != nil {
 		return err
 	}

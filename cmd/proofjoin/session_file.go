@@ -2,23 +2,47 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 )
 
-// sessionFile is the path of --session, which several commands may use at once.
-type sessionFile string
+const (
+	lockPollInterval = 2 * time.Millisecond
+	// canceledLockTimeout lets a command that a signal has canceled still save its session.
+	canceledLockTimeout = time.Second
+)
+
+// sessionFile is the file of --session, which several commands may use at once.
+type sessionFile struct {
+	path string
+	// timeout and ctx limit each wait for the lock, which a suspended command can hold.
+	timeout time.Duration
+	ctx     context.Context
+}
+
+func (f sessionFile) acquireLock(lock *os.File) error {
+	for start := time.Now(); ; time.Sleep(lockPollInterval) {
+		if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+		if waited := time.Since(start); waited > f.timeout || waited > canceledLockTimeout && f.ctx.Err() != nil {
+			return fmt.Errorf("another command holds %s after %v; resume or end that command", lock.Name(), waited.Round(time.Millisecond))
+		}
+	}
+}
 
 // update replaces the content of the file with the result of merge, which gets nil if there is no file.
 func (f sessionFile) update(merge func(stored []byte) ([]byte, error)) (err error) {
-	path := string(f)
+	path := f.path
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("--session %s: %w", path, err)
@@ -30,7 +54,7 @@ func (f sessionFile) update(merge func(stored []byte) ([]byte, error)) (err erro
 		return err
 	}
 	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+	if err := f.acquireLock(lock); err != nil {
 		return err
 	}
 	stored, err := configfile.Read(path)

@@ -9,8 +9,10 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
@@ -86,5 +88,20 @@ func TestKilledWriteStaysInItsSession(t *testing.T) {
 	s.run("feed $C --topic go --session session.json")
 	if saved := s.readSession(); len(saved.Writes) != 1 {
 		t.Errorf("the file has %d unresolved writes, expected 1", len(saved.Writes))
+	}
+}
+
+func TestCommandTimesOutOnTheLockOfASuspendedCommand(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	lock, err := os.Create(filepath.Join(s.directory, "session.json.lock"))
+	requireSuccess(t, err)
+	defer lock.Close()
+	requireSuccess(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	// A command that ignores its timeout gets the lock, and then fails the test.
+	defer time.AfterFunc(time.Minute, func() { _ = lock.Close() }).Stop()
+	output, err := s.newCommand("feed $C --topic go --session session.json --timeout 200ms").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "another command holds session.json.lock") {
+		t.Errorf("feed ended with %v and printed %q, expected an error that names the lock", err, output)
 	}
 }

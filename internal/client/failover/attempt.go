@@ -60,6 +60,7 @@ type attempt struct {
 	progressTime      atomic.Int64
 	transferDeadline  time.Time
 	hasPostponedHedge bool
+	transferredBytes  atomic.Int64
 	// isDeclinable allows the replica to refuse the request as api.Busy.
 	isDeclinable bool
 }

@@ -127,6 +127,10 @@ func (p *Pool) Call(ctx context.Context, request Request) (*Response, error) {
 			}
 			timer.Reset(c.hedgeDelay)
 		case finished := <-c.finished:
+			if !finished.isPending {
+				c.discard(finished)
+				continue
+			}
 			err := c.verify(finished)
 			if err == nil {
 				c.recordSuccess(finished)
@@ -188,12 +192,17 @@ func (c *call) startAttempt(target *endpoint) {
 		select {
 		case c.finished <- started:
 		case <-c.done:
-			if started.response != nil {
-				started.response.Release()
-			}
-			c.pool.release(target)
+			c.discard(started)
 		}
 	}()
+}
+
+// discard releases what a finished attempt holds. Any goroutine may call it.
+func (c *call) discard(finished *attempt) {
+	if finished.response != nil {
+		finished.response.Release()
+	}
+	c.pool.release(finished.target)
 }
 
 func (c *call) hasAttemptsLeft() bool {

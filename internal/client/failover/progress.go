@@ -25,6 +25,7 @@ type progressReader struct {
 func (r progressReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	if count > 0 {
+		r.attempt.transferredBytes.Add(int64(count))
 		r.attempt.progressTime.Store(max(int64(time.Since(r.attempt.start)), 1))
 	}
 	return count, err
@@ -40,14 +41,32 @@ func getTransferDeadline(ctx context.Context) time.Time {
 	return time.Now().Add(transferTime)
 }
 
-// postponeHedge returns how long the transfers of the pending attempts postpone a hedge, or 0.
+// postponeHedge returns how long the transfers of the pending attempts postpone a hedge, or 0. A hedge can start
+// before the first byte of a response, so it keeps only the advancing transfer that has come furthest.
 func (c *call) postponeHedge() (delay time.Duration) {
+	var furthest *attempt
 	for _, started := range c.attempts {
-		if progressTime := time.Duration(started.progressTime.Load()); started.isPending && progressTime > 0 {
-			if remaining := min(progressTime+stallTimeout-time.Since(started.start), time.Until(started.transferDeadline)); remaining > 0 {
-				delay, started.hasPostponedHedge = max(delay, remaining), true
+		progressTime := time.Duration(started.progressTime.Load())
+		remaining := min(progressTime+stallTimeout-time.Since(started.start), time.Until(started.transferDeadline))
+		switch {
+		case !started.isPending || progressTime == 0 || remaining <= 0:
+		case furthest != nil && (started.hasEnded.Load() || furthest.hasEnded.Load()):
+			// A complete response is about to be verified.
+		case furthest != nil && started.transferredBytes.Load() <= furthest.transferredBytes.Load():
+			c.cancelAttempt(started)
+		default:
+			if furthest != nil {
+				c.cancelAttempt(furthest)
 			}
+			furthest, delay, started.hasPostponedHedge = started, remaining, true
 		}
 	}
 	return delay
+}
+
+// cancelAttempt ends a pending attempt without a penalty. Pool.Call discards its outcome.
+func (c *call) cancelAttempt(pending *attempt) {
+	pending.isPending = false
+	c.pendingCount--
+	pending.cancel()
 }

@@ -24,6 +24,7 @@ type slowLink struct {
 	// occupied has the capacity 1.
 	occupied      chan struct{}
 	responseBytes int
+	roundTrip     time.Duration
 	// If isFirstHostSlow, the first host that gets a request sends a byte in each 100 ms.
 	isFirstHostSlow bool
 	firstHost       atomic.Pointer[string]
@@ -52,6 +53,7 @@ func (l *slowLink) RoundTrip(request *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 	}
+	time.Sleep(l.roundTrip)
 	body := readerFunc(func(buffer []byte) (int, error) {
 		if l.isFirstHostSlow && *l.firstHost.Load() == request.URL.Host {
 			time.Sleep(100 * time.Millisecond)
@@ -107,6 +109,16 @@ func TestTricklingReplicaCostsOneCallHalfOfItsTime(t *testing.T) {
 			}
 			limit = time.Second
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestHedgeThatPrecedesTheFirstByteDoesNotShareTheLink(t *testing.T) {
+	link := &slowLink{responseBytes: 1 << 20, roundTrip: 400 * time.Millisecond}
+	runOnLink(t, link, func(t *testing.T, call func(int) time.Duration) {
+		limit := link.roundTrip + time.Duration(link.responseBytes/chunkBytes)*chunkTime*5/4
+		if duration := call(100); duration > limit || link.requestCount.Load() != 2 {
+			t.Errorf("the call took %d requests and %v of simulated time, expected 2 and at most %v", link.requestCount.Load(), duration, limit)
 		}
 	})
 }

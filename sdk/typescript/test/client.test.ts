@@ -317,7 +317,12 @@ test("a replica that was removed does not keep a client in its epoch", async () 
   const certificates = loadVectorFile("certificates.json");
   const vector = findVector(certificates, "later epoch with its transition");
   let epochRequestCount = 0;
+  const epochFailures: string[] = [];
   const client = createVectorClient(certificates, vector, {
+    // A retry of the read would start another search, and so hide that this one had ended at the removed replica.
+    onFailure: (endpoint, { message }) => {
+      if (message.includes("knows no epoch after")) epochFailures.push(endpoint);
+    },
     endpoints: ["http://removed.invalid", "http://current.invalid"],
     endpointOrder: "listed",
     maxAttempts: Infinity,
@@ -329,7 +334,7 @@ test("a replica that was removed does not keep a client in its epoch", async () 
       return Promise.resolve(new Response(Uint8Array.of(1, 0)));
     },
   });
-  assert.deepEqual([await runCall(client, vector), epochRequestCount], [vector.expected, 1]);
+  assert.deepEqual([await runCall(client, vector), epochRequestCount, epochFailures], [vector.expected, 1, ["http://removed.invalid"]]);
   client.close();
 });
 
@@ -463,3 +468,21 @@ test("bad input gets an error that names it", () => {
 function formatKeyWithWrongPublicKey(): string {
   return JSON.stringify({ version: 1, account: "ann", seed: "01".repeat(32), public_key: "02".repeat(32) });
 }
+
+test("of two downloads that advance at once, the one that is behind is aborted", async () => {
+  const signals: AbortSignal[] = [];
+  const downloadUntilAlone =
+    (chunkBytes: number): Behavior =>
+    async (_, signal) => {
+      // The first response starts only after the hedge.
+      for (signals.push(signal); signals.length < 2;) await sleep(5);
+      const pull = async (controller: ReadableStreamDefaultController) => {
+        if (signals.some(({ aborted }) => aborted) && !signal.aborted) controller.close();
+        else controller.enqueue(await sleep(10, new Uint8Array(chunkBytes), { signal }));
+      };
+      return new Response(new ReadableStream({ pull }));
+    };
+  const { pool, call } = createMockPool([downloadUntilAlone(1000), downloadUntilAlone(1)]);
+  pool.latencyMs = 0;
+  assert.equal(await call(30_000), "http://0.invalid");
+});

@@ -146,6 +146,44 @@ test("a session reads its own writes, and its feeds equal those of the command l
   assert.equal(((await readFeed(session, { topic: "t", limit: 1 })).posts[0] as Post).created_at, receipt.time);
 });
 
+/** Delays each request and each response by half of `roundTripMs`. */
+function addRoundTrip(roundTripMs: number): Fetch {
+  return async (url, init) => {
+    await sleep(roundTripMs / 2);
+    const response = await fetch(url, init);
+    await sleep(roundTripMs / 2);
+    return response;
+  };
+}
+
+test("a bound below two round trips is served, and one below a single round trip is named in the error", async () => {
+  const session = openClient({ fetch: addRoundTrip(1000), maxAgeMs: 1950, timeoutMs: 120_000 }).createSession();
+  for (let count = 0; count < 2; count++) await session.query(selectProfile("nobody"));
+  const strict = openClient({ fetch: addRoundTrip(400), maxAgeMs: 60_000, maxAttempts: 1, timeoutMs: 120_000 }).createSession();
+  await strict.query(selectProfile("nobody"));
+  strict.maxAgeMs = 150;
+  await assert.rejects(strict.query(selectProfile("nobody")), {
+    code: "stale_root",
+    message: /bound is 150 ms, but the last nonce exchange took/,
+  });
+});
+
+test("a write may leave a dropped field absent, and does not skip one that is declared again", async () => {
+  await addCollection("scores", { score: "int" });
+  const declared = await adminSession.fetchSchema();
+  const schema = JSON.parse(declared) as { collections: CollectionDefinition[] };
+  schema.collections.find(({ name }) => name === "scores")?.fields.pop();
+  await adminSession.write(admin, [{ kind: "set_schema", schemaJson: JSON.stringify({ ...schema, drop: ["scores.score"] }) }]);
+  await adminSession.waitForSchemaChange();
+  const session = openClient().restoreSession(adminSession.save());
+  const writeScore = (kind: "put" | "update", score: unknown) =>
+    session.write(admin, [{ kind, collection: "scores", fields: { id: 1, score } }]);
+  for (const kind of ["put", "update"] as const) for (const score of [null, undefined]) await writeScore(kind, score);
+  await assert.rejects(writeScore("put", 0), { code: "invalid_request" });
+  await adminSession.write(admin, [{ kind: "set_schema", schemaJson: declared }]);
+  await assert.rejects(writeScore("update", null), { reason: "invalid_document" });
+});
+
 test("every kind of operation and condition has its effect", async () => {
   const [key, added, recovery] = [generateKey("bob"), generateKey("bob"), generateKey("bob")];
   const apply = (...operations: Operation[]) => adminSession.write(admin, operations);
@@ -743,26 +781,4 @@ test("a schema change builds an index, reports duplicates and hides a dropped fi
   const expectedSchema = await adminSession.fetchSchema();
   assert.match(expectedSchema, /"max_changes":1000000/);
   assert.equal(await openClient({ expectedSchema }).restoreSession(adminSession.save()).fetchSchema(), expectedSchema);
-});
-
-/** Delays each request and each response by half of `roundTripMs`. */
-function addRoundTrip(roundTripMs: number): Fetch {
-  return async (url, init) => {
-    await sleep(roundTripMs / 2);
-    const response = await fetch(url, init);
-    await sleep(roundTripMs / 2);
-    return response;
-  };
-}
-
-test("a bound below two round trips is served, and one below a single round trip is named in the error", async () => {
-  const session = openClient({ fetch: addRoundTrip(1000), maxAgeMs: 1950, timeoutMs: 120_000 }).createSession();
-  for (let count = 0; count < 2; count++) await session.query(selectProfile("nobody"));
-  const strict = openClient({ fetch: addRoundTrip(400), maxAgeMs: 60_000, maxAttempts: 1, timeoutMs: 120_000 }).createSession();
-  await strict.query(selectProfile("nobody"));
-  strict.maxAgeMs = 150;
-  await assert.rejects(strict.query(selectProfile("nobody")), {
-    code: "stale_root",
-    message: /bound is 150 ms, but the last nonce exchange took/,
-  });
 });

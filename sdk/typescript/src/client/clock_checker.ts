@@ -109,7 +109,10 @@ export class ClockChecker {
     for (let hasExchanged = false; ; hasExchanged = true) {
       await this.checkLeadAndEpoch(header, deadline);
       const evidence = time.getEvidence();
-      if (this.isProvenFresh(header, maxAgeMs, evidence)) return this.recordFreshRead(header, evidence, maxAgeMs, transit);
+      if (this.isProvenFresh(header, maxAgeMs, evidence)) {
+        this.recordFreshRead(header, evidence, maxAgeMs, transit);
+        return;
+      }
       // No exchange can help if the replica has ignored the request, or if the wall clock alone refuses the root.
       if (!isAsRequested || !evidence.exchange || evidence.uncertainty === 0) time.checkAge(header, maxAgeMs);
       if (needsExchange(evidence)) {

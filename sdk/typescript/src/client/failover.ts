@@ -49,6 +49,8 @@ export class FinalError extends Error {
 
 const INITIAL_LATENCY_MS = 150;
 const MAX_HEDGE_DELAY_MS = 2000;
+/** How long a download may pause and still displace another. */
+const STALL_TIMEOUT_MS = 500;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1000;
 /** If every replica is busy, a client pays for one declined request in this time. */
@@ -96,6 +98,7 @@ interface Attempt<T> {
   headerTime?: number;
   /** When the latest bytes of that body arrived. */
   progressTime?: number;
+  receivedBytes?: number;
   readonly verify: (body: Uint8Array, endpoint: string) => Promise<T>;
 }
 
@@ -140,7 +143,9 @@ export class EndpointPool {
       const queryString = `route=${attempt.route}${attempt.isDeclinable ? "&declinable" : ""}`;
       const response = await fetch(`${attempt.endpoint.url}${path}?${queryString}`, init);
       attempt.headerTime = performance.now();
-      const received = await readBody(response, () => (attempt.progressTime = performance.now()));
+      const received = await readBody(response, (receivedBytes) =>
+        Object.assign(attempt, { receivedBytes, progressTime: performance.now() }),
+      );
       if (response.status !== 200) return { attempt, error: decodeRefusal(response.status, received) };
       this.latencyMs += (performance.now() - startTime - this.latencyMs) / 8;
       this.options.onResponse?.(attempt.endpoint.url);
@@ -183,7 +188,10 @@ class Call<T> {
         Promise.race([...this.inFlight.values()]),
         mayAttempt ? nextAttemptTime - performance.now() : undefined,
       );
-      if (!reply) continue;
+      if (!reply) {
+        this.abortDuplicateDownloads(deadline);
+        continue;
+      }
       this.inFlight.delete(reply.attempt);
       const { endpoint, verify } = reply.attempt;
       try {
@@ -216,6 +224,17 @@ class Call<T> {
       Math.max(headerTime + MAX_HEDGE_DELAY_MS, Math.min(progressTime + MAX_HEDGE_DELAY_MS, halfTime)),
     );
     return Math.max(0, ...ends);
+  }
+
+  /** A hedge can start before the first byte of a response, so only the advancing download that has come furthest continues. */
+  private abortDuplicateDownloads({ halfTime }: Deadline): void {
+    const now = performance.now();
+    if (now >= halfTime) return;
+    const advancing = [...this.inFlight.keys()].filter(({ progressTime = -Infinity }) => now - progressTime < STALL_TIMEOUT_MS);
+    for (const attempt of advancing.sort((a, b) => (b.receivedBytes ?? 0) - (a.receivedBytes ?? 0)).slice(1)) {
+      this.inFlight.delete(attempt);
+      attempt.controller.abort();
+    }
   }
 
   private startAttempt(): void {

@@ -14,7 +14,7 @@ export interface FetchResponse {
  * Returns the decompressed body, and throws as soon as it exceeds the limit. The caller then aborts the request.
  * `Content-Length` can be absent or false, and counts compressed bytes.
  */
-export async function readBody(response: FetchResponse, onProgress: () => void): Promise<Uint8Array> {
+export async function readBody(response: FetchResponse, onProgress: (receivedBytes: number) => void): Promise<Uint8Array> {
   checkLength(Number(response.headers.get("content-length")));
   if (!response.body) {
     const whole = new Uint8Array(await response.arrayBuffer());
@@ -28,7 +28,7 @@ export async function readBody(response: FetchResponse, onProgress: () => void):
   for (let chunk = (await reader.read()).value; chunk; chunk = (await reader.read()).value) {
     checkLength((length += chunk.length));
     writer.writeBytes(chunk);
-    onProgress();
+    onProgress(length);
   }
   return writer.finish();
 }

@@ -125,9 +125,12 @@ export function extractPrimaryKey(index: Index, indexKey: Binary): Binary {
   return components.join("");
 }
 
-/** Encodes the primary key fields of `fields`. Other declared fields are ignored. */
+/** Encodes the primary key fields of `fields`. Other declared fields are ignored, as are dropped ones that are absent. */
 export function encodePrimaryKey(collection: Collection, fields: Fields): Binary {
-  for (const name of Object.keys(fields)) collection.getField(name);
+  for (const [name, input] of Object.entries(fields)) {
+    const isAbsentBodyField = (input === undefined || input === null) && collection.bodyFields.some((field) => field.name === name);
+    if (!isAbsentBodyField) collection.getField(name);
+  }
   return collection.primaryKey
     .map((field) =>
       encodeComponent(field.type, encodeField(collection, field, fields) ?? rejectRequest(`${collection.name}.${field.name} is missing`)),
