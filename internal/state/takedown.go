@@ -84,8 +84,18 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 		for _, pin := range c.Pins {
 			trees = append(trees, pin.ReverseTree)
 		}
+		// The keys of a count, and the reverse keys of a path that continues from c, start with a field of c.
+		for _, parent := range c.PinnedBy {
+			for _, pin := range parent.Collection.Pins {
+				if pin.Parent == parent {
+					trees = append(trees, pin.ReverseTree)
+				}
+			}
+		}
 		for _, embedded := range c.EmbeddedIn {
-			if !embedded.IsCount {
+			if embedded.IsCount {
+				trees = append(trees, embedded.GetCountsTree())
+			} else {
 				trees = appendTreesWithCopies(trees, embedded.Collection)
 			}
 		}
