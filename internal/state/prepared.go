@@ -118,7 +118,7 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 		b.chargeAccounts(g.group, g.getWorkBytes())
 	}
 	b.jobKinds |= g.changedJobKinds
-	b.effects.HasJobs = b.jobKinds != 0 && b.Rules != RulesVersion1
+	b.effects.HasJobs = b.jobKinds != 0
 	b.effects.WorkBytes += g.getWorkBytes()
 	b.effects.Deferred = append(b.effects.Deferred, g.effects.Deferred...)
 	if g.nextScan != nil {
