@@ -18,4 +18,8 @@ Moving the log only when a leader is heard was rejected. With an odd voter count
 
 **Tests.** `TestLogsOfAllReplicasReturnAfterAReadOutage` and `TestUnreadableLogIsDeletedOnceTheReplicaHasANewID` in consensus, and `TestUnreadableStateIsKeptWhileNoPeerHasOne` in tests/operations.
 
+A second independent test found that, before this fix, 45 s of read errors on running replicas also deleted the discarded logs, because their replacements were unreadable too.
+With the fix, four replicas under load resumed within 3 s after 45 and 70 s, and its history check found no lost write or wrong answer. At 70 s, its clients first had to keep
+resolving their writes beyond the outage. Its script still fails, because it does not expect the failed state syncs in the logs.
+
 **Cost.** A replica with an unreadable state and no source restarts its consensus node at each attempt, so it votes only part of the time.
