@@ -18,13 +18,10 @@ import (
 // checkpointPollInterval is how often a paused execution checks whether the store has freed memory.
 const checkpointPollInterval = 10 * time.Millisecond
 
-// Blocks are checkpointed after replayTimeFactor times the duration of the last checkpoint has been spent on them, within
-// minReplayTime and maxReplayTime. That is about how long a restart replays them. Frequent checkpoints repeat the upper
-// pages, so light traffic and a large state get few. See journal/checkpoint-schedule.md.
-const (
-	minReplayTime, maxReplayTime = time.Second, 8 * time.Second
-	replayTimeFactor             = 4
-)
+// maxReplayTime is the time spent on blocks after which they are checkpointed, so it is about how
+// long a restart replays them. Frequent checkpoints repeat the upper pages, so light
+// traffic gets few. See journal/checkpoint-schedule.md.
+const maxReplayTime = 8 * time.Second
 
 // checkpointer writes the state to disk beside execution, and lets consensus truncate the log.
 type checkpointer struct {
@@ -34,8 +31,6 @@ type checkpointer struct {
 	height atomic.Uint64
 	// replayTime is the time.Duration spent on blocks since the last checkpoint started.
 	replayTime atomic.Int64
-	// lastDuration is the time.Duration that the last checkpoint took.
-	lastDuration atomic.Int64
 	// stored describes the last checkpoint, without a snapshot or a schema. It is nil if that has no certificate.
 	stored atomic.Pointer[Root]
 	leases leaseTable
@@ -60,8 +55,7 @@ func (c *checkpointer) requestCheckpoint() {
 
 // addReplayTime records the time that a block took.
 func (c *checkpointer) addReplayTime(duration time.Duration) {
-	limit := min(max(replayTimeFactor*time.Duration(c.lastDuration.Load()), minReplayTime), maxReplayTime)
-	if time.Duration(c.replayTime.Add(int64(duration))) > limit {
+	if time.Duration(c.replayTime.Add(int64(duration))) > maxReplayTime {
 		c.replayTime.Store(0)
 		c.requestCheckpoint()
 	}
@@ -171,7 +165,6 @@ func (c *checkpointer) saveLocked(root *Root) error {
 		return err
 	}
 	c.height.Store(root.Header.Height)
-	c.lastDuration.Store(int64(time.Since(start)))
 	c.setStored(root.certificate, root.position, root.chain)
 	c.pipeline.node.ReportCheckpoint(root.position)
 	c.pipeline.replica.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())

@@ -33,12 +33,7 @@ func (g *preloadGate) waitForPreload(ctx context.Context, p *pipeline, block *ch
 func (p *pipeline) preload(ctx context.Context) error {
 	defer p.isPreloaded.Store(true)
 	start := time.Now()
-	// A block expands the groups that it needs, so the others wait while blocks do.
-	err := p.store.PreloadPaced(ctx, func() {
-		for p.isPreloaded.Store(true); len(p.unprepared) > 1 && sleep(ctx, checkpointPollInterval); {
-		}
-	})
-	if err != nil {
+	if err := p.store.Preload(ctx); err != nil {
 		return err
 	}
 	p.replica.logger.Info("cache preloaded", "bytes", p.store.GetStatistics().ResidentBytes, "duration", time.Since(start))

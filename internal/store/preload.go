@@ -16,39 +16,28 @@ const taskBytes, maxTaskCount = 8 << 20, 8
 // Preload reads the inner pages. If all leaves fit in the cache, it reads them and expands groups into up to half of it.
 // Otherwise it reads those that had changed in the cache at the last checkpoint. It only saves later reads and commits
 // their latency, so run it in the background.
-func (s *Store) Preload(ctx context.Context) error { return s.PreloadPaced(ctx, func() {}) }
-
-// PreloadPaced is Preload that calls beforeExpansion, from any goroutine, before each few megabytes of groups that it expands.
-// All reads have ended by then.
-func (s *Store) PreloadPaced(ctx context.Context, beforeExpansion func()) error {
-	if isComplete, err := s.loadPages(ctx); !isComplete {
-		return err
-	}
-	return s.visitTrees(ctx, func() bool {
-		beforeExpansion()
-		return s.cache.residentBytes.Load() < s.cache.getTargetBytes()/2
-	}, expandGroups)
-}
-
-// loadPages does the reads of Preload, and reports whether they covered every page.
-func (s *Store) loadPages(ctx context.Context) (isComplete bool, err error) {
+func (s *Store) Preload(ctx context.Context) error {
 	// The cleaner does not see the base of a delta on disk, and would take its segment for emptier than it is.
 	s.cleaner.runMutex.Lock()
 	defer s.cleaner.runMutex.Unlock()
 	evictionCount := s.cache.evictionCount.Load()
 	if _, err := s.preloadPages(ctx, isInnerChild); err != nil {
-		return false, err
+		return err
 	}
 	// Pages take about this much more than their keys and values.
 	if stateBytes := int64(s.Latest().getTotalSummary().byteCount); stateBytes+stateBytes/4 > s.cache.getTargetBytes() {
 		_, err := s.preloadPages(ctx, func(parent *page, index int) bool { return parent.getLink(index).isDelta() })
-		return false, err
+		return err
 	}
-	isComplete, err = s.preloadPages(ctx, isAnyChild)
+	isComplete, err := s.preloadPages(ctx, isAnyChild)
 	s.maintenanceMutex.Lock()
 	s.cache.isComplete.Store(isComplete && s.cache.evictionCount.Load() == evictionCount)
 	s.maintenanceMutex.Unlock()
-	return isComplete, err
+	if !isComplete {
+		return err
+	}
+	hasRoom := func() bool { return s.cache.residentBytes.Load() < s.cache.getTargetBytes()/2 }
+	return s.visitTrees(ctx, hasRoom, expandGroups)
 }
 
 // preloadPages reads the children that shouldLoad selects, until the cache is full.
