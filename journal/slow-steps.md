@@ -6,6 +6,7 @@
 
 **Fix.** In rules version 3, the payload's flag for jobs is a divisor of the step's items, and a step may have twice its target, not four times. The leader derives the divisor from the latency
 that the last step added to that of other blocks. The whole latency would shrink steps on slow links, where that gains nothing. The divisor is also at least 512 MiB over `memory`.
+After the run below, the divisor was changed to rise only after a step of twice the target, because a fixed cost just above the target would have driven it to its maximum.
 
 `faultcheck run --scale 0.1 --memory 128MiB --read-rate 5 --write-rate 200 --kinds schema-change`, on 3 vCPUs and tmpfs, one run each:
 

@@ -76,7 +76,10 @@ func (p *jobPacer) finishStepLocked(now time.Time) {
 	latency := now.Sub(p.proposalTime)
 	p.nextStepTime, p.proposalTime = now.Add(min(latency, maxStepPause)), time.Time{}
 	// Links and queued writes delay every block, and a smaller step would not shorten that part.
-	p.divisor = max(int(time.Duration(p.divisor)*(latency-p.quorumLatency)/targetStepTime), p.divisor/2)
+	// In between, the divisor stays, so that a fixed cost near the target does not keep shrinking the steps.
+	if stepTime := latency - p.quorumLatency; stepTime < targetStepTime || stepTime >= 2*targetStepTime {
+		p.divisor = max(int(time.Duration(p.divisor)*stepTime/targetStepTime), p.divisor/2)
+	}
 }
 
 // cancelStep forgets the uncertified step, whose block a later term or a state sync may keep from executing here.

@@ -97,3 +97,10 @@ func TestJobsRegainTheirSpeedAfterAnOutageDuringAStep(t *testing.T) {
 		t.Errorf("the divisors are %v, expected %v", divisors, expected)
 	}
 }
+
+func TestFixedCostNearTheTargetDoesNotShrinkTheSteps(t *testing.T) {
+	divisors := runSteps(128<<20, 0, 4, func(int, uint8) time.Duration { return targetStepTime * 3 / 2 })
+	if expected := []uint8{4, 4, 4, 4}; !slices.Equal(divisors, expected) {
+		t.Errorf("the divisors are %v, expected %v", divisors, expected)
+	}
+}
