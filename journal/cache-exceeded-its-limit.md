@@ -22,6 +22,23 @@ The first version of the cleaner's rule applied to every store that expires snap
 
 A reader of the cleaner also noticed that it set the limit of writes before it waited for a running checkpoint, whose own writes could then stop commits until its end. It now waits first.
 
+A fourth cause, readers that the read queue kept alive, is in [large-documents-exceeded-memory.md](large-documents-exceeded-memory.md).
+
+## Result
+
+One run each, while other work shared the machine's disk and changed its speed by up to a half. Both runs were overloaded most of the time.
+
+| | Duration | Largest slabs | Peak resident | Largest size on disk | Writes/s |
+|---|--:|--:|--:|--:|--:|
+| Before | 150 s | 167 MiB | 324 MiB | 3,150 MiB | 1,839 |
+| After | 240 s | 134 MiB | 306 MiB | 3,171 MiB | 1,495 |
+
+The rates are not comparable, because the second run has more time with cleaning and a fault check ran beside it. The slabs still exceed the cache's 104 MiB, because a block under overload retains 24 MiB and several are in progress.
+So the process stays within a tenth above `memory`, and not within `memory`.
+
+**The cleaner did not fall behind without bound,** before or after. It starts to copy at about 1.45 times the loaded 1,930 MiB, and the size then stays between 2,750 and 3,171 MiB.
+The large run's 31 GB were 1.55 times its load, which is inside that range, and is also what the run with 64 B a document had. It had copied nothing yet because wholly dead segments go first, I assume. That is up to 330 B a document, a tenth above the documented size.
+
 **Tests:** `TestPrefetchStopsAtTheCacheLimit`, `TestCleaningTakesBoundedMemoryWhileCommitsWaitForIt`, `TestReleaseCacheWaitsForReaders` and `TestClosedStoreKeepsNoCache`.
 
 **Cost:** a replica whose cache is at its limit prefetches less. The run at 101 million documents was not repeated.
