@@ -20,4 +20,16 @@ asked for a min timestamp above the present, and backed off past the short time 
 **Cost.** A bound below one round trip and a block cannot be proven, and fails unless the client trusts its clock. Near that limit a client sends a
 nonce for each read, at most one at a time, and a read waits for a block.
 
+Reads in 13 s that succeeded/failed, on 4 idle voters behind a delaying proxy, with pauses of 100 ms in Go and 200 ms in TypeScript (one run, all
+rows at once, on 3 vCPUs of a shared machine):
+
+| Bound | Round trip | Go | Median in Go | TypeScript |
+|---|---|---|---|---|
+| 200 ms | loopback | 20/0 | 401 ms | 15/0 |
+| 300 ms | 100 ms | 13/0 | 601 ms | 15/0 |
+| 500 ms | 200 ms | 20/0 | 404 ms | 16/0 |
+| 1 s | 800 ms, for an exchange of about 1 s | 1/1 | 5.4 s | 4/0 |
+| 2 s | 800 ms | 7/0 | 1.8 s | 7/0 |
+| 5 s | 2.5 s | 4/0 | 2.9 s | 5/0 |
+
 **Tests.** `short_bound_test.go`, and "a bound below two round trips is served" in `sdk/typescript/test/cluster.test.ts`.

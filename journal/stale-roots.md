@@ -27,7 +27,7 @@ A root passes only if one of two upper bounds on its age is within the client's 
 - The nonce's timestamp, plus the time since the nonce was sent, minus the root's timestamp, plus 2.5 s and 0.1% of that time. The voters
   allow 2 s of lag in the first timestamp and 500 ms of lead in the second.
 - The time since the nonce was sent, if the root is the nonce's block or a later one. This needs no timestamp to be right, so bounds below
-  2.5 s still work, and a fast clock no longer matters.
+  2.5 s still work, down to [one round trip and a block](short-freshness-bound.md), and a fast clock no longer matters.
 
 Every bound needs the exchange. It is void once the wall clock and the monotonic clock disagree by over 1 s about the time since. A later
 exchange replaces an earlier one only if it is tighter or refutes it, because exchanges start when roots look stale, which is when they are slow.
@@ -68,6 +68,11 @@ It allowed a client with a wrong clock 2 s beyond its bound while a leader dated
 age from the time at which any client first saw that height, which is stricter than the next height that it used before. It also measures by
 the timestamp, and there takes 2 s off only for a root that was first seen during such a lie, because that timestamp is false: the second bound
 rightly accepts a new root that is dated 1.5 s late.
+
+That is a loosening for clients with a right clock, which had no allowance on the timestamp. The SDK leaves no room to narrow it. A right clock under a
+leader that is 1.5 s late sees the same bytes as a clock that is 1.5 s fast under an honest one, so it accepts the nonce's block for the whole bound:
+the real age is within the bound, and the age by timestamp is 1.5 s beyond it. For such a root the check can miss an excess of at most 2 s, and
+no more than the time between the root's creation and its first sight.
 
 ## Tests
 
