@@ -18,7 +18,7 @@ func TestPurgeCoversEveryTreeThatHeldAReference(t *testing.T) {
 		{"name": "posts", "primary_key": ["id"], "fields": [`+id+`, {"name": "link", "type": "string", "max_bytes": 32, "references": "previews"}]},
 		{"name": "shares", "primary_key": ["id"], "indexes": [{"name": "by_time", "fields": ["created_at"]}],
 			"fields": [`+id+`, {"name": "created_at", "type": "timestamp", "block_time": true}, {"name": "post", "type": "string", "max_bytes": 32, "references": "posts"}],
-			"pins": {"indexes": ["by_time"], "order_by": "created_at", "paths": [{"path": "post"}, {"path": "post.link"}]}}]}`), state.Options{})
+			"pins": {"indexes": ["by_time"], "order_by": "created_at", "paths": [{"path": "post", "pin_limit": 4}, {"path": "post.link", "pin_limit": 4}]}}]}`), state.Options{})
 	f.expectStatus(write.Applied, "admin", f.newPut("posts", fields{"id": "p", "link": link}), f.newPut("shares", fields{"id": "s", "post": "p"}))
 	var holders []string
 	for _, tree := range f.store.Latest().ListTrees() {
