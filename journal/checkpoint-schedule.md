@@ -41,4 +41,5 @@ replica use several peers without agreed checkpoint heights: it asks each to lea
 
 ## Later
 
-Without compaction, the cost of a checkpoint is the inner pages that it repeats, and the bound is now 8 s of work; see [state-store.md](state-store.md).
+Without compaction, the cost of a checkpoint is the inner pages that it repeats, and the bound became 8 s of work; see [state-store.md](state-store.md).
+It is now 1 to 8 s, by the duration of the last checkpoint; see [slow-restarts.md](slow-restarts.md).

@@ -18,10 +18,13 @@ import (
 // checkpointPollInterval is how often a paused execution checks whether the store has freed memory.
 const checkpointPollInterval = 10 * time.Millisecond
 
-// maxReplayTime is the time spent on blocks after which they are checkpointed, so it is about how
-// long a restart replays them. Frequent checkpoints repeat the upper pages, so light
-// traffic gets few. See journal/checkpoint-schedule.md.
-const maxReplayTime = 8 * time.Second
+// Blocks are checkpointed after replayTimeFactor times the duration of the last checkpoint has been spent on them, within
+// minReplayTime and maxReplayTime. That is about how long a restart replays them. Frequent checkpoints repeat the upper
+// pages, so light traffic and a large state get few. See journal/checkpoint-schedule.md.
+const (
+	minReplayTime, maxReplayTime = time.Second, 8 * time.Second
+	replayTimeFactor             = 4
+)
 
 // checkpointer writes the state to disk beside execution, and lets consensus truncate the log.
 type checkpointer struct {
@@ -31,6 +34,8 @@ type checkpointer struct {
 	height atomic.Uint64
 	// replayTime is the time.Duration spent on blocks since the last checkpoint started.
 	replayTime atomic.Int64
+	// lastDuration is the time.Duration that the last checkpoint took.
+	lastDuration atomic.Int64
 	// stored describes the last checkpoint, without a snapshot or a schema. It is nil if that has no certificate.
 	stored atomic.Pointer[Root]
 	leases leaseTable
@@ -55,7 +60,8 @@ func (c *checkpointer) requestCheckpoint() {
 
 // addReplayTime records the time that a block took.
 func (c *checkpointer) addReplayTime(duration time.Duration) {
-	if time.Duration(c.replayTime.Add(int64(duration))) > maxReplayTime {
+	limit := min(max(replayTimeFactor*time.Duration(c.lastDuration.Load()), minReplayTime), maxReplayTime)
+	if time.Duration(c.replayTime.Add(int64(duration))) > limit {
 		c.replayTime.Store(0)
 		c.requestCheckpoint()
 	}
@@ -165,6 +171,7 @@ func (c *checkpointer) saveLocked(root *Root) error {
 		return err
 	}
 	c.height.Store(root.Header.Height)
+	c.lastDuration.Store(int64(time.Since(start)))
 	c.setStored(root.certificate, root.position, root.chain)
 	c.pipeline.node.ReportCheckpoint(root.position)
 	c.pipeline.replica.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())

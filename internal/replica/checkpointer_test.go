@@ -76,3 +76,20 @@ func TestUncertifiedRootIsCheckpointedOnlyBelowAStoredCertificate(t *testing.T) 
 		})
 	}
 }
+
+func TestCheapCheckpointsKeepTheReplayShort(t *testing.T) {
+	const blockTime = 100 * time.Millisecond
+	for lastDuration, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: time.Second, 500 * time.Millisecond: 2 * time.Second, time.Minute: maxReplayTime,
+	} {
+		c := newCheckpointer(&pipeline{})
+		c.lastDuration.Store(int64(lastDuration))
+		var replayTime time.Duration
+		for c.addReplayTime(blockTime); len(c.requests) == 0; c.addReplayTime(blockTime) {
+			replayTime += blockTime
+		}
+		if replayTime != expected {
+			t.Errorf("after a checkpoint of %v, the next follows %v of blocks, expected %v", lastDuration, replayTime, expected)
+		}
+	}
+}
