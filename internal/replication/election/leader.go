@@ -31,7 +31,7 @@ type leaderState struct {
 	// commit is the highest commit index that the leader has announced.
 	commit   uint64
 	baseline delayBaseline
-	// clockValidAt is the time of its first message, or of the last whose clock was valid apart from the delay.
+	// clockValidAt is the time of its first message after a silence, or of the last whose clock was valid apart from the delay.
 	clockValidAt time.Duration
 }
 
@@ -54,7 +54,7 @@ func (e *Machine) receiveFromLeader(view *View, message *Message) bool {
 	if message.Term > leader.Term {
 		leader.baseline = delayBaseline{clockOffset: message.ClockOffset, roundTrip: message.RoundTrip}
 	}
-	if message.Term > leader.Term || message.ClockOffset <= ClockTolerance && message.ClockOffset+message.RoundTrip >= -MaxClockLag {
+	if !e.HasLeader(view.Now, message.Term) || message.ClockOffset <= ClockTolerance && message.ClockOffset+message.RoundTrip >= -MaxClockLag {
 		leader.clockValidAt = view.Now
 	}
 	if message.Term > leader.Term || message.Commit > leader.commit {

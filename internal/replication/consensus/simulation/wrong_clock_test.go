@@ -135,3 +135,19 @@ func TestKnownIssueQuorumWithAFastClockCertifiesNoNonce(t *testing.T) {
 	}
 	requireNoViolation(t, c)
 }
+
+// The messages that have waited for the voter look old, but only for a moment.
+func TestResumedVoterReportsNoWrongClock(t *testing.T) {
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
+	p := c.machines[(c.findLeader().index+1)%4].process
+	p.isPaused = true
+	c.runFor(5 * time.Second)
+	deferred := p.deferred
+	p.isPaused, p.deferred = false, nil
+	for _, run := range deferred {
+		if run(); p.status.ClockFault != "" {
+			t.Fatalf("the voter has a right clock and reports %q", p.status.ClockFault)
+		}
+	}
+	requireNoViolation(t, c)
+}
