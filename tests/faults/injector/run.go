@@ -129,8 +129,12 @@ func (b *testbed) checkStoredState(ctx context.Context) error {
 	var group errgroup.Group
 	for replica, process := range b.cluster.Replicas {
 		group.Go(func() error {
-			if err := cluster.Check(ctx, process.Directory, io.Discard, io.Discard); err != nil {
+			var output strings.Builder
+			if err := cluster.Check(ctx, process.Directory, &output, io.Discard); err != nil {
 				return fmt.Errorf("check the stored state of replica %d: %w", replica, err)
+			}
+			if strings.Contains(output.String(), cluster.DeletedOwnerText) {
+				return fmt.Errorf("replica %d stores documents of a deleted account:\n%s", replica, &output)
 			}
 			return nil
 		})
