@@ -4,11 +4,24 @@
 
 | Scenario of `TestTimeLimits` | Over 3 s before | Now | Longest |
 |---|---|---|---|
-| `slow_leader` | 1 of 1,000 | 0 of 1,000 | 2.55 s |
+| `slow_leader` | 1 of 1,000 | 0 of 1,000, and 3 of 5,500 | 3.23 s |
 | `gradual_partition` | 2 of 144 | 0 of 150 | 2.92 s |
 | `busy_minority` | 2 of 320 | 2 of 320, and 3 of 1,500 | 3.51 s |
 
 Other fixes have changed the schedules since the first column, so its differences may be chance.
+
+## Slow links at the largest minority
+
+Another 9,000 random schedules (`-run Random -seed 20000 -schedules 9000`) missed no limit. In the three seeds of `slow_leader`, a pre-vote passes and its vote fails, which costs a term of 1.3 s. In the two that
+I traced, the leader's links are just beyond the tolerated delay, and a voter that the quorum needs accepts more of its blocks between the pre-vote and the vote.
+
+| Attempt | Over 3 s of 5,500 |
+|---|---|
+| The baseline waits 3.1 s for a campaign, not 2.6 s | The same 3 |
+| A voter without a lease accepts no prompt append for 500 ms after it has granted a pre-vote | The same 3 still fail |
+| No voter does, even if its lease has returned | 2: seed 1089, and now 3562 |
+
+None is a measurable gain, so no rule was added. `TestKnownIssueSlowLinksAtTheLargestMinorityCanExceedTheLimit` runs the seeds.
 
 ## A busy minority
 

@@ -175,3 +175,10 @@ func TestKnownIssueFailoverOnSlowDisksExceedsTheLimit(t *testing.T) {
 		t.Errorf("the failover took %v, expected the known issue", duration)
 	}
 }
+
+// A voter accepts blocks of the slow leader between a pre-vote and its vote. See journal/failovers-above-the-limit.md.
+func TestKnownIssueSlowLinksAtTheLargestMinorityCanExceedTheLimit(t *testing.T) {
+	if duration := measureSlowestSeed(t, "slow_leader", 1089, 1254, 2867); duration <= readLimit {
+		t.Errorf("every seed took at most %v, expected the known issue", duration)
+	}
+}
