@@ -21,7 +21,7 @@ const maxBlockWriteBytes = consensus.MaxPayloadBytes - state.MaxBlockNonceRootCo
 // The first byte of a message of relay.ChannelWrites.
 const (
 	// kindRequest goes to the leader. It has a request id of 8 bytes, the number and the indexes of the
-	// unauthorized writes as uvarints, and a state.Block.
+	// unauthorized writes as uvarints, the same for the writes of recovery keys, and a state.Block.
 	kindRequest = iota
 	// kindRefusal answers it only if the leader will not propose a write. For each flow.Refusal, it has the
 	// request id, and a uvarint of twice the write's index, plus 1 if the refusal IsAccountOnly.
@@ -35,10 +35,9 @@ type forwardedRequests struct {
 }
 
 type forwardedRequest struct {
-	id     uint64
-	writes [][]byte
-	// unauthorizedIndexes lists, in ascending order, the writes whose key their account lacks.
-	unauthorizedIndexes []int
+	id         uint64
+	writes     [][]byte
+	keyIndexes flow.KeyIndexes
 	// hasRefusals is signaled when refusedIndexes, which forwardedRequests.mutex guards, has grown.
 	hasRefusals    chan struct{}
 	refusedIndexes []int
@@ -46,8 +45,8 @@ type forwardedRequest struct {
 
 // open returns a request that the caller must close. Its id is random, so that it differs from those
 // before a restart.
-func (f *forwardedRequests) open(writes [][]byte, unauthorizedIndexes ...int) *forwardedRequest {
-	request := &forwardedRequest{id: rand.Uint64(), writes: writes, unauthorizedIndexes: unauthorizedIndexes, hasRefusals: make(chan struct{}, 1)}
+func (f *forwardedRequests) open(writes [][]byte, keyIndexes flow.KeyIndexes) *forwardedRequest {
+	request := &forwardedRequest{id: rand.Uint64(), writes: writes, keyIndexes: keyIndexes, hasRefusals: make(chan struct{}, 1)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.byID[request.id] = request
@@ -81,7 +80,7 @@ func (f *forwardedRequests) addRefusals(reader *codec.Reader, gate *flow.Gate) {
 			gate.AddRefusal(now, nil, false)
 		case request != nil && index < len(request.writes):
 			// An unauthorized write must not start a limit for the account that it names.
-			if _, isUnauthorized := slices.BinarySearch(request.unauthorizedIndexes, index); !isUnauthorized || !isAccountOnly {
+			if _, isUnauthorized := slices.BinarySearch(request.keyIndexes.Unauthorized, index); !isUnauthorized || !isAccountOnly {
 				gate.AddRefusal(now, request.writes[index], isAccountOnly)
 			}
 			request.refusedIndexes = append(request.refusedIndexes, index)
@@ -100,27 +99,32 @@ func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, conte
 
 // encode returns a message of kindRequest. content holds the writes of f.
 func (f *forwardedRequest) encode(content *state.Block) []byte {
-	payload := binary.AppendUvarint(binary.BigEndian.AppendUint64([]byte{kindRequest}, f.id), uint64(len(f.unauthorizedIndexes)))
-	for _, index := range f.unauthorizedIndexes {
-		payload = binary.AppendUvarint(payload, uint64(index))
+	payload := binary.BigEndian.AppendUint64([]byte{kindRequest}, f.id)
+	for _, indexes := range [][]int{f.keyIndexes.Unauthorized, f.keyIndexes.Recovery} {
+		payload = binary.AppendUvarint(payload, uint64(len(indexes)))
+		for _, index := range indexes {
+			payload = binary.AppendUvarint(payload, uint64(index))
+		}
 	}
 	return content.Append(payload)
 }
 
 // readForwardedRequest reads the content of a message of kindRequest. The results are valid unless reader has failed.
-func readForwardedRequest(reader *codec.Reader) (id uint64, unauthorizedIndexes []int, content *state.Block) {
+func readForwardedRequest(reader *codec.Reader) (id uint64, keyIndexes flow.KeyIndexes, content *state.Block) {
 	id, maxIndex := reader.ReadUint64(), -1
-	for range reader.ReadCount("number of unauthorized writes", min(state.MaxBlockWriteCount, reader.Remaining())) {
-		index := reader.ReadCount("index of an unauthorized write", state.MaxBlockWriteCount)
-		unauthorizedIndexes, maxIndex = append(unauthorizedIndexes, index), max(maxIndex, index)
+	for _, indexes := range []*[]int{&keyIndexes.Unauthorized, &keyIndexes.Recovery} {
+		for range reader.ReadCount("number of write indexes", min(state.MaxBlockWriteCount, reader.Remaining())) {
+			index := reader.ReadCount("write index", state.MaxBlockWriteCount)
+			*indexes, maxIndex = append(*indexes, index), max(maxIndex, index)
+		}
 	}
 	content, err := state.ParseBlock(reader.ReadBytes(reader.Remaining()))
 	if err != nil {
 		reader.Failf("%v", err)
 	} else if maxIndex >= len(content.Writes) {
-		reader.Failf("index of an unauthorized write is %d, expected less than %d", maxIndex, len(content.Writes))
+		reader.Failf("write index is %d, expected less than %d", maxIndex, len(content.Writes))
 	}
-	return id, unauthorizedIndexes, content
+	return id, keyIndexes, content
 }
 
 // receiveForwarded handles relay.ChannelWrites.
@@ -133,10 +137,10 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 		}
 		r.forwarded.addRefusals(&reader, &r.gate)
 	case kindRequest:
-		id, unauthorizedIndexes, content := readForwardedRequest(&reader)
+		id, keyIndexes, content := readForwardedRequest(&reader)
 		if reader.Err() == nil && r.isLeader(r.leadership.Load().Status) {
 			r.nonceRoots.add(content.NonceRoots)
-			r.sendRefusals(r.queue.Add(time.Now(), flow.Origin{Replica: message.From, RequestID: id}, content.Writes, unauthorizedIndexes...))
+			r.sendRefusals(r.queue.Add(time.Now(), flow.Origin{Replica: message.From, RequestID: id}, content.Writes, keyIndexes))
 		}
 	}
 	if err := reader.Finish(); err != nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 // openTestRequest returns a request with a write of ann and one of bob.
 func openTestRequest() (*forwardedRequests, *forwardedRequest) {
 	forwarded := &forwardedRequests{byID: map[uint64]*forwardedRequest{}}
-	return forwarded, forwarded.open([][]byte{codec.AppendPrefixed([]byte{write.Version}, "ann"), codec.AppendPrefixed([]byte{write.Version}, "bob")})
+	return forwarded, forwarded.open([][]byte{codec.AppendPrefixed([]byte{write.Version}, "ann"), codec.AppendPrefixed([]byte{write.Version}, "bob")}, flow.KeyIndexes{})
 }
 
 func TestRefusalReachesItsRequestAndTheGate(t *testing.T) {
@@ -58,7 +59,7 @@ func FuzzRefusals(f *testing.F) {
 
 func TestRefusalOfAnUnauthorizedWriteDoesNotLimitTheAccountThatItNames(t *testing.T) {
 	forwarded, other := openTestRequest()
-	request := forwarded.open(other.writes, 1)
+	request := forwarded.open(other.writes, flow.KeyIndexes{Unauthorized: []int{1}})
 	gate, start, reader := &flow.Gate{}, time.Now(), codec.NewReader(append(binary.BigEndian.AppendUint64(nil, request.id), 3))
 	forwarded.addRefusals(&reader, gate)
 	if indexes, isAdmitted := forwarded.takeRefusals(request), gate.Admit(start, request.writes[1:]); !slices.Equal(indexes, []int{1}) || !isAdmitted {
@@ -66,14 +67,16 @@ func TestRefusalOfAnUnauthorizedWriteDoesNotLimitTheAccountThatItNames(t *testin
 	}
 }
 
-func TestForwardedRequestCarriesItsUnauthorizedIndexes(t *testing.T) {
+func TestForwardedRequestCarriesItsKeyIndexes(t *testing.T) {
 	for index, isValid := range []bool{true, true, false} {
-		_, request := openTestRequest()
-		request.unauthorizedIndexes = []int{index}
-		reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
-		id, indexes, content := readForwardedRequest(&reader)
-		if err := reader.Finish(); (err == nil) != isValid || id != request.id || !slices.Equal(indexes, []int{index}) || len(content.Writes) != 2 {
-			t.Errorf("index %d of 2 writes was read as %v with error %v, expected validity %v", index, indexes, err, isValid)
+		for _, expected := range []flow.KeyIndexes{{Unauthorized: []int{index}}, {Recovery: []int{index}}} {
+			_, request := openTestRequest()
+			request.keyIndexes = expected
+			reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
+			id, indexes, content := readForwardedRequest(&reader)
+			if err := reader.Finish(); (err == nil) != isValid || id != request.id || !reflect.DeepEqual(indexes, expected) || len(content.Writes) != 2 {
+				t.Errorf("indexes %+v of 2 writes were read as %+v with error %v, expected validity %v", expected, indexes, err, isValid)
+			}
 		}
 	}
 }

@@ -116,12 +116,12 @@ func (i *intake) admitWrites(root *Root, encoded [][]byte) (keys []write.ResultK
 		for offset, header := range chunk {
 			index := start + offset
 			keys[index] = header.GetResultKey()
-			isAuthorized, err := root.isAuthorized(header)
+			isAuthorized, isRecovery, err := root.checkKey(header)
 			if err != nil {
 				return nil, nil, nil, err
 			}
 			if isAuthorized || i.unauthorized.AllowN(time.Now(), 1+len(header.Bytes)>>10) {
-				admitted, headers = append(admitted, &pendingWrite{key: &keys[index], data: header.Bytes, index: index, isAuthorized: isAuthorized}), append(headers, header)
+				admitted, headers = append(admitted, &pendingWrite{key: &keys[index], data: header.Bytes, index: index, isAuthorized: isAuthorized, isRecovery: isRecovery}), append(headers, header)
 			}
 		}
 	}
@@ -150,15 +150,16 @@ func refuseMalformedWrite(index int, data []byte, cause error) error {
 	return api.Refusef(api.BadRequest, "write %d: %v", index, cause)
 }
 
-// isAuthorized reports whether the account of signed may write with its key under r.
-func (r *Root) isAuthorized(signed *write.Signed) (bool, error) {
+// checkKey reports whether the account of signed may write with its key under r, and whether that is its recovery key.
+func (r *Root) checkKey(signed *write.Signed) (isAuthorized, isRecovery bool, err error) {
 	key := write.AppendAccountKey(nil, signed.Account)
 	value, isFound, err := r.Snapshot.CopyValue(schema.AccountsName, key)
 	if err != nil || !isFound {
-		return false, err
+		return false, false, err
 	}
 	account, err := write.DecodeAccount(r.Schema, key, value.GetPart(0).Data)
-	return err == nil && (!account.Suspended && slices.Contains(account.Keys, signed.PublicKey) || account.RecoveryKey != nil && *account.RecoveryKey == signed.PublicKey), nil
+	isRecovery = err == nil && account.RecoveryKey != nil && *account.RecoveryKey == signed.PublicKey
+	return isRecovery || err == nil && !account.Suspended && slices.Contains(account.Keys, signed.PublicKey), isRecovery, nil
 }
 
 // verifyBlock is state.VerifyWrites, except that it skips the signature check of a write that is held.

@@ -34,6 +34,7 @@ func signWrite(t *testing.T, key *manifest.Key) *write.Signed {
 }
 
 // newAccountsRoot returns a root with the accounts of keys, of which "sue" is suspended.
+// The key of "rex" is its recovery key.
 func newAccountsRoot(t *testing.T, keys ...*manifest.Key) *Root {
 	store, openErr := store.Open("", store.Options{FS: vfs.NewMem()})
 	dataSchema, parseErr := schema.Parse([]byte(socialschema.JSON))
@@ -43,7 +44,11 @@ func newAccountsRoot(t *testing.T, keys ...*manifest.Key) *Root {
 	t.Cleanup(func() { store.Close() })
 	batch := store.NewBatch()
 	for _, key := range keys {
-		document := (&write.Account{Owner: key.Account, Keys: []write.PublicKey{key.PublicKey()}, Suspended: key.Account == "sue"}).Encode(dataSchema)
+		account := &write.Account{Owner: key.Account, Keys: []write.PublicKey{key.PublicKey()}, Suspended: key.Account == "sue"}
+		if key.Account == "rex" {
+			account.Keys, account.RecoveryKey = []write.PublicKey{manifest.GenerateKey("rex").PublicKey()}, new(key.PublicKey())
+		}
+		document := account.Encode(dataSchema)
 		batch.Tree(schema.AccountsName, trie.Plain).Put(document.Key, trie.NewValue(document.Body))
 	}
 	snapshot, err := batch.Commit()
@@ -104,9 +109,9 @@ func TestOnlyUnauthorizedWritesAreRateLimited(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	content, unauthorizedIndexes := (&writeSubmission{pending: admitted}).getContent()
-	if !reflect.DeepEqual(content.Writes, [][]byte{encoded[0], encoded[1], encoded[5]}) || !slices.Equal(unauthorizedIndexes, []int{1}) {
-		t.Errorf("admitted %d writes of which %v are unauthorized, expected the writes 0, 1 and 5 and [1]", len(admitted), unauthorizedIndexes)
+	content, keyIndexes := (&writeSubmission{pending: admitted}).getContent()
+	if !reflect.DeepEqual(content.Writes, [][]byte{encoded[0], encoded[1], encoded[5]}) || !slices.Equal(keyIndexes.Unauthorized, []int{1}) {
+		t.Errorf("admitted %d writes of which %v are unauthorized, expected the writes 0, 1 and 5 and [1]", len(admitted), keyIndexes.Unauthorized)
 	}
 	for index, data := range encoded {
 		if signed, _ := write.Parse(data); keys[index] != signed.GetResultKey() {
@@ -163,5 +168,17 @@ func TestIntakeMemoryFollowsTheSizeOfARequest(t *testing.T) {
 		if maxBytes := 4 * sumLengths(encoded); (err == nil) != test.isValid || usedBytes > maxBytes {
 			t.Errorf("%s: the request has error %v and takes %d bytes, expected at most %d", name, err, usedBytes, maxBytes)
 		}
+	}
+}
+
+func TestOnlyTheRecoveryKeyIsForwardedAsOne(t *testing.T) {
+	ann, rex := manifest.GenerateKey("ann"), manifest.GenerateKey("rex")
+	encoded := [][]byte{signWrite(t, ann).Bytes, signWrite(t, manifest.GenerateKey("rex")).Bytes, signWrite(t, rex).Bytes}
+	_, admitted, err := startIntake(t).hold(newAccountsRoot(t, ann, rex), encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, indexes := (&writeSubmission{pending: admitted}).getContent(); !slices.Equal(indexes.Unauthorized, []int{1}) || !slices.Equal(indexes.Recovery, []int{2}) {
+		t.Errorf("the key indexes are %+v, expected write 1 as unauthorized and write 2 as a recovery", indexes)
 	}
 }

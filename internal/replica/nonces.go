@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -95,8 +96,8 @@ func (b *nonceBatch) isFinished(current *windowState) (bool, error) {
 	return false, nil
 }
 
-func (b *nonceBatch) getContent() (*state.Block, []int) {
-	return &state.Block{NonceRoots: []trie.Hash{b.set.Root()}}, nil
+func (b *nonceBatch) getContent() (*state.Block, flow.KeyIndexes) {
+	return &state.Block{NonceRoots: []trie.Hash{b.set.Root()}}, flow.KeyIndexes{}
 }
 
 // markRefused does nothing, because a batch has no writes.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/state"
 )
 
@@ -22,8 +23,8 @@ const (
 type submission interface {
 	// isFinished is called for each new window, which has a root.
 	isFinished(*windowState) (bool, error)
-	// getContent returns what still has to be put in a block, and the indexes of its unauthorized writes.
-	getContent() (*state.Block, []int)
+	// getContent returns what still has to be put in a block, and the indexes of its unauthorized and recovery writes.
+	getContent() (*state.Block, flow.KeyIndexes)
 	// markRefused receives indexes of the writes that getContent returned last.
 	markRefused(indexes []int)
 }
@@ -52,8 +53,8 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 		}
 		if leader.HasLeader && leader != forwardedUnder {
 			r.forwarded.close(request)
-			content, unauthorizedIndexes := submitted.getContent()
-			request, forwardedUnder = r.forwarded.open(content.Writes, unauthorizedIndexes...), leader
+			content, keyIndexes := submitted.getContent()
+			request, forwardedUnder = r.forwarded.open(content.Writes, keyIndexes), leader
 			r.forwardRequest(leader.Leader, request, content)
 		}
 		// The content has been forwarded, so a client that knows no other replica gets its result from a retry.
@@ -121,9 +122,10 @@ type pendingWrite struct {
 	data []byte
 	// index is the position in the client's request.
 	index int
-	// isAuthorized means that the write's account had its key when the request arrived.
-	isAuthorized bool
-	isRefused    bool
+	// isAuthorized means that the write's account had its key when the request arrived, and isRecovery
+	// that it was the recovery key.
+	isAuthorized, isRecovery bool
+	isRefused                bool
 }
 
 func (s *writeSubmission) isFinished(current *windowState) (bool, error) {
@@ -140,16 +142,18 @@ func (s *writeSubmission) isFinished(current *windowState) (bool, error) {
 	return true, nil
 }
 
-func (s *writeSubmission) getContent() (content *state.Block, unauthorizedIndexes []int) {
+func (s *writeSubmission) getContent() (content *state.Block, keyIndexes flow.KeyIndexes) {
 	s.forwarded = slices.DeleteFunc(slices.Clone(s.pending), func(pending *pendingWrite) bool { return pending.isRefused })
 	content = &state.Block{Writes: make([][]byte, len(s.forwarded))}
 	for index, pending := range s.forwarded {
 		content.Writes[index] = pending.data
 		if !pending.isAuthorized {
-			unauthorizedIndexes = append(unauthorizedIndexes, index)
+			keyIndexes.Unauthorized = append(keyIndexes.Unauthorized, index)
+		} else if pending.isRecovery {
+			keyIndexes.Recovery = append(keyIndexes.Recovery, index)
 		}
 	}
-	return content, unauthorizedIndexes
+	return content, keyIndexes
 }
 
 func (s *writeSubmission) markRefused(indexes []int) {

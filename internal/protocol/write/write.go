@@ -175,6 +175,14 @@ func PeekAccount(data []byte) []byte {
 	return reader.ReadPrefixed("account", MaxOwnerBytes)
 }
 
+// PeekSigner returns the start of the write in data, which identifies its account and public key, without validating it.
+func PeekSigner(data []byte) []byte {
+	reader := codec.NewReader(data)
+	reader.ReadUint8()
+	reader.ReadPrefixed("account", MaxOwnerBytes)
+	return data[:min(len(data), len(data)-reader.Remaining()+ed25519.PublicKeySize)]
+}
+
 func readExpiry(reader *codec.Reader, limit int64) int64 {
 	expiry := reader.ReadUint64()
 	if expiry > uint64(limit) {

@@ -2,13 +2,19 @@ package flow
 
 import "math"
 
-// deferredSequenceOffset puts a deferred write ahead of all that were forwarded.
-const deferredSequenceOffset = math.MinInt64
+const (
+	// recoverySequenceOffset puts the write of a recovery key first in its block. After a write of one of its
+	// account's signing keys, execution could defer it with the rest of the account.
+	recoverySequenceOffset = math.MinInt64
+	// deferredSequenceOffset puts a deferred write ahead of all others that were forwarded.
+	deferredSequenceOffset = math.MinInt64 / 2
+)
 
 // entry is a write in a Queue.
 type entry struct {
 	data              []byte
 	hash, accountHash uint64
+	isRecovery        bool
 	// The write is at index in request. duplicate links the other requests that wait for it.
 	request   *request
 	index     int

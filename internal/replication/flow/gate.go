@@ -21,18 +21,19 @@ const (
 // Gate repeats the leader's refusals at a replica, before the signature checks that would take the cores
 // from execution. It needs no estimate of the capacity or of the number of replicas.
 //
-// A refusal starts a limit: for its account if it IsAccountOnly, and otherwise one that is shared by all
-// accounts without their own. A limit ends when neither it nor the leader has refused a write for overloadPeriod.
+// A refusal starts a limit: for its account's key if it IsAccountOnly, and otherwise one that is shared by all
+// keys without their own. A limit ends when neither it nor the leader has refused a write for overloadPeriod.
 //
 // Invariants:
 //   - The Gate refuses nothing unless the leader has.
-//   - An account with its own limit neither spends the shared credit nor prolongs the shared limit.
+//   - A key with its own limit neither spends the shared credit nor prolongs the shared limit.
+//   - The limit of a signing key does not apply to its account's recovery key.
 //
 // The zero Gate is ready for concurrent use.
 type Gate struct {
 	mutex  sync.Mutex
 	shared limit
-	// accounts may hold limits that have ended. lastEnd is the latest end of any limit.
+	// accounts is indexed by write.PeekSigner, and may hold limits that have ended. lastEnd is the latest end of any limit.
 	accounts             map[string]*limit
 	lastEnd, lastRemoval time.Time
 }
@@ -49,7 +50,7 @@ func (g *Gate) AddRefusal(now time.Time, data []byte, isAccountOnly bool) {
 	defer g.mutex.Unlock()
 	started := &g.shared
 	if isAccountOnly {
-		account := write.PeekAccount(data)
+		account := write.PeekSigner(data)
 		if started = g.accounts[string(account)]; started == nil {
 			g.removeEndedLimits(now)
 			started = &limit{}
@@ -82,7 +83,7 @@ func (g *Gate) prolong(now time.Time, prolonged *limit) {
 
 // findLimit returns nil if no limit applies to an encoded write.
 func (g *Gate) findLimit(now time.Time, data []byte) *limit {
-	if own := g.accounts[string(write.PeekAccount(data))]; own != nil && now.Before(own.end) {
+	if own := g.accounts[string(write.PeekSigner(data))]; own != nil && now.Before(own.end) {
 		return own
 	}
 	if now.Before(g.shared.end) {

@@ -140,3 +140,14 @@ func TestUnverifiedWritesSpendNoCredit(t *testing.T) {
 		t.Error("a request was refused, expected the credit of one result to remain for the verified write")
 	}
 }
+
+func TestLimitOfASigningKeyDoesNotApplyToTheRecoveryKey(t *testing.T) {
+	gate, now, recovery := &Gate{}, time.Now(), encodeWrites("ann/recovery")
+	gate.AddRefusal(now, encodeWrites("ann/1")[0], true)
+	if gate.Admit(now, encodeWrites("ann/2")) {
+		t.Error("the gate admitted the signing key after its refusal, expected a limit")
+	}
+	if !gate.MayAdmit(now, recovery) || !gate.Admit(now, recovery) {
+		t.Error("the gate refused the recovery key, expected no limit")
+	}
+}

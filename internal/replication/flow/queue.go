@@ -50,6 +50,15 @@ type Refusal struct {
 	IsAccountOnly bool
 }
 
+// KeyIndexes lists, in ascending order, the writes of a request that do not count toward the accounts that they name.
+type KeyIndexes struct {
+	// Unauthorized writes have a key that their account lacks. Anyone can sign those, so they count together as one account.
+	Unauthorized []int
+	// Recovery writes have their account's recovery key. That counts as an account of its own, so that a
+	// stolen signing key cannot delay it.
+	Recovery []int
+}
+
 // Queue holds the writes that the leader will propose. It refuses by waiting time, so it needs no estimate
 // of the capacity. Losing its content is harmless, because replicas forward it again to the next leader.
 //
@@ -57,6 +66,7 @@ type Refusal struct {
 //   - Until Clear, every write of a request is either proposed or refused to that request, and not both.
 //   - A write is queued once and keeps its position, however many requests bring it.
 //   - The writes of an account are proposed in order of arrival, unless one is refused or deferred.
+//     Those of its recovery key count as another account's.
 //   - An account with a backlog gets only the capacity that the others leave, in equal shares of bytes with
 //     other backlogs. Its refusals shorten no other account's wait.
 //
@@ -82,8 +92,8 @@ type termState struct {
 	byteCount  int
 	// lastSequence numbers the entries. proposedOffset is the highest backlogOffset that has been proposed.
 	lastSequence, proposedOffset int64
-	// hasDeferred means that the next block must be in order of priority, even if it takes every entry.
-	hasDeferred bool
+	// needsPriorityOrder means that the next block must be in order of priority, even if it takes every entry.
+	needsPriorityOrder bool
 	// proposed holds the hashes of the writes proposed since proposedSince, and in the period before.
 	proposed      [2]map[uint64]struct{}
 	proposedSince time.Time
@@ -141,25 +151,26 @@ func (q *Queue) getStallCredit(now time.Time) time.Duration {
 }
 
 // Add queues the writes of a request, which it retains, and refuses those for which it has no memory.
-// The writes at unauthorizedIndexes have a key that their account lacks. Anyone can sign those, so they count
-// together as one account, and not toward the accounts that they name.
-func (q *Queue) Add(now time.Time, origin Origin, writes [][]byte, unauthorizedIndexes ...int) []Refusal {
-	return q.addRequest(&request{origin: origin, arrival: now}, writes, unauthorizedIndexes)
+func (q *Queue) Add(now time.Time, origin Origin, writes [][]byte, keyIndexes KeyIndexes) []Refusal {
+	return q.addRequest(&request{origin: origin, arrival: now}, writes, keyIndexes)
 }
 
 // AddDeferred queues the writes that did not fit the work limit of their block, ahead of their class.
 // No refusal names them, so the retry of a client replaces one that is dropped.
 func (q *Queue) AddDeferred(now time.Time, writes [][]byte) {
-	q.addRequest(&request{arrival: now, isDeferred: true}, writes, nil)
+	q.addRequest(&request{arrival: now, isDeferred: true}, writes, KeyIndexes{})
 }
 
-func (q *Queue) addRequest(from *request, writes [][]byte, unauthorizedIndexes []int) (refusals []Refusal) {
+func (q *Queue) addRequest(from *request, writes [][]byte, keyIndexes KeyIndexes) (refusals []Refusal) {
 	entries := make([]entry, len(writes))
 	for index, data := range writes {
 		entries[index] = entry{data: data, hash: maphash.Bytes(q.seed, data), accountHash: maphash.Bytes(q.seed, write.PeekAccount(data)), request: from, index: index}
 	}
-	for _, index := range unauthorizedIndexes {
+	for _, index := range keyIndexes.Unauthorized {
 		entries[index].accountHash = maphash.Bytes(q.seed, nil) // No account has an empty name.
+	}
+	for _, index := range keyIndexes.Recovery {
+		entries[index].accountHash, entries[index].isRecovery = maphash.Bytes(q.seed, write.PeekSigner(writes[index])), true
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -191,7 +202,7 @@ func (q *Queue) addRequest(from *request, writes [][]byte, unauthorizedIndexes [
 		q.setPriority(added, maxAccountBytes)
 		heap.Push(&q.byPriority, added)
 	}
-	q.hasDeferred = q.hasDeferred || from.isDeferred
+	q.needsPriorityOrder = q.needsPriorityOrder || from.isDeferred || len(keyIndexes.Recovery) > 0
 	return refusals
 }
 
@@ -217,6 +228,8 @@ func (q *Queue) setPriority(added *entry, maxAccountBytes int) {
 		added.backlogOffset = max(account.nextOffset, q.proposedOffset+1)
 		account.nextOffset = added.backlogOffset + int64(len(added.data))
 		q.accounts[added.accountHash] = account
+	case added.isRecovery:
+		added.sequence += recoverySequenceOffset
 	}
 }
 
@@ -232,7 +245,7 @@ func (q *Queue) TakeBlock(now time.Time, limitBytes, maxBytes int) (writes [][]b
 		clear(q.proposed[1])
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
-	if q.byteCount <= min(limitBytes, maxBytes) && len(q.byHash) <= MaxBlockWriteCount && !q.hasDeferred {
+	if q.byteCount <= min(limitBytes, maxBytes) && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder {
 		writes = q.takeAll()
 	} else {
 		// Some writes must wait or be refused, and the requests of the oldest would end before their certificate.
@@ -261,7 +274,7 @@ func (q *Queue) takeAll() [][]byte {
 }
 
 func (q *Queue) takeByPriority(limitBytes, maxBytes int) (writes [][]byte) {
-	q.hasDeferred = false
+	q.needsPriorityOrder = false
 	for byteCount := 0; len(q.byPriority) > 0 && len(writes) < MaxBlockWriteCount && byteCount < limitBytes; {
 		next := q.byPriority[0]
 		if byteCount += len(next.data); byteCount > maxBytes {

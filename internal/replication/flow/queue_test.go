@@ -36,7 +36,11 @@ func newQueueDriver() *queueDriver {
 func encodeWrites(names ...string) (writes [][]byte) {
 	for _, name := range names {
 		account, _, _ := strings.Cut(name, "/")
-		data := append(codec.AppendPrefixed([]byte{write.Version}, account), name...)
+		var key write.PublicKey
+		if strings.HasSuffix(name, "/recovery") {
+			key[len(key)-1] = 1
+		}
+		data := slices.Concat(codec.AppendPrefixed([]byte{write.Version}, account), key[:], []byte(name))
 		writes = append(writes, append(data, make([]byte, testWriteBytes-len(data))...))
 	}
 	return writes
@@ -52,7 +56,7 @@ func listNames(prefix string, count int) []string {
 }
 
 func (d *queueDriver) addRequest(names ...string) {
-	d.Add(d.now, Origin{RequestID: uint64(len(d.requests))}, encodeWrites(names...))
+	d.Add(d.now, Origin{RequestID: uint64(len(d.requests))}, encodeWrites(names...), KeyIndexes{})
 	d.requests = append(d.requests, names)
 }
 
@@ -64,7 +68,7 @@ func (d *queueDriver) takeAfter(delay time.Duration, writeCount int) (proposed, 
 	var writes [][]byte
 	writes, d.lastRefusals = d.TakeBlock(d.now, writeCount*testWriteBytes, math.MaxInt)
 	for _, data := range writes {
-		proposed = append(proposed, strings.TrimRight(string(data[2+len(write.PeekAccount(data)):]), "\x00"))
+		proposed = append(proposed, strings.TrimRight(string(data[len(write.PeekSigner(data)):]), "\x00"))
 	}
 	for _, refusal := range d.lastRefusals {
 		refused = append(refused, d.requests[refusal.RequestID][refusal.Index])
@@ -286,7 +290,7 @@ func TestQueueAndItsBlocksAreBounded(t *testing.T) {
 		for number := range 2 * fittingCount {
 			data := make([]byte, writeBytes)
 			binary.BigEndian.PutUint64(data, uint64(number))
-			refusedCount += len(q.Add(now, Origin{}, [][]byte{data}))
+			refusedCount += len(q.Add(now, Origin{}, [][]byte{data}, KeyIndexes{}))
 		}
 		for writes := [][]byte{nil}; len(writes) > 0; takenCount += len(writes) {
 			if writes, _ = q.TakeBlock(now, math.MaxInt, maxBlockBytes); len(writes) > MaxBlockWriteCount || len(writes)*writeBytes > maxBlockBytes {
@@ -347,7 +351,7 @@ func BenchmarkQueue(b *testing.B) {
 						writes[index][1], number = 8, number+1
 						binary.BigEndian.PutUint64(writes[index][2:], number)
 					}
-					q.Add(now, Origin{}, writes)
+					q.Add(now, Origin{}, writes, KeyIndexes{})
 				}
 			}
 			addWrites(backlogCount)
@@ -366,7 +370,37 @@ func TestUnauthorizedWritesAreNoBacklogOfTheAccountThatTheyName(t *testing.T) {
 	for index := range forged {
 		indexes = append(indexes, index)
 	}
-	d.Add(d.now, Origin{}, encodeWrites(forged...), indexes...)
+	d.Add(d.now, Origin{}, encodeWrites(forged...), KeyIndexes{Unauthorized: indexes})
 	d.addRequest("ann/1")
 	d.requireBlock(t, 0, 1, "ann/1")
+}
+
+func TestRecoveryKeyPrecedesEveryWriteOfItsAccount(t *testing.T) {
+	for _, floodCount := range []int{1, 4 * backlogBytes / testWriteBytes} {
+		for _, deferred := range [][]string{nil, {"ann/deferred"}} {
+			for _, blockWriteCount := range []int{1, 2 * (floodCount + 2)} {
+				d := newQueueDriver()
+				d.addRequest(listNames("ann/flood", floodCount)...)
+				if deferred != nil {
+					d.AddDeferred(d.now, encodeWrites(deferred...))
+				}
+				d.Add(d.now, Origin{}, encodeWrites("ann/recovery"), KeyIndexes{Recovery: []int{0}})
+				if proposed, _ := d.takeAfter(0, blockWriteCount); proposed[0] != "ann/recovery" {
+					t.Errorf("after %d writes and the deferred %q, a block of %d starts with %q, expected the recovery", floodCount, deferred, blockWriteCount, proposed[0])
+				}
+			}
+		}
+	}
+}
+
+func TestBacklogOfARecoveryKeyDelaysNoOtherAccount(t *testing.T) {
+	d := newQueueDriver()
+	var names []string
+	var keyIndexes KeyIndexes
+	for index := range 4 * backlogBytes / testWriteBytes {
+		names, keyIndexes.Recovery = append(names, fmt.Sprintf("ann/%d/recovery", index)), append(keyIndexes.Recovery, index)
+	}
+	d.Add(d.now, Origin{}, encodeWrites(names...), keyIndexes)
+	d.addRequest("bob/1")
+	d.requireBlock(t, 0, 1, "bob/1")
 }
