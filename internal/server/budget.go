@@ -108,7 +108,10 @@ func (b *budget) reserveUpload(ctx context.Context, deadline time.Time, byteCoun
 	defer b.mutex.Unlock()
 	r := &reservation{byteCount: int64(body.maxBytes), totalBytes: int64(body.maxBytes), arrival: body.arrival, usage: transferUsage, evict: body.evict}
 	if byteCount < body.maxBytes {
-		b.evictTransfers(b.partialBytes+int64(byteCount)-b.capacity/2, func(holder *reservation) bool { return holder.isPartial && holder.hasStalled() })
+		// An upload on a slow link counts as stalled, so none is evicted while the whole body fits.
+		if b.usedBytes-b.buildBytes+r.byteCount > b.capacity {
+			b.evictTransfers(b.partialBytes+int64(byteCount)-b.capacity/2, func(holder *reservation) bool { return holder.isPartial && holder.hasStalled() })
+		}
 		if r.isPartial = b.partialBytes+int64(byteCount) <= b.capacity/2; r.isPartial {
 			r.byteCount, b.partialBytes = int64(byteCount), b.partialBytes+int64(byteCount)
 		}

@@ -158,7 +158,11 @@ func TestPartialUploadsTakeAtMostHalfOfTheBudget(t *testing.T) {
 		stalled := reserveUpload(25)
 		reserveUpload(40).release()
 		time.Sleep(2 * stallTimeout)
-		for _, granted := range []*reservation{reserveUpload(25), stalled, paused} {
+		whole := reserveUpload(40)
+		if evictedCount != 0 {
+			t.Fatalf("%d uploads were evicted although the whole body fits, expected none", evictedCount)
+		}
+		for _, granted := range []*reservation{reserveUpload(25), whole, stalled, paused} {
 			granted.release()
 		}
 		if evictedCount != 1 || b.partialBytes != 0 || b.usedBytes != 0 {

@@ -33,7 +33,9 @@ type connection struct {
 	idleDeadline atomic.Int64
 	// waitStart is the time, in Unix nanoseconds, since which the connection has waited for its client, or 0.
 	waitStart atomic.Int64
-	client    netip.Prefix
+	// hasResponded means that a response has been sent.
+	hasResponded atomic.Bool
+	client       netip.Prefix
 	// isEvicted belongs to the connectionSet.
 	isEvicted bool
 }
@@ -74,6 +76,11 @@ func (c *connection) markIdle(timeout time.Duration) {
 	now := time.Now()
 	c.waitStart.Store(now.UnixNano())
 	c.idleDeadline.Store(now.Add(timeout).UnixNano())
+}
+
+// isBetweenRequests reports whether closing the connection would discard no handshake or request.
+func (c *connection) isBetweenRequests() bool {
+	return c.hasResponded.Load() && c.idleDeadline.Load() != 0
 }
 
 // beginClientWait must precede a read or write that blocks. The caller ends it with endClientWait.

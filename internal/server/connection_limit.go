@@ -79,7 +79,9 @@ func (l *connectionLimit) selectVictim(now time.Time, client netip.Prefix) (vict
 		if start := c.waitStart.Load(); start != 0 {
 			wait = time.Duration(now.UnixNano() - start)
 		}
-		isEvictable := count > counts[client]+1 || c.client == client && wait >= refusalDelay || wait >= stallTimeout
+		// A request on a slow link waits for refusalDelay between its packets. If its client's retry could then
+		// evict the next such request, few would finish.
+		isEvictable := count > counts[client]+1 || c.client == client && c.isBetweenRequests() && wait >= refusalDelay || wait >= stallTimeout
 		if isEvictable && (count > maxCount || count == maxCount && wait > maxWait) {
 			victim, maxCount, maxWait = c, count, wait
 		}

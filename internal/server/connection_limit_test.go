@@ -29,6 +29,7 @@ func newReachedLimit(t *testing.T, now time.Time, open []openConnection) (*conne
 		if c.endClientWait(); described.wait > 0 {
 			c.waitStart.Store(now.Add(-described.wait).UnixNano())
 		}
+		c.hasResponded.Store(true)
 		limit.connections.add(c)
 	}
 	return limit, connections
@@ -84,4 +85,20 @@ func TestKernelRefusesOnlyInAReadOverloadOrWhileEvictionsAreUnfinished(t *testin
 	limit.admit(now, added.client)
 	limit.connections.add(added)
 	requireFull(0, true)
+}
+
+func TestUnfinishedRequestIsReplacedByItsAddressOnlyAfterAStall(t *testing.T) {
+	const address = "192.0.2.1"
+	for name, setState := range map[string]func(*connection){
+		"before the first request": func(c *connection) { c.hasResponded.Store(false) },
+		"in a request":             func(c *connection) { c.idleDeadline.Store(0) },
+	} {
+		for wait, expected := range map[time.Duration]bool{stallTimeout - 1: false, stallTimeout: true} {
+			now := time.Now()
+			limit, connections := newReachedLimit(t, now, []openConnection{{address, wait}})
+			if setState(connections[0]); limit.admit(now, parseClient(address)) != expected {
+				t.Errorf("%s: admission after a wait of %s is %v, expected %v", name, wait, !expected, expected)
+			}
+		}
+	}
 }

@@ -120,6 +120,7 @@ func (s *server) finishRequest(r *request, cause error) {
 		return
 	}
 	c.markIdle(idleTimeout)
+	c.hasResponded.Store(true)
 	if s.checkInput(r) {
 		// A client that pipelines its requests must not keep the worker.
 		c.worker = nil
