@@ -56,13 +56,15 @@ func (r *Replica) listPeers(roster *membership.Roster) ([]relay.Peer, error) {
 			isUnsettled[index] = true
 		}
 	}
-	hasVoted := roster.GetPastAndPresentVoters()
+	certified := membership.Roster{Genesis: roster.Genesis, Changes: roster.Changes[:roster.GetCertifiedChangeCount()]}
+	hasVoted, hasCertifiedVote := roster.GetPastAndPresentVoters(), certified.GetPastAndPresentVoters()
 	var peers []relay.Peer
 	for _, member := range members {
 		if member.Role == membership.Removed && !isUnsettled[member.Index] {
 			continue
 		}
 		peer := relay.Peer{ID: member.Index, Address: member.PeerAddress, PublicKey: member.Identity.PeerKey[:], IsNonVoter: !hasVoted[member.Index]}
+		peer.IsPendingVoter = hasVoted[member.Index] && !hasCertifiedVote[member.Index]
 		if int(member.Index) < len(r.config.Peers) && r.config.Peers[member.Index] != "" {
 			peer.Address = r.config.Peers[member.Index]
 		}

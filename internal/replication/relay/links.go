@@ -105,8 +105,8 @@ func (l *link) getNextStatusTime() time.Time {
 type topology struct {
 	self uint32
 	grid grid
-	// nonVoters is in ascending order.
-	nonVoters []uint32
+	// nonVoters and pendingVoters are in ascending order.
+	nonVoters, pendingVoters []uint32
 	// links is in ascending order of peer.
 	links []*link
 	meter delayMeter

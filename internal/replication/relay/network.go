@@ -25,6 +25,8 @@ type Peer struct {
 	PublicKey ed25519.PublicKey
 	// IsNonVoter means that the replica has never been a voter, and is not assumed honest.
 	IsNonVoter bool
+	// IsPendingVoter means that the replica's promotion has no certificate yet, so others may not know of it.
+	IsPendingVoter bool
 }
 
 // Config configures a Network.
@@ -147,15 +149,18 @@ func (n *Network) Call(ctx context.Context, peer uint32, channel Channel, reques
 
 // SetPeers replaces Config.Peers, and closes the connections of peers that are removed or changed.
 func (n *Network) SetPeers(peers []Peer) (err error) {
-	var members, nonVoters []uint32
+	var members, nonVoters, pendingVoters []uint32
 	for _, peer := range peers {
 		if members = append(members, peer.ID); peer.IsNonVoter {
 			nonVoters = append(nonVoters, peer.ID)
+		} else if peer.IsPendingVoter {
+			pendingVoters = append(pendingVoters, peer.ID)
 		}
 	}
 	n.updateRouter(func(now time.Time) {
 		if err = n.transport.setPeers(peers); err == nil {
 			n.router.SetNonVoters(nonVoters)
+			n.router.SetPendingVoters(pendingVoters)
 			err = n.router.SetMembers(now, members)
 		}
 	})

@@ -13,6 +13,17 @@ func (r *Router) SetNonVoters(nonVoters []uint32) {
 	r.topology.nonVoters = slices.Sorted(slices.Values(nonVoters))
 }
 
+// SetPendingVoters replaces the list of the voters whose promotion has no certificate yet, in any order. Their messages
+// are accepted, but routes between voters avoid them, because a receiver may still list them as non-voters.
+func (r *Router) SetPendingVoters(pendingVoters []uint32) {
+	r.topology.pendingVoters = slices.Sorted(slices.Values(pendingVoters))
+}
+
+// mayRouteThrough reports whether every receiver accepts a message between two voters from replica.
+func (t *topology) mayRouteThrough(replica uint32) bool {
+	return !t.isNonVoter(replica) && !containsReplica(t.pendingVoters, replica)
+}
+
 func (t *topology) isNonVoter(replica uint32) bool {
 	return containsReplica(t.nonVoters, replica)
 }
@@ -22,9 +33,9 @@ func (t *topology) mayRelay(peer, from, to uint32) bool {
 	return !t.isNonVoter(peer) || t.isNonVoter(from) || t.isNonVoter(to)
 }
 
-// avoidNonVoter returns route, which may be nil, or its replacement if its peer may not relay the message.
+// avoidNonVoter returns route, which may be nil, or its replacement if a receiver may drop what its peer relays.
 func (t *topology) avoidNonVoter(now time.Time, route *link, from, to uint32) *link {
-	if route == nil || t.mayRelay(route.peer, from, to) {
+	if route == nil || route.peer == to || t.mayRouteThrough(route.peer) || t.isNonVoter(from) || t.isNonVoter(to) {
 		return route
 	}
 	row := t.grid.getRow(to)
@@ -33,7 +44,7 @@ func (t *topology) avoidNonVoter(now time.Time, route *link, from, to uint32) *l
 			return direct
 		}
 		reaches := func(l *link) bool {
-			return !t.isNonVoter(l.peer) && (l.peer == to && l.isIn(links) || t.grid.areNeighbors(l.peer, to) && l.leadsTo(links, to))
+			return l.peer == to && l.isIn(links) || t.mayRouteThrough(l.peer) && t.grid.areNeighbors(l.peer, to) && l.leadsTo(links, to)
 		}
 		// The voters of a row share one entry, so that a body enters the row once.
 		if entry := t.selectLink(row, func(l *link) bool { return t.grid.getRow(l.peer) == row && reaches(l) }); entry != nil {

@@ -60,3 +60,34 @@ func TestVotersReachEachOtherWithoutNonVoters(t *testing.T) {
 		}
 	}
 }
+
+// Only the leader and the promoted replicas know of the promotions, so the other voters drop what those relay.
+func TestVotersThatMissedAPromotionAreReached(t *testing.T) {
+	for _, size := range []struct{ count, voterCount int }{{9, 3}, {16, 4}, {30, 15}, {60, 6}} {
+		for seed := range uint64(3) {
+			network := relaytest.New(t, size.count, seed)
+			var order []uint32
+			for _, index := range network.Random.Perm(size.count) {
+				order = append(order, uint32(index))
+			}
+			leader, followers, promoted := order[0], order[1:size.voterCount], order[size.voterCount:]
+			setNonVoters(network, promoted...)
+			for _, index := range append([]uint32{leader}, promoted...) {
+				network.Replicas[index].Router.SetNonVoters(nil)
+				network.Replicas[index].Router.SetPendingVoters(promoted)
+			}
+			isReached := map[uint32]bool{}
+			network.Deliver = func(message relay.Message) { isReached[message.To] = true }
+			for range 20 {
+				clear(isReached)
+				network.Send(leader, relay.Message{To: relay.Everyone, Payload: []byte("heartbeat")})
+				network.RunFor(250 * time.Millisecond)
+			}
+			for _, index := range slices.Concat(followers, promoted) {
+				if !isReached[index] {
+					t.Errorf("%+v, seed %d: replica %d received nothing from replica %d", size, seed, index, leader)
+				}
+			}
+		}
+	}
+}
