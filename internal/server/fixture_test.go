@@ -16,8 +16,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
@@ -46,6 +48,7 @@ func startReplica(t testing.TB, settings config.Settings) (address string, dataS
 			return dataset.Genesis(s, key)
 		},
 	}))
+	manifestPath := cluster.ManifestPath(directory)
 	directory = cluster.ReplicaDirectory(directory, 0)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -60,11 +63,29 @@ func startReplica(t testing.TB, settings config.Settings) (address string, dataS
 	defer cancel()
 	for {
 		if status, _ := cluster.FetchStatus(ctx, http.DefaultClient, "http://"+replicaConfig.AdminListen); status.State == api.Serving && !status.IsPreloading {
+			waitForCurrentRules(t, manifestPath, settings)
 			return replicaConfig.ClientListen, dataSchema
 		}
 		requireNoError(t, ctx.Err())
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// waitForCurrentRules returns once the root stays the same. The first block with a payload changes it, and a
+// new client's first read waits for such a block.
+func waitForCurrentRules(t testing.TB, manifestPath string, settings config.Settings) {
+	options := proofjoin.Options{Timeout: time.Minute}
+	if settings.TLSCertificateFile != "" {
+		var err error
+		options.TLSConfig, err = configfile.LoadTLSConfig(settings.TLSCertificateFile)
+		requireNoError(t, err)
+		options.TLSConfig.ServerName = "test"
+	}
+	client, err := proofjoin.Open(manifestPath, options)
+	requireNoError(t, err)
+	defer client.Close()
+	_, err = client.NewSession().FetchSchema(t.Context())
+	requireNoError(t, err)
 }
 
 // newTLSSettings returns settings with a new self-signed certificate, and the configuration of a client that trusts it.
