@@ -175,7 +175,12 @@ func (s *Sorter) appendRun(b *buffer) (err error) {
 			return err
 		}
 	}
-	output, offset := bufio.NewWriterSize(s.file, 1<<18), s.fileBytes
+	// Each sorter of a buffer writes its run at the same time, so a short run gets a short write buffer.
+	runBytes := 0
+	for _, record := range b.records {
+		runBytes += int(record.keyBytes+record.valueBytes) + 3*binary.MaxVarintLen32
+	}
+	output, offset := bufio.NewWriterSize(s.file, min(runBytes, 1<<18)), s.fileBytes
 	var previousKey []byte
 	for index := range b.records {
 		record := &b.records[index]
