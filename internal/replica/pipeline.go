@@ -67,6 +67,9 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 		return fmt.Errorf("open the certificates: %w", err)
 	}
 	defer certificates.file.Close()
+	if err := removeLaterPurgeRecord(r.paths, store.metadata.Position.Height); err != nil {
+		return fmt.Errorf("remove the record of the last purge: %w", err)
+	}
 	p, err := r.newPipeline(node, store, certificates)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
@@ -84,6 +85,20 @@ func (p *pipeline) purgeTrees(ctx context.Context, last purgeRecord) (purgeRecor
 		return next, err
 	}
 	return next, renameio.WriteFile(p.replica.paths.Purged, data, 0o600)
+}
+
+// removeLaterPurgeRecord removes the record if it is above height, which is that of a store that has executed no
+// block since it was opened. A state sync or a restore has then replaced the purged store with an older state,
+// and the record would hide the takedowns that follow height.
+func removeLaterPurgeRecord(paths checkpoint.Paths, height uint64) error {
+	// purgeTakedowns reports and ignores an unusable record.
+	if record, _ := loadPurgeRecord(paths.Purged); record.Height <= height {
+		return nil
+	}
+	if err := os.Remove(paths.Purged); err != nil {
+		return err
+	}
+	return checkpoint.SyncDirectory(paths.Data)
 }
 
 // loadPurgeRecord returns the zero record if the file is missing or unusable.

@@ -37,3 +37,29 @@ func TestPurgeCoversEveryTreeThatHeldAReference(t *testing.T) {
 		t.Errorf("the trees to purge are %v with error %v, expected all of %v, which are at least 4", trees, err, holders)
 	}
 }
+
+func TestPurgeCoversACollectionThatLosesItsOwnerFieldDuringADeletion(t *testing.T) {
+	for _, isIndexed := range []bool{false, true} {
+		f := newReviewsFixture(t, "author", isIndexed, 1200)
+		f.expectStatus(write.Applied, "admin", newDeleteAccount("ann"))
+		for f.countLeaves("reviews") == 1200 {
+			f.executeBlock()
+		}
+		if f.setOwnerField(""); f.isDeletionDone("ann") {
+			t.Fatal("the deletion ended before the schema change")
+		}
+		f.finishJobs()
+		if trees, err := state.ListTreesToPurge(f.store.Latest(), 0); err != nil || !slices.Contains(trees, "reviews") {
+			t.Errorf("with isIndexed %v, the trees to purge are %v (%v), expected reviews among them", isIndexed, trees, err)
+		}
+	}
+}
+
+func TestPurgeCoversThePositionsOfJobs(t *testing.T) {
+	f := newReviewsFixture(t, "author", false, 1200)
+	f.expectStatus(write.Applied, "admin", newDeleteAccount("ann"))
+	f.finishJobs()
+	if trees, err := state.ListTreesToPurge(f.store.Latest(), 0); err != nil || !slices.Contains(trees, state.JobsTree) {
+		t.Errorf("the trees to purge are %v (%v), expected %s, whose scan positions are primary keys", trees, err, state.JobsTree)
+	}
+}

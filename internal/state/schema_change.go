@@ -56,8 +56,21 @@ func (e *execution) changeSchema(operation *write.Operation) *rejection {
 	if err != nil {
 		return &rejection{write.InvalidSchema, err}
 	}
+	if e.rules >= RulesVersion3 {
+		e.recordRemovedOwnerFields(next.Active)
+	}
 	e.setCatalog(next)
 	return nil
+}
+
+// recordRemovedOwnerFields has the replicas purge each collection that loses its owner field in next. A running
+// deletion may have removed documents from it, and finishAccountDeletion will skip it.
+func (e *execution) recordRemovedOwnerFields(next *schema.Schema) {
+	for _, c := range e.collections {
+		if successor, err := next.FindCollection(c.Name); err == nil && c.OwnerField != nil && successor.OwnerField == nil {
+			e.recordTakedown(c)
+		}
+	}
 }
 
 // setCatalog makes next the catalog after the block, and gives the schema job its scan.

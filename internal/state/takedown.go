@@ -80,7 +80,8 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 		if height, _ := binary.Uvarint(value.GetPart(0).Data); height <= afterHeight {
 			continue
 		}
-		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree())
+		// The position of a job's scan is a key of c.
+		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree(), JobsTree)
 		for _, pin := range c.Pins {
 			trees = append(trees, pin.ReverseTree)
 		}

@@ -85,3 +85,21 @@ func TestTakedownErasesBytesFromEveryReplica(t *testing.T) {
 	f.requireRejection("key_deleted", author, social.PutProfile("ann", "", ""))
 	f.checkReplica(2)
 }
+
+// A state sync or a restore can install a state below the height of the last purge.
+func TestPurgeRecordAboveTheStateHidesNoTakedown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{
+		CheckpointInterval: config.Duration(300 * time.Millisecond), PurgeInterval: config.Duration(time.Second),
+	}})
+	text, paths := rand.Text(), checkpoint.GetPaths(f.Replicas[0].Directory)
+	f.mustWrite(f.admin, social.PutPost(social.Draft{ID: "p", Owner: "admin", Topic: "t", Text: text}))
+	f.waitForFiles(paths.State, text, true)
+	f.Replicas[0].Kill()
+	if err := os.WriteFile(paths.Purged, []byte(`{"version": 1, "height": 1000000}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	clustertest.StartAll(t, f.Cluster)
+	f.mustWrite(f.admin, proofjoin.Takedown("posts", proofjoin.Fields{"id": "p"}))
+	f.waitForFiles(paths.State, text, false)
+}
