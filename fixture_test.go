@@ -38,12 +38,13 @@ type fakeCluster struct {
 	t        *testing.T
 	admin    *proofjoin.Key
 	manifest *manifest.Manifest
-	machine  *state.Machine
 	isHalted atomic.Bool
 	// timestampOffset is the error of the leader's clock, in nanoseconds.
 	timestampOffset atomic.Int64
 	// mutex guards the remaining fields.
 	mutex       sync.Mutex
+	machine     *state.Machine
+	stores      []*store.Store
 	voters      *certificatetest.Voters
 	nextVoters  *certificatetest.Voters
 	transitions [][]byte
@@ -84,17 +85,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 		interceptors: map[string]interceptor{}, requestCounts: map[string]int{},
 	}
 	c.manifest = manifest.New(certificate.ClusterID{7}, c.voters.Set, []string{"http://r0", "http://r1", "http://r2", "http://r3"})
-	store, err := store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 16 << 20})
-	requireSuccess(t, err)
-	social, err := schema.Parse([]byte(socialschema.JSON))
-	requireSuccess(t, err)
-	genesis, account := store.NewBatch(), write.NewAdminAccount(c.admin.PublicKey()).Encode(social)
-	genesis.Tree(schema.Tree, trie.Plain).Put([]byte(schema.TreeKey), trie.NewValue(social.JSON))
-	genesis.Tree(social.Accounts.Primary().Tree, social.Accounts.Primary().Kind).Put(account.Key, trie.NewValue(account.Body))
-	_, err = genesis.Commit()
-	requireSuccess(t, err)
-	c.machine, err = state.NewMachine(store, state.Options{})
-	requireSuccess(t, err)
+	c.restoreGenesis()
 	c.produceBlock()
 	var producer sync.WaitGroup
 	producer.Go(func() {
@@ -106,9 +97,30 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 	})
 	t.Cleanup(func() {
 		producer.Wait()
-		requireSuccess(t, store.Close())
+		for _, store := range c.stores {
+			requireSuccess(t, store.Close())
+		}
 	})
 	return c
+}
+
+// restoreGenesis makes the next block execute on the genesis state, as the restore of a backup of it does.
+func (c *fakeCluster) restoreGenesis() {
+	t := c.t
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	store, err := store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 16 << 20})
+	requireSuccess(t, err)
+	social, err := schema.Parse([]byte(socialschema.JSON))
+	requireSuccess(t, err)
+	genesis, account := store.NewBatch(), write.NewAdminAccount(c.admin.PublicKey()).Encode(social)
+	genesis.Tree(schema.Tree, trie.Plain).Put([]byte(schema.TreeKey), trie.NewValue(social.JSON))
+	genesis.Tree(social.Accounts.Primary().Tree, social.Accounts.Primary().Kind).Put(account.Key, trie.NewValue(account.Body))
+	_, err = genesis.Commit()
+	requireSuccess(t, err)
+	c.machine, err = state.NewMachine(store, state.Options{})
+	requireSuccess(t, err)
+	c.stores = append(c.stores, store)
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

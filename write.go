@@ -103,6 +103,10 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 	if err := s.checkSchemaChange(ctx, operations); err != nil {
 		return nil, err
 	}
+	// An idle client reads the schema to confirm the time, and must encode by that schema.
+	if _, err := s.client.chooseExpiry(ctx); err != nil {
+		return nil, err
+	}
 	unsigned := write.Write{Account: key.Account}
 	_, _ = rand.Read(unsigned.ID[:]) // It never returns an error.
 	err := s.client.useSchema(ctx, s.newReadScope(), func(current *schema.Schema) (err error) {

@@ -110,6 +110,10 @@ export class QueryReader {
     }
   }
 
+  get hasSchema(): boolean {
+    return this.cached !== undefined;
+  }
+
   async runQuery<Page>(scope: ReadScope, query: Query<Page>, deadline: Deadline): Promise<QueryResult<Page>> {
     return (await this.proveAnswer(scope, query, deadline)).result;
   }

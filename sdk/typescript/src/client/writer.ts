@@ -78,19 +78,15 @@ export class SessionWriter {
 
   private async signNext(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
     const { connection, reader } = this.services;
-    const { crypto, time, trust, limits } = connection;
+    const { crypto, trust, limits } = connection;
+    // An idle client reads the schema to confirm the time, and must encode by that schema.
+    if (reader.hasSchema) await this.confirmTime(deadline);
     const encoded = await reader.useSchema({ ...scope, isForWrite: true }, deadline, (schema) =>
       encodeOperations(schema, operations, crypto.sha256),
     );
     const targets = encoded.targets.map((target) => hashTarget(target, crypto.sha256));
     for (;;) {
-      checkUnexpired(deadline);
-      const now = time.estimateTime();
-      // A write that a fast clock dates could otherwise be withheld, and executed much later.
-      if (now - time.newestTimestamp > CONFIRMATION_AGE_MICROSECONDS) {
-        await reader.readSchema({ session: { height: 0 }, maxAgeMs: DEFAULT_MAX_AGE_MS, isForWrite: true }, deadline);
-        continue;
-      }
+      const now = await this.confirmTime(deadline);
       const superseded = this.findPredecessors(targets);
       const blocker = superseded.find(({ account }) => account !== key.account) ?? superseded[MAX_SUPERSEDED_COUNT];
       if (blocker) {
@@ -104,6 +100,17 @@ export class SessionWriter {
       const { writeId, contentHash } = signed;
       this.state.unresolved.set(writeId, { writeId, account: key.account, expiry, contentHash, targets });
       return signed;
+    }
+  }
+
+  /** Returns an estimate of cluster time that a recent root confirms. A write that a fast clock dates could be executed much later. */
+  private async confirmTime(deadline: Deadline): Promise<number> {
+    const { connection, reader } = this.services;
+    for (;;) {
+      checkUnexpired(deadline);
+      const now = connection.time.estimateTime();
+      if (now - connection.time.newestTimestamp <= CONFIRMATION_AGE_MICROSECONDS) return now;
+      await reader.readSchema({ session: { height: 0 }, maxAgeMs: DEFAULT_MAX_AGE_MS, isForWrite: true }, deadline);
     }
   }
 
