@@ -90,11 +90,8 @@ func testHTTP(t *testing.T, settings config.Settings, tlsConfig *tls.Config) {
 	feed := newFeedRequest(t, dataSchema)
 	request, body := encodeQuery(feed, ""), string(feed.Append(nil))
 	const ready = "GET /ready HTTP/1.1\r\nHost: test\r\n\r\n"
-	// The first block with a payload, such as a nonce, stores the rules version. The state does not change
-	// after that, so every answer to request has this proof.
-	first, nonce := connect(t, address, tlsConfig), new(api.NonceRequest).Append(nil)
-	first.send(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", api.NoncePath, len(nonce), nonce))
-	first.requireResponse(http.MethodPost, http.StatusOK)
+	// The state does not change, so every answer to request has this proof.
+	first := connect(t, address, tlsConfig)
 	first.send(request)
 	expected := first.requireProof()
 
