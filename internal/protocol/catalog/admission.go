@@ -30,13 +30,13 @@ func checkUniquenessContinues(current, next *Catalog) error {
 		if previous == nil {
 			continue
 		}
-		remainsEnforced := func(constraint *schema.Index) bool {
-			return slices.ContainsFunc(findCollection(next.Active, declared.Name).Indexes, func(index *schema.Index) bool {
-				// A check that finds duplicates removes the constraint.
-				return isEnforced(index) && !next.hasTask(CheckUnique, declared.Name, index.Name) && containsFields(constraint, index)
-			})
-		}
 		for _, stored := range previous.Indexes {
+			remainsEnforced := func(constraint *schema.Index) bool {
+				return slices.ContainsFunc(findCollection(next.Active, declared.Name).Indexes, func(index *schema.Index) bool {
+					// A check that finds duplicates removes the constraint, so an unchecked index replaces no other.
+					return isEnforced(index) && (index.Name == stored.Name || !next.hasTask(CheckUnique, declared.Name, index.Name)) && containsFields(constraint, index)
+				})
+			}
 			for _, index := range declared.Indexes {
 				if isEnforced(stored) && index.Unique &&
 					(containsFields(index, stored) && !remainsEnforced(index) || containsFields(stored, index) && !remainsEnforced(stored)) {

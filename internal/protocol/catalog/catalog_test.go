@@ -239,3 +239,17 @@ func TestUniqueIndexIsNotDroppedForOneThatIsUnchecked(t *testing.T) {
 		t.Errorf("error is %v, expected a refusal", err)
 	}
 }
+
+func TestChangeCanKeepAnIndexWhoseUniqueCheckRuns(t *testing.T) {
+	const byScore, uniqueByScore = `{"name": "by_score", "fields": ["score"]}`, `{"name": "by_score", "fields": ["score"], "unique": true}`
+	checking := must(must(catalog.New(editSample(t))).Change(editSample(t, byScore, uniqueByScore)))
+	for _, indexes := range []string{uniqueByScore, uniqueByScore + `, {"name": "u", "fields": ["score", "time"], "unique": true}`} {
+		if _, err := checking.Change(editSample(t, byScore, indexes)); err != nil {
+			t.Errorf("indexes %s: %v", indexes, err)
+		}
+	}
+	_, err := checking.Change(editSample(t, byScore, `{"name": "by_score", "fields": ["score", "time"], "unique": true}`))
+	if !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), "would accept duplicates") {
+		t.Errorf("error of a rebuild is %v, expected a refusal", err)
+	}
+}
