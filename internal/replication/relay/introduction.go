@@ -6,7 +6,10 @@ import (
 )
 
 const (
-	maxIntroductionBytes = 16 << 20
+	// An introduction may have maxIntroductionBytes, or introductionBytesPerPeer for each peer if that is more.
+	// The latter holds a voter's key in each of the epochs that a cluster can have.
+	maxIntroductionBytes     = 16 << 20
+	introductionBytesPerPeer = 256 << 10
 	// introductionInterval separates the exchanges that a replica accepts, because anyone can request one.
 	introductionInterval = time.Second
 )
@@ -66,7 +69,10 @@ func (t *transport) receiveIntroduction(c *connection, sent *hello, isFromPeer b
 	if !sent.needsIntroduction {
 		return nil
 	}
-	data, err := c.readFrame(maxIntroductionBytes)
+	t.mutex.Lock()
+	maxBytes := min(max(maxIntroductionBytes, introductionBytesPerPeer*len(t.peers)), MaxMessageBytes)
+	t.mutex.Unlock()
+	data, err := c.readFrame(uint32(maxBytes))
 	if len(data) > 0 && err == nil {
 		t.config.Introducer.ReceiveIntroduction(data, isFromPeer)
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -25,6 +27,31 @@ func checkDocumentSize(recorded []membership.Change, change membership.Change) e
 	if len(document) > maxBytes {
 		return fmt.Errorf("the cluster's list of %d membership changes would have %d bytes with this one, expected at most %d; "+
 			"to continue, make a new cluster with `cluster init --backup`", len(recorded), len(document), maxBytes)
+	}
+	return nil
+}
+
+const (
+	// maxChainBytes leaves a quarter of the first message of a state sync or a backup for the state's manifest.
+	maxChainBytes = relay.MaxMessageBytes / 4 * 3
+	// reservedChainBytes is to the chain what reservedDocumentBytes is to the document.
+	reservedChainBytes = maxChainBytes / 8
+)
+
+// checkChainSize fails if the chain of transitions, which lists the voters of every epoch, has no space for change after those of roster.
+func checkChainSize(roster membership.Roster, change membership.Change) error {
+	roster.Changes = append(slices.Clip(roster.Changes), change)
+	ends, chainBytes, maxBytes := roster.ListEpochEnds(), 0, maxChainBytes
+	for _, end := range ends {
+		transition := certificate.Transition{Certificate: &certificate.Certificate{}, Signers: end.Next.ListSigners()}
+		chainBytes += len(transition.Append(nil))
+	}
+	if change.Member.Role == membership.NonVoter {
+		maxBytes -= reservedChainBytes
+	}
+	if chainBytes > maxBytes {
+		return fmt.Errorf("the voters of the cluster's %d epochs would take %d bytes of each state sync and backup, expected at most %d; "+
+			"to continue, make a new cluster with `cluster init --backup`", len(ends)+1, chainBytes, maxBytes)
 	}
 	return nil
 }

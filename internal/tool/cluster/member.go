@@ -253,7 +253,7 @@ func listEndpoints(configuration membership.Configuration) []string {
 // applyChange records change in the replicated state, and waits for a certificate of a block after the
 // one in which it takes effect. The signers of that block have stored the change.
 func (a *Admin) applyChange(ctx context.Context, change membership.Change) error {
-	if err := checkDocumentSize(a.roster.Changes, change); err != nil {
+	if err := cmp.Or(checkDocumentSize(a.roster.Changes, change), checkChainSize(*a.roster, change)); err != nil {
 		return err
 	}
 	request, err := membership.EncodeChanges([]membership.Change{change})
