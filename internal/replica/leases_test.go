@@ -3,6 +3,7 @@ package replica
 import (
 	"io"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -83,4 +84,20 @@ func TestOneClientCannotHoldAllLeases(t *testing.T) {
 	}
 	_, err := syncSource{p.replica, 1}.RetainCheckpoint(t.Context(), height)
 	requireNoError(t, err)
+}
+
+// Reads are anonymous, so only its address identifies a client. This test fails once a third address gets a lease.
+func TestKnownIssueTwoAddressesHoldAllLeases(t *testing.T) {
+	p, publishRoot := newLeasingPipeline(t)
+	takeLease := func(height uint64, host byte) error {
+		publishRoot(height)
+		_, err := p.replica.SelectRoot(&api.RootSelector{Lease: true, MinHeight: height}, netip.AddrFrom4([4]byte{192, 0, 2, host}))
+		return err
+	}
+	for height := uint64(1); height <= maxClientLeaseCount; height++ {
+		requireNoError(t, takeLease(height, byte(1+height%2)))
+	}
+	if err := takeLease(maxClientLeaseCount+1, 3); err == nil || !strings.Contains(err.Error(), "which is their limit") {
+		t.Errorf("error is %v, expected the refusal of the known issue", err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -84,6 +85,30 @@ func TestNonVoterCannotActAsALeader(t *testing.T) {
 		status, err := voter.FetchStatus(t.Context())
 		if requireNoError(t, err); status.Term >= falseTerm {
 			t.Errorf("replica %d has term %d, which the non-voter sent", status.Replica, status.Term)
+		}
+	}
+}
+
+// A non-voter accepts consensus messages from other non-voters, and through them. This test fails once it keeps its term.
+func TestKnownIssueNonVoterActsAsTheLeaderOfAnotherNonVoter(t *testing.T) {
+	t.Parallel()
+	const sender, receiver, falseTerm = 4, 5, 1_000_000
+	f := startFixture(t, cluster.InitOptions{NonVoting: 2})
+	requireNoError(t, f.Replicas[sender].Stop())
+	mock := f.startMockMember(sender, func(relay.Message) {})
+	clustertest.WaitUntil(t, "the other non-voter adopts the false term", func() error {
+		mock.Send(encodeConsensusMessage(receiver, kindHeartbeat, falseTerm))
+		status, err := f.Replicas[receiver].FetchStatus(t.Context())
+		if err == nil && status.Term != falseTerm {
+			return fmt.Errorf("the term is %d", status.Term)
+		}
+		return err
+	})
+	f.requireAcknowledged(0, 1, 2, 3)
+	for _, voter := range f.Replicas[:sender] {
+		status, err := voter.FetchStatus(t.Context())
+		if requireNoError(t, err); status.Term >= falseTerm {
+			t.Errorf("voter %d has term %d, which the non-voter sent", status.Replica, status.Term)
 		}
 	}
 }
