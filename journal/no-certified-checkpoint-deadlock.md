@@ -17,3 +17,7 @@ then make an empty replica sign a false state. A replica that never started lack
 **Tests.** `TestEmptyDiskSyncsBeforeTheFirstCheckpoint` and `TestEmptyDiskSyncsBeforeTheFirstCertificate` in tests/operations, and `TestFetchAcceptsOnlyTheInitialStateOfItsRoster`.
 
 **Cost.** That of the certificate file, and one more field in `members.json`.
+
+**Still open.** A cluster that bbfbd88 has halted in this way, or [during a purge](uncertified-checkpoint-halts-cluster.md), has nothing that verifies a state, so the upgrade alone does not end the halt.
+The only automatic repair is the rejected one above. On both kinds of halted bbfbd88 cluster, copying an intact voter's `data/state` to the empty one made all three serve again.
+`TestKnownIssueUpgradeWithoutACertifiedCheckpointNeedsACopiedState` shows the halt and that repair.
