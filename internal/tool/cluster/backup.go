@@ -75,7 +75,12 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 	if err != nil {
 		return header, err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	temporary, err := createTemporaryDirectory(filepath.Dir(path))
+	if err != nil {
+		return header, err
+	}
+	defer temporary.remove() //nolint:errcheck // The next backup repeats the removal.
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(temporary.getPath()))
 	if err != nil {
 		return header, err
 	}
@@ -96,11 +101,10 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, getBackupHeight(newest))
 	}
 	// The verification is a trial restore.
-	trialDirectory, err := os.MkdirTemp(filepath.Dir(path), ".verify-*")
+	trialDirectory, err := os.MkdirTemp(temporary.getPath(), "verify-")
 	if err != nil {
 		return header, err
 	}
-	defer os.RemoveAll(trialDirectory)
 	if err := reader.Import(ctx, trialDirectory); err != nil {
 		return header, err
 	}

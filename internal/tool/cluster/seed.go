@@ -22,7 +22,7 @@ import (
 type Seed struct {
 	// SchemaJSON is for InitOptions.SchemaJSON, and ListShards for InitOptions.Genesis.
 	SchemaJSON []byte
-	directory  string
+	directory  *temporaryDirectory
 	store      *store.Store
 }
 
@@ -47,7 +47,7 @@ func OpenSeed(ctx context.Context, backupPath, rosterPath string) (_ *Seed, err 
 		return nil, fmt.Errorf("verify %s against %s: %w", backupPath, rosterPath, err)
 	}
 	seed := &Seed{}
-	if seed.directory, err = os.MkdirTemp("", "proofjoin-backup-"); err != nil {
+	if seed.directory, err = createTemporaryDirectory(os.TempDir()); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -55,10 +55,10 @@ func OpenSeed(ctx context.Context, backupPath, rosterPath string) (_ *Seed, err 
 			err = errors.Join(err, seed.Close())
 		}
 	}()
-	if err := reader.Import(ctx, seed.directory); err != nil {
+	if err := reader.Import(ctx, seed.directory.getPath()); err != nil {
 		return nil, fmt.Errorf("%s: %w", backupPath, err)
 	}
-	if seed.store, err = store.Open(seed.directory, store.Options{}); err != nil {
+	if seed.store, err = store.Open(seed.directory.getPath(), store.Options{}); err != nil {
 		return nil, err
 	}
 	current, err := state.LoadCatalog(seed.store.Latest())
@@ -94,5 +94,5 @@ func (s *Seed) Close() (err error) {
 	if s.store != nil {
 		err = s.store.Close()
 	}
-	return errors.Join(err, os.RemoveAll(s.directory))
+	return errors.Join(err, s.directory.remove())
 }
