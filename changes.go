@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/client/failover"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -153,6 +154,9 @@ func (s *Session) readChangeProof(ctx context.Context, request changes.Request) 
 		scope := s.newReadScope()
 		scope.prefersNewest, scope.changes = true, new(request)
 		result, err := s.client.read(ctx, scope, &api.QueryRequest{})
+		if errors.Is(err, failover.ErrUnknownPath) {
+			return nil, fmt.Errorf("%w; replicas of the first version have no change stream, so upgrade the replicas first", err)
+		}
 		if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.TooLarge || request.Limit == 1 {
 			return result, err
 		}

@@ -17,28 +17,32 @@ const maxExportKiB = 128 << 10
 
 func TestExportOfLargeDocumentsStaysWithinItsMemory(t *testing.T) {
 	t.Parallel()
-	if peakKiB := measureExportKiB(t, 0, 1000); peakKiB > maxExportKiB {
+	if peakKiB := measureExportKiB(t, 0, 1000, 1); peakKiB > maxExportKiB {
 		t.Errorf("the export took %d KiB, expected at most %d", peakKiB, maxExportKiB)
 	}
 }
 
 // The pages have grown to 1,000 rows when the large documents start.
-func TestKnownIssueExportOfLargeDocumentsAfterSmallOnes(t *testing.T) {
+func TestExportOfLargeDocumentsAfterSmallOnes(t *testing.T) {
 	t.Parallel()
-	if peakKiB := measureExportKiB(t, 1008, 2000); peakKiB <= maxExportKiB {
-		t.Errorf("the export took %d KiB, so the known issue is fixed; make this a regression test and remove the issue from the README", peakKiB)
+	// A response carries equal bodies only once.
+	for _, distinctCount := range []int{1, 2000} {
+		if peakKiB := measureExportKiB(t, 1008, 2000, distinctCount); peakKiB > maxExportKiB {
+			t.Errorf("the export of %d distinct bodies took %d KiB, expected at most %d", distinctCount, peakKiB, maxExportKiB)
+		}
 	}
 }
 
-// measureExportKiB returns the peak memory of an export of smallCount empty documents, followed by largeCount of 55 KB.
-func measureExportKiB(t *testing.T, smallCount, largeCount int) int {
+// measureExportKiB returns the peak memory of an export of smallCount empty documents, followed by largeCount of 55 KB
+// with distinctCount different bodies.
+func measureExportKiB(t *testing.T, smallCount, largeCount, distinctCount int) int {
 	s := startShell(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{Memory: 1500 << 20}, SchemaJSON: []byte(`{"version": 1, "collections": [
 		{"name": "notes", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "text", "type": "string"}]}]}`)})
 	var input strings.Builder
 	for index := range smallCount + largeCount {
 		text := ""
 		if index >= smallCount {
-			text = strings.Repeat("x", 55_000)
+			text = fmt.Sprint(index%distinctCount) + strings.Repeat("x", 55_000)
 		}
 		fmt.Fprintf(&input, `{"collection":"notes","id":"%05d","text":"%s"}`+"\n", index, text)
 	}

@@ -21,6 +21,9 @@ import (
 // maxPooledBytes limits both the buffers that are reused and what a Content-Length allocates.
 const maxPooledBytes = 1 << 20
 
+// ErrUnknownPath is the cause of a failure with status 404.
+var ErrUnknownPath = errors.New("HTTP status 404")
+
 var responsePool = sync.Pool{New: func() any { return new(Response) }}
 
 // Response is the body of a response with status 200.
@@ -62,7 +65,8 @@ type attempt struct {
 	hasPostponedHedge bool
 	transferredBytes  atomic.Int64
 	// isDeclinable allows the replica to refuse the request as api.Busy.
-	isDeclinable bool
+	isDeclinable     bool
+	maxResponseBytes int64
 }
 
 func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path string, route uint32, body []byte) {
@@ -99,9 +103,11 @@ func (a *attempt) exchange(transport http.RoundTripper, request *http.Request) (
 	defer reply.Body.Close()
 	response := responsePool.Get().(*Response)
 	response.body.Grow(int(min(max(reply.ContentLength, 0), maxPooledBytes)) + bytes.MinRead)
-	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, a}, api.MaxResponseBytes+1))
+	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, a}, a.maxResponseBytes+1))
 	if err == nil && length > api.MaxResponseBytes {
 		err = fmt.Errorf("response exceeds %d bytes", api.MaxResponseBytes)
+	} else if err == nil && length > a.maxResponseBytes {
+		err = ErrResponseLimit
 	}
 	if err == nil && reply.StatusCode == http.StatusOK {
 		return response, nil
@@ -113,6 +119,8 @@ func (a *attempt) exchange(transport http.RoundTripper, request *http.Request) (
 		return nil, &Failure{Kind: Unreachable, Err: err}
 	case refusal.Decode(response.Body()) == nil:
 		return nil, &Failure{Kind: classifyRefusal(refusal.Code), Err: &refusal}
+	case reply.StatusCode == http.StatusNotFound:
+		return nil, &Failure{Kind: Unreachable, Err: ErrUnknownPath}
 	case reply.StatusCode == http.StatusTooManyRequests:
 		return nil, &Failure{Kind: Overloaded, Err: fmt.Errorf("HTTP status %d", reply.StatusCode)}
 	default:

@@ -182,6 +182,7 @@ func (c *call) startAttempt(target *endpoint) {
 	body, verify := c.request.Prepare()
 	ctx, cancel := context.WithCancel(c.pool.ctx)
 	started := &attempt{target: target, verify: verify, start: time.Now(), cancel: cancel, isPending: true, transferDeadline: getTransferDeadline(c.ctx)}
+	started.maxResponseBytes = getResponseLimit(c.ctx)
 	started.isDeclinable = len(c.attempts) == 0 && c.preferred == nil && c.pool.hasAlternative(target)
 	c.attempts, c.tried, c.next = append(c.attempts, started), append(c.tried, target), hedge
 	c.pendingCount, c.successCount = c.pendingCount+1, c.pool.successCount.Load()
@@ -265,6 +266,9 @@ func (c *call) handleFailure(failed *attempt, err error) (time.Duration, error) 
 	var failure *Failure
 	if !errors.As(err, &failure) {
 		return 0, err
+	}
+	if errors.Is(failure.Err, ErrResponseLimit) {
+		return 0, ErrResponseLimit
 	}
 	if c.pool.ctx.Err() != nil {
 		return 0, c.abandon(c.pool.ctx.Err())

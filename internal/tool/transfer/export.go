@@ -2,6 +2,7 @@
 package transfer
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/client/failover"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
@@ -21,7 +23,11 @@ import (
 const (
 	// targetPageBytes is the response size above which an export asks for smaller pages.
 	targetPageBytes = 2 << 20
-	renewalInterval = api.LeaseSeconds * time.Second / 4
+	// maxPageBytes is the response size at which an export stops the download of a page of more than initialPageLimit rows.
+	maxPageBytes = 4 * targetPageBytes
+	// initialPageLimit is the number of rows that fit targetPageBytes at their largest.
+	initialPageLimit = targetPageBytes / schema.MaxBodyBytes
+	renewalInterval  = api.LeaseSeconds * time.Second / 4
 )
 
 // Export writes every document at the height of a leased snapshot to output, system collections
@@ -77,8 +83,16 @@ func renewLease(ctx context.Context, snapshot *proofjoin.Snapshot) {
 
 func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *schema.Collection, selectsDeleted bool, pages chan<- exportedPage) error {
 	scan := proofjoin.From(collection.Name).UseIndex(schema.PrimaryIndexName).Build()
-	for limit, cursor := targetPageBytes/schema.MaxBodyBytes, ""; ; {
-		result, err := snapshot.Query(ctx, scan.WithLimit(limit).WithCursor(cursor))
+	for limit, cursor := initialPageLimit, ""; ; {
+		pageContext := ctx
+		if limit > initialPageLimit {
+			pageContext = failover.WithResponseLimit(ctx, maxPageBytes)
+		}
+		result, err := snapshot.Query(pageContext, scan.WithLimit(limit).WithCursor(cursor))
+		if errors.Is(err, failover.ErrResponseLimit) {
+			limit = initialPageLimit
+			continue
+		}
 		if errors.Is(err, proofjoin.ErrInvalidRequest) && limit > 1 {
 			// The page exceeds the replica's limit on a response.
 			limit = (limit + 3) / 4
@@ -101,9 +115,10 @@ func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *s
 }
 
 func writePages(output io.Writer, current *schema.Schema, pages <-chan exportedPage, onPage func(documentCount int)) (err error) {
-	var lines []byte
+	// A response carries equal bodies once, so its size does not bound that of its lines.
+	buffered := bufio.NewWriterSize(output, targetPageBytes)
+	var line []byte
 	for page := range pages {
-		lines = lines[:0]
 		documentCount := 0
 		for row := range page.result.Page().All() {
 			// A schema change deletes the tombstones of a dropped collection in steps.
@@ -115,12 +130,15 @@ func writePages(output io.Writer, current *schema.Schema, pages <-chan exportedP
 			if isDeletedAccount(page.collection, row.Body()) != page.selectsDeleted {
 				continue
 			}
-			if lines, err = jsonl.AppendLine(lines, page.collection, row.Fields()); err != nil {
+			if line, err = jsonl.AppendLine(line[:0], page.collection, row.Fields()); err != nil {
+				return err
+			}
+			if _, err := buffered.Write(line); err != nil {
 				return err
 			}
 			documentCount++
 		}
-		if _, err := output.Write(lines); err != nil {
+		if err := buffered.Flush(); err != nil {
 			return err
 		}
 		onPage(documentCount)
