@@ -24,7 +24,8 @@ type Info struct {
 	// The root has aged since by however long the process has waited for a processor.
 	CheckTime time.Time
 	// RequestBytes and ResponseBytes are the sizes of the HTTP bodies, and DocumentBytes is that of the
-	// distinct documents in the answer. ProofBytes is ResponseBytes minus the documents that it carried.
+	// distinct documents in the answer. ProofBytes is ResponseBytes minus the documents that it carried, and at
+	// least 0, because a response carries equal bodies and common prefixes of keys only once.
 	RequestBytes, ResponseBytes, DocumentBytes, ProofBytes int
 	// IsDelta means that the response left out what the client held from an earlier one.
 	IsDelta bool
@@ -118,7 +119,7 @@ func (r *Result) execute(plans *query.Cache, request *api.QueryRequest) error {
 		return err
 	}
 	r.DocumentBytes = r.answer.CountDocumentBytes()
-	if r.ProofBytes = r.ResponseBytes - r.DocumentBytes; r.IsDelta {
+	if r.ProofBytes = max(r.ResponseBytes-r.DocumentBytes, 0); r.IsDelta {
 		r.ProofBytes = r.ResponseBytes - min(r.DocumentBytes, r.workspace.proof.CountRevealedBytes())
 	}
 	return nil
