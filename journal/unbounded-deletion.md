@@ -9,7 +9,7 @@ account could prepare such a deletion, and a block that exhausts a replica's mem
 always has a bounded remedy. The job that follows an upgrade rewrites the old array entries. A schema above the bound needs a lower `pin_limit`, and the old pins stop
 being maintained in the block after that change. Schemas and data of later versions cannot reach the limit.
 
-**Cost.** Until then, that document cannot be removed, and if it belongs to a deleted account, the deletions of the accounts behind it wait too. No message names that cause.
+**Cost.** Until then, that document cannot be removed, and if it belongs to a deleted account, [that deletion waits](blocked-deletion-stopped-the-others.md).
 One item of the migration job or of a schema change still has no limit; no ordinary write starts those.
 
 **Test.** `TestDeletionAboveTheLimitWaitsForASchemaChange`.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -138,6 +139,10 @@ func newAccountDeleteCommand() *cobra.Command {
 				return err
 			}
 			return write.runSession(func(_ *proofjoin.Client, session *proofjoin.Session) error {
+				notice := time.AfterFunc(5*time.Second, func() {
+					command.PrintErrln("waiting for the deletion; `proofjoin status` shows whether it is blocked")
+				})
+				defer notice.Stop()
 				height, err := session.DeleteAccount(command.Context(), key, arguments[0])
 				if err != nil {
 					return err

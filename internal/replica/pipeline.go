@@ -201,6 +201,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	r.blockSizer.addBlock(block.content.Writes, effects)
 	r.jobPacer.addBlock(time.Now(), block.Timestamp, block.content.StepDivisor, effects.HasJobs)
+	r.deletions.addBlock(r.logger, block.Height, effects)
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.queue.AddDeferred(time.Now(), effects.Deferred)
 	}

@@ -77,6 +77,7 @@ type Replica struct {
 	queue       *flow.Queue
 	blockSizer  blockSizer
 	jobPacer    jobPacer
+	deletions   deletionMonitor
 	nonceRoots  pendingNonceRoots
 	leaderReads leaderReadLimit
 	nonces      nonceBatcher

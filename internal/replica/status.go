@@ -107,7 +107,7 @@ func (r *Replica) addConsensusStatus(status *api.Status, node consensus.Status) 
 	if node.HasLeader {
 		status.Leader = &node.Leader
 	}
-	for _, reason := range []string{node.WaitReason, node.ClockFault, node.LostVoterWarning} {
+	for _, reason := range []string{node.WaitReason, node.ClockFault, node.LostVoterWarning, r.deletions.getWarning()} {
 		if reason != "" {
 			status.Reason = strings.TrimPrefix(status.Reason+"; "+reason, "; ")
 		}

@@ -95,7 +95,7 @@ func (e *execution) continueAccountJob(j *job) {
 		nextKey := e.scanItems(j, index.Tree, getOwnerRange(index, owner), func(key []byte, _ trie.Value) {
 			documents = append(documents, e.requireDocument(c, index.AppendPrimaryKey(nil, key)))
 		})
-		if e.deleteDocuments(documents); nextKey != nil {
+		if e.deleteDocuments(documents); nextKey != nil || e.defersDeletion && len(documents) > 0 {
 			e.queueAccountJob(owner)
 			return
 		}
@@ -128,11 +128,13 @@ func (e *execution) deleteIfOwnerIsDeleted(c *collection, documents []*document)
 	}
 }
 
-// deleteDocuments reads documents, which are required, and deletes them.
+// deleteDocuments reads documents, which are required, and deletes them, unless the step defers that.
 func (e *execution) deleteDocuments(documents []*document) {
-	if len(documents) == 0 || !e.loadRequired() {
+	if len(documents) == 0 || !e.loadRequired() || e.defersDeletion {
 		return
 	}
+	last := documents[len(documents)-1]
+	e.lastDeletion = &OwnedDocument{last.collection.Name, string(last.collection.ReadValue(last.collection.OwnerField, last.key, last.current.body))}
 	for _, d := range documents {
 		if d.collection.Tombstones {
 			e.requestTombstone(d)

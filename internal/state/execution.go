@@ -24,6 +24,8 @@ type execution struct {
 	// scan is the position of the schema job before the group. Only a step of that job sets nextScan.
 	scan     scanPosition
 	nextScan *scanPosition
+	// lastDeletion is the last document of a deleted account that a step has started to delete, or nil.
+	lastDeletion *OwnedDocument
 
 	// usage caches the operation counts of limited accounts in the current window.
 	usage map[string]int

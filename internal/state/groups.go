@@ -55,6 +55,8 @@ type group struct {
 	itemLimit, stepDivisor int
 	// skipsStep makes a group of the schema job only read its position.
 	skipsStep bool
+	// defersDeletion makes a step leave the document of its single item to a later step.
+	defersDeletion bool
 }
 
 func (b *blockExecution) getMaxGroupBytes() int {

@@ -130,15 +130,16 @@ func (b *blockExecution) runStep(kind jobKind) error {
 			b.machine.release(prepared)
 			return nil
 		}
-		itemLimit := prepared.itemLimit
+		itemLimit, lastDeletion := prepared.itemLimit, prepared.lastDeletion
 		if err := b.submitGroup(prepared); !errors.Is(err, errWorkLimit) {
 			return err
 		}
-		if step.itemLimit == 1 && kind == schemaJob {
-			return b.skipJobs()
-		}
 		if step.itemLimit == 1 {
-			return nil
+			if b.effects.BlockedDeletion = lastDeletion; kind == schemaJob {
+				return b.skipJobs()
+			}
+			step.defersDeletion = true
+			return b.executeWithoutLimit(step)
 		}
 		if step.itemLimit = max(itemLimit/jobWorkFactor, 1); step.itemLimit == 1 {
 			step.maxWorkBytes = maxItemBytes

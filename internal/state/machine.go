@@ -61,7 +61,12 @@ type Effects struct {
 	WorkBytes int
 	// HasJobs is true if a job remains. It may also be true until a Machine has run its first step.
 	HasJobs bool
+	// BlockedDeletion, unless nil, is a document that a step could not delete within MaxDeletionBytes.
+	BlockedDeletion *OwnedDocument
 }
+
+// OwnedDocument identifies a document of a deleted account, without its key.
+type OwnedDocument struct{ Collection, Owner string }
 
 // Outcome is what became of one write of a block.
 type Outcome struct {

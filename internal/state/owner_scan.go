@@ -97,7 +97,10 @@ func (e *execution) scanOwners(j *job, c *collection, startKey []byte) (nextKey 
 	nextKey = e.scanItems(j, c.Primary().Tree, trie.Range{Start: startKey}, func(key []byte, value trie.Value) {
 		owner := c.ReadValue(c.OwnerField, key, value.GetPart(schema.BodyPart).Data)
 		if len(owner) <= write.MaxOwnerBytes && e.readLeaf(deletionsTree, getDeletionKey(j.name, string(owner))) != nil {
-			documents = append(documents, e.requireDocument(c, key))
+			if documents = append(documents, e.requireDocument(c, key)); e.defersDeletion {
+				// Only a later pass can finish this account.
+				e.writeLeaf(deletionsTree, getDeletionKey(j.name, string(owner)), schema.AppendCount(nil, e.height+1))
+			}
 		}
 	})
 	e.deleteDocuments(documents)

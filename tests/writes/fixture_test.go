@@ -2,7 +2,6 @@
 package writes
 
 import (
-	"bytes"
 	"errors"
 	"os/exec"
 	"testing"
@@ -61,7 +60,7 @@ func (f *fixture) createAccount(creator *proofjoin.Key, owner string, roles ...s
 func (f *fixture) checkReplica(index int) {
 	f.t.Helper()
 	requireNoError(f.t, f.Replicas[index].Stop())
-	if output, err := exec.Command(clustertest.GetExecutable(f.t), "check", "--dir", f.Replicas[index].Directory).CombinedOutput(); err != nil || bytes.Contains(output, []byte(cluster.DeletedOwnerText)) {
+	if output, err := exec.Command(clustertest.GetExecutable(f.t), "check", "--dir", f.Replicas[index].Directory).CombinedOutput(); err != nil || cluster.HasWarnings(string(output)) {
 		f.t.Fatalf("check of replica %d: %v\n%s", index, err, output)
 	}
 }

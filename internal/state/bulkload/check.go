@@ -23,7 +23,7 @@ type TreeSource interface {
 
 // Check derives every index, embedded value and pin from the bodies in the primary indexes of
 // source, compares them with the stored entries, and returns the number of documents. Like Load, it
-// fails for a document that has a tombstone or a future block time. It keeps temporary files in
+// looks for documents that have a tombstone or a future block time. It keeps temporary files in
 // temporaryDirectory. During a schema change, it checks what the public schema describes.
 func Check(ctx context.Context, temporaryDirectory string, current *catalog.Catalog, source TreeSource, options Options) (int64, error) {
 	options.stored = source

@@ -63,6 +63,8 @@ type derivation struct {
 	// stored is the state that Check compares with, or nil.
 	stored         TreeSource
 	onDeletedOwner func(owner string)
+	onViolation    func(error)
+	violationMutex sync.Mutex
 
 	documentCount atomic.Int64
 	onProgress    func(Progress)
@@ -77,7 +79,8 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	defer cancel(nil)
 	d := &derivation{
 		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, stored: options.stored, onProgress: options.OnProgress, onDeletedOwner: options.OnDeletedOwner,
-		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)), passSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		onViolation: options.OnViolation,
+		pool:        extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)), passSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	for _, collection := range dataSchema.Collections {
 		t := &table{Collection: collection, documents: d.pool.NewSorter(), embedded: d.pool.NewSorter(), pins: d.pool.NewSorter(), pinTiers: d.pool.NewSorter()}
@@ -174,11 +177,11 @@ func (d *derivation) readShard(shardIndex int, shard Shard) error {
 		if values, err = collection.Split(values, document.Key, document.Body); err == nil {
 			err = collection.CheckValues(values)
 		}
-		if err == nil {
-			err = d.checkBlockTime(collection, values)
-		}
 		if err != nil {
 			return fmt.Errorf("document with key %q of collection %q: %w", document.Key, collection.Name, err)
+		}
+		if err := d.checkBlockTime(collection, document.Key, values); err != nil {
+			return err
 		}
 		key, sequence = binary.BigEndian.AppendUint64(append(key[:0], document.Key...), sequence), sequence+1
 		writer.AddTo(collection.Number, key, document.Body)

@@ -10,20 +10,31 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
-// The errors for documents that are valid one by one, but that no sequence of writes may produce.
+// The errors for documents that are valid one by one, but that only an import of rules version 1 could store.
 var (
 	ErrFutureBlockTime = errors.New("a document is dated in the future, so polling would miss the documents written until then")
 	ErrDeletedDocument = errors.New("a document has a tombstone")
 )
 
 // checkBlockTime checks the values of a valid document against Options.Now.
-func (d *derivation) checkBlockTime(collection *schema.Collection, values []schema.Value) error {
+func (d *derivation) checkBlockTime(collection *schema.Collection, key []byte, values []schema.Value) error {
 	field := collection.BlockTimeField
 	if field == nil || d.now.IsZero() || values[field.Number].Int() <= d.now.UnixMicro() {
 		return nil
 	}
-	return fmt.Errorf("%w: field %q is %s, expected at most %s", ErrFutureBlockTime, field.Name,
-		time.UnixMicro(values[field.Number].Int()).UTC().Format(time.RFC3339Nano), d.now.UTC().Format(time.RFC3339))
+	return d.reportViolation(fmt.Errorf("%w: field %q of key %q of collection %q is %s, expected at most %s", ErrFutureBlockTime, field.Name, key, collection.Name,
+		time.UnixMicro(values[field.Number].Int()).UTC().Format(time.RFC3339Nano), d.now.UTC().Format(time.RFC3339)))
+}
+
+// reportViolation returns violation, unless Options.OnViolation takes it.
+func (d *derivation) reportViolation(violation error) error {
+	if d.onViolation == nil {
+		return violation
+	}
+	d.violationMutex.Lock()
+	defer d.violationMutex.Unlock()
+	d.onViolation(violation)
+	return nil
 }
 
 // checkTombstones checks that no document of t has a tombstone. A tombstone holds only the hash of a
@@ -45,7 +56,7 @@ func (d *derivation) checkTombstones(t *table) error {
 	writer.Close()
 	err := visitSorted(keys)(func(tombstoneKey, key []byte) error {
 		if tombstones.skipTo(tombstoneKey) {
-			return fmt.Errorf("%w: key %q of collection %q was permanently deleted, but its document exists", ErrDeletedDocument, key, t.Name)
+			return d.reportViolation(fmt.Errorf("%w: key %q of collection %q was permanently deleted, but its document exists", ErrDeletedDocument, key, t.Name))
 		}
 		return nil
 	})

@@ -41,6 +41,9 @@ type Options struct {
 	// OnDeletedOwner, if not nil, receives each account whose deletion is done and that owns a document, as after a
 	// change of an owner field. Load stores that deletion as running.
 	OnDeletedOwner func(owner string)
+	// OnViolation, if not nil, receives each ErrFutureBlockTime and ErrDeletedDocument, which then is no failure.
+	// Imports of rules version 1 could store such documents. It is called from one goroutine at a time.
+	OnViolation func(error)
 	// SortBufferBytes is the size of one sort buffer, of which each core uses about three.
 	// 0 selects 16 MiB.
 	SortBufferBytes int

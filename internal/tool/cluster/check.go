@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -17,6 +18,22 @@ import (
 
 // DeletedOwnerText is in the line by which Check reports an account whose deletion is done and that has documents.
 const DeletedOwnerText = "documents remain of the deleted account"
+
+// violationText is in the line by which Check reports a document that has a tombstone or is dated in the future.
+const violationText = "as after an import by the first version"
+
+// HasWarnings reports whether the output of a successful Check names data that only earlier rules versions can store.
+func HasWarnings(output string) bool {
+	return strings.Contains(output, DeletedOwnerText) || strings.Contains(output, violationText)
+}
+
+func printViolation(output io.Writer, violation error) {
+	repair := "`delete --takedown` removes it"
+	if errors.Is(violation, bulkload.ErrFutureBlockTime) {
+		repair = "an import of the corrected record repairs it"
+	}
+	fmt.Fprintf(output, "documents:    %v, %s; %s\n", violation, violationText, repair)
+}
 
 // Check recomputes every hash and index of a stopped replica's last checkpoint from its stored
 // bytes, and verifies its certificate. directory is that replica's, or a cluster's, of which every
@@ -75,8 +92,13 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	}
 	onProgress, finishProgress := newLoadProgress(progress, "checking")
 	var deletedOwners []string
+	hasViolations := false
 	documentCount, err := bulkload.Check(ctx, paths.Data, current, view, bulkload.Options{
 		Now: time.Now(), OnProgress: onProgress, OnDeletedOwner: func(owner string) { deletedOwners = append(deletedOwners, owner) },
+		OnViolation: func(violation error) {
+			hasViolations = true
+			printViolation(output, violation)
+		},
 	})
 	finishProgress()
 	if err != nil {
@@ -86,7 +108,9 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	if tasks := current.ListTasks(); len(tasks) > 0 {
 		fmt.Fprintf(output, "schema:       what these tasks of a change have yet to build or remove was not checked: %v\n", tasks)
 	}
-	fmt.Fprintln(output, "documents:    none has a tombstone or is dated in the future")
+	if !hasViolations {
+		fmt.Fprintln(output, "documents:    none has a tombstone or is dated in the future")
+	}
 	for _, owner := range deletedOwners {
 		fmt.Fprintf(output, "accounts:     %s %q, as after a change of owner_field; `account delete` deletes them\n", DeletedOwnerText, owner)
 	}

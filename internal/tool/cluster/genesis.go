@@ -76,9 +76,11 @@ func createGenesisState(ctx context.Context, directories []string, options InitO
 	}
 	start := time.Now()
 	onProgress, finishProgress := newLoadProgress(progress, "loading")
-	result, err = bulkload.Load(ctx, checkpoint.GetPaths(directories[0]).Incoming, dataSchema, shards, bulkload.Options{
-		Metadata: (&checkpoint.Metadata{Position: position}).Encode(), StartsChangeStream: true, Now: start, OnProgress: onProgress,
-	})
+	loadOptions := bulkload.Options{Metadata: (&checkpoint.Metadata{Position: position}).Encode(), StartsChangeStream: true, Now: start, OnProgress: onProgress}
+	if options.IsSchemaInUse {
+		loadOptions.OnViolation = func(violation error) { printViolation(progress, violation) }
+	}
+	result, err = bulkload.Load(ctx, checkpoint.GetPaths(directories[0]).Incoming, dataSchema, shards, loadOptions)
 	finishProgress()
 	if err != nil {
 		return result, err

@@ -49,7 +49,7 @@ type InitOptions struct {
 	SkipState bool
 	// SchemaJSON defaults to the bundled social schema.
 	SchemaJSON []byte
-	// IsSchemaInUse means that SchemaJSON is that of another cluster, which may predate the limits of a new schema.
+	// IsSchemaInUse means that SchemaJSON and Genesis are those of another cluster, which may predate the limits of a new schema or import.
 	IsSchemaInUse bool
 	// Genesis, unless nil, returns the initial documents. Init adds the admin's account before them.
 	Genesis func(*schema.Schema, ed25519.PrivateKey) ([]bulkload.Shard, error)

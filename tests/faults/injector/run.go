@@ -133,8 +133,8 @@ func (b *testbed) checkStoredState(ctx context.Context) error {
 			if err := cluster.Check(ctx, process.Directory, &output, io.Discard); err != nil {
 				return fmt.Errorf("check the stored state of replica %d: %w", replica, err)
 			}
-			if strings.Contains(output.String(), cluster.DeletedOwnerText) {
-				return fmt.Errorf("replica %d stores documents of a deleted account:\n%s", replica, &output)
+			if cluster.HasWarnings(output.String()) {
+				return fmt.Errorf("replica %d stores documents that the current rules exclude:\n%s", replica, &output)
 			}
 			return nil
 		})
