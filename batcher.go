@@ -21,7 +21,7 @@ const (
 	// a backlog reaches the leader, which refuses an excess. A queue here would last until the calls time out.
 	maxBatchDelay = 200 * time.Millisecond
 	// A batch is sent as soon as it reaches one of these sizes. With one more write of
-	// write.MaxBytes, it is still within the limits of package api.
+	// write.MaxBytesWithLayouts, it is still within the limits of package api.
 	maxBatchCount = 1024
 	maxBatchBytes = 1 << 20
 )

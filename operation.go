@@ -180,8 +180,8 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 	if err != nil {
 		return encoded, err
 	}
+	var expected schema.Document
 	if encoded.Condition.Kind == write.IfBodyHash {
-		var expected schema.Document
 		fields, _, err := getFields(collection, o.expected)
 		if err == nil {
 			expected, err = collection.Encode(fields)
@@ -207,9 +207,13 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 	default:
 		document.Key, err = collection.EncodeKey(fields)
 	}
+	if err != nil {
+		return encoded, err
+	}
 	encoded.Key, encoded.Body = document.Key, document.Body
 	for _, field := range removed {
 		encoded.Removed.Add(field.Number)
 	}
+	encoded.Layout, err = write.NewLayout(collection, encoded.Removed, document, expected)
 	return encoded, err
 }

@@ -1,10 +1,12 @@
 package proofjoin_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
 const cityField, bioField = `,{"name":"city","type":"string","optional":true}`, `,{"name":"bio","type":"string","optional":true}`
@@ -34,5 +36,58 @@ func TestIdleClientEncodesByTheRestoredSchema(t *testing.T) {
 		_, err := session.Write(t.Context(), cluster.admin, proofjoin.Update("notes", proofjoin.Fields{"id": "a", "city": "Bergen"}))
 		requireSuccess(t, err)
 		requireNote(cluster, proofjoin.Fields{"id": "a", "bio": "Sailor", "city": "Bergen"})
+	})
+}
+
+func TestWriteEncodedByADiscardedSchemaIsRejected(t *testing.T) {
+	for name, operation := range map[string]proofjoin.Operation{
+		"put":       proofjoin.Put("notes", proofjoin.Fields{"id": "a", "city": "Bergen"}),
+		"update":    proofjoin.Update("notes", proofjoin.Fields{"id": "a", "city": "Bergen"}),
+		"removal":   proofjoin.Update("notes", proofjoin.Fields{"id": "a", "city": nil}),
+		"condition": proofjoin.Delete("notes", proofjoin.Fields{"id": "a"}).IfUnchanged(proofjoin.Fields{"id": "a", "city": "Sailor"}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				session := openBeforeRestore(t, cluster)
+				_, err := session.Write(t.Context(), cluster.admin, operation)
+				if rejected, _ := errors.AsType[*proofjoin.RejectedError](err); rejected == nil || rejected.Reason != "invalid_document" {
+					t.Fatalf("error is %v, expected invalid_document", err)
+				}
+				_, err = session.Write(t.Context(), cluster.admin, proofjoin.Update("notes", proofjoin.Fields{"id": "a", "city": "Bergen"}))
+				requireSuccess(t, err)
+				requireNote(cluster, proofjoin.Fields{"id": "a", "bio": "Sailor", "city": "Bergen"})
+			})
+		})
+	}
+}
+
+func TestCachedSchemaOutlastsChangesToUnusedFields(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(declareNotes("", scoreField+cityField))
+		session := cluster.openSession(proofjoin.Options{})
+		for _, change := range []proofjoin.Operation{declareNotes(dropScore, cityField), declareNotes("", bioField+scoreField+cityField)} {
+			_, err := session.FetchSchema(t.Context())
+			requireSuccess(t, err)
+			cluster.apply(change)
+			_, err = session.Write(t.Context(), cluster.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "a", "score": nil, "city": "Oslo"}))
+			requireSuccess(t, err)
+		}
+		requireNote(cluster, proofjoin.Fields{"id": "a", "city": "Oslo"})
+	})
+}
+
+// The released SDKs send operations without a layout. This test fails once replicas no longer misread those.
+func TestKnownIssueWriteWithoutLayoutUsesRestoredFieldNumbers(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(declareNotes("", cityField+bioField))
+		notes, err := cluster.getBlock(0).schema.FindCollection("notes")
+		requireSuccess(t, err)
+		document, err := notes.Encode(proofjoin.Fields{"id": "a", "city": "Bergen"})
+		requireSuccess(t, err)
+		cluster.restoreGenesis()
+		cluster.produceBlock()
+		cluster.apply(declareNotes("", bioField+cityField))
+		cluster.apply(proofjoin.NewEncodedOperation(write.Operation{Kind: write.Put, Collection: "notes", Key: document.Key, Body: document.Body}))
+		requireNote(cluster, proofjoin.Fields{"id": "a", "bio": "Bergen"})
 	})
 }

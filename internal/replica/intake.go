@@ -144,7 +144,7 @@ func (i *intake) decodeChunk(encoded [][]byte, start int, decode func([]byte) er
 }
 
 func refuseMalformedWrite(index int, data []byte, cause error) error {
-	if len(data) > 0 && data[0] != write.Version {
+	if len(data) > 0 && data[0] != write.Version && data[0] != write.LayoutVersion {
 		return api.Refusef(api.UpgradeRequired, "write %d: %v", index, cause)
 	}
 	return api.Refusef(api.BadRequest, "write %d: %v", index, cause)

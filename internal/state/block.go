@@ -85,8 +85,12 @@ func ParseBlock(data []byte) (*Block, error) {
 		reader.ReadInto(block.NonceRoots[index][:])
 	}
 	block.Writes = make([][]byte, reader.ReadCount("number of writes", min(MaxBlockWriteCount, reader.Remaining())))
+	maxWriteBytes := write.MaxBytesWithLayouts
+	if block.Rules < RulesVersion3 {
+		maxWriteBytes = write.MaxBytes
+	}
 	for index := range block.Writes {
-		block.Writes[index] = reader.ReadPrefixed("write", write.MaxBytes)
+		block.Writes[index] = reader.ReadPrefixed("write", maxWriteBytes)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("block: %w", err)

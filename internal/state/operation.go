@@ -29,6 +29,9 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 		_, err := e.schema.FindCollection(operation.Collection)
 		return &rejection{write.UnknownCollection, err}
 	}
+	if !operation.Layout.Matches(c.Collection) {
+		return rejectf(write.InvalidDocument, "the operation was encoded by a schema with other field numbers in %q", c.Name)
+	}
 	values, err := e.splitOperation(c, operation)
 	if err != nil {
 		return &rejection{write.InvalidDocument, err}

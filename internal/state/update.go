@@ -9,6 +9,9 @@ import (
 
 // hasUnknownOperation reports whether signed is malformed under the rules of this block.
 func (e *execution) hasUnknownOperation(signed *write.Signed) bool {
+	if e.rules < RulesVersion3 && signed.GetVersion() != write.Version {
+		return true
+	}
 	return e.rules < RulesVersion2 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind >= write.Update })
 }
 

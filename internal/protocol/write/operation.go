@@ -121,6 +121,8 @@ type Operation struct {
 	Removed   FieldSet
 	Condition Condition
 	Account   *Account
+	// Layout is optional in a document operation, and unused in others.
+	Layout Layout
 }
 
 // ConditionKind is the kind of a Condition.

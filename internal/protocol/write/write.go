@@ -17,14 +17,19 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
-// Version is the first byte of a signed write.
-const Version = 1
+// The first byte of a signed write is LayoutVersion if an operation has a Layout, and otherwise Version.
+const (
+	Version       = 1
+	LayoutVersion = 2
+)
 
 // Limits of a write.
 const (
 	MaxBytes           = 1 << 20
 	MaxOperationCount  = 1000
 	MaxSupersedesCount = 256
+	// MaxBytesWithLayouts replaces MaxBytes in LayoutVersion, so that layouts take no write above its limit.
+	MaxBytesWithLayouts = MaxBytes + MaxOperationCount*(1+maxLayoutBytes)
 	// MaxLifetime is how far a write's expiry may lie ahead of the block that executes it.
 	MaxLifetime = 60 * time.Second
 )
@@ -69,7 +74,8 @@ func Sign(unsigned *Write, clusterID []byte, privateKey ed25519.PrivateKey) (*Si
 	if len(privateKey) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(privateKey), ed25519.PrivateKeySize)
 	}
-	data := codec.AppendPrefixed(append(make([]byte, 0, 256), Version), unsigned.Account)
+	version := unsigned.GetVersion()
+	data := codec.AppendPrefixed(append(make([]byte, 0, 256), version), unsigned.Account)
 	data = append(append(data, privateKey[ed25519.SeedSize:]...), unsigned.ID[:]...)
 	data = binary.BigEndian.AppendUint64(data, uint64(unsigned.Expiry))
 	data = binary.AppendUvarint(data, uint64(len(unsigned.Supersedes)))
@@ -79,6 +85,9 @@ func Sign(unsigned *Write, clusterID []byte, privateKey ed25519.PrivateKey) (*Si
 	data = binary.AppendUvarint(data, uint64(len(unsigned.Operations)))
 	for index := range unsigned.Operations {
 		data = appendOperation(data, &unsigned.Operations[index])
+		if operation := &unsigned.Operations[index]; version == LayoutVersion && operation.Kind.IsDocumentOperation() {
+			data = codec.AppendPrefixed(data, []byte(operation.Layout))
+		}
 	}
 	// Parsing applies the limits, so that they have one implementation.
 	signed, err := Parse(append(data, make([]byte, ed25519.SignatureSize)...))
@@ -93,11 +102,11 @@ func Sign(unsigned *Write, clusterID []byte, privateKey ed25519.PrivateKey) (*Si
 func Parse(data []byte) (*Signed, error) {
 	reader := codec.NewReader(data)
 	signed := readHeader(&reader, data)
-	readOperations(&reader, func(operation Operation) { signed.Operations = append(signed.Operations, operation) })
+	readOperations(&reader, data, func(operation Operation) { signed.Operations = append(signed.Operations, operation) })
 	return finishParsing(&reader, signed)
 }
 
-// ParseHeader is Parse, except that it skips the operations, whose decoded form can be 85 times their size.
+// ParseHeader is Parse, except that it skips the operations, whose decoded form can be 100 times their size.
 // The result has no Operations, and suffices to check the signature and to find the write's result.
 func ParseHeader(data []byte) (*Signed, error) {
 	reader := codec.NewReader(data)
@@ -110,17 +119,20 @@ func ParseHeader(data []byte) (*Signed, error) {
 func Validate(data []byte) error {
 	reader := codec.NewReader(data)
 	readHeader(&reader, data)
-	readOperations(&reader, func(Operation) {})
+	readOperations(&reader, data, func(Operation) {})
 	return readSignature(&reader)
 }
 
 // readHeader reads what precedes the operations in data.
 func readHeader(reader *codec.Reader, data []byte) *Signed {
-	if len(data) > MaxBytes {
-		reader.Failf("it has %d bytes, expected at most %d", len(data), MaxBytes)
+	maxBytes := MaxBytes
+	if version := reader.ReadUint8(); version == LayoutVersion {
+		maxBytes = MaxBytesWithLayouts
+	} else if version != Version {
+		reader.Failf("version is %d, expected %d or %d", version, Version, LayoutVersion)
 	}
-	if version := reader.ReadUint8(); version != Version {
-		reader.Failf("version is %d, expected %d", version, Version)
+	if len(data) > maxBytes {
+		reader.Failf("it has %d bytes, expected at most %d", len(data), maxBytes)
 	}
 	signed := &Signed{Bytes: data}
 	signed.Account = readName(reader, "account", MaxOwnerBytes)
@@ -135,7 +147,9 @@ func readHeader(reader *codec.Reader, data []byte) *Signed {
 	return signed
 }
 
-func readOperations(reader *codec.Reader, visit func(Operation)) {
+// readOperations reads what follows the header in data.
+func readOperations(reader *codec.Reader, data []byte, visit func(Operation)) {
+	isLayoutVersion, isLayoutFound := len(data) > 0 && data[0] == LayoutVersion, false
 	operationCount := reader.ReadCount("number of operations", MaxOperationCount)
 	if operationCount == 0 {
 		reader.Failf("number of operations is 0, expected at least 1")
@@ -145,7 +159,14 @@ func readOperations(reader *codec.Reader, visit func(Operation)) {
 		if (operation.Kind == SetSchema || operation.Kind == SetMembership) && operationCount > 1 {
 			reader.Failf("%v is one of %d operations, expected it to be the only one", operation.Kind, operationCount)
 		}
+		if isLayoutVersion && operation.Kind.IsDocumentOperation() {
+			operation.Layout = readLayout(reader)
+			isLayoutFound = isLayoutFound || hasLayout(operation)
+		}
 		visit(operation)
+	}
+	if isLayoutVersion && !isLayoutFound {
+		reader.Failf("version is %d, expected %d for a write without a layout", LayoutVersion, Version)
 	}
 }
 

@@ -16,6 +16,7 @@ const maxBatchBytes = 512 << 10
 type record struct {
 	schema.Document
 	collection *schema.Collection
+	layout     write.Layout
 	lineNumber int
 }
 
@@ -59,7 +60,11 @@ func readBatch(reader *jsonl.Reader) (*batch, error) {
 		if err != nil {
 			return next, err
 		}
-		added := record{document, collection, reader.LineNumber()}
+		layout, err := write.NewLayout(collection, nil, document)
+		if err != nil {
+			return next, err
+		}
+		added := record{document, collection, layout, reader.LineNumber()}
 		isTombstone, deletesAccount := document.Collection == schema.TombstonesName, added.getDeletedAccount() != nil
 		next.records, next.ids[added.getID()] = append(next.records, added), true
 		next.hasDeletions, next.hasDocuments = next.hasDeletions || isTombstone || deletesAccount, next.hasDocuments || !isTombstone
@@ -73,7 +78,9 @@ func readBatch(reader *jsonl.Reader) (*batch, error) {
 func (b *batch) listOperations() []proofjoin.Operation {
 	operations := make([]proofjoin.Operation, len(b.records))
 	for index, source := range b.records {
-		operations[index] = proofjoin.NewEncodedOperation(write.Operation{Kind: write.Import, Collection: source.Collection, Key: source.Key, Body: source.Body})
+		operations[index] = proofjoin.NewEncodedOperation(write.Operation{
+			Kind: write.Import, Collection: source.Collection, Key: source.Key, Body: source.Body, Layout: source.layout,
+		})
 	}
 	return operations
 }

@@ -88,7 +88,7 @@ export function rejectProof(message: string): never {
   throw new ProofjoinError("invalid_proof", message);
 }
 
-/** Throws `upgrade_required` unless `version` is 1, the only version of every format. */
+/** Throws `upgrade_required` unless `version` is 1, the only version of every format that a client reads. */
 export function checkVersion(format: string, version: unknown): void {
   if (version !== 1) {
     throw new ProofjoinError("upgrade_required", `${format} has version ${String(version)}, expected 1`);

@@ -391,11 +391,30 @@ test("the signed write equals the example of the specification", async () => {
     new Schema(file.schema, new Uint8Array()),
     [{ kind: "put", collection: "likes", fields: { owner: "ann", post: "p1" } }],
     crypto.sha256,
-  ).bytes;
+  );
   const key = generateKey("ann", new Uint8Array(32).fill(1));
   const signed = await signWrite({ expiry: 1_800_000_000_000_000, superseded: [], operations }, key, "cc".repeat(32), crypto);
-  assert.equal(signed.writeId, "0006651728988000b99b0409212768b55ddb2571a53499103d6bb2bdcffa576c05216ecd7d8eb1ec");
-  assert.match(bytesToHex(signed.bytes), /^0103616e6e8a88e3dd.*0100bfebdb1bd3f63ec0b3.*0943cb330704$/);
+  assert.equal(signed.writeId, "0006651728988000b8dc76eca07c53cf938e0bacea494e13f252bce65765dc830f0423f3da1ee970");
+  assert.match(bytesToHex(signed.bytes), /^0203616e6e8a88e3dd.*01000998d2e0b5ee623fcf03.{128}$/);
+  const withoutLayout = { ...operations, version: 1 as const, bytes: operations.bytes.subarray(0, -10) };
+  const first = await signWrite({ expiry: 1_800_000_000_000_000, superseded: [], operations: withoutLayout }, key, "cc".repeat(32), crypto);
+  assert.equal(first.writeId, "0006651728988000b99b0409212768b55ddb2571a53499103d6bb2bdcffa576c05216ecd7d8eb1ec");
+  assert.match(bytesToHex(first.bytes), /^0103616e6e8a88e3dd.*0100bfebdb1bd3f63ec0b3.*0943cb330704$/);
+});
+
+test("layouts take no write of 1 MiB above the size limit", async () => {
+  const crypto = createCryptoProvider();
+  const signBytes = (version: 1 | 2, byteCount: number) => {
+    const operations = { version, bytes: new Uint8Array(byteCount - 126), targets: [] };
+    return signWrite({ expiry: 1, superseded: [], operations }, generateKey("ann"), "cc".repeat(32), crypto);
+  };
+  for (const [version, limit] of [
+    [1, 1_048_576],
+    [2, 1_073_576],
+  ] as const) {
+    assert.equal((await signBytes(version, limit)).bytes.length, limit);
+    await assert.rejects(signBytes(version, limit + 1), { code: "invalid_request" });
+  }
 });
 
 test("the builder gives the template of a query file", () => {

@@ -94,7 +94,7 @@ export class SessionWriter {
         continue;
       }
       const expiry = Math.round(now + 1000 * limits.writeLifetimeMs);
-      const signed = await signWrite({ expiry, superseded, operations: encoded.bytes }, key, trust.manifest.cluster_id, crypto);
+      const signed = await signWrite({ expiry, superseded, operations: encoded }, key, trust.manifest.cluster_id, crypto);
       // An app's own signature function can be slow.
       checkUnexpired(deadline);
       const { writeId, contentHash } = signed;

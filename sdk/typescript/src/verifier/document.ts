@@ -155,6 +155,14 @@ export function encodeChanges(collection: Collection, changes: Fields): [body: U
   return [joinValues(collection, values), Uint8Array.from(removed)];
 }
 
+/** Returns the body fields that `fields` has a value for and, if `includesRemoved`, those that it removes. */
+export function listUsedFields(collection: Collection, fields: Fields, includesRemoved: boolean): Field[] {
+  return collection.bodyFields.filter((field) => {
+    const input = getInput(fields, field);
+    return input !== undefined && (includesRemoved || input !== null);
+  });
+}
+
 function joinValues(collection: Collection, values: (Uint8Array | undefined)[]): Uint8Array {
   while (values.length > 0 && !values[values.length - 1]) values.pop();
   const writer = new Writer().writeByte(1);

@@ -4,10 +4,11 @@ import { binaryToBytes, encodeUtf8, Writer } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { rejectRequest } from "../errors.js";
 import { checkCount } from "../query/template.js";
-import { copyFields, encodeBody, encodeChanges, encodePrimaryKey, type Fields } from "../verifier/document.js";
+import { copyFields, encodeBody, encodeChanges, encodePrimaryKey, type Fields, listUsedFields } from "../verifier/document.js";
 import { isObject } from "../verifier/json.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
+import { encodeLayout } from "./layout.js";
 
 /** `unchanged` holds the whole stored document, as a query without joins returned it. */
 export type WriteCondition = "absent" | "present" | { readonly unchanged: Fields };
@@ -71,6 +72,8 @@ const MAX_ROLE_BYTES = 64;
 export const MAX_ACCOUNT_BYTES = 128;
 
 export interface EncodedOperations {
+  /** The first byte of the write: 2 if an operation has a layout. */
+  readonly version: 1 | 2;
   /** The number of operations, then each. */
   readonly bytes: Uint8Array;
   /** A name for each document or account that the operations change. */
@@ -110,7 +113,8 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
       targets.add(`/${operation.owner}`);
     }
   }
-  return { bytes: writer.finish(), targets: [...targets] };
+  const version = operations.some((operation) => "collection" in operation) ? 2 : 1;
+  return { version, bytes: writer.finish(), targets: [...targets] };
 }
 
 /** Returns the 64-bit hash by which a saved session of either SDK names one of `EncodedOperations.targets`. */
@@ -127,16 +131,20 @@ function writeDocumentOperation(writer: Writer, collection: Collection, operatio
   const key = encodePrimaryKey(collection, operation.fields);
   checkCount(key.length, MAX_KEY_BYTES, "the byte length of the primary key");
   writer.writePrefixed(encodeUtf8(collection.name)).writePrefixed(binaryToBytes(key));
-  if (operation.kind === "put" || operation.kind === "import") writer.writePrefixed(encodeBody(collection, operation.fields));
-  if (operation.kind === "update" || operation.kind === "upsert")
-    for (const bytes of encodeChanges(collection, operation.fields)) writer.writePrefixed(bytes);
+  const isPut = operation.kind === "put" || operation.kind === "import";
+  const isUpdate = operation.kind === "update" || operation.kind === "upsert";
+  const usedFields = isPut || isUpdate ? listUsedFields(collection, operation.fields, isUpdate) : [];
+  if (isPut) writer.writePrefixed(encodeBody(collection, operation.fields));
+  if (isUpdate) for (const bytes of encodeChanges(collection, operation.fields)) writer.writePrefixed(bytes);
   const condition = operation.if ?? (operation.kind === "update" ? "present" : undefined);
   if (typeof condition === "object") {
     writer.writeByte(3).writeBytes(sha256(encodeBody(collection, condition.unchanged)));
+    usedFields.push(...listUsedFields(collection, condition.unchanged, false));
   } else {
     const number = [undefined, "absent", "present"].indexOf(condition);
     writer.writeByte(number >= 0 ? number : rejectRequest(`if is ${JSON.stringify(condition)}, expected "absent", "present" or an object`));
   }
+  writer.writePrefixed(encodeLayout(collection, usedFields, sha256));
   return key;
 }
 

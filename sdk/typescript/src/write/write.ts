@@ -7,11 +7,12 @@ import type { Header } from "../verifier/certificate.js";
 import type { Proof } from "../verifier/proof.js";
 import { ALL_PARTS, getPart } from "../verifier/tree.js";
 import { decodeHex, type Key } from "./key.js";
-import { MAX_ACCOUNT_BYTES, writeName } from "./operation.js";
+import { type EncodedOperations, MAX_ACCOUNT_BYTES, writeName } from "./operation.js";
 
 export const MAX_SUPERSEDED_COUNT = 256;
 export const WRITE_ID_BYTES = 40;
-const MAX_WRITE_BYTES = 1 << 20;
+/** By version. Version 2 adds room for 1,000 of the largest layouts. */
+const MAX_WRITE_BYTES = { 1: 1 << 20, 2: (1 << 20) + 25_000 } as const;
 const SIGNATURE_BYTES = 64;
 export const RESULT_RETENTION_MICROSECONDS = 120_000_000;
 const FIRST_STATUS = 16;
@@ -57,7 +58,7 @@ export interface SignedWrite extends WriteReference {
 export interface UnsignedWrite {
   readonly expiry: number;
   readonly superseded: readonly WriteReference[];
-  readonly operations: Uint8Array;
+  readonly operations: EncodedOperations;
 }
 
 export async function signWrite(
@@ -66,7 +67,7 @@ export async function signWrite(
   clusterId: string,
   crypto: CryptoProvider,
 ): Promise<SignedWrite> {
-  const writer = new Writer().writeByte(1);
+  const writer = new Writer().writeByte(operations.version);
   writeName(writer, key.account, MAX_ACCOUNT_BYTES, "account");
   writer
     .writeBytes(decodeHex(key.publicKey, 32, "publicKey"))
@@ -74,8 +75,8 @@ export async function signWrite(
     .writeUint64(expiry);
   writer.writeUvarint(superseded.length);
   for (const reference of superseded) writer.writeUint64(reference.expiry).writeBytes(hexToBytes(reference.contentHash));
-  const content = writer.writeBytes(operations).finish();
-  checkCount(content.length + SIGNATURE_BYTES, MAX_WRITE_BYTES, "the byte length of the write");
+  const content = writer.writeBytes(operations.bytes).finish();
+  checkCount(content.length + SIGNATURE_BYTES, MAX_WRITE_BYTES[operations.version], "the byte length of the write");
   const contentHash = crypto.sha256(content);
   const signature = await crypto.signEd25519(concatBytes(encodeUtf8("proofjoin write\0"), contentHash, hexToBytes(clusterId)), key.seed);
   const reference = { expiry, contentHash: bytesToHex(contentHash) };
