@@ -281,10 +281,15 @@ func (c *Core) finishCheck() {
 		}
 	}
 	if !c.listVoterSets().isRollbackSafe(func(id uint64) participation {
-		if voter, _ := splitRaftID(id); voter == c.config.Self || r.answered[voter] {
+		switch voter, _ := splitRaftID(id); {
+		// The check matters only if this disk is the old one. Until it has reached floor, it may have missed its own promotion.
+		case r.answered[voter] && c.position.Index >= r.floor.Index:
+			return participationConfirmed
+		case r.answered[voter] || voter == c.config.Self:
 			return participationUnconfirmed
+		default:
+			return participationNone
 		}
-		return participationNone
 	}, c.isLost) {
 		return
 	}

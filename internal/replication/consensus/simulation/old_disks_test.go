@@ -134,3 +134,17 @@ func TestRemovalRightAfterARestartKeepsAMajority(t *testing.T) {
 		c.requireProgress(10 * time.Second)
 	})
 }
+
+func TestNonVoterRestartsWhileTheLargestMinorityIsDown(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: voterCount, nonVoterCount: 1, latency: 2 * time.Millisecond, keys: newKeyring(t, voterCount+1)})
+		nonVoter := c.machines[voterCount]
+		c.crashProcesses(c.machines[voterCount/2+1:])
+		c.requireProgress(10 * time.Second)
+		c.startProcess(nonVoter)
+		if c.runFor(5 * time.Second); nonVoter.process.core.GetStatus().Phase != consensus.PhaseActive {
+			t.Errorf("%d voters: the non-voter has status %+v, expected it to be active", voterCount, nonVoter.process.core.GetStatus())
+		}
+		requireNoViolation(t, c)
+	}
+}
