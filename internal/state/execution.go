@@ -136,6 +136,9 @@ func (e *execution) finishBlock(previousRules RulesVersion) {
 		e.startArrayPinsJobs()
 		e.restartBackfills()
 	}
+	if e.rules >= RulesVersion3 {
+		e.eraseViolationKeys(previousRules)
+	}
 	if e.nextCatalog != e.catalog {
 		e.writeCatalog()
 		e.recordSchemaChange()

@@ -80,8 +80,8 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 		if height, _ := binary.Uvarint(value.GetPart(0).Data); height <= afterHeight {
 			continue
 		}
-		// The position of a job's scan is a key of c.
-		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree(), JobsTree)
+		// The position of a job's scan is a key of c, and a violation in the catalog has two.
+		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree(), JobsTree, schema.Tree)
 		for _, pin := range c.Pins {
 			trees = append(trees, pin.ReverseTree)
 		}

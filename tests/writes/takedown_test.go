@@ -3,11 +3,13 @@ package writes
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social"
 )
 
@@ -102,4 +105,27 @@ func TestPurgeRecordAboveTheStateHidesNoTakedown(t *testing.T) {
 	clustertest.StartAll(t, f.Cluster)
 	f.mustWrite(f.admin, proofjoin.Takedown("posts", proofjoin.Fields{"id": "p"}))
 	f.waitForFiles(paths.State, text, false)
+}
+
+func TestTakedownErasesTheKeyFromTheReportOfDuplicates(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{
+		CheckpointInterval: config.Duration(300 * time.Millisecond), PurgeInterval: config.Duration(time.Second),
+	}})
+	id, directory := rand.Text(), checkpoint.GetPaths(f.Replicas[0].Directory).State
+	f.mustWrite(f.admin, social.PutPost(social.Draft{ID: "kept", Owner: "admin", Topic: "t", Text: "a"}), social.PutPost(social.Draft{ID: id, Owner: "admin", Topic: "t", Text: "b"}))
+	f.changeCollection("posts", func(posts *schema.CollectionDefinition) {
+		posts.Indexes = append(posts.Indexes, schema.IndexDefinition{Name: "unique_topic", Fields: []string{"topic"}, Unique: true})
+	})
+	requireReport := func(hasKey bool) {
+		t.Helper()
+		if err := f.session.WaitForSchemaChange(t.Context()); !errors.Is(err, proofjoin.ErrNotUnique) || strings.Contains(err.Error(), id) != hasKey {
+			t.Fatalf("error is %v, expected ErrNotUnique, in which the presence of %q is %t", err, id, hasKey)
+		}
+		f.waitForFiles(directory, base64.StdEncoding.EncodeToString([]byte(id+"\x00")), hasKey)
+	}
+	requireReport(true)
+	f.mustWrite(f.admin, proofjoin.Takedown("posts", proofjoin.Fields{"id": id}))
+	requireReport(false)
+	f.checkReplica(0)
 }

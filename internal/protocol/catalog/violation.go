@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,9 @@ type Violation struct {
 	Index       string    `json:"index"`
 	PrimaryKeys [2][]byte `json:"primary_keys"`
 }
+
+// AreKeysErased reports whether v is a result of EraseViolationKeys. Two documents never have equal keys.
+func (v Violation) AreKeysErased() bool { return bytes.Equal(v.PrimaryKeys[0], v.PrimaryKeys[1]) }
 
 // RecordViolation returns the catalog in which the index of a running CheckUnique is declared as not unique.
 func (c *Catalog) RecordViolation(violation Violation) (_ *Catalog, err error) {
@@ -33,9 +37,27 @@ func (c *Catalog) RecordViolation(violation Violation) (_ *Catalog, err error) {
 	return next, next.continueFrom(c)
 }
 
+// EraseViolationKeys returns the catalog in which both keys of c.Violations[index] have only zero values. The violation
+// remains, because a client takes its absence for success, and so do well-formed keys, because released clients decode them.
+func (c *Catalog) EraseViolationKeys(index int) (*Catalog, error) {
+	zeroValues := map[schema.Type]schema.Value{schema.Int: schema.AppendInt(nil, 0), schema.Timestamp: schema.AppendInt(nil, 0), schema.Bool: {0}, schema.String: {}}
+	var key []byte
+	for _, field := range findCollection(c.Declared, c.Violations[index].Collection).PrimaryKey {
+		key = field.Type.AppendComponent(key, zeroValues[field.Type])
+	}
+	next := c.clone()
+	next.Violations[index].PrimaryKeys = [2][]byte{key, key}
+	return next, next.compileSchemas()
+}
+
 // DescribeViolations returns one sentence for each of c.Violations.
 func (c *Catalog) DescribeViolations() (descriptions []string) {
 	for _, violation := range c.Violations {
+		if violation.AreKeysErased() {
+			descriptions = append(descriptions, fmt.Sprintf("index %s/%s is not unique: two documents had the same values, and one has since been removed",
+				violation.Collection, violation.Index))
+			continue
+		}
 		collection := findCollection(c.Declared, violation.Collection)
 		var keys [2][]string
 		for number, key := range violation.PrimaryKeys {

@@ -781,4 +781,6 @@ test("a schema change builds an index, reports duplicates and hides a dropped fi
   const expectedSchema = await adminSession.fetchSchema();
   assert.match(expectedSchema, /"max_changes":1000000/);
   assert.equal(await openClient({ expectedSchema }).restoreSession(adminSession.save()).fetchSchema(), expectedSchema);
+  await adminSession.write(admin, [{ kind: "takedown", collection: "cards", fields: { id: 2 } }]);
+  await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /one has since been removed$/ });
 });

@@ -52,6 +52,8 @@ export function decodeCatalog(schema: Schema, proof: Proof): Catalog {
   const text = decodeUtf8(getPart(findLeaf(proof), STATE_PART));
   const state = text ? (parseJson(text, "the state of the schema change") as StoredState) : { declared: schema.json };
   const violations = (state.violations ?? []).map(({ collection, index, primary_keys }) => {
+    if (primary_keys[0] === primary_keys[1])
+      return `index ${collection}/${index} is not unique: two documents had the same values, and one has since been removed`;
     const keys = primary_keys.map((key) => encodeJson(new Document(schema.getCollection(collection), atob(key), EMPTY_BODY).decode()));
     return `index ${collection}/${index} is not unique: the documents ${keys.join(" and ")} have the same values`;
   });
