@@ -148,3 +148,20 @@ func TestNonVoterRestartsWhileTheLargestMinorityIsDown(t *testing.T) {
 		requireNoViolation(t, c)
 	}
 }
+
+// The log stores an incarnation without its replica, so the copy has a Raft id that is in no configuration.
+func TestVoterWithTheDiskOfAnotherVotesAgain(t *testing.T) {
+	runForVoterCounts(t, []int{4}, func(_ *testing.T, c *cluster) {
+		source, receiver := c.machines[0], c.machines[1]
+		c.crashProcess(source)
+		source.disk, source.hasLostData = disk{files: vfs.NewMem()}, true
+		c.startProcess(source)
+		c.requireProgress(25 * time.Second)
+		c.crashProcess(receiver)
+		receiver.disk, receiver.hasLostData = c.copyDisk(source.disk), true
+		c.startProcess(receiver)
+		c.requireProgress(25 * time.Second)
+		c.crashProcess(c.machines[2])
+		c.requireProgress(10 * time.Second)
+	})
+}
