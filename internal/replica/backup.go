@@ -64,12 +64,16 @@ func (r *Replica) PrepareBackup(ctx context.Context, allowsLoss bool) (func(io.W
 	}, nil
 }
 
+func isLaterState(header, other *certificate.Header) bool {
+	return header.Height > other.Height && header.StateRoot != other.StateRoot
+}
+
 // checkBackupRoot returns an error if one of blocks is above supplied, or if highest is a later certified state. The log
 // lacks the blocks of highest if it was behind or corrupt.
 func checkBackupRoot(supplied, highest *certificate.Header, blocks []loggedBlock) error {
 	height := supplied.Height
 	first := slices.IndexFunc(blocks, func(block loggedBlock) bool { return block.height > height })
-	if first < 0 && highest.Height > height && highest.StateRoot != supplied.StateRoot {
+	if first < 0 && isLaterState(highest, supplied) {
 		return fmt.Errorf("%w: the replica can supply height %d, and has the certificate of another state at height %d, from %s",
 			ErrIncompleteBackup, height, highest.Height, highest.Time().UTC().Format(time.RFC3339))
 	}

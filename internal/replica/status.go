@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // CheckReady returns nil if the replica serves a root that clients will accept as fresh.
@@ -84,8 +86,12 @@ func (r *Replica) GetStatus() api.Status {
 		status.CheckpointHeight = p.checkpointer.height.Load()
 		status.ExecutedHeight, status.IsPreloading = status.CheckpointHeight, !p.isPreloaded.Load()
 		status.DiskBytes = uint64(p.store.GetStatistics().DiskBytes)
+		highest, supplied := p.certificates.getHighestHeader(), certificate.Header{}
 		if root := p.checkpointer.getNewestCertified(); root != nil {
-			status.BackupHeight = root.Header.Height
+			supplied = root.Header
+		}
+		if status.BackupHeight = supplied.Height; isLaterState(&highest, &supplied) {
+			status.MissingHeight, status.MissingRoot = highest.Height, hex.EncodeToString(highest.StateRoot[:])
 		}
 		if latest := p.latest.Load(); latest != nil {
 			status.ExecutedHeight = latest.Header.Height

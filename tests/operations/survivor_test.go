@@ -141,3 +141,17 @@ func TestKnownIssueUpgradeWithoutACertifiedCheckpointNeedsACopiedState(t *testin
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0, 1, 2)
 }
+
+func TestBackupIsRefusedBelowTheCertificateOfAnotherSurvivor(t *testing.T) {
+	t.Parallel()
+	f := startWithoutCheckpoints(t, cluster.InitOptions{})
+	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
+	requireNoError(t, f.Replicas[1].Stop())
+	f.mustWriteProfiles(20)
+	f.restartSurvivor(func(paths checkpoint.Paths) { requireNoError(t, os.RemoveAll(paths.Log)) })
+	requireNoError(t, f.Replicas[1].Start())
+	f.waitForStatus(1, "can supply a backup", func(status api.Status) bool { return status.BackupHeight > 0 })
+	path := filepath.Join(t.TempDir(), "backup")
+	requireCommandError(t, "replica 0 has certified height", "backup", "--dir", f.Directory, path)
+	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Directory, path)
+}

@@ -49,6 +49,9 @@ type Status struct {
 	CheckpointHeight uint64 `json:"checkpoint_height"`
 	// BackupHeight is that of the newest certified root that the replica can supply, also while it does not serve.
 	BackupHeight uint64 `json:"backup_height,omitempty"`
+	// MissingHeight, unless 0, and MissingRoot identify a later state of which the replica has only the certificate.
+	MissingHeight uint64 `json:"missing_height,omitempty"`
+	MissingRoot   string `json:"missing_root,omitempty"`
 	// OldestHeight is the lowest height that a request can still name.
 	OldestHeight uint64 `json:"oldest_height"`
 

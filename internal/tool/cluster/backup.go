@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -96,9 +97,10 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 	if err != nil {
 		return header, err
 	}
-	if header = reader.GetMetadata().Certificate.Header; header.Height < getBackupHeight(newest) && !options.AllowsLoss {
+	header = reader.GetMetadata().Certificate.Header
+	if header.Height < getKnownHeight(newest) && hex.EncodeToString(header.StateRoot[:]) != newest.MissingRoot && !options.AllowsLoss {
 		return header, fmt.Errorf("its state has height %d and would lack the writes after %s, because replica %d has certified height %d; back up that replica, or pass --allow-loss",
-			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, getBackupHeight(newest))
+			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, getKnownHeight(newest))
 	}
 	// The verification is a trial restore.
 	trialDirectory, err := os.MkdirTemp(temporary.getPath(), "verify-")

@@ -25,18 +25,23 @@ func getBackupHeight(status api.Status) uint64 {
 	return max(status.BackupHeight, status.CertifiedHeight)
 }
 
+// getKnownHeight returns the height that a backup needs in order to have every certified state of which the replica knows.
+func getKnownHeight(status api.Status) uint64 {
+	return max(getBackupHeight(status), status.MissingHeight)
+}
+
 // selectBackupSources returns the directories of the local replicas, the most advanced first, and the status of
 // the reachable member with the greatest certified height.
 func selectBackupSources(ctx context.Context, local *localMembers) (directories []string, newest api.Status) {
 	sources := fetchBackupSources(ctx, local.current)
-	newest = sources[0].status
+	newest = slices.MaxFunc(sources, func(a, b backupSource) int { return cmp.Compare(getKnownHeight(a.status), getKnownHeight(b.status)) }).status
 	for _, member := range fetchMemberStatuses(ctx, local.roster) {
-		if member.Status != nil && getBackupHeight(*member.Status) > getBackupHeight(newest) {
+		if member.Status != nil && getKnownHeight(*member.Status) > getKnownHeight(newest) {
 			newest = *member.Status
 		}
 	}
 	isRunning := func(source backupSource) bool { return source.status.State != "" }
-	for deadline := time.Now().Add(backupCatchUpTimeout); getBackupHeight(sources[0].status) < getBackupHeight(newest) &&
+	for deadline := time.Now().Add(backupCatchUpTimeout); getBackupHeight(sources[0].status) < getKnownHeight(newest) &&
 		slices.ContainsFunc(sources, isRunning) && time.Now().Before(deadline); {
 		time.Sleep(heightPollInterval)
 		sources = fetchBackupSources(ctx, local.current)
