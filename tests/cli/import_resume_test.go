@@ -94,15 +94,3 @@ func TestImportSendsNoBatchThatItsCheckpointLacks(t *testing.T) {
 	requireContains(t, output, "wrote no document")
 	s.requirePosts(nil)
 }
-
-func TestKnownIssueImportCannotStartOverAfterAMovedUniqueValue(t *testing.T) {
-	t.Parallel()
-	s := startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: json.RawMessage(uniqueHandleSchema)})
-	var input strings.Builder
-	for index := range 1000 {
-		input.WriteString(formatUser(fmt.Sprint(index), fmt.Sprint("handle", index)))
-	}
-	s.run("import $A", s.writeFile("input", input.String()+formatUser("0", "new")+formatUser("other", "handle0")))
-	// Once this succeeds, make it a regression test and remove the issue from the README.
-	s.requireFailure("line 1: write rejected (unique_violation", "import $A --restart input")
-}

@@ -18,6 +18,8 @@ type record struct {
 	collection *schema.Collection
 	layout     write.Layout
 	lineNumber int
+	// digest is that of the input up to lineNumber.
+	digest []byte
 }
 
 // getID identifies the document among those of all collections.
@@ -48,8 +50,8 @@ type batch struct {
 	pending *proofjoin.PendingWrite
 }
 
-// readBatch returns the documents that precede its error, if any.
-func readBatch(reader *jsonl.Reader) (*batch, error) {
+// readBatch returns the documents that precede its error, if any. A batch ends at splitLine, which may be 0.
+func readBatch(reader *jsonl.Reader, splitLine int) (*batch, error) {
 	next := &batch{lines: LineRange{First: reader.LineNumber() + 1}, ids: map[string]bool{}}
 	for byteCount := 0; len(next.records) < write.MaxOperationCount && byteCount < maxBatchBytes; {
 		document, err := reader.Read()
@@ -64,13 +66,16 @@ func readBatch(reader *jsonl.Reader) (*batch, error) {
 		if err != nil {
 			return next, err
 		}
-		added := record{document, collection, layout, reader.LineNumber()}
+		added := record{document, collection, layout, reader.LineNumber(), reader.GetDigest()}
 		isTombstone, deletesAccount := document.Collection == schema.TombstonesName, added.getDeletedAccount() != nil
 		next.records, next.ids[added.getID()] = append(next.records, added), true
 		next.hasDeletions, next.hasDocuments = next.hasDeletions || isTombstone || deletesAccount, next.hasDocuments || !isTombstone
 		next.isOrdered = next.isOrdered || deletesAccount || slices.ContainsFunc(collection.Indexes, func(index *schema.Index) bool { return index.Unique })
-		next.lines.Last, next.digest = reader.LineNumber(), reader.GetDigest()
+		next.lines.Last, next.digest = added.lineNumber, added.digest
 		byteCount += len(document.Collection) + len(document.Key) + len(document.Body)
+		if added.lineNumber == splitLine {
+			break
+		}
 	}
 	return next, nil
 }
@@ -101,8 +106,8 @@ func (b *batch) dependsOn(earlier *batch) bool {
 // split returns the first count records of b, and the rest.
 func (b *batch) split(count int) (first, second *batch) {
 	lastLine := b.records[count-1].lineNumber
-	return &batch{lines: LineRange{b.lines.First, lastLine}, records: b.records[:count]},
-		&batch{lines: LineRange{lastLine + 1, b.lines.Last}, records: b.records[count:], replacedCount: b.replacedCount}
+	return &batch{lines: LineRange{b.lines.First, lastLine}, records: b.records[:count], digest: b.records[count-1].digest},
+		&batch{lines: LineRange{lastLine + 1, b.lines.Last}, records: b.records[count:], replacedCount: b.replacedCount, digest: b.digest}
 }
 
 // removeReplacedRecords returns b without each record that a later one replaces, or deletes with its owner.
@@ -120,5 +125,10 @@ func (b *batch) removeReplacedRecords() *batch {
 		}
 	}
 	slices.Reverse(kept)
-	return &batch{lines: b.lines, records: kept, replacedCount: b.replacedCount + len(b.records) - len(kept)}
+	return b.keepRecords(kept)
+}
+
+// keepRecords returns b with only kept of its records, because later lines replace the others.
+func (b *batch) keepRecords(kept []record) *batch {
+	return &batch{lines: b.lines, records: kept, replacedCount: b.replacedCount + len(b.records) - len(kept), digest: b.digest}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -21,9 +22,9 @@ const checkpointVersion = 1
 
 // checkpoint is the content of the file from which an interrupted import resumes.
 type checkpoint struct {
-	Version  int      `json:"version"`
-	Position Position `json:"position"`
-	// FirstHeight is that of the first receipt of the lines up to Position, or 0 if it is not known.
+	Version int `json:"version"`
+	Progress
+	// FirstHeight is that of the first receipt of Progress, or 0 if it is not known.
 	FirstHeight uint64 `json:"first_height,omitempty"`
 	// Session lets the next run supersede the batches that were in flight, so that none of them can
 	// execute after a later line with the same key.
@@ -94,17 +95,11 @@ func (f *checkpointFile) updateSession(merge func(stored []byte) ([]byte, error)
 	return f.saveLocked()
 }
 
-// start sets the progress that the first batch is saved with.
-func (f *checkpointFile) start(position Position, firstHeight uint64) {
+func (f *checkpointFile) saveProgress(progress Progress, firstHeight uint64) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.content.Position, f.content.FirstHeight, f.isStarted = position, firstHeight, true
-}
-
-func (f *checkpointFile) saveProgress(position Position, firstHeight uint64) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.content.Position, f.content.FirstHeight = position, firstHeight
+	progress.LaterDocuments = maps.Clone(progress.LaterDocuments)
+	f.content.Progress, f.content.FirstHeight, f.isStarted = progress, firstHeight, true
 	return f.saveLocked()
 }
 

@@ -37,8 +37,8 @@ type Report struct {
 }
 
 func appendRange(ranges []LineRange, added LineRange) []LineRange {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].Last+1 == added.First {
-		ranges[last].Last = added.Last
+	if last := len(ranges) - 1; last >= 0 && ranges[last].Last+1 >= added.First {
+		ranges[last].Last = max(ranges[last].Last, added.Last)
 		return ranges
 	}
 	return append(ranges, added)
@@ -50,30 +50,31 @@ type Importer struct {
 	Session *proofjoin.Session
 	Key     *proofjoin.Key
 	Reader  *jsonl.Reader
-	// OnProgress, unless nil, is called whenever a batch has been sent or acknowledged, with the
-	// position up to which every line is written. Its error ends the import.
-	OnProgress func(position Position, report Report) error
+	// OpenReader, unless nil, returns another reader of the input, at its start.
+	OpenReader func() (*jsonl.Reader, error)
+	// Progress is that of an earlier run, or zero. Reader is at its position.
+	Progress Progress
+	// OnProgress, unless nil, is called before a batch is sent and after its outcome. Its error ends the import.
+	OnProgress func(progress Progress, report Report) error
 
-	report   Report
-	position Position
-	window   []*batch
+	report Report
+	// writtenLineCount is the length of the prefix whose batches have a receipt. Below minPosition, it omits
+	// a line whose replacement is not written, so no later run may resume there.
+	writtenLineCount, minPosition int
+	// replacedLines is nil until a rejection needs it.
+	replacedLines *replacedLines
+	window        []*batch
 	// err is the first failure. No batch is sent after it.
 	err error
 }
 
-// Position identifies a prefix of the input.
-type Position struct {
-	LineCount int    `json:"line_count"`
-	Digest    []byte `json:"digest"`
-}
-
 // Run imports from the reader's current line. After a bad record, every line before it is written.
 func (i *Importer) Run(ctx context.Context) (Report, error) {
-	i.position = Position{i.Reader.LineNumber(), i.Reader.GetDigest()}
+	i.writtenLineCount = i.Reader.LineNumber()
 	var readErr error
 	for readErr == nil && i.err == nil {
 		var next *batch
-		if next, readErr = readBatch(i.Reader); len(next.records) > 0 {
+		if next, readErr = readBatch(i.Reader, i.Progress.SplitLine); len(next.records) > 0 {
 			i.submitBatch(ctx, next)
 		}
 	}
@@ -97,10 +98,18 @@ func (i *Importer) submitBatch(ctx context.Context, next *batch) {
 	if i.err != nil {
 		return
 	}
-	if next.pending, i.err = i.Session.Submit(ctx, i.Key, next.listOperations()...); i.err == nil {
+	next.records = i.Progress.removeWrittenRecords(next.records)
+	if i.err = i.sendBatch(ctx, next); i.err == nil {
 		i.window = append(i.window, next)
-		i.reportProgress()
 	}
+}
+
+func (i *Importer) sendBatch(ctx context.Context, next *batch) (err error) {
+	if err := i.reportProgress(); err != nil || len(next.records) == 0 {
+		return err
+	}
+	next.pending, err = i.Session.Submit(ctx, i.Key, next.listOperations()...)
+	return err
 }
 
 func (i *Importer) finishOldestBatch(ctx context.Context) {
@@ -115,20 +124,37 @@ func (i *Importer) finishOldestBatch(ctx context.Context) {
 	defer cancel()
 	if err := i.awaitBatch(ctx, oldest); err != nil {
 		i.err = cmp.Or(i.err, err)
-	} else if i.position.LineCount+1 == oldest.lines.First {
-		i.position = Position{oldest.lines.Last, oldest.digest}
+	} else if i.Progress.Position.LineCount == oldest.lines.Last {
+		i.Progress.removeLaterDocuments(oldest.ids)
 	}
-	i.reportProgress()
+	i.err = cmp.Or(i.err, i.reportProgress())
 }
 
-func (i *Importer) reportProgress() {
-	if i.OnProgress != nil {
-		i.err = cmp.Or(i.err, i.OnProgress(i.position, i.report))
+func (i *Importer) reportProgress() error {
+	if i.OnProgress == nil {
+		return nil
+	}
+	return i.OnProgress(i.Progress, i.report)
+}
+
+func (i *Importer) recordWrittenBatch(written *batch) {
+	i.report.Written = appendRange(i.report.Written, written.lines)
+	i.report.DocumentCount += len(written.records) + written.replacedCount
+	if written.lines.First > i.writtenLineCount+1 {
+		i.Progress.addLaterDocuments(written.records)
+		return
+	}
+	if i.writtenLineCount = written.lines.Last; i.writtenLineCount >= i.minPosition {
+		i.Progress.Position = Position{written.lines.Last, written.digest}
 	}
 }
 
 // awaitBatch records the outcome of a batch that has been submitted.
 func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
+	if len(sent.records) == 0 {
+		i.recordWrittenBatch(sent)
+		return nil
+	}
 	receipt, err := sent.pending.Wait(ctx)
 	for errors.Is(err, proofjoin.ErrUnknownOutcome) && !errors.Is(err, proofjoin.ErrNotRetained) && waitBeforeRetry(ctx) {
 		receipt, err = sent.pending.Wait(ctx)
@@ -136,8 +162,7 @@ func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
 	var rejected *proofjoin.RejectedError
 	switch {
 	case err == nil:
-		i.report.Written = appendRange(i.report.Written, sent.lines)
-		i.report.DocumentCount += len(sent.records) + sent.replacedCount
+		i.recordWrittenBatch(sent)
 		i.report.FirstHeight = min(cmp.Or(i.report.FirstHeight, receipt.Height), receipt.Height)
 		i.report.Height = max(i.report.Height, receipt.Height)
 		return nil
@@ -153,15 +178,36 @@ func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
 		}
 		return i.resubmit(ctx, second)
 	case rejected.Reason == write.UniqueViolation.String() || rejected.Reason == write.AccountDeleted.String():
-		// An interrupted run may have written the batch. A replaced line then conflicts with the effect of a later
+		// An earlier run may have written the batch. A replaced line then conflicts with the effect of a later
 		// one, and the other lines change nothing. The first rejection names the first bad line of a new batch.
-		if final := sent.removeReplacedRecords(); len(final.records) < len(sent.records) {
+		if final, searchErr := i.removeReplacedRecords(ctx, sent); searchErr != nil {
+			err = fmt.Errorf("%w; the search for a line that replaces it failed: %w", err, searchErr)
+		} else if len(final.records) < len(sent.records) {
 			if err := i.resubmit(ctx, final); !errors.Is(err, proofjoin.ErrWriteRejected) {
 				return err
 			}
 		}
 	}
 	return fmt.Errorf("line %d: %w", sent.records[min(rejected.OperationIndex, len(sent.records)-1)].lineNumber, err)
+}
+
+// removeReplacedRecords returns rejected without the records that it replaces itself or, if it has none, that the rest of the input replaces.
+func (i *Importer) removeReplacedRecords(ctx context.Context, rejected *batch) (final *batch, err error) {
+	i.minPosition = max(i.minPosition, rejected.lines.Last)
+	if final = rejected.removeReplacedRecords(); len(final.records) < len(rejected.records) || i.OpenReader == nil {
+		return final, nil
+	}
+	if i.replacedLines == nil {
+		reader, err := i.OpenReader()
+		if err != nil {
+			return nil, err
+		}
+		if i.replacedLines, err = findReplacedLines(ctx, reader); err != nil {
+			return nil, err
+		}
+	}
+	i.minPosition = max(i.minPosition, i.replacedLines.lastReplacingLine)
+	return rejected.keepRecords(slices.DeleteFunc(slices.Clone(rejected.records), i.replacedLines.hasRecord)), nil
 }
 
 func waitBeforeRetry(ctx context.Context) bool {
@@ -173,8 +219,11 @@ func waitBeforeRetry(ctx context.Context) bool {
 	}
 }
 
-func (i *Importer) resubmit(ctx context.Context, rejected *batch) (err error) {
-	if rejected.pending, err = i.Session.Submit(ctx, i.Key, rejected.listOperations()...); err != nil {
+func (i *Importer) resubmit(ctx context.Context, rejected *batch) error {
+	if rejected.lines.First == i.Progress.Position.LineCount+1 && rejected.lines.Last >= i.minPosition {
+		i.Progress.SplitLine = rejected.lines.Last
+	}
+	if err := i.sendBatch(ctx, rejected); err != nil {
 		return err
 	}
 	return i.awaitBatch(ctx, rejected)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
@@ -42,16 +43,15 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	if f.Restart {
 		saved = checkpoint{}
 	}
-	if saved.Position.LineCount > 0 {
-		saved.FirstHeight = cmp.Or(saved.FirstHeight, session.Height())
-		status, err := fetchHistoryStatus(ctx, session, saved.FirstHeight, session.Height())
-		if err != nil {
-			return Report{}, err
-		}
-		if status != historyIntact {
-			f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", saved.Position.LineCount))
-			saved = checkpoint{}
-		}
+	// A first run asks too, so that it writes nothing to a cluster that has no change stream for checkNoRestore.
+	saved.FirstHeight = cmp.Or(saved.FirstHeight, session.Height())
+	status, err := fetchHistoryStatus(ctx, session, saved.FirstHeight, session.Height())
+	if err != nil {
+		return Report{}, err
+	}
+	if saved.hasWrittenLines() && status != historyIntact {
+		f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", saved.Position.LineCount+len(saved.LaterDocuments)))
+		saved = checkpoint{}
 	}
 	schemaJSON, err := session.FetchSchema(ctx)
 	if err != nil {
@@ -65,18 +65,28 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	// A pipe has no offset, and standard input may start within its file.
+	offset, err := f.Input.Seek(0, io.SeekCurrent)
+	isAtStart := err == nil && offset == 0
 	reader, err := f.openReader(current, account, saved.Position)
 	if err != nil {
 		return Report{}, err
 	}
-	if reader.LineNumber() == 0 {
+	if reader.LineNumber() < saved.Position.LineCount {
+		saved = checkpoint{}
+	} else if !saved.hasWrittenLines() {
 		saved.FirstHeight = 0
 	}
-	file.start(Position{reader.LineNumber(), reader.GetDigest()}, saved.FirstHeight)
-	importer := Importer{Session: session, Key: f.Key, Reader: reader, OnProgress: func(position Position, report Report) error {
+	importer := Importer{Session: session, Key: f.Key, Reader: reader, Progress: saved.Progress, OnProgress: func(progress Progress, report Report) error {
 		f.OnProgress(report.DocumentCount)
-		return file.saveProgress(position, cmp.Or(saved.FirstHeight, report.FirstHeight))
+		return file.saveProgress(progress, cmp.Or(saved.FirstHeight, report.FirstHeight))
 	}}
+	if input, isReaderAt := f.Input.(io.ReaderAt); isReaderAt && isAtStart {
+		importer.OpenReader = func() (*jsonl.Reader, error) {
+			f.Notify("the cluster rejected a batch; searching the input for later lines that replace its documents")
+			return jsonl.NewReader(io.NewSectionReader(input, 0, math.MaxInt64), current, account)
+		}
+	}
 	report, err := importer.Run(ctx)
 	if firstHeight := cmp.Or(saved.FirstHeight, report.FirstHeight); err == nil && firstHeight > 0 {
 		err = checkNoRestore(ctx, session, firstHeight)

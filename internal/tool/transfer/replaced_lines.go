@@ -1,0 +1,88 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"os"
+
+	"github.com/proofjoin/proofjoin/internal/state/extsort"
+	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+const (
+	sortBufferBytes = 8 << 20
+	lineNumberBytes = 8
+)
+
+// The roles of a line for a target, which is a document or the documents of an owner.
+const (
+	replacingRole byte = 1 << iota
+	replaceableRole
+)
+
+// replacedLines is the set of lines that a later one replaces, or deletes with their owner.
+type replacedLines struct {
+	// bitmap maps a line number over 64 to the bits of those 64 lines.
+	bitmap            map[int]uint64
+	lastReplacingLine int
+}
+
+func (r *replacedLines) hasRecord(source record) bool {
+	return r.bitmap[source.lineNumber/64]&(1<<(source.lineNumber%64)) != 0
+}
+
+// findReplacedLines reads up to the first bad record, where the import ends too. It sorts in temporary files.
+func findReplacedLines(ctx context.Context, reader *jsonl.Reader) (*replacedLines, error) {
+	sorter := extsort.NewPool(os.TempDir(), sortBufferBytes).NewSorter()
+	defer sorter.Close()
+	if err := sortTargets(ctx, reader, sorter); err != nil {
+		return nil, err
+	}
+	found, iterator := &replacedLines{bitmap: map[int]uint64{}}, sorter.Iterate()
+	var replacedTarget []byte
+	for replacingLine := 0; iterator.IsValid(); iterator.Next() {
+		key, roles := iterator.Key(), iterator.Value()[0]
+		target := key[:len(key)-lineNumberBytes]
+		lineNumber := int(^binary.BigEndian.Uint64(key[len(target):]))
+		switch isReplaced := bytes.Equal(target, replacedTarget); {
+		case isReplaced && roles&replaceableRole != 0:
+			found.bitmap[lineNumber/64] |= 1 << (lineNumber % 64)
+			found.lastReplacingLine = max(found.lastReplacingLine, replacingLine)
+		case !isReplaced && roles&replacingRole != 0:
+			replacedTarget, replacingLine = append(replacedTarget[:0], target...), lineNumber
+		}
+	}
+	return found, iterator.Err()
+}
+
+// sortTargets adds the roles of each line to sorter, ordered by target and then by descending line number.
+func sortTargets(ctx context.Context, reader *jsonl.Reader, sorter *extsort.Sorter) error {
+	writer := sorter.NewWriter()
+	defer writer.Close()
+	addRoles := func(target string, lineNumber int, roles byte) {
+		writer.Add(binary.BigEndian.AppendUint64(codec.AppendPrefixed(nil, []byte(target)), ^uint64(lineNumber)), []byte{roles})
+	}
+	// No id starts with this.
+	const ownerPrefix = "\x00"
+	for isReadable := true; isReadable && ctx.Err() == nil; {
+		next, err := readBatch(reader, 0)
+		isReadable = err == nil
+		for _, source := range next.records {
+			// A later line cannot undo a takedown or the deletion of an account, so it does not replace those.
+			if source.Collection != schema.TombstonesName && source.getDeletedAccount() == nil {
+				addRoles(source.getID(), source.lineNumber, replacingRole|replaceableRole)
+			}
+			if field := source.collection.OwnerField; field != nil {
+				addRoles(ownerPrefix+string(source.collection.ReadValue(field, source.Key, source.Body)), source.lineNumber, replaceableRole)
+			}
+			if account := source.getDeletedAccount(); account != nil {
+				addRoles(source.getID(), source.lineNumber, replacingRole)
+				addRoles(ownerPrefix+string(account), source.lineNumber, replacingRole)
+			}
+		}
+	}
+	return ctx.Err()
+}

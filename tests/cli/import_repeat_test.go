@@ -1,0 +1,180 @@
+package cli_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+)
+
+func startUsersShell(t *testing.T) *shell {
+	return startShell(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{Memory: 1500 << 20}, SchemaJSON: []byte(`{"version": 1, "collections": [
+		{"name": "users", "primary_key": ["id"], "write": {"owner_field": "id"}, "indexes": [{"name": "by_handle", "fields": ["handle"], "unique": true}],
+			"fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "handle", "type": "string", "max_bytes": 64}]},
+		{"name": "notes", "primary_key": ["id"], "indexes": [{"name": "by_tag", "fields": ["tags"]}],
+			"fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "text", "type": "string", "max_bytes": 100000},
+				{"name": "tags", "type": "string_array", "max_bytes": 8, "max_items": 256}]}]}`)})
+}
+
+// formatExpensiveNote returns a line with 24 MiB of work, so that a write with three of them is too_expensive.
+func formatExpensiveNote(id string) string {
+	tags := make([]string, 256)
+	for index := range tags {
+		tags[index] = fmt.Sprintf(`"%d"`, index)
+	}
+	return fmt.Sprintf(`{"collection":"notes","id":%q,"text":%q,"tags":[%s]}`+"\n", id, strings.Repeat("x", 100_000), strings.Join(tags, ","))
+}
+
+// formatUsers returns one line for each ID=HANDLE in assignments.
+func formatUsers(assignments string) string {
+	var lines strings.Builder
+	for assignment := range strings.FieldsSeq(assignments) {
+		id, handle, _ := strings.Cut(assignment, "=")
+		lines.WriteString(formatUser(id, handle))
+	}
+	return lines.String()
+}
+
+// fillBatch appends users with ids that start with prefix, up to the 1,000 lines of a batch.
+func fillBatch(lines, prefix string) string {
+	var filler strings.Builder
+	for index := range 1000 - strings.Count(lines, "\n") {
+		filler.WriteString(formatUser(fmt.Sprint(prefix, index), fmt.Sprint(prefix, index)))
+	}
+	return lines + filler.String()
+}
+
+// killImportAfterLine kills an import of the file "input" between the execution of the write that has line and its receipt.
+func (s *shell) killImportAfterLine(line string) {
+	executed := make(chan struct{})
+	signalExecution := sync.OnceFunc(func() { close(executed) })
+	command := s.newCommand("import $A input --endpoints", s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		response := httptest.NewRecorder()
+		if replica.ServeHTTP(response, request); request.URL.Path == api.WritePath {
+			if export, _, _ := runCommand(s.newCommand("export $C")); strings.Contains(export, line) {
+				signalExecution()
+				<-request.Context().Done()
+				return
+			}
+		}
+		writer.WriteHeader(response.Code)
+		_, _ = response.Body.WriteTo(writer)
+	}))
+	killImport := runUntil(s.t, command, executed)
+	killImport()
+}
+
+func TestImportResumesAfterAKillWithinASplitBatch(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	s.writeFile("input", formatUsers("a=1 a=2 b=1")+formatExpensiveNote("1")+formatExpensiveNote("2")+
+		formatUsers("a=3 c=2 a=4 d=5")+formatExpensiveNote("3"))
+	s.killImportAfterLine(formatUser("b", "1"))
+	s.run("import $A input")
+	requireContains(t, s.run("export $C"), formatUsers("a=4 b=1 c=2 d=5"))
+}
+
+func TestResumedImportKeepsAnEditOfTheWrittenPartOfABatch(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	s.writeFile("input", formatUsers("a=1")+formatExpensiveNote("1")+formatExpensiveNote("2")+formatExpensiveNote("3")+formatUsers("b=2"))
+	s.killImportAfterLine(formatUser("b", "2"))
+	s.run("update $A users id=a handle=edited")
+	s.run("import $A input")
+	requireContains(t, s.run("export $C"), formatUsers("a=edited b=2"))
+}
+
+func TestResumedImportKeepsAnEditOfABatchAfterARejectedOne(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	const rejectedLine = `{"collection":"posts","id":"future","owner":"a","topic":"go","text":"","created_at":"2999-01-01T00:00:00Z"}` + "\n"
+	lines := listPosts(2500, "text")
+	input := strings.Join(lines, "")
+	s.requireFailure("(lines 1001-2502)", "import $A", s.writeFile("input", rejectedLine+rejectedLine+input))
+	lines[999], lines[2400] = formatPost(999, "edited"), formatPost(2400, "edited")
+	s.run("import $A", s.writeFile("edits", lines[999]+lines[2400]))
+	s.requireFailure("line 1:", "import $A", s.writeFile("input", rejectedLine+input))
+	// The corrected line has the key of a written one, which must still win.
+	s.run("import $A", s.writeFile("input", formatPost(2450, "replaced")+input))
+	s.requirePosts(lines)
+}
+
+func TestKnownIssueResumedImportOverwritesAnEditOfAnUnacknowledgedLine(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	s.writeFile("input", formatUser("a", "1"))
+	s.killImportAfterLine(formatUser("a", "1"))
+	s.run("update $A users id=a handle=edited")
+	s.run("import $A input")
+	// Once the edit survives, make this a regression test and remove the issue from the README.
+	requireContains(t, s.run("export $C"), formatUser("a", "1"))
+}
+
+func TestImportStartsOverAfterALaterBatchReplacedALine(t *testing.T) {
+	t.Parallel()
+	for name, laterLines := range map[string]string{
+		"moved unique value": formatUsers("a=2 b=1"),
+		"deleted owner":      `{"collection":"$accounts","owner":"a","keys":[],"deletion":"running"}` + "\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startUsersShell(t)
+			s.run("import $A", s.writeFile("input", fillBatch(formatUsers("a=1 c=3"), "filler")+laterLines))
+			s.run("delete $A users id=c")
+			s.run("import $A --restart input")
+			if export := s.run("export $C"); !strings.Contains(export, formatUser("c", "3")) || strings.Contains(export, formatUser("a", "1")) {
+				t.Errorf("the export is %.500s, expected it to have line 2 and not line 1", export)
+			}
+		})
+	}
+}
+
+func TestImportDoesNotResumeBetweenAnOmittedLineAndItsReplacement(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	s.run("put $A users id=b handle=1")
+	firstBatch := fillBatch(formatUsers("a=1 c=3"), "filler")
+	s.requireFailure("line 1002:", "import $A", s.writeFile("input", firstBatch+formatUsers("a=2 c=1")))
+	s.run("import $A", s.writeFile("input", firstBatch+formatUsers("a=2")))
+	requireContains(t, s.run("export $C"), formatUsers("a=2 b=1 c=3"))
+}
+
+// The first batch applies again, and gives b the value that the last line of a needs.
+func TestKnownIssueImportCannotStartOverAfterRepeatedMovesOfUniqueValues(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	s.run("import $A", s.writeFile("input", fillBatch(formatUsers("a=1 b=2"), "filler")+formatUsers("b=3 a=2 b=4 c=3")))
+	// Once this succeeds, make it a regression test and remove the issue from the README.
+	s.requireFailure("line 1001: write rejected (unique_violation", "import $A --restart input")
+}
+
+// startProxy returns the URL of a proxy of the first replica, which passes each request to handle.
+func (s *shell) startProxy(handle func(writer http.ResponseWriter, request *http.Request, replica http.Handler)) string {
+	replica, err := config.Load(s.cluster.Replicas[0].Directory)
+	requireSuccess(s.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: replica.ClientListen})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { handle(writer, request, proxy) }))
+	s.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestImportWithoutAChangeStreamAsksForAnUpgrade(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if request.URL.Path == api.ChangesPath {
+			replica = http.NotFoundHandler()
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	s.requireFailure("upgrade the replicas first", "import $A --timeout 3s --endpoints", endpoint, s.writeFile("input", formatPost(0, "text")))
+	s.requirePosts(nil)
+}
