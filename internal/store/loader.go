@@ -42,6 +42,9 @@ type TreeLoader struct {
 	minHeight uint16
 	// err is the first error, which Finish reports too.
 	err error
+	// roots is the result of the builder, once isFinished is set.
+	roots      []item
+	isFinished bool
 }
 
 // Tree returns the loader of one tree. Different trees may be loaded from different goroutines.
@@ -52,6 +55,15 @@ func (l *Loader) Tree(name string, kind trie.Kind) *TreeLoader {
 		l.trees[name] = &TreeLoader{builder: l.newBuilder(name, kind, l.segments.NewStream()), err: checkTree(name, kind)}
 	}
 	return l.trees[name]
+}
+
+// LoadTree loads one whole tree from visitEntries, and frees its write buffers. Calls may be concurrent.
+func (l *Loader) LoadTree(name string, kind trie.Kind, visitEntries func(add func(key []byte, value trie.Value) error) error) error {
+	tree := l.Tree(name, kind)
+	if err := visitEntries(tree.Add); err != nil {
+		return err
+	}
+	return tree.finish()
 }
 
 func (l *Loader) newBuilder(name string, kind trie.Kind, leafStream *segment.Stream) *treeBuilder {
@@ -78,19 +90,30 @@ func (t *TreeLoader) getError() error {
 	return nil
 }
 
+// finish writes the last pages of the tree. A repeated call has no effect.
+func (t *TreeLoader) finish() error {
+	if t.isFinished {
+		return nil
+	}
+	if t.err == nil {
+		t.roots, t.err = t.builder.finishSubtree(t.minHeight)
+	}
+	if err := t.getError(); err != nil {
+		return err
+	}
+	t.err, t.isFinished = ErrClosed, true
+	return t.builder.leafStream.Finish()
+}
+
 // finishTrees ends all trees, and returns those that are not empty.
 func (l *Loader) finishTrees() (map[string]treeState, error) {
 	trees := map[string]treeState{}
 	for name, tree := range l.trees {
-		var roots []item
-		if tree.err == nil {
-			roots, tree.err = tree.builder.finishSubtree(tree.minHeight)
-		}
-		if err := tree.getError(); err != nil {
+		if err := tree.finish(); err != nil {
 			return nil, err
 		}
-		if tree.err = ErrClosed; len(roots) > 0 {
-			trees[name] = treeState{name, tree.builder.kind, buildTopPage(tree.builder.kind, roots[0])}
+		if len(tree.roots) > 0 {
+			trees[name] = treeState{name, tree.builder.kind, buildTopPage(tree.builder.kind, tree.roots[0])}
 		}
 	}
 	return trees, nil

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/formatv1"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
+
+// migrationBytesPerTree covers the buffers of one tree that is being migrated. The cache is empty meanwhile.
+const migrationBytesPerTree = 8 << 20
 
 // openSegments opens the files in directory, and migrates a store of format 1 that it finds there.
 //
@@ -54,14 +58,17 @@ func migrateFormat1(directory string, options Options, segments *segment.Set) er
 	options.Logger.Info("migrating the store from format 1", "directory", directory)
 	loader := newLoader(segments, options)
 	var group errgroup.Group
+	group.SetLimit(max(min(runtime.GOMAXPROCS(0), int(options.CacheBytes/migrationBytesPerTree)), 1))
 	for name, tree := range oldTrees {
 		group.Go(func() error {
 			target := loader.Tree(name, tree.kind)
 			err := old.VisitEntries(name, target.Add)
 			if target.err != nil && !target.builder.hasFailedWrite {
 				return fmt.Errorf("%w: %w", ErrCorrupt, err)
+			} else if err != nil {
+				return err
 			}
-			return err
+			return target.finish()
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -83,7 +83,7 @@ func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shar
 		}
 	}
 	documentCount, err := deriveTrees(ctx, directory, genesis.Active, shards, options, func(tree derivedTree) error {
-		return tree.visitEntries(loader.Tree(tree.name, tree.kind).Add)
+		return loader.LoadTree(tree.name, tree.kind, tree.visitEntries)
 	})
 	if err != nil {
 		return Result{}, fmt.Errorf("bulk load: %w", err)

@@ -59,6 +59,15 @@ func (s *Set) Seal() error {
 	return nil
 }
 
+// Finish writes every record of s, ends its segment and frees its buffers.
+func (s *Stream) Finish() error {
+	err := s.flush(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spare = nil
+	return err
+}
+
 // allocateAligned returns an empty slice for direct reads and writes.
 func allocateAligned(capacity int) []byte {
 	memory := make([]byte, capacity+alignment)

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+func TestLoadedTreesKeepNoWriteBuffers(t *testing.T) {
+	const treeCount, maxBytesPerTree = 200, 256 << 10
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	loader, err := NewLoader(t.TempDir(), Options{})
+	requireNoError(t, err)
+	defer loader.Close()
+	before := measureHeap()
+	for index := range treeCount {
+		requireNoError(t, loader.LoadTree(fmt.Sprint("tree", index), trie.Plain, func(add func([]byte, trie.Value) error) error {
+			return add([]byte("key"), trie.NewValue([]byte("value")))
+		}))
+	}
+	_, err = loader.Finish(nil)
+	requireNoError(t, err)
+	if growth := measureHeap() - before; growth > treeCount*maxBytesPerTree {
+		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, treeCount*maxBytesPerTree)
+	}
+}
