@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,9 @@ func (r *Replica) openStoreOfLastRestore() (*openedStore, error) {
 	opened, err := r.openStore()
 	if opened != nil {
 		err = roster.CheckStateHeight(opened.metadata.Position.Height)
+		if stored := opened.metadata.Certificate; stored != nil {
+			err = cmp.Or(roster.CheckStateCluster(stored.Header.ClusterID.String()), err)
+		}
 	}
 	if err == nil {
 		err = roster.CreateRestoreMark(r.paths.Data)

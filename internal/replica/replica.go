@@ -192,7 +192,7 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 }
 
 // Run runs the replica until ctx ends, and recovers from errors by itself. It returns an error only
-// for data in a format that this binary does not know, or from another restore. A replica that must
+// for data in a format that this binary does not know, or from another cluster or restore. A replica that must
 // not continue, because it diverged or was removed, keeps reporting that in its status.
 func (r *Replica) Run(ctx context.Context) error {
 	var background sync.WaitGroup
@@ -210,7 +210,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case isUnknownFormat(err), errors.Is(err, membership.ErrOtherRestore):
+		case isUnknownFormat(err), errors.Is(err, membership.ErrOtherRestore), errors.Is(err, membership.ErrOtherCluster):
 			return fmt.Errorf("refusing the data directory %s: %w", r.paths.Data, err)
 		case errors.Is(err, certifier.ErrDiverged), errors.Is(err, errRemoved):
 			r.logger.Error("replica stopped", "error", err)

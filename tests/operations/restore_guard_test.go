@@ -74,7 +74,7 @@ func TestDataOfAnotherRestoreIsRefused(t *testing.T) {
 			return errors.Join(os.RemoveAll(checkpoint.GetPaths(oldDirectory).State), replaceData(f, oldDirectory))
 		},
 		"old data of an earlier release": func(f *fixture, oldDirectory string) error {
-			return errors.Join(os.Remove(filepath.Join(checkpoint.GetPaths(oldDirectory).Data, "restore-0-")), replaceData(f, oldDirectory))
+			return errors.Join(removeRestoreMark(checkpoint.GetPaths(oldDirectory)), replaceData(f, oldDirectory))
 		},
 		"old roster": func(f *fixture, oldDirectory string) error {
 			return os.Rename(filepath.Join(oldDirectory, membership.RosterFileName), f.getRosterPath(0))
@@ -92,6 +92,29 @@ func TestDataOfAnotherRestoreIsRefused(t *testing.T) {
 			requireCommandError(t, "different sides of a restore", "serve", "--dir", f.Replicas[0].Directory)
 		})
 	}
+}
+
+func TestDataOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, alterData := range map[string]func(checkpoint.Paths) error{
+		"log without a state":        func(paths checkpoint.Paths) error { return os.RemoveAll(paths.State) },
+		"data of an earlier release": removeRestoreMark,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, other := startFixture(t, cluster.InitOptions{Replicas: 1}), startFixture(t, cluster.InitOptions{Replicas: 1})
+			other.takeBackup() // It makes a certified checkpoint.
+			f.Kill()
+			other.Kill()
+			requireNoError(t, errors.Join(alterData(checkpoint.GetPaths(other.Replicas[0].Directory)), replaceData(f, other.Replicas[0].Directory)))
+			requireCommandError(t, "different clusters", "serve", "--dir", f.Replicas[0].Directory)
+		})
+	}
+}
+
+func removeRestoreMark(paths checkpoint.Paths) error {
+	marks, err := filepath.Glob(filepath.Join(paths.Data, "restore-*"))
+	return errors.Join(err, os.Remove(marks[0]))
 }
 
 func replaceData(f *fixture, sourceDirectory string) error {
