@@ -75,8 +75,9 @@ type Node struct {
 	config Config
 	log    *raftlog.Log
 	start  time.Time
-	// core belongs to the goroutine of runCore.
-	core *Core
+	// core and reported, the last argument of Config.OnStatus, belong to the goroutine of runCore.
+	core     *Core
+	reported Status
 
 	wake        chan struct{}
 	writes      chan *raftlog.Batch
@@ -357,7 +358,6 @@ func (n *Node) drainInputs() {
 func (n *Node) publishState(fetches []Fetch) error {
 	status, committed := n.core.GetStatus(), n.core.GetPosition()
 	n.mutex.Lock()
-	previous := n.status
 	// A queued Restore may be about to satisfy the need.
 	needsStateSync := n.core.NeedsStateSync() && (n.needsStateSync || len(n.calls) == 0)
 	if committed.Index != n.committed.Index || needsStateSync != n.needsStateSync {
@@ -374,9 +374,11 @@ func (n *Node) publishState(fetches []Fetch) error {
 	}
 	n.mutex.Unlock()
 
+	previous := n.reported
 	if status.Phase == previous.Phase && status.Voter == previous.Voter && status.HasLeader == previous.HasLeader && status.Leader == previous.Leader {
 		return nil
 	}
+	n.reported = status
 	n.config.Logger.Info("consensus status changed", "phase", status.Phase, "voter", status.Voter,
 		"has_leader", status.HasLeader, "leader", status.Leader, "term", status.Term, "height", status.Height)
 	if n.config.OnStatus != nil {

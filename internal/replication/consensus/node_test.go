@@ -39,6 +39,8 @@ type testReplica struct {
 	// unreadableSuffix, unless nil, selects the files whose reads fail by the end of their paths.
 	unreadableSuffix atomic.Pointer[string]
 	node             atomic.Pointer[Node]
+	// reported is the argument of the last call of Config.OnStatus.
+	reported atomic.Pointer[Status]
 	// stop ends the Node and returns the result of Run.
 	stop func() error
 }
@@ -81,9 +83,10 @@ func runClusterTest(t *testing.T, test func(*testCluster)) {
 
 func (c *testCluster) startNode(index uint32, checkpoint Position) *Node {
 	replica := &c.replicas[index]
+	replica.reported.Store(&Status{})
 	node, err := Open(Config{
 		Directory: testDirectory, Self: index, Checkpoint: checkpoint, Retention: time.Second, Logger: slog.New(slog.DiscardHandler),
-		FileSystem: replica.getFileSystem(),
+		FileSystem: replica.getFileSystem(), OnStatus: func(status Status) { replica.reported.Store(&status) },
 		BuildPayload: func(targetBytes int) []byte {
 			if targetBytes == 0 {
 				return nil
@@ -381,6 +384,23 @@ func TestChangeIsDeliveredOnce(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		if phase := c.getNode(3).GetStatus().Phase; phase != PhaseRemoved {
 			t.Errorf("removed replica has phase %s", phase)
+		}
+	})
+}
+
+// A removed voter signs the last header of its epoch only once it has been told its phase, which never changes again.
+func TestRestartedNodeReportsThatItIsRemoved(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		for index := range uint32(len(c.replicas)) {
+			c.getNode(index).ProposeChange(Change{Sequence: 1, Replica: 3, Role: RoleNone})
+		}
+		c.executeBlocks(40)
+		time.Sleep(4 * time.Second)
+		requireNoError(t, c.replicas[3].stop())
+		c.startNode(3, c.genesis)
+		time.Sleep(time.Second)
+		if phase := c.replicas[3].reported.Load().Phase; phase != PhaseRemoved {
+			t.Errorf("the reported phase is %q, expected %q", phase, PhaseRemoved)
 		}
 	})
 }
