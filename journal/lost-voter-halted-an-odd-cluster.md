@@ -30,3 +30,5 @@ These were rejected by reasoning, not by runs. So `restore` alone still waits, a
 The other tests are in the two files `lost_voter*_test.go`. One run each also upgraded from bbfbd88 with 1 of 3 and 2 of 5 voters lost, and then removed or replaced them.
 
 **Cost.** Such a cluster is down until an operator passes the flag. No format or protocol changes.
+
+A tester of this fix named a voter whose promotion the replica had missed, and `serve` refused the flag. That cannot be told from a wrong index, so the error now names the step that updates `members.json`.

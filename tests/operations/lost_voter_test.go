@@ -84,7 +84,7 @@ func TestLostVotersMustBeOtherVoters(t *testing.T) {
 	f := startFixture(t, cluster.InitOptions{Replicas: 2, NonVoting: 1})
 	f.Kill()
 	arguments := []string{"serve", "--dir", f.Replicas[0].Directory, "--lost-voters"}
-	for value, expected := range map[string]string{"0": "names replica 0", "1,2": "names replica 2", "7": "names replica 7", "-1": `index is "-1"`} {
+	for value, expected := range map[string]string{"0": "names replica 0", "1,2": "names replica 2", "7": "names replica 7", "2": "start once without the flag", "-1": `index is "-1"`} {
 		requireCommandError(t, expected, append(slices.Clone(arguments), value)...)
 	}
 }
