@@ -69,6 +69,7 @@ type KeyIndexes struct {
 //     Those of its recovery key count as another account's.
 //   - An account with a backlog gets only the capacity that the others leave, in equal shares of bytes with
 //     other backlogs. Its refusals shorten no other account's wait.
+//   - An account's write is queued only if that leaves as many bytes free as the account had queued before.
 //
 // It is safe for concurrent use.
 type Queue struct {
@@ -186,7 +187,7 @@ func (q *Queue) addRequest(from *request, writes [][]byte, keyIndexes KeyIndexes
 		case q.isProposed(added.hash):
 		case first != nil:
 			added.data, added.duplicate, first.duplicate = nil, first.duplicate, added
-		case q.byteCount+len(added.data)+len(q.byHash)*entryOverheadBytes > q.maxBytes:
+		case account.byteCount+len(added.data) > q.maxBytes-q.byteCount-len(q.byHash)*entryOverheadBytes:
 			refusals = append(refusals, Refusal{from.origin, index, account.byteCount > backlogBytes})
 		default:
 			account.byteCount, q.byteCount = account.byteCount+len(added.data), q.byteCount+len(added.data)

@@ -290,6 +290,7 @@ func TestQueueAndItsBlocksAreBounded(t *testing.T) {
 		for number := range 2 * fittingCount {
 			data := make([]byte, writeBytes)
 			binary.BigEndian.PutUint64(data, uint64(number))
+			data[1] = 6 // The length of the account's name, which is the rest of the number.
 			refusedCount += len(q.Add(now, Origin{}, [][]byte{data}, KeyIndexes{}))
 		}
 		for writes := [][]byte{nil}; len(writes) > 0; takenCount += len(writes) {
@@ -403,4 +404,15 @@ func TestBacklogOfARecoveryKeyDelaysNoOtherAccount(t *testing.T) {
 	d.Add(d.now, Origin{}, encodeWrites(names...), keyIndexes)
 	d.addRequest("bob/1")
 	d.requireBlock(t, 0, 1, "bob/1")
+}
+
+func TestBacklogsLeaveMemoryForOtherAccounts(t *testing.T) {
+	d := newQueueDriver()
+	d.Queue = NewQueue(1000 * (testWriteBytes + entryOverheadBytes))
+	for _, account := range []string{"a/", "b/", "c/"} {
+		d.addRequest(listNames(account, 2000)...)
+	}
+	if refusals := d.Add(d.now, Origin{}, encodeWrites("other"), KeyIndexes{}); len(refusals) > 0 {
+		t.Fatalf("refusals are %v, expected none", refusals)
+	}
 }
