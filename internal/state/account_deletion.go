@@ -66,16 +66,6 @@ func (e *execution) checkOwnerIsNotDeleted(author *author, c *collection, values
 	return nil
 }
 
-// findOwnerIndex returns an index of c that has one entry for each document and starts with its owner, or nil.
-func findOwnerIndex(c *schema.Collection) *schema.Index {
-	for _, index := range c.Indexes {
-		if index.Columns[0].Field == c.OwnerField && !index.Backfilling && !slices.ContainsFunc(index.Columns[1:], schema.Column.OmitsDocuments) {
-			return index
-		}
-	}
-	return nil
-}
-
 // continueAccountJob requeues a job that exhausts the step, so that a large account delays no other for long.
 func (e *execution) continueAccountJob(j *job) {
 	owner := string(j.name[heightBytes:])
@@ -85,7 +75,7 @@ func (e *execution) continueAccountJob(j *job) {
 		if c.OwnerField == nil {
 			continue
 		}
-		index := findOwnerIndex(c.Collection)
+		index := c.FindOwnerIndex()
 		if index == nil {
 			unindexedNames = append(unindexedNames, c.Name)
 			continue
@@ -110,14 +100,20 @@ func (e *execution) continueAccountJob(j *job) {
 	}
 }
 
+// requireAccount is requireDocument for the account of owner. It returns nil if owner is too long to have one.
+func (e *execution) requireAccount(owner schema.Value) *document {
+	if len(owner) > write.MaxOwnerBytes {
+		return nil
+	}
+	e.scratch = write.AppendAccountKey(e.scratch[:0], string(owner))
+	return e.requireDocument(e.getCollection(e.schema.Accounts), e.scratch)
+}
+
 // deleteIfOwnerIsDeleted deletes those of documents, which are loaded and belong to c, whose owner field names a deleted account.
 func (e *execution) deleteIfOwnerIsDeleted(c *collection, documents []*document) {
 	accounts := map[*document]*document{}
 	for _, d := range documents {
-		if owner := c.ReadValue(c.OwnerField, d.key, d.current.body); len(owner) <= write.MaxOwnerBytes {
-			e.scratch = write.AppendAccountKey(e.scratch[:0], string(owner))
-			accounts[d] = e.requireDocument(e.getCollection(e.schema.Accounts), e.scratch)
-		}
+		accounts[d] = e.requireAccount(c.ReadValue(c.OwnerField, d.key, d.current.body))
 	}
 	if !e.loadRequired() {
 		return

@@ -188,22 +188,3 @@ func TestRegistrarCannotCreateTheAccountOfAnOwnerOfDocuments(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownIssueRegistrarGainsDocumentsWithoutAnIndexByOwner(t *testing.T) {
-	f := newReviewsFixture(t, "author", false, 0)
-	f.expectStatus(write.Applied, "admin", f.newImport("reviews", fields{"id": "r", "author": "dan", "creator": "dan"}))
-	if status := f.executeBlock(f.signWrite("registrar", newKeysOperation(write.CreateAccount, "dan", "dan"))).Outcomes[0].Result.Status; status != write.Applied {
-		t.Errorf("status is %v, so the known issue is fixed; make this a regression test and remove the issue from the README", status)
-	}
-}
-
-func TestKnownIssueRegistrarGainsDocumentsWhileTheIndexByOwnerIsRebuilt(t *testing.T) {
-	f := newReviewsFixture(t, "author", true, 900)
-	f.expectStatus(write.Applied, "admin", f.newImport("reviews", fields{"id": "r", "author": "dan", "creator": "dan"}))
-	definition := f.machine.GetSchema().CopyDefinition()
-	definition.Collections[0].Indexes[0].Countable = true
-	f.expectStatus(write.Applied, "admin", f.newSetSchema(definition))
-	if status := f.executeBlock(f.signWrite("registrar", newKeysOperation(write.CreateAccount, "dan", "dan"))).Outcomes[0].Result.Status; status != write.Applied {
-		t.Errorf("status is %v, so the known issue is fixed; make this a regression test and remove the issue from the README", status)
-	}
-}

@@ -119,7 +119,7 @@ func (e *execution) writeLeaf(treeName string, key, data []byte) {
 
 // deriveChanges finds every change that follows from the group's documents, and its work.
 func (e *execution) deriveChanges() {
-	for _, step := range []func(){e.updateEmbedded, e.updatePins, e.writeUsage, e.writeTakedowns, e.listEntryChanges, e.updateCopies} {
+	for _, step := range []func(){e.updateEmbedded, e.updatePins, e.writeUsage, e.writeTakedowns, e.writeUnindexedOwners, e.listEntryChanges, e.updateCopies} {
 		if e.err == nil {
 			step()
 		}
@@ -138,6 +138,7 @@ func (e *execution) finishBlock(previousRules RulesVersion) {
 	}
 	if e.rules >= RulesVersion3 {
 		e.eraseViolationKeys(previousRules)
+		e.startOwnerListJobs(previousRules)
 	}
 	if e.nextCatalog != e.catalog {
 		e.writeCatalog()

@@ -36,6 +36,7 @@ const (
 	arrayPinsJob
 	accountJob
 	ownerScanJob
+	ownerListJob
 	jobKindEnd
 )
 
@@ -64,6 +65,8 @@ func (e *execution) continueJob(j *job) {
 		e.continueAccountJob(j)
 	case ownerScanJob:
 		e.continueOwnerScanJob(j)
+	case ownerListJob:
+		e.continueOwnerListJob(j)
 	default:
 		e.recordError(fmt.Errorf("job kind is %d, expected less than %d", e.jobKind, jobKindEnd))
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // checkOwnerHasNoDocuments keeps a registrar from gaining documents by choosing the key of an owner that has no account.
-// It skips the collections that the author may write anyway, and those without an index by owner.
+// It skips the collections that the author may write anyway.
 func (e *execution) checkOwnerHasNoDocuments(author *author, owner string) *rejection {
 	if e.rules < RulesVersion3 {
 		return nil
@@ -16,7 +16,7 @@ func (e *execution) checkOwnerHasNoDocuments(author *author, owner string) *reje
 		if c.OwnerField == nil || author.hasRole(c.WriteRoles...) {
 			continue
 		}
-		if index := findOwnerIndex(c.Collection); index != nil && e.hasDocumentOfOwner(c, index, owner) {
+		if e.hasDocumentOfOwner(c, owner) {
 			return rejectf(write.PermissionDenied, "%q owns a document of %q, so only an admin may create its account", owner, c.Name)
 		}
 	}
@@ -24,9 +24,15 @@ func (e *execution) checkOwnerHasNoDocuments(author *author, owner string) *reje
 }
 
 // hasDocumentOfOwner reports whether owner, which has no account, had a document of c before the group or has gained one in it.
-func (e *execution) hasDocumentOfOwner(c *collection, index *schema.Index, owner string) bool {
-	e.addWorkBytes(WorkUnitBytes)
-	return c.ownersWithoutAccount[owner] || e.hasKeyIn(index.Tree, getOwnerRange(index, owner))
+// Without an index by owner, a document that it has since lost counts too.
+func (e *execution) hasDocumentOfOwner(c *collection, owner string) bool {
+	if e.addWorkBytes(WorkUnitBytes); c.ownersWithoutAccount[owner] {
+		return true
+	}
+	if index := c.FindOwnerIndex(); index != nil {
+		return e.hasKeyIn(index.Tree, getOwnerRange(index, owner))
+	}
+	return e.readLeaf(ownersTree, getOwnerKey(c.Collection, owner)) != nil
 }
 
 // recordOwnerWithoutAccount notes that the current write gives owner a document of c.
@@ -37,7 +43,7 @@ func (e *execution) recordOwnerWithoutAccount(c *collection, owner string) {
 	}
 }
 
-// getOwnerRange returns the keys of owner in a result of findOwnerIndex.
+// getOwnerRange returns the keys of owner in a result of FindOwnerIndex.
 func getOwnerRange(index *schema.Index, owner string) trie.Range {
 	return trie.NewPrefixRange(index.Columns[0].AppendComponent(nil, schema.Value(owner)))
 }

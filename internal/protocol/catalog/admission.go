@@ -56,6 +56,21 @@ func containsFields(index, subset *schema.Index) bool {
 	})
 }
 
+// checkOwnerIndexRemains fails if next replaces the last finished index by owner of a collection by one that has yet to be built.
+func checkOwnerIndexRemains(current, next *Catalog) error {
+	for _, declared := range next.Declared.Collections {
+		previous := findCollection(current.Active, declared.Name)
+		if previous == nil || declared.FindOwnerIndex() == nil || findCollection(next.Active, declared.Name).FindOwnerIndex() != nil {
+			continue
+		}
+		if stored := previous.FindOwnerIndex(); stored != nil && previous.OwnerField.Number == declared.OwnerField.Number {
+			return fmt.Errorf("%w: collection %q would have no finished index by owner, against which sign-ups are checked; keep index %q as it is, "+
+				"add an index on %q under another name, and change the old one when that is finished", schema.ErrInvalidSchema, declared.Name, stored.Name, declared.OwnerField.Name)
+		}
+	}
+	return nil
+}
+
 // checkFieldNamesRemain fails if an embedded value of next takes the name of a dropped field, which an app must still find absent.
 func checkFieldNamesRemain(current, next *Catalog) error {
 	for _, declared := range next.Declared.Collections {

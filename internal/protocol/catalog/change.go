@@ -19,7 +19,7 @@ func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkLargestSchema(next.Declared, clearPrivateKeys), checkUniquenessContinues(c, next), checkFieldNamesRemain(c, next)); err != nil {
+	if err := cmp.Or(checkLargestSchema(next.Declared, clearPrivateKeys), checkUniquenessContinues(c, next), checkOwnerIndexRemains(c, next), checkFieldNamesRemain(c, next)); err != nil {
 		return nil, err
 	}
 	return next, nil

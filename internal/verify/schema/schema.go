@@ -213,6 +213,16 @@ func (c *Collection) FindIndex(name string) (*Index, error) {
 	return findByName("index", name, c.Indexes, func(i *Index) string { return i.Name })
 }
 
+// FindOwnerIndex returns a finished index that has one entry for each document and starts with OwnerField, or nil.
+func (c *Collection) FindOwnerIndex() *Index {
+	for _, index := range c.Indexes {
+		if index.Columns[0].Field == c.OwnerField && !index.Backfilling && !slices.ContainsFunc(index.Columns[1:], Column.OmitsDocuments) {
+			return index
+		}
+	}
+	return nil
+}
+
 // FindColumn returns the field with this name, or the Field of the embedded count with this name.
 func (c *Collection) FindColumn(name string) (Column, error) {
 	for _, embedded := range c.Embedded {
