@@ -7,3 +7,4 @@
 **Fix.** It evicts only if the whole length of the new body does not fit. In the same test, no upload fails.
 
 **Test.** `TestPartialUploadsTakeAtMostHalfOfTheBudget`, which expected the early eviction, now expects none until the budget is full.
+An independent review found that it no longer covered uploads that progress; `TestPartialUploadsThatProgressAreNotEvictedFromAFullBudget` does.

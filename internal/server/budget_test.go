@@ -141,6 +141,28 @@ func TestFloodOfSmallerBuildsSharesTheProcessors(t *testing.T) {
 	})
 }
 
+func TestPartialUploadsThatProgressAreNotEvictedFromAFullBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, evictedCount := newBudget(100, 1), 0
+		body := &upload{maxBytes: 50, isLengthKnown: true, evict: func() { evictedCount++ }}
+		var holders []*reservation
+		for _, expectedBytes := range []int64{25, 25, 50} {
+			granted, err := b.reserveUpload(t.Context(), time.Time{}, 25, body)
+			if err != nil || granted.byteCount != expectedBytes {
+				t.Fatalf("the reservation is %+v with error %v, expected %d bytes", granted, err, expectedBytes)
+			}
+			holders = append(holders, granted)
+		}
+		time.Sleep(2 * stallTimeout)
+		for _, holder := range holders {
+			holder.recordProgress()
+		}
+		if _, err := b.reserveUpload(t.Context(), time.Time{}, 25, body); err == nil || evictedCount != 0 {
+			t.Errorf("error is %v after %d evictions, expected a refusal and no eviction", err, evictedCount)
+		}
+	})
+}
+
 func TestPartialUploadsTakeAtMostHalfOfTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, evictedCount := newBudget(100, 1), 0
