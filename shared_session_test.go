@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,5 +116,32 @@ func TestAnswerInTransitIsNotBelowTheReceiptOfAnotherProcess(t *testing.T) {
 			}
 		})
 		requireName(t, reader, "Ada")
+	})
+}
+
+func TestReceiptWhoseHeightCannotBeSavedIsNotDelivered(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		var file memoryFile
+		var isLocked atomic.Bool
+		errLocked := errors.New("lock timeout")
+		session := cluster.openClient(proofjoin.Options{}).NewSharedSession(func(merge func([]byte) ([]byte, error)) error {
+			if isLocked.Load() {
+				return errLocked
+			}
+			return file.update(merge)
+		})
+		pending, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+		requireSuccess(t, err)
+		isLocked.Store(true)
+		_, err = pending.Wait(t.Context())
+		requireClass(t, err, proofjoin.ErrUnknownOutcome)
+		requireClass(t, err, errLocked)
+		isLocked.Store(false)
+		receipt, err := session.Resolve(t.Context(), pending.ID())
+		requireSuccess(t, err)
+		other := cluster.openSharedSession(&file)
+		if requireSuccess(t, other.SyncShared()); other.Height() < receipt.Height {
+			t.Errorf("the saved height is %d, expected at least %d", other.Height(), receipt.Height)
+		}
 	})
 }

@@ -231,10 +231,14 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 	s.raiseHeight(height)
 	s.mutex.Lock()
 	s.unresolved.remove(id)
-	_ = s.syncSharedLocked() // An error would hide the outcome. The next SyncShared repeats the attempt, and reports it.
+	err := s.syncSharedLocked()
 	s.mutex.Unlock()
 	if cached := s.client.schema.Load(); cached != nil && (result.Status == write.InvalidDocument || result.Status == write.UnknownCollection) {
 		cached.isSuspect.Store(true)
+	}
+	if err != nil {
+		// Another process could read below an outcome whose height is not saved.
+		return Receipt{}, &UnknownOutcomeError{id, err}
 	}
 	switch result.Status {
 	case write.Applied:
