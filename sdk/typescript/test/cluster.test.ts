@@ -105,6 +105,17 @@ function dropWrites(isDelivered: boolean): Fetch {
   };
 }
 
+test("proofBytes is not negative for documents with equal bodies", async () => {
+  await addCollection("equal_bodies", { text: "string" });
+  const text = "x".repeat(10_000);
+  await adminSession.write(
+    admin,
+    [1, 2, 3].map((id): Operation => ({ kind: "put", collection: "equal_bodies", fields: { id, text } })),
+  );
+  const { proofBytes, documentBytes, responseBytes } = await adminSession.query(from("equal_bodies").limit(3).build());
+  assert.ok(documentBytes > responseBytes && proofBytes >= 0, `proofBytes is ${proofBytes} of ${responseBytes}`);
+});
+
 test("a session reads its own writes, and its feeds equal those of the command line", async () => {
   const ann = parseKey(formatKey(await createUser("ann")));
   const session = openClient().createSession();

@@ -350,7 +350,10 @@ export class QueryReader {
       signerCount: header.signerCount,
       voterCount: header.voterCount,
       ...transfer,
-      proofBytes: transfer.responseBytes - (transfer.isDelta ? Math.min(value.documentBytes, revealedBytes) : value.documentBytes),
+      proofBytes: Math.max(
+        transfer.responseBytes - (transfer.isDelta ? Math.min(value.documentBytes, revealedBytes) : value.documentBytes),
+        0,
+      ),
     };
   }
 }
