@@ -182,10 +182,10 @@ func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isO
 			return statesync.Result{}, err
 		}
 		start := time.Now()
-		result, err := fetcher.Fetch(ctx, r.paths.Incoming, listSources())
-		if err == nil && r.isStateUnreadable {
-			err = checkReplacement(r.node.Load(), result.Metadata.Position, start)
+		if r.isStateUnreadable {
+			fetcher.CheckPosition = func(position consensus.Position) error { return r.checkReplacement(position, start) }
 		}
+		result, err := fetcher.Fetch(ctx, r.paths.Incoming, listSources())
 		switch {
 		case err == nil:
 			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))
@@ -209,10 +209,12 @@ func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isO
 }
 
 // checkReplacement returns an error unless a peer's state at position, which it offered at offerTime, makes an
-// unreadable state unnecessary. It does if the local log continues from it, or if it is from a running cluster.
-func checkReplacement(node *consensus.Node, position consensus.Position, offerTime time.Time) error {
+// unreadable state unnecessary. It does unless the local log starts after it. Without a readable log, the retention
+// bounds that start.
+func (r *Replica) checkReplacement(position consensus.Position, offerTime time.Time) error {
+	node := r.node.Load()
 	if status := node.GetStatus(); status.CommitIndex > 0 && position.Height >= status.Height ||
-		offerTime.Sub(time.UnixMicro(position.Timestamp)) < consensus.DefaultRetention {
+		status.CommitIndex == 0 && offerTime.Sub(time.UnixMicro(position.Timestamp)) < time.Duration(r.settings.LogRetention) {
 		return nil
 	}
 	if _, err := node.FindPosition(position.Height); err != nil {

@@ -11,9 +11,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
@@ -157,24 +159,58 @@ func TestUnknownVersionOfTheSignedRecordEndsTheReplica(t *testing.T) {
 	}
 }
 
-func TestUnreadableStateIsKeptWhileNoPeerHasOne(t *testing.T) {
+// startWithUnreadableState starts a stopped replica whose checkpoint returns EIO until repair is called.
+func (f *fixture) startWithUnreadableState(index int) (repair func()) {
 	if runtime.GOOS != "linux" {
-		t.Skip("needs /proc/self/mem")
+		f.t.Skip("needs /proc/self/mem")
 	}
-	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1})
-	f.mustWriteProfiles(10)
-	requireNoError(t, f.Replicas[0].Stop())
 	// A process gets EIO when it reads its own memory at address 0.
-	path, savedPath := filepath.Join(checkpoint.GetPaths(f.Replicas[0].Directory).State, "checkpoint"), filepath.Join(t.TempDir(), "checkpoint")
-	requireNoError(t, errors.Join(os.Rename(path, savedPath), os.Symlink("/proc/self/mem", path), f.Replicas[0].Start()))
-	clustertest.WaitUntil(t, "a state sync has failed", func() error {
-		if log := f.Replicas[0].ReadLogTail(); !strings.Contains(log, "state sync: ") {
+	path, savedPath := filepath.Join(checkpoint.GetPaths(f.Replicas[index].Directory).State, "checkpoint"), filepath.Join(f.t.TempDir(), "checkpoint")
+	requireNoError(f.t, errors.Join(os.Rename(path, savedPath), os.Symlink("/proc/self/mem", path), f.Replicas[index].Start()))
+	return func() { requireNoError(f.t, os.Rename(savedPath, path)) }
+}
+
+func (f *fixture) waitUntilLogContains(index int, text string) {
+	clustertest.WaitUntil(f.t, "the log contains "+text, func() error {
+		if log := f.Replicas[index].ReadLogTail(); !strings.Contains(log, text) {
 			return errors.New(log)
 		}
 		return nil
 	})
-	requireNoError(t, os.Rename(savedPath, path))
+}
+
+func TestUnreadableStateIsKeptWhileNoPeerHasOne(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(10)
+	requireNoError(t, f.Replicas[0].Stop())
+	repair := f.startWithUnreadableState(0)
+	f.waitUntilLogContains(0, "state sync: ")
+	repair()
+	f.waitUntilVoting(0)
+	f.requireAcknowledged(0)
+}
+
+func TestUnreadableStateIsNotReplacedByOneBeforeItsLog(t *testing.T) {
+	t.Parallel()
+	options := cluster.InitOptions{Replicas: 3, Quorum: 2}
+	options.Settings.LogRetention, options.Settings.CheckpointInterval = config.Duration(time.Second), config.Duration(500*time.Millisecond)
+	f := startFixture(t, options)
+	f.mustWriteProfiles(10)
+	requireNoError(t, f.Replicas[2].Stop())
+	f.mustWriteProfiles(10)
+	for index := range 2 {
+		f.waitForStatus(index, "has compacted its log", func(status api.Status) bool { return status.CheckpointHeight > f.session.Height()+20 })
+	}
+	f.Kill()
+	repairs := []func(){f.startWithUnreadableState(0), f.startWithUnreadableState(1)}
+	requireNoError(t, f.Replicas[2].Start())
+	for index := range repairs {
+		f.waitUntilLogContains(index, "may be older than the unreadable one")
+	}
+	for _, repair := range repairs {
+		repair()
+	}
 	f.waitUntilVoting(0)
 	f.requireAcknowledged(0)
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
@@ -55,6 +56,8 @@ type Fetcher struct {
 	Logger *slog.Logger
 	// MemoryBytes, unless 0, limits the chunks in progress, but not below two for each source.
 	MemoryBytes int64
+	// CheckPosition, unless nil, can refuse the offered state before any of it is written.
+	CheckPosition func(consensus.Position) error
 	// OnProgress is called, from any goroutine, after each chunk.
 	OnProgress func(doneCount, totalCount int)
 }
@@ -71,6 +74,9 @@ type Result struct {
 // Fetch writes a recent certified state of some of peers to a new store in directory.
 func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (Result, error) {
 	offered, sources, err := f.findOffer(ctx, peers)
+	if err == nil && f.CheckPosition != nil {
+		err = f.CheckPosition(offered.metadata.Position)
+	}
 	if err != nil {
 		return Result{}, err
 	}
