@@ -22,7 +22,7 @@ func (d *derivation) checkBlockTime(collection *schema.Collection, key []byte, v
 	if field == nil || d.now.IsZero() || values[field.Number].Int() <= d.now.UnixMicro() {
 		return nil
 	}
-	return d.reportViolation(fmt.Errorf("%w: field %q of key %q of collection %q is %s, expected at most %s", ErrFutureBlockTime, field.Name, key, collection.Name,
+	return d.reportViolation(fmt.Errorf("%w: key %q of collection %q: field %q is %s, expected at most %s", ErrFutureBlockTime, key, collection.Name, field.Name,
 		time.UnixMicro(values[field.Number].Int()).UTC().Format(time.RFC3339Nano), d.now.UTC().Format(time.RFC3339)))
 }
 
