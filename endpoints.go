@@ -60,12 +60,15 @@ func (c *Client) refreshEndpoints(ctx context.Context) error {
 			if header.Height < request.Root.MinHeight {
 				return rejectResponse(ErrStaleRoot)
 			}
-			endpoints, err := response.ListEndpoints(&proof, c.options.Endpoints)
+			endpoints, memberCount, err := response.ListEndpoints(&proof, c.options.Endpoints, c.trust.GetSigners().Len())
 			if err != nil {
 				return rejectResponse(err)
 			}
 			f.height = header.Height
-			return errors.Join(c.readPool.SetEndpoints(endpoints), c.writePool.SetEndpoints(endpoints), c.clockPool.SetEndpoints(endpoints), c.epochPool.SetEndpoints(endpoints), c.waitPool.SetEndpoints(endpoints))
+			for _, pool := range []*failover.Pool{c.readPool, c.writePool, c.clockPool, c.epochPool, c.waitPool} {
+				err = errors.Join(err, pool.SetEndpoints(endpoints, memberCount))
+			}
+			return err
 		}
 	}})
 	if err == nil || errors.Is(err, ErrInvalidRequest) {

@@ -33,7 +33,7 @@ const (
 	maxPromptBehindCount = 3
 	behindBackoff        = 400 * time.Millisecond
 	// A call accepts a refusal as final after minRefusalCount refusals that come from a majority of
-	// the endpoints or from maxRefuserCount of them.
+	// Pool.memberCount or from maxRefuserCount endpoints.
 	minRefusalCount = 3
 	maxRefuserCount = 8
 )
@@ -372,7 +372,7 @@ func (c *call) isRefusalFinal() bool {
 			distinctCount++
 		}
 	}
-	return len(c.refusers) >= minRefusalCount && distinctCount >= min(len(c.pool.listEndpoints())/2+1, maxRefuserCount) &&
+	return len(c.refusers) >= minRefusalCount && distinctCount >= min(int(c.pool.memberCount.Load())/2+1, maxRefuserCount) &&
 		(c.preferred == nil || slices.Contains(c.refusers, c.preferred))
 }
 

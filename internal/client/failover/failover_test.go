@@ -239,6 +239,25 @@ func TestRefusalIsFinalOnceAMajorityAgrees(t *testing.T) {
 	})
 }
 
+func TestRefusalIsFinalWithoutTheEndpointsThatLeft(t *testing.T) {
+	for refuserCount, expected := range []failover.Kind{failover.Unreachable, failover.Unreachable, failover.Unreachable, failover.Refused} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 4, 4)
+			if err := pool.SetEndpoints([]string{"http://r0", "http://r1", "http://r2", "http://r3", "http://r4", "http://r5"}, 4); err != nil {
+				t.Fatal(err)
+			}
+			replicas.setFault(6, answerAfter(0, "", errors.New("connection refused")))
+			for index := range refuserCount {
+				replicas.faults[fmt.Sprint("r", index)] = refuse(api.NotRetained)
+			}
+			var failure *failover.Failure
+			if err := call(t.Context(), pool, ""); !errors.As(err, &failure) || failure.Kind != expected {
+				t.Errorf("with %d refusers, error is %v, expected kind %d", refuserCount, err, expected)
+			}
+		})
+	}
+}
+
 func TestPreferredEndpointOutweighsTheRefusalsOfOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 4, 4)

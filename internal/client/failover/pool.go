@@ -66,7 +66,9 @@ type Pool struct {
 	ctx context.Context
 	// endpoints is in random order, and is replaced whole. Its changes hold mutex.
 	endpoints atomic.Pointer[[]*endpoint]
-	origin    time.Time
+	// memberCount is the number of endpoints that have not left the cluster.
+	memberCount atomic.Int64
+	origin      time.Time
 	// latency is the moving average of accepted attempts, in nanoseconds, or 0.
 	latency atomic.Int64
 	budget  atomic.Int64
@@ -102,15 +104,15 @@ func NewPool(ctx context.Context, config Config) (*Pool, error) {
 	pool := &Pool{config: config, ctx: ctx, origin: time.Now()}
 	pool.budget.Store(maxBudget)
 	pool.endpoints.Store(new([]*endpoint))
-	if err := pool.SetEndpoints(config.Endpoints); err != nil {
+	if err := pool.SetEndpoints(config.Endpoints, len(config.Endpoints)); err != nil {
 		return nil, err
 	}
 	return pool, nil
 }
 
 // SetEndpoints replaces Config.Endpoints, and keeps what the pool knows of those that stay. If the set
-// changes, the active endpoints are chosen anew.
-func (p *Pool) SetEndpoints(names []string) error {
+// changes, the active endpoints are chosen anew. A refusal is final if it comes from a majority of memberCount.
+func (p *Pool) SetEndpoints(names []string, memberCount int) error {
 	if len(names) == 0 {
 		return fmt.Errorf("the list of endpoints is empty")
 	}
@@ -129,6 +131,7 @@ func (p *Pool) SetEndpoints(names []string) error {
 		}
 		endpoints = append(endpoints, target)
 	}
+	p.memberCount.Store(int64(memberCount))
 	if isChanged {
 		p.endpoints.Store(&endpoints)
 	}

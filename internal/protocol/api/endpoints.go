@@ -70,20 +70,26 @@ type membershipDocument struct {
 
 // ListEndpoints returns configured with the membership changes in proof applied. If no element of
 // configured is a member's own endpoint, it names load balancers, and is returned as it is.
-func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string) ([]string, error) {
+//
+// A change names a replaced genesis member only by its index, so that endpoint stays. memberCount leaves those
+// out. configured may lack them already, so it is at least the number of proven members, and at least 2.
+func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string, voterCount int) (_ []string, memberCount int, _ error) {
 	entries, err := proof.Lookup(nil, MembershipTree, [][]byte{[]byte(MembershipKey)}, trie.AllParts)
 	if err != nil || entries[0].Key == nil {
-		return configured, err
+		return configured, len(configured), err
 	}
 	var document membershipDocument
 	if err := json.Unmarshal(entries[0].GetPart(0), &document); err != nil {
-		return nil, fmt.Errorf("%w: membership document: %w", ErrUnknownVersion, err)
+		return nil, 0, fmt.Errorf("%w: membership document: %w", ErrUnknownVersion, err)
 	}
 	namesMember := slices.ContainsFunc(r.GenesisEndpoints, func(endpoint []byte) bool { return slices.Contains(configured, string(endpoint)) })
 	endpoints, endpointsByIndex := slices.Clone(configured), map[uint32]string{}
+	isNonVoter, replacedGenesisCount := map[uint32]bool{}, 0
 	removeMember := func(index uint32) {
 		if removed, isProven := endpointsByIndex[index]; isProven {
 			endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == removed })
+		} else {
+			replacedGenesisCount++
 		}
 	}
 	for _, change := range document.Changes {
@@ -92,6 +98,9 @@ func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string
 		if change.Replaces != nil {
 			removeMember(*change.Replaces)
 		}
+		if delete(isNonVoter, member.Index); member.Role == "non-voter" {
+			isNonVoter[member.Index] = true
+		}
 		if member.Role == "removed" {
 			removeMember(member.Index)
 		} else if !slices.Contains(endpoints, member.Endpoint) {
@@ -99,7 +108,7 @@ func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string
 		}
 	}
 	if !namesMember || len(endpoints) == 0 {
-		return configured, nil
+		return configured, len(configured), nil
 	}
-	return endpoints, nil
+	return endpoints, min(len(endpoints), max(len(endpoints)-replacedGenesisCount, voterCount+len(isNonVoter), 2)), nil
 }

@@ -51,8 +51,32 @@ func TestEndpointsFollowOnlyProvenChanges(t *testing.T) {
 		if test.changes != nil {
 			reader.document = `{"version":1,"changes":[` + strings.Join(test.changes, ",") + `]}`
 		}
-		if actual, err := response.ListEndpoints(reader, strings.Fields(test.configured)); err != nil || !slices.Equal(actual, strings.Fields(test.expected)) {
+		if actual, _, err := response.ListEndpoints(reader, strings.Fields(test.configured), 2); err != nil || !slices.Equal(actual, strings.Fields(test.expected)) {
 			t.Errorf("%q after %v is %q with error %v, expected %q", test.configured, test.changes, actual, err, test.expected)
+		}
+	}
+}
+
+func TestMemberCountLeavesOutReplacedGenesisMembers(t *testing.T) {
+	const (
+		eForA = `{"member":{"index":4,"role":"non-voter","endpoint":"e"}},{"member":{"index":4,"role":"voter","endpoint":"e"},"replaces":0}`
+		addF  = `,{"member":{"index":5,"role":"non-voter","endpoint":"f"}}`
+	)
+	response := api.EndpointsResponse{GenesisEndpoints: [][]byte{[]byte("b")}}
+	for _, test := range []struct {
+		configured, changes  string
+		voterCount, expected int
+	}{
+		{"a b c d", eForA, 4, 4},
+		{"a b c d", eForA, 1, 4},
+		{"b c d e", eForA + addF, 4, 5},
+		{"b e", eForA, 1, 2},
+		{"e", eForA, 4, 1},
+		{"balancer1 balancer2 balancer3", eForA, 1, 3},
+	} {
+		reader := documentReader{document: `{"changes":[` + test.changes + `]}`}
+		if _, actual, err := response.ListEndpoints(reader, strings.Fields(test.configured), test.voterCount); err != nil || actual != test.expected {
+			t.Errorf("%+v: the member count is %d with error %v", test, actual, err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { Deadline } from "../src/client/deadline.js";
+import { applyChanges } from "../src/client/endpoints.js";
 import { EndpointPool } from "../src/client/failover.js";
 import { TimeEstimator } from "../src/verifier/freshness.js";
 import { createCryptoProvider } from "../src/crypto.js";
@@ -165,6 +166,21 @@ function createMockPool(behaviors: Behavior[]) {
   };
   return { pool, call };
 }
+
+test("a refusal is final from a majority of the members, whether or not cluster.json has the replaced ones", async () => {
+  const createUrl = (index: number) => `http://${index}.invalid`;
+  const genesis = [0, 1, 2, 3].map(createUrl);
+  const changes = [4, 5].map((index) => ({ member: { index, role: "voter", endpoint: createUrl(index) }, replaces: index - 4 }));
+  for (const configured of [genesis, [2, 3, 4, 5].map(createUrl)]) {
+    const { urls, memberCount } = applyChanges(configured, genesis, changes, 4);
+    const behaviors = [...genesis.map(() => resetConnection), refuseWith(5, 410), refuseWith(5, 410)];
+    const { pool, call } = createMockPool(behaviors);
+    pool.setEndpoints(urls, memberCount);
+    await assert.rejects(call(200), { code: "unavailable" });
+    behaviors[3] = refuseWith(5, 410);
+    await assert.rejects(call(10_000), { code: "not_retained" });
+  }
+});
 
 test("a call is hedged however slow the earlier responses were", async () => {
   const { pool, call } = createMockPool([neverAnswer, answerHonestly]);

@@ -29,18 +29,37 @@ interface MembershipChange {
   readonly replaces?: number;
 }
 
-/** Returns `configured` with `changes` applied, or as it is if it names only load balancers. */
-function applyChanges(configured: readonly string[], genesis: readonly string[], changes: readonly MembershipChange[]): readonly string[] {
+/**
+ * Returns `configured` with `changes` applied, or as it is if it names only load balancers.
+ *
+ * A change names a replaced genesis member only by its index, so that endpoint stays. `memberCount` leaves those out.
+ * `configured` may lack them already, so it is at least the number of proven members, and at least 2.
+ */
+export function applyChanges(
+  configured: readonly string[],
+  genesis: readonly string[],
+  changes: readonly MembershipChange[],
+  voterCount: number,
+): { urls: readonly string[]; memberCount: number } {
+  const nonVoters = new Set<number>();
+  let replacedGenesisCount = 0;
   const endpoints = new Set(configured);
   const endpointsByIndex = new Map<number | undefined, string>();
   for (const { member, replaces } of changes) {
     endpointsByIndex.set(member.index, member.endpoint);
+    if (member.role === "non-voter") nonVoters.add(member.index);
+    else nonVoters.delete(member.index);
+    if (replaces !== undefined && !endpointsByIndex.has(replaces)) replacedGenesisCount++;
     endpoints.delete(endpointsByIndex.get(replaces) ?? "");
     if (member.role === "removed") endpoints.delete(member.endpoint);
     else endpoints.add(member.endpoint);
   }
   const namesMember = [...genesis, ...endpointsByIndex.values()].some((endpoint) => configured.includes(endpoint));
-  return namesMember && endpoints.size > 0 ? [...endpoints] : configured;
+  if (!namesMember || endpoints.size === 0) return { urls: configured, memberCount: configured.length };
+  return {
+    urls: [...endpoints],
+    memberCount: Math.min(endpoints.size, Math.max(endpoints.size - replacedGenesisCount, voterCount + nonVoters.size, 2)),
+  };
 }
 
 /** Keeps the endpoints of `cluster.json` up to date in `pools`, of which the first carries its requests. */
@@ -80,12 +99,13 @@ export class EndpointFollower {
           throw new ProofjoinError("stale_root", `the height is ${header.height}, expected at least ${minHeight}`);
         const entry = proof.getTree("$membership").lookup("m", ALL_PARTS);
         const { changes } = entry ? (JSON.parse(decodeUtf8(getPart(entry, 0))) as { changes: MembershipChange[] | null }) : {};
-        const endpoints = resolveEndpoints(applyChanges(this.configured, genesis, changes ?? []), connection.options.endpointOrder);
+        const { urls, memberCount } = applyChanges(this.configured, genesis, changes ?? [], connection.trust.signers.voters.length);
+        const endpoints = resolveEndpoints(urls, connection.options.endpointOrder);
         // After a failure, the refresh stays due.
         this.epoch = header.epoch;
         this.dueTime = connection.clock.getMonotonicTime() + REFRESH_INTERVAL_MS;
         this.height = header.height;
-        for (const pool of this.pools) pool.setEndpoints(endpoints);
+        for (const pool of this.pools) pool.setEndpoints(endpoints, memberCount);
       };
       return { body: startRootRequest({ minHeight, knownHeight }).finish(), verify };
     };

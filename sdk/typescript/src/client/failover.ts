@@ -105,6 +105,8 @@ interface Attempt<T> {
 /** Sends each call to one endpoint while that works, and retries and hedges across the others. */
 export class EndpointPool {
   endpoints: readonly Endpoint[] = [];
+  /** The number of endpoints that have not left the cluster. */
+  memberCount = 0;
   /** The endpoint that gave the last verified answer. */
   current: Endpoint | undefined;
   latencyMs = INITIAL_LATENCY_MS;
@@ -116,7 +118,8 @@ export class EndpointPool {
   }
 
   /** Replaces the endpoints, and keeps what it knows of those that stay. */
-  setEndpoints(urls: readonly string[]): void {
+  setEndpoints(urls: readonly string[], memberCount = urls.length): void {
+    this.memberCount = memberCount;
     const known = new Map(this.endpoints.map((endpoint) => [endpoint.url, endpoint]));
     this.endpoints = urls.map((url) => known.get(url) ?? new Endpoint(url));
   }
@@ -308,12 +311,12 @@ class Call<T> {
     if (this.pool.current === endpoint) this.pool.current = undefined;
   }
 
-  /** A refusal is not signed, so it takes three, from a majority of the endpoints or from eight, including the preferred one. */
+  /** A refusal is not signed, so it takes three, from a majority of the members or from eight, including the preferred one. */
   private isRefused(): boolean {
     const refusers = new Set(this.refusers);
     const preferred = this.findPreferred();
     if (preferred && !refusers.has(preferred)) return false;
-    return this.refusers.length >= 3 && (2 * refusers.size > this.pool.endpoints.length || refusers.size >= 8);
+    return this.refusers.length >= 3 && (2 * refusers.size > this.pool.memberCount || refusers.size >= 8);
   }
 
   private findPreferred(): Endpoint | undefined {

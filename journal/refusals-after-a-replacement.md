@@ -1,0 +1,18 @@
+# Refusals that never became final after a replacement
+
+**Found by** an independent test of the clients. With two of four voters replaced and one down, or all four replaced, an outdated cursor or a dropped
+height took 10 s and failed as `unavailable`, in both SDKs.
+
+**Cause.** A refusal was final only from a majority of the endpoint list. A replaced genesis member stays in that list, because the change names only its index.
+
+**Fix.** The majority is that of the member count in docs/spec/http.md, which subtracts those members. It uses only `cluster.json`, the signer set and
+the proven changes.
+
+**Rejected.** Dropping the endpoint by the unproven genesis list lets one replica remove live endpoints. Counting only the endpoints that respond
+lets a minority decide during a partition.
+
+**Cost.** A replaced replica that still runs counts as a refuser. The count is at least 2, so after the replacement of a sole member a refusal is final only
+with the new `cluster.json`. A new client that reads only at a fixed height has not refreshed its endpoints, and counts those of its file.
+
+**Tests.** `TestRefusalIsFinalWithoutTheEndpointsThatLeft`, `TestMemberCountLeavesOutReplacedGenesisMembers`, and "a refusal is final from a majority of
+the members" in `sdk/typescript/test/client.test.ts`.
