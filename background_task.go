@@ -15,7 +15,8 @@ type backgroundTask struct {
 }
 
 type taskRun struct {
-	done chan struct{}
+	start time.Time
+	done  chan struct{}
 	// err is valid once done is closed.
 	err error
 }
@@ -27,7 +28,7 @@ func (t *backgroundTask) start(ctx context.Context, interval, timeout time.Durat
 	if t.current != nil {
 		return t.current
 	}
-	run := &taskRun{done: make(chan struct{})}
+	run := &taskRun{start: time.Now(), done: make(chan struct{})}
 	t.current = run
 	time.AfterFunc(time.Until(t.notBefore), func() {
 		ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -79,10 +79,22 @@ func (c *Client) needsConcurrentExchange(evidence freshness.Evidence, maxAge tim
 func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) {
 	evidence := c.getEvidence()
 	hasRecentExchange := evidence.IsSynchronized && evidence.ExchangeAge+time.Duration(c.readTransit.Load()) <= subtractTransit(maxAge)
-	if !hasRecentExchange && !reliesOnTimestamps(evidence, maxAge, 0) && !c.needsConcurrentExchange(evidence, maxAge) {
+	switch {
+	case c.needsConcurrentExchange(evidence, maxAge):
+		c.awaitOldExchange(ctx, evidence, maxAge)
+	case !hasRecentExchange && !reliesOnTimestamps(evidence, maxAge, 0):
 		awaitExchange(ctx, c.startNonceExchange(), maxAge)
-	} else if c.needsExchange(evidence) || evidence.ExchangeAge > maxExchangeAge {
+	case c.needsExchange(evidence) || evidence.ExchangeAge > maxExchangeAge:
 		c.startNonceExchange()
+	}
+}
+
+// awaitOldExchange waits for the exchange in progress, which the next request would join, if that will be older than maxAge
+// by the response. Like an exchange, the request takes a round trip and a block.
+func (c *Client) awaitOldExchange(ctx context.Context, evidence freshness.Evidence, maxAge time.Duration) {
+	transit := max(time.Duration(c.readTransit.Load()), evidence.ExchangeDuration)
+	if run := c.clockTask.getCurrent(); run != nil && time.Since(run.start)+transit > subtractTransit(maxAge) {
+		awaitExchange(ctx, run, maxAge)
 	}
 }
 
@@ -164,12 +176,14 @@ func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Heade
 		default:
 			err := fmt.Errorf("%w: height %d may be %v old, expected at most %v", ErrStaleRoot,
 				header.Height, time.UnixMicro(evidence.Estimate).Sub(header.Time())+evidence.GetUncertainty(), maxAge)
-			if !isAsRequested || hasExchanged && request.exchange == nil {
+			if !isAsRequested {
 				return rejectResponse(err)
 			}
 			// The root has aged in transit, as the next one will, so only a new nonce before or beside the next request helps.
 			if c.readTransit.Store(int64(transit)); c.needsConcurrentExchange(evidence, maxAge) {
-				awaitExchange(ctx, c.clockTask.getCurrent(), maxAge)
+				c.awaitOldExchange(ctx, evidence, maxAge)
+			} else if request.exchange == nil && hasExchanged {
+				return rejectResponse(err)
 			} else if request.exchange == nil {
 				awaitExchange(ctx, c.startNonceExchange(), maxAge)
 			}

@@ -3,6 +3,7 @@ package proofjoin_test
 import (
 	"cmp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -131,4 +132,28 @@ func TestTrustedClockThatIsSetRightDuringASleepDropsItsCorrection(t *testing.T) 
 		clock.wallOffset.Store(0)
 		requireRefusalAfter(t, session, creationTime, proofjoin.DefaultMaxAge)
 	})
+}
+
+func TestObsoleteHedgesDoNotDelayTheRetryOfAnAgedRoot(t *testing.T) {
+	for _, roundTrip := range []time.Duration{1500 * time.Millisecond, 2 * time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				cluster.addRoundTrip(roundTrip)
+				client := cluster.openClient(proofjoin.Options{MaxAge: 3 * time.Second})
+				var readers sync.WaitGroup
+				defer readers.Wait()
+				for range 4 {
+					time.Sleep(130 * time.Millisecond)
+					readers.Go(func() {
+						session := client.NewSession()
+						for index := range 5 {
+							if _, _, err := readName(t.Context(), session); err != nil {
+								t.Errorf("read %d: %v", index, err)
+							}
+						}
+					})
+				}
+			})
+		})
+	}
 }

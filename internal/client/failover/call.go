@@ -151,11 +151,18 @@ func (c *call) close() {
 	if c.queued != nil {
 		c.pool.cancelWait(c.queued)
 	}
+	c.detachAttempts()
+}
+
+// detachAttempts lets the pending attempts linger. Their outcomes are discarded.
+func (c *call) detachAttempts() {
 	for _, lingering := range c.attempts {
 		if lingering.isPending {
+			lingering.isPending = false
 			time.AfterFunc(lingerTimeout, lingering.cancel)
 		}
 	}
+	c.pendingCount = 0
 }
 
 // requestAttempt starts an attempt or queues for one, and returns the delay until the next hedge.
@@ -347,6 +354,8 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 		return c.hedgeDelay, nil
 	}
 	if failure.Kind == Outdated {
+		// The other requests are as outdated, and the retry's response would wait for their verifiers.
+		c.detachAttempts()
 		c.next = approvedRetry
 		return 0, nil
 	}

@@ -11,7 +11,7 @@ import { gzipSync } from "node:zlib";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { Deadline } from "../src/client/deadline.js";
 import { applyChanges } from "../src/client/endpoints.js";
-import { EndpointPool } from "../src/client/failover.js";
+import { AgedRootError, EndpointPool } from "../src/client/failover.js";
 import { TimeEstimator } from "../src/verifier/freshness.js";
 import { createCryptoProvider } from "../src/crypto.js";
 import {
@@ -180,6 +180,28 @@ test("a refusal is final from a majority of the members, whether or not cluster.
     behaviors[3] = refuseWith(5, 410);
     await assert.rejects(call(10_000), { code: "not_retained" });
   }
+});
+
+test("the retry of an aged root does not wait behind the responses to earlier hedges", async () => {
+  let requestCount = 0;
+  const verifiedIndexes: number[] = [];
+  const answerAfterNextRequest: Behavior = async (url, signal) => {
+    for (const index = requestCount; requestCount === index && index < 3;) await sleep(1);
+    return answerHonestly(url, signal);
+  };
+  const answerLate: Behavior = (url, signal) => sleep(100).then(() => answerHonestly(url, signal));
+  const { pool } = createMockPool([(url, signal) => (requestCount < 3 ? answerAfterNextRequest : answerLate)(url, signal)]);
+  const prepare = () => {
+    const index = ++requestCount;
+    const verify = () => {
+      verifiedIndexes.push(index);
+      return index < 3 ? Promise.reject(new AgedRootError("stale_root", "aged")) : Promise.resolve();
+    };
+    return { body: new Uint8Array(), verify };
+  };
+  const deadline = new Deadline(30_000, undefined);
+  await pool.call({ path: "/v1/query", prepare }, deadline).finally(deadline.dispose);
+  assert.deepEqual(verifiedIndexes, [1, 3]);
 });
 
 test("a call is hedged however slow the earlier responses were", async () => {

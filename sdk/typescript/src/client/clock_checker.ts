@@ -60,10 +60,20 @@ export class ClockChecker {
   prepareRead(maxAgeMs: number, deadline: Deadline): Promise<unknown> | undefined {
     const evidence = this.connection.time.getEvidence();
     const hasRecentExchange = (evidence.exchange?.age ?? Infinity) + this.readTransit <= subtractTransit(maxAgeMs);
-    if (!hasRecentExchange && !reliesOnTimestamps(evidence, maxAgeMs) && !this.needsConcurrentExchange(evidence, maxAgeMs))
-      return deadline.race(this.startExchange(), maxAgeMs);
+    if (this.needsConcurrentExchange(evidence, maxAgeMs)) return this.awaitOldExchange(evidence, maxAgeMs, deadline);
+    if (!hasRecentExchange && !reliesOnTimestamps(evidence, maxAgeMs)) return deadline.race(this.startExchange(), maxAgeMs);
     if (needsExchange(evidence) || (evidence.exchange?.age ?? 0) > MAX_EXCHANGE_AGE) void this.startExchange();
     return undefined;
+  }
+
+  /**
+   * Waits for the exchange in progress, which the next request would join, if that will be older than the bound by the
+   * response. Like an exchange, the request takes a round trip and a block.
+   */
+  private async awaitOldExchange(evidence: Evidence, maxAgeMs: number, deadline: Deadline): Promise<void> {
+    const { current, startTime } = this.exchangeTask;
+    const transit = Math.max(this.readTransit, evidence.exchange?.duration ?? 0);
+    if (current && 1000 * (performance.now() - startTime) + transit > subtractTransit(maxAgeMs)) await deadline.race(current, maxAgeMs);
   }
 
   /**
@@ -123,12 +133,12 @@ export class ClockChecker {
       } else {
         const ageMs = Math.round((evidence.estimate - header.timestamp + evidence.uncertainty) / 1000);
         const message = `height ${header.height} may be ${ageMs} ms old, expected at most ${maxAgeMs} ms`;
-        if (!isAsRequested || (hasExchanged && !request.exchange)) throw new ProofjoinError("stale_root", message);
+        if (!isAsRequested) throw new ProofjoinError("stale_root", message);
         // The root has aged in transit, as the next one will, so only a new nonce before or beside the next request helps.
         this.readTransit = transit;
-        const isConcurrent = this.needsConcurrentExchange(evidence, maxAgeMs);
-        const awaited = isConcurrent ? this.exchangeTask.current : request.exchange ? undefined : this.startExchange();
-        if (awaited) await deadline.race(awaited, maxAgeMs);
+        if (this.needsConcurrentExchange(evidence, maxAgeMs)) await this.awaitOldExchange(evidence, maxAgeMs, deadline);
+        else if (!request.exchange && hasExchanged) throw new ProofjoinError("stale_root", message);
+        else if (!request.exchange) await deadline.race(this.startExchange(), maxAgeMs);
         throw new AgedRootError("stale_root", message);
       }
     }

@@ -44,6 +44,8 @@ export class Deadline {
 export class SharedTask {
   /** The run in progress. */
   current: Promise<unknown> | undefined;
+  /** The reading of `performance.now` at which `current` was created. */
+  startTime = 0;
   private notBefore = 0;
 
   constructor(
@@ -54,6 +56,7 @@ export class SharedTask {
 
   /** Joins the run in progress, or starts `run` `intervalMs` after a failure or `successIntervalMs` after a success. Resolves to its error, if any. */
   start(run: (deadline: Deadline) => Promise<void>): Promise<unknown> {
+    if (!this.current) this.startTime = performance.now();
     // The interval can exceed the client's timeout, so it does not count toward that.
     return (this.current ??= this.runWithDeadline(
       (deadline) => deadline.race<undefined>(undefined, Math.max(0, this.notBefore - performance.now())),

@@ -205,6 +205,8 @@ class Call<T> {
         if (!(error instanceof ProofjoinError)) throw error;
         const isRefusal = "error" in reply ? FINAL_REFUSALS.includes(error.code) : error instanceof ImpliedRefusalError;
         nextAttemptTime = performance.now() + this.recordFailure(endpoint, error, isRefusal);
+        // The other requests are as outdated, and the retry's response would wait for their verification.
+        if (mayAttempt && (error instanceof AgedRootError || error instanceof OutdatedError)) this.abortAttempts();
         if (isRefusal && (this.isRefused() || (!mayAttempt && this.inFlight.size === 0))) throw error;
       }
     }
@@ -216,6 +218,7 @@ class Call<T> {
 
   abortAttempts(): void {
     for (const { controller } of this.inFlight.keys()) controller.abort();
+    this.inFlight.clear();
   }
 
   /**
