@@ -29,6 +29,8 @@ type clusterModel struct {
 	getDelay func(time.Duration) time.Duration
 	// blockCost is the execution time that each block with writes takes, whatever its size.
 	blockCost time.Duration
+	// emptyBlockCost is that of each block without writes.
+	emptyBlockCost time.Duration
 	// cleanupShare is the greatest time for which execution pauses after it has finished a block, relative to the block's.
 	cleanupShare float64
 	// extraStageCount stages precede execution. Each takes 15 ms and half to one and a half times as long as execution.
@@ -116,6 +118,9 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 			executed += m.getPause(executed)
 		}
 		executionTime := time.Duration(float64(writeCount)/m.getCapacity(executed)*float64(time.Second)) + m.blockCost*time.Duration(min(writeCount, 1))
+		if writeCount == 0 {
+			executionTime = m.emptyBlockCost
+		}
 		executed += executionTime
 		certified = max(certified, executed+delay)
 		if m.cleanupShare > 0 {

@@ -46,6 +46,7 @@ const (
 //
 // Invariants:
 //   - A block limit fits the window, and is 0 while a payload is older than 1.25 horizons.
+//   - After two overdue payloads that show a lower capacity, the rate is that capacity, however high it was.
 //   - With no uncertified payload, the block limit is positive.
 //   - Only an empty block that waited for no payload raises the delay above maxPipelineDelay, so a queue
 //     cannot enlarge the window that admitted it beyond that.
@@ -55,6 +56,8 @@ type Window struct {
 	// rate is in bytes per second.
 	rate  float64
 	delay time.Duration
+	// overdueRate is the bytes per second at which the quorum executed the last certified payloads, or 0 unless they were overdue.
+	overdueRate float64
 	// blocks are uncertified, oldest first, and byteCount is the sum of their payloads.
 	blocks    []proposedBlock
 	byteCount int
@@ -90,19 +93,22 @@ func (w *Window) getHorizon(interval time.Duration) time.Duration {
 	return min(max(w.delay+getQueueTime(interval), 3*w.delay), maxHorizon)
 }
 
+func (w *Window) isOverdue(latency, interval time.Duration) bool {
+	return latency > w.getHorizon(interval)*5/4
+}
+
 // GetBlockLimit returns the payload bytes of the next block, which may exceed them by one write. Behind other
 // payloads it is 0 or a fifth to a quarter of the window: smaller blocks would spend the capacity on their fixed
 // costs, and larger ones would not overlap their stages. While it is 0, the leader must propose an empty block
 // in each interval.
 func (w *Window) GetBlockLimit(now, interval time.Duration) int {
-	horizon := w.getHorizon(interval)
-	windowBytes := int(w.rate * horizon.Seconds())
+	windowBytes := int(w.rate * w.getHorizon(interval).Seconds())
 	oldest := slices.IndexFunc(w.blocks, func(block proposedBlock) bool { return block.byteCount > 0 })
 	switch freeBytes := windowBytes - w.byteCount; {
 	case oldest < 0:
 		// This lets the rate double. A block of most of a long horizon would pass through the stages alone.
 		return max(int(w.rate*getQueueTime(interval).Seconds())*2/3, windowBytes/4)
-	case freeBytes < windowBytes/5 || now-w.blocks[oldest].proposalTime > horizon*5/4:
+	case freeBytes < windowBytes/5 || w.isOverdue(now-w.blocks[oldest].proposalTime, interval):
 		return 0
 	default:
 		return min(freeBytes, windowBytes/4)
@@ -126,12 +132,16 @@ func (w *Window) AddCertificate(now, interval time.Duration, timestamp int64) {
 		return
 	}
 	var newest proposedBlock
+	queuedBytes, queueStart, previous := w.byteCount, w.queueStart, w.lastPayload
 	for ; len(w.blocks) > 0 && w.blocks[0].timestamp <= timestamp; w.blocks = w.blocks[1:] {
 		if newest = w.blocks[0]; newest.byteCount > 0 {
 			w.byteCount, w.queueStart, w.lastPayload = w.byteCount-newest.byteCount, now, certifiedBlock{newest.proposalTime, now}
 		}
 	}
 	w.updateDelay(now, interval, newest)
+	if certifiedBytes := queuedBytes - w.byteCount; certifiedBytes > 0 {
+		w.limitRate(now, interval, previous, float64(certifiedBytes)/(now-queueStart).Seconds())
+	}
 	w.updateRate(now, interval, newest)
 	w.last = certifiedBlock{newest.proposalTime, now}
 }
@@ -152,6 +162,19 @@ func (w *Window) updateDelay(now, interval time.Duration, newest proposedBlock) 
 	case newest.byteCount == 0 || (w.delay < maxPipelineDelay && latency > w.getHorizon(interval)*3/4):
 		w.delay += (min(latency, maxPipelineDelay) - w.delay) / 8
 	}
+}
+
+// limitRate takes the bytes per second of the payloads that have been certified since previous. After a pause or a
+// longer delay, a second overdue payload falls no further behind than the first. If it does, the two measure the capacity.
+func (w *Window) limitRate(now, interval time.Duration, previous certifiedBlock, certifiedRate float64) {
+	if !w.isOverdue(now-w.lastPayload.proposalTime, interval) {
+		w.overdueRate = 0
+		return
+	}
+	if w.overdueRate > 0 && now-previous.certificateTime > 2*(w.lastPayload.proposalTime-previous.proposalTime) {
+		w.rate = min(w.rate, max(w.overdueRate, certifiedRate))
+	}
+	w.overdueRate = certifiedRate
 }
 
 func (w *Window) updateRate(now, interval time.Duration, newest proposedBlock) {

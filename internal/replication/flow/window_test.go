@@ -57,6 +57,16 @@ func listSlowdowns() (scenarios []scenario) {
 			return clusterModel{start: changeTime, end: 25 * time.Second, getLoad: newConstant(lightLoad), getCapacity: newPulse(changeTime, slowdownTime, modelCapacity, lightLoad/factor)}
 		}})
 	}
+	// The earlier load leaves a rate at which one block would take the whole queue.
+	for _, earlierLoad := range []float64{1400, 10_000} {
+		scenarios = append(scenarios, scenario{fmt.Sprintf("slowdown by 3 just after a load of %v", earlierLoad), modelResult{maxLatency: 3 * time.Second}, func(random *rand.Rand) clusterModel {
+			slowdownTime := changeTime + drawDuration(random, 200*ms, 600*ms)
+			return clusterModel{
+				end: 25 * time.Second, getLoad: newPulse(0, changeTime, earlierLoad, 100), getCapacity: newPulse(slowdownTime, endTime, 100.0/3, modelCapacity),
+				emptyBlockCost: 3 * ms,
+			}
+		}})
+	}
 	return append(scenarios, scenario{"overload by writes of 25 ms each", modelResult{maxLatency: 2200 * ms}, func(*rand.Rand) clusterModel {
 		return clusterModel{end: time.Minute, getLoad: newPulse(time.Second, endTime, 100.0, 0), getCapacity: newConstant(40.0)}
 	}}, scenario{"from 1s after a slowdown by 3", modelResult{maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
