@@ -84,6 +84,9 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	if err := view.Verify(ctx); err != nil {
 		return err
 	}
+	if err := store.VerifySegments(ctx); err != nil {
+		return err
+	}
 	fmt.Fprintln(output, "hashes:       the stored entries lead to that root")
 
 	current, err := state.LoadCatalog(view.Snapshot())
