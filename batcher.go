@@ -20,6 +20,11 @@ const (
 	// maxBatchDelay replaces it while an earlier request waits for an endpoint. The requests then grow, so that
 	// a backlog reaches the leader, which refuses an excess. A queue here would last until the calls time out.
 	maxBatchDelay = 200 * time.Millisecond
+	// Between the two, a write waits for 1/excessAgeDivisor of the time by which the mean age of the unfinished requests
+	// exceeds normalRequestAge, which is that in an overload. Each holds a connection, and so do its hedges, so a stall
+	// of the cluster would otherwise take all that the replicas allow.
+	normalRequestAge = 500 * time.Millisecond
+	excessAgeDivisor = 4
 	// A batch is sent as soon as it reaches one of these sizes. With one more write of
 	// write.MaxBytesWithLayouts, it is still within the limits of package api.
 	maxBatchCount = 1024
@@ -49,12 +54,14 @@ func (s *submission) finish(receipt Receipt, err error) {
 // writeBatcher coalesces the writes of all sessions into requests, in the order of their arrival.
 type writeBatcher struct {
 	client *Client
-	// mutex guards the batch that has not been sent yet.
+	// mutex guards the fields below. batch has not been sent yet.
 	mutex      sync.Mutex
 	batch      []*submission
 	batchBytes int
 	batchStart time.Time
 	timer      *time.Timer
+	// requestStarts has the time at which each unfinished request was sent.
+	requestStarts []time.Time
 }
 
 func (b *writeBatcher) enqueue(pending *PendingWrite) *submission {
@@ -73,17 +80,37 @@ func (b *writeBatcher) enqueue(pending *PendingWrite) *submission {
 func (b *writeBatcher) handleTimer() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if time.Since(b.batchStart) < maxBatchDelay && b.client.writePool.IsSaturated() {
+	if time.Since(b.batchStart)+batchDelay <= b.getBatchDelay(time.Now()) {
 		b.timer.Reset(batchDelay)
 	} else {
 		b.flush()
 	}
 }
 
+// getBatchDelay requires the mutex.
+func (b *writeBatcher) getBatchDelay(now time.Time) time.Duration {
+	if b.client.writePool.IsSaturated() {
+		return maxBatchDelay
+	}
+	var meanAge time.Duration
+	for _, start := range b.requestStarts {
+		meanAge += now.Sub(start) / time.Duration(len(b.requestStarts))
+	}
+	return min(max((meanAge-normalRequestAge)/excessAgeDivisor, batchDelay), maxBatchDelay)
+}
+
 // flush requires the mutex.
 func (b *writeBatcher) flush() {
 	if len(b.batch) > 0 {
-		go b.client.sendBatch(b.batch)
+		batch, start := b.batch, time.Now()
+		b.requestStarts = append(b.requestStarts, start)
+		go func() {
+			b.client.sendBatch(batch)
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			index := slices.Index(b.requestStarts, start)
+			b.requestStarts = slices.Delete(b.requestStarts, index, index+1)
+		}()
 	}
 	b.batch, b.batchBytes = make([]*submission, 0, len(b.batch)), 0
 }
