@@ -51,4 +51,7 @@ Two differences are real. 5e1c4ae cached 84 MiB of pages where later commits cac
 they doubled the reads, so a backlog lowered the capacity that had to drain it. That is fixed, and the last row agrees with it. The wait for space before each piece of a prefetch went with that fix, and was not measured alone.
 The run on separate machines was not repeated.
 
-Neither open case has a `TestKnownIssue` test, because each depends on the speed of the machine and takes a minute of load on seven vCPUs. The commands above show them.
+`TestKnownIssueCrashNearTheCapacityFailsWrites` runs the leader's queue through an outage in simulated time. It assumes that a cold cache halves the capacity, so a faster restart would not make it fail.
+The time to load the cache has no test, because it depends on the speed of the machine and takes a minute of load on seven vCPUs. The commands above show both cases.
+
+A later trace found a further cause of failed calls after an outage, in [the clients' connections](stall-exhausted-connections.md). The runs above were not repeated with that fix.
