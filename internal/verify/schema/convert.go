@@ -168,7 +168,10 @@ func encodeJSON(input any) (Value, error) {
 	var buffer bytes.Buffer
 	encoder := json.NewEncoder(&buffer)
 	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(input); err != nil || buffer.String() == "null\n" {
+	// encoding/json calls a marshaler with a pointer receiver only for an addressable value.
+	pointer := reflect.New(reflect.TypeOf(input))
+	pointer.Elem().Set(reflect.ValueOf(input))
+	if err := encoder.Encode(pointer.Interface()); err != nil || buffer.String() == "null\n" {
 		return nil, err
 	}
 	return bytes.TrimSpace(buffer.Bytes()), nil
