@@ -2,6 +2,7 @@ package proofjoin
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -59,13 +60,41 @@ func (b Builder) Where(field string, operator Operator, operand any) Builder {
 		condition.Parent = string(operand)
 	case SiblingField:
 		condition.Sibling, condition.Select = operand.Name, operand.Field
-	case time.Time:
-		condition.Value = operand.Truncate(time.Microsecond)
 	default:
-		condition.Value, b.err = operand, cmp.Or(b.err, checkLiteral(field, operand))
+		condition.Value, b.err = simplifyLiteral(operand), cmp.Or(b.err, checkLiteral(field, operand))
 	}
 	b.template.Where = append(slices.Clip(b.template.Where), condition)
 	return b
+}
+
+// simplifyLiteral converts named types to their underlying ones, as a write does, so that no marshaler changes the value.
+func simplifyLiteral(literal any) any {
+	value := reflect.Indirect(reflect.ValueOf(literal))
+	if !value.IsValid() || value.Type() == reflect.TypeFor[json.Number]() {
+		return literal
+	}
+	switch instant, isTime := value.Interface().(time.Time); {
+	case isTime:
+		return instant.Truncate(time.Microsecond)
+	case value.Kind() == reflect.String:
+		return value.String()
+	case value.Kind() == reflect.Bool:
+		return value.Bool()
+	case value.CanInt():
+		return value.Int()
+	case value.CanUint():
+		return value.Uint()
+	case value.CanFloat():
+		return value.Float()
+	case value.Kind() == reflect.Slice && value.Len() > 0 && value.Type().Elem() != reflect.TypeFor[byte]():
+		elements := query.ListValues(literal)
+		for index, element := range elements {
+			elements[index] = simplifyLiteral(element)
+		}
+		return elements
+	default:
+		return literal
+	}
 }
 
 // checkLiteral refuses invalid UTF-8, which encoding/json would turn into another string.

@@ -3,7 +3,9 @@ package proofjoin_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,6 +96,25 @@ func TestPreferVerifiedRootDoesNotApplyToAReadOfTheSchema(t *testing.T) {
 		_, err := session.FetchSchema(t.Context())
 		if requireSuccess(t, err); !slices.Equal(preferences, []bool{true, false}) {
 			t.Errorf("a query and a read of the schema have PreferKnown %v, expected true and false", preferences)
+		}
+	})
+}
+
+type prefixedOwner string
+
+func (owner prefixedOwner) MarshalText() ([]byte, error) { return []byte("user_" + owner), nil }
+
+func TestLiteralOfANamedTypeIgnoresItsMarshaler(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Ada"))
+		session, profiles, owner := cluster.openSession(proofjoin.Options{}), proofjoin.From("profiles"), prefixedOwner("ada")
+		for index, builder := range []proofjoin.Builder{
+			profiles.Where("owner", proofjoin.Equal, owner), profiles.Where("owner", proofjoin.Equal, &owner), profiles.Where("owner", proofjoin.In, []prefixedOwner{owner}),
+		} {
+			result, err := session.Query(t.Context(), builder.Build())
+			if requireSuccess(t, err); !strings.Contains(fmt.Sprint(result.Decode()), "Ada") {
+				t.Errorf("query %d yields %v, expected the profile of ada", index, result.Decode())
+			}
 		}
 	})
 }
