@@ -97,6 +97,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		GetMaxBlockBytes: func() int { return r.blockSizer.limitBlockBytes(int(r.settings.Memory / blockMemoryDivisor)) },
 		GetMinHeight:     func() uint64 { return r.roster.Load().GetLastEpochEndHeight() },
 		LostVoters:       r.config.LostVoters,
+		ListSources:      r.listSyncSources,
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position

@@ -47,6 +47,8 @@ type catchUp struct {
 	// isBehind means that sources[0] has more entries than it sent.
 	isBehind       bool
 	compactedCount int
+	// leaderlessCount is the number of lists of sources that were chosen without a leader.
+	leaderlessCount int
 }
 
 // Fetch is a peer's request for committed entries.
@@ -122,7 +124,8 @@ func (c *Core) requestEntries() {
 }
 
 // chooseSources returns a few random followers, then the leader. It prefers those that are known to answer,
-// because a quorum may be waiting for this replica while half of the others are cut off.
+// because a quorum may be waiting for this replica while half of the others are cut off. All of them may be as far
+// behind, so without a leader, each other peer takes its position in turn.
 func (c *Core) chooseSources() []uint32 {
 	leader := c.election.GetLeader().Peer
 	isExcluded := func(replica uint32) bool {
@@ -140,7 +143,13 @@ func (c *Core) chooseSources() []uint32 {
 	c.config.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), 4)]
 	if c.hasLeader() {
-		peers = append(peers, leader)
+		return append(peers, leader)
+	}
+	if c.config.ListSources != nil {
+		if others := slices.DeleteFunc(c.config.ListSources(), func(peer uint32) bool { return slices.Contains(peers, peer) }); len(others) > 0 {
+			peers = append(peers, others[c.catchUp.leaderlessCount%len(others)])
+			c.catchUp.leaderlessCount++
+		}
 	}
 	return peers
 }

@@ -50,6 +50,8 @@ type CoreConfig struct {
 	AlterTimestamp func(timestamp int64) int64
 	// ListFastPeers, if not nil, is the method of the relay. A replica that lags fetches from those peers.
 	ListFastPeers func() []uint32
+	// ListSources, if not nil, returns all peers whose entries this replica accepts, also those that its log does not know yet.
+	ListSources func() []uint32
 	// Random must not repeat its output after a restart.
 	Random *rand.Rand
 	Logger *slog.Logger

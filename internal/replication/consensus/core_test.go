@@ -52,6 +52,7 @@ func (s *scriptedCore) flush() {
 		for _, encoded := range output.Messages {
 			decoded, err := decodeMessage(encoded)
 			requireNoError(s.t, err)
+			decoded.peer = encoded.To
 			s.sent = append(s.sent, decoded)
 		}
 		if output.Write != nil {
@@ -324,5 +325,16 @@ func TestLaggingReplicaFetchesFromAFastPeer(t *testing.T) {
 		if sources := s.core.catchUp.sources; !s.takeSent(kindFetch) || !slices.Equal(sources, []uint32{fastPeer, 1}) {
 			t.Errorf("sources are %v, expected a fetch from %d and then leader 1", sources, fastPeer)
 		}
+	}
+}
+
+func TestWithoutALeaderEveryVoterIsAskedForBlocks(t *testing.T) {
+	const fastPeer, promotedVoter = 1, 6
+	s := startScriptedCore(t)
+	s.core.config.ListFastPeers = func() []uint32 { return []uint32{fastPeer} }
+	s.core.config.ListSources = func() []uint32 { return []uint32{fastPeer, 2, 3, promotedVoter} }
+	s.advanceTime(10 * pollInterval)
+	if !slices.ContainsFunc(s.sent, func(m message) bool { return m.kind == kindFetch && m.peer == promotedVoter }) {
+		t.Errorf("replica %d received no fetch, expected one", promotedVoter)
 	}
 }

@@ -61,8 +61,8 @@ type Config struct {
 	Now func() time.Time
 	// AlterTimestamp is CoreConfig.AlterTimestamp.
 	AlterTimestamp func(timestamp int64) int64
-	// ListFastPeers is CoreConfig.ListFastPeers.
-	ListFastPeers func() []uint32
+	// ListFastPeers and ListSources are those of CoreConfig.
+	ListFastPeers, ListSources func() []uint32
 	// FileSystem defaults to the operating system's.
 	FileSystem vfs.FS
 	// Logger defaults to slog.Default.
@@ -124,7 +124,8 @@ func Open(config Config) (*Node, error) {
 	n.core, err = NewCore(CoreConfig{
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
-		ListFastPeers: config.ListFastPeers, GetMaxBlockBytes: config.GetMaxBlockBytes, GetMinHeight: config.GetMinHeight, LostVoters: config.LostVoters,
+		ListFastPeers: config.ListFastPeers, ListSources: config.ListSources,
+		GetMaxBlockBytes: config.GetMaxBlockBytes, GetMinHeight: config.GetMinHeight, LostVoters: config.LostVoters,
 	}, log, n.readClocks())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

@@ -88,6 +88,9 @@ func (c *cluster) startProcess(m *machine) {
 	p.core, err = consensus.NewCore(consensus.CoreConfig{
 		Self: m.index, Checkpoint: p.state.position, BuildPayload: c.buildPayload, GetMinHeight: func() uint64 { return m.epochEndHeight },
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)), Logger: logger, ListFastPeers: func() []uint32 { return p.router.ListFastPeers() },
+		ListSources: func() []uint32 {
+			return slices.DeleteFunc(p.core.GetPosition().Membership.ListReplicas(consensus.RoleVoter), func(voter uint32) bool { return voter == m.index })
+		},
 		AlterTimestamp: func(timestamp int64) int64 { return timestamp + m.stampOffset.Microseconds() },
 	}, p.log, p.readClocks())
 	if err != nil {
