@@ -22,24 +22,18 @@ func checkLargestSchema(declared *schema.Schema, derive func(*schema.Definition)
 	return nil
 }
 
-// checkUniquenessContinues fails if both catalogs forbid equal values in some fields, and only current checks every write for them.
+// checkUniquenessContinues keeps this invariant for the fields of each unique index: if a finished index of current forbids equal values
+// in them and a declared index of next does, then a finished index of next does too. An unfinished index counts on neither
+// side, because its check can find duplicates and remove its constraint.
 func checkUniquenessContinues(current, next *Catalog) error {
-	isEnforced := func(index *schema.Index) bool { return index.Unique && !index.Backfilling }
 	for _, declared := range next.Declared.Collections {
-		previous := findCollection(current.Active, declared.Name)
-		if previous == nil {
-			continue
+		retained := next.listFinishedUniqueIndexes(declared.Name)
+		remainsUnique := func(constraint *schema.Index) bool {
+			return slices.ContainsFunc(retained, func(index *schema.Index) bool { return containsFields(constraint, index) })
 		}
-		for _, stored := range previous.Indexes {
-			remainsEnforced := func(constraint *schema.Index) bool {
-				return slices.ContainsFunc(findCollection(next.Active, declared.Name).Indexes, func(index *schema.Index) bool {
-					// A check that finds duplicates removes the constraint, so an unchecked index replaces no other.
-					return isEnforced(index) && (index.Name == stored.Name || !next.hasTask(CheckUnique, declared.Name, index.Name)) && containsFields(constraint, index)
-				})
-			}
+		for _, stored := range current.listFinishedUniqueIndexes(declared.Name) {
 			for _, index := range declared.Indexes {
-				if isEnforced(stored) && index.Unique &&
-					(containsFields(index, stored) && !remainsEnforced(index) || containsFields(stored, index) && !remainsEnforced(stored)) {
+				if index.Unique && (containsFields(index, stored) && !remainsUnique(index) || containsFields(stored, index) && !remainsUnique(stored)) {
 					return fmt.Errorf("%w: collection %q would accept duplicates until unique index %q is built; keep index %q as it is, "+
 						"add the new one under another name, and drop the old one when that change is finished", schema.ErrInvalidSchema, declared.Name, index.Name, stored.Name)
 				}
@@ -47,6 +41,16 @@ func checkUniquenessContinues(current, next *Catalog) error {
 		}
 	}
 	return nil
+}
+
+func (c *Catalog) listFinishedUniqueIndexes(collectionName string) []*schema.Index {
+	collection := findCollection(c.Active, collectionName)
+	if collection == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(collection.Indexes), func(index *schema.Index) bool {
+		return !index.Unique || index.Backfilling || c.hasTask(CheckUnique, collectionName, index.Name)
+	})
 }
 
 // containsFields reports whether each declared field of subset is one of index. If subset is unique, index then is too.

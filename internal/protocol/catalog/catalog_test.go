@@ -248,7 +248,8 @@ func TestChangeCanKeepAnIndexWhoseUniqueCheckRuns(t *testing.T) {
 			t.Errorf("indexes %s: %v", indexes, err)
 		}
 	}
-	_, err := checking.Change(editSample(t, byScore, `{"name": "by_score", "fields": ["score", "time"], "unique": true}`))
+	_, finished := finishTasks(checking)
+	_, err := finished.Change(editSample(t, byScore, `{"name": "by_score", "fields": ["score", "time"], "unique": true}`))
 	if !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), "would accept duplicates") {
 		t.Errorf("error of a rebuild is %v, expected a refusal", err)
 	}

@@ -1,0 +1,116 @@
+package catalog_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+type indexStage int
+
+const (
+	notUnique indexStage = iota
+	uniqueBuilding
+	uniqueChecking
+	uniqueFinished
+)
+
+// indexModel is an index with one field for each letter of fields, or no index if that is empty.
+type indexModel struct {
+	fields string
+	stage  indexStage
+}
+
+type indexPair [2]indexModel
+
+func listIndexPairs(stages ...indexStage) (pairs []indexPair) {
+	models := []indexModel{{}}
+	for _, fields := range []string{"a", "b", "ab"} {
+		for _, stage := range stages {
+			models = append(models, indexModel{fields, stage})
+		}
+	}
+	for _, first := range models {
+		for _, second := range models {
+			pairs = append(pairs, indexPair{first, second})
+		}
+	}
+	return pairs
+}
+
+func (p indexPair) buildSchema() *schema.Schema {
+	var indexes, drops []string
+	for number, model := range p {
+		if model.fields == "" {
+			drops = append(drops, fmt.Sprintf(`"c/i%d"`, number))
+		} else {
+			fields := strings.Join(strings.Split(model.fields, ""), `", "`)
+			indexes = append(indexes, fmt.Sprintf(`{"name": "i%d", "fields": ["%s"], "unique": %t}`, number, fields, model.stage != notUnique))
+		}
+	}
+	return must(schema.Parse(fmt.Appendf(nil, `{"version": 1, "drop": [%s], "collections": [{"name": "c", "primary_key": ["id"], "indexes": [%s],
+		"fields": [{"name": "id", "type": "int"}, {"name": "a", "type": "int"}, {"name": "b", "type": "int"}]}]}`, strings.Join(drops, ","), strings.Join(indexes, ","))))
+}
+
+func (p indexPair) buildCatalog() *catalog.Catalog {
+	genesis := p
+	for number, model := range p {
+		if model.stage == uniqueBuilding {
+			genesis[number].fields = ""
+		}
+		if model.stage != uniqueFinished {
+			genesis[number].stage = notUnique
+		}
+	}
+	return must(must(catalog.New(genesis.buildSchema())).Change(p.buildSchema()))
+}
+
+// forbidsEqualValues reports whether a finished unique index forbids two documents that are equal in fields.
+func (p indexPair) forbidsEqualValues(fields string) bool {
+	return slices.ContainsFunc(p[:], func(model indexModel) bool {
+		return model.stage == uniqueFinished && strings.Trim(model.fields, fields) == ""
+	})
+}
+
+// suspendsConstraint reports whether a constraint that holds under current and under the finished proposed does not hold in between.
+func suspendsConstraint(current, proposed indexPair) bool {
+	var retained indexPair
+	for number := range retained {
+		if current[number] == proposed[number] {
+			retained[number] = current[number]
+		}
+	}
+	return slices.ContainsFunc(slices.Concat(current[:], proposed[:]), func(model indexModel) bool {
+		return model.stage == uniqueFinished && current.forbidsEqualValues(model.fields) && proposed.forbidsEqualValues(model.fields) && !retained.forbidsEqualValues(model.fields)
+	})
+}
+
+func TestChangeIsRefusedExactlyIfItSuspendsAFinishedConstraint(t *testing.T) {
+	proposals := map[indexPair]*schema.Schema{}
+	for _, proposed := range listIndexPairs(notUnique, uniqueFinished) {
+		proposals[proposed] = proposed.buildSchema()
+	}
+	for _, current := range listIndexPairs(notUnique, uniqueBuilding, uniqueChecking, uniqueFinished) {
+		if fmt.Sprint(current[0]) > fmt.Sprint(current[1]) {
+			continue // The names are symmetric.
+		}
+		currentCatalog, currentSchema := current.buildCatalog(), current.buildSchema()
+		for proposed, proposedSchema := range proposals {
+			next, err := currentCatalog.Change(proposedSchema)
+			if isRefused := suspendsConstraint(current, proposed); (err != nil) != isRefused || isRefused && !errors.Is(err, schema.ErrInvalidSchema) {
+				t.Fatalf("the change from %v to %v has error %v, expected a refusal: %t", current, proposed, err, isRefused)
+			}
+			if err != nil {
+				continue
+			}
+			if _, err := next.Change(currentSchema); err != nil {
+				t.Fatalf("the change from %v to %v cannot be canceled: %v", current, proposed, err)
+			}
+		}
+	}
+}
