@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -188,7 +189,8 @@ func (e *execution) executeStep() {
 // which the scan continues, or nil at the end of keys.
 func (e *execution) scanItems(j *job, treeName string, keys trie.Range, visit func(key []byte, value trie.Value)) (nextKey []byte) {
 	tree := e.snapshot.Tree(treeName)
-	e.recordError(tree.PrefetchScans([]trie.Range{keys}, false, j.remainingItemCount+1))
+	// The item limit comes from earlier items, which may have been far smaller.
+	e.recordError(tree.PrefetchWindows([]store.ScanWindow{{Range: keys, Limit: j.remainingItemCount + 1}}, false, e.getRemainingWorkBytes()))
 	e.recordError(tree.Scan(keys, false, func(key []byte, value trie.Value) bool {
 		if j.remainingItemCount <= 0 || e.err != nil {
 			nextKey = bytes.Clone(key)

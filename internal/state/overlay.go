@@ -140,8 +140,8 @@ func (t treeView) PrefetchScans(ranges []trie.Range, descending bool, limit int)
 	return t.base.PrefetchScans(ranges, descending, limit)
 }
 
-func (t treeView) PrefetchWindows(windows []store.ScanWindow, descending bool) error {
-	return t.base.PrefetchWindows(windows, descending)
+func (t treeView) PrefetchWindows(windows []store.ScanWindow, descending bool, maxBytes int) error {
+	return t.base.PrefetchWindows(windows, descending, maxBytes)
 }
 
 // ScanKeys reads the skipped entries too if the overlay changes r.

@@ -80,7 +80,7 @@ func (e *execution) scanReferrers(p *pin, groups []*referrers) {
 	var group errgroup.Group
 	var slabMutex sync.Mutex
 	startChunks(&group, len(windows), func(start, end int) error {
-		err := tree.PrefetchWindows(windows[start:end], true)
+		err := tree.PrefetchWindows(windows[start:end], true, e.maxWorkBytes)
 		buffer := make([][]byte, 0, p.Limit)
 		for index := start; index < end && err == nil; index++ {
 			r, window := groups[index], &windows[index]

@@ -105,3 +105,25 @@ func TestReleaseCacheWaitsForReaders(t *testing.T) {
 		requireErrorIs(t, err, ErrExpired)
 	}
 }
+
+func TestPrefetchOfScansLoadsLessThanTheCache(t *testing.T) {
+	const entryCount, valueBytes = 400, 50 << 10
+	options := Options{FS: vfs.NewMem(), CacheBytes: smallCacheBytes}
+	loader, err := NewLoader("store", options)
+	requireNoError(t, err)
+	tree := loader.Tree("tree", trie.Plain)
+	var ranges []trie.Range
+	for number := range uint32(entryCount) {
+		key := binary.BigEndian.AppendUint32(nil, number)
+		requireNoError(t, tree.Add(key, trie.NewValue(make([]byte, valueBytes))))
+		ranges = append(ranges, trie.NewPrefixRange(key))
+	}
+	_, err = loader.Finish(nil)
+	requireNoError(t, err)
+	requireNoError(t, loader.Close())
+	store := openStore(t, options)
+	requireNoError(t, store.Latest().Tree("tree").PrefetchScans(ranges, false, 1))
+	if loadedBytes := store.GetStatistics().PageLoadCount * valueBytes; loadedBytes < smallCacheBytes/16 || loadedBytes > smallCacheBytes {
+		t.Errorf("the prefetch loaded about %d bytes, expected %d to %d", loadedBytes, smallCacheBytes/16, smallCacheBytes)
+	}
+}

@@ -166,7 +166,7 @@ func (g generator) checkReads(t testing.TB, tree Tree, expected model, treeIndex
 	}
 	r, descending, skipCount, limit := g.drawRange(), g.IntN(2) == 0, g.IntN(2)*g.IntN(40), 1+g.IntN(100)
 	if g.IntN(2) == 0 {
-		requireNoError(t, tree.PrefetchWindows([]ScanWindow{{r, skipCount, limit}, {g.drawRange(), 0, limit}}, descending))
+		requireNoError(t, tree.PrefetchWindows([]ScanWindow{{r, skipCount, limit}, {g.drawRange(), 0, limit}}, descending, 1<<20))
 	}
 	expectedLeaves := expected.listLeaves(treeIndex, r)
 	var expectedTotal trie.Aggregate
