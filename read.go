@@ -19,6 +19,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
+var errOvertaken = errors.New("a concurrent call raised the session")
+
 // Querier is a source of verified answers: a *Session or a *Snapshot.
 type Querier interface {
 	Query(ctx context.Context, query Query) (*Result, error)
@@ -116,12 +118,28 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		}
 	}
 	var result *Result
-	var attempt *readAttempt
+	var retry *readRetry
+	endRetry := func() {
+		if retry != nil {
+			scope.session.deliveries.endRetry(retry)
+			retry = nil
+		}
+	}
+	defer endRetry()
 	call.Prepare = func() ([]byte, failover.Verifier) {
-		started := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load(), base: base}
-		return started.encodeRequest(), func(response *failover.Response) (err error) {
-			attempt = started
-			result, err = attempt.verify(ctx, response)
+		attempt := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load(), base: base}
+		if isCached {
+			attempt.page = &page
+		}
+		return attempt.encodeRequest(), func(response *failover.Response) (err error) {
+			attempt.retry = retry
+			if result, err = attempt.verify(ctx, response); errors.Is(err, errOvertaken) {
+				endRetry()
+				retry = scope.session.deliveries.startRetry()
+				if request.Root.AcceptsCompact {
+					base = c.proofs.FindBase(page)
+				}
+			}
 			return err
 		}
 	}
@@ -130,9 +148,6 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			return nil, err
 		} else if err != nil {
 			return nil, c.explainShortBound(err, scope.maxAge)
-		}
-		if isCached {
-			c.proofs.Add(page, attempt.proof, attempt.heldParts, result.answer.SharesProofAcrossPages())
 		}
 		// A call ends by taking locks, for which a busy process can wait beyond the bound.
 		if scope.snapshot != nil || scope.isForWrite {
@@ -143,6 +158,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			return result, nil
 		}
 		result.Release()
+		endRetry()
 	}
 }
 
@@ -173,6 +189,10 @@ type readAttempt struct {
 	base         *delta.Base
 	freshness    freshnessRequest
 	requestBytes int
+	// page, unless nil, is the key under which the proof is cached.
+	page *proofcache.Key
+	// retry is nil unless an earlier answer was overtaken.
+	retry *readRetry
 	// proof and heldParts are the expanded response, once it is verified.
 	proof     []byte
 	heldParts []trie.LongPart
@@ -286,6 +306,9 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 		return nil, rejectResponse(err)
 	}
 	result.VerificationTime = time.Since(start)
+	if a.page != nil && err == nil {
+		a.client.proofs.Add(*a.page, a.proof, a.heldParts, result.answer.SharesProofAcrossPages())
+	}
 	if err := a.acceptHeader(ctx, header); err != nil {
 		return nil, err
 	}
@@ -315,16 +338,18 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 	if session == nil {
 		return nil
 	}
-	isAccepted := session.raiseHeight(header.Height)
-	if isAccepted && session.shared != nil {
-		if err := session.SyncShared(); err != nil {
-			return err
-		}
-		// Another process may have delivered a greater height since the request. A read for a write delivers nothing.
-		isAccepted = a.scope.isForWrite || session.raiseHeight(header.Height)
+	session.height.Raise(header.Height)
+	if a.scope.isForWrite {
+		// It delivers no answer.
+		return session.SyncShared()
 	}
-	if !isAccepted {
-		return failover.Fail(failover.Outdated, fmt.Errorf("%w: a concurrent call raised the session from height %d to %d", ErrStaleRoot, header.Height, session.Height()))
+	session.deliveries.waitForRetries(ctx, header.Height, a.retry)
+	// Meanwhile the signers may have retired, or another process may have delivered a greater height.
+	if err := cmp.Or(session.SyncShared(), rejectResponse(a.client.trust.CheckEpoch(header))); err != nil {
+		return err
+	}
+	if !session.deliveries.height.Raise(header.Height) {
+		return failover.Fail(failover.Outdated, fmt.Errorf("%w: %w from height %d to %d", ErrStaleRoot, errOvertaken, header.Height, session.Height()))
 	}
 	return nil
 }

@@ -10,4 +10,4 @@ equals the freshness bound.
 
 **Test.** "a download that advances is not hedged, but one that trickles without end is" in client.test.ts.
 
-**Cost.** A replica that trickles delays a call by up to 5 s, where it was 2 s. An upload is still hedged, because `fetch` does not report its progress.
+**Cost.** A replica that trickles delays a call by up to 5 s, where it was 2 s. For uploads, see [slow-uploads-were-hedged.md](slow-uploads-were-hedged.md).

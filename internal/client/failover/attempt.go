@@ -58,9 +58,9 @@ type attempt struct {
 	isPending  bool
 	// hasEnded is set by the attempt's goroutine, also after the call has returned.
 	hasEnded atomic.Bool
-	// progressTime is the time after start at which a body last advanced, or 0. Until transferDeadline, that
+	// stallTime is the time after start until which a body counts as advancing, or 0. Until transferDeadline, that
 	// postpones hedges, which sets hasPostponedHedge.
-	progressTime      atomic.Int64
+	stallTime         atomic.Int64
 	transferDeadline  time.Time
 	hasPostponedHedge bool
 	transferredBytes  atomic.Int64
@@ -83,7 +83,7 @@ func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path str
 		if len(body) < minTrackedUploadBytes {
 			return io.NopCloser(bytes.NewReader(body))
 		}
-		return io.NopCloser(progressReader{bytes.NewReader(body), a})
+		return io.NopCloser(progressReader{bytes.NewReader(body), a, uploadStallTimeout})
 	}
 	request := http.Request{
 		Method: http.MethodPost, URL: &address, ContentLength: int64(len(body)), Body: openBody(),
@@ -103,7 +103,7 @@ func (a *attempt) exchange(transport http.RoundTripper, request *http.Request) (
 	defer reply.Body.Close()
 	response := responsePool.Get().(*Response)
 	response.body.Grow(int(min(max(reply.ContentLength, 0), maxPooledBytes)) + bytes.MinRead)
-	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, a}, a.maxResponseBytes+1))
+	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, a, stallTimeout}, a.maxResponseBytes+1))
 	if err == nil && length > api.MaxResponseBytes {
 		err = fmt.Errorf("response exceeds %d bytes", api.MaxResponseBytes)
 	} else if err == nil && length > a.maxResponseBytes {

@@ -8,8 +8,11 @@ import (
 
 // A hedge would compete with a transfer for the client's link, so it waits while a body advances.
 const (
-	// stallTimeout is how long a body may pause and still count as advancing.
+	// stallTimeout is how long a response may pause and still count as advancing.
 	stallTimeout = 500 * time.Millisecond
+	// uploadStallTimeout is the same for a request, whose progress shows only in steps: net/http reads 32 KiB at a time,
+	// and the socket buffers more.
+	uploadStallTimeout = maxHedgeDelay
 	// maxTransferTime is the time after which a replica closes a response.
 	maxTransferTime = 20 * time.Second
 	// minTrackedUploadBytes leaves out the requests that a socket's buffer takes at once, whatever the link does.
@@ -19,14 +22,15 @@ const (
 // progressReader records in attempt when a body advances.
 type progressReader struct {
 	io.Reader
-	attempt *attempt
+	attempt      *attempt
+	stallTimeout time.Duration
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	if count > 0 {
 		r.attempt.transferredBytes.Add(int64(count))
-		r.attempt.progressTime.Store(max(int64(time.Since(r.attempt.start)), 1))
+		r.attempt.stallTime.Store(int64(time.Since(r.attempt.start) + r.stallTimeout))
 	}
 	return count, err
 }
@@ -46,10 +50,9 @@ func getTransferDeadline(ctx context.Context) time.Time {
 func (c *call) postponeHedge() (delay time.Duration) {
 	var furthest *attempt
 	for _, started := range c.attempts {
-		progressTime := time.Duration(started.progressTime.Load())
-		remaining := min(progressTime+stallTimeout-time.Since(started.start), time.Until(started.transferDeadline))
+		remaining := min(time.Duration(started.stallTime.Load())-time.Since(started.start), time.Until(started.transferDeadline))
 		switch {
-		case !started.isPending || progressTime == 0 || remaining <= 0:
+		case !started.isPending || remaining <= 0:
 		case furthest != nil && (started.hasEnded.Load() || furthest.hasEnded.Load()):
 			// A complete response is about to be verified.
 		case furthest != nil && started.transferredBytes.Load() <= furthest.transferredBytes.Load():

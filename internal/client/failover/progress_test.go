@@ -25,6 +25,8 @@ type slowLink struct {
 	occupied      chan struct{}
 	responseBytes int
 	roundTrip     time.Duration
+	// uploadPause follows each 32 KiB of a request.
+	uploadPause time.Duration
 	// If isFirstHostSlow, the first host that gets a request sends a byte in each 100 ms.
 	isFirstHostSlow bool
 	firstHost       atomic.Pointer[string]
@@ -45,7 +47,10 @@ func (l *slowLink) transmit(ctx context.Context, length int) (int, error) {
 func (l *slowLink) RoundTrip(request *http.Request) (*http.Response, error) {
 	l.requestCount.Add(1)
 	l.firstHost.CompareAndSwap(nil, &request.URL.Host)
-	for buffer := make([]byte, chunkBytes); ; {
+	for buffer, sentBytes := make([]byte, chunkBytes), 0; ; sentBytes += chunkBytes {
+		if sentBytes > 0 && sentBytes%(32<<10) == 0 {
+			time.Sleep(l.uploadPause)
+		}
 		if _, err := request.Body.Read(buffer); err != nil {
 			break
 		}
@@ -119,6 +124,16 @@ func TestHedgeThatPrecedesTheFirstByteDoesNotShareTheLink(t *testing.T) {
 		limit := link.roundTrip + time.Duration(link.responseBytes/chunkBytes)*chunkTime*5/4
 		if duration := call(100); duration > limit || link.requestCount.Load() != 2 {
 			t.Errorf("the call took %d requests and %v of simulated time, expected 2 and at most %v", link.requestCount.Load(), duration, limit)
+		}
+	})
+}
+
+func TestSlowUploadIsNotHedgedBetweenTwoReadsOfItsBody(t *testing.T) {
+	// net/http reads 32 KiB at a time, so this is 32 KiB/s.
+	link := &slowLink{responseBytes: 100, uploadPause: time.Second}
+	runOnLink(t, link, func(t *testing.T, call func(int) time.Duration) {
+		if duration := call(140_000); link.requestCount.Load() != 1 {
+			t.Errorf("the call took %d requests and %v, expected 1", link.requestCount.Load(), duration)
 		}
 	})
 }

@@ -151,7 +151,7 @@ test("a call that ends without a hedge makes the next one start at another endpo
 });
 
 /** Returns a pool with one mock endpoint for each behavior. Its calls return the URL that answered. */
-function createMockPool(behaviors: Behavior[]) {
+function createMockPool(behaviors: Behavior[], requestBytes = 0) {
   const pool = new EndpointPool({
     endpoints: behaviors.map((_, index) => `http://${index}.invalid`),
     fetch: (url, { signal }) => (behaviors[parseInt(new URL(url).hostname)] as Behavior)(url, signal),
@@ -159,7 +159,7 @@ function createMockPool(behaviors: Behavior[]) {
     minHedgeDelayMs: 1,
     onFailure: undefined,
   });
-  const prepare = () => ({ body: new Uint8Array(), verify: (_: Uint8Array, endpoint: string) => Promise.resolve(endpoint) });
+  const prepare = () => ({ body: new Uint8Array(requestBytes), verify: (_: Uint8Array, endpoint: string) => Promise.resolve(endpoint) });
   const call = (timeoutMs: number, preferredEndpoint?: string) => {
     const deadline = new Deadline(timeoutMs, undefined);
     return pool.call({ path: "/v1/query", prepare, preferredEndpoint }, deadline).finally(deadline.dispose);
@@ -202,6 +202,15 @@ test("the retry of an aged root does not wait behind the responses to earlier he
   const deadline = new Deadline(30_000, undefined);
   await pool.call({ path: "/v1/query", prepare }, deadline).finally(deadline.dispose);
   assert.deepEqual(verifiedIndexes, [1, 3]);
+});
+
+test("a large upload is not hedged in the first half of the timeout", async () => {
+  const uploadSlowly: Behavior = (url, signal) => sleep(1000).then(() => answerHonestly(url, signal));
+  const endpoints = await Promise.all([
+    createMockPool([uploadSlowly, answerHonestly], 640_000).call(60_000),
+    createMockPool([neverAnswer, answerHonestly], 640_000).call(4000),
+  ]);
+  assert.deepEqual(endpoints, ["http://0.invalid", "http://1.invalid"]);
 });
 
 test("a call is hedged however slow the earlier responses were", async () => {

@@ -167,6 +167,29 @@ function addRoundTrip(roundTripMs: number): Fetch {
   };
 }
 
+test("faster calls do not starve a read of their session, and no answer is below an earlier delivery", async () => {
+  const delayMarkedQuery: Fetch = (url, init) => (Buffer.from(init.body).includes("slow-response") ? addRoundTrip(1600) : fetch)(url, init);
+  const session = openClient({ fetch: delayMarkedQuery, timeoutMs: 30_000 }).createSession();
+  let [isReading, deliveredHeight] = [true, 0];
+  const readProfile = async (owner: string) => {
+    const { height } = await session.query(selectProfile(owner));
+    assert.ok(height >= deliveredHeight, `height ${height} was delivered after height ${deliveredHeight}`);
+    deliveredHeight = height;
+  };
+  const writeProfile = async () => {
+    const { height } = await session.write(admin, [putProfile("concurrent", "Concurrent", "")]);
+    deliveredHeight = Math.max(deliveredHeight, height);
+  };
+  const repeatCall = async (call: () => Promise<void>) => {
+    while (isReading) {
+      await call();
+      await sleep(20);
+    }
+  };
+  const slowRead = readProfile("slow-response").finally(() => (isReading = false));
+  await Promise.all([slowRead, repeatCall(() => readProfile("nobody")), repeatCall(writeProfile)]);
+});
+
 test("a bound below two round trips is served, and one below a single round trip is named in the error", async () => {
   const session = openClient({ fetch: addRoundTrip(1000), maxAgeMs: 1950, timeoutMs: 120_000 }).createSession();
   for (let count = 0; count < 2; count++) await session.query(selectProfile("nobody"));

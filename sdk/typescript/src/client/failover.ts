@@ -51,6 +51,9 @@ const INITIAL_LATENCY_MS = 150;
 const MAX_HEDGE_DELAY_MS = 2000;
 /** How long a download may pause and still displace another. */
 const STALL_TIMEOUT_MS = 500;
+/** `fetch` reports no progress of an upload, so one of this size is presumed to advance at `MIN_UPLOAD_BYTES_PER_MS`. */
+const LARGE_UPLOAD_BYTES = 64 << 10;
+const MIN_UPLOAD_BYTES_PER_MS = 16;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1000;
 /** If every replica is busy, a client pays for one declined request in this time. */
@@ -94,6 +97,8 @@ interface Attempt<T> {
   /** Allows a replica whose execution lags to refuse the request, with the status of an overload. */
   readonly isDeclinable: boolean;
   readonly controller: AbortController;
+  /** Until this time, the request may still be uploading. */
+  readonly uploadEndTime: number;
   /** When the response's headers arrived, and its body began to. */
   headerTime?: number;
   /** When the latest bytes of that body arrived. */
@@ -222,12 +227,12 @@ class Call<T> {
   }
 
   /**
-   * A hedge would compete with a download for a slow link, so it waits until that stalls. A replica can trickle a body
+   * A hedge would compete with a transfer for a slow link, so it waits until that stalls. A replica can trickle a body
    * without end, so progress counts only in the first half of the timeout.
    */
   private getDownloadGraceEnd({ halfTime }: Deadline): number {
-    const ends = [...this.inFlight.keys()].map(({ headerTime = -Infinity, progressTime = -Infinity }) =>
-      Math.max(headerTime + MAX_HEDGE_DELAY_MS, Math.min(progressTime + MAX_HEDGE_DELAY_MS, halfTime)),
+    const ends = [...this.inFlight.keys()].map(({ uploadEndTime, headerTime = -Infinity, progressTime = -Infinity }) =>
+      Math.max(headerTime + MAX_HEDGE_DELAY_MS, Math.min(Math.max(uploadEndTime, progressTime + MAX_HEDGE_DELAY_MS), halfTime)),
     );
     return Math.max(0, ...ends);
   }
@@ -247,7 +252,15 @@ class Call<T> {
     const endpoint = this.chooseEndpoint();
     const { body, verify } = this.request.prepare();
     const route = this.inFlight.size > 0 ? drawRoute() : endpoint.route;
-    const attempt = { endpoint, route, isDeclinable: this.hasAlternative(endpoint), verify, controller: new AbortController() };
+    const uploadEndTime = body.length < LARGE_UPLOAD_BYTES ? 0 : performance.now() + body.length / MIN_UPLOAD_BYTES_PER_MS;
+    const attempt = {
+      endpoint,
+      route,
+      uploadEndTime,
+      isDeclinable: this.hasAlternative(endpoint),
+      verify,
+      controller: new AbortController(),
+    };
     this.attemptCount++;
     this.inFlight.set(attempt, this.pool.send(attempt, this.request.path, body));
   }

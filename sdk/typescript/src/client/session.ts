@@ -12,6 +12,7 @@ import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
 import { ChangeWaiter } from "./change_waiter.js";
 import { type ChangePage, type ChangeQuery, copyChangeQuery, readChangePage } from "./changes.js";
 import type { Connection } from "./connection.js";
+import { DeliveryOrder } from "./delivery_order.js";
 import { type CallOptions, checkPositive } from "./options.js";
 import type { FreshScope, HeightScope, ProvenAnswer, QueryResult } from "./reader.js";
 import { encodeSession, type SessionState } from "./saved_session.js";
@@ -34,6 +35,7 @@ export class Session implements Querier {
   /** The freshness bound of later reads. */
   maxAgeMs: number;
   private readonly writer: SessionWriter;
+  private readonly deliveries: DeliveryOrder;
 
   /** @internal */
   constructor(
@@ -41,12 +43,13 @@ export class Session implements Querier {
     private readonly state: SessionState,
   ) {
     this.maxAgeMs = services.connection.limits.maxAgeMs;
-    this.writer = new SessionWriter(services, state);
+    this.deliveries = new DeliveryOrder(state.height);
+    this.writer = new SessionWriter(services, state, this.deliveries);
   }
 
   /** The lowest height at which the next answer can be. */
   get height(): number {
-    return this.state.height;
+    return this.deliveries.height;
   }
 
   /** Returns the verified answer of `query`, under a root that is fresh and not below `height`. */
@@ -118,7 +121,7 @@ export class Session implements Querier {
   write(key: Key, operations: readonly Operation[], options: CallOptions = {}): Promise<Receipt> {
     return this.services.connection.runWithDeadline(options, async (deadline) => {
       const signed = await this.writer.sign(key, operations, this.createScope(), deadline);
-      return (await deadline.race(this.writer.send(signed))) ?? rejectUnanswered(signed.writeId);
+      return (await deadline.race(this.writer.send(signed, deadline))) ?? rejectUnanswered(signed.writeId);
     });
   }
 
@@ -221,7 +224,7 @@ export class Session implements Querier {
   }
 
   private createScope(): FreshScope {
-    return { session: this.state, maxAgeMs: checkPositive("maxAgeMs", this.maxAgeMs) };
+    return { session: this.state, deliveries: this.deliveries, maxAgeMs: checkPositive("maxAgeMs", this.maxAgeMs) };
   }
 }
 
@@ -241,7 +244,7 @@ export class PreparedWrite {
   /** Returns what `Session.write` does. If `options.signal` has aborted, it sends nothing, and the write stays unresolved. */
   async send(options: CallOptions = {}): Promise<Receipt> {
     const receipt = await this.connection.runWithDeadline(options, async (deadline) =>
-      deadline.isExpired ? undefined : deadline.race(this.writer.send(this.signed)),
+      deadline.isExpired ? undefined : deadline.race(this.writer.send(this.signed, deadline)),
     );
     return receipt ?? rejectUnanswered(this.writeId);
   }

@@ -6,6 +6,7 @@ import { MAX_SUPERSEDED_COUNT, RESULT_RETENTION_MICROSECONDS, type SignedWrite, 
 import type { WriteBatcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
+import type { DeliveryOrder } from "./delivery_order.js";
 import { DEFAULT_MAX_AGE_MS } from "./options.js";
 import type { FreshScope, QueryReader } from "./reader.js";
 import type { SessionState, WriteRecord } from "./saved_session.js";
@@ -39,6 +40,7 @@ export class SessionWriter {
   constructor(
     private readonly services: Services,
     private readonly state: SessionState,
+    private readonly deliveries: DeliveryOrder,
   ) {}
 
   /**
@@ -54,11 +56,11 @@ export class SessionWriter {
   }
 
   /** Sends `write`, and records its result even if no caller waits for it any more. */
-  async send(write: SignedWrite): Promise<Receipt> {
+  async send(write: SignedWrite, deadline: Deadline): Promise<Receipt> {
     const result = await this.services.batcher.send(write).catch((error: unknown) => {
       throw new UnknownOutcomeError(write.writeId, error);
     });
-    this.recordResult(write.writeId, result);
+    await this.recordResult(write.writeId, result, deadline);
     return createReceipt(write.writeId, result);
   }
 
@@ -70,7 +72,7 @@ export class SessionWriter {
         const poll = batcher.fetchResult(writeId, pollDeadline);
         return deadline.race(poll).finally(pollDeadline.expire);
       });
-      if (result && result.status !== "pending") return this.recordResult(writeId, result);
+      if (result && result.status !== "pending") return this.recordResult(writeId, result, deadline);
       await deadline.race(undefined, RESOLVE_INTERVAL_MS);
     }
     throw new ProofjoinError("unavailable", `write ${writeId} was still pending when the call timed out or was aborted`);
@@ -128,10 +130,11 @@ export class SessionWriter {
     return predecessors;
   }
 
-  private recordResult(writeId: string, result: WriteResult): WriteResult {
+  private async recordResult(writeId: string, result: WriteResult, deadline: Deadline): Promise<WriteResult> {
     this.state.height = Math.max(this.state.height, result.height);
     this.state.unresolved.delete(writeId);
     if (result.status === "invalid_document" || result.status === "unknown_collection") this.services.reader.suspectSchema();
+    await this.deliveries.deliverHeight(result.height, deadline);
     return result;
   }
 }

@@ -1,0 +1,85 @@
+package proofjoin_test
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// delayQueries delays the response to each query by getDelay(). Reads of the schema and writes stay fast.
+func (c *fakeCluster) delayQueries(getDelay func() time.Duration) {
+	c.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+		body, err := c.serve(request)
+		if len(decode[api.QueryRequest](c.t, request.body).Template) == 0 {
+			return body, err
+		}
+		return body, cmp.Or(err, sleep(request.ctx, getDelay()))
+	})
+}
+
+// repeatCall runs call in a loop until stop is called.
+func repeatCall(t *testing.T, call func() error) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for sleep(ctx, 50*time.Millisecond) == nil {
+			if err := call(); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	return func() { cancel(); loop.Wait() }
+}
+
+func TestFasterCallsDoNotStarveAReadOfTheirSession(t *testing.T) {
+	for _, kind := range []string{"read", "write"} {
+		t.Run(kind, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				session := cluster.openSession(proofjoin.Options{})
+				cluster.delayQueries(func() time.Duration { return time.Second })
+				defer repeatCall(t, func() (err error) {
+					if kind == "read" {
+						_, err = session.FetchSchema(t.Context())
+					} else {
+						_, err = session.Write(t.Context(), cluster.admin, putProfile("bob", "Bob"))
+					}
+					return err
+				})()
+				var readers sync.WaitGroup
+				defer readers.Wait()
+				for range 20 {
+					time.Sleep(170 * time.Millisecond)
+					readers.Go(func() {
+						start := time.Now()
+						if _, _, err := readName(t.Context(), session); err != nil || time.Since(start) > 3*time.Second {
+							t.Errorf("error is %v after %v of simulated time, expected none within 3s", err, time.Since(start))
+						}
+					})
+				}
+			})
+		})
+	}
+}
+
+func TestStalledRetryFailsNoOtherCallOfItsSession(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		var delay atomic.Int64
+		delay.Store(int64(time.Second))
+		time.AfterFunc(100*time.Millisecond, func() { delay.Store(int64(time.Hour)) })
+		cluster.delayQueries(func() time.Duration { return time.Duration(delay.Load()) })
+		defer repeatCall(t, func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			_, err := session.FetchSchema(ctx)
+			return cmp.Or(err, ctx.Err())
+		})()
+		requireReadError(t, session, proofjoin.ErrStaleRoot)
+	})
+}
