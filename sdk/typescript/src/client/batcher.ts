@@ -8,6 +8,14 @@ import { DEFAULT_MAX_AGE_MS } from "./options.js";
 
 /** How long a write waits for others to share its request. A block takes far longer. */
 const BATCH_DELAY_MS = 5;
+/**
+ * Up to `MAX_BATCH_DELAY_MS`, it waits for 1/`EXCESS_AGE_DIVISOR` of the time by which the mean age of the unfinished requests
+ * exceeds `NORMAL_REQUEST_AGE_MS`, which is that in an overload. Each holds a connection, and so do its hedges, so a stall of
+ * the cluster would otherwise take all that the replicas allow.
+ */
+const NORMAL_REQUEST_AGE_MS = 500;
+const EXCESS_AGE_DIVISOR = 4;
+const MAX_BATCH_DELAY_MS = 200;
 const MAX_BATCH_COUNT = 1024;
 const MAX_BATCH_BYTES = 1 << 20;
 
@@ -22,6 +30,8 @@ export class WriteBatcher {
   private batch: Submission[] = [];
   private batchBytes = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
+  /** The value of `performance.now()` at which each unfinished request was sent. */
+  private readonly requestStarts = new Map<object, number>();
 
   constructor(private readonly connection: Connection) {}
 
@@ -31,7 +41,7 @@ export class WriteBatcher {
       this.batch.push({ write, resolve, reject });
       this.batchBytes += write.bytes.length;
       if (this.batch.length >= MAX_BATCH_COUNT || this.batchBytes >= MAX_BATCH_BYTES) this.flush();
-      else this.timer ??= setTimeout(this.flush.bind(this), BATCH_DELAY_MS);
+      else this.timer ??= setTimeout(this.flush.bind(this), this.getBatchDelayMs());
     });
   }
 
@@ -52,6 +62,13 @@ export class WriteBatcher {
     return connection.readPool.call({ path: "/v1/results", prepare, onFailure: connection.clockChecker.createWatcher() }, deadline);
   }
 
+  private getBatchDelayMs(): number {
+    const now = performance.now();
+    let meanAgeMs = 0;
+    for (const start of this.requestStarts.values()) meanAgeMs += (now - start) / this.requestStarts.size;
+    return Math.min(Math.max((meanAgeMs - NORMAL_REQUEST_AGE_MS) / EXCESS_AGE_DIVISOR, BATCH_DELAY_MS), MAX_BATCH_DELAY_MS);
+  }
+
   private flush(): void {
     const unfinished = new Set(this.batch);
     clearTimeout(this.timer);
@@ -59,11 +76,13 @@ export class WriteBatcher {
     this.batchBytes = 0;
     this.timer = undefined;
     const request = { path: "/v1/write", prepare: () => this.prepareAttempt(unfinished) };
+    this.requestStarts.set(request, performance.now());
     this.connection
       .runWithDeadline({}, (deadline) => this.connection.writePool.call(request, deadline))
       .catch((error: unknown) => {
         for (const { reject } of unfinished) reject(error);
-      });
+      })
+      .finally(() => this.requestStarts.delete(request));
   }
 
   /** A result or an expiry is final under any certified header, so there is no freshness check. */

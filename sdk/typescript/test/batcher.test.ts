@@ -1,0 +1,32 @@
+// The number of write requests, in simulated time.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { WriteBatcher } from "../src/client/batcher.js";
+import type { Connection } from "../src/client/connection.js";
+import type { SignedWrite } from "../src/write/write.js";
+
+test("writes during a stall share few requests, and later ones wait 5 ms again", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const finishers: (() => void)[] = [];
+  const batcher = new WriteBatcher({
+    runWithDeadline: (_: unknown, run: () => Promise<void>) => run(),
+    writePool: { call: () => new Promise<void>((resolve) => finishers.push(resolve)) },
+  } as unknown as Connection);
+  const sendAndWait = (waitMs: number): void => {
+    void batcher.send({ bytes: new Uint8Array(100) } as SignedWrite);
+    nowMs += waitMs;
+    context.mock.timers.tick(waitMs);
+  };
+
+  for (let index = 0; index < 500; index++) sendAndWait(10);
+  context.mock.timers.tick(200);
+  assert.ok(finishers.length <= 200, `500 writes took ${finishers.length} requests, expected at most 200`);
+
+  for (const finishRequest of finishers.splice(0)) finishRequest();
+  await setImmediate();
+  sendAndWait(5);
+  assert.equal(finishers.length, 1);
+});
