@@ -67,11 +67,6 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 	if err != nil {
 		return nil, fmt.Errorf("read the cleared trees: %w", err)
 	}
-	if status, _, err := loadChangeStatus(snapshot, 0); err != nil {
-		return nil, err
-	} else if status.PurgeHeight > afterHeight {
-		trees = append(trees, changes.Tree)
-	}
 	for _, c := range current.Active.Collections {
 		value, _, err := snapshot.Tree(takedownsTree).Get(getTakedownKey(c))
 		if err != nil {
@@ -80,8 +75,7 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 		if height, _ := binary.Uvarint(value.GetPart(0).Data); height <= afterHeight {
 			continue
 		}
-		// The position of a job's scan is a key of c, and a violation in the catalog has two.
-		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree(), JobsTree, schema.Tree)
+		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree())
 		for _, pin := range c.Pins {
 			trees = append(trees, pin.ReverseTree)
 		}
@@ -100,6 +94,15 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 				trees = appendTreesWithCopies(trees, embedded.Collection)
 			}
 		}
+	}
+	if len(trees) > 0 {
+		// The position of a job's scan is a key of such a tree, and a violation in the catalog has two.
+		trees = append(trees, JobsTree, schema.Tree)
+	}
+	if status, _, err := loadChangeStatus(snapshot, 0); err != nil {
+		return nil, err
+	} else if status.PurgeHeight > afterHeight {
+		trees = append(trees, changes.Tree)
 	}
 	slices.Sort(trees)
 	return slices.Compact(trees), nil

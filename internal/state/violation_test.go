@@ -81,3 +81,14 @@ func TestUpgradeErasesATakenDownKeyFromAViolation(t *testing.T) {
 	f.expectReportedKey(false)
 	f.expectPurgeOfTheCatalog(f.height - 1)
 }
+
+func TestPurgeOfADroppedCollectionIncludesItsViolations(t *testing.T) {
+	f := newViolationFixture(t, state.RulesVersion3)
+	previousHeight := f.height
+	f.expectStatus(write.Applied, "admin", newKeyOperation(write.Takedown, "pages", "secret"))
+	definition := f.machine.GetSchema().CopyDefinition()
+	definition.Collections[0].Name, definition.Drop = "notes", []string{"pages"}
+	f.expectStatus(write.Applied, "admin", f.newSetSchema(definition))
+	f.finishJobs()
+	f.expectPurgeOfTheCatalog(previousHeight)
+}
