@@ -19,9 +19,9 @@ and one client that offered three times a capacity of 200 writes/s then had 87% 
 |---|---|---|
 | Before | 1,418; 16,239; 412; 0 | 2,293 |
 | An eighth of the mean age | 0; 3 | 0 |
-| Chosen | 0; 0; 0 | 0 |
+| Chosen | 0; 0; 0 | 0; 0 |
 
-The last two runs before the fix alternated with the three of the chosen version. The `--seed 36` line failed no call in two runs before the fix.
+The last two runs before the fix alternated with the three of the chosen version. The `--seed 36` line failed no call in two runs before the fix and one after. The last two runs of `--seed 37` had less other load than the first.
 
 **Cost.** While a client's requests take over a second, its writes wait up to 200 ms longer. Reads still take a connection each during a stall.
 

@@ -27,7 +27,7 @@ the quorum was executing it, and the rate falls to the higher of their two measu
 | They lower it to twice the measurement | 2.4 s; 2.4 s | 1.12 s |
 | Only if the second has fallen further behind (chosen) | 2.4 s; 2.4 s | 0.88 s |
 
-On 3 shared vCPUs, the command gave 5.4 s without a height and 6.5 s to a read before. Three runs after the fix passed, with 1.2 s and 2.0 to 2.3 s.
+On 3 shared vCPUs, the command gave 5.4 s without a height and 6.5 s to a read before. Four runs after the fix passed, with 1.2 to 1.3 s and 2.0 to 2.3 s.
 
 **Cost.** One of 600 seeds of "certificates of 0.5s to 1.5s" now carries less than 95% of its load, where none did. The blocks that are in flight at a slowdown are [as late as before](window-limits.md).
 
