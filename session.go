@@ -58,6 +58,8 @@ type savedSession struct {
 	// Signers is present only if the client has followed epochs beyond its cluster.json.
 	Signers *manifest.Manifest `json:"signers,omitempty"`
 	Writes  []*writeRecord     `json:"unresolved_writes,omitempty"`
+	// UnsupportedWrites holds the unresolved writes of an earlier TypeScript SDK, which have another format.
+	UnsupportedWrites []json.RawMessage `json:"writes,omitempty"`
 }
 
 // Save returns the state that Client.RestoreSession needs: the height, the writes whose outcome is
@@ -103,6 +105,9 @@ func (c *Client) loadSession(data []byte) (*savedSession, error) {
 	}
 	if saved.ClusterID != c.trust.ClusterID {
 		return nil, fmt.Errorf("the saved session is of cluster %s, expected %s", saved.ClusterID, c.trust.ClusterID)
+	}
+	if count := len(saved.UnsupportedWrites); count > 0 {
+		return nil, fmt.Errorf("the saved session has %d unresolved writes of an earlier TypeScript SDK; restore and save it with the current one first", count)
 	}
 	if index := slices.Index(saved.Writes, nil); index >= 0 {
 		return nil, fmt.Errorf("saved session: unresolved write %d is null", index)

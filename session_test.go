@@ -39,3 +39,15 @@ func FuzzRestoreSession(f *testing.F) {
 		}
 	})
 }
+
+func TestUnresolvedWritesOfAnEarlierTypeScriptSessionAreNotDropped(t *testing.T) {
+	cluster := manifest.New(certificate.ClusterID{1}, certificatetest.NewVoters(t, 0, 1).Set, []string{"http://r0"})
+	client, err := proofjoin.NewClient(cluster.Marshal(), proofjoin.Options{})
+	requireSuccess(t, err)
+	defer client.Close()
+	for writes, isRefused := range map[string]bool{`[]`: false, `[{"account":"a"}]`: true} {
+		if _, err := client.RestoreSession(fmt.Appendf(nil, `{"version":1,"cluster_id":"%s","writes":%s}`, cluster.ClusterID, writes)); (err != nil) != isRefused {
+			t.Errorf("writes %s: error is %v, expected a refusal: %t", writes, err, isRefused)
+		}
+	}
+}
