@@ -142,6 +142,10 @@ func (a *Admin) AddMember(ctx context.Context, options AddOptions) (membership.M
 	if _, err := os.Stat(filepath.Join(options.Directory, config.FileName)); err == nil {
 		return membership.Member{}, fmt.Errorf("%s already has a %s", options.Directory, config.FileName)
 	}
+	if _, err := findLocalMembers(options.Directory); err == nil {
+		return membership.Member{}, fmt.Errorf("%s is a cluster's directory, expected one for the new replica, such as %s",
+			options.Directory, ReplicaDirectory(options.Directory, len(a.Current.Members)))
+	}
 	placements, err := placeReplicas(1, strings.Fields(options.Host), options.BasePort)
 	if err = errors.Join(err, options.Settings.Validate()); err != nil {
 		return membership.Member{}, err
