@@ -44,7 +44,8 @@ func (l *Log) openEndFile(newestVersion byte) error {
 		return fmt.Errorf("%w: %s: %w", ErrCorrupt, path, file.ReadError)
 	case end == nil:
 		return fmt.Errorf("%w: %s has no valid record", ErrCorrupt, path)
-	case bytes.Compare(l.encodeEnd(), end) < 0:
+	// A segment of an older format never grows once the end file exists.
+	case bytes.Compare(l.encodeEnd(), end) < 0, newestVersion < formatVersion && !bytes.Equal(l.encodeEnd(), end):
 		return fmt.Errorf("%w: the valid records end at offset %d of segment %x, expected offset %d of segment %x",
 			ErrCorrupt, l.length, l.segment, binary.BigEndian.Uint64(end[8:]), binary.BigEndian.Uint64(end))
 	}

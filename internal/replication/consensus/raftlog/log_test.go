@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/proofjoin/proofjoin/internal/replication/slotfile"
 )
 
 const testDirectory = "/log"
@@ -316,4 +318,12 @@ func FuzzParseSegment(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The copy of a new replica's directory adds its end file, and leaves the later segments of another log.
+func TestOlderLogBehindANewEndFileIsCorruption(t *testing.T) {
+	head, entries := encodeTestBodies(oldestFormatVersion)
+	files := writeSegment(t, head, entries)
+	requireNoError(t, slotfile.Create(files, files.PathJoin(testDirectory, endFileName), endFormat, new(Log).encodeEnd()))
+	requireCorruption(t, files, "an end file of another log")
 }
