@@ -201,7 +201,8 @@ func runCommand(t testing.TB, arguments ...string) (string, error) {
 func mustRunCommand(t testing.TB, arguments ...string) string {
 	t.Helper()
 	output, err := runCommand(t, arguments...)
-	if err != nil {
+	// check only warns of a future date or a tombstone. Released logs leave documents of deleted accounts.
+	if err != nil || cluster.HasWarnings(strings.ReplaceAll(output, cluster.DeletedOwnerText, "")) {
 		t.Fatalf("proofjoin %v: %v\n%s", arguments, err, output)
 	}
 	return output
