@@ -55,11 +55,15 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 			return header, 0, errors.Join(fmt.Errorf("%s is not empty; stop every replica of the cluster and move its data directory away", data), err)
 		}
 	}
+	originalRosters := make([][]byte, len(directories))
+	for index, directory := range directories {
+		if originalRosters[index], err = os.ReadFile(filepath.Join(directory, membership.RosterFileName)); err != nil {
+			return header, 0, err
+		}
+	}
 	defer func() {
-		for _, directory := range directories {
-			if err != nil {
-				_ = removeContent(checkpoint.GetPaths(directory).Data) // It was empty or absent before.
-			}
+		if err != nil {
+			err = errors.Join(err, revertRestore(directories, originalRosters))
 		}
 	}()
 	genesis, err := checkpoint.NewChain(roster)
@@ -104,41 +108,31 @@ func restoreReplicas(ctx context.Context, reader *statesync.BackupReader, roster
 		return err
 	}
 	// The rosters come first: a crash must not leave a restored state beside the roster of the old cluster.
-	revertRosters, err := replaceRosters(roster, directories)
+	for index := 0; index < len(directories) && err == nil; index++ {
+		err = roster.Save(directories[index])
+	}
 	for index := 0; index < len(directories) && err == nil; index++ {
 		data := checkpoint.GetPaths(directories[index]).Data
 		err = errors.Join(os.MkdirAll(data, 0o700), roster.CreateRestoreMark(data))
 	}
-	if err == nil {
-		err = installGenesis(directories, position, false)
-	}
 	if err != nil {
-		return errors.Join(err, revertRosters())
-	}
-	return nil
-}
-
-// replaceRosters saves roster in each of directories. Also after an error, revert puts back the files that it has replaced.
-func replaceRosters(roster *membership.Roster, directories []string) (revert func() error, err error) {
-	originals := map[string][]byte{}
-	revert = func() (err error) {
-		for path, content := range originals {
-			err = errors.Join(err, renameio.WriteFile(path, content, 0o644), configfile.SyncDirectory(filepath.Dir(path)))
-		}
 		return err
 	}
+	return installGenesis(directories, position, false)
+}
+
+// revertRestore empties the data directories before it writes any roster, because they may have filled the disk.
+func revertRestore(directories []string, originalRosters [][]byte) (err error) {
 	for _, directory := range directories {
-		path := filepath.Join(directory, membership.RosterFileName)
-		content, err := os.ReadFile(path)
-		if err == nil {
-			err = roster.Save(directory)
-		}
-		if err != nil {
-			return revert, err
-		}
-		originals[path] = content
+		_ = removeContent(checkpoint.GetPaths(directory).Data) // It was empty or absent before.
 	}
-	return revert, nil
+	for index, directory := range directories {
+		path := filepath.Join(directory, membership.RosterFileName)
+		if current, _ := os.ReadFile(path); !slices.Equal(current, originalRosters[index]) {
+			err = errors.Join(err, renameio.WriteFile(path, originalRosters[index], 0o644), configfile.SyncDirectory(directory))
+		}
+	}
+	return err
 }
 
 // writeRestoredCheckpoint gives the store and roster the same members, and replaces the store's metadata.
