@@ -106,6 +106,8 @@ type ChangePage struct {
 type PrunedError struct {
 	// After is the query's position, and Oldest is the oldest one that is retained.
 	After, Oldest Position
+	// RestoreHeight is the height at which the last restore resumed, or 0 if none has recorded it.
+	RestoreHeight uint64
 }
 
 func (e *PrunedError) Error() string {
@@ -133,7 +135,7 @@ func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePa
 	}
 	defer result.Release()
 	if result.changes.IsPruned {
-		return nil, &PrunedError{query.After, c.formatPosition(result.changes.Start)}
+		return nil, &PrunedError{query.After, c.formatPosition(result.changes.Start), result.changes.RestoreHeight}
 	}
 	// A reader that has started must get past the drop of one of its collections.
 	for _, name := range query.Collections {

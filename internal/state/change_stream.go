@@ -48,7 +48,7 @@ func loadChangeStatus(snapshot *store.Snapshot, height uint64) (status changes.S
 	if err != nil {
 		return status, false, fmt.Errorf("read the status of the change stream: %w", err)
 	}
-	status, err = changes.ParseStatus(value.GetPart(0).Data, height)
+	status, err = changes.ParseStatus(value.GetPart(0).Data, value.GetPart(1).Data, height)
 	return status, isStored, err
 }
 
@@ -109,7 +109,7 @@ func RestartChangeStream(target *store.Store, height uint64) (*store.Snapshot, e
 	if err != nil {
 		return nil, err
 	}
-	status.Start = changes.Position{Height: height}
+	status.Start, status.RestoreHeight = changes.Position{Height: height}, height
 	batch := target.NewBatch()
 	batch.Tree(changes.Tree, trie.Plain).Put([]byte(changes.StatusKey), status.NewValue())
 	return batch.Commit()

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 const uniqueHandleSchema = `{"version": 1, "collections": [{"name": "users", "primary_key": ["id"], "write": {"owner_field": "id"},
@@ -41,7 +43,17 @@ func TestImportStartsOverAfterARestore(t *testing.T) {
 
 func TestRestoreDuringAnImportFailsIt(t *testing.T) {
 	t.Parallel()
-	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	checkRestoreDuringImport(t, []byte(socialschema.JSON), 0)
+}
+
+func TestRestoreDuringAnImportFailsItAfterPruning(t *testing.T) {
+	t.Parallel()
+	checkRestoreDuringImport(t, bytes.Replace([]byte(socialschema.JSON), []byte("{"), []byte(`{"change_stream": {"retention_seconds": 86400, "max_changes": 1},`), 1), 2)
+}
+
+// checkRestoreDuringImport makes laterWriteCount other writes between the restore and the end of the input.
+func checkRestoreDuringImport(t *testing.T, schemaJSON []byte, laterWriteCount int) {
+	s := startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: schemaJSON})
 	s.run("backup backup --dir", s.cluster.Directory)
 	// The first line of the second batch repeats a key, so the import has the receipt of the first batch before it sends that.
 	lines := listPosts(2000, "text")
@@ -60,6 +72,9 @@ func TestRestoreDuringAnImportFailsIt(t *testing.T) {
 		return nil
 	})
 	s.restoreBackup()
+	for index := range laterWriteCount {
+		s.run("import $A", s.writeFile("later", formatPost(index, "later")))
+	}
 	requireSuccess(t, input.Close())
 	if err := command.Wait(); err == nil || !strings.Contains(output.String(), "restored during the import") {
 		t.Fatalf("the import ended with %v and %q, expected an error that names the restore", err, output)

@@ -32,7 +32,8 @@ func fetchHistoryStatus(ctx context.Context, session *proofjoin.Session, firstHe
 		return historyPruned, fmt.Errorf("position %q: %w", pruned.Oldest, err)
 	}
 	switch {
-	case start.Sequence == 0: // Pruning ends at a record, and those count from 1.
+	// An earlier release's restore records no height. Pruning ends at a record, and those count from 1.
+	case pruned.RestoreHeight > firstHeight, start.Sequence == 0:
 		return historyRestored, nil
 	case start.Height > lastHeight:
 		return historyPruned, nil

@@ -103,22 +103,32 @@ type Status struct {
 	LastSequence uint64
 	// PurgeHeight is that of the last block that pruned a leaf with Summary.NeedsPurge.
 	PurgeHeight uint64
+	// RestoreHeight is that of the last restore, or 0. It is a separate part, which earlier clients ignore.
+	RestoreHeight uint64
 }
 
 // NewValue returns the value of the leaf at StatusKey.
 func (s Status) NewValue() trie.Value {
-	return trie.NewValue(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.Start.Append(nil), s.LastSequence), s.PurgeHeight))
+	part := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.Start.Append(nil), s.LastSequence), s.PurgeHeight)
+	if s.RestoreHeight == 0 {
+		return trie.NewValue(part)
+	}
+	return trie.NewValue(part, binary.BigEndian.AppendUint64(nil, s.RestoreHeight))
 }
 
-// ParseStatus decodes part 0 of the leaf at StatusKey. A state has no such leaf until its first block that
+// ParseStatus decodes the parts of the leaf at StatusKey. A state has no such leaf until its first block that
 // records changes, and so retains nothing up to its height.
-func ParseStatus(part []byte, height uint64) (Status, error) {
+func ParseStatus(part, restorePart []byte, height uint64) (Status, error) {
 	if len(part) == 0 {
 		return Status{Start: AfterHeight(height)}, nil
 	}
 	reader := codec.NewReader(part)
-	status := Status{ReadPosition(&reader), reader.ReadUint64(), reader.ReadUint64()}
-	return status, wrapError(reader.Finish())
+	status := Status{Start: ReadPosition(&reader), LastSequence: reader.ReadUint64(), PurgeHeight: reader.ReadUint64()}
+	restoreReader := codec.NewReader(restorePart)
+	if len(restorePart) > 0 {
+		status.RestoreHeight = restoreReader.ReadUint64()
+	}
+	return status, wrapError(cmp.Or(reader.Finish(), restoreReader.Finish()))
 }
 
 // Summary is what pruning needs to know of a leaf.

@@ -41,7 +41,9 @@ type Change struct {
 
 // Page is the result of Read.
 type Page struct {
-	// Start is Status.Start. If IsPruned, the request's position is before it, and the other fields are zero.
+	// RestoreHeight, if IsPruned, is Status.RestoreHeight.
+	RestoreHeight uint64
+	// Start is Status.Start. If IsPruned, the request's position is before it, and the fields below are zero.
 	Start    Position
 	IsPruned bool
 	Changes  []Change
@@ -68,7 +70,7 @@ func Read(reader trie.Reader, current *schema.Schema, height uint64, request *Re
 	if err != nil {
 		return Page{}, err
 	}
-	status, err := ParseStatus(entries[0].GetPart(0), height)
+	status, err := ParseStatus(entries[0].GetPart(0), entries[0].GetPart(1), height)
 	if err != nil {
 		return Page{}, err
 	}
@@ -76,7 +78,7 @@ func Read(reader trie.Reader, current *schema.Schema, height uint64, request *Re
 	if request.After == (Position{}) {
 		r.End = status.Start
 	} else if request.After.Compare(status.Start) < 0 {
-		return Page{Start: status.Start, IsPruned: true}, nil
+		return Page{Start: status.Start, IsPruned: true, RestoreHeight: status.RestoreHeight}, nil
 	}
 	for r.HasMore && r.recordCount < maxPageRecordCount && !r.isFull() {
 		if entries, err = reader.Scan(entries[:0], Tree, NewRange(r.End), false, scanLength, trie.AllParts); err != nil {
