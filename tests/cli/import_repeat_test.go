@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -137,6 +138,47 @@ func TestImportStartsOverAfterALaterBatchReplacedALine(t *testing.T) {
 	}
 }
 
+func startNotesShell(t *testing.T, hasTombstones bool) *shell {
+	return startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, `{"version": 1, "collections": [
+		{"name": "notes", "primary_key": ["id"], "write": {"owner_field": "owner"}, "tombstones": %t,
+			"indexes": [{"name": "by_owner", "fields": ["owner"]}],
+			"fields": [{"name": "id", "type": "int"}, {"name": "owner", "type": "string", "max_bytes": 64}]},
+		{"name": "users", "primary_key": ["id"], "indexes": [{"name": "by_handle", "fields": ["handle"], "unique": true}],
+			"fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "handle", "type": "string", "max_bytes": 64}]}]}`, hasTombstones)})
+}
+
+func TestRepeatedImportDeletesADocumentWithItsLastOwner(t *testing.T) {
+	t.Parallel()
+	const (
+		firstVersion = `{"collection":"notes","id":0,"owner":"ann"}` + "\n"
+		lastVersion  = `{"collection":"notes","id":0,"owner":"bob"}` + "\n"
+		deletion     = `{"collection":"$accounts","owner":"bob","keys":[],"deletion":"running"}` + "\n"
+	)
+	firstBatch := fillBatch(firstVersion, "first")
+	// The second import of this batch is a unique_violation.
+	secondBatch := fillBatch(lastVersion+formatUsers("a=1 a=2 b=1"), "second")
+	for name, test := range map[string]struct {
+		input, appendedInput string
+		hasTombstones        bool
+	}{
+		"same batch":  {input: firstBatch + lastVersion + deletion},
+		"later batch": {input: firstBatch + secondBatch + deletion},
+		"tombstones":  {input: firstBatch + lastVersion + formatUsers("a=1 a=2 b=1"), appendedInput: deletion, hasTombstones: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startNotesShell(t, test.hasTombstones)
+			s.run("import $A", s.writeFile("input", test.input))
+			s.run("import $A", s.writeFile("input", test.input+test.appendedInput))
+			s.waitForOutput("done", "account show $C bob")
+			if strings.Contains(s.run("export $C"), `"collection":"notes"`) {
+				t.Error("the export has a note, expected none")
+			}
+			s.run("import $A", s.writeFile("input", lastVersion+deletion))
+		})
+	}
+}
+
 func TestImportDoesNotResumeBetweenAnOmittedLineAndItsReplacement(t *testing.T) {
 	t.Parallel()
 	s := startUsersShell(t)
@@ -177,4 +219,22 @@ func TestImportWithoutAChangeStreamAsksForAnUpgrade(t *testing.T) {
 	})
 	s.requireFailure("upgrade the replicas first", "import $A --timeout 3s --endpoints", endpoint, s.writeFile("input", formatPost(0, "text")))
 	s.requirePosts(nil)
+}
+
+func TestImportDoesNotRetryAnUpgradeRequired(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	// An import that retries passes the refusals, and succeeds.
+	const refusalCount = 10
+	var writeCount atomic.Int32
+	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if request.URL.Path != api.WritePath || writeCount.Add(1) > refusalCount {
+			replica.ServeHTTP(writer, request)
+			return
+		}
+		writer.Header().Set("Content-Type", api.ContentType)
+		writer.WriteHeader(http.StatusBadRequest)
+		_, _ = writer.Write(api.Refusef(api.UpgradeRequired, "unknown write version").Append(nil))
+	})
+	s.requireFailure("upgrade_required", "import $A --endpoints", endpoint, s.writeFile("input", formatPost(0, "text")))
 }

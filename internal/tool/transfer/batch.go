@@ -20,6 +20,16 @@ type record struct {
 	lineNumber int
 	// digest is that of the input up to lineNumber.
 	digest []byte
+	// isDelete means that the key is deleted, because a later line deletes the document's owner. Body is then nil.
+	isDelete bool
+}
+
+// getOwner returns the owner of the document that r imports, or nil.
+func (r record) getOwner() schema.Value {
+	if r.collection.OwnerField == nil || r.isDelete {
+		return nil
+	}
+	return r.collection.ReadValue(r.collection.OwnerField, r.Key, r.Body)
 }
 
 // getID identifies the document among those of all collections.
@@ -66,7 +76,7 @@ func readBatch(reader *jsonl.Reader, splitLine int) (*batch, error) {
 		if err != nil {
 			return next, err
 		}
-		added := record{document, collection, layout, reader.LineNumber(), reader.GetDigest()}
+		added := record{document, collection, layout, reader.LineNumber(), reader.GetDigest(), false}
 		isTombstone, deletesAccount := document.Collection == schema.TombstonesName, added.getDeletedAccount() != nil
 		next.records, next.ids[added.getID()] = append(next.records, added), true
 		next.hasDeletions, next.hasDocuments = next.hasDeletions || isTombstone || deletesAccount, next.hasDocuments || !isTombstone
@@ -83,11 +93,19 @@ func readBatch(reader *jsonl.Reader, splitLine int) (*batch, error) {
 func (b *batch) listOperations() []proofjoin.Operation {
 	operations := make([]proofjoin.Operation, len(b.records))
 	for index, source := range b.records {
+		kind := write.Import
+		if source.isDelete {
+			kind = write.Delete
+		}
 		operations[index] = proofjoin.NewEncodedOperation(write.Operation{
-			Kind: write.Import, Collection: source.Collection, Key: source.Key, Body: source.Body, Layout: source.layout,
+			Kind: kind, Collection: source.Collection, Key: source.Key, Body: source.Body, Layout: source.layout,
 		})
 	}
 	return operations
+}
+
+func (b *batch) getRejectedRecord(rejected *proofjoin.RejectedError) record {
+	return b.records[min(rejected.OperationIndex, len(b.records)-1)]
 }
 
 // dependsOn reports whether b must wait for the outcome of an earlier batch.
@@ -110,25 +128,43 @@ func (b *batch) split(count int) (first, second *batch) {
 		&batch{lines: LineRange{lastLine + 1, b.lines.Last}, records: b.records[count:], replacedCount: b.replacedCount, digest: b.digest}
 }
 
-// removeReplacedRecords returns b without each record that a later one replaces, or deletes with its owner.
-func (b *batch) removeReplacedRecords() *batch {
-	var kept []record
-	laterIDs, deletedAccounts := map[string]bool{}, map[string]bool{}
+// findReplacedLines searches only b.
+func (b *batch) findReplacedLines() *replacedLines {
+	found, laterIDs, deletedAccounts := newReplacedLines(), map[string]bool{}, map[string]bool{}
 	for _, source := range slices.Backward(b.records) {
-		ownerField := source.collection.OwnerField
-		if !laterIDs[source.getID()] && (ownerField == nil || !deletedAccounts[string(source.collection.ReadValue(ownerField, source.Key, source.Body))]) {
-			kept = append(kept, source)
+		if laterIDs[source.getID()] {
+			found.byKey.addLine(source.lineNumber)
+		} else if owner := source.getOwner(); owner != nil && deletedAccounts[string(owner)] {
+			found.byOwner.addLine(source.lineNumber)
 		}
 		laterIDs[source.getID()] = true
 		if account := source.getDeletedAccount(); account != nil {
 			deletedAccounts[string(account)] = true
 		}
 	}
-	slices.Reverse(kept)
-	return b.keepRecords(kept)
+	return found
 }
 
-// keepRecords returns b with only kept of its records, because later lines replace the others.
-func (b *batch) keepRecords(kept []record) *batch {
-	return &batch{lines: b.lines, records: kept, replacedCount: b.replacedCount + len(b.records) - len(kept), digest: b.digest}
+// removeReplacedRecords returns b without the imports of lines, or nil if it removes none. deletedOwner, unless
+// nil, is an account that the cluster has already deleted.
+func (b *batch) removeReplacedRecords(lines *replacedLines, deletedOwner schema.Value) *batch {
+	final, isChanged := &batch{lines: b.lines, replacedCount: b.replacedCount, digest: b.digest}, false
+	for _, source := range b.records {
+		collection, isOwnerDeleted := source.collection, lines.byOwner.hasLine(source.lineNumber) && !source.isDelete
+		// The stored version may have another owner, unless the key names it or its deletion has left a tombstone.
+		hasNoOtherOwner := slices.Contains(collection.PrimaryKey, collection.OwnerField) || collection.Tombstones && slices.Equal(source.getOwner(), deletedOwner)
+		if lines.byKey.hasLine(source.lineNumber) || isOwnerDeleted && hasNoOtherOwner {
+			final.replacedCount, isChanged = final.replacedCount+1, true
+			continue
+		}
+		// With tombstones, a delete would be permanent even if the import never reached the account's line.
+		if isOwnerDeleted && !collection.Tombstones {
+			source.Body, source.isDelete, isChanged = nil, true, true
+		}
+		final.records = append(final.records, source)
+	}
+	if !isChanged {
+		return nil
+	}
+	return final
 }

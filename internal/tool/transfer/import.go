@@ -12,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
@@ -156,7 +157,7 @@ func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
 		return nil
 	}
 	receipt, err := sent.pending.Wait(ctx)
-	for errors.Is(err, proofjoin.ErrUnknownOutcome) && !errors.Is(err, proofjoin.ErrNotRetained) && waitBeforeRetry(ctx) {
+	for errors.Is(err, proofjoin.ErrUnknownOutcome) && !errors.Is(err, proofjoin.ErrNotRetained) && !errors.Is(err, proofjoin.ErrUpgradeRequired) && waitBeforeRetry(ctx) {
 		receipt, err = sent.pending.Wait(ctx)
 	}
 	var rejected *proofjoin.RejectedError
@@ -180,21 +181,26 @@ func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
 	case rejected.Reason == write.UniqueViolation.String() || rejected.Reason == write.AccountDeleted.String():
 		// An earlier run may have written the batch. A replaced line then conflicts with the effect of a later
 		// one, and the other lines change nothing. The first rejection names the first bad line of a new batch.
-		if final, searchErr := i.removeReplacedRecords(ctx, sent); searchErr != nil {
+		var deletedOwner schema.Value
+		if rejected.Reason == write.AccountDeleted.String() {
+			deletedOwner = sent.getRejectedRecord(rejected).getOwner()
+		}
+		if final, searchErr := i.removeReplacedRecords(ctx, sent, deletedOwner); searchErr != nil {
 			err = fmt.Errorf("%w; the search for a line that replaces it failed: %w", err, searchErr)
-		} else if len(final.records) < len(sent.records) {
+		} else if final != nil {
 			if err := i.resubmit(ctx, final); !errors.Is(err, proofjoin.ErrWriteRejected) {
 				return err
 			}
 		}
 	}
-	return fmt.Errorf("line %d: %w", sent.records[min(rejected.OperationIndex, len(sent.records)-1)].lineNumber, err)
+	return fmt.Errorf("line %d: %w", sent.getRejectedRecord(rejected).lineNumber, err)
 }
 
 // removeReplacedRecords returns rejected without the records that it replaces itself or, if it has none, that the rest of the input replaces.
-func (i *Importer) removeReplacedRecords(ctx context.Context, rejected *batch) (final *batch, err error) {
+// It returns nil if nothing replaces one.
+func (i *Importer) removeReplacedRecords(ctx context.Context, rejected *batch, deletedOwner schema.Value) (final *batch, err error) {
 	i.minPosition = max(i.minPosition, rejected.lines.Last)
-	if final = rejected.removeReplacedRecords(); len(final.records) < len(rejected.records) || i.OpenReader == nil {
+	if final = rejected.removeReplacedRecords(rejected.findReplacedLines(), deletedOwner); final != nil || i.OpenReader == nil {
 		return final, nil
 	}
 	if i.replacedLines == nil {
@@ -207,7 +213,7 @@ func (i *Importer) removeReplacedRecords(ctx context.Context, rejected *batch) (
 		}
 	}
 	i.minPosition = max(i.minPosition, i.replacedLines.lastReplacingLine)
-	return rejected.keepRecords(slices.DeleteFunc(slices.Clone(rejected.records), i.replacedLines.hasRecord)), nil
+	return rejected.removeReplacedRecords(i.replacedLines, deletedOwner), nil
 }
 
 func waitBeforeRetry(ctx context.Context) bool {

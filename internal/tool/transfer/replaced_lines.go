@@ -21,18 +21,23 @@ const (
 const (
 	replacingRole byte = 1 << iota
 	replaceableRole
+	ownedRole
 )
 
-// replacedLines is the set of lines that a later one replaces, or deletes with their owner.
+// lineSet maps a line number over 64 to the bits of those 64 lines.
+type lineSet map[int]uint64
+
+func (s lineSet) addLine(number int) { s[number/64] |= 1 << (number % 64) }
+
+func (s lineSet) hasLine(number int) bool { return s[number/64]&(1<<(number%64)) != 0 }
+
+// replacedLines holds the lines that a later one replaces by their key, or deletes by their owner.
 type replacedLines struct {
-	// bitmap maps a line number over 64 to the bits of those 64 lines.
-	bitmap            map[int]uint64
+	byKey, byOwner    lineSet
 	lastReplacingLine int
 }
 
-func (r *replacedLines) hasRecord(source record) bool {
-	return r.bitmap[source.lineNumber/64]&(1<<(source.lineNumber%64)) != 0
-}
+func newReplacedLines() *replacedLines { return &replacedLines{byKey: lineSet{}, byOwner: lineSet{}} }
 
 // findReplacedLines reads up to the first bad record, where the import ends too. It sorts in temporary files.
 func findReplacedLines(ctx context.Context, reader *jsonl.Reader) (*replacedLines, error) {
@@ -41,7 +46,7 @@ func findReplacedLines(ctx context.Context, reader *jsonl.Reader) (*replacedLine
 	if err := sortTargets(ctx, reader, sorter); err != nil {
 		return nil, err
 	}
-	found, iterator := &replacedLines{bitmap: map[int]uint64{}}, sorter.Iterate()
+	found, iterator := newReplacedLines(), sorter.Iterate()
 	var replacedTarget []byte
 	for replacingLine := 0; iterator.IsValid(); iterator.Next() {
 		key, roles := iterator.Key(), iterator.Value()[0]
@@ -49,7 +54,11 @@ func findReplacedLines(ctx context.Context, reader *jsonl.Reader) (*replacedLine
 		lineNumber := int(^binary.BigEndian.Uint64(key[len(target):]))
 		switch isReplaced := bytes.Equal(target, replacedTarget); {
 		case isReplaced && roles&replaceableRole != 0:
-			found.bitmap[lineNumber/64] |= 1 << (lineNumber % 64)
+			if roles&ownedRole != 0 {
+				found.byOwner.addLine(lineNumber)
+			} else {
+				found.byKey.addLine(lineNumber)
+			}
 			found.lastReplacingLine = max(found.lastReplacingLine, replacingLine)
 		case !isReplaced && roles&replacingRole != 0:
 			replacedTarget, replacingLine = append(replacedTarget[:0], target...), lineNumber
@@ -75,8 +84,8 @@ func sortTargets(ctx context.Context, reader *jsonl.Reader, sorter *extsort.Sort
 			if source.Collection != schema.TombstonesName && source.getDeletedAccount() == nil {
 				addRoles(source.getID(), source.lineNumber, replacingRole|replaceableRole)
 			}
-			if field := source.collection.OwnerField; field != nil {
-				addRoles(ownerPrefix+string(source.collection.ReadValue(field, source.Key, source.Body)), source.lineNumber, replaceableRole)
+			if owner := source.getOwner(); owner != nil {
+				addRoles(ownerPrefix+string(owner), source.lineNumber, replaceableRole|ownedRole)
 			}
 			if account := source.getDeletedAccount(); account != nil {
 				addRoles(source.getID(), source.lineNumber, replacingRole)
