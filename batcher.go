@@ -124,7 +124,16 @@ func (c *Client) sendBatch(batch []*submission) {
 			delayed.failure.Store(worst)
 		}
 	}}
+	// The first attempt follows the pool's own choice, which spreads the load.
+	isRepeated := false
+	call.Suggest = func() []string {
+		if !isRepeated {
+			return nil
+		}
+		return c.listResponders()
+	}
 	call.Prepare = func() ([]byte, failover.Verifier) {
+		isRepeated = true
 		sent := slices.DeleteFunc(slices.Clone(batch), func(s *submission) bool { return s.isFinished })
 		known := c.trust.GetNewest()
 		request := api.WriteRequest{KnownHeight: getHeight(known), Writes: make([][]byte, len(sent))}

@@ -174,10 +174,7 @@ func TestSnapshotOfAnEarlierEpochIsNotRetained(t *testing.T) {
 
 func TestEpochsAreFollowedWhileMostEndpointsAreSilent(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		var hosts, endpoints []string
-		for index := range 40 {
-			hosts, endpoints = append(hosts, fmt.Sprint("r", index)), append(endpoints, fmt.Sprint("http://r", index))
-		}
+		hosts, endpoints := listHosts(40)
 		cluster.intercept(hang, hosts[1:]...)
 		session := cluster.openSession(proofjoin.Options{Endpoints: endpoints, ActiveEndpoints: 1, Timeout: time.Hour, MaxAge: time.Minute})
 		for range 3 {
@@ -216,6 +213,58 @@ func TestFailedRefreshOfTheEndpointsIsRepeated(t *testing.T) {
 			if time.Sleep(10 * time.Second); cluster.countRequests(api.EndpointsPath) > count != isDue {
 				t.Errorf("the requests for the endpoints went from %d to %d, expected a refresh: %t", count, cluster.countRequests(api.EndpointsPath), isDue)
 			}
+		}
+	})
+}
+
+func listHosts(count int) (hosts, endpoints []string) {
+	for index := range count {
+		hosts, endpoints = append(hosts, fmt.Sprint("r", index)), append(endpoints, fmt.Sprint("http://r", index))
+	}
+	return hosts, endpoints
+}
+
+func TestCallReturnsToTheEndpointWhoseEpochTheClientHasReached(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		hosts, endpoints := listHosts(14)
+		cluster.intercept(func(exchange) ([]byte, error) { return nil, errors.New("connection refused") }, hosts[1:]...)
+		cluster.changeVoters(1)
+		for range 10 {
+			requireName(t, cluster.openSession(proofjoin.Options{Endpoints: endpoints}), "")
+		}
+	})
+}
+
+func TestPagesOfTransitionsDoNotWaitForRetries(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		for range 30 {
+			cluster.changeVoters(1)
+		}
+		cluster.interceptPath(api.EpochsPath, func(request exchange) ([]byte, error) {
+			body, err := cluster.serve(request)
+			if err != nil {
+				return nil, err
+			}
+			page := decode[api.EpochsResponse](t, body)
+			page.Transitions = page.Transitions[:1]
+			return page.Append(nil), nil
+		})
+		requireName(t, cluster.openSession(proofjoin.Options{}), "")
+	})
+}
+
+func TestHedgeOfAWriteGoesToTheEndpointThatServesReads(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		hosts, endpoints := listHosts(40)
+		cluster.intercept(hang, hosts[1:]...)
+		for range 3 {
+			session := cluster.openSession(proofjoin.Options{Endpoints: endpoints, ActiveEndpoints: 1, Timeout: time.Hour, MaxAge: time.Minute})
+			if _, err := session.Write(t.Context(), cluster.admin, putProfile("ada", "Ada")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if count := cluster.countRequests(api.WritePath); count > 6 {
+			t.Errorf("3 writes took %d requests, expected at most 6", count)
 		}
 	})
 }

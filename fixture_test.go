@@ -264,7 +264,7 @@ func (c *fakeCluster) serve(request exchange) ([]byte, error) {
 	default:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return (&api.EpochsResponse{Transitions: c.transitions[decode[api.EpochsRequest](c.t, request.body).Epoch:]}).Append(nil), nil
+		return (&api.EpochsResponse{Transitions: api.LimitTransitions(c.transitions[decode[api.EpochsRequest](c.t, request.body).Epoch:])}).Append(nil), nil
 	}
 }
 

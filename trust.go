@@ -30,10 +30,21 @@ func getHeight(header *certificate.Header) uint64 {
 // claim is unverified, so the caller retries instead of waiting.
 func (c *Client) verifyCertificate(data []byte) (*certificate.Header, error) {
 	header, err := c.trust.VerifyCertificate(data)
-	if errors.Is(err, trust.ErrLaterEpoch) {
-		c.epochTask.start(c.background, epochTaskInterval, epochTaskTimeout, c.followEpochs)
+	if !errors.Is(err, trust.ErrLaterEpoch) {
+		return header, err
 	}
-	return header, err
+	claim, decodeErr := certificate.Decode(data)
+	if decodeErr != nil {
+		return nil, decodeErr
+	}
+	isReached := func() bool { return c.trust.GetSigners().Epoch() >= claim.Header.Epoch }
+	c.epochTask.start(c.background, epochTaskInterval, epochTaskTimeout, func(ctx context.Context) (err error) {
+		for err == nil && !isReached() {
+			err = c.followEpochs(ctx)
+		}
+		return err
+	})
+	return nil, &failover.PrematureError{Err: err, IsVerifiable: isReached}
 }
 
 // verifyResponse decodes a ProofResponse into proof and returns its authenticated header, which is of

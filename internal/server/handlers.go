@@ -142,6 +142,6 @@ func (s *server) handleEpochs(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.response.body = (&api.EpochsResponse{Transitions: transitions}).Append(nil)
+	r.response.body = (&api.EpochsResponse{Transitions: api.LimitTransitions(transitions)}).Append(nil)
 	return nil
 }

@@ -33,7 +33,8 @@ const (
 	maxPromptBehindCount = 3
 	behindBackoff        = 400 * time.Millisecond
 	// A call accepts a refusal as final after minRefusalCount refusals that come from a majority of
-	// Pool.memberCount or from maxRefuserCount endpoints.
+	// Pool.memberCount or from maxRefuserCount endpoints. Fewer than minRefusalCount endpoints may be load
+	// balancers, whose routes can lead to the same replica, so they need maxRefuserCount refusals.
 	minRefusalCount = 3
 	maxRefuserCount = 8
 )
@@ -84,6 +85,8 @@ type call struct {
 	// tried holds the target of each attempt, and refusers that of each failure of kind Refused.
 	tried, refusers []*endpoint
 	pendingCount    int
+	// premature holds the failures with a PrematureError whose endpoints have not been asked again for that reason.
+	premature []*Failure
 	// overloadCount counts the delays of Config.OverloadBackoff.
 	overloadCount       int
 	hedgeDelay, backoff time.Duration
@@ -171,6 +174,9 @@ func (c *call) requestAttempt() time.Duration {
 	if len(c.attempts)%2 == 0 {
 		target = c.preferred
 	}
+	if target == nil {
+		target = c.takeVerifiableEndpoint()
+	}
 	if target == nil && c.request.Suggest != nil {
 		target = c.pool.findSuggested(c.request.Suggest(), c.tried)
 	}
@@ -178,6 +184,17 @@ func (c *call) requestAttempt() time.Duration {
 		c.startAttempt(target)
 	}
 	return c.hedgeDelay
+}
+
+// takeVerifiableEndpoint returns the endpoint of a premature response that the client could verify by now, or nil.
+func (c *call) takeVerifiableEndpoint() *endpoint {
+	for index, failure := range c.premature {
+		if cause, _ := errors.AsType[*PrematureError](failure.Err); cause.IsVerifiable() {
+			c.premature = slices.Delete(c.premature, index, index+1)
+			return c.pool.findByName(failure.Endpoint)
+		}
+	}
+	return nil
 }
 
 // startAttempt takes over an acquired endpoint. Whoever ends up with the finished attempt releases it.
@@ -317,6 +334,10 @@ func (c *call) recordFailure(failed *attempt, failure *Failure) {
 	if c.pool.config.OnFailure != nil {
 		c.pool.config.OnFailure(failure)
 	}
+	c.premature = slices.DeleteFunc(c.premature, func(earlier *Failure) bool { return earlier.Endpoint == failure.Endpoint })
+	if errors.As(failure.Err, new(*PrematureError)) {
+		c.premature = append(c.premature, failure)
+	}
 	if failure.Kind == Refused {
 		// The request may be at fault, so only a later success penalizes the endpoint.
 		c.refusers = append(c.refusers, failed.target)
@@ -368,13 +389,19 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 		c.backoff = max(c.backoff, behindBackoff)
 		return c.takeBackoff(), nil
 	}
-	if hasHealthy && len(c.attempts) < maxRefuserCount || len(c.attempts) == 1 && failure.Kind != Overloaded {
+	hasOtherRoute := failure.Kind == Refused && c.mayUseLoadBalancers()
+	if (hasHealthy || hasOtherRoute) && len(c.attempts) < maxRefuserCount || len(c.attempts) == 1 && failure.Kind != Overloaded {
 		return 0, nil
 	}
 	return c.takeBackoff(), nil
 }
 
+func (c *call) mayUseLoadBalancers() bool { return len(c.pool.listEndpoints()) < minRefusalCount }
+
 func (c *call) isRefusalFinal() bool {
+	if c.mayUseLoadBalancers() && len(c.refusers) < maxRefuserCount {
+		return false
+	}
 	distinctCount := 0
 	for index, refuser := range c.refusers {
 		if slices.Index(c.refusers, refuser) == index {

@@ -239,6 +239,23 @@ func TestRefusalIsFinalOnceAMajorityAgrees(t *testing.T) {
 	})
 }
 
+func TestRefusalBehindLoadBalancersIsFinalAfterEightRoutes(t *testing.T) {
+	for endpointCount := 1; endpointCount <= 2; endpointCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			balancers, pool := newFleet(t, endpointCount, endpointCount)
+			balancers.setFault(endpointCount, refuse(api.NotRetained))
+			start := time.Now()
+			var failure *failover.Failure
+			if err := call(t.Context(), pool, ""); !errors.As(err, &failure) || failure.Kind != failover.Refused || balancers.total != 8 {
+				t.Errorf("error is %v after %d requests, expected a refusal after 8", err, balancers.total)
+			}
+			if elapsed := time.Since(start); elapsed > 8*honestLatency {
+				t.Errorf("the call took %v of simulated time, expected no backoff", elapsed)
+			}
+		})
+	}
+}
+
 func TestRefusalIsFinalWithoutTheEndpointsThatLeft(t *testing.T) {
 	for refuserCount, expected := range []failover.Kind{failover.Unreachable, failover.Unreachable, failover.Unreachable, failover.Refused} {
 		synctest.Test(t, func(t *testing.T) {

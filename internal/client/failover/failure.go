@@ -50,6 +50,19 @@ func (f *Failure) Error() string { return fmt.Sprintf("%s: %v", f.Endpoint, f.Er
 // Unwrap returns the cause.
 func (f *Failure) Unwrap() error { return f.Err }
 
+// PrematureError is the cause of a failure whose response the client cannot verify yet. Once IsVerifiable
+// returns true, the call's next attempt goes to the same endpoint, because all others may be dead.
+type PrematureError struct {
+	Err          error
+	IsVerifiable func() bool
+}
+
+// Error implements error.
+func (e *PrematureError) Error() string { return e.Err.Error() }
+
+// Unwrap returns the cause.
+func (e *PrematureError) Unwrap() error { return e.Err }
+
 func classifyRefusal(code api.Code) Kind {
 	switch code {
 	case api.BadRequest, api.TooLarge, api.UpgradeRequired, api.NotRetained:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,6 +107,15 @@ func TestNonceVerifiesOnlyAsAMemberOfAMemberBatch(t *testing.T) {
 	} {
 		if !errors.Is(err, trie.ErrInvalidProof) {
 			t.Errorf("%s: error is %v, expected an invalid proof", name, err)
+		}
+	}
+}
+
+func TestPageOfTransitionsIsLimitedByCountAndBytes(t *testing.T) {
+	for transitionBytes, expected := range map[int]int{1 << 10: api.MaxTransitionCount, 16 << 10: 16, 1 << 20: 1} {
+		transitions := slices.Repeat([][]byte{make([]byte, transitionBytes)}, 100)
+		if count := len(api.LimitTransitions(transitions)); count != expected {
+			t.Errorf("a page has %d transitions of %d bytes, expected %d", count, transitionBytes, expected)
 		}
 	}
 }

@@ -71,3 +71,17 @@ func (r *EpochsResponse) Decode(data []byte) error {
 		r.Transitions = readList(nil, &reader, "transition", MaxTransitionCount, MaxResponseBytes)
 	})
 }
+
+// maxTransitionPageBytes lets a client on a slow link receive an EpochsResponse within its timeout. A transition has 244 bytes for each voter.
+const maxTransitionPageBytes = 256 << 10
+
+// LimitTransitions returns the prefix of transitions that one EpochsResponse carries, which includes the first.
+func LimitTransitions(transitions [][]byte) [][]byte {
+	byteCount := 0
+	for index, transition := range transitions {
+		if byteCount += len(transition); index == MaxTransitionCount || index > 0 && byteCount > maxTransitionPageBytes {
+			return transitions[:index]
+		}
+	}
+	return transitions
+}

@@ -9,6 +9,7 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { Connection } from "../src/client/connection.js";
 import { Deadline } from "../src/client/deadline.js";
 import { applyChanges } from "../src/client/endpoints.js";
 import { AgedRootError, EndpointPool } from "../src/client/failover.js";
@@ -275,7 +276,7 @@ test("a client that only reads refreshes its endpoints, and repeats a refresh th
 });
 
 test("three refusals end a call, and overload gets few retries", async () => {
-  const refusing = createMockClient([refuseWith(3, 400), refuseWith(3, 400)]);
+  const refusing = createMockClient([refuseWith(3, 400), refuseWith(3, 400), refuseWith(3, 400)]);
   await assert.rejects(readFeed(refusing.session, FEED), { code: "upgrade_required" });
   assert.equal(refusing.requests.length, 3);
   const overloaded = createMockClient([refuseWith(6, 429)], { timeoutMs: 500 });
@@ -399,6 +400,43 @@ test("a client asks for a later epoch where it saw that, and not at the dead end
   });
   assert.deepEqual([await runCall(client, vector), epochHosts], [vector.expected, ["current.invalid"]]);
   client.close();
+});
+
+test("a call returns to the endpoint whose epoch the client has reached", async () => {
+  const certificates = loadVectorFile("certificates.json");
+  const vector = findVector(certificates, "later epoch with its transition");
+  const client = createVectorClient(certificates, vector, {
+    endpoints: Array.from({ length: 14 }, (_, index) => `http://${index}.invalid`),
+    endpointOrder: "listed",
+    maxAttempts: Infinity,
+    fetch: (url, { signal }) => (url.startsWith("http://0.") ? Promise.resolve(answerFromVector(vector, url)) : neverAnswer(url, signal)),
+  });
+  assert.deepEqual(await runCall(client, vector), vector.expected);
+  client.close();
+});
+
+test("the first write starts at the endpoint that has responded to a read", async () => {
+  const hosts: string[] = [];
+  const connection = new Connection(file.cluster, {
+    endpoints: ["http://dead.invalid", "http://current.invalid"],
+    endpointOrder: "listed",
+    fetch: (url, { signal }) => {
+      hosts.push(new URL(url).hostname);
+      return url.startsWith("http://dead") ? resetConnection(url, signal) : Promise.resolve(new Response(Uint8Array.of(1)));
+    },
+  });
+  const prepare = () => ({ body: new Uint8Array(), verify: () => Promise.resolve() });
+  for (const pool of [connection.readPool, connection.writePool])
+    await connection.runWithDeadline({}, (deadline) => pool.call({ path: "/", prepare }, deadline));
+  assert.deepEqual(hosts, ["dead.invalid", "current.invalid", "current.invalid"]);
+});
+
+test("a refusal behind one or two load balancers is final after eight routes", async () => {
+  for (const length of [1, 2]) {
+    const { session, requests } = createMockClient(Array.from({ length }, () => refuseWith(3, 400)));
+    await assert.rejects(readFeed(session, FEED), { code: "upgrade_required" });
+    assert.equal(requests.length, 8);
+  }
 });
 
 test("a session that an earlier version saved keeps its unresolved write", () => {

@@ -42,7 +42,11 @@ export class Connection {
     this.options = { ...options };
     this.limits = resolveLimits(options);
     this.crypto = createCryptoProvider(options.crypto);
-    this.trust = new TrustStore(manifest, this.crypto, () => void this.epochTask.start((deadline) => this.followEpochs(deadline)));
+    this.trust = new TrustStore(manifest, this.crypto, (epoch) => {
+      void this.epochTask.start(async (deadline) => {
+        while (this.trust.signers.epoch < epoch) await this.followEpochs(deadline);
+      });
+    });
     this.clock = options.clock ?? SYSTEM_CLOCK;
     this.time = new TimeEstimator(this.clock, options.trustWallClock);
     const poolOptions = {
@@ -53,7 +57,10 @@ export class Connection {
     };
     this.epochPool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS });
     // After a change of members, most endpoints can be dead, and a call has no time for a second search among them.
-    const onResponse = this.epochPool.preferEndpoint.bind(this.epochPool);
+    const onResponse = (url: string) => {
+      this.epochPool.preferEndpoint(url);
+      for (const pool of [this.readPool, this.writePool, this.waitPool]) pool.lastResponder = url;
+    };
     this.readPool = new EndpointPool({ ...this.epochPool.options, onResponse });
     this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS, onResponse });
     this.waitPool = new EndpointPool({ ...this.readPool.options, maxAttempts: 1 });

@@ -1,4 +1,5 @@
 import { type ErrorCode, getMessage, OverloadedError, ProofjoinError } from "../errors.js";
+import { LaterEpochError } from "../verifier/trust.js";
 import { decodeRefusal } from "./api.js";
 import type { Deadline } from "./deadline.js";
 import { type FetchResponse, readBody } from "./response_body.js";
@@ -72,6 +73,8 @@ const CLASSES_BY_PRECEDENCE: readonly ErrorCode[] = [
   "invalid_proof",
 ];
 const FINAL_REFUSALS: readonly ErrorCode[] = ["invalid_request", "upgrade_required", "not_retained"];
+const MIN_REFUSAL_COUNT = 3;
+const MAX_REFUSER_COUNT = 8;
 
 class Endpoint {
   avoidedUntil = 0;
@@ -114,6 +117,8 @@ export class EndpointPool {
   memberCount = 0;
   /** The endpoint that gave the last verified answer. */
   current: Endpoint | undefined;
+  /** The URL that last responded to any pool of the client. It replaces `current`, unless it has failed in this pool. */
+  lastResponder: string | undefined;
   latencyMs = INITIAL_LATENCY_MS;
   /** No attempt is declinable before this time. */
   nextDeclineTime = 0;
@@ -169,6 +174,8 @@ export class EndpointPool {
 class Call<T> {
   private readonly inFlight = new Map<Attempt<T>, Promise<Reply<T>>>();
   private readonly refusers: Endpoint[] = [];
+  /** The endpoints whose last attempt failed only because the client had not reached their epoch. */
+  private readonly laterEpochs = new Map<Endpoint, LaterEpochError>();
   private attemptCount = 0;
   private backoffMs = MIN_BACKOFF_MS;
   private worstError: ProofjoinError | undefined;
@@ -250,6 +257,7 @@ class Call<T> {
 
   private startAttempt(): void {
     const endpoint = this.chooseEndpoint();
+    this.laterEpochs.delete(endpoint);
     const { body, verify } = this.request.prepare();
     const route = this.inFlight.size > 0 ? drawRoute() : endpoint.route;
     const uploadEndTime = body.length < LARGE_UPLOAD_BYTES ? 0 : performance.now() + body.length / MIN_UPLOAD_BYTES_PER_MS;
@@ -273,17 +281,19 @@ class Call<T> {
     return endpoints.length === 1 || endpoints.some((endpoint) => endpoint !== target && endpoint.avoidedUntil <= now);
   }
 
-  /** Prefers an endpoint without an attempt of this call, then a healthy one, then the one in use. */
+  /** Prefers an endpoint whose epoch the client has reached since, then one without an attempt, a healthy one, and the one in use. */
   private chooseEndpoint(): Endpoint {
-    const { endpoints, current } = this.pool;
+    const { endpoints, current, lastResponder } = this.pool;
     const preferred = this.findPreferred();
     if (preferred && this.attemptCount % 2 === 0) return preferred;
+    for (const [endpoint, { isReached }] of this.laterEpochs) if (isReached()) return endpoint;
     const busy = [...this.inFlight.keys()].map(({ endpoint }) => endpoint);
     const idle = endpoints.filter((endpoint) => !busy.includes(endpoint));
     const now = performance.now();
     const getRank = (endpoint: Endpoint) => {
       if (endpoint.avoidedUntil > now) return endpoint.avoidedUntil;
-      return endpoint === current ? -Infinity : -1 / (1 + endpoint.failureCount);
+      if (endpoint === current) return -Infinity;
+      return endpoint.url === lastResponder && endpoint.failureCount === 0 ? -2 : -1 / (1 + endpoint.failureCount);
     };
     return (idle.length > 0 ? idle : endpoints).reduce((best, endpoint) => (getRank(endpoint) < getRank(best) ? endpoint : best));
   }
@@ -306,6 +316,7 @@ class Call<T> {
     if (!this.worstError || getPrecedence(outcome) >= getPrecedence(this.worstError)) this.worstError = outcome;
     if (error instanceof OutdatedError) return 0;
     if (isRefusal) this.refusers.push(endpoint);
+    if (error instanceof LaterEpochError) this.laterEpochs.set(endpoint, error);
     this.penalizeEndpoint(
       endpoint,
       error instanceof UnmatchedError ? UNAVAILABLE_PENALTY_MS : (PENALTIES_MS[error.code] ?? DEFAULT_PENALTY_MS),
@@ -313,6 +324,7 @@ class Call<T> {
     this.pool.options.onFailure?.(endpoint.url, error);
     this.request.onFailure?.(error);
     if (error instanceof AgedRootError) return 0;
+    if (isRefusal && this.needsMoreRoutes()) return 0;
     const now = performance.now();
     if (error instanceof OverloadedError) this.pool.nextDeclineTime = now + DECLINE_INTERVAL_MS;
     const isFirstRound = this.attemptCount < this.pool.endpoints.length;
@@ -332,7 +344,13 @@ class Call<T> {
     const refusers = new Set(this.refusers);
     const preferred = this.findPreferred();
     if (preferred && !refusers.has(preferred)) return false;
-    return this.refusers.length >= 3 && (2 * refusers.size > this.pool.memberCount || refusers.size >= 8);
+    if (this.refusers.length < MIN_REFUSAL_COUNT || this.needsMoreRoutes()) return false;
+    return 2 * refusers.size > this.pool.memberCount || refusers.size >= MAX_REFUSER_COUNT;
+  }
+
+  /** One or two endpoints may be load balancers, whose routes can lead to the same replica. */
+  private needsMoreRoutes(): boolean {
+    return this.pool.endpoints.length < MIN_REFUSAL_COUNT && this.refusers.length < MAX_REFUSER_COUNT;
   }
 
   private findPreferred(): Endpoint | undefined {

@@ -19,6 +19,16 @@ export interface CertifiedHeader extends Header {
 /** A header names an epoch whose signers have retired. Its code is `stale_root`. */
 export class RetiredEpochError extends ProofjoinError {}
 
+/** A header names an epoch that the client has not reached. */
+export class LaterEpochError extends ProofjoinError {
+  constructor(
+    message: string,
+    readonly isReached: () => boolean,
+  ) {
+    super("stale_root", message);
+  }
+}
+
 const HEADER_CACHE_SIZE = 64;
 
 /** The newest signer set and the headers that have been verified. */
@@ -33,7 +43,7 @@ export class TrustStore {
   constructor(
     readonly manifest: ClusterManifest,
     private readonly crypto: CryptoProvider,
-    private readonly onLaterEpoch: () => void,
+    private readonly onLaterEpoch: (epoch: number) => void,
   ) {
     this.signers = manifest;
   }
@@ -47,7 +57,7 @@ export class TrustStore {
     if (cached && areBytesEqual(cached.bytes, bytes)) return cached;
     const { signers } = this;
     // The later epoch is an unverified claim, so the call retries instead of waiting for transitions.
-    if (epoch > signers.epoch) this.onLaterEpoch();
+    if (epoch > signers.epoch) this.onLaterEpoch(epoch);
     this.checkEpoch(certificate.header);
     const key = bytesToBinary(data);
     const verification = this.verifications.get(key) ?? verifyCertificate(certificate, this.manifest.cluster_id, signers, this.crypto);
@@ -66,7 +76,8 @@ export class TrustStore {
   checkEpoch({ epoch }: Header): void {
     if (epoch === this.signers.epoch) return;
     const message = `the header is of epoch ${epoch}, and the client of epoch ${this.signers.epoch}`;
-    throw epoch < this.signers.epoch ? new RetiredEpochError("stale_root", message) : new ProofjoinError("stale_root", message);
+    if (epoch < this.signers.epoch) throw new RetiredEpochError("stale_root", message);
+    throw new LaterEpochError(message, () => this.signers.epoch >= epoch);
   }
 
   /** Advances from `signers` along `transitions`, and keeps a valid prefix. */
