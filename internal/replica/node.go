@@ -77,6 +77,15 @@ func (r *Replica) openStoreOfLastRestore() (*openedStore, error) {
 	return opened, err
 }
 
+func (r *Replica) openCertificates() (*certificateRecorder, error) {
+	certificates, err := openCertificateRecorder(r.paths.Certificates, r.logger)
+	if err != nil {
+		return nil, fmt.Errorf("open the certificates: %w", err)
+	}
+	r.certificates.Store(certificates)
+	return certificates, nil
+}
+
 // runNode runs consensus and execution from what is on disk, until ctx ends or an error occurs.
 func (r *Replica) runNode(ctx context.Context) error {
 	if err := membership.UpgradeRoster(r.directory); err != nil {
@@ -85,6 +94,10 @@ func (r *Replica) runNode(ctx context.Context) error {
 	// An interrupted state sync is not resumed, and its files may be what fills the disk.
 	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), os.RemoveAll(r.paths.Incoming)); err != nil {
 		return err
+	}
+	// Only a pipeline needs the file, and reports its error.
+	if certificates, err := r.openCertificates(); err == nil {
+		certificates.file.Close()
 	}
 	store, err := r.openStoreOfLastRestore()
 	if err != nil {

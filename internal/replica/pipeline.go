@@ -62,9 +62,9 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	if err := r.recordGenesis(store); err != nil {
 		return err
 	}
-	certificates, err := openCertificateRecorder(r.paths.Certificates, r.logger)
+	certificates, err := r.openCertificates()
 	if err != nil {
-		return fmt.Errorf("open the certificates: %w", err)
+		return err
 	}
 	defer certificates.file.Close()
 	if err := removeLaterPurgeRecord(r.paths, store.metadata.Position.Height); err != nil {

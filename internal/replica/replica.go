@@ -101,6 +101,9 @@ type Replica struct {
 	peersMutex         sync.Mutex
 	settledChangeCount int
 
+	// certificates is the last recorder that was opened, or nil. The status needs its highest header without a pipeline too.
+	certificates atomic.Pointer[certificateRecorder]
+
 	// node and pipeline are nil while they do not run.
 	node       atomic.Pointer[consensus.Node]
 	pipeline   atomic.Pointer[pipeline]

@@ -82,20 +82,23 @@ func (r *Replica) GetStatus() api.Status {
 	if node := r.node.Load(); node != nil {
 		r.addConsensusStatus(&status, node.GetStatus())
 	}
+	var highest, supplied certificate.Header
+	if certificates := r.certificates.Load(); certificates != nil {
+		highest = certificates.getHighestHeader()
+	}
 	if p := r.pipeline.Load(); p != nil {
 		status.CheckpointHeight = p.checkpointer.height.Load()
 		status.ExecutedHeight, status.IsPreloading = status.CheckpointHeight, !p.isPreloaded.Load()
 		status.DiskBytes = uint64(p.store.GetStatistics().DiskBytes)
-		highest, supplied := p.certificates.getHighestHeader(), certificate.Header{}
 		if root := p.checkpointer.getNewestCertified(); root != nil {
 			supplied = root.Header
-		}
-		if status.BackupHeight = supplied.Height; isLaterState(&highest, &supplied) {
-			status.MissingHeight, status.MissingRoot = highest.Height, hex.EncodeToString(highest.StateRoot[:])
 		}
 		if latest := p.latest.Load(); latest != nil {
 			status.ExecutedHeight = latest.Header.Height
 		}
+	}
+	if status.BackupHeight = supplied.Height; isLaterState(&highest, &supplied) {
+		status.MissingHeight, status.MissingRoot = highest.Height, hex.EncodeToString(highest.StateRoot[:])
 	}
 	if roots := r.window.current.Load(); roots.getNewest() != nil {
 		addWindowStatus(&status, roots)

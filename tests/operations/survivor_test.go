@@ -144,11 +144,31 @@ func TestKnownIssueUpgradeWithoutACertifiedCheckpointNeedsACopiedState(t *testin
 
 func TestBackupIsRefusedBelowTheCertificateOfAnotherSurvivor(t *testing.T) {
 	t.Parallel()
+	checkStaleBackupIsRefused(t, func(f *fixture) {
+		f.restartSurvivor(func(paths checkpoint.Paths) { requireNoError(t, os.RemoveAll(paths.Log)) })
+	})
+}
+
+func TestBackupIsRefusedBelowTheCertificateOfASurvivorWithoutAState(t *testing.T) {
+	t.Parallel()
+	checkStaleBackupIsRefused(t, func(f *fixture) {
+		f.waitUntilWritesAreCommitted(0)
+		f.Kill()
+		paths := checkpoint.GetPaths(f.Replicas[0].Directory)
+		requireNoError(t, os.RemoveAll(paths.Log))
+		requireNoError(t, os.RemoveAll(paths.State))
+		requireNoError(t, f.Replicas[0].Start())
+		f.waitForStatus(0, "has started its node", func(status api.Status) bool { return status.State != api.Starting || status.ExecutedHeight > 0 })
+	})
+}
+
+// checkStaleBackupIsRefused leaves replica 1 behind. restartSurvivor kills all replicas, and starts replica 0 with a damaged disk.
+func checkStaleBackupIsRefused(t *testing.T, restartSurvivor func(*fixture)) {
 	f := startWithoutCheckpoints(t, cluster.InitOptions{})
 	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
 	requireNoError(t, f.Replicas[1].Stop())
 	f.mustWriteProfiles(20)
-	f.restartSurvivor(func(paths checkpoint.Paths) { requireNoError(t, os.RemoveAll(paths.Log)) })
+	restartSurvivor(f)
 	requireNoError(t, f.Replicas[1].Start())
 	f.waitForStatus(1, "can supply a backup", func(status api.Status) bool { return status.BackupHeight > 0 })
 	path := filepath.Join(t.TempDir(), "backup")
