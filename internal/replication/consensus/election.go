@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -74,6 +75,10 @@ func (c *Core) runAction(action election.Action) {
 	case election.Nominate:
 		c.send(&message{kind: kindNomination, peer: c.election.GetNominee(), term: c.disk.state.Term})
 	case election.Repeat:
+		if c.isSoleVoter() {
+			c.requestPendingVotes()
+			return
+		}
 		request := c.raft.ownRequest
 		// The quorum gate may need the vote of a replica whose promotion is not yet committed here.
 		for _, voter := range c.listVoterSets().listReplicas() {
@@ -81,6 +86,20 @@ func (c *Core) runAction(action election.Action) {
 				request.peer, request.toIncarnation = voter, c.position.Membership.GetMember(voter).Incarnation
 				c.send(&request)
 			}
+		}
+	}
+}
+
+// requestPendingVotes asks the replicas whose promotion is not yet committed. The library of a sole voter sends no request to repeat.
+func (c *Core) requestPendingVotes() {
+	response, term := c.getCountedResponse()
+	request := raftpb.MsgVote
+	if response == raftpb.MsgPreVoteResp {
+		request = raftpb.MsgPreVote
+	}
+	for _, id := range slices.Concat(c.listVoterSets().sets...) {
+		if id != c.raft.id {
+			c.deliver(&raftpb.Message{Type: request.Enum(), To: new(id), Term: new(term), LogTerm: new(c.disk.last.Term), Index: new(c.disk.last.Index)})
 		}
 	}
 }
