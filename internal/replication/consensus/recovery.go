@@ -145,7 +145,7 @@ func (c *Core) updateIncarnation(joins []join) {
 		c.config.Logger.Info("joined under a new raft id", "incarnation", current)
 		c.setIncarnation(current)
 		r.isJoining, r.isConfirmed = false, true
-	} else if stored := c.disk.state.Incarnation; !r.isJoining && (stored < current || stored > current && c.position.Index >= c.disk.last.Index) {
+	} else if stored := c.disk.state.Incarnation; !r.isJoining && (stored < current || stored > current && stored > c.listVoterSets().newest.GetMember(c.config.Self).Incarnation) {
 		// An incarnation that the whole log has not created is that of another replica's disk.
 		c.abandonIncarnation()
 	}

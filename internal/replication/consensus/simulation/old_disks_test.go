@@ -165,3 +165,18 @@ func TestVoterWithTheDiskOfAnotherVotesAgain(t *testing.T) {
 		c.requireProgress(10 * time.Second)
 	})
 }
+
+func TestCopyOfALogWithAnUncommittedTailElectsALeader(t *testing.T) {
+	runForVoterCounts(t, []int{3}, func(_ *testing.T, c *cluster) {
+		source, receiver := c.machines[0], c.machines[1]
+		c.crashProcess(source)
+		source.disk, source.hasLostData = disk{files: vfs.NewMem()}, true
+		c.startProcess(source)
+		c.requireProgress(25 * time.Second)
+		c.runFor(time.Second)
+		c.crashProcesses(c.machines)
+		receiver.disk, receiver.hasLostData = c.copyDisk(source.disk), true
+		c.startProcesses(c.machines)
+		c.requireProgress(25 * time.Second)
+	})
+}
