@@ -9,3 +9,5 @@
 **Fix.** The offer is checked before the copy, against the local log. Only a replica without a readable log uses the age, and compares it with its own retention.
 
 **Test.** `TestUnreadableStateIsNotReplacedByOneBeforeItsLog`.
+
+A tester of the fix found that an unset `log_retention` counted as 0, so a replica without a readable log refused every state. It now counts as the default: `TestUnreadableStateWithoutALogIsReplaced`.

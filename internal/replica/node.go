@@ -228,7 +228,7 @@ func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isO
 func (r *Replica) checkReplacement(position consensus.Position, offerTime time.Time) error {
 	node := r.node.Load()
 	if status := node.GetStatus(); status.CommitIndex > 0 && position.Height >= status.Height ||
-		status.CommitIndex == 0 && offerTime.Sub(time.UnixMicro(position.Timestamp)) < time.Duration(r.settings.LogRetention) {
+		status.CommitIndex == 0 && offerTime.Sub(time.UnixMicro(position.Timestamp)) < cmp.Or(time.Duration(r.settings.LogRetention), consensus.DefaultRetention) {
 		return nil
 	}
 	if _, err := node.FindPosition(position.Height); err != nil {

@@ -214,3 +214,13 @@ func TestUnreadableStateIsNotReplacedByOneBeforeItsLog(t *testing.T) {
 	f.waitUntilVoting(0)
 	f.requireAcknowledged(0)
 }
+
+func TestUnreadableStateWithoutALogIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.mustWriteProfiles(10)
+	requireNoError(t, errors.Join(f.Replicas[0].Stop(), os.RemoveAll(checkpoint.GetPaths(f.Replicas[0].Directory).Log)))
+	f.startWithUnreadableState(0)
+	f.waitUntilVoting(0)
+	f.requireAcknowledged(0)
+}
