@@ -37,14 +37,16 @@ func newLoader(segments *segment.Set, options Options) *Loader {
 
 // TreeLoader receives the entries of one tree.
 type TreeLoader struct {
+	name string
+	kind trie.Kind
+	// builder is nil once the tree is finished, which frees its buffers.
 	builder *treeBuilder
 	// minHeight is the height of the first pages that the builder writes.
 	minHeight uint16
 	// err is the first error, which Finish reports too.
 	err error
-	// roots is the result of the builder, once isFinished is set.
-	roots      []item
-	isFinished bool
+	// top is the result of the builder, or nil for an empty tree. It shares no memory with the builder.
+	top *page
 }
 
 // Tree returns the loader of one tree. Different trees may be loaded from different goroutines.
@@ -52,12 +54,12 @@ func (l *Loader) Tree(name string, kind trie.Kind) *TreeLoader {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.trees[name] == nil {
-		l.trees[name] = &TreeLoader{builder: l.newBuilder(name, kind, l.segments.NewStream()), err: checkTree(name, kind)}
+		l.trees[name] = &TreeLoader{name: name, kind: kind, builder: l.newBuilder(name, kind, l.segments.NewStream()), err: checkTree(name, kind)}
 	}
 	return l.trees[name]
 }
 
-// LoadTree loads one whole tree from visitEntries, and frees its write buffers. Calls may be concurrent.
+// LoadTree loads one whole tree from visitEntries, and frees its buffers. Calls may be concurrent.
 func (l *Loader) LoadTree(name string, kind trie.Kind, visitEntries func(add func(key []byte, value trie.Value) error) error) error {
 	tree := l.Tree(name, kind)
 	if err := visitEntries(tree.Add); err != nil {
@@ -85,24 +87,29 @@ func (t *TreeLoader) Add(key []byte, value trie.Value) error {
 
 func (t *TreeLoader) getError() error {
 	if t.err != nil {
-		return fmt.Errorf("load tree %q: %w", t.builder.name, t.err)
+		return fmt.Errorf("load tree %q: %w", t.name, t.err)
 	}
 	return nil
 }
 
 // finish writes the last pages of the tree. A repeated call has no effect.
 func (t *TreeLoader) finish() error {
-	if t.isFinished {
+	if t.builder == nil {
 		return nil
 	}
+	var roots []item
 	if t.err == nil {
-		t.roots, t.err = t.builder.finishSubtree(t.minHeight)
+		roots, t.err = t.builder.finishSubtree(t.minHeight)
 	}
 	if err := t.getError(); err != nil {
 		return err
 	}
-	t.err, t.isFinished = ErrClosed, true
-	return t.builder.leafStream.Finish()
+	if len(roots) > 0 {
+		t.top = buildTopPage(t.kind, roots[0])
+	}
+	leafStream := t.builder.leafStream
+	t.err, t.builder = ErrClosed, nil
+	return leafStream.Finish()
 }
 
 // finishTrees ends all trees, and returns those that are not empty.
@@ -112,8 +119,8 @@ func (l *Loader) finishTrees() (map[string]treeState, error) {
 		if err := tree.finish(); err != nil {
 			return nil, err
 		}
-		if len(tree.roots) > 0 {
-			trees[name] = treeState{name, tree.builder.kind, buildTopPage(tree.builder.kind, tree.roots[0])}
+		if tree.top != nil {
+			trees[name] = treeState{name, tree.kind, tree.top}
 		}
 	}
 	return trees, nil
