@@ -48,22 +48,13 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 	}
 	progress := cmp.Or(options.Progress, io.Discard)
 	local.reportAbsent(progress, "restored")
-	roster, directories := local.roster, local.current
-	for _, directory := range directories {
-		data := checkpoint.GetPaths(directory).Data
-		if entries, err := os.ReadDir(data); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return header, 0, errors.Join(fmt.Errorf("%s is not empty; stop every replica of the cluster and move its data directory away", data), err)
-		}
-	}
-	originalRosters := make([][]byte, len(directories))
-	for index, directory := range directories {
-		if originalRosters[index], err = os.ReadFile(filepath.Join(directory, membership.RosterFileName)); err != nil {
-			return header, 0, err
-		}
+	roster, targets := local.roster, &restoreTargets{}
+	if err := targets.addDirectories(local.current); err != nil {
+		return header, 0, err
 	}
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, revertRestore(directories, originalRosters))
+			err = errors.Join(err, revertRestore(targets.directories, targets.originalRosters))
 		}
 	}()
 	genesis, err := checkpoint.NewChain(roster)
@@ -90,23 +81,61 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 		return header, 0, err
 	}
 	roster.RestoreHeight = height
-	return header, height, restoreReplicas(ctx, reader, roster, genesis, directories)
+	position, err := importBackup(ctx, reader, roster, genesis, checkpoint.GetPaths(targets.directories[0]).Incoming)
+	if err != nil {
+		return header, 0, err
+	}
+	// Only now does roster have the changes and the epoch certificates of the backup.
+	outgoing, err := findOutgoingVoters(roster, options, progress)
+	if err != nil {
+		return header, 0, err
+	}
+	if err := targets.addDirectories(outgoing); err != nil {
+		return header, 0, err
+	}
+	return header, height, restoreReplicas(roster, position, targets.directories)
 }
 
-// restoreReplicas starts a new log at roster.RestoreHeight, with the newest members that roster or the backup has.
-func restoreReplicas(ctx context.Context, reader *statesync.BackupReader, roster *membership.Roster, genesis *checkpoint.Chain, directories []string) error {
-	backup, incoming := reader.GetMetadata(), checkpoint.GetPaths(directories[0]).Incoming
+// restoreTargets lists the directories that a restore writes, with the content of their rosters before it.
+type restoreTargets struct {
+	directories     []string
+	originalRosters [][]byte
+}
+
+// addDirectories adds those of directories that t lacks. It refuses one that has data.
+func (t *restoreTargets) addDirectories(directories []string) error {
+	for _, directory := range directories {
+		if slices.Contains(t.directories, directory) {
+			continue
+		}
+		data := checkpoint.GetPaths(directory).Data
+		if entries, err := os.ReadDir(data); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(fmt.Errorf("%s is not empty; stop every replica of the cluster and move its data directory away", data), err)
+		}
+		original, err := os.ReadFile(filepath.Join(directory, membership.RosterFileName))
+		if err != nil {
+			return err
+		}
+		t.directories, t.originalRosters = append(t.directories, directory), append(t.originalRosters, original)
+	}
+	return nil
+}
+
+// importBackup writes the state for roster.RestoreHeight to incoming, with the newest members that roster or the backup has.
+func importBackup(ctx context.Context, reader *statesync.BackupReader, roster *membership.Roster, genesis *checkpoint.Chain, incoming string) (position consensus.Position, err error) {
 	if err := reader.Import(ctx, incoming); err != nil {
-		return err
+		return position, err
 	}
 	store, err := store.Open(incoming, store.Options{})
 	if err != nil {
-		return err
+		return position, err
 	}
-	position, err := writeRestoredCheckpoint(store, backup, roster, genesis)
-	if err = errors.Join(err, store.Close()); err != nil {
-		return err
-	}
+	position, err = writeRestoredCheckpoint(store, reader.GetMetadata(), roster, genesis)
+	return position, errors.Join(err, store.Close())
+}
+
+// restoreReplicas gives each of directories roster, the state that was imported into the first, and a new log at position.
+func restoreReplicas(roster *membership.Roster, position consensus.Position, directories []string) (err error) {
 	// The rosters come first: a crash must not leave a restored state beside the roster of the old cluster.
 	for index := 0; index < len(directories) && err == nil; index++ {
 		err = roster.Save(directories[index])
@@ -154,9 +183,6 @@ func writeRestoredCheckpoint(store *store.Store, backup *checkpoint.Metadata, ro
 	if _, err := genesis.Extend(transitions...); err != nil {
 		return position, fmt.Errorf("%s: %w", membership.RosterFileName, err)
 	}
-	if err := checkPendingEpochs(roster); err != nil {
-		return position, err
-	}
 	activeCount := roster.GetCertifiedChangeCount()
 	active, err := roster.Genesis.Apply(roster.Changes[:activeCount])
 	if err != nil {
@@ -195,23 +221,4 @@ func mergeChanges(store *store.Store, roster *membership.Roster) error {
 		return err
 	}
 	return state.ReplaceMembership(store, document)
-}
-
-// checkPendingEpochs checks that the members can certify each change of the voters for which roster has
-// no certificate. Removed members are not restored, and may have erased their keys.
-func checkPendingEpochs(roster *membership.Roster) error {
-	members, err := roster.ListMembers()
-	if err != nil {
-		return err
-	}
-	signing := roster.Genesis
-	for epoch, end := range roster.ListEpochEnds() {
-		remaining := slices.DeleteFunc(signing.ListIndexes(membership.Voter), func(index uint32) bool { return members[index].Role == membership.Removed })
-		if epoch >= len(roster.EpochCertificates) && len(remaining) < signing.Quorum {
-			return fmt.Errorf("neither the backup nor %s has the last certificate of epoch %d, whose remaining voters %v are fewer than its quorum of %d; use a later backup or the %[1]s of another replica",
-				membership.RosterFileName, epoch, remaining, signing.Quorum)
-		}
-		signing = end.Next
-	}
-	return nil
 }
