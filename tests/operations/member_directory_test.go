@@ -1,10 +1,15 @@
 package operations
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 // A replica.json in the cluster's directory would make backup, restore and check take it for one replica's.
@@ -14,4 +19,29 @@ func TestNewMemberCannotUseTheClusterDirectory(t *testing.T) {
 	requireCommandError(t, "is a cluster's directory", "member", "add", "--dir", f.Directory, "--base-port", "1",
 		"--cluster", filepath.Join(f.Directory, "cluster.json"), "--key", filepath.Join(f.Directory, "admin.key"))
 	f.takeBackup()
+}
+
+// `member add` creates the keys, records the change, and only then writes members.json and replica.json.
+func TestBackupAndRestoreSkipTheDirectoryOfAnUnfinishedAdd(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	directory := cluster.ReplicaDirectory(f.Directory, 1)
+	_, err := membership.CreateKeys(directory)
+	requireNoError(t, err)
+	f.mustWriteProfiles(10)
+	f.takeBackup()
+
+	f.addMember()
+	requireNoError(t, errors.Join(os.Remove(f.getRosterPath(1)), os.Remove(filepath.Join(directory, config.FileName))))
+	backupPath := f.takeBackup()
+	f.Kill()
+	f.removeData(0)
+	requireContains(t, mustRunCommand(t, "restore", "--dir", f.Directory, backupPath), "The replicas [1] have no directory here")
+	mustRunCommand(t, "check", "--dir", f.Directory)
+	f.startReplicas(0)
+
+	f.Replicas = f.Replicas[:1]
+	f.addMember()
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0, 1)
 }

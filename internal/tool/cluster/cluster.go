@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 )
 
 const replicaDirectoryPrefix = "replica-"
@@ -31,6 +35,14 @@ func AdminKeyPath(directory string) string { return filepath.Join(directory, "ad
 // ReplicaDirectory returns the directory of the replica with the given index.
 func ReplicaDirectory(directory string, index int) string {
 	return filepath.Join(directory, replicaDirectoryPrefix+strconv.Itoa(index))
+}
+
+// hasReplica reports false for a directory that is absent, or that has only the keys of an unfinished `member add`.
+func hasReplica(directory string) bool {
+	return slices.ContainsFunc([]string{config.FileName, membership.RosterFileName}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(directory, name))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 // StartOptions configures how replica processes are launched.
@@ -58,7 +70,7 @@ func Open(directory string, options StartOptions) (*Cluster, error) {
 	var indexes []int
 	for _, entry := range entries {
 		index, err := strconv.Atoi(strings.TrimPrefix(entry.Name(), replicaDirectoryPrefix))
-		if err == nil && entry.Name() == replicaDirectoryPrefix+strconv.Itoa(index) {
+		if err == nil && entry.Name() == replicaDirectoryPrefix+strconv.Itoa(index) && hasReplica(ReplicaDirectory(directory, index)) {
 			indexes = append(indexes, index)
 		}
 	}

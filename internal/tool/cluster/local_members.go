@@ -42,10 +42,9 @@ func findLocalMembers(directory string) (*localMembers, error) {
 	settled, _ := local.roster.Genesis.Apply(local.roster.Changes[:local.roster.GetSettledChangeCount()])
 	for index, member := range members {
 		replicaDirectory := ReplicaDirectory(directory, index)
-		_, directoryErr := os.Stat(replicaDirectory)
 		_, keyErr := os.Stat(filepath.Join(replicaDirectory, membership.KeyFileName))
 		switch {
-		case member.Role != membership.Removed && directoryErr != nil:
+		case member.Role != membership.Removed && !hasReplica(replicaDirectory):
 			local.absentIndexes = append(local.absentIndexes, member.Index)
 		case member.Role != membership.Removed:
 			local.current = append(local.current, replicaDirectory)

@@ -169,7 +169,11 @@ func (a *Admin) AddMember(ctx context.Context, options AddOptions) (membership.M
 	if placements[0].isLoopback() {
 		placements[0].colocatedCount = len(a.Current.Members) + 1
 	}
-	return member, errors.Join(a.roster.Save(options.Directory), placements[0].newConfig(member.Index, options.Settings).Save(options.Directory))
+	// replica.json comes last, because it marks the directory as complete.
+	if err := a.roster.Save(options.Directory); err != nil {
+		return member, err
+	}
+	return member, placements[0].newConfig(member.Index, options.Settings).Save(options.Directory)
 }
 
 // SetRole promotes or removes a member, and returns the new quorum. quorum may be 0 for certificate.DefaultQuorum.
