@@ -83,3 +83,22 @@ func TestStalledRetryFailsNoOtherCallOfItsSession(t *testing.T) {
 		requireReadError(t, session, proofjoin.ErrStaleRoot)
 	})
 }
+
+func TestReadShowsAWriteThatWasResolvedWithoutAReceipt(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		serveOld := cluster.serveAt(requireName(t, session, "").Height)
+		_, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+		requireSuccess(t, err)
+		for len(session.ListUnresolved()) > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+			if decode[api.QueryRequest](t, request.body).Root.MinHeight <= session.Height() {
+				return serveOld(request)
+			}
+			return cluster.serve(request)
+		})
+		requireName(t, session, "Ada")
+	})
+}

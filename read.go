@@ -222,7 +222,7 @@ func (a *readAttempt) encodeRequest() []byte {
 		a.selectFreshRoot()
 	}
 	if a.scope.session != nil {
-		root.MinHeight = a.scope.session.Height()
+		root.MinHeight = a.scope.session.height.Load()
 	}
 	root.KnownHeight = getHeight(a.known)
 	switch expected := a.client.expectedSchema; {
