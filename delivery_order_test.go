@@ -102,3 +102,30 @@ func TestReadShowsAWriteThatWasResolvedWithoutAReceipt(t *testing.T) {
 		requireName(t, session, "Ada")
 	})
 }
+
+func TestAnswersThatWaitForARetryLeaveItARequestSlot(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{Endpoints: []string{"http://r0"}, MaxInFlight: 4})
+		requireName(t, session, "")
+		var requestCount atomic.Int32
+		cluster.delayQueries(func() time.Duration {
+			if requestCount.Add(1)%4 == 1 {
+				return 25 * time.Millisecond
+			}
+			return 3 * time.Millisecond
+		})
+		start := time.Now()
+		var readers sync.WaitGroup
+		for range 300 {
+			readers.Go(func() {
+				if _, _, err := readName(t.Context(), session); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if readers.Wait(); time.Since(start) > 3*time.Second {
+			t.Errorf("the reads took %v of simulated time, expected at most 3s", time.Since(start))
+		}
+	})
+}

@@ -309,7 +309,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	if a.page != nil && err == nil {
 		a.client.proofs.Add(*a.page, a.proof, a.heldParts, result.answer.SharesProofAcrossPages())
 	}
-	if err := a.acceptHeader(ctx, header); err != nil {
+	if err := a.acceptHeader(ctx, header, response); err != nil {
 		return nil, err
 	}
 	if err != nil {
@@ -318,7 +318,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	return result, nil
 }
 
-func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Header) error {
+func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Header, response *failover.Response) error {
 	if a.scope.snapshot != nil {
 		return a.scope.snapshot.acceptHeader(header)
 	}
@@ -343,6 +343,7 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 		// It delivers no answer.
 		return session.SyncShared()
 	}
+	response.ReleaseSlot()
 	session.deliveries.waitForRetries(ctx, header.Height, a.retry)
 	// Meanwhile the signers may have retired, or another process may have delivered a greater height.
 	if err := cmp.Or(session.SyncShared(), rejectResponse(a.client.trust.CheckEpoch(header))); err != nil {
