@@ -416,3 +416,16 @@ func TestBacklogsLeaveMemoryForOtherAccounts(t *testing.T) {
 		t.Fatalf("refusals are %v, expected none", refusals)
 	}
 }
+
+func TestOneAccountGetsHalfOfTheQueue(t *testing.T) {
+	const fittingCount = 32
+	q, queuedCount := NewQueue(fittingCount*(write.MaxBytes+entryOverheadBytes)), 0
+	for number := range fittingCount {
+		data := make([]byte, write.MaxBytes)
+		data[len(data)-1] = byte(number)
+		queuedCount += 1 - len(q.Add(time.Now(), Origin{}, [][]byte{data}, KeyIndexes{}))
+	}
+	if queuedCount != fittingCount/2 {
+		t.Errorf("the account queued %d writes, expected %d", queuedCount, fittingCount/2)
+	}
+}
