@@ -75,7 +75,7 @@ func simplifyLiteral(literal any) any {
 	}
 	switch instant, isTime := value.Interface().(time.Time); {
 	case isTime:
-		return instant.Truncate(time.Microsecond)
+		return instant.UTC().Truncate(time.Microsecond)
 	case value.Kind() == reflect.String:
 		return value.String()
 	case value.Kind() == reflect.Bool:

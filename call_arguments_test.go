@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -117,4 +118,14 @@ func TestLiteralOfANamedTypeIgnoresItsMarshaler(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTimeLiteralKeepsTheSecondsOfItsZoneOffset(t *testing.T) {
+	instant := time.Date(1970, 6, 1, 12, 0, 0, 0, time.FixedZone("Monrovia", -(44*60+30)))
+	buildQuery := func(literal time.Time) proofjoin.Query {
+		return proofjoin.From("posts").Where("created_at", proofjoin.Equal, literal).Build()
+	}
+	if !reflect.DeepEqual(buildQuery(instant), buildQuery(instant.UTC())) {
+		t.Errorf("the queries for %v and %v differ, expected one query for one instant", instant, instant.UTC())
+	}
 }
