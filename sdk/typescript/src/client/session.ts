@@ -16,7 +16,7 @@ import { DeliveryOrder } from "./delivery_order.js";
 import { type CallOptions, checkPositive } from "./options.js";
 import type { FreshScope, HeightScope, ProvenAnswer, QueryResult } from "./reader.js";
 import { encodeSession, type SessionState } from "./saved_session.js";
-import { createReceipt, type Receipt, type Services, SessionWriter } from "./writer.js";
+import { createReceipt, type Receipt, rejectUnanswered, type Services, SessionWriter } from "./writer.js";
 
 const DELETION_POLL_INTERVAL_MS = 250;
 const MIN_SCHEMA_POLL_INTERVAL_MS = 100;
@@ -121,7 +121,7 @@ export class Session implements Querier {
   write(key: Key, operations: readonly Operation[], options: CallOptions = {}): Promise<Receipt> {
     return this.services.connection.runWithDeadline(options, async (deadline) => {
       const signed = await this.writer.sign(key, operations, this.createScope(), deadline);
-      return (await deadline.race(this.writer.send(signed, deadline))) ?? rejectUnanswered(signed.writeId);
+      return this.writer.send(signed, deadline);
     });
   }
 
@@ -244,7 +244,7 @@ export class PreparedWrite {
   /** Returns what `Session.write` does. If `options.signal` has aborted, it sends nothing, and the write stays unresolved. */
   async send(options: CallOptions = {}): Promise<Receipt> {
     const receipt = await this.connection.runWithDeadline(options, async (deadline) =>
-      deadline.isExpired ? undefined : deadline.race(this.writer.send(this.signed, deadline)),
+      deadline.isExpired ? undefined : this.writer.send(this.signed, deadline),
     );
     return receipt ?? rejectUnanswered(this.writeId);
   }
@@ -256,13 +256,6 @@ function ignoreAbort<T>(call: Promise<T>, { signal }: CallOptions): Promise<T | 
     if (!signal?.aborted) throw error;
     return undefined;
   });
-}
-
-function rejectUnanswered(writeId: string): never {
-  throw new UnknownOutcomeError(
-    writeId,
-    new ProofjoinError("unavailable", "no result was proven before the call timed out or was aborted"),
-  );
 }
 
 /** Reads at one height. Its answers are verified, but are exempt from the freshness bound and move no session. */

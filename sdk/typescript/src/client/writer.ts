@@ -57,11 +57,14 @@ export class SessionWriter {
 
   /** Sends `write`, and records its result even if no caller waits for it any more. */
   async send(write: SignedWrite, deadline: Deadline): Promise<Receipt> {
-    const result = await this.services.batcher.send(write).catch((error: unknown) => {
+    const sending = this.services.batcher.send(write).catch((error: unknown) => {
       throw new UnknownOutcomeError(write.writeId, error);
     });
-    await this.recordResult(write.writeId, result, deadline);
-    return createReceipt(write.writeId, result);
+    const recording = sending.then((result) => this.recordResult(write.writeId, result, deadline));
+    // The race reports the error of `sending`. Once that has a result, the expiry of `deadline` only ends the wait of `recording`.
+    recording.catch(() => undefined);
+    if (!(await deadline.race(sending))) rejectUnanswered(write.writeId);
+    return createReceipt(write.writeId, await recording);
   }
 
   /** Polls until the write has a result or has expired. Throws the error of a poll. */
@@ -149,4 +152,11 @@ export function createReceipt(writeId: string, { status, height, timestamp, posi
   if (status === "pruned")
     throw new UnknownOutcomeError(writeId, new ProofjoinError("not_retained", "the write expired more than 2 minutes ago"));
   throw new WriteRejectedError(writeId, status, operationIndex, height);
+}
+
+export function rejectUnanswered(writeId: string): never {
+  throw new UnknownOutcomeError(
+    writeId,
+    new ProofjoinError("unavailable", "no result was proven before the call timed out or was aborted"),
+  );
 }
