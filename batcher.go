@@ -124,6 +124,9 @@ func (c *Client) sendBatch(batch []*submission) {
 			delayed.failure.Store(worst)
 		}
 	}}
+	for _, submitted := range batch {
+		call.LargestWriteBytes = max(call.LargestWriteBytes, len(submitted.write.data))
+	}
 	// The first attempt follows the pool's own choice, which spreads the load.
 	isRepeated := false
 	call.Suggest = func() []string {

@@ -76,6 +76,8 @@ type attempt struct {
 	transferDeadline  time.Time
 	hasPostponedHedge bool
 	transferredBytes  atomic.Int64
+	// presumedUploadTime is the minimum of stallTime from the first read of the request until the response begins.
+	presumedUploadTime time.Duration
 	// isDeclinable allows the replica to refuse the request as api.Busy.
 	isDeclinable     bool
 	maxResponseBytes int64
@@ -95,7 +97,7 @@ func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path str
 		if len(body) < minTrackedUploadBytes {
 			return io.NopCloser(bytes.NewReader(body))
 		}
-		return io.NopCloser(progressReader{bytes.NewReader(body), a, uploadStallTimeout})
+		return io.NopCloser(progressReader{bytes.NewReader(body), a, uploadStallTimeout, a.presumedUploadTime})
 	}
 	request := http.Request{
 		Method: http.MethodPost, URL: &address, ContentLength: int64(len(body)), Body: openBody(),
@@ -115,7 +117,7 @@ func (a *attempt) exchange(transport http.RoundTripper, request *http.Request) (
 	defer reply.Body.Close()
 	response := responsePool.Get().(*Response)
 	response.body.Grow(int(min(max(reply.ContentLength, 0), maxPooledBytes)) + bytes.MinRead)
-	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, a, stallTimeout}, a.maxResponseBytes+1))
+	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, a, stallTimeout, 0}, a.maxResponseBytes+1))
 	if err == nil && length > api.MaxResponseBytes {
 		err = fmt.Errorf("response exceeds %d bytes", api.MaxResponseBytes)
 	} else if err == nil && length > a.maxResponseBytes {

@@ -49,6 +49,8 @@ type Request struct {
 	Path string
 	// Prepare returns the body of one attempt and the verifier of its response.
 	Prepare func() ([]byte, Verifier)
+	// LargestWriteBytes is the size of the largest write in the body, or 0. See getPresumedUploadTime.
+	LargestWriteBytes int
 	// Preferred, unless empty, is the only endpoint that is likely to have the answer. Every other
 	// attempt goes there, hedges start late, and no refusal is final until it has refused.
 	Preferred string
@@ -207,6 +209,7 @@ func (c *call) startAttempt(target *endpoint) {
 	ctx, cancel := context.WithCancel(c.pool.ctx)
 	started := &attempt{target: target, verify: verify, start: time.Now(), cancel: cancel, isPending: true, transferDeadline: getTransferDeadline(c.ctx)}
 	started.maxResponseBytes = getResponseLimit(c.ctx)
+	started.presumedUploadTime = getPresumedUploadTime(c.request.LargestWriteBytes)
 	started.isDeclinable = len(c.attempts) == 0 && c.preferred == nil && c.pool.hasAlternative(target)
 	c.attempts, c.tried, c.next = append(c.attempts, started), append(c.tried, target), hedge
 	c.pendingCount, c.successCount = c.pendingCount+1, c.pool.successCount.Load()

@@ -17,20 +17,32 @@ const (
 	maxTransferTime = 20 * time.Second
 	// minTrackedUploadBytes leaves out the requests that a socket's buffer takes at once, whatever the link does.
 	minTrackedUploadBytes = 64 << 10
+	// minUploadBytesPerSecond is the rate that a large write is presumed to reach, as in the TypeScript SDK.
+	minUploadBytesPerSecond = 16_000
 )
+
+// getPresumedUploadTime returns how long a request counts as advancing without visible progress, because a socket's
+// buffer can take most of it at once. Only its largest write counts, so that a batch of small writes fails over promptly.
+func getPresumedUploadTime(largestWriteBytes int) time.Duration {
+	if largestWriteBytes < minTrackedUploadBytes {
+		return 0
+	}
+	return time.Duration(largestWriteBytes) * time.Second / minUploadBytesPerSecond
+}
 
 // progressReader records in attempt when a body advances.
 type progressReader struct {
 	io.Reader
 	attempt      *attempt
 	stallTimeout time.Duration
+	minStallTime time.Duration
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	if count > 0 {
 		r.attempt.transferredBytes.Add(int64(count))
-		r.attempt.stallTime.Store(int64(time.Since(r.attempt.start) + r.stallTimeout))
+		r.attempt.stallTime.Store(int64(max(time.Since(r.attempt.start)+r.stallTimeout, r.minStallTime)))
 	}
 	return count, err
 }

@@ -1,0 +1,24 @@
+# A socket's buffer hid the progress of an upload
+
+**Found by** an independent test of the client fixes, over TCP with kernel traffic shaping. At 256 kbit/s, a Go client's second and third write of 140 KB timed out.
+
+**Cause.** The send buffer of a reused connection takes most of the body at once, so the upload looked stalled after 2 s. Its hedges then shared the link.
+
+**Fix.** Go presumes 16 KB/s for a write of 64 KiB or more, as TypeScript does for a request. Only a request's largest write counts, so a batch of small writes fails over as before.
+In one run of the same script, 3 of 3 writes of 140 KB at 256 kbit/s and 3 of 3 of 500 KB at 1 Mbit/s apply, in 4.4 to 4.8 s.
+
+**Cost.** In simulated time, a write of 90 KB takes:
+
+| Silent attempts | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Before | 2.2 s | 4.2 s | 6.2 s | 8.2 s | Timeout |
+| After | 5.2 s | 7.7 s | 9.7 s | Timeout | Timeout |
+
+**Tests.** `TestLargeWriteAppliesAlthoughASocketBufferHidesItsUpload` and `TestLargeBatchOfSmallWritesLeavesASilentReplicaWithinThreeSeconds`.
+
+**Open.** Neither SDK can distinguish a buffered upload from a silent replica. That takes a probe beside the upload, or the socket's count of unacknowledged bytes; neither was tried.
+
+- A request below 64 KiB is still hedged early: 2 of 3 writes of 60 KB at 128 kbit/s time out. Presuming the rate for every size would delay the failover of ordinary writes by up to 4 s.
+  `TestKnownIssueHedgesTimeOutAWriteOnASlowUplink` shows it.
+- A large write times out after four silent attempts. The same independent test found that in TypeScript, with four of ten replicas paused, and this fix extends it to Go.
+  It needs four failed replicas in a row, whereas the fixed bug needed no fault. `TestKnownIssueLargeWriteTimesOutAfterFourSilentAttempts` shows it.
