@@ -3,6 +3,7 @@ package proofjoin_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -128,4 +129,38 @@ func TestAnswersThatWaitForARetryLeaveItARequestSlot(t *testing.T) {
 			t.Errorf("the reads took %v of simulated time, expected at most 3s", time.Since(start))
 		}
 	})
+}
+
+// One download ages in transit and another is overtaken, which leaves no time for one that is both fresh and protected.
+// Like a change page, which has no delta, each retry here takes as long as the first download.
+func TestKnownIssueFasterCallsStarveAReadThatAlsoAgesInTransit(t *testing.T) {
+	for name, sharesSession := range map[string]bool{"two sessions": false, "one session": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				client, err := proofjoin.NewClient(cluster.manifest.Marshal(), proofjoin.Options{Transport: slowResponses{cluster, 3 * time.Second}})
+				requireSuccess(t, err)
+				defer client.Close()
+				reader, writer := client.NewSession(), client.NewSession()
+				if sharesSession {
+					writer = reader
+				}
+				writeProfile := func() error {
+					_, err := writer.Write(t.Context(), cluster.admin, putProfile("bob", "Bob"))
+					return err
+				}
+				requireSuccess(t, writeProfile())
+				requireName(t, reader, "")
+				defer repeatCall(t, writeProfile)()
+				for readCount := 0; readCount < 3 && err == nil; readCount++ {
+					time.Sleep(time.Second)
+					_, _, err = readName(t.Context(), reader)
+				}
+				if !sharesSession {
+					requireSuccess(t, err)
+				} else if !errors.Is(err, proofjoin.ErrStaleRoot) {
+					t.Errorf("error is %v, expected ErrStaleRoot; if the known issue is fixed, remove it and this test", err)
+				}
+			})
+		})
+	}
 }

@@ -16,3 +16,4 @@ with the new `cluster.json`. A new client that reads only at a fixed height has 
 
 **Tests.** `TestRefusalIsFinalWithoutTheEndpointsThatLeft`, `TestMemberCountLeavesOutReplacedGenesisMembers`, and "a refusal is final from a majority of
 the members" in `sdk/typescript/test/client.test.ts`.
+`TestKnownIssueRefusalIsNeverFinalAfterASoleMemberIsReplaced` shows the case of the sole member.
