@@ -12,7 +12,7 @@
 |---|---|
 | The primary key has the owner | Is omitted, as before |
 | No tombstones | Becomes a delete of its key |
-| Tombstones | Is kept until the cluster rejects it as `account_deleted`. The earlier run's deletion then leaves a tombstone, so no older version can return |
+| Tombstones | Is kept until the cluster rejects it as `account_deleted`. It then [becomes a delete](import-kept-a-version-of-a-deleted-owner.md) |
 
 With tombstones, an early delete would be permanent, and a run that stopped before the account's line could not be repeated.
 

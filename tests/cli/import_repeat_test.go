@@ -238,3 +238,39 @@ func TestImportDoesNotRetryAnUpgradeRequired(t *testing.T) {
 	})
 	s.requireFailure("upgrade_required", "import $A --endpoints", endpoint, s.writeFile("input", formatPost(0, "text")))
 }
+
+func TestResumedImportKeepsAnEditAfterAnOmittedLine(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	// Lines 2 to 4 are omitted. Only the replacement of line 4 precedes the rejected batch.
+	prefix := fillBatch(formatUsers("a=1 b=1 c=3 d=4 e=5"), "first") + fillBatch(formatUsers("d=6"), "second")
+	s.requireFailure("except 2 omitted lines (the first is line 2)", "import $A", s.writeFile("input", prefix+formatUsers("f=1 b=2 c=7")))
+	s.run("update $A users id=d handle=edited-d")
+	s.run("update $A users id=e handle=edited-e")
+	s.requireFailure("line 2001:", "import $A input")
+	s.run("import $A", s.writeFile("input", prefix+formatUsers("f=8 b=2")))
+	requireContains(t, s.run("export $C"), formatUsers("a=1 b=2 c=3 d=edited-d e=edited-e f=8"))
+}
+
+func TestImportDeletesADocumentWhoseLastOwnerWasAlreadyDeleted(t *testing.T) {
+	t.Parallel()
+	s := startNotesShell(t, true)
+	const deletion = `{"collection":"$accounts","owner":"bob","keys":[],"deletion":"done"}` + "\n"
+	s.run("import $A", s.writeFile("deletion", deletion))
+	firstBatch := fillBatch(`{"collection":"notes","id":0,"owner":"ann"}`+"\n", "first")
+	s.run("import $A", s.writeFile("input", firstBatch+`{"collection":"notes","id":0,"owner":"bob"}`+"\n"+deletion))
+	if strings.Contains(s.run("export $C"), `"collection":"notes"`) {
+		t.Error("the export has a note, expected none")
+	}
+}
+
+// The deletion of bob leaves a tombstone for the key of line 1.
+func TestKnownIssueImportCannotStartOverAfterItLeftATombstone(t *testing.T) {
+	t.Parallel()
+	s := startNotesShell(t, true)
+	s.run("import $A", s.writeFile("input", `{"collection":"notes","id":0,"owner":"ann"}`+"\n"+`{"collection":"notes","id":0,"owner":"bob"}`+"\n"+
+		`{"collection":"$accounts","owner":"bob","keys":[],"deletion":"done"}`+"\n"))
+	s.waitForOutput("done", "account show $C bob")
+	// Once this succeeds, make it a regression test and remove the issue from the README.
+	s.requireFailure("line 1: write rejected (key_deleted", "import $A --restart input")
+}

@@ -49,7 +49,9 @@ type batch struct {
 	records []record
 	// replacedCount counts the documents of lines that records omits.
 	replacedCount int
-	ids           map[string]bool
+	// omitted holds the records that were removed or turned into deletes. Both parts of a split batch have all of them.
+	omitted []record
+	ids     map[string]bool
 	// hasDeletions is set by a tombstone or a deleted account, which do not name the keys of their documents.
 	hasDeletions, hasDocuments bool
 	// isOrdered means that the batch may fail if it overtakes an earlier line or is repeated with other bounds. A
@@ -124,8 +126,8 @@ func (b *batch) dependsOn(earlier *batch) bool {
 // split returns the first count records of b, and the rest.
 func (b *batch) split(count int) (first, second *batch) {
 	lastLine := b.records[count-1].lineNumber
-	return &batch{lines: LineRange{b.lines.First, lastLine}, records: b.records[:count], digest: b.records[count-1].digest},
-		&batch{lines: LineRange{lastLine + 1, b.lines.Last}, records: b.records[count:], replacedCount: b.replacedCount, digest: b.digest}
+	return &batch{lines: LineRange{b.lines.First, lastLine}, records: b.records[:count], omitted: b.omitted, digest: b.records[count-1].digest},
+		&batch{lines: LineRange{lastLine + 1, b.lines.Last}, records: b.records[count:], omitted: b.omitted, replacedCount: b.replacedCount, digest: b.digest}
 }
 
 // findReplacedLines searches only b.
@@ -148,17 +150,19 @@ func (b *batch) findReplacedLines() *replacedLines {
 // removeReplacedRecords returns b without the imports of lines, or nil if it removes none. deletedOwner, unless
 // nil, is an account that the cluster has already deleted.
 func (b *batch) removeReplacedRecords(lines *replacedLines, deletedOwner schema.Value) *batch {
-	final, isChanged := &batch{lines: b.lines, replacedCount: b.replacedCount, digest: b.digest}, false
+	final, isChanged := &batch{lines: b.lines, omitted: slices.Clone(b.omitted), replacedCount: b.replacedCount, digest: b.digest}, false
 	for _, source := range b.records {
 		collection, isOwnerDeleted := source.collection, lines.byOwner.hasLine(source.lineNumber) && !source.isDelete
-		// The stored version may have another owner, unless the key names it or its deletion has left a tombstone.
-		hasNoOtherOwner := slices.Contains(collection.PrimaryKey, collection.OwnerField) || collection.Tombstones && slices.Equal(source.getOwner(), deletedOwner)
+		// The stored version may have another owner, unless the key names it.
+		hasNoOtherOwner := slices.Contains(collection.PrimaryKey, collection.OwnerField)
 		if lines.byKey.hasLine(source.lineNumber) || isOwnerDeleted && hasNoOtherOwner {
 			final.replacedCount, isChanged = final.replacedCount+1, true
+			final.omitted = append(final.omitted, source)
 			continue
 		}
-		// With tombstones, a delete would be permanent even if the import never reached the account's line.
-		if isOwnerDeleted && !collection.Tombstones {
+		// With tombstones, a delete is permanent, so it requires that the cluster has already deleted the owner.
+		if isOwnerDeleted && (!collection.Tombstones || slices.Equal(source.getOwner(), deletedOwner)) {
+			final.omitted = append(final.omitted, source)
 			source.Body, source.isDelete, isChanged = nil, true, true
 		}
 		final.records = append(final.records, source)

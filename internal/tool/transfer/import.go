@@ -33,6 +33,8 @@ type Report struct {
 	// Written holds the lines whose documents have a verified receipt, and Unknown those that were
 	// sent without one. No other line was written.
 	Written, Unknown []LineRange
+	// OmittedCount counts the lines of Written, from FirstOmittedLine on, that a failed run omitted and the next one sends again.
+	OmittedCount, FirstOmittedLine int
 	// FirstHeight and Height are those of the first and the last receipt.
 	FirstHeight, Height uint64
 }
@@ -53,6 +55,8 @@ type Importer struct {
 	Reader  *jsonl.Reader
 	// OpenReader, unless nil, returns another reader of the input, at its start.
 	OpenReader func() (*jsonl.Reader, error)
+	// OnSearch is called before the input is searched for replaced lines. OpenReader requires it.
+	OnSearch func()
 	// Progress is that of an earlier run, or zero. Reader is at its position.
 	Progress Progress
 	// OnProgress, unless nil, is called before a batch is sent and after its outcome. Its error ends the import.
@@ -60,8 +64,10 @@ type Importer struct {
 
 	report Report
 	// writtenLineCount is the length of the prefix whose batches have a receipt. Below minPosition, it omits
-	// a line whose replacement is not written, so no later run may resume there.
+	// a line whose replacement is not written, so it is saved as Progress.Acknowledged.
 	writtenLineCount, minPosition int
+	// omittedLineByID indexes the lines of Progress.OmittedLines that this run has read.
+	omittedLineByID map[string]int
 	// replacedLines is nil until a rejection needs it.
 	replacedLines *replacedLines
 	window        []*batch
@@ -71,7 +77,7 @@ type Importer struct {
 
 // Run imports from the reader's current line. After a bad record, every line before it is written.
 func (i *Importer) Run(ctx context.Context) (Report, error) {
-	i.writtenLineCount = i.Reader.LineNumber()
+	i.writtenLineCount, i.omittedLineByID = i.Reader.LineNumber(), map[string]int{}
 	var readErr error
 	for readErr == nil && i.err == nil {
 		var next *batch
@@ -84,6 +90,9 @@ func (i *Importer) Run(ctx context.Context) (Report, error) {
 	}
 	if i.err == nil && !errors.Is(readErr, io.EOF) {
 		i.err = readErr
+	}
+	if i.err != nil {
+		i.reportOmittedLines()
 	}
 	return i.report, i.err
 }
@@ -99,6 +108,7 @@ func (i *Importer) submitBatch(ctx context.Context, next *batch) {
 	if i.err != nil {
 		return
 	}
+	i.removeAcknowledgedRecords(next)
 	next.records = i.Progress.removeWrittenRecords(next.records)
 	if i.err = i.sendBatch(ctx, next); i.err == nil {
 		i.window = append(i.window, next)
@@ -145,8 +155,16 @@ func (i *Importer) recordWrittenBatch(written *batch) {
 		i.Progress.addLaterDocuments(written.records)
 		return
 	}
+	i.updateOmittedLines(written)
+	if written.lines.Last > i.Progress.Acknowledged.LineCount {
+		i.Progress.Acknowledged = Position{written.lines.Last, written.digest}
+	}
 	if i.writtenLineCount = written.lines.Last; i.writtenLineCount >= i.minPosition {
 		i.Progress.Position = Position{written.lines.Last, written.digest}
+	}
+	if i.Progress.Position.LineCount >= i.Progress.Acknowledged.LineCount {
+		i.Progress.Acknowledged, i.Progress.OmittedLines = Position{}, nil
+		clear(i.omittedLineByID)
 	}
 }
 
@@ -204,6 +222,7 @@ func (i *Importer) removeReplacedRecords(ctx context.Context, rejected *batch, d
 		return final, nil
 	}
 	if i.replacedLines == nil {
+		i.OnSearch()
 		reader, err := i.OpenReader()
 		if err != nil {
 			return nil, err

@@ -50,7 +50,7 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	if saved.hasWrittenLines() && status != historyIntact {
-		f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", saved.Position.LineCount+len(saved.LaterDocuments)))
+		f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", max(saved.Position.LineCount, saved.Acknowledged.LineCount)+len(saved.LaterDocuments)))
 		saved = checkpoint{}
 	}
 	schemaJSON, err := session.FetchSchema(ctx)
@@ -82,10 +82,15 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 		return file.saveProgress(progress, cmp.Or(saved.FirstHeight, report.FirstHeight))
 	}}
 	if input, isReaderAt := f.Input.(io.ReaderAt); isReaderAt && isAtStart {
-		importer.OpenReader = func() (*jsonl.Reader, error) {
+		importer.OnSearch = func() {
 			f.Notify("the cluster rejected a batch; searching the input for later lines that replace its documents")
+		}
+		importer.OpenReader = func() (*jsonl.Reader, error) {
 			return jsonl.NewReader(io.NewSectionReader(input, 0, math.MaxInt64), current, account)
 		}
+	}
+	if err := f.verifyAcknowledgedLines(&importer); err != nil {
+		return Report{}, err
 	}
 	report, err := importer.Run(ctx)
 	if firstHeight := cmp.Or(saved.FirstHeight, report.FirstHeight); err == nil && firstHeight > 0 {
@@ -122,10 +127,7 @@ func (f *FileImport) openReader(current *schema.Schema, account *write.Account, 
 	if err != nil || position.LineCount == 0 {
 		return reader, err
 	}
-	for err == nil && reader.LineNumber() < position.LineCount {
-		err = reader.SkipLine()
-	}
-	if bytes.Equal(reader.GetDigest(), position.Digest) {
+	if skipPrefix(reader, position) {
 		f.Notify(fmt.Sprintf("resuming after line %d, which an earlier run wrote", position.LineCount))
 		return reader, nil
 	}
@@ -136,11 +138,44 @@ func (f *FileImport) openReader(current *schema.Schema, account *write.Account, 
 	return jsonl.NewReader(f.Input, current, account)
 }
 
+// skipPrefix advances reader to position, and reports whether the input starts with those lines.
+func skipPrefix(reader *jsonl.Reader, position Position) bool {
+	var err error
+	for err == nil && reader.LineNumber() < position.LineCount {
+		err = reader.SkipLine()
+	}
+	return bytes.Equal(reader.GetDigest(), position.Digest)
+}
+
+// verifyAcknowledgedLines resets importer.Progress.Acknowledged unless the input starts with those lines.
+func (f *FileImport) verifyAcknowledgedLines(importer *Importer) error {
+	progress := &importer.Progress
+	if progress.Acknowledged.LineCount == 0 {
+		return nil
+	}
+	if importer.OpenReader != nil {
+		reader, err := importer.OpenReader()
+		if err != nil {
+			return err
+		}
+		if skipPrefix(reader, progress.Acknowledged) {
+			f.Notify(fmt.Sprintf("up to line %d, sending only the lines that an earlier run omitted", progress.Acknowledged.LineCount))
+			return nil
+		}
+	}
+	f.Notify(fmt.Sprintf("the first %d lines may differ from those that an earlier run wrote; importing from line %d", progress.Acknowledged.LineCount, progress.Position.LineCount+1))
+	progress.Acknowledged, progress.OmittedLines = Position{}, nil
+	return nil
+}
+
 // String describes the report in one sentence.
 func (r Report) String() string {
 	text := "wrote no document"
 	if r.DocumentCount > 0 {
 		text = fmt.Sprintf("wrote %d %s (lines %s) by height %d", r.DocumentCount, english.PluralWord(r.DocumentCount, "document", ""), formatRanges(r.Written), r.Height)
+		if r.OmittedCount > 0 {
+			text += fmt.Sprintf(", except %s (the first is line %d) that later lines replace or delete", english.Plural(r.OmittedCount, "omitted line", ""), r.FirstOmittedLine)
+		}
 	}
 	if len(r.Unknown) > 0 {
 		text += fmt.Sprintf("; lines %s were sent and may have been written", formatRanges(r.Unknown))

@@ -29,6 +29,12 @@ type lineSet map[int]uint64
 
 func (s lineSet) addLine(number int) { s[number/64] |= 1 << (number % 64) }
 
+func (s lineSet) removeLine(number int) {
+	if s[number/64] &^= 1 << (number % 64); s[number/64] == 0 {
+		delete(s, number/64)
+	}
+}
+
 func (s lineSet) hasLine(number int) bool { return s[number/64]&(1<<(number%64)) != 0 }
 
 // replacedLines holds the lines that a later one replaces by their key, or deletes by their owner.
