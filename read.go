@@ -118,27 +118,14 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		}
 	}
 	var result *Result
-	var retry *readRetry
-	endRetry := func() {
-		if retry != nil {
-			scope.session.deliveries.endRetry(retry)
-			retry = nil
-		}
-	}
-	defer endRetry()
 	call.Prepare = func() ([]byte, failover.Verifier) {
 		attempt := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load(), base: base}
 		if isCached {
 			attempt.page = &page
 		}
 		return attempt.encodeRequest(), func(response *failover.Response) (err error) {
-			attempt.retry = retry
-			if result, err = attempt.verify(ctx, response); errors.Is(err, errOvertaken) {
-				endRetry()
-				retry = scope.session.deliveries.startRetry()
-				if request.Root.AcceptsCompact {
-					base = c.proofs.FindBase(page)
-				}
+			if result, err = attempt.verify(ctx, response); errors.Is(err, errOvertaken) && request.Root.AcceptsCompact {
+				base = c.proofs.FindBase(page) // A full response would be overtaken again.
 			}
 			return err
 		}
@@ -158,7 +145,6 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			return result, nil
 		}
 		result.Release()
-		endRetry()
 	}
 }
 
@@ -191,8 +177,6 @@ type readAttempt struct {
 	requestBytes int
 	// page, unless nil, is the key under which the proof is cached.
 	page *proofcache.Key
-	// retry is nil unless an earlier answer was overtaken.
-	retry *readRetry
 	// proof and heldParts are the expanded response, once it is verified.
 	proof     []byte
 	heldParts []trie.LongPart
@@ -222,7 +206,7 @@ func (a *readAttempt) encodeRequest() []byte {
 		a.selectFreshRoot()
 	}
 	if a.scope.session != nil {
-		root.MinHeight = a.scope.session.height.Load()
+		root.MinHeight = a.scope.session.Height()
 	}
 	root.KnownHeight = getHeight(a.known)
 	switch expected := a.client.expectedSchema; {
@@ -309,7 +293,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	if a.page != nil && err == nil {
 		a.client.proofs.Add(*a.page, a.proof, a.heldParts, result.answer.SharesProofAcrossPages())
 	}
-	if err := a.acceptHeader(ctx, header, response); err != nil {
+	if err := a.acceptHeader(ctx, header); err != nil {
 		return nil, err
 	}
 	if err != nil {
@@ -318,7 +302,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	return result, nil
 }
 
-func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Header, response *failover.Response) error {
+func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Header) error {
 	if a.scope.snapshot != nil {
 		return a.scope.snapshot.acceptHeader(header)
 	}
@@ -338,18 +322,15 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 	if session == nil {
 		return nil
 	}
-	session.height.Raise(header.Height)
-	if a.scope.isForWrite {
-		// It delivers no answer.
-		return session.SyncShared()
+	isAccepted := session.raiseHeight(header.Height)
+	if isAccepted && session.shared != nil {
+		if err := session.SyncShared(); err != nil {
+			return err
+		}
+		// Another process may have delivered a greater height since the request. A read for a write delivers nothing.
+		isAccepted = a.scope.isForWrite || session.raiseHeight(header.Height)
 	}
-	response.ReleaseSlot()
-	session.deliveries.waitForRetries(ctx, header.Height, a.retry)
-	// Meanwhile the signers may have retired, or another process may have delivered a greater height.
-	if err := cmp.Or(session.SyncShared(), rejectResponse(a.client.trust.CheckEpoch(header))); err != nil {
-		return err
-	}
-	if !session.deliveries.height.Raise(header.Height) {
+	if !isAccepted {
 		return failover.Fail(failover.Outdated, fmt.Errorf("%w: %w from height %d to %d", ErrStaleRoot, errOvertaken, header.Height, session.Height()))
 	}
 	return nil

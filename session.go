@@ -20,9 +20,7 @@ import (
 type Session struct {
 	client *Client
 	maxAge atomic.Int64
-	// height is the minimum of new requests. It includes the answers and outcomes that are not delivered yet.
-	height     trust.SessionHeight
-	deliveries deliveryOrder
+	height trust.SessionHeight
 	// mutex orders the signing of writes, and guards unresolved.
 	mutex      sync.Mutex
 	unresolved unresolvedWrites
@@ -41,13 +39,10 @@ func (c *Client) NewSession() *Session {
 func (s *Session) SetMaxAge(maxAge time.Duration) { s.maxAge.Store(int64(maxAge)) }
 
 // Height returns the lowest height at which the session's next answer can be.
-func (s *Session) Height() uint64 { return s.deliveries.height.Load() }
+func (s *Session) Height() uint64 { return s.height.Load() }
 
-// raiseHeight records a height that another process may have delivered.
-func (s *Session) raiseHeight(height uint64) {
-	s.height.Raise(height)
-	s.deliveries.height.Raise(height)
-}
+// raiseHeight reports false, and changes nothing, if the session has seen a greater height.
+func (s *Session) raiseHeight(height uint64) bool { return s.height.Raise(height) }
 
 const savedSessionVersion = 1
 
@@ -73,7 +68,7 @@ func (s *Session) Save() ([]byte, error) {
 // captureState requires the mutex.
 func (s *Session) captureState() savedSession {
 	store := s.client.trust
-	saved := savedSession{Version: savedSessionVersion, ClusterID: store.ClusterID, Writes: s.unresolved.list(), Height: s.height.Load()}
+	saved := savedSession{Version: savedSessionVersion, ClusterID: store.ClusterID, Writes: s.unresolved.list(), Height: s.Height()}
 	if signers := store.GetSigners(); signers.Epoch() > store.FirstEpoch {
 		saved.Signers = manifest.New(store.ClusterID, signers, nil)
 	}

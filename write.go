@@ -219,18 +219,7 @@ func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
 		}
 		p.mutex.Unlock()
 	}
-	return p.session.deliverOutcome(ctx, current.receipt, current.err)
-}
-
-// deliverOutcome returns the results of finishWrite once the session's deliveryOrder allows it.
-func (s *Session) deliverOutcome(ctx context.Context, receipt Receipt, err error) (Receipt, error) {
-	height := receipt.Height
-	if rejected, isRejected := errors.AsType[*RejectedError](err); isRejected {
-		height = rejected.Height
-	}
-	s.deliveries.waitForRetries(ctx, height, nil)
-	s.deliveries.height.Raise(height)
-	return receipt, err
+	return current.receipt, current.err
 }
 
 // finishWrite records a result that is not write.Pending and was proven at provenHeight.
@@ -239,7 +228,7 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 	if result.Status.IsStored() {
 		height = result.Height
 	}
-	s.height.Raise(height)
+	s.raiseHeight(height)
 	s.mutex.Lock()
 	s.unresolved.remove(id)
 	err := s.syncSharedLocked()
@@ -271,8 +260,7 @@ func (s *Session) Resolve(ctx context.Context, id WriteID) (Receipt, error) {
 			return Receipt{}, &UnknownOutcomeError{id, err}
 		}
 		if result.Status != write.Pending {
-			receipt, err := s.finishWrite(id, result, height)
-			return s.deliverOutcome(ctx, receipt, err)
+			return s.finishWrite(id, result, height)
 		}
 		select {
 		case <-ctx.Done():

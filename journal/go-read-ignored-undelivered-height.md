@@ -9,3 +9,5 @@
 **Test.** `TestReadShowsAWriteThatWasResolvedWithoutAReceipt`. The original script passes.
 
 **Cost.** None known.
+
+The wait [was later removed](watch-starved-reads-of-its-session.md), and this fix with it. Its test remains.

@@ -10,3 +10,5 @@ and `listUnresolved` did not have them.
 **Cost.** Such a receipt overtakes the retry, so the read is repeated again.
 
 **Test.** "a write whose signal aborts while its verified receipt waits" in `sdk/typescript/test/cluster.test.ts`.
+
+The wait [was later removed](watch-starved-reads-of-its-session.md), and this fix with it. So was its test.

@@ -9,3 +9,5 @@
 **Test.** `TestAnswersThatWaitForARetryLeaveItARequestSlot`. In the original script, 0 of 90,000 reads fail, and the slowest takes 554 ms.
 
 **Cost.** None measured. The retry has no priority in the queue, so by the code a lasting overload can still delay the answers of its own session.
+
+The wait [was later removed](watch-starved-reads-of-its-session.md), and this fix with it. Its test remains as `TestBurstOfOvertakingReadsFinishes`.

@@ -6,18 +6,17 @@ in both SDKs.
 **Cause.** An answer below a height that the session had delivered meanwhile was discarded, and downloaded again in full. Nothing delayed the faster calls,
 so they overtook each retry.
 
-**Fix.** No answer is below an earlier delivery, as before.
+**Fix.** The overtaken proof is cached, so the retry of a query is a delta. The same 6 reads succeed, in at most 0.66 s.
 
-- A higher answer or receipt waits for the retries of overtaken reads. Retries run concurrently, and wait only for those with a lower answer.
-- A request's minimum height includes what is verified but still waits, so that cannot overtake it either.
-- The overtaken proof is cached, so the retry of a query is a delta.
-- A read that only prepares a write delivers nothing, and is not repeated.
+**Built and undone.** The first fix also made a session's higher answers and receipts wait for the retries of its overtaken reads, for up to half of their timeout. Three independent tests found four new bugs in that wait:
 
-The same 6 reads succeed, the first of each SDK in 0.55 and 0.72 s.
+- [Waiting answers held every request slot](waiting-answers-held-every-request-slot.md).
+- [A Go read ignored a height that was not delivered yet](go-read-ignored-undelivered-height.md).
+- [An abort discarded a verified receipt](typescript-receipt-became-unknown.md).
+- After one replica paused for 5 s, a Go session with 1,000 reads/s failed 18,000 to 28,000 of 39,000, until its load ended. A retry starved in the client's queue, every answer waited for it, and those then became the next retries.
 
-**Rejected.** The delta alone still starves if a round trip exceeds a block. Comparing only with the height at the call's start lets answers decrease.
+The last was worse than the bug that the wait fixed, and [slow change pages](watch-starves-an-aging-change-page.md) still failed with it. So it was removed from both SDKs. That session now fails 615 reads, all started in the first 10 s; with bbfbd88 it failed 2,016 (one run each).
 
-**Cost.** A delivery can wait for a round trip. If a retry stalls, a call waits for half of its remaining timeout and then overtakes it. In Go, `Session.Height`
-rises when `Wait` returns a submitted write's outcome; reads and `Save` include that height as soon as it is proven. Commands that share a `--session` file do not wait for each other.
+**Still open.** A read starves if even its retry takes longer than the session's next higher delivery. Comparing only with the height at the call's start would let answers decrease.
 
-**Tests.** `delivery_order_test.go`, and "faster calls do not starve a read" in `sdk/typescript/test/cluster.test.ts`.
+**Tests.** `overtaken_read_test.go`, and "an overtaken read is repeated as a delta" in `sdk/typescript/test/cluster.test.ts`.

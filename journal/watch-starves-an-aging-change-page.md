@@ -17,3 +17,5 @@ overtaken. The third is protected, but ages again or meets the timeout.
 Neither is kept. They do not fix the reported case, and each further retry can delay the session's answers and receipts by half of their timeout. The first is the place to resume.
 
 **Test.** `TestKnownIssueFasterCallsStarveAReadThatAlsoAgesInTransit`.
+
+The wait [was later removed](watch-starved-reads-of-its-session.md). The test is now `TestKnownIssueFasterCallsStarveAReadWhoseRetryIsSlow`.

@@ -31,18 +31,6 @@ type Response struct {
 	// Endpoint is the base URL that answered.
 	Endpoint string
 	body     bytes.Buffer
-	// target is not nil while the response counts toward Config.MaxInFlight of pool.
-	pool   *Pool
-	target *endpoint
-}
-
-// ReleaseSlot stops counting the response toward Config.MaxInFlight. A Verifier calls it before it waits for
-// another call of the same pool.
-func (r *Response) ReleaseSlot() {
-	if r.target != nil {
-		r.pool.release(r.target)
-		r.pool, r.target = nil, nil
-	}
 }
 
 // Body returns the bytes of the response, which are valid until Release.

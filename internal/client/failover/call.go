@@ -273,17 +273,15 @@ func (c *call) takeBackoff() time.Duration {
 }
 
 func (c *call) verify(finished *attempt) error {
+	defer c.pool.release(finished.target)
 	finished.isPending = false
 	c.pendingCount--
 	if finished.failure != nil {
-		c.pool.release(finished.target)
 		return finished.failure
 	}
-	finished.response.pool, finished.response.target = c.pool, finished.target
 	finished.response.Endpoint = finished.target.name
 	c.pool.lastResponder.Store(finished.target)
 	err := finished.verify(finished.response)
-	finished.response.ReleaseSlot()
 	if err != nil {
 		finished.response.Release()
 	}

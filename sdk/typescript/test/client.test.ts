@@ -279,6 +279,9 @@ test("three refusals end a call, and overload gets few retries", async () => {
   const refusing = createMockClient([refuseWith(3, 400), refuseWith(3, 400), refuseWith(3, 400)]);
   await assert.rejects(readFeed(refusing.session, FEED), { code: "upgrade_required" });
   assert.equal(refusing.requests.length, 3);
+  const repeating = createMockClient([refuseWith(3, 400), refuseWith(3, 400), resetConnection], { timeoutMs: 30_000 });
+  await assert.rejects(readFeed(repeating.session, FEED), { code: "upgrade_required" });
+  assert.ok(repeating.requests.length <= 6, `${repeating.requests.length} requests`);
   const overloaded = createMockClient([refuseWith(6, 429)], { timeoutMs: 500 });
   await assert.rejects(readFeed(overloaded.session, FEED), OverloadedError);
   assert.ok(overloaded.requests.length <= 5, `${overloaded.requests.length} requests`);

@@ -25,7 +25,6 @@ import {
   type Row,
   UnknownOutcomeError,
 } from "../src/index.js";
-import type { DeliveryOrder } from "../src/client/delivery_order.js";
 import type { Services } from "../src/client/writer.js";
 import { hashContent } from "../src/query/content.js";
 import {
@@ -168,8 +167,17 @@ function addRoundTrip(roundTripMs: number): Fetch {
   };
 }
 
-test("faster calls do not starve a read of their session, and no answer is below an earlier delivery", async () => {
-  const delayMarkedQuery: Fetch = (url, init) => (Buffer.from(init.body).includes("slow-response") ? addRoundTrip(1600) : fetch)(url, init);
+test("an overtaken read is repeated as a delta, and no answer is below an earlier delivery", async () => {
+  const marker = "Only a full response has this text. ".repeat(4);
+  await openClient()
+    .createSession()
+    .write(admin, [putProfile("slow-response", "Slow", marker)]);
+  const delayMarkedQuery: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    const isFull = Buffer.from(await response.clone().arrayBuffer()).includes(marker);
+    if (isFull && Buffer.from(init.body).includes("slow-response")) await sleep(1600);
+    return response;
+  };
   const session = openClient({ fetch: delayMarkedQuery, timeoutMs: 30_000 }).createSession();
   let [isReading, deliveredHeight] = [true, 0];
   const readProfile = async (owner: string) => {
@@ -189,28 +197,6 @@ test("faster calls do not starve a read of their session, and no answer is below
   };
   const slowRead = readProfile("slow-response").finally(() => (isReading = false));
   await Promise.all([slowRead, repeatCall(() => readProfile("nobody")), repeatCall(writeProfile)]);
-});
-
-test("a write whose signal aborts while its verified receipt waits for a read's retry returns that receipt", async (context) => {
-  for (const isPrepared of [false, true]) {
-    const session = openClient({ timeoutMs: 60_000 }).createSession();
-    const { deliveries } = session as unknown as { deliveries: DeliveryOrder };
-    const controller = new AbortController();
-    const deliverHeight = deliveries.deliverHeight.bind(deliveries);
-    context.mock.method(deliveries, "deliverHeight", (...parameters: Parameters<typeof deliverHeight>) => {
-      setImmediate(() => {
-        controller.abort();
-      });
-      return deliverHeight(...parameters);
-    });
-    deliveries.startRetry();
-    const [operations, options] = [[putProfile("aborted-wait", "Aborted", "")], { signal: controller.signal }];
-    const receipt = await (isPrepared
-      ? (await session.prepareWrite(admin, operations)).send(options)
-      : session.write(admin, operations, options));
-    assert.ok(controller.signal.aborted);
-    assert.equal(session.height, receipt.height);
-  }
 });
 
 test("a bound below two round trips is served, and one below a single round trip is named in the error", async () => {

@@ -13,7 +13,6 @@ import { encodeChangesRequest, encodeQueryRequest, type RootSelector } from "./a
 import type { FreshnessRequest } from "./clock_checker.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
-import type { DeliveryOrder, ReadRetry } from "./delivery_order.js";
 import { type Base, isDelta } from "./delta.js";
 import { FinalError, ImpliedRefusalError, OutdatedError, UnmatchedError } from "./failover.js";
 import { ProofCache } from "./proof_cache.js";
@@ -63,7 +62,6 @@ export interface ProvenAnswer<Page> {
 /** Accepts any root within `maxAgeMs` and at or above `session.height`, which it raises. */
 export interface FreshScope {
   readonly session: { height: number };
-  readonly deliveries?: DeliveryOrder;
   readonly maxAgeMs: number;
   readonly isLease?: boolean;
   /** Overrides `preferVerifiedRoot`, for a read that looks for changes. */
@@ -207,19 +205,6 @@ export class QueryReader {
     const page = isFresh ? encoded : undefined;
     let nextBase = page && this.proofs.findBase(page);
     let acceptsCompact = page !== undefined;
-    let retry: ReadRetry | undefined;
-    const deliverHeader = async (header: CertifiedHeader) => {
-      if (!isFresh || scope.isForWrite || !scope.deliveries) return;
-      const { deliveries } = scope;
-      if (!(await deliveries.deliverHeight(header.height, deadline, retry))) {
-        retry?.end();
-        retry = deliveries.startRetry();
-        if (page && acceptsCompact) nextBase = this.proofs.findBase(page);
-        throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${header.height} to ${deliveries.height}`);
-      }
-      // The signers may have retired meanwhile.
-      connection.trust.checkEpoch(header);
-    };
     const prepare = () => {
       const base = nextBase;
       const known = isFresh ? connection.trust.newest : scope.header;
@@ -245,13 +230,17 @@ export class QueryReader {
           if (hasErrorCode(error, "invalid_proof") || !(error instanceof ProofjoinError)) throw error;
           // A certified schema or certified data refuses the query, which counts only under an acceptable root.
           await this.acceptHeader(scope, root, freshness, header, deadline);
-          await deliverHeader(header);
           throw new FinalError(error);
         }
         const verificationMs = performance.now() - startTime;
         if (page) this.proofs.add(page, proof);
-        await this.acceptHeader(scope, root, freshness, header, deadline);
-        await deliverHeader(header);
+        try {
+          await this.acceptHeader(scope, root, freshness, header, deadline);
+        } catch (error) {
+          // A full response would be overtaken again.
+          if (error instanceof OutdatedError && page && acceptsCompact) nextBase = this.proofs.findBase(page);
+          throw error;
+        }
         return {
           value,
           header,
@@ -279,7 +268,6 @@ export class QueryReader {
     for (;;) {
       const read = await connection.readPool
         .call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline)
-        .finally(() => retry?.end())
         .catch((error: unknown) => {
           throw isFresh && !scope.isForWrite ? connection.clockChecker.explainShortBound(error, scope.maxAgeMs) : error;
         });
@@ -333,7 +321,7 @@ export class QueryReader {
     return schema;
   }
 
-  /** The last check of a response, so that a response that fails any check leaves the session as it was. */
+  /** The last step of a read, so that a response that fails any check leaves the session as it was. */
   private async acceptHeader(
     scope: ReadScope,
     root: RootSelector,
@@ -352,7 +340,10 @@ export class QueryReader {
     const { clockChecker } = this.connection;
     if (freshness) await clockChecker.confirmFreshness(header, scope.maxAgeMs, deadline, freshness);
     else await clockChecker.checkFreshness(header, scope.maxAgeMs, deadline);
-    scope.session.height = Math.max(scope.session.height, height);
+    const { session } = scope;
+    if (height < session.height)
+      throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${height} to ${session.height}`);
+    session.height = height;
   }
 
   private createResult<T extends { documentBytes: number }>({ value, header, proof, ...transfer }: VerifiedRead<T>): T & ProofInfo {

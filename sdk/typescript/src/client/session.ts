@@ -12,11 +12,10 @@ import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
 import { ChangeWaiter } from "./change_waiter.js";
 import { type ChangePage, type ChangeQuery, copyChangeQuery, readChangePage } from "./changes.js";
 import type { Connection } from "./connection.js";
-import { DeliveryOrder } from "./delivery_order.js";
 import { type CallOptions, checkPositive } from "./options.js";
 import type { FreshScope, HeightScope, ProvenAnswer, QueryResult } from "./reader.js";
 import { encodeSession, type SessionState } from "./saved_session.js";
-import { createReceipt, type Receipt, rejectUnanswered, type Services, SessionWriter } from "./writer.js";
+import { createReceipt, type Receipt, type Services, SessionWriter } from "./writer.js";
 
 const DELETION_POLL_INTERVAL_MS = 250;
 const MIN_SCHEMA_POLL_INTERVAL_MS = 100;
@@ -35,7 +34,6 @@ export class Session implements Querier {
   /** The freshness bound of later reads. */
   maxAgeMs: number;
   private readonly writer: SessionWriter;
-  private readonly deliveries: DeliveryOrder;
 
   /** @internal */
   constructor(
@@ -43,13 +41,12 @@ export class Session implements Querier {
     private readonly state: SessionState,
   ) {
     this.maxAgeMs = services.connection.limits.maxAgeMs;
-    this.deliveries = new DeliveryOrder(state.height);
-    this.writer = new SessionWriter(services, state, this.deliveries);
+    this.writer = new SessionWriter(services, state);
   }
 
   /** The lowest height at which the next answer can be. */
   get height(): number {
-    return this.deliveries.height;
+    return this.state.height;
   }
 
   /** Returns the verified answer of `query`, under a root that is fresh and not below `height`. */
@@ -121,7 +118,7 @@ export class Session implements Querier {
   write(key: Key, operations: readonly Operation[], options: CallOptions = {}): Promise<Receipt> {
     return this.services.connection.runWithDeadline(options, async (deadline) => {
       const signed = await this.writer.sign(key, operations, this.createScope(), deadline);
-      return this.writer.send(signed, deadline);
+      return (await deadline.race(this.writer.send(signed))) ?? rejectUnanswered(signed.writeId);
     });
   }
 
@@ -224,7 +221,7 @@ export class Session implements Querier {
   }
 
   private createScope(): FreshScope {
-    return { session: this.state, deliveries: this.deliveries, maxAgeMs: checkPositive("maxAgeMs", this.maxAgeMs) };
+    return { session: this.state, maxAgeMs: checkPositive("maxAgeMs", this.maxAgeMs) };
   }
 }
 
@@ -244,7 +241,7 @@ export class PreparedWrite {
   /** Returns what `Session.write` does. If `options.signal` has aborted, it sends nothing, and the write stays unresolved. */
   async send(options: CallOptions = {}): Promise<Receipt> {
     const receipt = await this.connection.runWithDeadline(options, async (deadline) =>
-      deadline.isExpired ? undefined : this.writer.send(this.signed, deadline),
+      deadline.isExpired ? undefined : deadline.race(this.writer.send(this.signed)),
     );
     return receipt ?? rejectUnanswered(this.writeId);
   }
@@ -256,6 +253,13 @@ function ignoreAbort<T>(call: Promise<T>, { signal }: CallOptions): Promise<T | 
     if (!signal?.aborted) throw error;
     return undefined;
   });
+}
+
+function rejectUnanswered(writeId: string): never {
+  throw new UnknownOutcomeError(
+    writeId,
+    new ProofjoinError("unavailable", "no result was proven before the call timed out or was aborted"),
+  );
 }
 
 /** Reads at one height. Its answers are verified, but are exempt from the freshness bound and move no session. */

@@ -6,7 +6,6 @@ import { MAX_SUPERSEDED_COUNT, RESULT_RETENTION_MICROSECONDS, type SignedWrite, 
 import type { WriteBatcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
-import type { DeliveryOrder } from "./delivery_order.js";
 import { DEFAULT_MAX_AGE_MS } from "./options.js";
 import type { FreshScope, QueryReader } from "./reader.js";
 import type { SessionState, WriteRecord } from "./saved_session.js";
@@ -40,7 +39,6 @@ export class SessionWriter {
   constructor(
     private readonly services: Services,
     private readonly state: SessionState,
-    private readonly deliveries: DeliveryOrder,
   ) {}
 
   /**
@@ -56,15 +54,12 @@ export class SessionWriter {
   }
 
   /** Sends `write`, and records its result even if no caller waits for it any more. */
-  async send(write: SignedWrite, deadline: Deadline): Promise<Receipt> {
-    const sending = this.services.batcher.send(write).catch((error: unknown) => {
+  async send(write: SignedWrite): Promise<Receipt> {
+    const result = await this.services.batcher.send(write).catch((error: unknown) => {
       throw new UnknownOutcomeError(write.writeId, error);
     });
-    const recording = sending.then((result) => this.recordResult(write.writeId, result, deadline));
-    // The race reports the error of `sending`. Once that has a result, the expiry of `deadline` only ends the wait of `recording`.
-    recording.catch(() => undefined);
-    if (!(await deadline.race(sending))) rejectUnanswered(write.writeId);
-    return createReceipt(write.writeId, await recording);
+    this.recordResult(write.writeId, result);
+    return createReceipt(write.writeId, result);
   }
 
   /** Polls until the write has a result or has expired. Throws the error of a poll. */
@@ -75,7 +70,7 @@ export class SessionWriter {
         const poll = batcher.fetchResult(writeId, pollDeadline);
         return deadline.race(poll).finally(pollDeadline.expire);
       });
-      if (result && result.status !== "pending") return this.recordResult(writeId, result, deadline);
+      if (result && result.status !== "pending") return this.recordResult(writeId, result);
       await deadline.race(undefined, RESOLVE_INTERVAL_MS);
     }
     throw new ProofjoinError("unavailable", `write ${writeId} was still pending when the call timed out or was aborted`);
@@ -133,11 +128,10 @@ export class SessionWriter {
     return predecessors;
   }
 
-  private async recordResult(writeId: string, result: WriteResult, deadline: Deadline): Promise<WriteResult> {
+  private recordResult(writeId: string, result: WriteResult): WriteResult {
     this.state.height = Math.max(this.state.height, result.height);
     this.state.unresolved.delete(writeId);
     if (result.status === "invalid_document" || result.status === "unknown_collection") this.services.reader.suspectSchema();
-    await this.deliveries.deliverHeight(result.height, deadline);
     return result;
   }
 }
@@ -152,11 +146,4 @@ export function createReceipt(writeId: string, { status, height, timestamp, posi
   if (status === "pruned")
     throw new UnknownOutcomeError(writeId, new ProofjoinError("not_retained", "the write expired more than 2 minutes ago"));
   throw new WriteRejectedError(writeId, status, operationIndex, height);
-}
-
-export function rejectUnanswered(writeId: string): never {
-  throw new UnknownOutcomeError(
-    writeId,
-    new ProofjoinError("unavailable", "no result was proven before the call timed out or was aborted"),
-  );
 }

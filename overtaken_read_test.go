@@ -38,37 +38,26 @@ func repeatCall(t *testing.T, call func() error) (stop func()) {
 	return func() { cancel(); loop.Wait() }
 }
 
-func TestFasterCallsDoNotStarveAReadOfTheirSession(t *testing.T) {
-	for _, kind := range []string{"read", "write"} {
-		t.Run(kind, func(t *testing.T) {
-			simulate(t, func(t *testing.T, cluster *fakeCluster) {
-				session := cluster.openSession(proofjoin.Options{})
-				cluster.delayQueries(func() time.Duration { return time.Second })
-				defer repeatCall(t, func() (err error) {
-					if kind == "read" {
-						_, err = session.FetchSchema(t.Context())
-					} else {
-						_, err = session.Write(t.Context(), cluster.admin, putProfile("bob", "Bob"))
-					}
-					return err
-				})()
-				var readers sync.WaitGroup
-				defer readers.Wait()
-				for range 20 {
-					time.Sleep(170 * time.Millisecond)
-					readers.Go(func() {
-						start := time.Now()
-						if _, _, err := readName(t.Context(), session); err != nil || time.Since(start) > 3*time.Second {
-							t.Errorf("error is %v after %v of simulated time, expected none within 3s", err, time.Since(start))
-						}
-					})
-				}
-			})
+func TestOvertakenReadIsRepeatedAsADelta(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Ada"))
+		session := cluster.openSession(proofjoin.Options{})
+		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+			body, err := cluster.serve(request)
+			if decoded := decode[api.QueryRequest](t, request.body); len(decoded.Template) == 0 || !decoded.Held.IsEmpty() {
+				return body, err
+			}
+			return body, cmp.Or(err, sleep(request.ctx, time.Second))
 		})
-	}
+		defer repeatCall(t, func() error {
+			_, err := session.Write(t.Context(), cluster.admin, putProfile("bob", "Bob"))
+			return err
+		})()
+		requireName(t, session, "Ada")
+	})
 }
 
-func TestStalledRetryFailsNoOtherCallOfItsSession(t *testing.T) {
+func TestStalledRetryDelaysNoOtherCallOfItsSession(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{})
 		var delay atomic.Int64
@@ -76,9 +65,9 @@ func TestStalledRetryFailsNoOtherCallOfItsSession(t *testing.T) {
 		time.AfterFunc(100*time.Millisecond, func() { delay.Store(int64(time.Hour)) })
 		cluster.delayQueries(func() time.Duration { return time.Duration(delay.Load()) })
 		defer repeatCall(t, func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 			defer cancel()
-			_, err := session.FetchSchema(ctx)
+			_, err := session.FetchSchema(t.Context())
 			return cmp.Or(err, ctx.Err())
 		})()
 		requireReadError(t, session, proofjoin.ErrStaleRoot)
@@ -88,14 +77,15 @@ func TestStalledRetryFailsNoOtherCallOfItsSession(t *testing.T) {
 func TestReadShowsAWriteThatWasResolvedWithoutAReceipt(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{})
-		serveOld := cluster.serveAt(requireName(t, session, "").Height)
+		oldHeight := requireName(t, session, "").Height
+		serveOld := cluster.serveAt(oldHeight)
 		_, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
 		requireSuccess(t, err)
 		for len(session.ListUnresolved()) > 0 {
 			time.Sleep(time.Millisecond)
 		}
 		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
-			if decode[api.QueryRequest](t, request.body).Root.MinHeight <= session.Height() {
+			if decode[api.QueryRequest](t, request.body).Root.MinHeight <= oldHeight {
 				return serveOld(request)
 			}
 			return cluster.serve(request)
@@ -104,7 +94,7 @@ func TestReadShowsAWriteThatWasResolvedWithoutAReceipt(t *testing.T) {
 	})
 }
 
-func TestAnswersThatWaitForARetryLeaveItARequestSlot(t *testing.T) {
+func TestBurstOfOvertakingReadsFinishes(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{Endpoints: []string{"http://r0"}, MaxInFlight: 4})
 		requireName(t, session, "")
@@ -131,13 +121,12 @@ func TestAnswersThatWaitForARetryLeaveItARequestSlot(t *testing.T) {
 	})
 }
 
-// One download ages in transit and another is overtaken, which leaves no time for one that is both fresh and protected.
-// Like a change page, which has no delta, each retry here takes as long as the first download.
-func TestKnownIssueFasterCallsStarveAReadThatAlsoAgesInTransit(t *testing.T) {
+// Each retry here takes as long as the first response, as that of a change page or on a long round trip does.
+func TestKnownIssueFasterCallsStarveAReadWhoseRetryIsSlow(t *testing.T) {
 	for name, sharesSession := range map[string]bool{"two sessions": false, "one session": true} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, cluster *fakeCluster) {
-				client, err := proofjoin.NewClient(cluster.manifest.Marshal(), proofjoin.Options{Transport: slowResponses{cluster, 3 * time.Second}})
+				client, err := proofjoin.NewClient(cluster.manifest.Marshal(), proofjoin.Options{Transport: slowResponses{cluster, time.Second}})
 				requireSuccess(t, err)
 				defer client.Close()
 				reader, writer := client.NewSession(), client.NewSession()
