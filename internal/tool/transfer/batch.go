@@ -43,6 +43,16 @@ func (r record) getDeletedAccount() schema.Value {
 	return r.collection.ReadValue(r.collection.PrimaryKey[0], r.Key, r.Body)
 }
 
+// isReplaceable is false for a takedown and for the deletion of an account, which a later line cannot undo.
+func (r record) isReplaceable() bool {
+	return r.Collection != schema.TombstonesName && r.getDeletedAccount() == nil
+}
+
+// hasOwnerInKey reports whether every version of the document has the same owner.
+func (r record) hasOwnerInKey() bool {
+	return slices.Contains(r.collection.PrimaryKey, r.collection.OwnerField)
+}
+
 // batch is one atomic write: the documents of a range of lines.
 type batch struct {
 	lines   LineRange
@@ -134,7 +144,7 @@ func (b *batch) split(count int) (first, second *batch) {
 func (b *batch) findReplacedLines() *replacedLines {
 	found, laterIDs, deletedAccounts := newReplacedLines(), map[string]bool{}, map[string]bool{}
 	for _, source := range slices.Backward(b.records) {
-		if laterIDs[source.getID()] {
+		if laterIDs[source.getID()] && source.isReplaceable() {
 			found.byKey.addLine(source.lineNumber)
 		} else if owner := source.getOwner(); owner != nil && deletedAccounts[string(owner)] {
 			found.byOwner.addLine(source.lineNumber)
@@ -154,8 +164,7 @@ func (b *batch) removeReplacedRecords(lines *replacedLines, deletedOwner schema.
 	for _, source := range b.records {
 		collection, isOwnerDeleted := source.collection, lines.byOwner.hasLine(source.lineNumber) && !source.isDelete
 		// The stored version may have another owner, unless the key names it.
-		hasNoOtherOwner := slices.Contains(collection.PrimaryKey, collection.OwnerField)
-		if lines.byKey.hasLine(source.lineNumber) || isOwnerDeleted && hasNoOtherOwner {
+		if lines.byKey.hasLine(source.lineNumber) || isOwnerDeleted && source.hasOwnerInKey() {
 			final.replacedCount, isChanged = final.replacedCount+1, true
 			final.omitted = append(final.omitted, source)
 			continue

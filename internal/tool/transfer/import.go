@@ -26,6 +26,8 @@ const (
 // LineRange is the lines from First to Last of the input, inclusive.
 type LineRange struct{ First, Last int }
 
+func (r LineRange) hasLine(number int) bool { return r.First <= number && number <= r.Last }
+
 // Report says what an import wrote, also if it failed.
 type Report struct {
 	// DocumentCount counts the documents that this run wrote, by Written.
@@ -68,6 +70,8 @@ type Importer struct {
 	writtenLineCount, minPosition int
 	// omittedLineByID indexes the lines of Progress.OmittedLines that this run has read.
 	omittedLineByID map[string]int
+	// omittedLinesByOwner holds the omitted lines that need only the deletion of their owner.
+	omittedLinesByOwner map[string][]omittedLine
 	// replacedLines is nil until a rejection needs it.
 	replacedLines *replacedLines
 	window        []*batch
@@ -153,6 +157,7 @@ func (i *Importer) recordWrittenBatch(written *batch) {
 	i.report.DocumentCount += len(written.records) + written.replacedCount
 	if written.lines.First > i.writtenLineCount+1 {
 		i.Progress.addLaterDocuments(written.records)
+		i.updateOmittedLinesAfterFailure(written)
 		return
 	}
 	i.updateOmittedLines(written)
@@ -165,6 +170,7 @@ func (i *Importer) recordWrittenBatch(written *batch) {
 	if i.Progress.Position.LineCount >= i.Progress.Acknowledged.LineCount {
 		i.Progress.Acknowledged, i.Progress.OmittedLines = Position{}, nil
 		clear(i.omittedLineByID)
+		clear(i.omittedLinesByOwner)
 	}
 }
 

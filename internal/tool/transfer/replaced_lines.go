@@ -9,7 +9,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state/extsort"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
@@ -86,8 +85,7 @@ func sortTargets(ctx context.Context, reader *jsonl.Reader, sorter *extsort.Sort
 		next, err := readBatch(reader, 0)
 		isReadable = err == nil
 		for _, source := range next.records {
-			// A later line cannot undo a takedown or the deletion of an account, so it does not replace those.
-			if source.Collection != schema.TombstonesName && source.getDeletedAccount() == nil {
+			if source.isReplaceable() {
 				addRoles(source.getID(), source.lineNumber, replacingRole|replaceableRole)
 			}
 			if owner := source.getOwner(); owner != nil {
