@@ -15,3 +15,10 @@ func TestJSONValueUsesTheMarshalerOfItsPointer(t *testing.T) {
 		}
 	}
 }
+
+// encoding/json cannot take the address of a map's value. This test fails once the number is kept or refused.
+func TestKnownIssueMapValueLosesItsPointerMarshaler(t *testing.T) {
+	if value, err := schema.JSON.Encode(map[string]big.Int{"a": *big.NewInt(7)}); err != nil || string(value) != `{"a":{}}` {
+		t.Errorf("value is %q with error %v, expected the known issue", value, err)
+	}
+}
