@@ -64,15 +64,17 @@ sleep by the length of that sleep, to within 1 s. `TestKnownIssueSleepAndStepOfE
 
 ## The fault check
 
-It allowed a client with a wrong clock 2 s beyond its bound while a leader dated blocks late. That allowance is gone. The check now measures each
-age from the time at which any client first saw that height, which is stricter than the next height that it used before. It also measures by
-the timestamp, and there takes 2 s off only for a root that was first seen during such a lie, because that timestamp is false: the second bound
-rightly accepts a new root that is dated 1.5 s late.
+It allowed a client with a wrong clock 2 s beyond its bound while a leader dated blocks late, and measured all other clients by the false timestamp.
+Both were wrong. The allowance hid the bug above. The false timestamp makes a new root look 1.5 s old, and no client can meet that measure and
+also work with a clock that is 1.5 s fast, because both see the same bytes.
 
-That is a loosening for clients with a right clock, which had no allowance on the timestamp. The SDK leaves no room to narrow it. A right clock under a
-leader that is 1.5 s late sees the same bytes as a clock that is 1.5 s fast under an honest one, so it accepts the nonce's block for the whole bound:
-the real age is within the bound, and the age by timestamp is 1.5 s beyond it. For such a root the check can miss an excess of at most 2 s, and
-no more than the time between the root's creation and its first sight.
+The first replacement took 2 s off the age by timestamp for every client during such a lie. That was a loosening for clients with a right clock: it
+could miss an excess as long as the time between a root's proposal and its first sight.
+
+Now there is no allowance. The lying leader, which exists only in the test build, logs the true time of each proposal, and the check measures every
+client from that time. A block without such a record is measured from its timestamp, so a lost record can only fail a run. The check also measures from
+when any client first saw the height, which is stricter than the next height that it used before. In one run of four `lie-time` kinds, the leaders logged 156
+proposals, and all 11,488 answers passed.
 
 ## Tests
 

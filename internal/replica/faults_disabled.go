@@ -27,6 +27,6 @@ func (*faultInjector) delayExecution(context.Context, *state.Block) {}
 
 func (*faultInjector) alterBlock(*state.Block) {}
 
-func (*faultInjector) alterTimestamp(timestamp int64) int64 { return timestamp }
+func (*faultInjector) alterTimestamp(timestamp, _ int64) int64 { return timestamp }
 
 func (*faultInjector) wrapSend(send func(...relay.Message)) func(...relay.Message) { return send }

@@ -5,6 +5,7 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -76,13 +77,15 @@ func (f *faultInjector) alterBlock(block *state.Block) {
 	block.Rules = state.RulesVersion(f.faults.Load().RulesVersion)
 }
 
-func (f *faultInjector) alterTimestamp(timestamp int64) int64 {
+func (f *faultInjector) alterTimestamp(timestamp, minTimestamp int64) int64 {
 	clock := f.faults.Load().FalseBlockTime
 	if clock == nil {
 		return timestamp
 	}
 	elapsed := time.UnixMicro(timestamp).Sub(clock.Start)
-	return clock.Start.Add(clock.Offset + time.Duration(clock.Rate*float64(elapsed))).UnixMicro()
+	falseTimestamp := clock.Start.Add(clock.Offset + time.Duration(clock.Rate*float64(elapsed))).UnixMicro()
+	fmt.Fprintf(os.Stderr, config.FalseTimestampFormat, max(falseTimestamp, minTimestamp), timestamp)
+	return falseTimestamp
 }
 
 // wrapSend applies ClaimsCommit. It also cuts each block that goes to a deceived peer down to its command

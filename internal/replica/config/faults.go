@@ -36,6 +36,10 @@ type Faults struct {
 	StepCost time.Duration `json:"step_cost"`
 }
 
+// FalseTimestampFormat is the line that a replica with a FalseBlockTime logs for each block that it proposes:
+// the block's timestamp, and the true time, in Unix microseconds.
+const FalseTimestampFormat = "false timestamp %d proposed at %d\n"
+
 // FalseBlockTime is a clock that shows Start plus Offset at the true time Start, and advances by Rate
 // seconds in each true second.
 type FalseBlockTime struct {

@@ -46,8 +46,9 @@ type CoreConfig struct {
 	// equal on all replicas.
 	BlockInterval time.Duration
 	// AlterTimestamp, if not nil, replaces the timestamp of each block that this
-	// replica proposes. Only tests set it, to get a dishonest leader.
-	AlterTimestamp func(timestamp int64) int64
+	// replica proposes. A result below minTimestamp counts as that. Only tests
+	// set it, to get a dishonest leader.
+	AlterTimestamp func(timestamp, minTimestamp int64) int64
 	// ListFastPeers, if not nil, is the method of the relay. A replica that lags fetches from those peers.
 	ListFastPeers func() []uint32
 	// ListSources, if not nil, returns all peers whose entries this replica accepts, also those that its log does not know yet.

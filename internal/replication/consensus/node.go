@@ -60,7 +60,7 @@ type Config struct {
 	// Now is the wall clock. It defaults to time.Now.
 	Now func() time.Time
 	// AlterTimestamp is CoreConfig.AlterTimestamp.
-	AlterTimestamp func(timestamp int64) int64
+	AlterTimestamp func(timestamp, minTimestamp int64) int64
 	// ListFastPeers and ListSources are those of CoreConfig.
 	ListFastPeers, ListSources func() []uint32
 	// FileSystem defaults to the operating system's.

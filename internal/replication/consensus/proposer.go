@@ -94,9 +94,6 @@ func (c *Core) tickLeader() {
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
-	if c.config.AlterTimestamp != nil {
-		block.timestamp = c.config.AlterTimestamp(block.timestamp)
-	}
 	targetBytes := min(p.window.GetBlockLimit(c.now.Monotonic, interval), MaxPayloadBytes)
 	if c.config.GetMaxBlockBytes != nil {
 		targetBytes = min(targetBytes, c.config.GetMaxBlockBytes())
@@ -108,7 +105,11 @@ func (c *Core) proposeBlock(interval time.Duration) {
 		return
 	}
 	if len(block.payload) > 0 || targetBytes == 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
-		p.lastBlock, p.lastTimestamp = c.now.Monotonic, max(block.timestamp, max(p.lastTimestamp, c.position.Timestamp)+1)
+		minTimestamp := max(p.lastTimestamp, c.position.Timestamp) + 1
+		if c.config.AlterTimestamp != nil {
+			block.timestamp = c.config.AlterTimestamp(block.timestamp, minTimestamp)
+		}
+		p.lastBlock, p.lastTimestamp = c.now.Monotonic, max(block.timestamp, minTimestamp)
 		writeBytes := len(block.payload)
 		if targetBytes == 0 {
 			writeBytes = 0 // The payload has only items that cost no execution.

@@ -95,14 +95,15 @@ func addInvalidResponse(h *History, endpoint string, height int) {
 	h.InvalidResponses = []InvalidResponse{{Time: getBlockTime(height), Endpoint: endpoint}}
 }
 
-// addLateRead adds a fault from height 100 to 200, and a read that returns the answer of height 110 at laterHeight.
-// The timestamps of the reads at heights up to 110 are late by lag, and so differ from those of the receipts.
-func addLateRead(h *History, laterHeight int, lag time.Duration, isBlockTimeLate bool) {
-	h.Faults = []Fault{{Start: getBlockTime(100), End: getBlockTime(200), IsBlockTimeLate: isBlockTimeLate}}
+// addLateRead adds a read that returns the answer of height 110 at laterHeight. The timestamps of the reads at heights
+// up to 110 are late by lag, and so differ from those of the receipts. The leader took recordedLag off that of height 110.
+func addLateRead(h *History, laterHeight int, lag, recordedLag time.Duration) {
 	for index := range 110 {
 		h.Reads[index].BlockTime = h.Reads[index].BlockTime.Add(-lag)
 	}
-	repeatRead(h, 110, laterHeight)
+	if blockTime := repeatRead(h, 110, laterHeight).BlockTime; recordedLag != 0 {
+		h.FalseTimestamps = []FalseTimestamp{{BlockTime: blockTime, Proposed: blockTime.Add(recordedLag)}}
+	}
 }
 
 // postponeChange moves the change of height to the next page.
@@ -150,10 +151,10 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"write visible after 2.9 s", nil, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 129) }},
 		{"write visible after 3 s", []Rule{RuleVisibility}, func(h *History) { h.Reads = slices.Delete(h.Reads, 100, 130) }},
 		{"write never visible", []Rule{RuleVisibility}, func(h *History) { h.Reads = h.Reads[:blockCount-1] }},
-		{"5.1 s under late block times", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 161, 0, true) }},
-		{"4.9 s, dated 1.5 s late by a lying leader", []Rule{RuleOneHistory}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, true) }},
-		{"4.9 s, dated 2.5 s late by a lying leader", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 2500*time.Millisecond, true) }},
-		{"4.9 s, dated 1.5 s late without a lie", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, false) }},
+		{"5.1 s since the first sight, whatever the leader records", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 161, 0, time.Second) }},
+		{"4.9 s, dated 1.5 s late by a lying leader", []Rule{RuleOneHistory}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, 1500*time.Millisecond) }},
+		{"5.1 s, dated 1.3 s late and first seen after 0.2 s", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, 1300*time.Millisecond) }},
+		{"4.9 s, dated 1.5 s late without a lie", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, 0) }},
 		{"memory is twice its setting", nil, func(h *History) { h.Faults = []Fault{{PeakMemory: 200, MemorySetting: 100}} }},
 		{"memory is over twice its setting", []Rule{RuleMemory}, func(h *History) { h.Faults = []Fault{{PeakMemory: 201, MemorySetting: 100}} }},
 		{"answer omits a post", []Rule{RuleAnswer}, func(h *History) { h.Reads[99].Digest = h.Reads[98].Digest }},

@@ -27,6 +27,7 @@ type Event struct {
 	ChangePage      *ChangePage      `json:"change_page,omitempty"`
 	AccountDeletion *AccountDeletion `json:"account_deletion,omitempty"`
 	IndexRead       *IndexRead       `json:"index_read,omitempty"`
+	FalseTimestamp  *FalseTimestamp  `json:"false_timestamp,omitempty"`
 }
 
 // Recorder writes a history file. It is safe for concurrent use.
@@ -120,6 +121,8 @@ func (h *History) addEvent(event Event) {
 		h.AccountDeletions = append(h.AccountDeletions, *event.AccountDeletion)
 	case event.IndexRead != nil:
 		h.IndexReads = append(h.IndexReads, *event.IndexRead)
+	case event.FalseTimestamp != nil:
+		h.FalseTimestamps = append(h.FalseTimestamps, *event.FalseTimestamp)
 	case event.Audit != nil:
 		h.Audit = event.Audit
 	}

@@ -36,6 +36,7 @@ type History struct {
 	ChangePages      []ChangePage
 	AccountDeletions []AccountDeletion
 	IndexReads       []IndexRead
+	FalseTimestamps  []FalseTimestamp
 	// Audit is nil if the run ended early.
 	Audit *Audit
 }
@@ -118,8 +119,6 @@ type Fault struct {
 	Isolated []int `json:"isolated,omitempty"`
 	// IsOverCapacity means that the replicas could not execute all writes that the clients offered.
 	IsOverCapacity bool `json:"over_capacity,omitempty"`
-	// IsBlockTimeLate means that the leader dated its blocks before its clock's time.
-	IsBlockTimeLate bool `json:"late_block_time,omitempty"`
 	// LyingEndpoint is the endpoint that altered responses, and AlteredCount their number.
 	LyingEndpoint string `json:"lying_endpoint,omitempty"`
 	AlteredCount  int    `json:"altered_count,omitempty"`
@@ -129,6 +128,12 @@ type Fault struct {
 	MemorySetting int64 `json:"memory_setting,omitempty"`
 	// Overload is set if the fault was an overload.
 	Overload *Overload `json:"overload,omitempty"`
+}
+
+// FalseTimestamp is the timestamp that a lying leader gave a block, and the true time of that proposal.
+type FalseTimestamp struct {
+	BlockTime Time `json:"block_time"`
+	Proposed  Time `json:"proposed"`
 }
 
 // InvalidResponse is a response that failed verification, whether or not a retry hid that from the call.

@@ -1,9 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 )
@@ -130,32 +130,26 @@ func (c *checker) checkDurability() {
 	c.report.AuditedCount = len(isWritten)
 }
 
-// checkFreshness measures each answer's age in two ways: by its root's timestamp, and, in case that
-// is false, by the time since any client first saw that height or a greater one.
+// checkFreshness measures each answer's age from its block's proposal, or from when any client first saw that
+// height or a greater one, if that is earlier. The time of a proposal is its timestamp, unless that is recorded as false.
 func (c *checker) checkFreshness() {
+	// A timestamp repeats only if its earlier blocks were not committed.
+	proposalTimes := map[Time]Time{}
+	for _, stamp := range c.FalseTimestamps {
+		proposalTimes[stamp.BlockTime] = max(proposalTimes[stamp.BlockTime], stamp.Proposed)
+	}
 	for _, read := range c.answers {
 		age := read.End.Sub(read.BlockTime)
 		if age < -maxTimestampLead {
 			c.addViolation(RuleFreshness, read.Start, read.End, "client %s accepted height %d, which is dated %v in the future", read.Client, read.Height, -age)
 		}
 		firstSeen := c.seen.findFirstAtHeight(read.Height).End
-		age = max(age-c.getTimestampLag(firstSeen), read.End.Sub(firstSeen))
+		age = read.End.Sub(min(cmp.Or(proposalTimes[read.BlockTime], read.BlockTime), firstSeen))
 		if age > read.MaxAge+deliveryAllowance {
 			c.addViolation(RuleFreshness, read.Start, read.End, "client %s accepted height %d at age %v, expected at most %v", read.Client, read.Height, age, read.MaxAge)
 		}
 		c.report.RootAge.add(age)
 	}
-}
-
-// getTimestampLag returns maxTimestampLag for a root that was first seen while a leader dated blocks late, and
-// otherwise 0. Such a timestamp overstates the age. The time since the root was first seen has no allowance.
-func (c *checker) getTimestampLag(firstSeen Time) time.Duration {
-	if slices.ContainsFunc(c.Faults, func(fault Fault) bool {
-		return fault.IsBlockTimeLate && fault.Start <= firstSeen && firstSeen <= fault.End
-	}) {
-		return maxTimestampLag
-	}
-	return 0
 }
 
 // checkSessionHeights requires that an answer is not below any answer or receipt that its session

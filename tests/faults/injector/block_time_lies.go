@@ -7,6 +7,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/tests/faults/history"
 )
 
 func getBlockTimeLies() map[string]injectFunc {
@@ -27,9 +28,16 @@ func stampFalseTime(clock config.FalseBlockTime, claimsCommit bool) injectFunc {
 		clock.Start = time.Now()
 		r.duration += proofjoin.DefaultMaxAge
 		r.fault.Detail, r.expectsErrors = fmt.Sprintf("leader %d", r.leader), true
-		r.fault.IsBlockTimeLate = clock.Offset <= 0
 		heal, err := setFaults(r, r.leader, config.Faults{FalseBlockTime: &clock, ClaimsCommit: claimsCommit})
 		stopClients := r.traffic.StartNewClients()
 		return func() error { return errors.Join(stopClients(), heal()) }, err
+	}
+}
+
+// recordFalseTimestamp records logLine if it has config.FalseTimestampFormat.
+func (b *testbed) recordFalseTimestamp(logLine string) {
+	var stamp history.FalseTimestamp
+	if _, err := fmt.Sscanf(logLine, config.FalseTimestampFormat, &stamp.BlockTime, &stamp.Proposed); err == nil {
+		b.recorder.Record(history.Event{FalseTimestamp: &stamp})
 	}
 }

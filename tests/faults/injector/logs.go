@@ -25,6 +25,7 @@ func (b *testbed) checkLog(replica int, expectsErrors bool) {
 		return
 	}
 	for line := range strings.Lines(string(content[b.checkedLogBytes[replica]:])) {
+		b.recordFalseTimestamp(line)
 		if strings.Contains(line, "panic") || strings.HasPrefix(line, "fatal error:") || !expectsErrors && strings.Contains(line, "level=ERROR") {
 			b.recorder.RecordFailure(fmt.Errorf("replica %d logged an error that no fault explains: %s", replica, strings.TrimSpace(line)))
 			break

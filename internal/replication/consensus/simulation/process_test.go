@@ -91,7 +91,7 @@ func (c *cluster) startProcess(m *machine) {
 		ListSources: func() []uint32 {
 			return slices.DeleteFunc(p.core.GetPosition().Membership.ListReplicas(consensus.RoleVoter), func(voter uint32) bool { return voter == m.index })
 		},
-		AlterTimestamp: func(timestamp int64) int64 { return timestamp + m.stampOffset.Microseconds() },
+		AlterTimestamp: func(timestamp, _ int64) int64 { return timestamp + m.stampOffset.Microseconds() },
 	}, p.log, p.readClocks())
 	if err != nil {
 		c.check(err)
