@@ -123,12 +123,12 @@ func (r *Replica) extendRoster(changes []membership.Change, transitions []*certi
 	r.peersMutex.Lock()
 	defer r.peersMutex.Unlock()
 	roster := *r.roster.Load()
-	if len(changes) <= len(roster.Changes) && len(transitions) <= len(roster.EpochCertificates) {
+	// The first release's `member add` saves the changes without Replaces.
+	sharedCount := min(len(changes), len(roster.Changes))
+	if slices.EqualFunc(changes, roster.Changes[:sharedCount], membership.Change.IsEqual) && len(transitions) <= len(roster.EpochCertificates) {
 		return false, nil
 	}
-	if len(changes) > len(roster.Changes) {
-		roster.Changes = changes
-	}
+	roster.Changes = slices.Concat(changes, roster.Changes[sharedCount:])
 	roster.AddTransitions(transitions)
 	if _, err := roster.ListMembers(); err != nil {
 		return false, err

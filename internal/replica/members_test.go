@@ -27,3 +27,18 @@ func TestPromotedPeerIsPendingUntilTheEpochEndIsCertified(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifiedChangesCorrectTheRoster(t *testing.T) {
+	genesis := membership.Configuration{Quorum: 2, Members: []membership.Member{{Index: 0, Role: membership.Voter}, {Index: 1, Role: membership.Voter}, {Index: 2, Role: membership.NonVoter}}}
+	promotion := membership.Change{Member: membership.Member{Index: 2, Role: membership.Voter}, Quorum: 2}
+	replacement := promotion
+	replacement.Replaces = new(uint32)
+	r := &Replica{directory: t.TempDir()}
+	r.roster.Store(&membership.Roster{Genesis: genesis, Changes: []membership.Change{promotion}})
+	for _, expectsSave := range []bool{true, false} {
+		isSaved, err := r.extendRoster([]membership.Change{replacement}, nil)
+		if changes := r.GetRoster().Changes; err != nil || isSaved != expectsSave || len(changes) != 1 || !changes[0].IsEqual(replacement) {
+			t.Fatalf("extendRoster returned %t, %v and left %+v, expected %t and the replacement", isSaved, err, changes, expectsSave)
+		}
+	}
+}
