@@ -13,6 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
@@ -151,7 +152,7 @@ func TestRestoreRefusesADamagedOrForeignBackup(t *testing.T) {
 	}
 	for expectedText, damaged := range map[string][]byte{
 		"not a proofjoin backup":       {},
-		"backup format version is 254": invertByte(len("proofjoin backup\n")),
+		"backup format version is 252": invertByte(len("proofjoin backup\n")),
 		"backup header":                invertByte(150),
 		"invalid state chunk":          invertByte(len(content) - 100),
 		"unexpected EOF":               content[:len(content)-1],
@@ -169,6 +170,20 @@ func TestRestoreRefusesADamagedOrForeignBackup(t *testing.T) {
 	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0)
+}
+
+// The releases accept only version 1, so they cannot restore a state whose trees they do not maintain.
+func TestBackupHasTheVersionOfTheRules(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(1)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	mustRunCommand(t, "backup", "--dir", f.Directory, backupPath)
+	content, err := os.ReadFile(backupPath)
+	requireNoError(t, err)
+	if version := content[len("proofjoin backup\n")]; state.RulesVersion(version) != state.CurrentRulesVersion {
+		t.Errorf("the backup has version %d, expected %d", version, state.CurrentRulesVersion)
+	}
 }
 
 func TestCheckFindsCorruption(t *testing.T) {

@@ -18,8 +18,10 @@ import (
 // A backup is backupMagic, the byte backupVersion, and then frames: the offer, and each chunk in
 // order. A frame is its length as 4 big-endian bytes, and its content.
 const (
-	backupMagic   = "proofjoin backup\n"
-	backupVersion = 1
+	backupMagic = "proofjoin backup\n"
+	// backupVersion increases with each rules version of the state, although the frames are the same. An earlier
+	// binary would restore trees that it does not maintain.
+	backupVersion = 3
 )
 
 // WriteBackup writes the backup of retained to output. It calls renew before each chunk.
@@ -90,8 +92,8 @@ func NewBackupReader(input io.Reader, genesis *checkpoint.Chain) (*BackupReader,
 	if _, err := io.ReadFull(input, prefix[:]); err != nil || string(prefix[:len(backupMagic)]) != backupMagic {
 		return nil, errors.Join(errors.New("the input is not a proofjoin backup"), err)
 	}
-	if version := prefix[len(backupMagic)]; version != backupVersion {
-		return nil, fmt.Errorf("backup format version is %d, but this binary reads version %d", version, backupVersion)
+	if version := prefix[len(backupMagic)]; version != 1 && version != backupVersion {
+		return nil, fmt.Errorf("backup format version is %d, but this binary reads versions 1 and %d", version, backupVersion)
 	}
 	encodedOffer, err := readFrame(input)
 	if err != nil {
