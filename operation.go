@@ -138,7 +138,7 @@ func DeleteAccount(owner string) Operation {
 // SetSchema starts a schema change, which docs/schema-changes.md describes; see also Session.WaitForSchemaChange.
 // It needs the role "admin", and must be the only operation of its write.
 func SetSchema(schemaJSON []byte) Operation {
-	return Operation{encoded: write.Operation{Kind: write.SetSchema, Body: schemaJSON}}
+	return Operation{encoded: write.Operation{Kind: write.SetSchema, Body: schemaJSON, CanRemovePrivateKeys: true}}
 }
 
 // NewEncodedOperation wraps an operation that is already in wire form. It is for this module's

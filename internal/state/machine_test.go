@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -354,7 +355,7 @@ func (f *fixture) newSetSchema(definition schema.Definition) write.Operation {
 	if err != nil {
 		f.Fatal(err)
 	}
-	return write.Operation{Kind: write.SetSchema, Body: text}
+	return write.Operation{Kind: write.SetSchema, Body: text, CanRemovePrivateKeys: cmp.Or(f.rules, state.RulesVersion3) >= state.RulesVersion3}
 }
 
 func TestSchemaChange(t *testing.T) {

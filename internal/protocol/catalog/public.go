@@ -37,6 +37,14 @@ func IsPublic(s *schema.Schema) bool {
 	return hasDefinition(s, definition)
 }
 
+// HasPrivateKeys reports whether s has write rules, deleter fields or a retention, of which its public schema has no trace.
+func HasPrivateKeys(s *schema.Schema) bool {
+	definition := s.CopyDefinition()
+	return definition.ChangeStream != schema.ChangeStreamDefinition{} || slices.ContainsFunc(definition.Collections, func(collection schema.CollectionDefinition) bool {
+		return len(collection.Write.DeleterFields) > 0 || len(collection.Write.Rules) > 0
+	})
+}
+
 // HasHiddenParts reports whether an entry of the collection with this name may have more parts than Public describes.
 func (c *Catalog) HasHiddenParts(collection string) bool {
 	return c.containsTask(func(task Task) bool {

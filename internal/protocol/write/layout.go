@@ -73,13 +73,13 @@ func readLayout(reader *codec.Reader) Layout {
 	return layout
 }
 
-func hasLayout(operation Operation) bool {
-	return operation.Kind.IsDocumentOperation() && len(operation.Layout) > 0
+func needsLayoutVersion(operation Operation) bool {
+	return operation.Kind.IsDocumentOperation() && len(operation.Layout) > 0 || operation.Kind == SetSchema && operation.CanRemovePrivateKeys
 }
 
 // GetVersion returns the first byte of the encoding of w.
 func (w *Write) GetVersion() byte {
-	if slices.ContainsFunc(w.Operations, hasLayout) {
+	if slices.ContainsFunc(w.Operations, needsLayoutVersion) {
 		return LayoutVersion
 	}
 	return Version

@@ -123,6 +123,8 @@ type Operation struct {
 	Account   *Account
 	// Layout is optional in a document operation, and unused in others.
 	Layout Layout
+	// CanRemovePrivateKeys marks a SetSchema from a client that can read the keys which the public schema omits.
+	CanRemovePrivateKeys bool
 }
 
 // ConditionKind is the kind of a Condition.

@@ -17,7 +17,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
-// The first byte of a signed write is LayoutVersion if an operation has a Layout, and otherwise Version.
+// The first byte of a signed write is LayoutVersion if an operation has a Layout or CanRemovePrivateKeys, and otherwise Version.
 const (
 	Version       = 1
 	LayoutVersion = 2
@@ -149,7 +149,7 @@ func readHeader(reader *codec.Reader, data []byte) *Signed {
 
 // readOperations reads what follows the header in data.
 func readOperations(reader *codec.Reader, data []byte, visit func(Operation)) {
-	isLayoutVersion, isLayoutFound := len(data) > 0 && data[0] == LayoutVersion, false
+	isLayoutVersion, isVersionNeeded := len(data) > 0 && data[0] == LayoutVersion, false
 	operationCount := reader.ReadCount("number of operations", MaxOperationCount)
 	if operationCount == 0 {
 		reader.Failf("number of operations is 0, expected at least 1")
@@ -161,11 +161,12 @@ func readOperations(reader *codec.Reader, data []byte, visit func(Operation)) {
 		}
 		if isLayoutVersion && operation.Kind.IsDocumentOperation() {
 			operation.Layout = readLayout(reader)
-			isLayoutFound = isLayoutFound || hasLayout(operation)
 		}
+		operation.CanRemovePrivateKeys = isLayoutVersion && operation.Kind == SetSchema
+		isVersionNeeded = isVersionNeeded || needsLayoutVersion(operation)
 		visit(operation)
 	}
-	if isLayoutVersion && !isLayoutFound {
+	if isLayoutVersion && !isVersionNeeded {
 		reader.Failf("version is %d, expected %d for a write without a layout", LayoutVersion, Version)
 	}
 }

@@ -72,7 +72,7 @@ const MAX_ROLE_BYTES = 64;
 export const MAX_ACCOUNT_BYTES = 128;
 
 export interface EncodedOperations {
-  /** The first byte of the write: 2 if an operation has a layout. */
+  /** The first byte of the write: 2 if an operation has a layout or is `set_schema`. */
   readonly version: 1 | 2;
   /** The number of operations, then each. */
   readonly bytes: Uint8Array;
@@ -113,7 +113,7 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
       targets.add(`/${operation.owner}`);
     }
   }
-  const version = operations.some((operation) => "collection" in operation) ? 2 : 1;
+  const version = operations.some((operation) => "collection" in operation || operation.kind === "set_schema") ? 2 : 1;
   return { version, bytes: writer.finish(), targets: [...targets] };
 }
 
