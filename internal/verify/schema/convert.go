@@ -174,6 +174,9 @@ func encodeJSON(input any) (Value, error) {
 	if err := encoder.Encode(pointer.Interface()); err != nil || buffer.String() == "null\n" {
 		return nil, err
 	}
+	if err := (marshalerChecker{}).checkValue(pointer); err != nil {
+		return nil, err
+	}
 	return bytes.TrimSpace(buffer.Bytes()), nil
 }
 
