@@ -205,12 +205,17 @@ func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
 	p.mutex.Unlock()
 	select {
 	case <-ctx.Done():
+	case <-current.done:
+	}
+	// If both are ready, the result takes precedence.
+	select {
+	case <-current.done:
+	default:
 		cause := ErrUnavailable
 		if failure := current.failure.Load(); failure != nil {
 			cause = classifyFailure(failure)
 		}
 		return Receipt{}, &UnknownOutcomeError{p.id, fmt.Errorf("%w (%w)", cause, ctx.Err())}
-	case <-current.done:
 	}
 	if errors.Is(current.err, ErrUnknownOutcome) {
 		p.mutex.Lock()

@@ -1,6 +1,7 @@
 package proofjoin_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -165,6 +166,23 @@ func TestForgedReceiptIsNotAccepted(t *testing.T) {
 		cluster.intercept(nil)
 		_, err = pending.Wait(t.Context())
 		requireSuccess(t, err)
+	})
+}
+
+func TestWaitWithAnExpiredContextReturnsAKnownReceipt(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		pending, err := cluster.openSession(proofjoin.Options{}).Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+		requireSuccess(t, err)
+		expected, err := pending.Wait(t.Context())
+		requireSuccess(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		// A select statement chooses among its ready cases at random.
+		for range 64 {
+			if receipt, err := pending.Wait(ctx); err != nil || receipt != expected {
+				t.Fatalf("receipt is %v with error %v, expected %v", receipt, err, expected)
+			}
+		}
 	})
 }
 
