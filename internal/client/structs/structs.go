@@ -2,7 +2,9 @@
 package structs
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -72,7 +74,7 @@ func appendMembers(members []member, structType reflect.Type, prefix []int) (_ [
 		m.name, m.isJoin, m.isZeroOmitted = name, option == "join", option == "omitzero"
 		switch {
 		case tag == "-":
-		case field.Anonymous && tag == "" && field.Type.Kind() == reflect.Struct:
+		case field.Anonymous && tag == "" && field.Type.Kind() == reflect.Struct && !isOpaqueValue(field.Type):
 			if members, err = appendMembers(members, field.Type, m.Index); err != nil {
 				return nil, err
 			}
@@ -80,23 +82,50 @@ func appendMembers(members []member, structType reflect.Type, prefix []int) (_ [
 			return nil, m.wrapError(structType, fmt.Errorf(`the tag's option is %q, expected "join" or "omitzero"`, option))
 		case field.IsExported():
 			members = append(members, m)
+		case tag != "":
+			return nil, m.wrapError(structType, errors.New("it has a proofjoin tag, expected an exported name"))
+		case field.Anonymous && field.Type.Kind() == reflect.Pointer && hasExportedField(field.Type.Elem()):
+			return nil, m.wrapError(structType, errors.New(`it is an embedded pointer, expected an embedded struct or the proofjoin tag "-"`))
 		}
 	}
 	return members, nil
+}
+
+func hasExportedField(goType reflect.Type) bool {
+	return goType.Kind() == reflect.Struct && slices.ContainsFunc(reflect.VisibleFields(goType), reflect.StructField.IsExported)
+}
+
+// isOpaqueValue reports whether structType is one value, as time.Time is, and not a group of fields.
+func isOpaqueValue(structType reflect.Type) bool {
+	return !hasExportedField(structType) && schema.HasMarshaler(reflect.PointerTo(structType))
+}
+
+// replaceNilArrays returns fields, or a copy in which the nil slice of each optional string array is absent.
+func replaceNilArrays(collection *schema.Collection, fields map[string]any) map[string]any {
+	for _, field := range collection.Fields {
+		if field.Type != schema.StringArray || !field.Optional {
+			continue
+		}
+		if value := reflect.ValueOf(fields[field.Name]); value.Kind() == reflect.Slice && value.IsNil() {
+			fields = maps.Clone(fields)
+			fields[field.Name] = nil
+		}
+	}
+	return fields
 }
 
 // GetFields returns the fields of document by name. document is nil, a map with string keys, a struct, or a
 // pointer to a struct.
 func GetFields(collection *schema.Collection, document any) (map[string]any, error) {
 	if fields, isMap := document.(map[string]any); isMap || document == nil {
-		return fields, nil
+		return replaceNilArrays(collection, fields), nil
 	}
 	value, fields := reflect.Indirect(reflect.ValueOf(document)), map[string]any{}
 	if value.Kind() == reflect.Map && value.Type().Key().Kind() == reflect.String {
 		for key, element := range value.Seq2() {
 			fields[key.String()] = element.Interface()
 		}
-		return fields, nil
+		return replaceNilArrays(collection, fields), nil
 	}
 	if value.Kind() != reflect.Struct {
 		return nil, fmt.Errorf("the document is %s, expected Fields, a struct or a pointer to one", schema.DescribeInput(document))

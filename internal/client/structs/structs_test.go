@@ -1,0 +1,63 @@
+package structs_test
+
+import (
+	"reflect"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/client/structs"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+func parseNotes(t *testing.T) *schema.Collection {
+	t.Helper()
+	parsed, err := schema.Parse([]byte(`{"version":1,"collections":[{"name":"notes","primary_key":["id"],"fields":[{"name":"id","type":"int"},
+		{"name":"title","type":"string","optional":true},{"name":"time","type":"timestamp","optional":true},
+		{"name":"tags","type":"string_array","optional":true},{"name":"authors","type":"string_array"}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	notes, err := parsed.FindCollection("notes")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return notes
+}
+
+func TestUnreachableStructFieldIsAnError(t *testing.T) {
+	type details struct{ Title string }
+	type tagged struct {
+		title string `proofjoin:"title"`
+	}
+	for _, document := range []any{struct{ *details }{&details{"a"}}, tagged{title: "a"}} {
+		if fields, err := structs.GetFields(parseNotes(t), document); err == nil {
+			t.Errorf("%T has the fields %v, expected an error", document, fields)
+		}
+	}
+}
+
+func TestEmbeddedTimeIsAFieldAndEmbeddedPrivateStateIsNot(t *testing.T) {
+	type cache struct{ size int }
+	document := &struct {
+		time.Time
+		sync.Mutex
+		*cache
+	}{Time: time.Unix(7, 0), cache: &cache{size: 1}}
+	if fields, err := structs.GetFields(parseNotes(t), document); err != nil || !reflect.DeepEqual(fields, map[string]any{"time": document.Time}) {
+		t.Errorf("fields are %v with error %v, expected only the time", fields, err)
+	}
+}
+
+func TestNilSliceInAMapIsAbsentIfItsFieldIsOptional(t *testing.T) {
+	shared := map[string]any{"tags": []string(nil), "authors": []string(nil)}
+	expected := map[string]any{"tags": nil, "authors": []string(nil)}
+	for _, document := range []any{shared, map[string][]string{"tags": nil, "authors": nil}} {
+		if fields, err := structs.GetFields(parseNotes(t), document); err != nil || !reflect.DeepEqual(fields, expected) {
+			t.Errorf("fields are %#v with error %v, expected %#v", fields, err, expected)
+		}
+	}
+	if shared["tags"] == nil {
+		t.Error("GetFields changed its argument")
+	}
+}
