@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // Operator compares a field with an operand in Builder.Where.
@@ -61,7 +62,8 @@ func (b Builder) Where(field string, operator Operator, operand any) Builder {
 	case SiblingField:
 		condition.Sibling, condition.Select = operand.Name, operand.Field
 	default:
-		condition.Value, b.err = simplifyLiteral(operand), cmp.Or(b.err, checkLiteral(field, operand))
+		condition.Value = simplifyLiteral(operand)
+		b.err = cmp.Or(b.err, checkLiteral(field, condition.Value))
 	}
 	b.template.Where = append(slices.Clip(b.template.Where), condition)
 	return b
@@ -86,15 +88,24 @@ func simplifyLiteral(literal any) any {
 		return value.Uint()
 	case value.CanFloat():
 		return value.Float()
-	case value.Kind() == reflect.Slice && value.Len() > 0 && value.Type().Elem() != reflect.TypeFor[byte]():
-		elements := query.ListValues(literal)
-		for index, element := range elements {
-			elements[index] = simplifyLiteral(element)
+	case isListLiteral(value.Type()) && value.Len() > 0:
+		elements := make([]any, value.Len())
+		for index := range elements {
+			elements[index] = simplifyLiteral(value.Index(index).Interface())
 		}
 		return elements
 	default:
 		return literal
 	}
+}
+
+// isListLiteral holds for slices and arrays, except an array or a byte slice with a marshaler, such as a UUID.
+func isListLiteral(literalType reflect.Type) bool {
+	isSlice := literalType.Kind() == reflect.Slice
+	if literalType.Kind() == reflect.Array || isSlice && literalType.Elem() == reflect.TypeFor[byte]() {
+		return !schema.HasMarshaler(reflect.PointerTo(literalType))
+	}
+	return isSlice
 }
 
 // checkLiteral refuses invalid UTF-8, which encoding/json would turn into another string.

@@ -129,3 +129,33 @@ func TestTimeLiteralKeepsTheSecondsOfItsZoneOffset(t *testing.T) {
 		t.Errorf("the queries for %v and %v differ, expected one query for one instant", instant, instant.UTC())
 	}
 }
+
+func TestArrayAndByteLiteralsAreLists(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Ada"))
+		session, profiles := cluster.openSession(proofjoin.Options{}), proofjoin.From("profiles")
+		result, err := session.Query(t.Context(), profiles.Where("owner", proofjoin.In, [...]prefixedOwner{"ada"}).Build())
+		if requireSuccess(t, err); !result.Page().At(0).Exists() {
+			t.Errorf("the array yields %v, expected the profile of ada", result.Decode())
+		}
+		_, err = session.Query(t.Context(), profiles.Where("owner", proofjoin.Equal, []byte("ada")).Build())
+		requireClass(t, err, proofjoin.ErrInvalidRequest)
+	})
+}
+
+func TestBindReplacesAParameterInItsCopyOnly(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Ada"), putProfile("bob", "Bob"))
+		first := proofjoin.From("profiles").Where("owner", proofjoin.Equal, proofjoin.Parameter("owner")).Build().Bind("owner", "ada")
+		last := first
+		for range 300 {
+			last = last.Bind("owner", "bob")
+		}
+		for expected, query := range map[string]proofjoin.Query{"Ada": first, "Bob": last} {
+			result, err := cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
+			if requireSuccess(t, err); result.Page().At(0).GetString("name") != expected {
+				t.Errorf("the query yields %v, expected the name %q", result.Decode(), expected)
+			}
+		}
+	})
+}
