@@ -18,6 +18,10 @@ component of a number is not UTF-8. It cannot recognize the others: the first re
 `[topic, due]` are the same bytes, with no height, and the state keeps no trace of a dropped index.
 `TestKnownIssueReplicaServesAnOldSDKsCursorUnderAnotherIndex` shows that.
 
+A later lead suspected that check on large negative numbers. It gives no wrong answer, but a false refusal: the component of a number below -2^48, such as -2^62,
+can be UTF-8, and the same bytes can be the string keys of another index. Serving them would bring the wrong pages back, so it stays.
+`TestKnownIssueReplicaRefusesAnOldSDKsCursorAtALargeNegativeNumber` shows it.
+
 **Cost.** Released SDKs refuse a new cursor with flag 8. The new SDKs refuse a saved cursor that lacks a flag which it needs. Both are invalid
 requests, after which the app starts at the first page.
 

@@ -79,3 +79,14 @@ func TestKnownIssueReplicaServesAnOldSDKsCursorUnderAnotherIndex(t *testing.T) {
 		t.Errorf("the replica refuses the cursor with %v; the known issue is fixed, so remove it and this test", err)
 	}
 }
+
+// The component of a number below -2^48 can be UTF-8, so the cursor is also a string key of an index without that column.
+func TestKnownIssueReplicaRefusesAnOldSDKsCursorAtALargeNegativeNumber(t *testing.T) {
+	f := newNotesFixture(t, `"fields":["topic","score"]`, "")
+	for score, isRefused := range map[int64]bool{-1: false, -1 << 48: false, 1 << 62: false, -1 << 62: true} {
+		position := schema.String.AppendComponent(schema.AppendInt(nil, score), schema.NewString("note-000001"))
+		if err := f.proveCursor(notesByTopic+`}`, query.NewCursor(position)); errors.Is(err, query.ErrInvalidQuery) != isRefused {
+			t.Errorf("the error for score %d is %v, expected a refusal: %t", score, err, isRefused)
+		}
+	}
+}
