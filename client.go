@@ -164,7 +164,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	client.time.TrustsWallClock, client.clockTask.skipsIntervalAfterSuccess = options.TrustWallClock, true
 	client.proofs = proofcache.New(options.ProofCacheBytes)
 	if followsMembers {
-		client.follower = &endpointFollower{}
+		client.follower = &endpointFollower{knownGenesis: map[string]bool{}}
 		client.postponeEndpointRefresh(signers.Epoch())
 	}
 	if options.ExpectedSchema != nil {

@@ -24,8 +24,9 @@ type endpointFollower struct {
 	// epoch and due, which is a reading of Clock.Elapsed, say when the next refresh starts.
 	epoch atomic.Uint64
 	due   atomic.Int64
-	// height is that of the last refresh. Only task uses it.
-	height uint64
+	// height is that of the last refresh. Only task uses it and knownGenesis.
+	height       uint64
+	knownGenesis map[string]bool
 }
 
 // refreshEndpointsIfDue starts a refresh in the background.
@@ -60,7 +61,7 @@ func (c *Client) refreshEndpoints(ctx context.Context) error {
 			if header.Height < request.Root.MinHeight {
 				return rejectResponse(ErrStaleRoot)
 			}
-			endpoints, memberCount, err := response.ListEndpoints(&proof, c.options.Endpoints, c.trust.GetSigners().Len())
+			endpoints, memberCount, err := response.ListEndpoints(&proof, c.options.Endpoints, f.knownGenesis, c.trust.GetSigners().Len())
 			if err != nil {
 				return rejectResponse(err)
 			}

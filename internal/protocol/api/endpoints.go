@@ -69,11 +69,17 @@ type membershipDocument struct {
 }
 
 // ListEndpoints returns configured with the membership changes in proof applied. If no element of
-// configured is a member's own endpoint, it names load balancers, and is returned as it is.
+// configured is a member's own endpoint, it names load balancers, and is returned as it is. knownGenesis accumulates the
+// elements of configured that any response has had in GenesisEndpoints, so that a false list cannot remove proven endpoints.
 //
 // A change names a replaced genesis member only by its index, so that endpoint stays. memberCount leaves those
 // out. configured may lack them already, so it is at least the number of proven members, and at least 2.
-func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string, voterCount int) (_ []string, memberCount int, _ error) {
+func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string, knownGenesis map[string]bool, voterCount int) (_ []string, memberCount int, _ error) {
+	for _, endpoint := range r.GenesisEndpoints {
+		if slices.Contains(configured, string(endpoint)) {
+			knownGenesis[string(endpoint)] = true
+		}
+	}
 	entries, err := proof.Lookup(nil, MembershipTree, [][]byte{[]byte(MembershipKey)}, trie.AllParts)
 	if err != nil || entries[0].Key == nil {
 		return configured, len(configured), err
@@ -82,7 +88,7 @@ func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string
 	if err := json.Unmarshal(entries[0].GetPart(0), &document); err != nil {
 		return nil, 0, fmt.Errorf("%w: membership document: %w", ErrUnknownVersion, err)
 	}
-	namesMember := slices.ContainsFunc(r.GenesisEndpoints, func(endpoint []byte) bool { return slices.Contains(configured, string(endpoint)) })
+	namesMember := len(knownGenesis) > 0
 	endpoints, endpointsByIndex := slices.Clone(configured), map[uint32]string{}
 	isNonVoter, replacedGenesisCount := map[uint32]bool{}, 0
 	removeMember := func(index uint32) {

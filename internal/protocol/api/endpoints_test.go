@@ -51,7 +51,7 @@ func TestEndpointsFollowOnlyProvenChanges(t *testing.T) {
 		if test.changes != nil {
 			reader.document = `{"version":1,"changes":[` + strings.Join(test.changes, ",") + `]}`
 		}
-		if actual, _, err := response.ListEndpoints(reader, strings.Fields(test.configured), 2); err != nil || !slices.Equal(actual, strings.Fields(test.expected)) {
+		if actual, _, err := response.ListEndpoints(reader, strings.Fields(test.configured), map[string]bool{}, 2); err != nil || !slices.Equal(actual, strings.Fields(test.expected)) {
 			t.Errorf("%q after %v is %q with error %v, expected %q", test.configured, test.changes, actual, err, test.expected)
 		}
 	}
@@ -75,8 +75,18 @@ func TestMemberCountLeavesOutReplacedGenesisMembers(t *testing.T) {
 		{"balancer1 balancer2 balancer3", eForA, 1, 3},
 	} {
 		reader := documentReader{document: `{"changes":[` + test.changes + `]}`}
-		if _, actual, err := response.ListEndpoints(reader, strings.Fields(test.configured), test.voterCount); err != nil || actual != test.expected {
+		if _, actual, err := response.ListEndpoints(reader, strings.Fields(test.configured), map[string]bool{}, test.voterCount); err != nil || actual != test.expected {
 			t.Errorf("%+v: the member count is %d with error %v", test, actual, err)
+		}
+	}
+}
+
+func TestFalseGenesisListDoesNotRemoveProvenEndpoints(t *testing.T) {
+	reader := documentReader{document: `{"changes":[{"member":{"index":1,"role":"voter","endpoint":"b"},"replaces":0}]}`}
+	knownGenesis := map[string]bool{}
+	for index, response := range []api.EndpointsResponse{{GenesisEndpoints: [][]byte{[]byte("a")}}, {}} {
+		if actual, _, err := response.ListEndpoints(reader, []string{"a"}, knownGenesis, 1); err != nil || !slices.Equal(actual, []string{"a", "b"}) {
+			t.Errorf("response %d gives %q with error %v, expected a and b", index, actual, err)
 		}
 	}
 }

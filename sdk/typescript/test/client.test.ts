@@ -11,7 +11,7 @@ import { gzipSync } from "node:zlib";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { Connection } from "../src/client/connection.js";
 import { Deadline } from "../src/client/deadline.js";
-import { applyChanges } from "../src/client/endpoints.js";
+import { applyChanges, EndpointFollower } from "../src/client/endpoints.js";
 import { AgedRootError, EndpointPool } from "../src/client/failover.js";
 import { TimeEstimator } from "../src/verifier/freshness.js";
 import { createCryptoProvider } from "../src/crypto.js";
@@ -167,6 +167,32 @@ function createMockPool(behaviors: Behavior[], requestBytes = 0) {
   };
   return { pool, call };
 }
+
+test("a false list of the first members does not remove proven endpoints", async () => {
+  const [first, added] = ["http://0.invalid", "http://1.invalid"];
+  const data = Buffer.from(JSON.stringify({ changes: [{ member: { index: 1, role: "voter", endpoint: added }, replaces: 0 }] }));
+  const proof = { getTree: () => ({ lookup: () => ({ parts: [{ data }] }) }) };
+  let refresh: Promise<void> | undefined;
+  const services = {
+    options: { endpointOrder: "listed" },
+    trust: { signers: { epoch: 0, voters: [""] } },
+    clock: { getMonotonicTime: () => 0 },
+    createTask: () => ({ start: (run: (deadline: Deadline) => Promise<void>) => (refresh = run(new Deadline(undefined, undefined))) }),
+    verifyResponse: () => Promise.resolve({ header: { height: 1, epoch: 0 }, proof }),
+  };
+  const bodies = [Uint8Array.of(1, 1, first.length, ...Buffer.from(first)), Uint8Array.of(1, 0)];
+  const { pool } = createMockPool([() => Promise.resolve(new Response(bodies.shift()))]);
+  const follower = new EndpointFollower(services as unknown as Connection, [first], [pool]);
+  for (const epoch of [1, 2]) {
+    services.trust.signers.epoch = epoch;
+    follower.refreshIfDue();
+    await refresh;
+    assert.deepEqual(
+      pool.endpoints.map(({ url }) => url),
+      [first, added],
+    );
+  }
+});
 
 test("a refusal is final from a majority of the members, whether or not cluster.json has the replaced ones", async () => {
   const createUrl = (index: number) => `http://${index}.invalid`;

@@ -199,6 +199,65 @@ test("an overtaken read is repeated as a delta, and no answer is below an earlie
   await Promise.all([slowRead, repeatCall(() => readProfile("nobody")), repeatCall(writeProfile)]);
 });
 
+test("answers that wait for one nonce exchange are delivered in the order of their heights", async () => {
+  let releaseExchange = () => {};
+  const release = new Promise<void>((resolve) => (releaseExchange = resolve));
+  let responseCount = 0;
+  const delayExchange: Fetch = async (url, init) => {
+    if (!url.includes("/v1/query")) await release;
+    const response = await fetch(url, init);
+    responseCount++;
+    return response;
+  };
+  const options = { endpoints: manifest.endpoints?.slice(0, 1) ?? [], maxAgeMs: 60_000, timeoutMs: 60_000, preferVerifiedRoot: false };
+  const session = openClient({ ...options, fetch: delayExchange }).createSession();
+  const heights: number[] = [];
+  const first = watchFeed(session, { topic: "ordered" })
+    .next()
+    .then(({ value }) => heights.push(value?.height ?? NaN));
+  while (responseCount === 0) await sleep(10);
+  await openClient(options)
+    .createSession()
+    .write(admin, [putProfile("ordered", "Ordered", "")]);
+  responseCount = 0;
+  const second = session.query(selectProfile("ordered")).then(({ height }) => heights.push(height));
+  while (responseCount === 0) await sleep(10);
+  releaseExchange();
+  await Promise.all([first, second]);
+  assert.deepEqual(heights, [Math.min(...heights), Math.max(...heights)]);
+});
+
+test("a watch leaves a replica whose root does not advance, although that root is within the bound", async () => {
+  let frozen: { origin: string; body: ArrayBuffer } | undefined;
+  const freezeFirstReplica: Fetch = async (url, init) => {
+    const { origin, pathname } = new URL(url);
+    if (origin === frozen?.origin && pathname === "/v1/query") return new Response(frozen.body);
+    if (origin === frozen?.origin && pathname === "/v1/wait") return new Response(Uint8Array.of(1, 4, 0), { status: 503 });
+    const response = await fetch(url, init);
+    if (pathname === "/v1/query" && response.ok) frozen ??= { origin, body: await response.clone().arrayBuffer() };
+    return response;
+  };
+  const session = openClient({ fetch: freezeFirstReplica, maxAgeMs: HOUR_MS }).createSession();
+  const answers = session.watch(selectProfile("frozen"), { signal: AbortSignal.timeout(22_000) });
+  await answers.next();
+  await adminSession.write(admin, [putProfile("frozen", "Frozen", "")]);
+  assert.equal((await answers.next()).value?.page?.name, "Frozen");
+});
+
+test("BigInt.prototype.toJSON changes neither a saved session nor a literal", async (context) => {
+  const session = openClient().createSession();
+  await session.prepareWrite(admin, [putProfile("unsent", "Unsent", "")]);
+  const encodeBoth = () => [session.save(), from("posts").where("id", "eq", 9007199254740993n).build().encode().template];
+  const expected = encodeBoth();
+  context.after(() => Reflect.deleteProperty(BigInt.prototype, "toJSON"));
+  for (const convert of [String, Number]) {
+    Reflect.set(BigInt.prototype, "toJSON", function (this: bigint) {
+      return convert(this);
+    });
+    assert.deepEqual(encodeBoth(), expected);
+  }
+});
+
 test("a bound below two round trips is served, and one below a single round trip is named in the error", async () => {
   const session = openClient({ fetch: addRoundTrip(1000), maxAgeMs: 1950, timeoutMs: 120_000 }).createSession();
   for (let count = 0; count < 2; count++) await session.query(selectProfile("nobody"));
@@ -425,6 +484,27 @@ test("a stored field does not pass as a like of a feed, or as the flag of a join
     .exclude(from("profiles").where("owner", "eq", parent("owner")));
   const { page } = await adminSession.query(from("posts").where("id", "eq", "named0").join("fans", fans).build<Row>());
   assert.deepEqual([(page.fans as Row[]).length, page.fans_truncated], [1, undefined]);
+});
+
+test("a join that has the name of a field is not written to that field", async () => {
+  await addCollection("shadowed", { link: "int", total: "int", data: "json" });
+  const stored = { id: 0, link: 404, total: 7, data: { kept: true } };
+  const write = (kind: "put" | "update" | "delete", fields: Row) => adminSession.write(admin, [{ kind, collection: "shadowed", fields }]);
+  const byId = from("shadowed").where("id", "eq", 0);
+  const joins = {
+    link: from("shadowed").where("id", "eq", parent("link")),
+    total: from("likes").where("post", "eq", "missing").count(),
+    data: from("shadowed").where("id", "eq", parent("id")),
+  };
+  for (const name of ["link", "total", "data"] as const) {
+    await write("put", stored);
+    const { page: row } = await adminSession.query(byId.join(name, joins[name]).build<Row>());
+    for (const kind of ["put", "update"] as const)
+      await assert.rejects(write(kind, { ...row }), { code: "invalid_request", message: new RegExp(`shadowed.${name} .* join`) });
+    await write("put", { ...row, [name]: stored[name] });
+    assert.deepEqual((await adminSession.query(byId.build())).page, stored);
+    await write("delete", row);
+  }
 });
 
 test("a watch reports each stored json text, and each row can be written back", { timeout: 120_000 }, async () => {

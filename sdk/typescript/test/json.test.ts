@@ -86,3 +86,20 @@ test("a stored text is decoded and written back within the limits of Hermes", (c
   assert.deepEqual([JSON.stringify(decodeJson(deep)), decodeJson(long)], [deep, Infinity]);
   for (const text of [deep, long]) assert.equal(encodeJson(decodeJson(text), text), text);
 });
+
+test("a number that moves keeps its digits, and a new number does not take those of one that stays", () => {
+  const elements = '{"amount":1234.123456789012345678},0.100000000000000001,19.90,1e400';
+  const stored = `[${elements}]`;
+  const value = decodeJson(stored) as unknown[];
+  assert.equal(encodeJson([5, ...value], stored), `[5,${elements}]`);
+  assert.equal(encodeJson({ moved: value }, stored), `{"moved":${stored}}`);
+  assert.equal(encodeJson(value.slice(1, 3).reverse(), stored), "[19.90,0.100000000000000001]");
+  assert.equal(encodeJson([...value, 0.1, 1], stored), `[${elements},0.1,1]`);
+  assert.equal(encodeJson({ ratio: 0.5, count: 1 }, '{"ratio":1.0,"count":0}'), '{"ratio":0.5,"count":1}');
+});
+
+test("moving one of several numbers that round to the same double is an error", () => {
+  const stored = "[1.000000000000000001,1.000000000000000002]";
+  for (const value of [[5, 1, 1], [1]]) assert.throws(() => encodeJson(value, stored), /round to 1/);
+  assert.equal(encodeJson([1, 2, 3], stored), "[1.000000000000000001,2,3]");
+});

@@ -68,6 +68,8 @@ export class EndpointFollower {
   private epoch: number;
   private dueTime: number;
   private height = 0;
+  /** The elements of `configured` that any response has listed as first members, so that a false list cannot remove proven endpoints. */
+  private knownGenesis: readonly string[] = [];
 
   constructor(
     private readonly connection: FollowerServices,
@@ -99,7 +101,13 @@ export class EndpointFollower {
           throw new ProofjoinError("stale_root", `the height is ${header.height}, expected at least ${minHeight}`);
         const entry = proof.getTree("$membership").lookup("m", ALL_PARTS);
         const { changes } = entry ? (JSON.parse(decodeUtf8(getPart(entry, 0))) as { changes: MembershipChange[] | null }) : {};
-        const { urls, memberCount } = applyChanges(this.configured, genesis, changes ?? [], connection.trust.signers.voters.length);
+        this.knownGenesis = this.configured.filter((url) => this.knownGenesis.includes(url) || genesis.includes(url));
+        const { urls, memberCount } = applyChanges(
+          this.configured,
+          this.knownGenesis,
+          changes ?? [],
+          connection.trust.signers.voters.length,
+        );
         const endpoints = resolveEndpoints(urls, connection.options.endpointOrder);
         // After a failure, the refresh stays due.
         this.epoch = header.epoch;

@@ -61,7 +61,8 @@ export interface ProvenAnswer<Page> {
 
 /** Accepts any root within `maxAgeMs` and at or above `session.height`, which it raises. */
 export interface FreshScope {
-  readonly session: { height: number };
+  /** `acceptedCount` counts the answers that the session has accepted. */
+  readonly session: { height: number; acceptedCount?: number };
   readonly maxAgeMs: number;
   readonly isLease?: boolean;
   /** Overrides `preferVerifiedRoot`, for a read that looks for changes. */
@@ -207,6 +208,7 @@ export class QueryReader {
     let acceptsCompact = page !== undefined;
     const prepare = () => {
       const base = nextBase;
+      const acceptedCount = isFresh ? scope.session.acceptedCount : undefined;
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = namesSchema ? (this.cached?.schema ?? this.expected) : undefined;
       // A request for the schema alone is there to learn something new, so it takes the newest root.
@@ -229,13 +231,13 @@ export class QueryReader {
         } catch (error) {
           if (hasErrorCode(error, "invalid_proof") || !(error instanceof ProofjoinError)) throw error;
           // A certified schema or certified data refuses the query, which counts only under an acceptable root.
-          await this.acceptHeader(scope, root, freshness, header, deadline);
+          await this.acceptHeader(scope, root, freshness, header, acceptedCount, deadline);
           throw new FinalError(error);
         }
         const verificationMs = performance.now() - startTime;
         if (page) this.proofs.add(page, proof);
         try {
-          await this.acceptHeader(scope, root, freshness, header, deadline);
+          await this.acceptHeader(scope, root, freshness, header, acceptedCount, deadline);
         } catch (error) {
           // A full response would be overtaken again.
           if (error instanceof OutdatedError && page && acceptsCompact) nextBase = this.proofs.findBase(page);
@@ -327,6 +329,7 @@ export class QueryReader {
     root: RootSelector,
     freshness: FreshnessRequest | undefined,
     header: CertifiedHeader,
+    acceptedCountAtRequest: number | undefined,
     deadline: Deadline,
   ): Promise<void> {
     const { height } = header;
@@ -341,9 +344,12 @@ export class QueryReader {
     if (freshness) await clockChecker.confirmFreshness(header, scope.maxAgeMs, deadline, freshness);
     else await clockChecker.checkFreshness(header, scope.maxAgeMs, deadline);
     const { session } = scope;
+    // A concurrent call may have accepted a lower answer in this run of microtasks. A timer fires after its delivery.
+    if (height > session.height && session.acceptedCount !== acceptedCountAtRequest) await new Promise((resolve) => setTimeout(resolve, 0));
     if (height < session.height)
       throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${height} to ${session.height}`);
     session.height = height;
+    session.acceptedCount = (session.acceptedCount ?? 0) + 1;
   }
 
   private createResult<T extends { documentBytes: number }>({ value, header, proof, ...transfer }: VerifiedRead<T>): T & ProofInfo {

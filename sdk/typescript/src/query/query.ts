@@ -17,7 +17,7 @@ class CompiledTemplate {
 
   constructor(input: unknown) {
     this.template = normalizeTemplate(input);
-    this.bytes = encodeUtf8(JSON.stringify(this.template, (_, value: unknown) => (typeof value === "bigint" ? value.toString() : value)));
+    this.bytes = encodeUtf8(JSON.stringify(this.template, replaceBigInt));
     checkTemplateLength(this.bytes.length);
   }
 
@@ -25,6 +25,12 @@ class CompiledTemplate {
     if (this.cached?.schema !== schema) this.cached = { schema, plan: createPlan(schema, this.template) };
     return this.cached.plan;
   }
+}
+
+/** It reads the holder, because `value` is the result of `BigInt.prototype.toJSON` if the app defines that. */
+function replaceBigInt(this: Record<string, unknown>, key: string, value: unknown): unknown {
+  const member = this[key];
+  return typeof member === "bigint" ? member.toString() : value;
 }
 
 function checkTemplateLength(length: number): void {

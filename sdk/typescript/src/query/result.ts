@@ -1,6 +1,6 @@
 // The JSON form of an answer and its cursors, as in docs/spec/query.md, "Cursors" and "Result".
 import { encodeBase64Url } from "../bytes.js";
-import type { Document } from "../verifier/document.js";
+import { type Document, markJoin } from "../verifier/document.js";
 import { narrowInt } from "../verifier/value.js";
 import type { Binding } from "./binding.js";
 import { type Cursor, encodeCursor, takesCursor } from "./cursor.js";
@@ -74,6 +74,7 @@ class AnswerDecoder {
     for (const join of node.joins) if (join.exclusions.length > 0) Reflect.deleteProperty(row, `${join.name}_truncated`);
     node.joins.forEach((join, index) => {
       this.decodeInto(row, join, joins[index] as Group);
+      markJoin(row, join.name, document);
     });
     return row;
   }

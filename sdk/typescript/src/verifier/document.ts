@@ -17,13 +17,32 @@ interface StoredTexts {
   [STORED_TEXTS]?: Map<string, string>;
 }
 
+/** The key under which a row holds the result of each join that replaces a field. It is enumerable, as `STORED_TEXTS` is. */
+const REPLACING_JOINS = Symbol("joins that replace fields");
+/** The input that `copyFields` substitutes for such a result. */
+const JOIN_RESULT = Symbol("join result");
+
+interface ReplacingJoins {
+  [REPLACING_JOINS]?: Map<string, unknown>;
+}
+
+/** Records that `row[name]` is the result of a join, if writing it back would change a field of `document`. */
+export function markJoin(row: Record<string, unknown> & ReplacingJoins, name: string, document: Document): void {
+  const field = document.collection.fields.find((field) => field.name === name);
+  if (field && (document.values[field.number] || row[name] !== null)) (row[REPLACING_JOINS] ??= new Map()).set(name, row[name]);
+}
+
 /** Field values by name. `null` and `undefined` are absent. */
 export type Fields = Readonly<Record<string, unknown>>;
 
 /** Returns fields that are encoded as `fields` is now, whatever its owner changes later. */
 export function copyFields(fields: Fields): Fields {
   const storedTexts = (fields as StoredTexts)[STORED_TEXTS];
-  const entries = Object.entries(fields).map(([name, input]) => [name, copyValue(input, storedTexts?.get(name))] as const);
+  const joins = (fields as ReplacingJoins)[REPLACING_JOINS];
+  const entries = Object.entries(fields).map(([name, input]) => {
+    const isJoinResult = joins?.has(name) && joins.get(name) === input;
+    return [name, isJoinResult ? JOIN_RESULT : copyValue(input, storedTexts?.get(name))] as const;
+  });
   return { ...Object.fromEntries(entries), [STORED_TEXTS]: storedTexts };
 }
 
@@ -183,6 +202,8 @@ function getInput(fields: Fields, field: Field): unknown {
 function encodeField(collection: Collection, field: Field, fields: Fields): Uint8Array | undefined {
   const name = `${collection.name}.${field.name}`;
   const input = getInput(fields, field);
+  if (input === JOIN_RESULT)
+    rejectRequest(`${name} is the result of a join of that name, expected the field's value; rename the join, or list the fields to write`);
   if (input === undefined || input === null) return field.optional || field.block_time ? undefined : rejectRequest(`${name} is missing`);
   const value = encodeValue(field.type, input, name, (fields as StoredTexts)[STORED_TEXTS]?.get(field.name));
   const checkRange = (quantity: string, actual: number | bigint, minimum: number | bigint, maximum: number | bigint) => {

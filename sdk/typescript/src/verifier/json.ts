@@ -1,4 +1,5 @@
 import { getMessage, rejectRequest } from "../errors.js";
+import { MovedNumbers } from "./json_numbers.js";
 
 const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}[\]]|-?\d[\d.eE+-]*|true|false|null/g;
 /** The deepest nesting that a replica accepts. */
@@ -83,13 +84,26 @@ function decodeNumber(token: string): number | bigint {
 
 /**
  * `JSON.stringify` that accepts a bigint, and throws where that would write `null` for a number. If `input` was decoded from
- * `storedText`, the result is that text or, after a change, has the tokens of its unchanged numbers.
+ * `storedText`, the result is that text or, after a change, has the tokens of its unchanged numbers, also of those that moved.
  */
 export function encodeJson(input: unknown, storedText?: string): string | undefined {
   if (storedText === undefined) return stringifyRoot({ "": input }, undefined);
   const stored = { values: { "": decodeJson(storedText) }, tokens: parseNumberTokens(storedText) };
-  const text = stringifyRoot({ "": input }, stored);
-  return text === stringifyRoot(stored.values, stored) ? storedText : text;
+  const storedTokens: string[] = [];
+  const unchangedText = stringifyRoot(stored.values, stored, (_, token) => {
+    if (token !== undefined) storedTokens.push(token);
+    return token;
+  });
+  const moved = new MovedNumbers(storedTokens);
+  stringifyRoot({ "": input }, stored, (value, token, isInShortenedArray) => {
+    moved.recordNumber(value, token !== undefined, isInShortenedArray);
+    return "";
+  });
+  const text = stringifyRoot({ "": input }, stored, (value, token) => {
+    const movedToken = moved.findToken(value);
+    return token ?? movedToken;
+  });
+  return text === unchangedText ? storedText : text;
 }
 
 /** One container of a stored text: as `decodeJson` returns it, and as `parseNumberTokens` does. */
@@ -104,16 +118,22 @@ interface OpenContainer {
   readonly keys: Iterator<string | number, undefined>;
   readonly stored: StoredContainer | undefined;
   readonly closing: "]" | "}" | "";
+  readonly isInShortenedArray: boolean;
   isEmpty: boolean;
 }
 
+/** Returns the token of `value`, or undefined for its default one. `token` is the stored one, if the same path had that value. */
+type NumberFormatter = (value: number, token: string | undefined, isInShortenedArray: boolean) => string | undefined;
+
 /** Returns the text of the member "" of `root`. It uses its own stack, because a stored value can be `MAX_DEPTH` levels deep. */
-function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined): string | undefined {
-  const stack: OpenContainer[] = [{ holder: root, keys: [""].values(), stored: storedRoot, closing: "", isEmpty: true }];
+function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined, formatNumber?: NumberFormatter): string | undefined {
+  const stack: OpenContainer[] = [
+    { holder: root, keys: [""].values(), stored: storedRoot, closing: "", isInShortenedArray: false, isEmpty: true },
+  ];
   const ancestors = new Set<unknown>();
   let text = "";
   for (let open = stack[0]; open; open = stack[stack.length - 1]) {
-    const { holder, stored, closing } = open;
+    const { holder, stored, closing, isInShortenedArray } = open;
     const key = open.keys.next().value;
     if (key === undefined) {
       text += closing;
@@ -122,11 +142,12 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined)
       continue;
     }
     const [member, storedValue, storedToken] = [holder[key], stored?.values[key], stored?.tokens[key]];
-    const isStoredNumber = typeof storedToken === "string" && typeof member !== "string" && Object.is(member, storedValue);
-    const value = isStoredNumber ? undefined : convertMember(member, String(key));
+    const keptToken = typeof storedToken === "string" && Object.is(member, storedValue) ? storedToken : undefined;
+    const numberToken = typeof member === "number" ? formatNumber?.(member, keptToken, isInShortenedArray) : undefined;
+    const value = convertMember(member, String(key));
     const isArray = Array.isArray(value);
     const isNested = isContainer(value) && !isRawJson(value);
-    const token = isStoredNumber ? storedToken : isNested ? (isArray ? "[" : "{") : stringifyScalar(value);
+    const token = numberToken ?? (isNested ? (isArray ? "[" : "{") : stringifyScalar(value));
     if (token === undefined && closing !== "]") continue;
     text += `${open.isEmpty ? "" : ","}${closing === "}" ? `${JSON.stringify(key)}:` : ""}${token ?? "null"}`;
     open.isEmpty = false;
@@ -139,15 +160,16 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined)
       keys: isArray ? value.keys() : Object.keys(value).values(),
       stored: isContainer(storedValue) ? { values: storedValue, tokens: storedToken as Container } : undefined,
       closing: isArray ? "]" : "}",
+      isInShortenedArray: isInShortenedArray || (isArray && Array.isArray(storedValue) && value.length < storedValue.length),
       isEmpty: true,
     });
   }
   return text || undefined;
 }
 
-/** Calls `toJSON` and unwraps a boxed primitive, as `JSON.stringify` does. */
+/** Calls `toJSON` and unwraps a boxed primitive, as `JSON.stringify` does. A bigint stays an integer despite a `BigInt.prototype.toJSON`. */
 function convertMember(member: unknown, key: string): unknown {
-  const toJson = isContainer(member) || typeof member === "bigint" ? (member as Container).toJSON : undefined;
+  const toJson = isContainer(member) ? member.toJSON : undefined;
   const value: unknown = typeof toJson === "function" ? toJson.call(member, key) : member;
   const isBoxed = value instanceof Number || value instanceof String || value instanceof Boolean || value instanceof BigInt;
   return isBoxed ? value.valueOf() : value;
