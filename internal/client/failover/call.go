@@ -18,6 +18,11 @@ const (
 	// An attempt that has run for freeHedgeDelay is presumed lost, so its hedge needs no budget.
 	freeHedgeDelay = time.Second
 	maxHedgeDelay  = 2 * time.Second
+	// Hedges multiply up to maxSearchWidth pending attempts. If half of the endpoints are silent, so are all of those
+	// in 0.02% of the calls.
+	maxSearchWidth = 12
+	// maxHedgeBytes limits the requests of hedges that start together to what a slow link sends in maxHedgeDelay.
+	maxHedgeBytes = int(minUploadBytesPerSecond * maxHedgeDelay / time.Second)
 	// backlogHedgeDelay replaces freeHedgeDelay while writes queue. It exceeds the time for which a replica holds one.
 	backlogHedgeDelay = api.WriteWaitSeconds*time.Second + 500*time.Millisecond
 	// lingerTimeout is how long an attempt may outlive its call. Canceling an HTTP/1.1 request
@@ -87,6 +92,8 @@ type call struct {
 	// tried holds the target of each attempt, and refusers that of each failure of kind Refused.
 	tried, refusers []*endpoint
 	pendingCount    int
+	// requestBytes is the size of the last attempt's body.
+	requestBytes int
 	// premature holds the failures with a PrematureError whose endpoints have not been asked again for that reason.
 	premature []*Failure
 	// overloadCount counts the delays of Config.OverloadBackoff.
@@ -212,7 +219,7 @@ func (c *call) startAttempt(target *endpoint) {
 	started.presumedUploadTime = getPresumedUploadTime(c.request.LargestWriteBytes)
 	started.isDeclinable = len(c.attempts) == 0 && c.preferred == nil && c.pool.hasAlternative(target)
 	c.attempts, c.tried, c.next = append(c.attempts, started), append(c.tried, target), hedge
-	c.pendingCount, c.successCount = c.pendingCount+1, c.pool.successCount.Load()
+	c.pendingCount, c.successCount, c.requestBytes = c.pendingCount+1, c.pool.successCount.Load(), len(body)
 	go func() {
 		defer cancel()
 		started.run(ctx, c.pool.config.Transport, c.request.Path, route, body)
@@ -257,6 +264,7 @@ func (c *call) handleTimer() time.Duration {
 		if untilFree > 0 && (hasBacklog || c.pool.IsSaturated() || !c.pool.spendBudget()) {
 			return min(c.hedgeDelay, untilFree)
 		}
+		return c.requestHedges()
 	case retry:
 		// While no attempt of any call succeeds, only probes and the budget ask again.
 		if c.pool.successCount.Load() == c.successCount && !c.pool.hasHealthy(nil) && !c.pool.spendBudget() {
@@ -264,6 +272,28 @@ func (c *call) handleTimer() time.Duration {
 		}
 	}
 	return c.requestAttempt()
+}
+
+// requestHedges requests a hedge for each attempt that has been silent for maxHedgeDelay, and at least one. It returns
+// the delay until the next. Single hedges reach only five to seven endpoints in 10 s, which a partition can all cut off.
+func (c *call) requestHedges() time.Duration {
+	silentCount := 0
+	for _, started := range c.attempts {
+		if started.isPending && started.transferredBytes.Load() == 0 && time.Since(started.start) >= maxHedgeDelay {
+			silentCount++
+		}
+	}
+	delay := c.requestAttempt()
+	for count := 2; count <= silentCount && count*c.requestBytes <= maxHedgeBytes && c.approveExtraHedge(); count++ {
+		c.requestAttempt()
+	}
+	return delay
+}
+
+// approveExtraHedge reports whether another hedge may start at once, and then pays for it.
+func (c *call) approveExtraHedge() bool {
+	return c.preferred == nil && c.queued == nil && c.pendingCount < maxSearchWidth && c.hasAttemptsLeft() &&
+		c.pool.hasHealthy(c.tried) && c.pool.spendBudget()
 }
 
 func (c *call) takeBackoff() time.Duration {

@@ -55,6 +55,10 @@ const STALL_TIMEOUT_MS = 500;
 /** `fetch` reports no progress of an upload, so one of this size is presumed to advance at `MIN_UPLOAD_BYTES_PER_MS`. */
 const LARGE_UPLOAD_BYTES = 64 << 10;
 const MIN_UPLOAD_BYTES_PER_MS = 16;
+/** Hedges multiply up to this many attempts in flight. If half of the endpoints are silent, so are all of those in 0.02% of the calls. */
+const MAX_SEARCH_WIDTH = 12;
+/** The requests of hedges that start together are limited to what a slow link sends in `MAX_HEDGE_DELAY_MS`. */
+const MAX_HEDGE_BYTES = MIN_UPLOAD_BYTES_PER_MS * MAX_HEDGE_DELAY_MS;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1000;
 /** If every replica is busy, a client pays for one declined request in this time. */
@@ -100,6 +104,7 @@ interface Attempt<T> {
   /** Allows a replica whose execution lags to refuse the request, with the status of an overload. */
   readonly isDeclinable: boolean;
   readonly controller: AbortController;
+  readonly startTime: number;
   /** Until this time, the request may still be uploading. */
   readonly uploadEndTime: number;
   /** When the response's headers arrived, and its body began to. */
@@ -150,7 +155,6 @@ export class EndpointPool {
 
   async send<T>(attempt: Attempt<T>, path: string, body: Uint8Array): Promise<Reply<T>> {
     const { fetch } = this.options;
-    const startTime = performance.now();
     try {
       const init = { method: "POST", body: body as Uint8Array<ArrayBuffer>, signal: attempt.controller.signal, redirect: "error" } as const;
       const queryString = `route=${attempt.route}${attempt.isDeclinable ? "&declinable" : ""}`;
@@ -160,7 +164,7 @@ export class EndpointPool {
         Object.assign(attempt, { receivedBytes, progressTime: performance.now() }),
       );
       if (response.status !== 200) return { attempt, error: decodeRefusal(response.status, received) };
-      this.latencyMs += (performance.now() - startTime - this.latencyMs) / 8;
+      this.latencyMs += (performance.now() - attempt.startTime - this.latencyMs) / 8;
       this.options.onResponse?.(attempt.endpoint.url);
       return { attempt, body: received };
     } catch (error) {
@@ -189,11 +193,14 @@ class Call<T> {
     const { maxAttempts, minHedgeDelayMs } = this.pool.options;
     let hedgeDelayMs = Math.max(minHedgeDelayMs, Math.min(3 * this.pool.latencyMs, MAX_HEDGE_DELAY_MS));
     let nextAttemptTime = 0;
+    let isHedge = false;
     while (!deadline.isExpired) {
       nextAttemptTime = Math.max(nextAttemptTime, this.getDownloadGraceEnd(deadline));
       if (this.attemptCount < maxAttempts && performance.now() >= nextAttemptTime) {
         if (this.inFlight.size > 0) hedgeDelayMs = Math.max(hedgeDelayMs, Math.min(2 * hedgeDelayMs, MAX_HEDGE_DELAY_MS));
-        this.startAttempt();
+        if (isHedge) this.startHedges();
+        else this.startAttempt();
+        isHedge = true;
         nextAttemptTime = performance.now() + hedgeDelayMs;
       }
       const mayAttempt = this.attemptCount < maxAttempts;
@@ -217,6 +224,7 @@ class Call<T> {
         if (!(error instanceof ProofjoinError)) throw error;
         const isRefusal = "error" in reply ? FINAL_REFUSALS.includes(error.code) : error instanceof ImpliedRefusalError;
         nextAttemptTime = performance.now() + this.recordFailure(endpoint, error, isRefusal);
+        isHedge = false;
         // The other requests are as outdated, and the retry's response would wait for their verification.
         if (mayAttempt && (error instanceof AgedRootError || error instanceof OutdatedError)) this.abortAttempts();
         if (isRefusal && (this.isRefused() || (!mayAttempt && this.inFlight.size === 0))) throw error;
@@ -255,7 +263,32 @@ class Call<T> {
     }
   }
 
-  private startAttempt(): void {
+  /**
+   * Starts an attempt for each one that has been silent for `MAX_HEDGE_DELAY_MS`, and at least one. Single hedges reach only
+   * five to seven endpoints in 10 s, which a partition can all cut off.
+   */
+  private startHedges(): void {
+    const now = performance.now();
+    const isSilent = ({ startTime, headerTime }: Attempt<T>) => headerTime === undefined && now >= startTime + MAX_HEDGE_DELAY_MS;
+    const silentCount = [...this.inFlight.keys()].filter(isSilent).length;
+    const requestBytes = this.startAttempt();
+    for (let count = 2; count <= silentCount && count * requestBytes <= MAX_HEDGE_BYTES && this.mayAddHedge(now); count++)
+      this.startAttempt();
+  }
+
+  private mayAddHedge(now: number): boolean {
+    const { endpoints, options } = this.pool;
+    if (this.request.preferredEndpoint || this.inFlight.size >= MAX_SEARCH_WIDTH || this.attemptCount >= options.maxAttempts) return false;
+    return this.attemptCount < endpoints.length && this.listIdleEndpoints().some(({ avoidedUntil }) => avoidedUntil <= now);
+  }
+
+  private listIdleEndpoints(): Endpoint[] {
+    const busy = [...this.inFlight.keys()].map(({ endpoint }) => endpoint);
+    return this.pool.endpoints.filter((endpoint) => !busy.includes(endpoint));
+  }
+
+  /** Returns the size of the request's body. */
+  private startAttempt(): number {
     const endpoint = this.chooseEndpoint();
     this.laterEpochs.delete(endpoint);
     const { body, verify } = this.request.prepare();
@@ -264,6 +297,7 @@ class Call<T> {
     const attempt = {
       endpoint,
       route,
+      startTime: performance.now(),
       uploadEndTime,
       isDeclinable: this.hasAlternative(endpoint),
       verify,
@@ -271,6 +305,7 @@ class Call<T> {
     };
     this.attemptCount++;
     this.inFlight.set(attempt, this.pool.send(attempt, this.request.path, body));
+    return body.length;
   }
 
   /** Returns whether the call loses little if `target` declines it. A single endpoint may be a load balancer. */
@@ -287,8 +322,7 @@ class Call<T> {
     const preferred = this.findPreferred();
     if (preferred && this.attemptCount % 2 === 0) return preferred;
     for (const [endpoint, { isReached }] of this.laterEpochs) if (isReached()) return endpoint;
-    const busy = [...this.inFlight.keys()].map(({ endpoint }) => endpoint);
-    const idle = endpoints.filter((endpoint) => !busy.includes(endpoint));
+    const idle = this.listIdleEndpoints();
     const now = performance.now();
     const getRank = (endpoint: Endpoint) => {
       if (endpoint.avoidedUntil > now) return endpoint.avoidedUntil;
