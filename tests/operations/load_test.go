@@ -29,4 +29,8 @@ func TestClusterLoadBuildsOneStateOnEachHost(t *testing.T) {
 	requireNoError(t, err)
 	defer running.Kill()
 	requireContains(t, mustRunCommand(t, "feed", "--cluster", cluster.ManifestPath(directory), "--topic", "go"), "loaded text")
+
+	running.Kill()
+	requireNoError(t, os.RemoveAll(running.Replicas[0].DataDirectory()))
+	requireCommandError(t, "shows that the cluster has run", getLoadArguments(0)...)
 }
