@@ -11,16 +11,17 @@ That release reads only the public schema, which omits those keys so that it can
 
 ## Fix
 
-Both SDKs sign `set_schema` in write version 2. Under rules version 3, one of version 1 is rejected if it removes all three kinds of key. A proposal
-that keeps any of them comes from a client that knows them.
+Both SDKs sign `set_schema` in write version 2. Under rules version 3, one of version 1 is rejected if the first release could have written its text,
+and it removes anything that the public schema omits. The first form of this fix covered only the three keys. A test of it found that the same round trip
+removed `unique` from an index whose check was running.
 
 Listing removed rules in `drop` was rejected: it changes the schema file for every user, to protect against one old binary.
 
 ## Cost
 
-A client of bbfbd88 cannot remove the last rule, because its writes look like those of cc41a0b. A file that the old command printed and the new one sends
+A client of bbfbd88 needs `"drop": []` in its file to remove the last rule or cancel such a task, because its writes look like those of cc41a0b. A file that the old command printed and the new one sends
 still removes them, as any outdated file does.
 
 ## Tests
 
-`TestVersion1WriteCannotRemoveAllPrivateKeys`.
+`TestVersion1WriteCannotRemoveAllPrivateKeys` and `TestVersion1WriteCannotCancelAHiddenTask`.

@@ -57,9 +57,9 @@ func (e *execution) changeSchema(operation *write.Operation) *rejection {
 		return &rejection{write.InvalidSchema, err}
 	}
 	if e.rules >= RulesVersion3 {
-		// A client of the first release reads only the public schema, and would remove the other keys without knowing them.
-		if !operation.CanRemovePrivateKeys && catalog.HasPrivateKeys(e.nextCatalog.Declared) && !catalog.HasPrivateKeys(next.Declared) {
-			return rejectf(write.InvalidSchema, "a write of version %d cannot remove all of rules, deleter_fields and change_stream", write.Version)
+		// A client of the first release reads only the public schema, and would remove the rest without knowing it.
+		if !operation.CanRemovePrivateKeys && catalog.IsFirstReleaseText(operation.Body) && e.nextCatalog.RemovesHiddenDeclarations(next) {
+			return rejectf(write.InvalidSchema, "a write of version %d without a private key cannot remove what the public schema omits", write.Version)
 		}
 		e.recordRemovedOwnerFields(next.Active)
 	}

@@ -27,7 +27,7 @@ func prepareVersion1Change(current *catalog.Catalog, schemaJSON []byte) (*catalo
 	if err != nil {
 		return nil, err
 	}
-	if !catalog.IsPublic(next) {
+	if !catalog.IsFirstReleaseText(schemaJSON) {
 		return nil, fmt.Errorf("%w: it has a key that rules version 1 does not know", schema.ErrInvalidSchema)
 	}
 	if next, err = current.Public.PrepareVersion1Change(next); err != nil {

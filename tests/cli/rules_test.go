@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
@@ -23,4 +24,9 @@ func TestImportsEnforcePatternsAndNoOtherRule(t *testing.T) {
 	s.run("check --dir new")
 	s.requireFailure("exists_rule_failed", "put $A notes id=b parent=gone")
 	requireContains(t, s.run("schema show $C"), `"pattern": "[a-z]+"`)
+
+	withoutRules, _, _ := strings.Cut(schemaJSON, `"rules"`)
+	s.writeFile("schema.json", withoutRules+"}}]}")
+	s.run("schema set $A schema.json")
+	s.run("put $A notes id=b parent=gone")
 }

@@ -63,6 +63,9 @@ func (f *File) HasValue(path string) bool {
 	return found && f.data[offset] != 'n'
 }
 
+// HasKey reports whether the file has any value at path, also null.
+func (f *File) HasKey(path string) bool { return f.offsets[path] != 0 }
+
 // JoinPath returns the path of key in the object at path.
 func JoinPath(path, key string) string { return strings.TrimPrefix(path+"."+key, ".") }
 
