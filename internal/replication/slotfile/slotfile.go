@@ -84,11 +84,14 @@ func Open(fileSystem vfs.FS, path string, format Format) (*File, []byte, error) 
 			return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 		}
 		if bytes.Compare(record, newest) > 0 {
-			newest, opened.nextSlot = record, (slot+1)%slotCount
+			newest, opened.nextSlot = record, slot
 		}
 	}
-	// A killed process can leave a record that is not yet durable.
-	if err := file.SyncData(); err != nil {
+	if newest == nil {
+		return opened, nil, nil
+	}
+	// The record is written to its slot again. After a failed sync it is only in the kernel's cache, and no sync would write it.
+	if err := opened.Write(newest); err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
 	return opened, newest, nil

@@ -92,3 +92,30 @@ func TestUnknownVersionIsRefusedAtAnyRecordLength(t *testing.T) {
 		}
 	}
 }
+
+// failedSyncFS reads cached in place of each file, as Linux does with the data of a failed sync.
+type failedSyncFS struct {
+	vfs.FS
+	cached []byte
+}
+
+type failedSyncFile struct {
+	vfs.File
+	cached []byte
+}
+
+func (f failedSyncFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(path, category, options...)
+	return failedSyncFile{file, f.cached}, err
+}
+
+func (f failedSyncFile) ReadAt(data []byte, offset int64) (int, error) {
+	return copy(data, f.cached[offset:]), nil
+}
+
+func TestRecordOfAFailedSyncIsWrittenAgain(t *testing.T) {
+	path, content := createTestFile(t)
+	copy(content, testFormat.encodeSlot(encodeNumber(100)))
+	requireRecord(t, failedSyncFS{vfs.Default, content}, path, encodeNumber(100))
+	requireRecord(t, vfs.Default, path, encodeNumber(100))
+}

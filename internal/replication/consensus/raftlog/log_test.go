@@ -327,3 +327,40 @@ func TestOlderLogBehindANewEndFileIsCorruption(t *testing.T) {
 	requireNoError(t, slotfile.Create(files, files.PathJoin(testDirectory, endFileName), endFormat, new(Log).encodeEnd()))
 	requireCorruption(t, files, "an end file of another log")
 }
+
+// failedSyncFS reads one file from cache, and writes it to FS. Linux does that with the data of a failed sync.
+type failedSyncFS struct {
+	vfs.FS
+	cache vfs.FS
+	path  string
+}
+
+func (f failedSyncFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if path == f.path {
+		return f.cache.Open(path, options...)
+	}
+	return f.FS.Open(path, options...)
+}
+
+func TestRecordOfAFailedSyncIsWrittenAgain(t *testing.T) {
+	for name, writeRecord := range map[string]func(*Log){
+		"entries": func(log *Log) { appendEntry(t, log, 5, "payload") },
+		"head":    func(log *Log) { requireNoError(t, log.Compact(Base{Index: 1, Term: 1})) },
+	} {
+		cache, log := buildTwoSegments(t)
+		disk := cache.CrashClone(vfs.CrashCloneCfg{})
+		writeRecord(log)
+		path := log.getPath(log.segment)
+		if name == "head" {
+			writeFile(t, disk, path, nil)
+		}
+		log = openLog(t, failedSyncFS{disk, cache, path})
+		appendEntry(t, log, log.getLastIndex()+1, "acknowledged")
+		afterReboot, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), testDirectory)
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		} else if actual, expected := readModel(t, afterReboot).describe(), readModel(t, log).describe(); actual != expected {
+			t.Errorf("%s: log is %s, expected %s", name, actual, expected)
+		}
+	}
+}

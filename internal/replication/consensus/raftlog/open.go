@@ -109,7 +109,18 @@ func (l *Log) loadSegments() error {
 			}
 		}
 	}
-	return nil
+	return l.rewriteLastRecord(newest.lastRecord)
+}
+
+// rewriteLastRecord makes the last record of the log durable, the only one whose sync may not have succeeded. Another
+// sync would not be enough: after a failed one, Linux keeps the data readable in its cache and never writes it.
+func (l *Log) rewriteLastRecord(record []byte) error {
+	file, err := l.fileSystem.OpenReadWrite(l.getPath(l.segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(record, l.length-int64(len(record)))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // indexRecords replays records into l.locations.
@@ -139,10 +150,10 @@ type segmentContent struct {
 	head    segmentHead
 	records []entriesRecord
 	length  int64
+	// lastRecord is the encoded record, with its frame, that ends at length.
+	lastRecord []byte
 }
 
-// readSegment reads a segment and syncs it, since a killed process can leave
-// a complete record that is not yet durable.
 func (l *Log) readSegment(segment uint64) (segmentContent, error) {
 	path := l.getPath(segment)
 	var data []byte
@@ -160,12 +171,7 @@ func (l *Log) readSegment(segment uint64) (segmentContent, error) {
 	if err != nil {
 		return segmentContent{}, fmt.Errorf("%s: %w", path, err)
 	}
-	file, err := l.fileSystem.Open(path)
-	if err != nil {
-		return segmentContent{}, err
-	}
-	defer file.Close()
-	return content, file.Sync()
+	return content, nil
 }
 
 func readWholeFile(fileSystem vfs.FS, path string) ([]byte, error) {
@@ -209,5 +215,6 @@ func parseSegment(data []byte, segment uint64) (segmentContent, error) {
 			return content, fmt.Errorf("%w: record at offset %d: %w", ErrCorrupt, offset, err)
 		}
 		content.length += int64(frameBytes + len(body))
+		content.lastRecord = data[offset:content.length]
 	}
 }
