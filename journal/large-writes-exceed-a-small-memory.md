@@ -1,6 +1,6 @@
-# Writes of 1,000 documents exceed twice the smallest `memory`
+# Writes of 1,000 documents exceeded twice the smallest `memory`
 
-**Found by** an independent test of memory limits. **It is open.**
+**Found by** an independent test of memory limits.
 
 **Symptom.** An import of 150,000 small posts into 490,000 documents took a replica with `memory` 128 MiB to 269 to 312 MiB, and bbfbd88 to 269 MiB.
 
@@ -17,7 +17,7 @@
 
 A write is atomic, so the block limit of `memory`/4096 does not bound it, and its pages alone exceed the cache.
 
-**Attempts.** Three alternating runs each, on 3 vCPUs. The limit is 256 MiB.
+**Failed attempts.** Three alternating runs each, on 3 vCPUs. The limit is 256 MiB.
 
 | Change | Peak resident MiB |
 |---|---|
@@ -27,6 +27,29 @@ A write is atomic, so the block limit of `memory`/4096 does not bound it, and it
 | Both, and `minWindowLength` 1 | 282, 253, 279 |
 
 None keeps the limit. The third row saves an eighth, but changes every replica whose cache is full, and its write capacity there was not measured, so it stays out.
-Smaller batches in `import` would leave the same write to any other client. A fix would have to free pages within a write, while its base snapshot is still served.
+Smaller batches in `import` would leave the same write to any other client.
 
-**Test.** `TestKnownIssueLargeWritesExceedTwiceASmallMemory` imports into 15 indexes. With 20,000 documents, it peaked at 302 to 413 MiB in 20 runs, at 399 MiB with a setting of 256 MiB, and at 327 MiB with 512 MiB.
+**Fix.** Those attempts tried to free pages sooner, but a page that a snapshot can reach must stay. So the pages now do not enter the tree. While the pages alone exceed the cache's limit:
+
+- A commit reads each missing leaf into the Go heap, and appends the next version to a segment at once. The new parent links to that record.
+- A prefetch of a commit's leaves stops.
+
+Both read the leaves of a limited number of keys at once: 128, or those of a 128th of the cache. Three details keep that safe:
+
+| Risk | Rule | Test that fails without it |
+|---|---|---|
+| The cleaner takes a record of a running commit for dead | It waits for that commit, as for a checkpoint or an eviction | `TestCleanerKeepsTheRecordsOfARunningCommit` |
+| A reader caches the old leaf meanwhile, which would never be freed | The commit retires it once the parent is sealed | `TestConcurrentUse` |
+| The disk is full | The new leaf stays in the cache, and the commit succeeds | `TestCommitLargerThanTheCacheSucceedsOnAFullDisk` covers it |
+
+| Peak resident MiB with `memory` 128 MiB, on 2 vCPUs | Before | After |
+|---|--:|--:|
+| The tester's import | 269 to 312 | 190 |
+| An import into 15 indexes | 302 to 413 | 180 to 190 in four runs |
+
+An import of 120,000 lines into 15 indexes also ran through 10 kills at random times, with peaks of 165 to 194 MiB. Its export equalled the input, `check` passed, and a non-voter with 4 GiB had the same roots.
+
+**Cost.** A leaf that is changed above the limit is written whole, and read again by the next commit that needs it. An overload with small writes was not slower: 1,680 writes/s against 1,522, one run each ([setup](disk-exceeds-300-bytes.md)).
+Inner pages, and the leaves that execution reads, still enter the cache.
+
+**Tests.** `TestLargeWritesStayWithinTwiceASmallMemory`, the former expected failure with its input and limit. `TestCommitLargerThanTheCacheTakesBoundedMemory` has 47 MB of pages in a cache of 4 MiB without the fix.

@@ -73,7 +73,7 @@ func (b *Batch) Tree(name string, kind trie.Kind) *BatchTree {
 	tree := b.trees[name]
 	if tree == nil {
 		tree = &BatchTree{base: b.base.Tree(name), changeBuffers: b.base.store.takeBuffers(name), err: checkTree(name, kind)}
-		if tree.base.caching = cacheAlways; tree.base.top == nil {
+		if tree.base.caching = cacheUnlessExhausted; tree.base.top == nil {
 			tree.base.kind = kind
 		}
 		b.trees[name] = tree
@@ -196,6 +196,9 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if err != nil {
 		unsealPages(updates)
 		return nil, err
+	}
+	for _, update := range updates {
+		update.retireConcurrentLoads()
 	}
 	states := maps.Clone(b.base.trees)
 	for index, tree := range trees {

@@ -65,6 +65,11 @@ func (c *cache) addSizes(growth pageSizes) {
 	}
 }
 
+func (c *cache) recordEviction() {
+	c.evictionCount.Add(1)
+	c.isComplete.Store(false)
+}
+
 // signal wakes a goroutine. Signals that it has not received yet count as one.
 type signal chan struct{}
 
@@ -89,13 +94,22 @@ func (s *Store) shouldCache(mode cachingMode, isExpansion bool) bool {
 	case mode == cacheBelowLimit:
 		return !s.exceedsLimit(0)
 	default:
-		return mode == cacheAlways || s.recycler.evictedBytes.Load() < c.limitBytes/2
+		return mode == cacheAlways || mode == cacheUnlessExhausted || s.recycler.evictedBytes.Load() < c.limitBytes/2
 	}
 }
 
 // exceedsLimit reports whether the pages and addedBytes exceed Options.CacheBytes, for whatever cause.
 func (s *Store) exceedsLimit(addedBytes int64) bool {
 	return s.recycler.pool.GetUsedBytes()+addedBytes > s.cache.getMaxUsedBytes() || s.recycler.pool.GetTotalBytes() > s.cache.limitBytes
+}
+
+// isPoolExhausted reports whether the pages alone, without the free blocks, exceed Options.CacheBytes.
+func (s *Store) isPoolExhausted() bool { return s.recycler.pool.GetUsedBytes() > s.cache.limitBytes }
+
+// getLoadKeyCount returns the number of keys whose leaves a commit or a prefetch reads at once in each tree.
+func (s *Store) getLoadKeyCount() int {
+	const cacheDivisor, minCount = 128, 128
+	return max(int(s.cache.limitBytes/cacheDivisor)/s.options.limits.leafBytes, minCount)
 }
 
 // IsResident reports whether every page is in memory, so that a prefetch would read nothing.

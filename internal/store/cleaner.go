@@ -201,7 +201,8 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 	waitForHolder(&c.store.checkpointMutex) // Commits must not wait for a cleaner that waits for a whole checkpoint.
 	c.writeLimit.Store(c.store.segments.GetStatistics().WrittenBytes + max(getAllowance(totalLiveBytes)/2-excessBytes, getAllowance(totalLiveBytes)/16))
 	defer c.writeLimit.Store(0)
-	waitForHolder(&c.store.maintenanceMutex) // This completes waitForLinks.
+	waitForHolder(&c.store.maintenanceMutex)
+	waitForHolder(&c.store.commitMutex) // This completes waitForLinks.
 	// One segment at a time would leave the cleaner waiting for a busy disk, and fall behind the writes.
 	const maxConcurrentCount = 3
 	group, groupContext := errgroup.WithContext(ctx)

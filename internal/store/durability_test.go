@@ -80,11 +80,12 @@ func TestPurgeErasesTheUncommittedTailOfASegment(t *testing.T) {
 	}
 }
 
-// The test stands for a checkpoint or an eviction that is descheduled between its append and its link.
+// The test stands for a checkpoint, an eviction or a commit that is descheduled between its append and its link.
 func TestPurgeKeepsARecordThatIsNotLinkedYet(t *testing.T) {
 	for name, getMutex := range map[string]func(*Store) *sync.Mutex{
 		"checkpoint": func(store *Store) *sync.Mutex { return &store.checkpointMutex },
 		"eviction":   func(store *Store) *sync.Mutex { return &store.maintenanceMutex },
+		"commit":     func(store *Store) *sync.Mutex { return &store.commitMutex },
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := openStore(t, newSmallOptions())

@@ -137,8 +137,7 @@ func (e *evictor) evictPage(parent *page, index int, child *page) {
 			return
 		}
 	}
-	e.store.cache.evictionCount.Add(1)
-	e.store.cache.isComplete.Store(false)
+	e.store.cache.recordEviction()
 	if e.removePage(parent, index, child, func() (link, bool) { return target, !child.hasResidentChild() }) && !isSaved {
 		e.recordMove(parent, index)
 	}

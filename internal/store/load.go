@@ -21,6 +21,8 @@ const (
 	cacheBelowLimit
 	// cacheAlways is for a reader that changes what it loads.
 	cacheAlways
+	// cacheUnlessExhausted is cacheAlways, except for a leaf while Store.isPoolExhausted.
+	cacheUnlessExhausted
 	cacheNever
 )
 
@@ -143,6 +145,9 @@ func (l *childLoad) prepare() {
 		l.child.markUsed()
 	}
 	l.isCached = !isSealed && l.tree.snapshot.store.shouldCache(l.tree.caching, l.source == 0)
+	if l.tree.caching == cacheUnlessExhausted && !isInnerChild(l.parent, l.index) && l.tree.snapshot.store.isPoolExhausted() {
+		l.isCached = false
+	}
 }
 
 // findLatestHolder moves the load to the page of the latest tree that has the same child, if that is in memory.

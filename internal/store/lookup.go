@@ -1,15 +1,23 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // lookupGroupSize is the number of descents whose cache misses overlap.
 const lookupGroupSize = 128
 
-// Prefetch loads the pages that a commit of keys will change, with concurrent disk reads.
-func (t Tree) Prefetch(keys [][]byte) error {
-	return t.findLeaves(keys, make([]*page, len(keys)), (*page).canChildReceive)
+// Prefetch loads the pages that a commit of keys will change, with concurrent disk reads. It stops when the cache has no space.
+func (t Tree) Prefetch(keys [][]byte) (err error) {
+	store := t.snapshot.store
+	for chunk := range slices.Chunk(keys, store.getLoadKeyCount()) {
+		if err == nil && !store.isPoolExhausted() {
+			err = t.findLeaves(chunk, make([]*page, len(chunk)), (*page).canChildReceive)
+		}
+	}
+	return err
 }
 
 // childFilter reports whether a descent for key needs the child at index of p, to which its crit bits lead.

@@ -25,10 +25,11 @@ type liveRecord struct {
 }
 
 // waitForLinks returns once each record that has been appended so far is linked from its page, or never will be.
-// A checkpoint and an eviction append a record before they link it, and until then it looks dead.
+// A checkpoint, an eviction and a commit append a record before they link it, and until then it looks dead.
 func (s *Store) waitForLinks() {
 	waitForHolder(&s.checkpointMutex)
 	waitForHolder(&s.maintenanceMutex)
+	waitForHolder(&s.commitMutex)
 }
 
 func waitForHolder(mutex *sync.Mutex) {

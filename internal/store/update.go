@@ -42,6 +42,7 @@ type treeUpdate struct {
 	// edits is a stack too, with the edits that each level has applied so far.
 	edits     []edit
 	lookahead lookahead
+	uncached  uncachedLeaves
 	stock     pageStock
 	packer
 
@@ -70,6 +71,7 @@ func (s *Store) releaseUpdate(u *treeUpdate) {
 	clear(u.sealed)
 	u.reset()
 	u.lookahead.reset(nil)
+	u.uncached = uncachedLeaves{}
 	if u.updateSettings = (updateSettings{}); cap(u.values) > maxReusedArenaBytes {
 		u.values = nil
 	}
@@ -81,7 +83,7 @@ func (s *Store) releaseUpdate(u *treeUpdate) {
 func (u *treeUpdate) apply(changes []change) (*page, error) {
 	changes = slices.Clip(changes) // So the capacity of a part of it counts the remaining changes.
 	u.lookahead.reset(changes)
-	defer u.stock.ReturnBlocks()
+	defer u.releasePages()
 	var err error
 	if u.base.top == nil {
 		err = u.insertEntries(changes, u.packLeaves)
@@ -105,10 +107,8 @@ func (u *treeUpdate) apply(changes []change) (*page, error) {
 
 // updateChild pushes the items that replace a child of the inner page parent, and reports whether it changed.
 func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (bool, error) {
-	if err := u.lookahead.advance(&u.base, cap(changes)); err != nil {
-		return false, err
-	}
-	old, err := u.base.getChild(parent, index)
+	u.lookahead.advance(&u.base, cap(changes))
+	old, err := u.getChild(parent, index)
 	if err != nil {
 		return false, err
 	}
@@ -133,7 +133,11 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 	if err != nil || old.isInner() {
 		return true, err
 	}
-	u.retireUnusedExpansions()
+	if u.retireUnusedExpansions(); !old.isCached() {
+		u.uncached.replacedLinks = append(u.uncached.replacedLinks, childPosition{parent, index})
+		u.saveLeaves(u.items[start:])
+		return true, nil
+	}
 	for _, next := range u.items[start:] {
 		leaf := next.child.getPage()
 		leaf.initializeUsage(old.usage.Load() | usedFlag)
@@ -147,8 +151,10 @@ func (u *treeUpdate) updateChild(parent *page, index int, changes []change) (boo
 }
 
 func (u *treeUpdate) replacePage(old *page) {
-	u.replaced = append(u.replaced, retiredPage{old.getBlock(), old.version, u.treeTag})
-	u.growth.addPage(old, -1)
+	if old.isCached() {
+		u.replaced = append(u.replaced, retiredPage{old.getBlock(), old.version, u.treeTag})
+		u.growth.addPage(old, -1)
+	}
 }
 
 // mergeOutcome describes what a merge left on the stack.
@@ -227,7 +233,10 @@ func (u *treeUpdate) mergeChildren(old *page, changes []change) (mergeOutcome, e
 	} else {
 		err = u.applyEditsInParallel(old, changes)
 	}
-	if u.sealed = append(u.sealed, old); err != nil {
+	if old.isCached() {
+		u.sealed = append(u.sealed, old)
+	}
+	if err != nil {
 		return unchanged, err
 	}
 	edits := u.edits[editStart:]

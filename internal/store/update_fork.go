@@ -35,11 +35,10 @@ func (u *treeUpdate) applyEditsInParallel(old *page, changes []change) error {
 		if runLength, err = u.countRun(old, changes); err == nil {
 			own, fork := changes[:runLength:runLength], u.base.snapshot.store.newUpdate(u.updateSettings)
 			fork.lookahead.reset(own)
-			fork.lookahead.isLoaded = u.lookahead.isLoaded
 			group.Go(func() error {
 				slots.acquire()
 				defer slots.release()
-				defer fork.stock.ReturnBlocks()
+				defer fork.releasePages()
 				return fork.applyEdits(old, own)
 			})
 			forks, changes = append(forks, fork), changes[runLength:]

@@ -24,7 +24,6 @@ type lookahead struct {
 	// changes are sorted. The commit is at position, and the pages of the first foundCount have been queued.
 	changes              []change
 	position, foundCount int
-	isLoaded             bool
 	// pages[nextPage:] are in the order of the commit. ranges is a stack of what remains of the page before them.
 	pages    []queuedPage
 	nextPage int
@@ -55,29 +54,21 @@ func (l *lookahead) reset(changes []change) {
 }
 
 // advance is called before the commit visits a page for the first of its last remainingCount changes.
-// At the first page that is not in memory, it reads the pages of all remaining changes concurrently.
-func (l *lookahead) advance(tree *Tree, remainingCount int) error {
+func (l *lookahead) advance(tree *Tree, remainingCount int) {
 	l.position = len(l.changes) - remainingCount
 	if l.foundCount < min(l.position+leadCount, len(l.changes)) {
 		start := max(l.foundCount, l.position)
-		if l.foundCount = min(start+lookaheadCount, len(l.changes)); !l.queuePaths(tree, start) && !l.isLoaded {
-			l.isLoaded = true
-			keys := make([][]byte, remainingCount)
-			for index := range keys {
-				keys[index] = l.changes[l.position+index].getKey()
-			}
-			return tree.Prefetch(keys)
-		}
+		l.foundCount = min(start+lookaheadCount, len(l.changes))
+		l.queuePaths(tree, start)
 	}
 	for l.nextPage < len(l.pages) && l.pages[l.nextPage].position <= l.position {
 		l.step()
 	}
-	return nil
 }
 
-// queuePaths queues the pages of the changes from start to foundCount, and reports whether all are in memory.
+// queuePaths queues the pages in memory of the changes from start to foundCount.
 // All descents advance by one page in each round.
-func (l *lookahead) queuePaths(tree *Tree, start int) (isComplete bool) {
+func (l *lookahead) queuePaths(tree *Tree, start int) {
 	var buffer [lookaheadCount]queuedPage
 	active := buffer[:l.foundCount-start]
 	for index := range active {
@@ -92,7 +83,7 @@ func (l *lookahead) queuePaths(tree *Tree, start int) (isComplete bool) {
 	}
 	found := l.found[:0]
 	var starts [lookaheadCount + 1]int
-	for isComplete = true; len(active) > 0; {
+	for len(active) > 0 {
 		remaining := active[:0]
 		var previous, previousChild *page
 		for _, descent := range active {
@@ -106,7 +97,6 @@ func (l *lookahead) queuePaths(tree *Tree, start int) (isComplete bool) {
 			}
 			child := p.getResidentChild(p.findItem(l.changes[descent.position].getKey()))
 			if child == nil {
-				isComplete = isComplete && !p.isInner()
 				continue
 			}
 			if remaining = append(remaining, queuedPage{child, descent.position}); child != previousChild {
@@ -126,7 +116,6 @@ func (l *lookahead) queuePaths(tree *Tree, start int) (isComplete bool) {
 		l.pages[starts[next.position-start]] = next
 		starts[next.position-start]++
 	}
-	return isComplete
 }
 
 // step prefetches the next stepBytes. l may be nil.

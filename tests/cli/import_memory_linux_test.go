@@ -13,7 +13,7 @@ import (
 )
 
 // Each write of the import changes 1,000 random positions in each index.
-func TestKnownIssueLargeWritesExceedTwiceASmallMemory(t *testing.T) {
+func TestLargeWritesStayWithinTwiceASmallMemory(t *testing.T) {
 	t.Parallel()
 	const memoryBytes, indexCount, documentCount = 128 << 20, 15, 30_000
 	var fields, indexes []string
@@ -37,7 +37,7 @@ func TestKnownIssueLargeWritesExceedTwiceASmallMemory(t *testing.T) {
 	requireSuccess(t, err)
 	status, err := process.NewStatus()
 	requireSuccess(t, err)
-	if t.Logf("peak: %d MiB", status.VmHWM>>20); status.VmHWM <= 2*memoryBytes {
-		t.Error("the peak is within twice the setting, so the known issue is fixed; make this a regression test and remove the issue from the README")
+	if t.Logf("peak: %d MiB", status.VmHWM>>20); status.VmHWM > 2*memoryBytes {
+		t.Errorf("the peak is %d bytes, expected at most %d", status.VmHWM, 2*memoryBytes)
 	}
 }
