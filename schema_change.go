@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,13 +45,17 @@ func newSchemaChange(current *catalog.Catalog) SchemaChange {
 
 // FetchSchemaChange returns the state of the last schema change.
 func (s *Session) FetchSchemaChange(ctx context.Context) (SchemaChange, error) {
-	scope := s.newReadScope()
-	scope.prefersNewest = true
-	current, err := s.client.readCatalog(ctx, scope)
+	current, err := s.readNewestCatalog(ctx)
 	if err != nil {
 		return SchemaChange{}, err
 	}
 	return newSchemaChange(current), nil
+}
+
+func (s *Session) readNewestCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	scope := s.newReadScope()
+	scope.prefersNewest = true
+	return s.client.readCatalog(ctx, scope)
 }
 
 // PlanSchemaChange returns the state that SetSchema(schemaJSON) would start from, and changes nothing.
@@ -69,16 +75,26 @@ func (s *Session) PlanSchemaChange(ctx context.Context, schemaJSON []byte) (Sche
 }
 
 // WaitForSchemaChange returns once no task of a schema change remains, with ErrNotUnique if the change has
-// violations. Only ctx limits the wait, and an error does not stop the change.
+// violations, or a uniqueness check that it has seen leaves no unique index.
+// Only ctx limits the wait, and an error does not stop the change.
 func (s *Session) WaitForSchemaChange(ctx context.Context) error {
+	// A later change clears the violations, so only the final schema shows the outcome of these checks.
+	checkedIndexes := map[string]bool{}
 	for interval := minSchemaPollInterval; ; interval = min(2*interval, maxSchemaPollInterval) {
-		switch change, err := s.FetchSchemaChange(ctx); {
-		case err != nil:
+		current, err := s.readNewestCatalog(ctx)
+		if err != nil {
 			return err
-		case len(change.Tasks) == 0 && len(change.Violations) > 0:
-			return fmt.Errorf("%w: %s", ErrNotUnique, strings.Join(change.Violations, "; "))
-		case len(change.Tasks) == 0:
-			return nil
+		}
+		for _, violation := range current.Violations {
+			checkedIndexes[violation.Collection+"/"+violation.Index] = true
+		}
+		for _, task := range current.ListTasks() {
+			if task.Kind == catalog.CheckUnique {
+				checkedIndexes[task.Collection+"/"+task.Name] = true
+			}
+		}
+		if len(current.ListTasks()) == 0 {
+			return checkUniqueIndexes(current, checkedIndexes)
 		}
 		select {
 		case <-time.After(interval):
@@ -86,6 +102,24 @@ func (s *Session) WaitForSchemaChange(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// checkUniqueIndexes requires that finished has no violation, and a unique index for each key of names, which it consumes.
+func checkUniqueIndexes(finished *catalog.Catalog, names map[string]bool) error {
+	if len(finished.Violations) > 0 {
+		return fmt.Errorf("%w: %s", ErrNotUnique, strings.Join(finished.DescribeViolations(), "; "))
+	}
+	for _, collection := range finished.Declared.Collections {
+		for _, index := range collection.Indexes {
+			if index.Unique {
+				delete(names, collection.Name+"/"+index.Name)
+			}
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("%w: the indexes %q are not unique; a later change has canceled their check or cleared its report", ErrNotUnique, slices.Sorted(maps.Keys(names)))
+	}
+	return nil
 }
 
 // checkSchemaChange says why a SetSchema among operations is invalid. Its receipt would say only that it is.

@@ -244,6 +244,22 @@ test("a watch leaves a replica whose root does not advance, although that root i
   assert.equal((await answers.next()).value?.page?.name, "Frozen");
 });
 
+test("a replica that trickles a nonce response does not postpone the hedge", async () => {
+  let hasTrickled = false;
+  const trickleFirstNonce: Fetch = (url, init) => {
+    if (hasTrickled || !url.includes("/v1/nonce")) return fetch(url, init);
+    hasTrickled = true;
+    const pull = async (controller: ReadableStreamDefaultController) => {
+      controller.enqueue(await sleep(250, Uint8Array.of(0), { signal: init.signal }));
+    };
+    return Promise.resolve(new Response(new ReadableStream({ pull })));
+  };
+  // Progress would postpone the hedge for half of `timeoutMs`.
+  const session = openClient({ fetch: trickleFirstNonce, timeoutMs: HOUR_MS }).createSession();
+  assert.equal((await session.query(selectProfile("nobody"), { signal: AbortSignal.timeout(20_000) })).page, null);
+  assert.ok(hasTrickled);
+});
+
 test("BigInt.prototype.toJSON changes neither a saved session nor a literal", async (context) => {
   const session = openClient().createSession();
   await session.prepareWrite(admin, [putProfile("unsent", "Unsent", "")]);
@@ -505,6 +521,34 @@ test("a join that has the name of a field is not written to that field", async (
     assert.deepEqual((await adminSession.query(byId.build())).page, stored);
     await write("delete", row);
   }
+});
+
+test("an operation whose keys do not match its kind is not sent", async () => {
+  const document = { collection: "profiles", fields: { owner: "bob" } };
+  for (const operation of [
+    { kind: "delete", owner: "bob" },
+    { kind: "delete_account", owner: "bob", ...document },
+  ])
+    await assert.rejects(adminSession.write(admin, [operation as Operation]), { code: "invalid_request", message: /collection/ });
+});
+
+test("a wait for a schema change fails if a later change has cleared the report of its duplicates", async (context) => {
+  await addCollection("duplicates", { rank: "int" });
+  await adminSession.write(
+    admin,
+    [0, 1].map((id) => ({ kind: "put", collection: "duplicates", fields: { id, rank: 1 } })),
+  );
+  const indexes = [{ name: "by_rank", fields: ["rank"], unique: true, sparse: true }];
+  await changeCollections((collections) => Object.assign(collections.find(({ name }) => name === "duplicates") ?? {}, { indexes }));
+  const readCatalog = context.mock.method((adminSession as unknown as { services: Services }).services.reader, "readCatalog");
+  await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique" });
+  const reported = await readCatalog.mock.calls.pop()?.result;
+  assert.ok(reported);
+  await changeCollections(() => undefined);
+  // The first poll sees the report while another task of that change remains.
+  readCatalog.mock.mockImplementationOnce(() => Promise.resolve({ ...reported, tasks: ["build_index posts/by_text"] }));
+  await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /duplicates\/by_rank/ });
+  await adminSession.waitForSchemaChange();
 });
 
 test("a watch reports each stored json text, and each row can be written back", { timeout: 120_000 }, async () => {

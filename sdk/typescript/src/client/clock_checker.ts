@@ -208,7 +208,7 @@ export class ClockChecker {
       };
       return { body: startRequest().writeBytes(nonce).finish(), verify };
     };
-    return this.exchangeTask.start((deadline) => writePool.call({ path: "/v1/nonce", prepare }, deadline));
+    return this.exchangeTask.start((deadline) => writePool.call({ path: "/v1/nonce", hasSmallResponse: true, prepare }, deadline));
   }
 }
 

@@ -25,6 +25,8 @@ export interface PoolRequest<T> {
   readonly path: string;
   /** Called for each attempt. `verify` throws a `ProofjoinError` to have the call try again. */
   prepare(): { body: Uint8Array; verify: (body: Uint8Array, endpoint: string) => Promise<T> };
+  /** The response is too small to compete with a hedge for the link, so its progress postpones none. */
+  readonly hasSmallResponse?: boolean;
   readonly preferredEndpoint?: string | undefined;
   readonly onFailure?: ((error: ProofjoinError) => void) | undefined;
 }
@@ -195,7 +197,7 @@ class Call<T> {
     let nextAttemptTime = 0;
     let isHedge = false;
     while (!deadline.isExpired) {
-      nextAttemptTime = Math.max(nextAttemptTime, this.getDownloadGraceEnd(deadline));
+      if (!this.request.hasSmallResponse) nextAttemptTime = Math.max(nextAttemptTime, this.getDownloadGraceEnd(deadline));
       if (this.attemptCount < maxAttempts && performance.now() >= nextAttemptTime) {
         if (this.inFlight.size > 0) hedgeDelayMs = Math.max(hedgeDelayMs, Math.min(2 * hedgeDelayMs, MAX_HEDGE_DELAY_MS));
         if (isHedge) this.startHedges();

@@ -5,7 +5,7 @@ import { from } from "../query/builder.js";
 import { hashContent } from "../query/content.js";
 import type { Query } from "../query/query.js";
 import type { Row } from "../query/result.js";
-import type { Catalog, SchemaChange } from "../verifier/catalog.js";
+import { type Catalog, listUniqueIndexes, type SchemaChange } from "../verifier/catalog.js";
 import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
@@ -92,13 +92,28 @@ export class Session implements Querier {
     return { tasks, violations };
   }
 
-  /** Returns once no task of a schema change remains. Throws `not_unique` if it has violations. Only each of its reads has a timeout. */
+  /**
+   * Returns once no task of a schema change remains. Throws `not_unique` if it has violations, or a uniqueness check that
+   * it has seen leaves no unique index. Only each of its reads has a timeout.
+   */
   async waitForSchemaChange({ signal }: CallOptions = {}): Promise<void> {
     const options = { signal };
+    // A later change clears the violations, so only the final schema shows the outcome of these checks.
+    const checkedIndexes = new Set<string>();
     for (let intervalMs = MIN_SCHEMA_POLL_INTERVAL_MS; ; intervalMs = Math.min(2 * intervalMs, MAX_SCHEMA_POLL_INTERVAL_MS)) {
-      const { tasks, violations } = await this.readCatalog(options);
+      const catalog = await this.readCatalog(options);
+      const { tasks, violations } = catalog;
+      for (const name of catalog.checkedIndexes) checkedIndexes.add(name);
       if (tasks.length === 0 && violations.length > 0) throw new ProofjoinError("not_unique", violations.join("; "));
-      if (tasks.length === 0) return;
+      if (tasks.length === 0) {
+        for (const name of listUniqueIndexes(catalog)) checkedIndexes.delete(name);
+        if (checkedIndexes.size === 0) return;
+        const names = [...checkedIndexes].join(", ");
+        throw new ProofjoinError(
+          "not_unique",
+          `the indexes ${names} are not unique; a later change has canceled their check or cleared its report`,
+        );
+      }
       await this.services.connection.runWithDeadline(options, (deadline) => deadline.race(undefined, intervalMs));
     }
   }

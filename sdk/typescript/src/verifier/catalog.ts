@@ -36,6 +36,8 @@ export interface Catalog extends SchemaChange {
   readonly schema: Schema;
   /** The text of the last change. */
   readonly declaredJson: string;
+  /** Each `collection/index` whose uniqueness check remains or has failed. */
+  readonly checkedIndexes: readonly string[];
 }
 
 function findLeaf(proof: Proof) {
@@ -57,10 +59,15 @@ export function decodeCatalog(schema: Schema, proof: Proof): Catalog {
     const keys = primary_keys.map((key) => encodeJson(new Document(schema.getCollection(collection), atob(key), EMPTY_BODY).decode()));
     return `index ${collection}/${index} is not unique: the documents ${keys.join(" and ")} have the same values`;
   });
+  const tasks = [...(state.running ?? []), ...(state.pending ?? [])];
   return {
     schema,
     declaredJson: state.declared,
-    tasks: [...(state.running ?? []), ...(state.pending ?? [])].map(describeTask),
+    checkedIndexes: [
+      ...tasks.filter(({ kind }) => kind === "check_unique").map(({ collection, name = "" }) => `${collection}/${name}`),
+      ...(state.violations ?? []).map(({ collection, index }) => `${collection}/${index}`),
+    ],
+    tasks: tasks.map(describeTask),
     violations,
   };
 }
@@ -73,4 +80,12 @@ function describeTask({ kind, collection, name }: Task): string {
 /** Returns the schema that queries will have when all tasks are finished. It is never the schema of a proof. */
 export function compileDeclared({ declaredJson }: Catalog): Schema {
   return new Schema(declaredJson, new Uint8Array(), false);
+}
+
+/** Returns each `collection/index` that is declared as unique. */
+export function listUniqueIndexes({ declaredJson }: Catalog): string[] {
+  const { collections } = parseJson(declaredJson, "the declared schema") as {
+    collections: { name: string; indexes?: { name: string; unique?: boolean }[] }[];
+  };
+  return collections.flatMap(({ name, indexes }) => (indexes ?? []).filter(({ unique }) => unique).map((index) => `${name}/${index.name}`));
 }

@@ -65,6 +65,7 @@ const KIND_NUMBERS: Readonly<Record<Operation["kind"], number>> = {
   delete_account: 17,
 };
 const KINDS = Object.keys(KIND_NUMBERS);
+const DOCUMENT_KINDS: readonly Operation["kind"][] = ["put", "update", "upsert", "import", "delete", "takedown", "check"];
 const MAX_OPERATION_COUNT = 1000;
 const MAX_KEY_BYTES = 1024;
 const MAX_ACCOUNT_LIST_LENGTH = 16;
@@ -100,6 +101,10 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
   for (const operation of operations) {
     if (!KINDS.includes(operation.kind))
       rejectRequest(`an operation has kind ${JSON.stringify(operation.kind)}, expected one of ${KINDS.join(", ")}`);
+    const needsCollection = DOCUMENT_KINDS.includes(operation.kind);
+    const hasCollection = "collection" in operation;
+    if (hasCollection !== needsCollection)
+      rejectRequest(`an operation of kind ${operation.kind} has ${hasCollection ? "a collection, expected none" : "no collection"}`);
     writer.writeByte(KIND_NUMBERS[operation.kind]);
     if (operation.kind === "set_schema") {
       if (operations.length > 1) rejectRequest(`set_schema is one of ${operations.length} operations, expected the only one`);
