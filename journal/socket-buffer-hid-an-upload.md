@@ -22,3 +22,15 @@ In one run of the same script, 3 of 3 writes of 140 KB at 256 kbit/s and 3 of 3 
   `TestKnownIssueHedgesTimeOutAWriteOnASlowUplink` shows it.
 - A large write times out after four silent attempts. The same independent test found that in TypeScript, with four of ten replicas paused, and this fix extends it to Go.
   It needs four failed replicas in a row, whereas the fixed bug needed no fault. `TestKnownIssueLargeWriteTimesOutAfterFourSilentAttempts` shows it.
+
+**Two later attempts** each fixed one case and broke another, so neither was kept. The first presumes the rate from 8 KiB. The second gives a call one grace period,
+after which its hedge delay does not double. These are single runs of Go in simulated time; TypeScript was not tried.
+
+| Write | Unchanged | From 8 KiB | One grace period |
+|---|---|---|---|
+| 60 KB at 12.5 KB/s | Timeout | 6.3 s | Timeout |
+| 90 KB, four silent attempts | Timeout | Timeout | 7.5 s |
+| 50 KB, one silent attempt | 1.0 s | **3.4 s** | 1.0 s |
+| 50 KB, four silent attempts | 6.5 s | **Timeout** | 6.5 s |
+| 200 KB at 32 KB/s | 8.3 s | 8.3 s | **Timeout** |
+| 120 KB at 16 KB/s | Timeout | Timeout | Timeout |
