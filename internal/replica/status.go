@@ -146,6 +146,7 @@ func addWindowStatus(status *api.Status, current *windowState) {
 	status.CertifiedHeight, status.OldestHeight = newest.Header.Height, current.roots[0].Header.Height
 	status.Epoch, status.VoterCount, status.Quorum = signers.Epoch(), signers.Len(), signers.Quorum()
 	status.MembershipChanges, status.SchemaChange = newest.position.Membership.ChangeCount, newest.schemaChange
+	status.IsJoint = newest.position.Membership.IsJoint()
 	recent := current.roots[max(0, len(current.roots)-signerSampleCount):]
 	for position, signer := range signers.Signers() {
 		if !slices.ContainsFunc(recent, func(root *Root) bool {

@@ -70,6 +70,8 @@ type Status struct {
 	MissingSigners []uint32 `json:"missing_signers"`
 	// MembershipChanges counts the changes that have taken effect.
 	MembershipChanges uint64 `json:"membership_changes"`
+	// IsJoint means that the newest root is in a joint configuration, whose outgoing voters are still needed.
+	IsJoint bool `json:"joint,omitempty"`
 
 	// SchemaChange is omitted unless the last change is unfinished or has violations.
 	SchemaChange *SchemaChange `json:"schema_change,omitempty"`

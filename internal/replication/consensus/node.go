@@ -359,6 +359,10 @@ func (n *Node) drainInputs() {
 func (n *Node) publishState(fetches []Fetch) error {
 	status, committed := n.core.GetStatus(), n.core.GetPosition()
 	n.mutex.Lock()
+	if !n.core.disk.isConfigurationDurable() {
+		// A removed voter erases its key once a later block is certified, so no signer of one may need it after a crash.
+		committed = n.committed
+	}
 	// A queued Restore may be about to satisfy the need.
 	needsStateSync := n.core.NeedsStateSync() && (n.needsStateSync || len(n.calls) == 0)
 	if committed.Index != n.committed.Index || needsStateSync != n.needsStateSync {

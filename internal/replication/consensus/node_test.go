@@ -36,6 +36,7 @@ type testCluster struct {
 type testReplica struct {
 	files      *vfs.MemFS
 	isDiskFull atomic.Bool
+	syncDelay  atomic.Int64
 	// unreadableSuffix, unless nil, selects the files whose reads fail by the end of their paths.
 	unreadableSuffix atomic.Pointer[string]
 	node             atomic.Pointer[Node]
@@ -49,6 +50,9 @@ func (replica *testReplica) getFileSystem() vfs.FS {
 	return errorfs.Wrap(replica.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWrite && replica.isDiskFull.Load() {
 			return syscall.ENOSPC
+		}
+		if operation.Kind == errorfs.OpFileSyncData {
+			time.Sleep(time.Duration(replica.syncDelay.Load()))
 		}
 		isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
 		if suffix := replica.unreadableSuffix.Load(); isRead && suffix != nil && strings.HasSuffix(operation.Path, *suffix) {
@@ -385,6 +389,25 @@ func TestChangeIsDeliveredOnce(t *testing.T) {
 		if phase := c.getNode(3).GetStatus().Phase; phase != PhaseRemoved {
 			t.Errorf("removed replica has phase %s", phase)
 		}
+	})
+}
+
+func TestBlockIsDeliveredOnlyAfterItsConfigurationIsDurable(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		c.executeBlocks(10)
+		c.replicas[0].syncDelay.Store(int64(50 * time.Millisecond))
+		for index := range uint32(len(c.replicas)) {
+			c.getNode(index).ProposeChange(Change{Sequence: 1, Replica: 3, Role: RoleNone})
+		}
+		for range 100 {
+			if block := c.executeBlocks(1)[0]; block.Change != nil {
+				if commit := c.getNode(0).log.GetState().Commit; commit < block.Position.Index {
+					t.Errorf("the stored commit index is %d, expected at least %d", commit, block.Position.Index)
+				}
+				return
+			}
+		}
+		t.Error("no block carries the change")
 	})
 }
 

@@ -17,8 +17,10 @@ type pendingWrite struct {
 	batch raftlog.Batch
 	// required is false if nothing needs to be stored. A commit index alone is
 	// stored with the next required write.
-	required  bool
-	responses []*raftpb.Message
+	required bool
+	// commitsConfiguration means that the batch stores the commit index of a configuration change.
+	commitsConfiguration bool
+	responses            []*raftpb.Message
 }
 
 // writeQueue merges everything that arrives during one write into the next.
@@ -46,9 +48,14 @@ func (q *writeQueue) setState(state raftlog.State) {
 	q.state = state
 }
 
-// storeCommit queues a write whose commit index is at least index.
+// storeCommit queues a write whose commit index is at least index, which is that of a configuration change.
 func (q *writeQueue) storeCommit(index uint64) {
-	q.state.Commit, q.next.required = max(q.state.Commit, index), true
+	q.state.Commit, q.next.required, q.next.commitsConfiguration = max(q.state.Commit, index), true, true
+}
+
+// isConfigurationDurable reports whether a restart would begin with the configuration that is applied now.
+func (q *writeQueue) isConfigurationDurable() bool {
+	return !q.active.commitsConfiguration && !q.next.commitsConfiguration
 }
 
 // addEntries queues entries, which replace the queued ones from their index on.

@@ -40,7 +40,8 @@ func (r *Roster) GetCertifiedChangeCount() int {
 }
 
 // GetSettledChangeCount returns a number of changes whose removed members are certainly not needed. The
-// last change never counts, because the other replicas may not have stored its certificate.
+// last change never counts, because the other replicas may not have stored its certificate. The member
+// commands record a change only after the previous one has taken effect.
 func (r *Roster) GetSettledChangeCount() int {
 	return min(max(len(r.Changes)-1, 0), r.GetCertifiedChangeCount())
 }

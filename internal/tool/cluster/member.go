@@ -258,8 +258,7 @@ func listEndpoints(configuration membership.Configuration) []string {
 	return endpoints
 }
 
-// applyChange records change in the replicated state, and waits for a certificate of a block after the
-// one in which it takes effect. The signers of that block have stored the change.
+// applyChange records change in the replicated state, and waits until it has taken effect.
 func (a *Admin) applyChange(ctx context.Context, change membership.Change) error {
 	if err := cmp.Or(checkDocumentSize(a.roster.Changes, change), checkChainSize(*a.roster, change)); err != nil {
 		return err
@@ -276,6 +275,10 @@ func (a *Admin) applyChange(ctx context.Context, change membership.Change) error
 			return err
 		}
 		operation.Condition = write.NewBodyCondition(stored)
+		// A replica that restarts refuses the removed voters of all changes but the last.
+		if !a.waitForChanges(ctx) {
+			return errors.Join(errors.New("no new root shows that the previous change has taken effect, so this command changed nothing; see `proofjoin status`"), ctx.Err())
+		}
 	}
 	client, err := proofjoin.NewClient(a.remote.Manifest.Marshal(), proofjoin.Options{TLSConfig: a.remote.tlsConfig})
 	if err != nil {
@@ -290,17 +293,26 @@ func (a *Admin) applyChange(ctx context.Context, change membership.Change) error
 		return fmt.Errorf("record the change: %w", err)
 	}
 	a.roster.Changes = append(a.roster.Changes, change)
+	if !a.waitForChanges(ctx) {
+		return errors.Join(errors.New("the change is recorded, but has not taken effect yet; see `proofjoin status`"), ctx.Err())
+	}
+	return nil
+}
+
+// waitForChanges reports whether a block is certified, within changeTimeout, after the changes of a.roster and the end
+// of any joint configuration. The signers of that block have stored both.
+func (a *Admin) waitForChanges(ctx context.Context) bool {
 	endpoints := append(listEndpoints(a.Current), a.remote.Manifest.Endpoints...)
 	changeHeight := uint64(math.MaxUint64) // The change has taken effect at or below this height.
 	for deadline, attempt := time.Now().Add(changeTimeout), 0; ctx.Err() == nil && time.Now().Before(deadline); attempt++ {
 		entry := a.remote.fetchStatuses(ctx, endpoints[attempt%len(endpoints):][:1])[0]
-		if entry.Status != nil && entry.MembershipChanges >= uint64(len(a.roster.Changes)) {
+		if entry.Status != nil && entry.MembershipChanges >= uint64(len(a.roster.Changes)) && !entry.IsJoint {
 			if entry.CertifiedHeight > changeHeight {
-				return nil
+				return true
 			}
 			changeHeight = min(changeHeight, entry.CertifiedHeight)
 		}
 		time.Sleep(changePollInterval)
 	}
-	return errors.Join(errors.New("the change is recorded, but has not taken effect yet; see `proofjoin status`"), ctx.Err())
+	return false
 }
