@@ -6,4 +6,19 @@
 
 **Cause,** from the code. Concurrent batches and their hedges share the link, so each times out. Why the resent oldest batch also fails is not known.
 
-**Open.** No fix has been tried, and it has no test. The number of batches in flight could start at one and follow the time to a receipt.
+**Fix.** The bytes in flight start at 256 KiB, and then follow what the last receipt's throughput delivers in 3 s. That also limits each batch.
+Limiting only the window failed after 6 of 9 MB: a batch of 512 KiB takes 4.4 s at 1 Mbit/s, and a hedge starts after 5 s.
+
+| Uplink (`tc tbf`) | Input | Time | Uploaded |
+|---|--:|--:|--:|
+| 0.25 Mbit/s | 2 MB | Fails | 4 MB |
+| 0.5 Mbit/s | 3 MB | 53 s | 3 MB |
+| 1 Mbit/s | 9 MB | 81 and 83 s | 10 MB |
+| 4 Mbit/s | 30 MB | 69 s | 32 MB |
+| 10 Mbit/s | 60 MB | 60 s | 71 MB |
+
+**Cost.** A cluster that needs over 3 s for a receipt gets fewer concurrent batches.
+
+**Open.** At 0.25 Mbit/s, the first batch still times out.
+
+**Test.** `TestImportSendsNoSecondLargeBatchBeforeItsFirstReceipt`.

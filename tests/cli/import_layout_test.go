@@ -3,13 +3,10 @@ package cli_test
 import (
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
-	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 func TestImportAcrossARestoreWritesNoOtherField(t *testing.T) {
@@ -28,15 +25,10 @@ func TestImportAcrossARestoreWritesNoOtherField(t *testing.T) {
 	input, err := command.StdinPipe()
 	requireSuccess(t, err)
 	requireSuccess(t, command.Start())
-	// The second batch repeats a key, so the checkpoint records the first. The batches are valid under both schemas.
+	// The batches are valid under both schemas.
 	_, err = io.WriteString(input, strings.Repeat(`{"collection":"profiles","id":"a","owner":"a","name":"A","bio":""}`+"\n", 2000))
 	requireSuccess(t, err)
-	clustertest.WaitUntil(t, "the first batch is written", func() error {
-		if progress, _ := os.ReadFile(filepath.Join(s.directory, "progress")); !strings.Contains(string(progress), `"line_count":1000`) {
-			return fmt.Errorf("the checkpoint is %.100q", progress)
-		}
-		return nil
-	})
+	s.waitForCheckpoint(2000)
 	s.restoreBackup()
 	declareNotes("bio", "city")
 	_, err = io.WriteString(input, `{"collection":"notes","id":1,"city":"Bergen"}`+"\n")

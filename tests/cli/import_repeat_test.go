@@ -81,12 +81,17 @@ func TestImportResumesAfterAKillWithinASplitBatch(t *testing.T) {
 	s.killImportAfterLine(formatUser("b", "1"))
 	s.run("import $A input")
 	requireContains(t, s.run("export $C"), formatUsers("a=4 b=1 c=2 d=5"))
+	// These lines repeat no key, so only their work splits them.
+	s.writeFile("input", formatUsers("a=6 b=4")+formatExpensiveNote("4")+formatExpensiveNote("5")+formatUsers("c=1")+formatExpensiveNote("6"))
+	s.killImportAfterLine(formatUser("b", "4"))
+	s.run("import $A input")
+	requireContains(t, s.run("export $C"), formatUsers("a=6 b=4 c=1 d=5"))
 }
 
 func TestResumedImportKeepsAnEditOfTheWrittenPartOfABatch(t *testing.T) {
 	t.Parallel()
 	s := startUsersShell(t)
-	s.writeFile("input", formatUsers("a=1")+formatExpensiveNote("1")+formatExpensiveNote("2")+formatExpensiveNote("3")+formatUsers("b=2"))
+	s.writeFile("input", formatUsers("a=1")+formatExpensiveNote("1")+formatExpensiveNote("2")+formatUsers("b=2")+formatExpensiveNote("3"))
 	s.killImportAfterLine(formatUser("b", "2"))
 	s.run("update $A users id=a handle=edited")
 	s.run("import $A input")
@@ -119,25 +124,6 @@ func TestKnownIssueResumedImportOverwritesAnEditOfAnUnacknowledgedLine(t *testin
 	requireContains(t, s.run("export $C"), formatUser("a", "1"))
 }
 
-func TestImportStartsOverAfterALaterBatchReplacedALine(t *testing.T) {
-	t.Parallel()
-	for name, laterLines := range map[string]string{
-		"moved unique value": formatUsers("a=2 b=1"),
-		"deleted owner":      `{"collection":"$accounts","owner":"a","keys":[],"deletion":"running"}` + "\n",
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startUsersShell(t)
-			s.run("import $A", s.writeFile("input", fillBatch(formatUsers("a=1 c=3"), "filler")+laterLines))
-			s.run("delete $A users id=c")
-			s.run("import $A --restart input")
-			if export := s.run("export $C"); !strings.Contains(export, formatUser("c", "3")) || strings.Contains(export, formatUser("a", "1")) {
-				t.Errorf("the export is %.500s, expected it to have line 2 and not line 1", export)
-			}
-		})
-	}
-}
-
 func startNotesShell(t *testing.T, hasTombstones bool) *shell {
 	return startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, `{"version": 1, "collections": [
 		{"name": "notes", "primary_key": ["id"], "write": {"owner_field": "owner"}, "tombstones": %t,
@@ -147,55 +133,95 @@ func startNotesShell(t *testing.T, hasTombstones bool) *shell {
 			"fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "handle", "type": "string", "max_bytes": 64}]}]}`, hasTombstones)})
 }
 
-func TestRepeatedImportDeletesADocumentWithItsLastOwner(t *testing.T) {
+func formatNote(id int, owner string) string {
+	return fmt.Sprintf(`{"collection":"notes","id":%d,"owner":%q}`+"\n", id, owner)
+}
+
+func formatDeletedAccount(owner string) string {
+	return fmt.Sprintf(`{"collection":"$accounts","owner":%q,"keys":[],"deletion":"done"}`+"\n", owner)
+}
+
+// A kill between a batch's execution and the next checkpoint leaves the checkpoint before that batch.
+func TestImportRepeatsABatchThatWasWritten(t *testing.T) {
 	t.Parallel()
-	const (
-		firstVersion = `{"collection":"notes","id":0,"owner":"ann"}` + "\n"
-		lastVersion  = `{"collection":"notes","id":0,"owner":"bob"}` + "\n"
-		deletion     = `{"collection":"$accounts","owner":"bob","keys":[],"deletion":"running"}` + "\n"
-	)
-	firstBatch := fillBatch(firstVersion, "first")
-	// The second import of this batch is a unique_violation.
-	secondBatch := fillBatch(lastVersion+formatUsers("a=1 a=2 b=1"), "second")
-	for name, test := range map[string]struct {
-		input, appendedInput string
-		hasTombstones        bool
-	}{
-		"same batch":  {input: firstBatch + lastVersion + deletion},
-		"later batch": {input: firstBatch + secondBatch + deletion},
-		"tombstones":  {input: firstBatch + lastVersion + formatUsers("a=1 a=2 b=1"), appendedInput: deletion, hasTombstones: true},
+	for name, test := range map[string]struct{ input, killTrigger, expected string }{
+		"moved unique value": {formatUsers("a=1 b=2 b=3 a=2 b=4 c=3"), formatUser("c", "3"), formatUsers("a=2 b=4 c=3")},
+		"deleted owner":      {formatNote(0, "ann") + formatNote(0, "bob") + formatDeletedAccount("bob") + formatUsers("a=1"), `"deletion"`, formatUsers("a=1")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startNotesShell(t, test.hasTombstones)
-			s.run("import $A", s.writeFile("input", test.input))
-			s.run("import $A", s.writeFile("input", test.input+test.appendedInput))
-			s.waitForOutput("done", "account show $C bob")
-			if strings.Contains(s.run("export $C"), `"collection":"notes"`) {
-				t.Error("the export has a note, expected none")
+			s := startNotesShell(t, true)
+			s.writeFile("input", test.input)
+			s.killImportAfterLine(test.killTrigger)
+			s.run("import $A input")
+			if export := s.run("export $C"); !strings.Contains(export, test.expected) || strings.Contains(export, `{"collection":"notes"`) {
+				t.Errorf("the export is %s, expected %s and no note", export, test.expected)
 			}
-			s.run("import $A", s.writeFile("input", lastVersion+deletion))
 		})
 	}
 }
 
-func TestImportDoesNotResumeBetweenAnOmittedLineAndItsReplacement(t *testing.T) {
+// Line 1 conflicts with the effect of a later line.
+func TestKnownIssueImportThatStartsOverStopsAtAConflictingLine(t *testing.T) {
 	t.Parallel()
-	s := startUsersShell(t)
-	s.run("put $A users id=b handle=1")
-	firstBatch := fillBatch(formatUsers("a=1 c=3"), "filler")
-	s.requireFailure("line 1002:", "import $A", s.writeFile("input", firstBatch+formatUsers("a=2 c=1")))
-	s.run("import $A", s.writeFile("input", firstBatch+formatUsers("a=2")))
-	requireContains(t, s.run("export $C"), formatUsers("a=2 b=1 c=3"))
+	for reason, input := range map[string]string{
+		"unique_violation": formatUsers("a=1 a=2 b=1"),
+		"account_deleted":  formatNote(0, "bob") + formatNote(0, "ann") + formatDeletedAccount("bob"),
+		"key_deleted":      formatNote(0, "ann") + formatNote(0, "bob") + formatDeletedAccount("bob"),
+	} {
+		t.Run(reason, func(t *testing.T) {
+			t.Parallel()
+			s := startNotesShell(t, true)
+			s.run("import $A", s.writeFile("input", input))
+			expected := s.run("export $C")
+			// Once this succeeds, make it a regression test and remove the issue from the README.
+			s.requireFailure("line 1: write rejected ("+reason, "import $A --restart input")
+			if actual := s.run("export $C"); actual != expected {
+				t.Errorf("the export is %s, expected %s", actual, expected)
+			}
+		})
+	}
 }
 
-// The first batch applies again, and gives b the value that the last line of a needs.
-func TestKnownIssueImportCannotStartOverAfterRepeatedMovesOfUniqueValues(t *testing.T) {
+func TestImportStopsAtADocumentOfADeletedOwnerAndLosesNoOther(t *testing.T) {
+	t.Parallel()
+	s := startNotesShell(t, true)
+	stored := formatNote(0, "ann") + formatNote(1, "dan")
+	s.run("import $A", s.writeFile("setup", stored+formatDeletedAccount("bob")))
+	rejectedLine := formatNote(1, "bob")
+	input := fillBatch(formatNote(0, "carol")+rejectedLine, "first") +
+		fillBatch(formatDeletedAccount("ann")+formatDeletedAccount("bob"), "second") + formatNote(0, "carol")
+	requireContains(t, s.requireFailure("line 2: write rejected (account_deleted", "import $A", s.writeFile("input", input)), "wrote no document")
+	requireContains(t, s.run("export $C"), stored)
+	s.run("import $A", s.writeFile("input", strings.Replace(input, rejectedLine, "", 1)))
+	requireContains(t, s.run("export $C"), formatNote(0, "carol")+formatNote(1, "dan"))
+}
+
+func TestImportNamesTheFirstRejectedLineAlthoughALaterOneReplacesIt(t *testing.T) {
 	t.Parallel()
 	s := startUsersShell(t)
-	s.run("import $A", s.writeFile("input", fillBatch(formatUsers("a=1 b=2"), "filler")+formatUsers("b=3 a=2 b=4 c=3")))
-	// Once this succeeds, make it a regression test and remove the issue from the README.
-	s.requireFailure("line 1001: write rejected (unique_violation", "import $A --restart input")
+	output := s.requireFailure("line 3: write rejected (unique_violation", "import $A", s.writeFile("input", formatUsers("a=1 b=2 b=1 b=3")))
+	requireContains(t, output, "wrote 2 documents (lines 1-2)")
+	requireContains(t, s.run("export $C"), formatUsers("a=1 b=2"))
+}
+
+func TestImportReusesTheUniqueValueOfAnAccountThatItDeletes(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	s.run("import $A", s.writeFile("input", fillBatch(formatUsers("a=1"), "filler")+formatDeletedAccount("a")+formatUsers("b=1")))
+	requireContains(t, s.run("export $C"), formatUsers("b=1"), `"deletion":"done"`)
+}
+
+func TestResumedImportKeepsAnEditOfARepeatedKeyThatItReportedAsWritten(t *testing.T) {
+	t.Parallel()
+	s := startNotesShell(t, false)
+	laterLines := formatNote(0, "ann") + formatNote(0, "bob")
+	requireContains(t, s.requireFailure("line 2:", "import $A", s.writeFile("input", fillBatch(formatUsers("a=1 b=1"), "filler")+laterLines)), "wrote no document")
+	corrected := fillBatch(formatUsers("a=1 b=2"), "filler") + laterLines
+	s.requireFailure("(lines 1-1002)", "import $A", s.writeFile("input", corrected+"{bad\n"))
+	s.run("put $A notes id=0 owner=carol")
+	s.run("import $A", s.writeFile("input", corrected))
+	requireContains(t, s.run("export $C"), formatNote(0, "carol"))
 }
 
 // startProxy returns the URL of a proxy of the first replica, which passes each request to handle.
@@ -237,40 +263,4 @@ func TestImportDoesNotRetryAnUpgradeRequired(t *testing.T) {
 		_, _ = writer.Write(api.Refusef(api.UpgradeRequired, "unknown write version").Append(nil))
 	})
 	s.requireFailure("upgrade_required", "import $A --endpoints", endpoint, s.writeFile("input", formatPost(0, "text")))
-}
-
-func TestResumedImportKeepsAnEditAfterAnOmittedLine(t *testing.T) {
-	t.Parallel()
-	s := startUsersShell(t)
-	// Lines 2 to 4 are omitted. Only the replacement of line 4 precedes the rejected batch.
-	prefix := fillBatch(formatUsers("a=1 b=1 c=3 d=4 e=5"), "first") + fillBatch(formatUsers("d=6"), "second")
-	s.requireFailure("except 2 omitted lines (the first is line 2)", "import $A", s.writeFile("input", prefix+formatUsers("f=1 b=2 c=7")))
-	s.run("update $A users id=d handle=edited-d")
-	s.run("update $A users id=e handle=edited-e")
-	s.requireFailure("line 2001:", "import $A input")
-	s.run("import $A", s.writeFile("input", prefix+formatUsers("f=8 b=2")))
-	requireContains(t, s.run("export $C"), formatUsers("a=1 b=2 c=3 d=edited-d e=edited-e f=8"))
-}
-
-func TestImportDeletesADocumentWhoseLastOwnerWasAlreadyDeleted(t *testing.T) {
-	t.Parallel()
-	s := startNotesShell(t, true)
-	const deletion = `{"collection":"$accounts","owner":"bob","keys":[],"deletion":"done"}` + "\n"
-	s.run("import $A", s.writeFile("deletion", deletion))
-	firstBatch := fillBatch(`{"collection":"notes","id":0,"owner":"ann"}`+"\n", "first")
-	s.run("import $A", s.writeFile("input", firstBatch+`{"collection":"notes","id":0,"owner":"bob"}`+"\n"+deletion))
-	if strings.Contains(s.run("export $C"), `"collection":"notes"`) {
-		t.Error("the export has a note, expected none")
-	}
-}
-
-// The deletion of bob leaves a tombstone for the key of line 1.
-func TestKnownIssueImportCannotStartOverAfterItLeftATombstone(t *testing.T) {
-	t.Parallel()
-	s := startNotesShell(t, true)
-	s.run("import $A", s.writeFile("input", `{"collection":"notes","id":0,"owner":"ann"}`+"\n"+`{"collection":"notes","id":0,"owner":"bob"}`+"\n"+
-		`{"collection":"$accounts","owner":"bob","keys":[],"deletion":"done"}`+"\n"))
-	s.waitForOutput("done", "account show $C bob")
-	// Once this succeeds, make it a regression test and remove the issue from the README.
-	s.requireFailure("line 1: write rejected (key_deleted", "import $A --restart input")
 }

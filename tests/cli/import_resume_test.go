@@ -2,11 +2,9 @@ package cli_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -55,9 +53,7 @@ func TestRestoreDuringAnImportFailsItAfterPruning(t *testing.T) {
 func checkRestoreDuringImport(t *testing.T, schemaJSON []byte, laterWriteCount int) {
 	s := startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: schemaJSON})
 	s.run("backup backup --dir", s.cluster.Directory)
-	// The first line of the second batch repeats a key, so the import has the receipt of the first batch before it sends that.
 	lines := listPosts(2000, "text")
-	lines[1000] = lines[0]
 	command, output := s.newCommand("import $A --checkpoint progress -"), &strings.Builder{}
 	command.Stderr = output
 	input, err := command.StdinPipe()
@@ -65,12 +61,7 @@ func checkRestoreDuringImport(t *testing.T, schemaJSON []byte, laterWriteCount i
 	requireSuccess(t, command.Start())
 	_, err = io.WriteString(input, strings.Join(lines, ""))
 	requireSuccess(t, err)
-	clustertest.WaitUntil(t, "the first batch is written", func() error {
-		if progress, _ := os.ReadFile(filepath.Join(s.directory, "progress")); !strings.Contains(string(progress), `"line_count":1000`) {
-			return fmt.Errorf("the checkpoint is %.100q", progress)
-		}
-		return nil
-	})
+	s.waitForCheckpoint(2000)
 	s.restoreBackup()
 	for index := range laterWriteCount {
 		s.run("import $A", s.writeFile("later", formatPost(index, "later")))
@@ -80,25 +71,6 @@ func checkRestoreDuringImport(t *testing.T, schemaJSON []byte, laterWriteCount i
 		t.Fatalf("the import ended with %v and %q, expected an error that names the restore", err, output)
 	}
 	requireContains(t, s.run("import $A --checkpoint progress", s.writeFile("input", strings.Join(lines, ""))), "lines 1-2000")
-}
-
-// A kill between a batch's execution and the next checkpoint leaves the checkpoint before that batch.
-func TestImportRepeatsABatchThatWasWritten(t *testing.T) {
-	t.Parallel()
-	for name, batch := range map[string]string{
-		"moved unique value": formatUser("a", "first") + formatUser("a", "second") + formatUser("b", "first"),
-		"deleted owner":      formatUser("a", "first") + formatUser("b", "second") + `{"collection":"$accounts","owner":"a","keys":[],"deletion":"running"}` + "\n",
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: json.RawMessage(uniqueHandleSchema)})
-			s.run("import $A", s.writeFile("input", batch))
-			requireContains(t, s.run("import $A", s.writeFile("input", batch+formatUser("c", "third"))), "wrote 4 documents (lines 1-4)")
-			requireContains(t, s.run("export $C"), formatUser("c", "third"))
-			s.requireFailure("line 3: write rejected (unique_violation", "import $A",
-				s.writeFile("input", formatUser("d", "fourth")+formatUser("d", "fifth")+formatUser("e", "third")))
-		})
-	}
 }
 
 // A later run can supersede only the batches that the checkpoint has, so one that cannot be saved must not be sent.

@@ -23,7 +23,7 @@ func TestBatchWaitsForThoseThatItMustNotOvertake(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		parsed, err := readBatch(reader, 0)
+		parsed, err := (&batchReader{reader: reader}).readBatch(maxBatchBytes)
 		if !errors.Is(err, io.EOF) {
 			t.Fatal(err)
 		}

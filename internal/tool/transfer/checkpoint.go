@@ -98,7 +98,7 @@ func (f *checkpointFile) updateSession(merge func(stored []byte) ([]byte, error)
 func (f *checkpointFile) saveProgress(progress Progress, firstHeight uint64) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	progress.LaterDocuments, progress.OmittedLines = maps.Clone(progress.LaterDocuments), maps.Clone(progress.OmittedLines)
+	progress.LaterDocuments = maps.Clone(progress.LaterDocuments)
 	f.content.Progress, f.content.FirstHeight, f.isStarted = progress, firstHeight, true
 	return f.saveLocked()
 }

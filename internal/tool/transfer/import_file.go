@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
@@ -50,7 +49,7 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	if saved.hasWrittenLines() && status != historyIntact {
-		f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", max(saved.Position.LineCount, saved.Acknowledged.LineCount)+len(saved.LaterDocuments)))
+		f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", saved.Position.LineCount+len(saved.LaterDocuments)))
 		saved = checkpoint{}
 	}
 	schemaJSON, err := session.FetchSchema(ctx)
@@ -65,10 +64,8 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	// A pipe has no offset, and standard input may start within its file.
-	offset, err := f.Input.Seek(0, io.SeekCurrent)
-	isAtStart := err == nil && offset == 0
-	reader, err := f.openReader(current, account, saved.Position)
+	input := &interruptibleReader{ctx: ctx, input: f.Input}
+	reader, err := f.openReader(input, current, account, saved.Position)
 	if err != nil {
 		return Report{}, err
 	}
@@ -81,17 +78,7 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 		f.OnProgress(report.DocumentCount)
 		return file.saveProgress(progress, cmp.Or(saved.FirstHeight, report.FirstHeight))
 	}}
-	if input, isReaderAt := f.Input.(io.ReaderAt); isReaderAt && isAtStart {
-		importer.OnSearch = func() {
-			f.Notify("the cluster rejected a batch; searching the input for later lines that replace its documents")
-		}
-		importer.OpenReader = func() (*jsonl.Reader, error) {
-			return jsonl.NewReader(io.NewSectionReader(input, 0, math.MaxInt64), current, account)
-		}
-	}
-	if err := f.verifyAcknowledgedLines(&importer); err != nil {
-		return Report{}, err
-	}
+	input.onStall = func() error { return importer.finishBatches(ctx) }
 	report, err := importer.Run(ctx)
 	if firstHeight := cmp.Or(saved.FirstHeight, report.FirstHeight); err == nil && firstHeight > 0 {
 		err = checkNoRestore(ctx, session, firstHeight)
@@ -122,8 +109,8 @@ func (f *FileImport) fetchAccount(ctx context.Context, session *proofjoin.Sessio
 }
 
 // openReader returns a reader that is past position if the input starts with those lines.
-func (f *FileImport) openReader(current *schema.Schema, account *write.Account, position Position) (*jsonl.Reader, error) {
-	reader, err := jsonl.NewReader(f.Input, current, account)
+func (f *FileImport) openReader(input *interruptibleReader, current *schema.Schema, account *write.Account, position Position) (*jsonl.Reader, error) {
+	reader, err := jsonl.NewReader(input, current, account)
 	if err != nil || position.LineCount == 0 {
 		return reader, err
 	}
@@ -131,11 +118,14 @@ func (f *FileImport) openReader(current *schema.Schema, account *write.Account, 
 		f.Notify(fmt.Sprintf("resuming after line %d, which an earlier run wrote", position.LineCount))
 		return reader, nil
 	}
+	if input.err != nil {
+		return nil, input.err
+	}
 	f.Notify(fmt.Sprintf("the first %d lines differ from those that an earlier run wrote; importing from line 1", position.LineCount))
 	if _, err := f.Input.Seek(0, io.SeekStart); err != nil {
 		return nil, fmt.Errorf("rewind the input: %w", err)
 	}
-	return jsonl.NewReader(f.Input, current, account)
+	return jsonl.NewReader(input, current, account)
 }
 
 // skipPrefix advances reader to position, and reports whether the input starts with those lines.
@@ -147,35 +137,11 @@ func skipPrefix(reader *jsonl.Reader, position Position) bool {
 	return bytes.Equal(reader.GetDigest(), position.Digest)
 }
 
-// verifyAcknowledgedLines resets importer.Progress.Acknowledged unless the input starts with those lines.
-func (f *FileImport) verifyAcknowledgedLines(importer *Importer) error {
-	progress := &importer.Progress
-	if progress.Acknowledged.LineCount == 0 {
-		return nil
-	}
-	if importer.OpenReader != nil {
-		reader, err := importer.OpenReader()
-		if err != nil {
-			return err
-		}
-		if skipPrefix(reader, progress.Acknowledged) {
-			f.Notify(fmt.Sprintf("up to line %d, sending only the lines that an earlier run omitted", progress.Acknowledged.LineCount))
-			return nil
-		}
-	}
-	f.Notify(fmt.Sprintf("the first %d lines may differ from those that an earlier run wrote; importing from line %d", progress.Acknowledged.LineCount, progress.Position.LineCount+1))
-	progress.Acknowledged, progress.OmittedLines = Position{}, nil
-	return nil
-}
-
 // String describes the report in one sentence.
 func (r Report) String() string {
 	text := "wrote no document"
 	if r.DocumentCount > 0 {
 		text = fmt.Sprintf("wrote %d %s (lines %s) by height %d", r.DocumentCount, english.PluralWord(r.DocumentCount, "document", ""), formatRanges(r.Written), r.Height)
-		if r.OmittedCount > 0 {
-			text += fmt.Sprintf(", except %s (the first is line %d) that later lines replace or delete", english.Plural(r.OmittedCount, "omitted line", ""), r.FirstOmittedLine)
-		}
 	}
 	if len(r.Unknown) > 0 {
 		text += fmt.Sprintf("; lines %s were sent and may have been written", formatRanges(r.Unknown))

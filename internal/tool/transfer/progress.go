@@ -15,11 +15,6 @@ type Position struct {
 type Progress struct {
 	// Position is the prefix of which every line is written.
 	Position Position `json:"position"`
-	// Acknowledged, unless zero, is a longer prefix whose batches have a receipt. Its lines are written or replaced, except OmittedLines.
-	Acknowledged Position `json:"acknowledged,omitzero"`
-	OmittedLines lineSet  `json:"omitted_lines,omitempty"`
-	// SplitLine, if above Position, ends the part of a split batch that was sent. A repetition needs the same bounds.
-	SplitLine int `json:"split_line,omitempty"`
 	// LaterDocuments maps the hash of an id to that of the body that a batch has written after a failed one. It has no
 	// line numbers, because the correction of a line may change those.
 	LaterDocuments map[string]string `json:"later_documents,omitempty"`
@@ -31,7 +26,7 @@ func formatHash(data []byte) string {
 }
 
 func (p *Progress) hasWrittenLines() bool {
-	return p.Position.LineCount > 0 || p.Acknowledged.LineCount > 0 || len(p.LaterDocuments) > 0
+	return p.Position.LineCount > 0 || len(p.LaterDocuments) > 0
 }
 
 func (p *Progress) addLaterDocuments(written []record) {
