@@ -216,7 +216,7 @@ func (e *execution) importAccount(author *author, d *document, body []byte) *rej
 
 func (e *execution) storeAccount(author *author, d *document, account *write.Account) *rejection {
 	e.work += keyValidationWork * len(account.Keys)
-	if err := account.Validate(); err != nil {
+	if err := account.ValidateWith(e.validateKey); err != nil {
 		return &rejection{write.InvalidAccount, err}
 	}
 	// This guarantees that the cluster always has an active admin.

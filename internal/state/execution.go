@@ -14,8 +14,9 @@ type execution struct {
 	height    uint64
 	timestamp int64
 	rules     RulesVersion
-	// deferredAccounts is that of the blockExecution.
+	// deferredAccounts and checks are those of the blockExecution.
 	deferredAccounts map[string]bool
+	checks           *checkCache
 	// snapshot is the state before the group, and the only source of reads.
 	snapshot view
 	// nextCatalog is that of the resulting state. That of the workspace governs the whole block.
@@ -44,7 +45,7 @@ type execution struct {
 func newExecution(b *blockExecution, g group, snapshot view, w *workspace) *execution {
 	return &execution{
 		group: g, options: &b.machine.options, height: b.Height, timestamp: b.Timestamp, rules: b.Rules, deferredAccounts: b.deferredAccounts,
-		snapshot: snapshot, nextCatalog: b.effects.Catalog, scan: b.scan, workspace: w, usage: map[string]int{},
+		snapshot: snapshot, nextCatalog: b.effects.Catalog, scan: b.scan, workspace: w, usage: map[string]int{}, checks: &b.checks,
 	}
 }
 

@@ -33,6 +33,8 @@ type blockExecution struct {
 	jobKinds jobKindSet
 
 	remainingWorkBytes, failedGroupCount int
+	// checks is shared by all groups, including the discarded ones.
+	checks checkCache
 	// accountWorkBytes is nil until the block is split; see chargeAccounts.
 	accountWorkBytes map[string]int
 	// deferredAccounts have had a write that did not fit, or their share of the block. Their later writes are deferred without an attempt.
@@ -121,8 +123,9 @@ func (b *blockExecution) executeSingleWrite(position int) error {
 		single.maxWorkBytes *= BlockWorkFactor
 	}
 	prepared := b.prepareGroup(single)
-	isOversized := errors.Is(prepared.err, errWorkLimit)
-	if !isOversized && (prepared.err != nil || prepared.getWorkBytes() <= b.remainingWorkBytes) {
+	isOverLimit := errors.Is(prepared.err, errWorkLimit)
+	isOversized := isOverLimit && !errors.Is(prepared.err, errCheckLimit)
+	if !isOverLimit && (prepared.err != nil || prepared.getWorkBytes() <= b.remainingWorkBytes) {
 		return b.submitGroup(prepared)
 	}
 	b.machine.release(prepared)

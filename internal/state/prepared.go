@@ -55,10 +55,12 @@ func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error 
 func (m *Machine) newBlockExecution(input Input) *blockExecution {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &blockExecution{
+	b := &blockExecution{
 		Input: input, machine: m, catalog: m.catalog, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes)), Catalog: m.catalog},
 		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(), jobKinds: m.jobKinds,
 	}
+	b.checks = checkCache{results: map[checkInput]error{}, remainingWorkBytes: b.getMaxUnsplitBytes()}
+	return b
 }
 
 // prepareGroup executes g on the result of all submitted groups. The caller submits or releases the result.

@@ -80,10 +80,9 @@ func (e *execution) checkWriteRules(d *document, kind write.Kind, values []schem
 	}
 	for _, pattern := range c.Patterns {
 		if value := values[pattern.Field.Number]; hasChanged(pattern.Field) {
-			if e.addWorkBytes(pattern.Size * len(value)); e.err != nil {
+			if err := e.checkPattern(pattern, value); e.err != nil {
 				return nil
-			}
-			if err := pattern.Check(value); err != nil {
+			} else if err != nil {
 				return &rejection{write.PatternRuleFailed, err}
 			}
 		}

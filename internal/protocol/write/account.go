@@ -68,7 +68,10 @@ func NewAdminAccount(key PublicKey) *Account {
 
 // Validate checks that a has at least one key, that its keys and roles are valid and distinct, and
 // that it is within the limits. A deleted account must have none of those.
-func (a *Account) Validate() error {
+func (a *Account) Validate() error { return a.ValidateWith(PublicKey.Validate) }
+
+// ValidateWith is Validate with validateKey in place of PublicKey.Validate, whose results it may cache.
+func (a *Account) ValidateWith(validateKey func(PublicKey) error) error {
 	if a.Deletion != "" {
 		return a.validateDeleted()
 	}
@@ -86,7 +89,7 @@ func (a *Account) Validate() error {
 		if slices.Contains(keys[:index], key) {
 			return fmt.Errorf("account %q has public key %s twice", a.Owner, key)
 		}
-		if err := key.Validate(); err != nil {
+		if err := validateKey(key); err != nil {
 			return fmt.Errorf("account %q: %w", a.Owner, err)
 		}
 	}
