@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
@@ -27,6 +29,33 @@ var ErrIncompleteBackup = errors.New("the backup would lack writes that may have
 type loggedBlock struct {
 	height     uint64
 	writeCount int
+}
+
+// logTailCache keeps status requests from reading the log more than once a second.
+type logTailCache struct {
+	mutex       sync.Mutex
+	readTime    time.Time
+	writeHeight uint64
+}
+
+// findLoggedWriteHeight returns the height of the last block with writes that p has executed, or that the log holds
+// above the commit index. Only the first counts while committed blocks await execution, because they are unbounded.
+func (p *pipeline) findLoggedWriteHeight() uint64 {
+	root := cmp.Or(p.latest.Load(), p.checkpointer.getNewestCertified())
+	if root == nil || root.Header.Height < p.node.GetStatus().Height {
+		return p.lastWriteHeight.Load()
+	}
+	cache := &p.logTail
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Since(cache.readTime) > time.Second {
+		// The blocks before a read error still count.
+		blocks, _ := p.listBlocksWithWrites(root)
+		if cache.readTime, cache.writeHeight = time.Now(), 0; len(blocks) > 0 {
+			cache.writeHeight = blocks[len(blocks)-1].height
+		}
+	}
+	return max(cache.writeHeight, p.lastWriteHeight.Load())
 }
 
 // PrepareBackup leases the newest certified root, and returns the function that writes its backup. Unless

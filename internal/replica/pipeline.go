@@ -36,6 +36,9 @@ type pipeline struct {
 	initialChain *checkpoint.Chain
 	// latest is the newest executed root, or nil.
 	latest atomic.Pointer[Root]
+	// lastWriteHeight is that of the newest executed block with writes. It is stored before latest.
+	lastWriteHeight atomic.Uint64
+	logTail         logTailCache
 	// isPreloaded is set when preload returns.
 	isPreloaded atomic.Bool
 	// unprepared has an element for each block with writes from its signature checks until it has executed.
@@ -230,6 +233,9 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	}
 	p.position, p.headerHash = block.Position, root.Header.Hash()
 	r.waiters.AddBlock(block.Height, block.changedKeys)
+	if len(block.content.Writes) > 0 {
+		p.lastWriteHeight.Store(block.Height)
+	}
 	if nextSigners != signers {
 		return p.finishEpoch(ctx, root, nextSigners)
 	}

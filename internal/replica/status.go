@@ -96,6 +96,9 @@ func (r *Replica) GetStatus() api.Status {
 		if latest := p.latest.Load(); latest != nil {
 			status.ExecutedHeight = latest.Header.Height
 		}
+		if status.Leader == nil {
+			status.LoggedWriteHeight = p.findLoggedWriteHeight()
+		}
 	}
 	if status.BackupHeight = supplied.Height; isLaterState(&highest, &supplied) {
 		status.MissingHeight, status.MissingRoot = highest.Height, hex.EncodeToString(highest.StateRoot[:])

@@ -10,9 +10,11 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/social"
 )
 
 // startWithoutCheckpoints returns a cluster in which only a backup or a state sync causes a checkpoint.
@@ -174,4 +176,57 @@ func checkStaleBackupIsRefused(t *testing.T, restartSurvivor func(*fixture)) {
 	path := filepath.Join(t.TempDir(), "backup")
 	requireCommandError(t, "replica 0 has certified height", "backup", "--dir", f.Directory, path)
 	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Directory, path)
+}
+
+// killAfterReceipt writes, and kills all replicas before the next block stores the commit index.
+func (f *fixture) killAfterReceipt() {
+	f.t.Helper()
+	_, err := f.session.Write(f.t.Context(), f.key, social.PutProfile("last", "name", ""))
+	requireNoError(f.t, err)
+	f.waitForStatus(0, "has the certificate", func(status api.Status) bool { return status.CertifiedHeight >= f.session.Height() })
+	f.Kill()
+}
+
+func startWithLongBlockInterval(t *testing.T) *fixture {
+	var options cluster.InitOptions
+	options.Settings.BlockInterval = config.Duration(consensus.MaxBlockInterval)
+	f := startWithoutCheckpoints(t, options)
+	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
+	return f
+}
+
+func TestBackupIsRefusedBelowTheLogOfAnotherSurvivor(t *testing.T) {
+	t.Parallel()
+	f := startWithLongBlockInterval(t)
+	f.waitUntilWritesAreCommitted(1)
+	requireNoError(t, f.Replicas[1].Stop())
+	f.killAfterReceipt()
+	requireNoError(t, os.Remove(checkpoint.GetPaths(f.Replicas[0].Directory).Certificates))
+	for index := range 2 {
+		requireNoError(t, f.Replicas[index].Start())
+		f.waitForStatus(index, "can supply a backup", func(status api.Status) bool { return status.BackupHeight > 0 })
+	}
+	path := filepath.Join(t.TempDir(), "backup")
+	requireCommandError(t, "--allow-loss", "backup", "--dir", f.Replicas[1].Directory, path)
+	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Replicas[1].Directory, path)
+}
+
+// This test fails once a survivor replays a block above its stored commit index whose certificate it has.
+func TestKnownIssueBackupOfASurvivorLacksTheLastBlock(t *testing.T) {
+	t.Parallel()
+	// The kill must precede the next block, which a stalled machine can prevent.
+	for range 5 {
+		f := startWithLongBlockInterval(t)
+		f.killAfterReceipt()
+		requireNoError(t, f.Replicas[0].Start())
+		status := f.waitForStatus(0, "has replayed its log", func(status api.Status) bool {
+			return status.BackupHeight > 0 && status.BackupHeight == status.CommittedHeight
+		})
+		if status.MissingHeight >= f.session.Height() {
+			requireCommandError(t, "--allow-loss", "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
+			return
+		}
+		f.Kill()
+	}
+	t.Fatal("each survivor can supply its last certified write, expected the known issue")
 }

@@ -52,6 +52,9 @@ type Status struct {
 	// MissingHeight, unless 0, and MissingRoot identify a later state of which the replica has only the certificate.
 	MissingHeight uint64 `json:"missing_height,omitempty"`
 	MissingRoot   string `json:"missing_root,omitempty"`
+	// LoggedWriteHeight is that of the last block with writes in the log, committed or not. It is 0 with a leader,
+	// which replicates those writes, and may be 0 if the checkpoint has them.
+	LoggedWriteHeight uint64 `json:"logged_write_height,omitempty"`
 	// OldestHeight is the lowest height that a request can still name.
 	OldestHeight uint64 `json:"oldest_height"`
 

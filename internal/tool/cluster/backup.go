@@ -2,14 +2,12 @@ package cluster
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
@@ -53,10 +51,10 @@ func Backup(ctx context.Context, options BackupOptions) (certificate.Header, err
 	if err != nil {
 		return certificate.Header{}, err
 	}
-	directories, newest := selectBackupSources(ctx, local)
+	directories, statuses := selectBackupSources(ctx, local)
 	var failures []error
 	for _, replicaDirectory := range directories {
-		header, err := downloadBackup(ctx, replicaDirectory, options, newest)
+		header, err := downloadBackup(ctx, replicaDirectory, options, statuses)
 		if err == nil || ctx.Err() != nil {
 			return header, err
 		}
@@ -65,8 +63,8 @@ func Backup(ctx context.Context, options BackupOptions) (certificate.Header, err
 	return certificate.Header{}, errors.Join(failures...)
 }
 
-// downloadBackup refuses a state below the certified height of newest.
-func downloadBackup(ctx context.Context, replicaDirectory string, options BackupOptions, newest api.Status) (header certificate.Header, err error) {
+// downloadBackup refuses a state that fails checkBackupHeader.
+func downloadBackup(ctx context.Context, replicaDirectory string, options BackupOptions, statuses []api.Status) (header certificate.Header, err error) {
 	path := options.Path
 	genesis, err := loadGenesisChain(replicaDirectory)
 	if err != nil {
@@ -98,9 +96,8 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 		return header, err
 	}
 	header = reader.GetMetadata().Certificate.Header
-	if header.Height < getKnownHeight(newest) && hex.EncodeToString(header.StateRoot[:]) != newest.MissingRoot && !options.AllowsLoss {
-		return header, fmt.Errorf("its state has height %d and would lack the writes after %s, because replica %d has certified height %d; back up that replica, or pass --allow-loss",
-			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, getKnownHeight(newest))
+	if err := checkBackupHeader(&header, statuses); err != nil && !options.AllowsLoss {
+		return header, err
 	}
 	// The verification is a trial restore.
 	trialDirectory, err := os.MkdirTemp(temporary.getPath(), "verify-")

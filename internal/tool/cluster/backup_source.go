@@ -3,12 +3,16 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // backupCatchUpTimeout is how long a backup waits for a local replica to reach the newest root of any member.
@@ -30,18 +34,16 @@ func getKnownHeight(status api.Status) uint64 {
 	return max(getBackupHeight(status), status.MissingHeight)
 }
 
-// selectBackupSources returns the directories of the local replicas, the most advanced first, and the status of
-// the reachable member with the greatest certified height.
-func selectBackupSources(ctx context.Context, local *localMembers) (directories []string, newest api.Status) {
-	sources := fetchBackupSources(ctx, local.current)
-	newest = slices.MaxFunc(sources, func(a, b backupSource) int { return cmp.Compare(getKnownHeight(a.status), getKnownHeight(b.status)) }).status
-	for _, member := range fetchMemberStatuses(ctx, local.roster) {
-		if member.Status != nil && getKnownHeight(*member.Status) > getKnownHeight(newest) {
-			newest = *member.Status
-		}
+// selectBackupSources returns the directories of the local replicas, the most advanced first, and the statuses
+// that all reachable members had at the start.
+func selectBackupSources(ctx context.Context, local *localMembers) (directories []string, statuses []api.Status) {
+	sources, statuses := waitForReplays(ctx, local)
+	var requiredHeight uint64
+	for _, status := range statuses {
+		requiredHeight = max(requiredHeight, getKnownHeight(status), status.LoggedWriteHeight)
 	}
 	isRunning := func(source backupSource) bool { return source.status.State != "" }
-	for deadline := time.Now().Add(backupCatchUpTimeout); getBackupHeight(sources[0].status) < getKnownHeight(newest) &&
+	for deadline := time.Now().Add(backupCatchUpTimeout); getBackupHeight(sources[0].status) < requiredHeight &&
 		slices.ContainsFunc(sources, isRunning) && time.Now().Before(deadline); {
 		time.Sleep(heightPollInterval)
 		sources = fetchBackupSources(ctx, local.current)
@@ -49,7 +51,53 @@ func selectBackupSources(ctx context.Context, local *localMembers) (directories 
 	for _, source := range sources {
 		directories = append(directories, source.directory)
 	}
-	return directories, newest
+	return directories, statuses
+}
+
+// waitForReplays returns the local replicas and the statuses of all members, once those without a leader have
+// executed their logs or make no progress. LoggedWriteHeight is incomplete before that.
+func waitForReplays(ctx context.Context, local *localMembers) ([]backupSource, []api.Status) {
+	var deadline time.Time
+	for minBacklog := uint64(math.MaxUint64); ; time.Sleep(heightPollInterval) {
+		var statuses []api.Status
+		sources := fetchBackupSources(ctx, local.current)
+		for _, source := range sources {
+			statuses = append(statuses, source.status)
+		}
+		for _, member := range fetchMemberStatuses(ctx, local.roster) {
+			if member.Status != nil {
+				statuses = append(statuses, *member.Status)
+			}
+		}
+		var backlog uint64
+		for _, status := range statuses {
+			if status.Leader == nil && status.ExecutedHeight > 0 {
+				backlog += max(status.CommittedHeight, status.ExecutedHeight) - status.ExecutedHeight
+			}
+		}
+		if backlog < minBacklog {
+			minBacklog, deadline = backlog, time.Now().Add(backupCatchUpTimeout)
+		}
+		if backlog == 0 || time.Now().After(deadline) {
+			return sources, statuses
+		}
+	}
+}
+
+// checkBackupHeader returns an error if one of statuses shows a later certified state or a later write than header.
+func checkBackupHeader(header *certificate.Header, statuses []api.Status) error {
+	newest := slices.MaxFunc(statuses, func(a, b api.Status) int { return cmp.Compare(getKnownHeight(a), getKnownHeight(b)) })
+	if header.Height < getKnownHeight(newest) && hex.EncodeToString(header.StateRoot[:]) != newest.MissingRoot {
+		return fmt.Errorf("its state has height %d and would lack the writes after %s, because replica %d has certified height %d; back up that replica, or pass --allow-loss",
+			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, getKnownHeight(newest))
+	}
+	for _, status := range statuses {
+		if header.Height < status.LoggedWriteHeight {
+			return fmt.Errorf("its state has height %d, and the log of replica %d has writes at height %d that may have been acknowledged; pass --allow-loss to back it up anyway",
+				header.Height, status.Replica, status.LoggedWriteHeight)
+		}
+	}
+	return nil
 }
 
 // fetchBackupSources returns the replicas in directories, the most advanced first.
