@@ -187,3 +187,22 @@ func TestLongFileKeepsItsOrderUpToTheFirstError(t *testing.T) {
 		t.Fatalf("output has %d lines and the error is %v, expected the first %d lines in order and an error in the next", strings.Count(output, "\n"), err, lineCount)
 	}
 }
+
+func TestInvalidUTF16IsAnError(t *testing.T) {
+	current, valid := schematest.Parse(t, schemaJSON), strings.Repeat(strings.Replace(fullLine, "é", "\ufffd", 1), 999)
+	for order, surrogates := range map[unicode.Endianness][]string{unicode.LittleEndian: {"\x00\xd8", "\x00\xdc"}, unicode.BigEndian: {"\xd8\x00", "\xdc\x00"}} {
+		encodeText := func(text string) string {
+			encoded, _ := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
+			return encoded
+		}
+		before, after, _ := strings.Cut(fullLine, "é")
+		for _, surrogate := range surrogates {
+			input := encodeText("\ufeff"+valid+before) + surrogate + encodeText(after)
+			for _, file := range []string{input, compress(input), encodeText("\ufeff"+valid) + "x"} {
+				if output, err := convert(t, current, file); output != valid || !strings.Contains(fmt.Sprint(err), "line 1000: the text is not valid UTF-16") {
+					t.Errorf("error is %v after %d bytes, expected invalid UTF-16 in line 1000 after %d", err, len(output), len(valid))
+				}
+			}
+		}
+	}
+}

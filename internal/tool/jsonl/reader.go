@@ -50,6 +50,11 @@ func NewReader(input io.Reader, current *schema.Schema, importer *write.Account)
 			return nil, err
 		}
 	}
+	text := bufio.NewReader(input)
+	mark, _ := text.Peek(2) // The next read repeats an error.
+	if input = text; utf16ByteOrders[string(mark)] != nil {
+		input = transform.NewReader(text, utf16Validator{order: utf16ByteOrders[string(mark)]})
+	}
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, MaxLineBytes+len("\r\n"))
 	return &Reader{schema: current, importer: importer, scanner: scanner, digest: sha256.New()}, nil
