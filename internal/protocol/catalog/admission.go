@@ -88,3 +88,22 @@ func checkFieldNamesRemain(current, next *Catalog) error {
 	}
 	return nil
 }
+
+// checkDropMarkers fails if an edit of a public schema has moved another field to the index of a drop marker, which would hide it.
+func checkDropMarkers(current *Catalog, proposed *schema.Schema) error {
+	definition := proposed.CopyDefinition()
+	for _, collection := range definition.Collections {
+		stored := findCollection(current.Declared, collection.Name)
+		for number, field := range collection.Fields {
+			marker := schema.GetDropMarker(number)
+			if stored == nil || field.Dropped || !slices.Contains(collection.Write.Roles, marker) || slices.Contains(definition.Drop, collection.Name+"."+field.Name) {
+				continue
+			}
+			if !slices.ContainsFunc(stored.DroppedFields, func(dropped *schema.Field) bool { return dropped.Name == field.Name }) {
+				return fmt.Errorf("%w: collection %q: role %q marks field %q as dropped, expected a dropped field at index %d; remove the role and the dropped field from the file",
+					schema.ErrInvalidSchema, collection.Name, marker, field.Name, number)
+			}
+		}
+	}
+	return nil
+}

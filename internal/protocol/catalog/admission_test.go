@@ -114,3 +114,20 @@ func TestChangeIsRefusedExactlyIfItSuspendsAFinishedConstraint(t *testing.T) {
 		}
 	}
 }
+
+func TestDropMarkerOfAnotherFieldIsRefused(t *testing.T) {
+	buildSchema := func(names string) *schema.Schema {
+		fields := []string{`{"name": "id", "type": "int"}`}
+		for name := range strings.FieldsSeq(names) {
+			fields = append(fields, fmt.Sprintf(`{"name": %q, "type": "int", "optional": true}`, name))
+		}
+		return must(schema.Parse(fmt.Appendf(nil, `{"version": 1, "collections": [{"name": "c", "primary_key": ["id"],
+			"write": {"roles": ["Dropped__2"]}, "fields": [%s]}]}`, strings.Join(fields, ","))))
+	}
+	current := must(catalog.New(buildSchema("kept dropped")))
+	for names, isValid := range map[string]bool{"kept dropped added": true, "kept": true, "kept added dropped": false, "added kept dropped": false, "kept added": false} {
+		if _, err := current.Change(buildSchema(names)); isValid != (err == nil) || !isValid && !strings.Contains(err.Error(), "Dropped__2") {
+			t.Errorf("the error for the fields %q is %v, expected validity %t", names, err, isValid)
+		}
+	}
+}

@@ -15,6 +15,9 @@ const maxStateBytes = trie.MaxPartBytes / 2
 // Change returns the catalog in which proposed is declared. What both schemas have in common is retained,
 // finished or not, so a change may amend or revert one that is running.
 func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
+	if err := checkDropMarkers(c, proposed); err != nil {
+		return nil, err
+	}
 	next, err := c.planChange(proposed, true)
 	if err != nil {
 		return nil, err
