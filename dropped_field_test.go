@@ -52,3 +52,16 @@ func TestUpdateUnderACachedDropDoesNotSkipARedeclaredField(t *testing.T) {
 		cluster.apply(proofjoin.Check("notes", proofjoin.Fields{"id": "a"}).IfUnchanged(proofjoin.Fields{"id": "a"}))
 	})
 }
+
+// This test fails once the change is refused, or the join survives it.
+func TestKnownIssueRaisedMaxBytesInvalidatesJoins(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		query := proofjoin.From("notes").Join("author", proofjoin.From("profiles").Where("owner", proofjoin.Equal, proofjoin.Parent("owner"))).Build()
+		cluster.apply(declareNotes("", `,{"name":"owner","type":"string","max_bytes":512}`))
+		_, err := cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
+		requireSuccess(t, err)
+		cluster.apply(declareNotes("", `,{"name":"owner","type":"string","max_bytes":513}`))
+		_, err = cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
+		requireClass(t, err, proofjoin.ErrInvalidRequest)
+	})
+}
