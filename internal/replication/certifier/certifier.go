@@ -3,6 +3,7 @@ package certifier
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -148,7 +149,11 @@ func (c *Certifier) run() error {
 			c.config.OnQuorum(output.QuorumCertificate)
 		}
 		for _, warning := range output.Warnings {
-			warnings.Do(func() { c.config.Logger.Warn("ignored an invalid certifier message", "error", warning) })
+			if errors.Is(warning, errConflictingHeaders) {
+				warnings.Do(func() { c.config.Logger.Error("a voter has diverged", "error", warning) })
+			} else {
+				warnings.Do(func() { c.config.Logger.Warn("ignored an invalid certifier message", "error", warning) })
+			}
 		}
 		timeout = nil
 		if !output.Deadline.IsZero() {

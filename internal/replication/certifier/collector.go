@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,9 @@ const (
 	roundLifetime = 10 * time.Second
 	maxRounds     = 256
 )
+
+// errConflictingHeaders is only reported: without a certificate, no replica knows which header is wrong.
+var errConflictingHeaders = errors.New("voters have sent different headers")
 
 // collector adds up the signatures of this replica's subtree.
 type collector struct {
@@ -94,6 +98,9 @@ func (c *Core) ensureRound(header *certificate.Header, set *certificate.SignerSe
 		if r.header == *header {
 			return r
 		}
+	}
+	if index := slices.IndexFunc(c.collector.rounds, func(r *round) bool { return r.header.Height == header.Height }); index >= 0 {
+		c.warn(fmt.Errorf("%w: height %d has the state roots %x and %x", errConflictingHeaders, header.Height, c.collector.rounds[index].header.StateRoot, header.StateRoot))
 	}
 	created := &round{header: *header, set: set, contributions: make(map[source]*contribution), forwardDelay: minForwardDelay}
 	c.collector.rounds = appendBounded(c.collector.rounds, created, maxRounds)

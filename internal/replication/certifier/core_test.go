@@ -287,3 +287,12 @@ func TestSignerSetChangesByEpoch(t *testing.T) {
 		t.Errorf("the chain ends in epoch %d, expected 2", set.Epoch())
 	}
 }
+
+func TestLeaderReportsADivergenceWithoutAQuorum(t *testing.T) {
+	s := newSimulation(t, 4, 4, 7)
+	s.replicas[2].divergeAt, s.replicas[3].divergeAt = 2, 2
+	s.commitBlocks(3)
+	if leader := s.replicas[0]; leader.getCertifiedHeight() != 1 || leader.warningCount == 0 {
+		t.Errorf("the leader has certified height %d and %d warnings, expected height 1 and a warning", leader.getCertifiedHeight(), leader.warningCount)
+	}
+}
