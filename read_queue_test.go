@@ -1,7 +1,6 @@
 package proofjoin_test
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,8 +9,8 @@ import (
 	"github.com/proofjoin/proofjoin"
 )
 
-// The steady reads use half of the slots. This test fails once the burst gets the other half.
-func TestKnownIssueQueuedReadsStarveBesideFreeSlots(t *testing.T) {
+// The steady reads use half of the slots. The burst needs the other half.
+func TestQueuedReadsUseTheFreeSlots(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{Endpoints: []string{"http://r0"}, MaxInFlight: 8})
 		cluster.delayQueries(func() time.Duration { return 400 * time.Millisecond })
@@ -19,7 +18,7 @@ func TestKnownIssueQueuedReadsStarveBesideFreeSlots(t *testing.T) {
 		var readers sync.WaitGroup
 		var failedCount atomic.Int32
 		readProfile := func() {
-			if _, _, err := readName(t.Context(), session); errors.Is(err, proofjoin.ErrOverloaded) {
+			if _, _, err := readName(t.Context(), session); err != nil {
 				failedCount.Add(1)
 			}
 		}
@@ -30,8 +29,8 @@ func TestKnownIssueQueuedReadsStarveBesideFreeSlots(t *testing.T) {
 			readers.Go(readProfile)
 			time.Sleep(100 * time.Millisecond)
 		}
-		if readers.Wait(); failedCount.Load() == 0 {
-			t.Error("no read failed as overloaded, expected the known issue")
+		if readers.Wait(); failedCount.Load() > 0 {
+			t.Errorf("%d reads failed, expected none", failedCount.Load())
 		}
 	})
 }

@@ -11,10 +11,8 @@ const (
 	// newestFirstDelay is the age of the oldest waiter above which the newest go first. Below it, the queue is
 	// that of a brief stall, and its first calls would otherwise wait until all of it has drained.
 	newestFirstDelay = 100 * time.Millisecond
-	// A call that has waited for backlogAge uses only the first 1/backlogDivisor of an endpoint's
-	// limit, so that the backlog of an overload does not delay the calls that come after it.
-	backlogAge     = time.Second
-	backlogDivisor = 4
+	// backlogAge is how long writes count as having a backlog after one has had to wait.
+	backlogAge = time.Second
 )
 
 // waiter is a call that waits because every endpoint that it could use is at Config.MaxInFlight.
@@ -80,9 +78,6 @@ func (p *Pool) release(target *endpoint) {
 			if next = p.choose(nil); next == nil {
 				return
 			}
-		}
-		if !p.isOldestFirst() && int(next.inFlight.Load()) > p.config.MaxInFlight/backlogDivisor && time.Since(served.start) >= backlogAge {
-			return
 		}
 		next.inFlight.Add(1)
 		p.dequeue(element).granted <- next
