@@ -12,6 +12,9 @@ as proof that it was durable. The next segment's head then counted it. [The stor
 **Fix.** Both write their last record again, with the same bytes at the same offset, before they sync. No earlier record can be in doubt, because each error closes the log.
 Dropping the records beyond the length in `end` would be unsafe: if the newer slot of that file is damaged, the last of them was acknowledged.
 
-**Tests.** `TestRecordOfAFailedSyncIsWrittenAgain` in both packages, for entries, a segment's head and a slot. The tester's script passes with one voter and with four.
+The first form of the fix deleted compacted segments before that write. A test of it halted a sole voter: the write failed again, the new head was lost
+at the remount, and the previous head needed a deleted segment. The write and a sync of the directory now come first.
+
+**Tests.** `TestRecordOfAFailedSyncIsWrittenAgain` in both packages, for entries, a segment's head and a slot, and `TestCompactedSegmentsOutlastAHeadThatIsNotDurable`. The tester's script passes with one voter and with four.
 
 **Cost.** One more write of each file at a start.

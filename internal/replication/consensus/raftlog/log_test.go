@@ -364,3 +364,23 @@ func TestRecordOfAFailedSyncIsWrittenAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestCompactedSegmentsOutlastAHeadThatIsNotDurable(t *testing.T) {
+	cache, log := buildTwoSegments(t)
+	disk, expected := cache.CrashClone(vfs.CrashCloneCfg{}), readModel(t, log).describe()
+	requireNoError(t, log.Compact(Base{Index: log.getLastIndex(), Term: 1}))
+	path := log.getPath(log.segment)
+	writeFile(t, disk, path, nil)
+	fullDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Path == path && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	if _, err := Open(failedSyncFS{fullDisk, cache, path}, testDirectory); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the error is %v, expected ENOSPC", err)
+	}
+	if actual := readModel(t, openLog(t, disk)).describe(); actual != expected {
+		t.Errorf("log is %s, expected %s", actual, expected)
+	}
+}

@@ -102,6 +102,9 @@ func (l *Log) loadSegments() error {
 	if err := l.indexRecords(records); err != nil {
 		return err
 	}
+	if err := errors.Join(l.rewriteLastRecord(newest.lastRecord), syncDirectory(l.fileSystem, l.directory)); err != nil {
+		return err
+	}
 	for _, segment := range segments {
 		if segment < l.oldestSegment {
 			if err := l.fileSystem.Remove(l.getPath(segment)); err != nil {
@@ -109,7 +112,7 @@ func (l *Log) loadSegments() error {
 			}
 		}
 	}
-	return l.rewriteLastRecord(newest.lastRecord)
+	return nil
 }
 
 // rewriteLastRecord makes the last record of the log durable, the only one whose sync may not have succeeded. Another
