@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,9 +26,12 @@ const (
 	decodingChunkBytes = 8 << 10
 )
 
+// signaturePrefix is the first half of a signature, which differs between honestly signed writes.
+type signaturePrefix [ed25519.SignatureSize / 2]byte
+
 // intake checks the writes that clients submit to this replica, from the cheapest check to the most
-// expensive: the header, the account's key, the signature, the operations. It remembers the valid ones,
-// so that a signature is checked once although it comes back in retries and in a block.
+// expensive: the header, the account's key, the signature, the operations. It remembers their bytes
+// while their requests wait, so that each signature is checked once although it comes back in a block.
 type intake struct {
 	clusterID  certificate.ClusterID
 	verifier   *write.Verifier
@@ -34,7 +40,9 @@ type intake struct {
 	decoders chan struct{}
 	// unauthorized limits the writes that will probably be rejected for their key.
 	unauthorized *rate.Limiter
-	verified     *verifiedWrites
+
+	mutex    sync.Mutex
+	verified map[signaturePrefix][]byte
 }
 
 func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
@@ -42,43 +50,50 @@ func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
 	return &intake{
 		clusterID: clusterID, verifier: verifier, signatures: newSignatureQueue(verifier.VerifySignatures),
 		decoders: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		verified: newVerifiedWrites(keyCacheBytes), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
+		verified: make(map[signaturePrefix][]byte), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
 
 func (i *intake) run(ctx context.Context) { i.signatures.run(ctx) }
 
 // hold returns the result keys of all encoded writes, and the writes to forward if those are all well formed
-// and validly signed.
+// and validly signed. The caller passes them to release when its request ends.
 func (i *intake) hold(root *Root, encoded [][]byte) (keys []write.ResultKey, admitted []*pendingWrite, err error) {
 	keys, admitted, headers, err := i.admitWrites(root, encoded)
 	if err != nil {
 		return nil, nil, err
 	}
-	var unknown []*pendingWrite
-	var unknownHeaders []*write.Signed
-	var unknownData [][]byte
-	for position, pending := range admitted {
-		if !i.verified.hasWrite(pending.data) {
-			unknown, unknownHeaders, unknownData = append(unknown, pending), append(unknownHeaders, headers[position]), append(unknownData, pending.data)
-		}
-	}
-	validCount, err := i.signatures.check(unknownHeaders)
+	validCount, err := i.signatures.check(headers)
 	if err != nil {
 		return nil, nil, err
 	}
-	if validCount < len(unknown) {
-		return nil, nil, api.Refusef(api.BadRequest, "write %d: the signature is not valid for cluster %s", unknown[validCount].index, i.clusterID)
+	if validCount < len(admitted) {
+		return nil, nil, api.Refusef(api.BadRequest, "write %d: the signature is not valid for cluster %s", admitted[validCount].index, i.clusterID)
 	}
-	for position := 0; position < len(unknown); {
-		if position, err = i.decodeChunk(unknownData, position, write.Validate); err != nil {
-			return nil, nil, refuseMalformedWrite(unknown[position].index, unknownData[position], err)
+	forwarded := make([][]byte, len(admitted))
+	for position, pending := range admitted {
+		forwarded[position] = pending.data
+	}
+	for position := 0; position < len(forwarded); {
+		if position, err = i.decodeChunk(forwarded, position, write.Validate); err != nil {
+			return nil, nil, refuseMalformedWrite(admitted[position].index, forwarded[position], err)
 		}
 	}
-	for _, data := range unknownData {
-		i.verified.addWrite(data)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, data := range forwarded {
+		i.verified[getSignaturePrefix(data)] = data
 	}
 	return keys, admitted, nil
+}
+
+// release forgets the writes of a request that has ended.
+func (i *intake) release(admitted []*pendingWrite) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, pending := range admitted {
+		delete(i.verified, getSignaturePrefix(pending.data))
+	}
 }
 
 // admitWrites returns the result keys of all encoded writes, and the writes to forward with their headers.
@@ -147,15 +162,18 @@ func (r *Root) checkKey(signed *write.Signed) (isAuthorized, isRecovery bool, er
 	return isRecovery || err == nil && !account.Suspended && slices.Contains(account.Keys, signed.PublicKey), isRecovery, nil
 }
 
-// verifyBlock is state.VerifyWrites, except that it skips the signature check of a write that hold has accepted.
+// verifyBlock is state.VerifyWrites, except that it skips the signature check of a write that is held.
 func (i *intake) verifyBlock(encoded [][]byte) []*write.Signed {
 	writes, isHeld := make([]*write.Signed, len(encoded)), make([]bool, len(encoded))
 	unknown := make([][]byte, 0, len(encoded))
+	i.mutex.Lock()
 	for index, data := range encoded {
-		if isHeld[index] = i.verified.hasWrite(data); !isHeld[index] {
+		held, isFound := i.verified[getSignaturePrefix(data)]
+		if isHeld[index] = isFound && bytes.Equal(held, data); !isHeld[index] {
 			unknown = append(unknown, data)
 		}
 	}
+	i.mutex.Unlock()
 	verified := state.VerifyWrites(unknown, i.verifier)
 	for index, data := range encoded {
 		if isHeld[index] {
@@ -165,4 +183,10 @@ func (i *intake) verifyBlock(encoded [][]byte) []*write.Signed {
 		}
 	}
 	return writes
+}
+
+// getSignaturePrefix accepts any bytes. A signed write ends with its signature.
+func getSignaturePrefix(data []byte) (prefix signaturePrefix) {
+	copy(prefix[:], data[max(0, len(data)-ed25519.SignatureSize):])
+	return prefix
 }

@@ -74,7 +74,7 @@ func requireRefusalCode(t *testing.T, err error, expected api.Code) {
 func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
 	i, root := startIntake(t), newAccountsRoot(t, manifest.GenerateKey("ann"))
 	own, foreign := signWrite(t, manifest.GenerateKey("ann")).Bytes, signWrite(t, manifest.GenerateKey("bob")).Bytes
-	_, _, err := i.hold(root, [][]byte{own})
+	_, held, err := i.hold(root, [][]byte{own})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,28 +90,10 @@ func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
 	if writes := i.verifyBlock([][]byte{own, foreign}); writes[0] == nil || writes[1] != nil {
 		t.Errorf("verified writes are %v, expected the held one without a second check", writes)
 	}
+	i.release(held)
 	_, _, err = i.hold(root, [][]byte{own, otherSignature})
-	if requireRefusalCode(t, err, api.BadRequest); i.verified.hasWrite(otherSignature) || !strings.Contains(err.Error(), "write 1:") {
-		t.Errorf("a bad signature gave error %v, expected index 1 and that it is not remembered", err)
-	}
-}
-
-func TestRetriedWriteIsNotVerifiedAgain(t *testing.T) {
-	ann, bob := manifest.GenerateKey("ann"), manifest.GenerateKey("bob")
-	i, root, checkCount := newIntake(certificate.ClusterID{}, 0), newAccountsRoot(t, ann, bob), 0
-	i.signatures = newSignatureQueue(func(writes []*write.Signed) []bool {
-		checkCount += len(writes)
-		return i.verifier.VerifySignatures(writes)
-	})
-	go i.run(t.Context())
-	retried := signWrite(t, ann).Bytes
-	for _, request := range [][][]byte{{retried}, {retried}, {retried, signWrite(t, bob).Bytes}} {
-		if _, admitted, err := i.hold(root, request); err != nil || len(admitted) != len(request) {
-			t.Fatalf("%d writes were admitted with error %v, expected %d", len(admitted), err, len(request))
-		}
-	}
-	if checkCount != 2 {
-		t.Errorf("%d signatures were checked, expected 2", checkCount)
+	if requireRefusalCode(t, err, api.BadRequest); len(i.verified) != 0 || !strings.Contains(err.Error(), "write 1:") {
+		t.Errorf("a bad signature gave error %v and left %d verified writes, expected index 1 and none", err, len(i.verified))
 	}
 }
 
@@ -178,7 +160,7 @@ func TestIntakeMemoryFollowsTheSizeOfARequest(t *testing.T) {
 		_, admitted, err := i.hold(root, encoded)
 		runtime.GC()
 		runtime.ReadMemStats(&after)
-		runtime.KeepAlive(admitted)
+		i.release(admitted)
 		usedBytes := int64(after.HeapAlloc) - int64(before.HeapAlloc)
 		if !test.isValid {
 			usedBytes = int64(after.TotalAlloc - before.TotalAlloc)

@@ -85,6 +85,7 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 	if err != nil {
 		return nil, nil, err
 	}
+	defer r.intake.release(admitted)
 	authorized := make([][]byte, 0, len(admitted))
 	for _, pending := range admitted {
 		if pending.isAuthorized {
