@@ -47,7 +47,10 @@ Both read the leaves of a limited number of keys at once: 128, or those of a 128
 | The tester's import | 269 to 312 | 190 |
 | An import into 15 indexes | 302 to 413 | 180 to 190 in four runs |
 
+Another independent test found the same excess in a non-voter with 256 MiB under a leader with 32 GiB, whose blocks it must execute. Its peak fell from 601 and 639 MiB to 368.
+
 An import of 120,000 lines into 15 indexes also ran through 10 kills at random times, with peaks of 165 to 194 MiB. Its export equalled the input, `check` passed, and a non-voter with 4 GiB had the same roots.
+A fault check of four voters with 128 MiB passed ten kills, old disks, full disks and corrupt logs.
 
 **Cost.** A leaf that is changed above the limit is written whole, and read again by the next commit that needs it. An overload with small writes was not slower: 1,680 writes/s against 1,522, one run each ([setup](disk-exceeds-300-bytes.md)).
 Inner pages, and the leaves that execution reads, still enter the cache.

@@ -52,6 +52,47 @@ they doubled the reads, so a backlog lowered the capacity that had to drain it. 
 The run on separate machines was not repeated.
 
 `TestKnownIssueCrashNearTheCapacityFailsWrites` runs the leader's queue through an outage in simulated time. It assumes that a cold cache halves the capacity, so a faster restart would not make it fail.
-The time to load the cache has no test, because it depends on the speed of the machine and takes a minute of load on seven vCPUs. The commands above show both cases.
+`TestKnownIssueReplayWaitsForTheCacheToLoad` runs the replay's wait for the preload, also in simulated time. The duration of a preload depends on the machine; the commands above show it.
 
 A later trace found a further cause of failed calls after an outage, in [the clients' connections](stall-exhausted-connections.md). The runs above were not repeated with that fix.
+
+## Where the time goes
+
+One voter on one vCPU, with 2 GiB, the data above and 6,000 to 8,000 writes/s, was killed for 5 s. Seven runs on a busy machine, two of them with the lossy table below:
+
+| From the start | Seconds |
+|---|--:|
+| Opening the state and the log | 0.1 |
+| Until it may lead, beside the preload | 2 |
+| The preload of 610 to 660 MB. The replay stops after 4,096 writes and waits for it, up to second 8 | 5.3 to 12.7 |
+| The rest of the replay, at 10,000 to 15,000 writes/s | 0.1 to 4.8 |
+
+In a profile of its first 5 s, decoding and hashing pages took 39% of the CPU time, page faults of new slabs 29%, and reads 15%.
+
+**The wait for the preload is not the defect.** Without it, the replay reads the same pages at random, and the backlog then meets a cold cache. Each pair ran at the same time, at 7,000 writes/s:
+
+| | Start until serving | Failed calls of 385,579 |
+|---|--:|--:|
+| Unchanged | 12.9 s; 17.6 s | 107,721; 142,788 |
+| No preload | 10.7 s; 18.7 s | 215,345; 222,645 |
+
+A preload that starts only after the replay took 14 s beside the backlog, and halved the write rate meanwhile: 179,888 of 360,146 calls failed, in one run.
+
+## Whether the backlog sustains itself
+
+It slows its own drain in three ways. At 6,000 writes/s, about 0.6 of the vCPU, it drained within 25 s of serving in all runs but one, where it outlasted the remaining 33 s.
+
+- **Writes execute after their calls have timed out.** In one run 67,554 calls timed out, and by the counts of executed writes about 40,000 of those were applied. The leader's queue knows how long a write has waited there,
+  but not the deadline of its call, and the write stays valid for 30 s. Sending that deadline would change the protocol, and was not tried.
+- **A state on disk reads more.** With 256 MiB, a write took 2.3 reads before the kill and 3.7 in the backlog, while the cleaner also ran.
+- **Each retry has its signatures checked again,** because a replica forgets a write when its request ends after 3 s. Signatures took 35% of the CPU time in a backlog.
+
+I replaced the map of held writes with a bounded set of the hashes of verified writes, which outlasts the requests. Each pair ran at the same time, at 6,000 writes/s with a pause of 7 s:
+
+| | Signature checks, for about 270,000 writes | Failed calls of 240,045 |
+|---|--:|--:|
+| Unchanged | 342,216; 475,607; 342,664 | 0; 19,774; 0 |
+| With the set | 277,061; 315,824; 276,911 | 8,147; 67,107; 9,234 |
+
+It removes most repeated checks, yet the first seconds after the pause executed fewer writes, and more calls failed. I did not find out why. A lossy table in place of the set
+was better in one of four pairs with a pause of 9 s, which at first looked like the fix. The commit "Try to remember verified writes across retries" has the code, and the next reverts it.
