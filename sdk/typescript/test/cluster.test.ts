@@ -302,6 +302,13 @@ test("a write may leave a dropped field absent, and does not skip one that is de
   await assert.rejects(writeScore("update", null), { reason: "invalid_document" });
 });
 
+test("a schema change can remove the last write rule", async () => {
+  await addCollection("tokens", { text: "string" });
+  for (const write of [{ rules: [{ field: "text", pattern: "[a-z]+" }] }, {}])
+    await changeCollections((collections) => Object.assign(collections.find(({ name }) => name === "tokens") ?? {}, { write }));
+  assert.doesNotMatch(await adminSession.fetchSchema(), /"rules"|"deleter_fields"|"change_stream"/);
+});
+
 test("every kind of operation and condition has its effect", async () => {
   const [key, added, recovery] = [generateKey("bob"), generateKey("bob"), generateKey("bob")];
   const apply = (...operations: Operation[]) => adminSession.write(admin, operations);
