@@ -401,8 +401,8 @@ func TestBlockIsDeliveredOnlyAfterItsConfigurationIsDurable(t *testing.T) {
 		}
 		for range 100 {
 			if block := c.executeBlocks(1)[0]; block.Change != nil {
-				if commit := c.getNode(0).log.GetState().Commit; commit < block.Position.Index {
-					t.Errorf("the stored commit index is %d, expected at least %d", commit, block.Position.Index)
+				if commit := c.getNode(0).log.GetState().Commit; commit < block.Index {
+					t.Errorf("the stored commit index is %d, expected at least %d", commit, block.Index)
 				}
 				return
 			}
