@@ -14,6 +14,9 @@ exceeds it is deferred. The limit is that of the unsplit attempt, so a block tha
 | One run of each script, 3 cores of a loaded machine | Longest time without a certificate | Another account's slowest write |
 |---|---|---|
 | Patterns | 1.2 s | 4.2 s; it timed out before |
+| Patterns, 48 accounts | 1.6 s | 7.8 s |
+| Patterns, 2 voters on those cores | 1.5 s | 8.6 s |
+| Patterns, 30 writes of one account | 1.3 s | 2.5 s |
 | Keys | 0.7 s | 0.7 s |
 
 **Tests.** `TestDiscardedMatchesCountTowardTheLimitOfABlock`, `TestDiscardedKeyValidationsCountTowardTheLimitOfABlock` and `TestSplitDoesNotRepeatMatches`.
