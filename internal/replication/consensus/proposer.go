@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
 )
 
 // maxUncommittedEntries bounds the leader's entries beyond its position.
@@ -75,7 +76,8 @@ func (c *Core) tickLeader() {
 		c.raft.node.Tick()
 	}
 	c.processReady()
-	if p.isBacklogged && p.window.GetBlockLimit(now, c.getBlockInterval()) > 0 {
+	p.window.AddCommit(now, c.getBlockInterval(), c.position.Timestamp)
+	if p.isBacklogged && c.getBlockLimit() > 0 {
 		// The window alone paces a backlog, so that the interval limits no throughput.
 		p.nextBlock = min(p.nextBlock, now)
 	}
@@ -91,10 +93,19 @@ func (c *Core) tickLeader() {
 	}
 }
 
+// getBlockLimit returns the window's limit, or 0 until the term's first commit in a large cluster. Urgent messages
+// cost its leader several times the copies, which would delay the entries that the quorum lacks.
+func (c *Core) getBlockLimit() int {
+	if c.replicaCount > relay.MaxUndividedReplicas && c.position.Term < c.disk.state.Term {
+		return 0
+	}
+	return c.proposer.window.GetBlockLimit(c.now.Monotonic, c.getBlockInterval())
+}
+
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
-	targetBytes := min(p.window.GetBlockLimit(c.now.Monotonic, interval), MaxPayloadBytes)
+	targetBytes := min(c.getBlockLimit(), MaxPayloadBytes)
 	if c.config.GetMaxBlockBytes != nil {
 		targetBytes = min(targetBytes, c.config.GetMaxBlockBytes())
 	}

@@ -42,7 +42,7 @@ const (
 // block cannot be withdrawn, so if execution becomes k times slower than the load, the last block in the
 // window takes k horizons.
 //
-// The horizon is the delay of links and disks, which no smaller window would shorten, plus room for a queue.
+// The horizon is the delay of links and disks and their recurring stalls, which no smaller window would shorten, plus room for a queue.
 //
 // Invariants:
 //   - A block limit fits the window, and is 0 while a payload is older than 1.25 horizons.
@@ -65,6 +65,7 @@ type Window struct {
 	queueStart time.Duration
 	// last is the newest certified block, and lastPayload the newest of those with a payload.
 	last, lastPayload certifiedBlock
+	stalls            commitStalls
 }
 
 type proposedBlock struct {
@@ -90,7 +91,7 @@ func getQueueTime(interval time.Duration) time.Duration {
 
 // getHorizon triples a long delay, because it varies and because the rate grows only by the surplus in each round trip.
 func (w *Window) getHorizon(interval time.Duration) time.Duration {
-	return min(max(w.delay+getQueueTime(interval), 3*w.delay), maxHorizon)
+	return min(max(max(w.delay, w.stalls.recurring)+getQueueTime(interval), 3*w.delay), maxHorizon)
 }
 
 func (w *Window) isOverdue(latency, interval time.Duration) bool {
@@ -117,6 +118,7 @@ func (w *Window) GetBlockLimit(now, interval time.Duration) int {
 
 // AddProposal records a block with byteCount bytes of writes. Timestamps must increase.
 func (w *Window) AddProposal(now time.Duration, timestamp int64, byteCount int) {
+	w.stalls.addProposal(now, timestamp)
 	if w.byteCount == 0 {
 		w.queueStart = now
 	}
@@ -124,6 +126,11 @@ func (w *Window) AddProposal(now time.Duration, timestamp int64, byteCount int) 
 		w.byteCount += byteCount
 		w.blocks = append(w.blocks, proposedBlock{timestamp, now, byteCount, w.byteCount, w.queueStart})
 	}
+}
+
+// AddCommit reports that the blocks up to timestamp are committed.
+func (w *Window) AddCommit(now, interval time.Duration, timestamp int64) {
+	w.stalls.addCommit(now, getQueueTime(interval), timestamp)
 }
 
 // AddCertificate releases the blocks up to timestamp, and takes a sample of the delay and of the rate.

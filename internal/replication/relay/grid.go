@@ -11,6 +11,9 @@ const maxSingleRow = 8
 // maxUndividedWidth is the width up to which a relay sends to every member of its row or column itself.
 const maxUndividedWidth = 12
 
+// MaxUndividedReplicas is the size up to which the grid has no sections, so that Message.Urgent costs nothing.
+const MaxUndividedReplicas = maxUndividedWidth * maxUndividedWidth
+
 // grid puts replica i in row i/width and column i%width. A missing index is an empty cell, so adding
 // or removing a replica moves no other one unless the width changes.
 type grid struct {

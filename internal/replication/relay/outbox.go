@@ -96,7 +96,10 @@ func (g *group) merge(from, to uint32, message *content) bool {
 }
 
 // emitPackets calls emit with the outbox's content, split into packets.
-func (o *outbox) emitPackets(emit func(*wirePacket)) {
+//
+// If the grid hasSections, urgent messages leave their origin over several times as many links as others. They then
+// only name their bodies, most of which the peers of a new leader have from the previous one.
+func (o *outbox) emitPackets(hasSections bool, emit func(*wirePacket)) {
 	packet, size := &wirePacket{fetches: o.fetches}, len(o.fetches)*bodyOverheadBytes
 	splitIfFull := func() {
 		if size >= targetPacketBytes {
@@ -118,10 +121,11 @@ func (o *outbox) emitPackets(emit func(*wirePacket)) {
 		slices.Sort(g.from)
 		slices.Sort(g.to)
 		encoded := envelope{channel: g.channel, urgent: g.urgent, hopCount: g.hopCount, roundTrip: g.roundTrip, from: g.from, to: g.to, payload: g.payload}
+		omitsBodies := hasSections && g.urgent && g.hopCount == 0
 		for _, b := range g.bodies {
 			encoded.hashes = append(encoded.hashes, b.hash)
 			// A peer whose link is down gets only the hash. It fetches the body if it is alive.
-			if o.link.up && !b.markHeld(o.link) {
+			if o.link.up && !omitsBodies && !b.markHeld(o.link) {
 				addBody(b)
 			}
 		}

@@ -180,7 +180,7 @@ func (r *Router) Flush(now time.Time) Output {
 			output.Deadline = getEarlier(output.Deadline, box.deadline)
 			return false
 		}
-		box.emitPackets(func(packet *wirePacket) {
+		box.emitPackets(r.topology.grid.sectionLength < r.topology.grid.width, func(packet *wirePacket) {
 			if !box.bulk {
 				packet.status = r.topology.takeStatus(now, box.link, statusAdvance)
 			}

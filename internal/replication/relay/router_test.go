@@ -391,3 +391,29 @@ func TestRouterRejectsOversizedInput(t *testing.T) {
 		t.Error("accepted a message above MaxMessageBytes")
 	}
 }
+
+func TestNewLeaderOfAWideGridSendsOnlyTheBodiesThatPeersLack(t *testing.T) {
+	t.Parallel()
+	const count, leader, blockBytes = 200, 50, 100_000
+	r := newReplication(t, count, 1)
+	for index, isKnown := range []bool{true, false} {
+		block := bytes.Repeat([]byte{byte(index)}, blockBytes)
+		r.Deliver = func(relay.Message) {}
+		if isKnown {
+			r.Send(0, relay.Message{To: relay.Everyone, Bodies: [][]byte{block}})
+			r.RunFor(300 * time.Millisecond)
+		}
+		deliveredCount := 0
+		r.Deliver = func(message relay.Message) {
+			if bytes.Equal(message.Bodies[0], block) {
+				deliveredCount++
+			}
+		}
+		r.Replicas[leader].Traffic = relaytest.Traffic{}
+		r.Send(leader, relay.Message{To: relay.Everyone, Urgent: true, Bodies: [][]byte{block}})
+		r.RunFor(300 * time.Millisecond)
+		if copyCount := r.Replicas[leader].Traffic.SentBytes / blockBytes; deliveredCount != count-1 || isKnown && copyCount > 0 {
+			t.Errorf("isKnown %t: %d copies reached %d replicas, expected %d replicas and no copy of a known block", isKnown, copyCount, deliveredCount, count-1)
+		}
+	}
+}

@@ -100,6 +100,8 @@ type cluster struct {
 	// payloadBytes, if not 0, is the size of every payload that the leader allows.
 	payloadBytes int
 	payloadCount uint64
+	// takeWrites, if not nil, returns the size of each payload that the leader allows.
+	takeWrites func(targetBytes int) int
 	// violation is the first failed check.
 	violation error
 }

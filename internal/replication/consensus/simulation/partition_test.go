@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -56,5 +57,42 @@ func TestGradualPartitionLeavesExactlyAQuorum(t *testing.T) {
 			slices.Sort(gaps)
 			t.Logf("%s: median gap %v, worst %v", t.Name(), gaps[len(gaps)/2], worst)
 		})
+	}
+}
+
+// measureLoadedPartition runs a gradual partition of at least 150 voters under 400 KB of writes a second. Each process pauses for
+// up to 100 ms about once a second, and has the bandwidth for 1.6 copies of the writes per column of the grid.
+func measureLoadedPartition(t *testing.T, seed uint64) serviceTimes {
+	t.Helper()
+	const bytesPerSecond = 400_000
+	voterCount := max(*fleetVoters, 150)
+	bandwidth := int(1.6 * bytesPerSecond * math.Sqrt(float64(voterCount)))
+	c := startSteadyCluster(t, options{seed: seed, voterCount: voterCount, latency: 2 * time.Millisecond, bandwidth: bandwidth, keys: newKeyring(t, voterCount)})
+	blockMilliseconds := min(100+voterCount/50*20, 500)
+	c.payloadBytes = bytesPerSecond * blockMilliseconds / 1000
+	c.pauseAllRandomly(100*time.Millisecond, 2*time.Second)
+	c.runFor(2 * time.Second)
+	minority := c.partitionGradually(partitionKinds[seed%3].isCut)
+	times := c.measureService(partitionSpread+2*failoverLimit, minority)
+	requireNoViolation(t, c)
+	t.Logf("%d voters, seed %d: %v", voterCount, seed, times)
+	return times
+}
+
+// In these seeds, the new leader's link was busy with copies of blocks for so long that no certificate formed for about 3 s.
+func TestLoadedPartitionKeepsTheTimeLimits(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{12, 20, 28} {
+		if times := measureLoadedPartition(t, seed); times.gap > failoverLimit || times.firstRead > readLimit {
+			t.Errorf("seed %d: %v, expected at most %v and %v", seed, times, failoverLimit, readLimit)
+		}
+	}
+}
+
+// These seeds are the slowest of the first 30. See journal/new-leader-filled-its-link.md.
+func TestKnownIssueLoadedPartitionCanExceedTheLimit(t *testing.T) {
+	t.Parallel()
+	if times := measureLoadedPartition(t, 10).getMaximum(measureLoadedPartition(t, 27)); times.gap <= failoverLimit && times.firstRead <= readLimit {
+		t.Errorf("%v, expected the known issue", times)
 	}
 }

@@ -134,6 +134,8 @@ func (c *cluster) buildPayload(targetBytes int) []byte {
 	switch {
 	case c.isOverloaded:
 		size = max(targetBytes-8, 0)
+	case c.takeWrites != nil:
+		size = c.takeWrites(targetBytes)
 	case c.payloadBytes > 0:
 		size = min(c.payloadBytes, targetBytes)
 	case size < 50:

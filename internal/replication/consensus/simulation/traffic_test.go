@@ -56,6 +56,17 @@ func TestShortPausesKeepTheLeadersTrafficLow(t *testing.T) {
 		return float64(leader.sentBytes-sentBytes) / float64(c.history.payloadBytes-payloadBytes)
 	}
 	steadyCopies := measureCopies()
+	c.pauseAllRandomly(maxPause, maxRunTime)
+	copies := measureCopies()
+	requireNoViolation(t, c)
+	t.Logf("%d leaders; %.1f copies of each block without pauses, and %.1f with them", len(c.history.leaders), steadyCopies, copies)
+	if len(c.history.leaders) > 1 || copies > 1.5*steadyCopies {
+		t.Error("expected 1 leader and at most 50% more copies")
+	}
+}
+
+// pauseAllRandomly makes every process alternate between pauses of up to maxPause and runs of up to maxRunTime.
+func (c *cluster) pauseAllRandomly(maxPause, maxRunTime time.Duration) {
 	for _, m := range c.machines {
 		var startPause func()
 		startPause = func() {
@@ -65,11 +76,5 @@ func TestShortPausesKeepTheLeadersTrafficLow(t *testing.T) {
 			c.schedule(pause+c.drawDuration(0, maxRunTime), startPause)
 		}
 		c.schedule(c.drawDuration(0, maxRunTime), startPause)
-	}
-	copies := measureCopies()
-	requireNoViolation(t, c)
-	t.Logf("%d leaders; %.1f copies of each block without pauses, and %.1f with them", len(c.history.leaders), steadyCopies, copies)
-	if len(c.history.leaders) > 1 || copies > 1.5*steadyCopies {
-		t.Error("expected 1 leader and at most 50% more copies")
 	}
 }
