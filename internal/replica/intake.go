@@ -158,8 +158,9 @@ func (r *Root) checkKey(signed *write.Signed) (isAuthorized, isRecovery bool, er
 		return false, false, err
 	}
 	account, err := write.DecodeAccount(r.Schema, key, value.GetPart(0).Data)
-	isRecovery = err == nil && account.RecoveryKey != nil && *account.RecoveryKey == signed.PublicKey
-	return isRecovery || err == nil && !account.Suspended && slices.Contains(account.Keys, signed.PublicKey), isRecovery, nil
+	isActive := err == nil && !account.Suspended
+	isRecovery = isActive && account.RecoveryKey != nil && *account.RecoveryKey == signed.PublicKey
+	return isRecovery || isActive && slices.Contains(account.Keys, signed.PublicKey), isRecovery, nil
 }
 
 // verifyBlock is state.VerifyWrites, except that it skips the signature check of a write that is held.

@@ -34,7 +34,7 @@ func signWrite(t *testing.T, key *manifest.Key) *write.Signed {
 }
 
 // newAccountsRoot returns a root with the accounts of keys, of which "sue" is suspended.
-// The key of "rex" is its recovery key.
+// The key of "rex" is its recovery key. Both apply to "sue-rex".
 func newAccountsRoot(t *testing.T, keys ...*manifest.Key) *Root {
 	store, openErr := store.Open("", store.Options{FS: vfs.NewMem()})
 	dataSchema, parseErr := schema.Parse([]byte(socialschema.JSON))
@@ -44,8 +44,8 @@ func newAccountsRoot(t *testing.T, keys ...*manifest.Key) *Root {
 	t.Cleanup(func() { store.Close() })
 	batch := store.NewBatch()
 	for _, key := range keys {
-		account := &write.Account{Owner: key.Account, Keys: []write.PublicKey{key.PublicKey()}, Suspended: key.Account == "sue"}
-		if key.Account == "rex" {
+		account := &write.Account{Owner: key.Account, Keys: []write.PublicKey{key.PublicKey()}, Suspended: strings.HasPrefix(key.Account, "sue")}
+		if strings.HasSuffix(key.Account, "rex") {
 			account.Keys, account.RecoveryKey = []write.PublicKey{manifest.GenerateKey("rex").PublicKey()}, new(key.PublicKey())
 		}
 		document := account.Encode(dataSchema)
@@ -180,5 +180,17 @@ func TestOnlyTheRecoveryKeyIsForwardedAsOne(t *testing.T) {
 	}
 	if _, indexes := (&writeSubmission{pending: admitted}).getContent(); !slices.Equal(indexes.Unauthorized, []int{1}) || !slices.Equal(indexes.Recovery, []int{2}) {
 		t.Errorf("the key indexes are %+v, expected write 1 as unauthorized and write 2 as a recovery", indexes)
+	}
+}
+
+func TestRecoveryKeyOfASuspendedAccountIsRateLimited(t *testing.T) {
+	key, i := manifest.GenerateKey("sue-rex"), startIntake(t)
+	i.unauthorized = rate.NewLimiter(0, 1)
+	_, admitted, err := i.hold(newAccountsRoot(t, key), slices.Repeat([][]byte{signWrite(t, key).Bytes}, 3))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, indexes := (&writeSubmission{pending: admitted}).getContent(); len(admitted) != 1 || len(indexes.Unauthorized) != 1 || len(indexes.Recovery) != 0 {
+		t.Errorf("admitted %d writes with key indexes %+v, expected 1 unauthorized write", len(admitted), indexes)
 	}
 }

@@ -11,8 +11,22 @@ import (
 )
 
 // usageTree maps the start of the current write.WriteLimitWindow, big-endian, and the primary key of
-// a limited account to its number of operations in that window.
+// a limited account to its number of operations in that window. For its recovery key, recoveryUsageMarker precedes the primary key.
 const usageTree = "$usage"
+
+const (
+	// recoveryUsageMarker is invalid in UTF-8, so no owner starts with it and the keys stay prefix-free.
+	recoveryUsageMarker = 0xff
+	// minRecoveryWriteLimit allows a recovery, also after rejected attempts, at any write limit.
+	minRecoveryWriteLimit = 16
+)
+
+// usageCounter identifies a leaf of usageTree in the current window. A recovery key has its own, so that
+// the holder of a stolen signing key cannot prevent recovery by using up the limit.
+type usageCounter struct {
+	owner      string
+	isRecovery bool
+}
 
 // author is the account that signed a write, as it was before that write.
 type author struct {
@@ -64,8 +78,12 @@ func (e *execution) authenticate(signed *write.Signed) (author, *rejection) {
 	if !bytes.EqualFold(fields[schema.AccountRecoveryKey].ReadBodyValue(body), keyText[:]) {
 		return author{}, rejectf(write.UnknownKey, "account %q does not have key %s", signed.Account, signed.PublicKey)
 	}
-	// The holder of a stolen key must not be able to prevent recovery by using up the limit.
-	signer.isRecovering, signer.writeLimit = true, 0
+	signer.isRecovering = true
+	if e.rules < RulesVersion3 {
+		signer.writeLimit = 0
+	} else if signer.writeLimit != 0 {
+		signer.writeLimit = max(signer.writeLimit, minRecoveryWriteLimit)
+	}
 	return signer, nil
 }
 
@@ -77,7 +95,7 @@ func (e *execution) checkAccountLimits(author *author, operationCount int) *reje
 	if author.writeLimit == 0 {
 		return nil
 	}
-	if count := e.getUsage(author.owner) + operationCount; count > author.writeLimit {
+	if count := e.getUsage(author) + operationCount; count > author.writeLimit {
 		return rejectf(write.WriteLimitExceeded, "account %q would have %d operations in this minute, expected at most %d", author.owner, count, author.writeLimit)
 	}
 	return nil
@@ -87,27 +105,32 @@ func (e *execution) getWindowStart() int64 {
 	return e.timestamp - e.timestamp%write.WriteLimitWindow.Microseconds()
 }
 
-func (e *execution) getUsageKey(owner string) []byte {
-	return write.AppendAccountKey(binary.BigEndian.AppendUint64(nil, uint64(e.getWindowStart())), owner)
+func (e *execution) getUsageKey(counter usageCounter) []byte {
+	key := binary.BigEndian.AppendUint64(nil, uint64(e.getWindowStart()))
+	if counter.isRecovery {
+		key = append(key, recoveryUsageMarker)
+	}
+	return write.AppendAccountKey(key, counter.owner)
 }
 
-func (e *execution) getUsage(owner string) int {
-	if count, found := e.usage[owner]; found {
+func (e *execution) getUsage(author *author) int {
+	counter := usageCounter{author.owner, author.isRecovering}
+	if count, found := e.usage[counter]; found {
 		return count
 	}
-	return int(schema.DecodeCount(e.readLeaf(usageTree, e.getUsageKey(owner))))
+	return int(schema.DecodeCount(e.readLeaf(usageTree, e.getUsageKey(counter))))
 }
 
 // countUsage adds to the usage of a limited account. An unlimited one costs no state.
 func (e *execution) countUsage(author *author, operationCount int) {
 	if author.writeLimit != 0 {
-		e.usage[author.owner] = e.getUsage(author.owner) + operationCount
+		e.usage[usageCounter{author.owner, author.isRecovering}] = e.getUsage(author) + operationCount
 	}
 }
 
 func (e *execution) writeUsage() {
-	for owner, count := range e.usage {
-		e.writeLeaf(usageTree, e.getUsageKey(owner), schema.AppendCount(nil, uint64(count)))
+	for counter, count := range e.usage {
+		e.writeLeaf(usageTree, e.getUsageKey(counter), schema.AppendCount(nil, uint64(count)))
 	}
 }
 

@@ -1,9 +1,11 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/state"
 )
 
 func newAccountOperation(kind write.Kind, account write.Account) write.Operation {
@@ -185,6 +187,24 @@ func TestRegistrarCannotCreateTheAccountOfAnOwnerOfDocuments(t *testing.T) {
 	for position, expected := range []write.Status{write.Applied, write.PermissionDenied, write.AccountExists, write.Applied} {
 		if status := outcomes[position].Result.Status; status != expected {
 			t.Errorf("write %d of the block has status %v, expected %v", position, status, expected)
+		}
+	}
+}
+
+func TestRecoveryKeyHasItsOwnUsage(t *testing.T) {
+	for rules, statusAboveLimit := range map[state.RulesVersion]write.Status{state.RulesVersion2: write.Applied, state.RulesVersion3: write.WriteLimitExceeded} {
+		for limit, operationCount := range map[int]int{1: 16, 20: 20} {
+			f := newDefaultFixture(t)
+			f.rules = rules
+			replaceKeys := newKeysOperation(write.ReplaceKeys, "ann", "ann")
+			f.expectStatus(write.Applied, "ann", newSetRecoveryKey("ann", "recovery"))
+			f.expectStatusWithKey(write.Applied, "ann", "recovery", replaceKeys, replaceKeys, replaceKeys)
+			f.expectStatus(write.Applied, "moderator", newAccountOperation(write.SetWriteLimit, write.Account{Owner: "ann", WriteLimit: limit}))
+			f.expectStatusWithKey(write.Applied, "ann", "recovery", append(slices.Repeat([]write.Operation{replaceKeys}, operationCount-1), newSetRecoveryKey("ann", "next"))...)
+			f.expectStatusWithKey(statusAboveLimit, "ann", "next", replaceKeys)
+			f.expectStatus(write.Applied, "ann", replaceKeys)
+			f.timestamp += write.WriteLimitWindow.Microseconds()
+			f.expectStatusWithKey(write.Applied, "ann", "next", replaceKeys)
 		}
 	}
 }

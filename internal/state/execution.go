@@ -29,7 +29,7 @@ type execution struct {
 	lastDeletion *OwnedDocument
 
 	// usage caches the operation counts of limited accounts in the current window.
-	usage map[string]int
+	usage map[usageCounter]int
 	// effects has only the group's Deferred and Membership.
 	effects Effects
 	// The work so far is the sum of work, in units, and workBytes. RulesVersion1 counts only the first.
@@ -45,7 +45,7 @@ type execution struct {
 func newExecution(b *blockExecution, g group, snapshot view, w *workspace) *execution {
 	return &execution{
 		group: g, options: &b.machine.options, height: b.Height, timestamp: b.Timestamp, rules: b.Rules, deferredAccounts: b.deferredAccounts,
-		snapshot: snapshot, nextCatalog: b.effects.Catalog, scan: b.scan, workspace: w, usage: map[string]int{}, checks: &b.checks,
+		snapshot: snapshot, nextCatalog: b.effects.Catalog, scan: b.scan, workspace: w, usage: map[usageCounter]int{}, checks: &b.checks,
 	}
 }
 
