@@ -12,6 +12,10 @@ import (
 // depth of the splits, so that the first write of a block always gets a result.
 const maxFailedGroupCount = 64
 
+// operationWorkFactor multiplies the work limit of a group for the operations of all groups of a block, including the discarded
+// ones. Unlike a changed entry, an operation takes its time before the commit. The factor also exceeds the depth of the splits.
+const operationWorkFactor = 12
+
 // splitPartCount is more than 2, because each level of splits executes the writes once more.
 const splitPartCount = 4
 
@@ -33,6 +37,8 @@ type blockExecution struct {
 	jobKinds jobKindSet
 
 	remainingWorkBytes, failedGroupCount int
+	// operationWorkBytes is the work of all groups before deriveChanges; see operationWorkFactor.
+	operationWorkBytes int
 	// checks is shared by all groups, including the discarded ones.
 	checks checkCache
 	// accountWorkBytes is nil until the block is split; see chargeAccounts.
@@ -105,7 +111,8 @@ func (b *blockExecution) executeRange(start, end int) error {
 	switch {
 	case start == end:
 		return nil
-	case b.failedGroupCount >= maxFailedGroupCount:
+	case b.failedGroupCount >= maxFailedGroupCount,
+		b.Rules >= RulesVersion3 && b.operationWorkBytes >= operationWorkFactor*b.machine.options.getMaxGroupBytes():
 		return b.executeWithoutLimit(group{start: start, end: end, isDeferred: true})
 	case start+1 == end:
 		return b.executeSingleWrite(start)

@@ -110,7 +110,9 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 	if e.rules >= RulesVersion2 && c.HasDroppedValue(values) {
 		return rejectf(write.InvalidDocument, "the document has a value for a dropped field of %q", c.Name)
 	}
+	var storedValues []schema.Value
 	if operation.Kind == write.Update {
+		storedValues = e.getValues(d, &d.current)
 		if rejected := e.mergeStoredValues(d, operation.Removed, values); rejected != nil {
 			return rejected
 		}
@@ -122,7 +124,7 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 			values[field.Number] = e.keepScratch(schema.AppendInt(e.scratch[:0], e.timestamp))
 		}
 	}
-	if err := c.CheckValues(values); err != nil {
+	if err := c.CheckChangedValues(values, storedValues); err != nil {
 		return &rejection{write.InvalidDocument, err}
 	}
 	if operation.Kind == write.Update {

@@ -318,3 +318,47 @@ func TestWorkBoundsRewrittenBytesForRandomSchemas(t *testing.T) {
 		})
 	}
 }
+
+// newOversizedFixture returns a fixture, and one write for each of accountCount accounts whose operations exceed the work limit of a block.
+func newOversizedFixture(t *testing.T, accountCount int) (f *fixture, writes []*write.Signed) {
+	s := schematest.Parse(t, notesSchemaJSON)
+	var accounts []schema.Document
+	for index := range accountCount {
+		accounts = append(accounts, (&write.Account{Owner: fmt.Sprint(index), Keys: derivePublicKeys(fmt.Sprint(index))}).Encode(s))
+	}
+	f = newFixture(t, s, state.Options{MaxBlockWork: 8 << 10}, accounts...)
+	f.rules = state.RulesVersion2
+	f.expectStatus(write.Applied, "ann", f.newNote("long", "ann", 100000, 0, nil))
+	f.rules = state.RulesVersion3
+	for index := range accountCount {
+		writes = append(writes, f.signWrite(fmt.Sprint(index), slices.Repeat([]write.Operation{newKeyOperation(write.Check, "notes", "long")}, 50)...))
+	}
+	return f, writes
+}
+
+func TestOperationsOfDiscardedGroupsAreLimited(t *testing.T) {
+	for rules, expectedCount := range map[state.RulesVersion]int{state.RulesVersion2: 44, state.RulesVersion3: 7} {
+		f, writes := newOversizedFixture(t, 48)
+		f.rules = rules
+		effects := f.executeBlock(writes...)
+		if resultCount := len(writes) - len(effects.Deferred); resultCount != expectedCount {
+			t.Errorf("rules version %d: %d writes have a result, expected %d", rules, resultCount, expectedCount)
+		}
+		for len(effects.Deferred) > 0 {
+			effects = f.executeBlock(state.VerifyWrites(effects.Deferred, testVerifier)...)
+			if status := effects.Outcomes[0].Result.Status; status != write.TooExpensive {
+				t.Fatalf("rules version %d: the first write of a block has status %v, expected %v", rules, status, write.TooExpensive)
+			}
+		}
+	}
+}
+
+func TestOneOversizedWriteDefersNoOtherAccount(t *testing.T) {
+	f, writes := newOversizedFixture(t, 1)
+	for len(writes) < 4096 {
+		writes = append(writes, f.signWrite([]string{"ann", "bob", "cat"}[len(writes)%3], newKeyOperation(write.Check, "notes", "absent")))
+	}
+	if effects := f.executeBlock(writes...); len(effects.Deferred) != 0 || effects.Outcomes[0].Result.Status != write.TooExpensive {
+		t.Errorf("%d writes are deferred and the first has status %v, expected 0 and %v", len(effects.Deferred), effects.Outcomes[0].Result.Status, write.TooExpensive)
+	}
+}

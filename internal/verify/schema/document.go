@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -134,18 +135,26 @@ func (c *Collection) Split(buffer []Value, key, body []byte) ([]Value, error) {
 }
 
 // CheckValues checks that values, indexed by Field.Number, are a complete document within the limits.
-func (c *Collection) CheckValues(values []Value) error { return c.checkValues(values, nil) }
+func (c *Collection) CheckValues(values []Value) error { return c.checkValues(values, nil, nil) }
 
-// checkValues is CheckValues, except that the field omissible, if not nil, may be absent.
-func (c *Collection) checkValues(values []Value, omissible *Field) error {
+// CheckChangedValues is CheckValues, except that it does not parse a value that equals the one in storedValues, which
+// is nil or a stored document. That stays valid, because a schema change can only relax a field.
+func (c *Collection) CheckChangedValues(values, storedValues []Value) error {
+	return c.checkValues(values, storedValues, nil)
+}
+
+// checkValues is CheckChangedValues, except that the field omissible, if not nil, may be absent.
+func (c *Collection) checkValues(values, storedValues []Value, omissible *Field) error {
 	byteCount := 1
 	for _, field := range c.Fields {
 		value := values[field.Number]
 		if value == nil && field == omissible {
 			continue
 		}
-		if err := field.CheckValue(value); err != nil {
-			return c.newFieldError(field.Name, err)
+		if len(value) == 0 || storedValues == nil || !bytes.Equal(value, storedValues[field.Number]) {
+			if err := field.CheckValue(value); err != nil {
+				return c.newFieldError(field.Name, err)
+			}
 		}
 		if field.BodyIndex >= 0 && value != nil {
 			byteCount += len(value)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -92,6 +93,22 @@ func TestOnlyALiveWriteMayOmitBlockTime(t *testing.T) {
 	notes := loadNotes()
 	if _, values := splitNote(notes, fields{"time": nil}); notes.CheckValues(values) == nil {
 		t.Fatal("CheckValues accepted a document without its block time")
+	}
+}
+
+func TestCheckChangedValuesParsesOnlyChangedValues(t *testing.T) {
+	notes := loadNotes()
+	_, storedValues := splitNote(notes, fields{"extra": json.RawMessage("[]")})
+	values := slices.Clone(storedValues)
+	values[slices.IndexFunc(values, func(value schema.Value) bool { return string(value) == "[]" })] = schema.Value("[[")
+	if notes.CheckChangedValues(values, storedValues) == nil {
+		t.Error("CheckChangedValues accepted a changed value that is not JSON")
+	}
+	if err := notes.CheckChangedValues(values, values); err != nil {
+		t.Errorf("CheckChangedValues parsed a stored value: %v", err)
+	}
+	if clear(values); notes.CheckChangedValues(values, values) == nil {
+		t.Error("CheckChangedValues accepted a document without its required values")
 	}
 }
 
