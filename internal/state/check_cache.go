@@ -30,7 +30,7 @@ func (e *execution) runCheck(input checkInput, workBytes int, check func() error
 	if isCached || e.err != nil {
 		return result
 	}
-	if e.rules >= RulesVersion3 && workBytes > e.checks.remainingWorkBytes {
+	if e.rules >= RulesVersion3 && workBytes > e.checks.remainingWorkBytes && !e.mayExceedCheckLimit {
 		e.recordError(errCheckLimit)
 		return nil
 	}

@@ -33,22 +33,22 @@ func (f *fixture) expectBlockStatuses(writes []*write.Signed, expected ...write.
 func TestDiscardedMatchesCountTowardTheLimitOfABlock(t *testing.T) {
 	t.Parallel()
 	f := newRulesFixture(t, replyRules, state.Options{MaxBlockWork: 1 << 20 / state.WorkUnitBytes})
-	writes := []*write.Signed{f.signPatternWrite("ann", 20), f.signPatternWrite("bob", 9), f.signWrite("admin", f.newReply("a", "admin", "root"))}
-	f.expectBlockStatuses(writes, write.TooExpensive, write.Pending, write.Applied)
-	f.expectBlockStatuses(writes[1:2], write.Applied)
+	writes := []*write.Signed{f.signPatternWrite("ann", 20), f.signWrite("admin", f.newReply("a", "admin", "root")), f.signPatternWrite("bob", 9), f.signPatternWrite("cat", 9)}
+	f.expectBlockStatuses(writes, write.TooExpensive, write.Applied, write.Applied, write.Pending)
+	f.expectBlockStatuses(writes[3:], write.Applied)
 }
 
 func TestSplitDoesNotRepeatMatches(t *testing.T) {
 	t.Parallel()
 	f := newRulesFixture(t, replyRules, state.Options{MaxBlockWork: 1 << 20 / state.WorkUnitBytes})
-	f.expectBlockStatuses([]*write.Signed{f.signPatternWrite("ann", 9), f.signPatternWrite("bob", 9)}, write.Applied, write.Pending)
+	f.expectBlockStatuses([]*write.Signed{f.signPatternWrite("ann", 9), f.signPatternWrite("bob", 9)}, write.Applied, write.Applied)
 }
 
 func TestDiscardedKeyValidationsCountTowardTheLimitOfABlock(t *testing.T) {
 	t.Parallel()
 	f := newRulesFixture(t, "", state.Options{MaxBlockWork: 256})
 	var writes []*write.Signed
-	for _, owner := range []string{"ann", "bob", "admin"} {
+	for _, owner := range []string{"ann", "bob", "cat", "admin"} {
 		var operations []write.Operation
 		for index := range 8 {
 			account := &write.Account{Owner: owner}
@@ -59,6 +59,14 @@ func TestDiscardedKeyValidationsCountTowardTheLimitOfABlock(t *testing.T) {
 		}
 		writes = append(writes, f.signWrite(owner, operations...))
 	}
-	f.expectBlockStatuses(writes, write.TooExpensive, write.TooExpensive, write.Pending)
-	f.expectBlockStatuses(writes[2:], write.TooExpensive)
+	f.expectBlockStatuses(writes, write.TooExpensive, write.TooExpensive, write.TooExpensive, write.Pending)
+	f.expectBlockStatuses(writes[3:], write.TooExpensive)
+}
+
+func TestSmallWriteDoesNotDeferTheMatchesOfALargeOne(t *testing.T) {
+	t.Parallel()
+	for putCount, expected := range map[int]write.Status{9: write.Applied, 20: write.TooExpensive} {
+		f := newRulesFixture(t, replyRules, state.Options{MaxBlockWork: 1 << 20 / state.WorkUnitBytes})
+		f.expectBlockStatuses([]*write.Signed{f.signPatternWrite("ann", 2), f.signPatternWrite("bob", putCount)}, write.Applied, expected)
+	}
 }

@@ -58,6 +58,8 @@ type group struct {
 	isLast bool
 	// isDeferred and isTooExpensive decide each write that could execute.
 	isDeferred, isTooExpensive bool
+	// mayExceedCheckLimit lets one write of a block finish its checks. Otherwise small writes could defer a large one in every block.
+	mayExceedCheckLimit bool
 	// jobKind, if not 0, makes the group a step of jobs, without writes. An itemLimit of 0 selects the stored one, over stepDivisor.
 	jobKind                jobKind
 	itemLimit, stepDivisor int
@@ -129,6 +131,7 @@ func (b *blockExecution) executeSingleWrite(position int) error {
 	if isSingleDeletion(signed) {
 		single.maxWorkBytes *= BlockWorkFactor
 	}
+	single.mayExceedCheckLimit = b.checks.remainingWorkBytes >= 0
 	prepared := b.prepareGroup(single)
 	isOverLimit := errors.Is(prepared.err, errWorkLimit)
 	isOversized := isOverLimit && !errors.Is(prepared.err, errCheckLimit)
