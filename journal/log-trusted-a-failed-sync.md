@@ -14,6 +14,7 @@ Dropping the records beyond the length in `end` would be unsafe: if the newer sl
 
 The first form of the fix deleted compacted segments before that write. A test of it halted a sole voter: the write failed again, the new head was lost
 at the remount, and the previous head needed a deleted segment. The write and a sync of the directory now come first.
+A further test found the same for the end file that an upgrade creates: `TestEndFileOfAnOlderLogCountsOnlyDurableRecords`.
 
 **Tests.** `TestRecordOfAFailedSyncIsWrittenAgain` in both packages, for entries, a segment's head and a slot, and `TestCompactedSegmentsOutlastAHeadThatIsNotDurable`. The tester's script passes with one voter and with four.
 

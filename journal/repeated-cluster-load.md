@@ -10,9 +10,9 @@ The command checked only that `data/` was empty.
 
 ## Fix
 
-It refuses a replica whose `members.json` has a genesis digest, which the first start records, or a change or a restore. A directory that only an earlier
-release has started has none of those, and is still accepted.
+It refuses a replica whose `members.json` has `has_run`, which the first start records, or a change or a restore. A directory that only an earlier
+release has started has none of those, and is still accepted. The first form looked for the genesis digest; a test of it found that an upgraded replica never gets one.
 
 ## Tests
 
-`TestClusterLoadBuildsOneStateOnEachHost`.
+`TestClusterLoadBuildsOneStateOnEachHost` and `TestClusterLoadRefusesAnUpgradedReplica`.

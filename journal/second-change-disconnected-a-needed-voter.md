@@ -14,6 +14,8 @@ A starting replica takes every certified change but the last as settled. Nothing
 A command first waits for that, and its condition on the membership document excludes any change in between. That costs one block for each command.
 Counting fewer changes as settled was rejected, because removed members could then connect after every restart. Commands of earlier releases can still overlap.
 
+A test of this fix found that the wait asked one member at a time, so ten silent ones of 22 used up its 30 s, and could not be replaced. Its requests now overlap.
+
 ## Tests
 
-`TestNoChangeIsRecordedDuringThePreviousOne`.
+`TestNoChangeIsRecordedDuringThePreviousOne` and `TestSilentMembersDoNotHideAChange`.

@@ -141,15 +141,17 @@ func (r *Replica) extendRoster(changes []membership.Change, transitions []*certi
 }
 
 // recordGenesis saves the digest of the state at height 0 outside the data directory, so that the replica can
-// verify a peer's copy if it loses its disk before any root is certified.
+// verify a peer's copy if it loses its disk before any root is certified. At any height, it sets HasRun.
 func (r *Replica) recordGenesis(opened *openedStore) error {
 	r.peersMutex.Lock()
 	defer r.peersMutex.Unlock()
 	roster := *r.roster.Load()
-	if opened.metadata.Position.Height != 0 || roster.GenesisDigest != nil {
+	if opened.metadata.Position.Height == 0 && roster.GenesisDigest == nil {
+		roster.GenesisDigest = checkpoint.HashInitialState(opened.metadata.Position, opened.Latest().Root())
+	} else if roster.HasRun {
 		return nil
 	}
-	roster.GenesisDigest = checkpoint.HashInitialState(opened.metadata.Position, opened.Latest().Root())
+	roster.HasRun = true
 	if err := roster.Save(r.directory); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
@@ -33,4 +34,20 @@ func TestClusterLoadBuildsOneStateOnEachHost(t *testing.T) {
 	running.Kill()
 	requireNoError(t, os.RemoveAll(running.Replicas[0].DataDirectory()))
 	requireCommandError(t, "shows that the cluster has run", getLoadArguments(0)...)
+}
+
+func TestClusterLoadRefusesAnUpgradedReplica(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(1)
+	requireNoError(t, f.Stop())
+	directory := f.Replicas[0].Directory
+	roster, err := membership.LoadRoster(filepath.Join(directory, membership.RosterFileName))
+	requireNoError(t, err)
+	// The releases saved only these fields.
+	requireNoError(t, (&membership.Roster{ClusterID: roster.ClusterID, Genesis: roster.Genesis}).Save(directory))
+	clustertest.StartAll(t, f.Cluster)
+	f.Kill()
+	f.removeData(0)
+	requireCommandError(t, "shows that the cluster has run", "cluster", "load", "--dir", directory, "--key", cluster.AdminKeyPath(f.Directory))
 }

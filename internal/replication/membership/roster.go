@@ -18,7 +18,7 @@ const RosterFileName = "members.json"
 
 // RosterVersion is the version of a saved Roster. Every release reads members.json before it opens the data
 // directory, so this version rises with each format or rule in that directory that an older release lacks.
-// The file has the fields of Version, and genesis_digest.
+// The file has the fields of Version, genesis_digest and has_run.
 const RosterVersion = 3
 
 // Roster is the content of members.json, which is public. It lets a replica with an empty disk find
@@ -33,6 +33,8 @@ type Roster struct {
 	RestoreDigest []byte `json:"restore_digest,omitempty"`
 	// GenesisDigest identifies the state that the cluster was created with. A replica that starts with that state records it.
 	GenesisDigest []byte `json:"genesis_digest,omitempty"`
+	// HasRun means that a replica has started with a state.
+	HasRun bool `json:"has_run,omitempty"`
 	// Genesis is the same on every replica, and never changes.
 	Genesis Configuration `json:"genesis"`
 	// Changes is the longest list of changes that the replica has seen. It is used to connect to peers

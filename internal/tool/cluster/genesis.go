@@ -33,7 +33,7 @@ func LoadState(ctx context.Context, replicaDirectory string, adminKey *manifest.
 	if err != nil {
 		return err
 	}
-	if roster.GenesisDigest != nil || roster.RestoreHeight != 0 || len(roster.Changes) > 0 {
+	if roster.HasRun || roster.RestoreHeight != 0 || len(roster.Changes) > 0 {
 		return fmt.Errorf("%s shows that the cluster has run, and it would sign its heights again; start the replica without data so that its peers supply the state, restore a backup, or create a new cluster", membership.RosterFileName)
 	}
 	dataDirectory := checkpoint.GetPaths(replicaDirectory).Data

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -303,16 +304,31 @@ func (a *Admin) applyChange(ctx context.Context, change membership.Change) error
 // of any joint configuration. The signers of that block have stored both.
 func (a *Admin) waitForChanges(ctx context.Context) bool {
 	endpoints := append(listEndpoints(a.Current), a.remote.Manifest.Endpoints...)
+	rand.Shuffle(len(endpoints), func(a, b int) { endpoints[a], endpoints[b] = endpoints[b], endpoints[a] })
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
 	changeHeight := uint64(math.MaxUint64) // The change has taken effect at or below this height.
-	for deadline, attempt := time.Now().Add(changeTimeout), 0; ctx.Err() == nil && time.Now().Before(deadline); attempt++ {
-		entry := a.remote.fetchStatuses(ctx, endpoints[attempt%len(endpoints):][:1])[0]
-		if entry.Status != nil && entry.MembershipChanges >= uint64(len(a.roster.Changes)) && !entry.IsJoint {
-			if entry.CertifiedHeight > changeHeight {
-				return true
+	ticks, entries := time.Tick(changePollInterval), make(chan EndpointStatus)
+	for requestCount := 0; ; {
+		select {
+		case <-ticks:
+			// Requests overlap, so that a silent member delays no other.
+			go func(index int) {
+				select {
+				case entries <- a.remote.fetchStatuses(ctx, endpoints[index:][:1])[0]:
+				case <-ctx.Done():
+				}
+			}(requestCount % len(endpoints))
+			requestCount++
+		case entry := <-entries:
+			if entry.Status != nil && entry.MembershipChanges >= uint64(len(a.roster.Changes)) && !entry.IsJoint {
+				if entry.CertifiedHeight > changeHeight {
+					return true
+				}
+				changeHeight = min(changeHeight, entry.CertifiedHeight)
 			}
-			changeHeight = min(changeHeight, entry.CertifiedHeight)
+		case <-ctx.Done():
+			return false
 		}
-		time.Sleep(changePollInterval)
 	}
-	return false
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -49,5 +50,15 @@ func TestNoChangeIsRecordedDuringThePreviousOne(t *testing.T) {
 	})
 	if err := admin.applyChange(ctx, membership.Change{}); err == nil || !strings.Contains(err.Error(), "the previous change") {
 		t.Errorf("the error is %v, expected one that names the previous change", err)
+	}
+}
+
+func TestSilentMembersDoNotHideAChange(t *testing.T) {
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	defer silent.Close()
+	admin := newAdminAfterOneChange(t, new(atomic.Uint64), func(uint64) bool { return false })
+	admin.Current.Members = slices.Repeat([]membership.Member{{Role: membership.Voter, Endpoint: silent.URL}}, 10)
+	if !admin.waitForChanges(t.Context()) {
+		t.Error("waitForChanges returned false, expected true")
 	}
 }

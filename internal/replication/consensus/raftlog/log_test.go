@@ -365,12 +365,9 @@ func TestRecordOfAFailedSyncIsWrittenAgain(t *testing.T) {
 	}
 }
 
-func TestCompactedSegmentsOutlastAHeadThatIsNotDurable(t *testing.T) {
-	cache, log := buildTwoSegments(t)
-	disk, expected := cache.CrashClone(vfs.CrashCloneCfg{}), readModel(t, log).describe()
-	requireNoError(t, log.Compact(Base{Index: log.getLastIndex(), Term: 1}))
-	path := log.getPath(log.segment)
-	writeFile(t, disk, path, nil)
+// requireFailedRewrite opens the log while the segment at path is read from cache and cannot be written.
+func requireFailedRewrite(t *testing.T, disk, cache vfs.FS, path string) {
+	t.Helper()
 	fullDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Path == path && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return syscall.ENOSPC
@@ -380,7 +377,25 @@ func TestCompactedSegmentsOutlastAHeadThatIsNotDurable(t *testing.T) {
 	if _, err := Open(failedSyncFS{fullDisk, cache, path}, testDirectory); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("the error is %v, expected ENOSPC", err)
 	}
+}
+
+func TestCompactedSegmentsOutlastAHeadThatIsNotDurable(t *testing.T) {
+	cache, log := buildTwoSegments(t)
+	disk, expected := cache.CrashClone(vfs.CrashCloneCfg{}), readModel(t, log).describe()
+	requireNoError(t, log.Compact(Base{Index: log.getLastIndex(), Term: 1}))
+	path := log.getPath(log.segment)
+	writeFile(t, disk, path, nil)
+	requireFailedRewrite(t, disk, cache, path)
 	if actual := readModel(t, openLog(t, disk)).describe(); actual != expected {
 		t.Errorf("log is %s, expected %s", actual, expected)
+	}
+}
+
+func TestEndFileOfAnOlderLogCountsOnlyDurableRecords(t *testing.T) {
+	head, entries := encodeTestBodies(1)
+	disk, cache := writeSegment(t, head), writeSegment(t, head, entries)
+	requireFailedRewrite(t, disk, cache, (&Log{fileSystem: disk, directory: testDirectory}).getPath(1))
+	if count := len(readModel(t, openLog(t, disk)).entries); count != 0 {
+		t.Errorf("log has %d entries, expected 0", count)
 	}
 }

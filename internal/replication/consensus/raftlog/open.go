@@ -77,6 +77,10 @@ func (l *Log) loadSegments() error {
 		return err
 	}
 	l.oldestSegment, l.segment, l.length = newest.head.oldestSegment, segments[len(segments)-1], newest.length
+	// A new end file, and the removal of compacted segments, depend on the last record.
+	if err := errors.Join(l.rewriteLastRecord(newest.lastRecord), syncDirectory(l.fileSystem, l.directory)); err != nil {
+		return err
+	}
 	if err := l.openEndFile(newest.head.version); err != nil {
 		return err
 	}
@@ -100,9 +104,6 @@ func (l *Log) loadSegments() error {
 		records, successor = append(content.records, records...), content.head
 	}
 	if err := l.indexRecords(records); err != nil {
-		return err
-	}
-	if err := errors.Join(l.rewriteLastRecord(newest.lastRecord), syncDirectory(l.fileSystem, l.directory)); err != nil {
 		return err
 	}
 	for _, segment := range segments {
