@@ -8,6 +8,7 @@ binary accepted the file, although the role then marked the new field and no lon
 **Cause.** The role holds an index into the file's own fields.
 
 **Fix.** Under rules version 3, `checkDropMarkers` refuses a role that marks a field which is neither dropped nor listed in `drop`.
+A test of that fix found that removing an earlier field leaves the role beyond the last one, and declares the dropped field again. That is refused too.
 `cluster init` has no stored schema to compare with, and takes the roles as they are.
 
 **Test.** `TestDropMarkerOfAnotherFieldIsRefused`.

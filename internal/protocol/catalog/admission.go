@@ -89,14 +89,24 @@ func checkFieldNamesRemain(current, next *Catalog) error {
 	return nil
 }
 
-// checkDropMarkers fails if an edit of a public schema has moved another field to the index of a drop marker, which would hide it.
+// checkDropMarkers fails if an edit of a public schema has moved another field to the index of a drop marker, which would hide it,
+// or has left a marker beyond the last field, which would declare its field again.
 func checkDropMarkers(current *Catalog, proposed *schema.Schema) error {
 	definition := proposed.CopyDefinition()
 	for _, collection := range definition.Collections {
 		stored := findCollection(current.Declared, collection.Name)
+		if stored == nil {
+			continue
+		}
+		for _, dropped := range stored.DroppedFields {
+			_, err := findCollection(proposed, collection.Name).FindField(dropped.Name)
+			if marker := schema.GetDropMarker(dropped.Number); err == nil && dropped.Number >= len(collection.Fields) && slices.Contains(collection.Write.Roles, marker) {
+				return fmt.Errorf("%w: collection %q: role %q marks no field, expected %q; remove the role and that field from the file", schema.ErrInvalidSchema, collection.Name, marker, dropped.Name)
+			}
+		}
 		for number, field := range collection.Fields {
 			marker := schema.GetDropMarker(number)
-			if stored == nil || field.Dropped || !slices.Contains(collection.Write.Roles, marker) || slices.Contains(definition.Drop, collection.Name+"."+field.Name) {
+			if field.Dropped || !slices.Contains(collection.Write.Roles, marker) || slices.Contains(definition.Drop, collection.Name+"."+field.Name) {
 				continue
 			}
 			if !slices.ContainsFunc(stored.DroppedFields, func(dropped *schema.Field) bool { return dropped.Name == field.Name }) {

@@ -125,7 +125,7 @@ func TestDropMarkerOfAnotherFieldIsRefused(t *testing.T) {
 			"write": {"roles": ["Dropped__2"]}, "fields": [%s]}]}`, strings.Join(fields, ","))))
 	}
 	current := must(catalog.New(buildSchema("kept dropped")))
-	for names, isValid := range map[string]bool{"kept dropped added": true, "kept": true, "kept added dropped": false, "added kept dropped": false, "kept added": false} {
+	for names, isValid := range map[string]bool{"kept dropped added": true, "kept": true, "kept added dropped": false, "added kept dropped": false, "kept added": false, "dropped": false} {
 		if _, err := current.Change(buildSchema(names)); isValid != (err == nil) || !isValid && !strings.Contains(err.Error(), "Dropped__2") {
 			t.Errorf("the error for the fields %q is %v, expected validity %t", names, err, isValid)
 		}
