@@ -53,6 +53,6 @@ An import of 120,000 lines into 15 indexes also ran through 10 kills at random t
 A fault check of four voters with 128 MiB passed ten kills, old disks, full disks and corrupt logs.
 
 **Cost.** A leaf that is changed above the limit is written whole, and read again by the next commit that needs it. An overload with small writes was not slower: 1,680 writes/s against 1,522, one run each ([setup](disk-exceeds-300-bytes.md)).
-Inner pages, and the leaves that execution reads, still enter the cache.
+Inner pages still enter the cache. The leaves that execution reads needed [another fix](execution-cached-leaves-above-the-limit.md).
 
 **Tests.** `TestLargeWritesStayWithinTwiceASmallMemory`, the former expected failure with its input and limit. `TestCommitLargerThanTheCacheTakesBoundedMemory` has 47 MB of pages in a cache of 4 MiB without the fix.

@@ -16,6 +16,7 @@ type cachingMode uint8
 
 const (
 	// cacheWhileCommitting caches them unless too many evicted pages wait, which only commits free.
+	// It caches no leaf while Store.isPoolExhausted.
 	cacheWhileCommitting cachingMode = iota
 	// cacheBelowLimit caches them while the pool has room.
 	cacheBelowLimit
@@ -145,7 +146,7 @@ func (l *childLoad) prepare() {
 		l.child.markUsed()
 	}
 	l.isCached = !isSealed && l.tree.snapshot.store.shouldCache(l.tree.caching, l.source == 0)
-	if l.tree.caching == cacheUnlessExhausted && !isInnerChild(l.parent, l.index) && l.tree.snapshot.store.isPoolExhausted() {
+	if l.isCached && l.tree.caching != cacheAlways && !isInnerChild(l.parent, l.index) && l.tree.snapshot.store.isPoolExhausted() {
 		l.isCached = false
 	}
 }

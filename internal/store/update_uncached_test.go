@@ -96,3 +96,25 @@ func TestCleanerKeepsTheRecordsOfARunningCommit(t *testing.T) {
 	requireNoError(t, <-cleaned)
 	requireDurableState(t, store)
 }
+
+// A leaf that execution caches stays in memory after the commit has replaced it, until its snapshots expire.
+func TestReadsBeforeACommitCacheNoLeafInAnExhaustedPool(t *testing.T) {
+	const writeEntryCount = 1000
+	store := openStoreOnDisk(t, func() error { return nil })
+	for first := 0; first < largeCommitEntryCount; first += writeEntryCount {
+		batch := store.NewBatch()
+		for number := first; number < first+writeEntryCount; number++ {
+			values, err := store.Latest().Tree("tree").GetAll(nil, [][]byte{getNumberKey(number)})
+			if requireNoError(t, err); values[0] == nil {
+				t.Fatalf("entry %d is absent", number)
+			}
+			batch.Tree("tree", trie.Plain).Put(getNumberKey(number), trie.NewValue([]byte("short")))
+		}
+		_, err := batch.Commit()
+		requireNoError(t, err)
+	}
+	if usedBytes := store.recycler.pool.GetUsedBytes(); usedBytes > 2*smallCacheBytes {
+		t.Errorf("pages have %d bytes, expected at most %d", usedBytes, 2*smallCacheBytes)
+	}
+	requireDurableState(t, store)
+}
