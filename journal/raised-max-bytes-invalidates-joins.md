@@ -7,6 +7,16 @@ Removing `block_time` likewise fails each put that omits the field.
 
 **Cause.** The planner bounds an operand by its declared size, and `checkRelaxed` allows only one direction.
 
-**Why it is open.** No fix was built. The planner is in installed apps, tightening a limit needs a new scan task, and the cluster does not know which fields apps join on.
+**Attempt.** A build without the planner's check of the declared size served the tester's case. Its own client verified the join after the change.
+The client of bbfbd88 still failed with "expected at most 512". Both SDKs of both releases plan each query themselves, by the proven schema, and have that check.
+So a planner change helps no installed app, and it stays out. A complete one would also need new proof rules for values above 512 bytes, in both SDKs.
+
+**Why it is open.** Only a schema that never has such a field keeps installed apps working.
+
+| Option | Obstacle |
+|---|---|
+| Refuse a raise above 512, or the removal of `block_time` | bbfbd88 documents both as allowed, and most strings are not operands |
+| Refuse a raise only for operands | The cluster does not know them: a join needs no `references`, as the test shows |
+| Accept the previous file | Stored values may already violate it. That needs a new scan task, which is a feature, and apps would still fail until it ends |
 
 **Test.** `TestKnownIssueRaisedMaxBytesInvalidatesJoins`.
