@@ -19,6 +19,12 @@ Limiting only the window failed after 6 of 9 MB: a batch of 512 KiB takes 4.4 s 
 
 **Cost.** A cluster that needs over 3 s for a receipt gets fewer concurrent batches.
 
-**Open.** At 0.25 Mbit/s, the first batch still times out.
+**Second fix.** Another independent test failed at 0.5 Mbit/s with four replicas, in 4 of 4 runs: 256 KiB take almost the 5 s after which a hedge shares the link. The minimum is now 96 KiB.
+Its 2.6 MB then took 43 s at 0.5 Mbit/s and 86 s at 0.25 Mbit/s, one run each, with 2.6 MB uploaded. `TestFirstBatchOfAnImportPassesASlowUplinkBeforeItsHedge` checks the size.
+
+Three tests assumed the old minimum. The two of split batches now get the same work from a quarter of the bytes and four indexes, and still fail if splitting is disabled.
+`TestImportStopsAtABadRecordAndResumesThere` has one batch in flight beside the rejected one, not two.
+
+**Open.** A fall from 10 to 0.5 Mbit/s still fails the run, because a batch is resent at its first size. A resumed run starts at the minimum.
 
 **Test.** `TestImportSendsNoSecondLargeBatchBeforeItsFirstReceipt`.

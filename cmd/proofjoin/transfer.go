@@ -32,16 +32,14 @@ command resumes where it stopped.`,
 				return err
 			}
 			defer job.Client.Close()
-			report, err := runImport(command, &job, arguments[0])
-			if err != nil {
+			return runImport(command, &job, arguments[0], func(report transfer.Report) error {
+				// The next command has a new session, and would accept a replica that is a block behind.
+				if remote, err := client.openRemote(); err == nil && len(client.options.Endpoints) == 0 {
+					remote.WaitForHeight(command.Context(), report.Height)
+				}
+				_, err := fmt.Fprintln(command.OutOrStdout(), report)
 				return err
-			}
-			// The next command has a new session, and would accept a replica that is a block behind.
-			if remote, err := client.openRemote(); err == nil && len(client.options.Endpoints) == 0 {
-				remote.WaitForHeight(command.Context(), report.Height)
-			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), report)
-			return err
+			})
 		},
 	}
 	client.register(command)
@@ -52,17 +50,17 @@ command resumes where it stopped.`,
 	return command
 }
 
-func runImport(command *cobra.Command, job *transfer.FileImport, path string) (report transfer.Report, err error) {
+func runImport(command *cobra.Command, job *transfer.FileImport, path string, printReport func(transfer.Report) error) (err error) {
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
-			return report, err
+			return err
 		}
 		defer file.Close()
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return report, err
+		return err
 	}
 	size := int64(-1)
 	if info.Mode().IsRegular() && path != "-" {
@@ -85,15 +83,19 @@ func runImport(command *cobra.Command, job *transfer.FileImport, path string) (r
 		bar.Describe(fmt.Sprintf("%d documents written", documentCount))
 		_ = bar.Set64(offset)
 	}
-	report, err = job.Run(command.Context())
+	job.OnSuccess = func(report transfer.Report) error {
+		_ = bar.Clear()
+		return printReport(report)
+	}
+	report, err := job.Run(command.Context())
 	_ = bar.Clear()
 	if err == nil {
-		return report, nil
+		return nil
 	}
 	if job.CheckpointPath != "" && report.DocumentCount > 0 {
-		return report, fmt.Errorf("%s: %w\nthis run %s; the same command resumes", path, err, report)
+		return fmt.Errorf("%s: %w\nthis run %s; the same command resumes", path, err, report)
 	}
-	return report, fmt.Errorf("%s: %w\nthis run %s", path, err, report)
+	return fmt.Errorf("%s: %w\nthis run %s", path, err, report)
 }
 
 func newExportCommand() *cobra.Command {

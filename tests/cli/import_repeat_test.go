@@ -20,18 +20,20 @@ func startUsersShell(t *testing.T) *shell {
 	return startShell(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{Memory: 1500 << 20}, SchemaJSON: []byte(`{"version": 1, "collections": [
 		{"name": "users", "primary_key": ["id"], "write": {"owner_field": "id"}, "indexes": [{"name": "by_handle", "fields": ["handle"], "unique": true}],
 			"fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "handle", "type": "string", "max_bytes": 64}]},
-		{"name": "notes", "primary_key": ["id"], "indexes": [{"name": "by_tag", "fields": ["tags"]}],
+		{"name": "notes", "primary_key": ["id"], "indexes": [{"name": "by_tag1", "fields": ["tags"]}, {"name": "by_tag2", "fields": ["tags"]},
+				{"name": "by_tag3", "fields": ["tags"]}, {"name": "by_tag4", "fields": ["tags"]}],
 			"fields": [{"name": "id", "type": "string", "max_bytes": 64}, {"name": "text", "type": "string", "max_bytes": 100000},
 				{"name": "tags", "type": "string_array", "max_bytes": 8, "max_items": 256}]}]}`)})
 }
 
 // formatExpensiveNote returns a line with 24 MiB of work, so that a write with three of them is too_expensive.
+// Three fit in the first batch of an import.
 func formatExpensiveNote(id string) string {
 	tags := make([]string, 256)
 	for index := range tags {
 		tags[index] = fmt.Sprintf(`"%d"`, index)
 	}
-	return fmt.Sprintf(`{"collection":"notes","id":%q,"text":%q,"tags":[%s]}`+"\n", id, strings.Repeat("x", 100_000), strings.Join(tags, ","))
+	return fmt.Sprintf(`{"collection":"notes","id":%q,"text":%q,"tags":[%s]}`+"\n", id, strings.Repeat("x", 25_000), strings.Join(tags, ","))
 }
 
 // formatUsers returns one line for each ID=HANDLE in assignments.

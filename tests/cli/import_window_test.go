@@ -69,3 +69,58 @@ func TestImportSendsNoSecondLargeBatchBeforeItsFirstReceipt(t *testing.T) {
 	}
 	requireContains(t, s.run("import $A --endpoints", endpoint, s.writeFile("input", input.String())), "wrote 12 documents")
 }
+
+// No single read blocks for long, and the second batch never fills.
+func TestImportOfASlowPipeRecordsItsReceipts(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	command := s.newCommand("import $A --checkpoint progress -")
+	input, err := command.StdinPipe()
+	requireSuccess(t, err)
+	requireSuccess(t, command.Start())
+	go func() {
+		for _, err := io.WriteString(input, strings.Join(listPosts(1000, "text"), "")); err == nil; _, err = io.WriteString(input, "\n") {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}()
+	s.waitForCheckpoint(1000)
+	requireSuccess(t, input.Close())
+	requireSuccess(t, command.Wait())
+}
+
+// SIGPIPE kills the import as it prints its report.
+func TestImportKeepsItsCheckpointUntilItHasPrintedItsReport(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	reader, writer, err := os.Pipe()
+	requireSuccess(t, err)
+	defer writer.Close()
+	requireSuccess(t, reader.Close())
+	command := s.newCommand("import $A", s.writeFile("input", formatUser("a", "1")))
+	command.Stdout = writer
+	if command.Run() == nil {
+		t.Fatal("the import succeeded, expected SIGPIPE")
+	}
+	s.run("update $A users id=a handle=edited")
+	requireContains(t, s.run("import $A input"), "wrote no document")
+	requireContains(t, s.run("export $C"), formatUser("a", "edited"))
+	requireContains(t, s.run("import $A input"), "wrote 1 document")
+}
+
+// A hedge starts after half of the timeout of 10 s, and shares the uplink.
+func TestFirstBatchOfAnImportPassesASlowUplinkBeforeItsHedge(t *testing.T) {
+	t.Parallel()
+	const maxRequestBytes = 5 * 250_000 / 8
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	var firstRequestBytes atomic.Int64
+	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if request.URL.Path == api.WritePath {
+			firstRequestBytes.CompareAndSwap(0, request.ContentLength)
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	s.run("import $A --endpoints", endpoint, s.writeFile("input", strings.Join(listPosts(1000, strings.Repeat("x", 270)), "")))
+	if actual := firstRequestBytes.Load(); actual <= 0 || actual > maxRequestBytes {
+		t.Errorf("the first write request has %d bytes, expected 1 to %d", actual, maxRequestBytes)
+	}
+}

@@ -68,7 +68,7 @@ func TestImportStopsAtABadRecordAndResumesThere(t *testing.T) {
 	s.requirePosts(lines)
 
 	s.run("delete $A posts id=p000001")
-	requireContains(t, s.requireFailure("line 2: write rejected (key_deleted", "import $A input"), "wrote 2000 documents (lines 1001-3000)")
+	requireContains(t, s.requireFailure("line 2: write rejected (key_deleted", "import $A input"), "wrote 1000 documents (lines 1001-2000)")
 }
 
 func TestKilledImportResumes(t *testing.T) {

@@ -46,6 +46,8 @@ type batch struct {
 	ids       map[string]bool
 	// hasDeletions is set by a tombstone or a deleted account, which do not name the keys of their documents.
 	hasDeletions, hasDocuments bool
+	// A batch that deletes an account has only accounts, so at most one of these is set.
+	deletesAccount, hasNonAccount bool
 	// isOrdered means that the batch must not overtake any earlier line. A line can take a unique value that another
 	// releases, and only the cluster knows the released value. Progress.LaterDocuments holds one version of each key.
 	isOrdered bool
@@ -58,15 +60,13 @@ type batch struct {
 }
 
 // canAppend reports whether b stays idempotent with added, because a resumed import repeats each batch without a receipt.
-// An earlier version of a key could conflict with the next holder of its unique value, and a document with the deletion of its owner.
+// An earlier version of a key could conflict with the next holder of its unique value, and an account or its document with its deletion.
 func (b *batch) canAppend(added record) bool {
-	if len(b.records) == 0 {
-		return true
+	isRepeated := b.ids[added.getID()]
+	if b.deletesAccount || added.getDeletedAccount() != nil {
+		return !isRepeated && !b.hasNonAccount && added.Collection == schema.AccountsName
 	}
-	if added.hasUniqueIndex() && b.ids[added.getID()] {
-		return false
-	}
-	return (added.getDeletedAccount() == nil) == (b.records[0].getDeletedAccount() == nil)
+	return !isRepeated || !added.hasUniqueIndex()
 }
 
 func (b *batch) appendRecord(added record) {
@@ -74,6 +74,7 @@ func (b *batch) appendRecord(added record) {
 	b.isOrdered = b.isOrdered || deletesAccount || added.hasUniqueIndex() || b.ids[id]
 	b.records, b.ids[id] = append(b.records, added), true
 	b.hasDeletions, b.hasDocuments = b.hasDeletions || isTombstone || deletesAccount, b.hasDocuments || !isTombstone
+	b.deletesAccount, b.hasNonAccount = b.deletesAccount || deletesAccount, b.hasNonAccount || added.Collection != schema.AccountsName
 	b.lines.Last, b.digest = added.lineNumber, added.digest
 	b.byteCount += len(added.Collection) + len(added.Key) + len(added.Body)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
@@ -21,8 +22,8 @@ const (
 	// targetLatency is the time to a receipt by which the window's bytes are limited. Batches share the uplink, and a
 	// replica refuses a request that takes 10 s to arrive.
 	targetLatency = 3 * time.Second
-	// minWindowBytes is also the limit before the first receipt.
-	minWindowBytes = 256 << 10
+	// minWindowBytes is also the limit before the first receipt. At 0.25 Mbit/s, it arrives before the first hedge starts.
+	minWindowBytes = 96 << 10
 	// batchTimeout is how long an import waits for a cluster that does not acknowledge a batch.
 	batchTimeout = 2 * time.Minute
 )
@@ -79,7 +80,10 @@ func (i *Importer) Run(ctx context.Context) (Report, error) {
 			i.submitBatch(ctx, next)
 		}
 	}
-	if i.finishBatches(ctx) == nil && !errors.Is(readErr, io.EOF) {
+	if i.finishBatches(ctx) == nil {
+		i.err = i.awaitAccountDeletions(ctx)
+	}
+	if i.err == nil && !errors.Is(readErr, io.EOF) {
 		i.err = readErr
 	}
 	return i.report, i.err
@@ -110,7 +114,7 @@ func (i *Importer) submitBatch(ctx context.Context, next *batch) {
 		i.finishOldestBatch(ctx)
 	}
 	if i.err == nil {
-		i.err = context.Cause(ctx)
+		i.err = cmp.Or(i.awaitAccountDeletions(ctx), context.Cause(ctx))
 	}
 	if i.err != nil {
 		return
@@ -151,6 +155,7 @@ func (i *Importer) reportProgress() error {
 func (i *Importer) recordWrittenBatch(written *batch) {
 	i.report.Written = appendRange(i.report.Written, written.lines)
 	i.report.DocumentCount += len(written.records)
+	i.Progress.addPendingDeletions(written.records)
 	if written.lines.First > i.Progress.Position.LineCount+1 {
 		i.Progress.addLaterDocuments(written.records)
 	} else {
@@ -173,22 +178,44 @@ func (i *Importer) awaitReceipt(ctx context.Context, pending *proofjoin.PendingW
 	return receipt, err
 }
 
-// awaitAccountDeletions waits until the accounts that written deletes have no documents, which later blocks remove. A later
+// awaitAccountDeletions waits until Progress.PendingDeletions have no documents, which later blocks remove. A later
 // line may reuse their keys or unique values. A deletion has no time limit, and failed reads are retried for batchTimeout.
-func (i *Importer) awaitAccountDeletions(ctx context.Context, written *batch) error {
-	for _, source := range written.records {
-		var firstFailureTime time.Time
-		for account := source.getDeletedAccount(); account != nil; {
-			_, err := i.Session.WaitForAccountDeletion(ctx, string(account))
-			if err == nil {
-				break
-			}
-			firstFailureTime = cmp.Or(firstFailureTime, time.Now())
-			if errors.Is(err, proofjoin.ErrInvalidRequest) || time.Since(firstFailureTime) > batchTimeout || !waitBeforeRetry(ctx) {
-				return fmt.Errorf("line %d: wait for the deletion of account %q: %w", source.lineNumber, string(account), err)
-			}
+func (i *Importer) awaitAccountDeletions(ctx context.Context) error {
+	var firstFailureTime time.Time
+	for len(i.Progress.PendingDeletions) > 0 {
+		account := slices.Max(i.Progress.PendingDeletions)
+		_, err := i.Session.WaitForAccountDeletion(ctx, account)
+		if err == nil {
+			err = i.removeFinishedDeletions(ctx)
+		}
+		if err == nil {
+			firstFailureTime = time.Time{}
+			continue
+		}
+		firstFailureTime = cmp.Or(firstFailureTime, time.Now())
+		if errors.Is(err, proofjoin.ErrInvalidRequest) || time.Since(firstFailureTime) > batchTimeout || !waitBeforeRetry(ctx) {
+			return fmt.Errorf("wait for the deletion of account %q: %w", account, err)
 		}
 	}
+	return nil
+}
+
+// removeFinishedDeletions reads all of Progress.PendingDeletions in one query. They are at most those of one batch.
+func (i *Importer) removeFinishedDeletions(ctx context.Context) error {
+	accounts := i.Progress.PendingDeletions
+	query := proofjoin.From(schema.AccountsName).Where("owner", proofjoin.In, proofjoin.Parameter("accounts")).Build()
+	result, err := i.Session.Query(ctx, query.Bind("accounts", accounts))
+	if err != nil {
+		return err
+	}
+	defer result.Release()
+	isDone := map[string]bool{}
+	for row := range result.Page().All() {
+		if row.Exists() {
+			isDone[row.GetString("owner")] = row.GetString("deletion") == write.DeletionDone
+		}
+	}
+	i.Progress.PendingDeletions = slices.DeleteFunc(slices.Clone(accounts), func(account string) bool { return isDone[account] })
 	return nil
 }
 
@@ -199,11 +226,8 @@ func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
 		return nil
 	}
 	receipt, err := i.awaitReceipt(ctx, sent.pending)
-	if err == nil {
-		if sent.windowBytes > 0 {
-			i.maxWindowBytes = max(minWindowBytes, int(float64(sent.windowBytes)*targetLatency.Seconds()/time.Since(sent.sendTime).Seconds()))
-		}
-		err = i.awaitAccountDeletions(ctx, sent)
+	if err == nil && sent.windowBytes > 0 {
+		i.maxWindowBytes = max(minWindowBytes, int(float64(sent.windowBytes)*targetLatency.Seconds()/time.Since(sent.sendTime).Seconds()))
 	}
 	var rejected *proofjoin.RejectedError
 	switch {

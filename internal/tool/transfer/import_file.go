@@ -30,6 +30,8 @@ type FileImport struct {
 	Notify func(message string)
 	// OnProgress receives the number of documents that have been written.
 	OnProgress func(documentCount int)
+	// OnSuccess receives the report before the checkpoint is removed, so a run that is killed without a report resumes.
+	OnSuccess func(report Report) error
 }
 
 // Run imports the input, less the lines that an interrupted run has written.
@@ -85,6 +87,9 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	}
 	if reader.HasAmendedImporter() {
 		f.Notify(fmt.Sprintf("the input has a record of account %q; it was amended to keep the importing key, the admin role and any current recovery key, with no suspension or write limit", f.Key.Account))
+	}
+	if err == nil {
+		err = f.OnSuccess(report)
 	}
 	if err == nil {
 		err = file.remove()

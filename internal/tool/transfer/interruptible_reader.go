@@ -6,15 +6,17 @@ import (
 	"time"
 )
 
-// stallTimeout is how long a read blocks before the input counts as stalled.
+// stallTimeout is how long reads block in total before the input counts as stalled.
 const stallTimeout = time.Second
 
 // interruptibleReader reads input on another goroutine, because a blocking read of standard input cannot be canceled.
 type interruptibleReader struct {
 	ctx   context.Context
 	input io.Reader
-	// onStall, unless nil, is called by a Read that has blocked for stallTimeout.
+	// onStall, unless nil, is called whenever blockedTime reaches stallTimeout.
 	onStall func() error
+	// blockedTime is the duration of all reads since the last stall.
+	blockedTime time.Duration
 	// err is the error of ctx or onStall that abandoned a read. Every later Read returns it.
 	err error
 }
@@ -30,13 +32,16 @@ func (r *interruptibleReader) Read(buffer []byte) (int, error) {
 		byteCount, err = r.input.Read(data)
 		result <- err
 	}()
-	for stall := time.After(stallTimeout); r.err == nil; {
+	for r.err == nil {
+		start := time.Now()
 		select {
 		case err := <-result:
+			r.blockedTime += time.Since(start)
 			return copy(buffer, data[:byteCount]), err
 		case <-r.ctx.Done():
 			r.err = context.Cause(r.ctx)
-		case <-stall:
+		case <-time.After(stallTimeout - r.blockedTime):
+			r.blockedTime = 0
 			if r.onStall != nil {
 				r.err = r.onStall()
 			}

@@ -18,6 +18,8 @@ type Progress struct {
 	// LaterDocuments maps the hash of an id to that of the body that a batch has written after a failed one. It has no
 	// line numbers, because the correction of a line may change those.
 	LaterDocuments map[string]string `json:"later_documents,omitempty"`
+	// PendingDeletions lists the accounts that written lines delete, and that may still have documents.
+	PendingDeletions []string `json:"pending_deletions,omitempty"`
 }
 
 func formatHash(data []byte) string {
@@ -27,6 +29,14 @@ func formatHash(data []byte) string {
 
 func (p *Progress) hasWrittenLines() bool {
 	return p.Position.LineCount > 0 || len(p.LaterDocuments) > 0
+}
+
+func (p *Progress) addPendingDeletions(written []record) {
+	for _, source := range written {
+		if account := source.getDeletedAccount(); account != nil {
+			p.PendingDeletions = append(p.PendingDeletions, string(account))
+		}
+	}
 }
 
 func (p *Progress) addLaterDocuments(written []record) {
