@@ -76,6 +76,9 @@ client from that time. A block without such a record is measured from its timest
 when any client first saw the height, which is stricter than the next height that it used before. In one run of four `lie-time` kinds, the leaders logged 156
 proposals, and all 11,488 answers passed.
 
+An independent reader found the check at least as strict as that of both releases, except for one case: a block that a lying leader dated late counts from its true
+proposal, where a client with a right clock was held to the false timestamp. At their suggestion, that correction is limited to the 2 s that voters allow.
+
 ## Tests
 
 `stale_root_test.go` has each row and fails on the old estimate. `TestNoRootIsProvenFreshBeyondItsBound` draws 50,000 combinations.

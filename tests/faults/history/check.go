@@ -46,6 +46,8 @@ const (
 	minGoodputRatio    = 0.8
 	// maxTimestampLead is how far a voter lets a block's timestamp be ahead of its clock.
 	maxTimestampLead = 500 * time.Millisecond
+	// maxTimestampLag is how late a leader can date a block that holds nonces.
+	maxTimestampLag = 2 * time.Second
 	// maxMemoryRatio limits a replica's resident memory, relative to its setting.
 	maxMemoryRatio = 2
 	// deliveryAllowance covers the time from the SDK's freshness check until the call's end is recorded.

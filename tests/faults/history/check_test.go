@@ -154,6 +154,7 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"5.1 s since the first sight, whatever the leader records", []Rule{RuleFreshness}, func(h *History) { addLateRead(h, 161, 0, time.Second) }},
 		{"4.9 s, dated 1.5 s late by a lying leader", []Rule{RuleOneHistory}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, 1500*time.Millisecond) }},
 		{"5.1 s, dated 1.3 s late and first seen after 0.2 s", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, 1300*time.Millisecond) }},
+		{"4.9 s, dated 2.5 s late by a lying leader", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 2500*time.Millisecond, 2500*time.Millisecond) }},
 		{"4.9 s, dated 1.5 s late without a lie", []Rule{RuleOneHistory, RuleFreshness}, func(h *History) { addLateRead(h, 159, 1500*time.Millisecond, 0) }},
 		{"memory is twice its setting", nil, func(h *History) { h.Faults = []Fault{{PeakMemory: 200, MemorySetting: 100}} }},
 		{"memory is over twice its setting", []Rule{RuleMemory}, func(h *History) { h.Faults = []Fault{{PeakMemory: 201, MemorySetting: 100}} }},

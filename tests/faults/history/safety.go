@@ -136,7 +136,7 @@ func (c *checker) checkFreshness() {
 	// A timestamp repeats only if its earlier blocks were not committed.
 	proposalTimes := map[Time]Time{}
 	for _, stamp := range c.FalseTimestamps {
-		proposalTimes[stamp.BlockTime] = max(proposalTimes[stamp.BlockTime], stamp.Proposed)
+		proposalTimes[stamp.BlockTime] = max(proposalTimes[stamp.BlockTime], min(stamp.Proposed, stamp.BlockTime.Add(maxTimestampLag)))
 	}
 	for _, read := range c.answers {
 		age := read.End.Sub(read.BlockTime)
