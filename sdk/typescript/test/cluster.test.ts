@@ -227,6 +227,36 @@ test("answers that wait for one nonce exchange are delivered in the order of the
   assert.deepEqual(heights, [Math.min(...heights), Math.max(...heights)]);
 });
 
+test("concurrent reads of a session succeed although no timer of 0 ms fires", async (context) => {
+  let beforeRequest: (() => Promise<void>) | undefined;
+  const session = openClient({
+    endpoints: manifest.endpoints?.slice(0, 1) ?? [],
+    maxAgeMs: HOUR_MS,
+    preferVerifiedRoot: false,
+    fetch: async (url, init) => {
+      const hook = beforeRequest;
+      beforeRequest = undefined;
+      await hook?.();
+      return fetch(url, init);
+    },
+  }).createSession();
+  const query = selectProfile("timerless");
+  await session.query(query);
+  // While one read is in flight, another is accepted and the height advances.
+  beforeRequest = async () => {
+    await session.query(query);
+    await openClient({ endpoints: manifest.endpoints?.slice(0, 1) ?? [] })
+      .createSession()
+      .write(admin, [putProfile("timerless", "Timerless", "")]);
+    const startTimer = setTimeout;
+    context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number, ...parameters: []) =>
+      startTimer(delayMs === 0 ? () => {} : callback, delayMs, ...parameters),
+    );
+  };
+  const result = await Promise.race([session.query(query), sleep(15_000, undefined, { ref: false })]);
+  assert.equal(result?.page?.name, "Timerless");
+});
+
 test("a watch leaves a replica whose root does not advance, although that root is within the bound", async () => {
   let frozen: { origin: string; body: ArrayBuffer } | undefined;
   const freezeFirstReplica: Fetch = async (url, init) => {

@@ -7,6 +7,7 @@ import { EndpointPool, type Fetch } from "../src/client/failover.js";
 
 const TIMEOUT_MS = 10_000;
 const DEFAULTS = {
+  callCount: 1,
   endpointCount: 60,
   silentCount: Infinity,
   bodyBytes: 100,
@@ -15,31 +16,36 @@ const DEFAULTS = {
   preferredEndpoint: "",
 };
 
-/** Runs one call, whose first `silentCount` requests get no response. */
+/** Runs `callCount` concurrent calls. The first `silentCount` endpoints that they try never respond. */
 async function simulateCall(
   context: TestContext,
   overrides: Partial<typeof DEFAULTS>,
 ): Promise<{ isAnswered: boolean; requestCount: number }> {
-  const { endpointCount, silentCount, bodyBytes, preferredEndpoint, ...options } = { ...DEFAULTS, ...overrides };
+  const { callCount, endpointCount, silentCount, bodyBytes, preferredEndpoint, ...options } = { ...DEFAULTS, ...overrides };
   let nowMs = 0;
   context.mock.method(performance, "now", () => nowMs);
   context.mock.timers.enable({ apis: ["setTimeout"] });
   let requestCount = 0;
-  const fetch: Fetch = () =>
+  const silentHosts = new Set<string>();
+  const fetch: Fetch = (url) =>
     new Promise((resolve) => {
-      if (++requestCount > silentCount) setTimeout(resolve, 1000, new Response("valid"));
+      const { host } = new URL(url);
+      requestCount++;
+      if (silentHosts.size < silentCount) silentHosts.add(host);
+      if (!silentHosts.has(host)) setTimeout(resolve, 1000, new Response("valid"));
     });
   const endpoints = Array.from({ length: endpointCount }, (_, index) => `http://r${index}`);
   const prepare = () => ({ body: new Uint8Array(bodyBytes), verify: () => Promise.resolve(true) });
-  const outcome = new EndpointPool({ ...options, endpoints, fetch, onFailure: undefined })
-    .call({ path: "/v1/query", prepare, preferredEndpoint }, new Deadline(TIMEOUT_MS, undefined))
-    .catch(() => false);
+  const pool = new EndpointPool({ ...options, endpoints, fetch, onFailure: undefined });
+  const outcomes = Array.from({ length: callCount }, () =>
+    pool.call({ path: "/v1/query", prepare, preferredEndpoint }, new Deadline(TIMEOUT_MS, undefined)).catch(() => false),
+  );
   while (nowMs < TIMEOUT_MS) {
     nowMs += 50;
     context.mock.timers.tick(50);
     await setImmediate();
   }
-  return { isAnswered: await outcome, requestCount };
+  return { isAnswered: (await Promise.all(outcomes)).every(Boolean), requestCount };
 }
 
 // If almost half of many endpoints are silent, over 0.1% of the calls begin with nine of those.
@@ -60,5 +66,16 @@ for (const [overrides, maxRequestCount] of [
   test(`a call with ${JSON.stringify(overrides)} sends silent endpoints at most ${maxRequestCount} requests`, async (context) => {
     const { requestCount } = await simulateCall(context, overrides);
     assert.ok(requestCount <= maxRequestCount, `it sent ${requestCount}`);
+  });
+}
+
+test("only four of 50 concurrent calls multiply their hedges", async (context) => {
+  const { requestCount } = await simulateCall(context, { callCount: 50 });
+  assert.ok(requestCount <= 4 * 13 + 46 * 7, `they sent ${requestCount} requests`);
+});
+
+for (const minHedgeDelayMs of [150, 750]) {
+  test(`50 concurrent calls with minHedgeDelayMs ${minHedgeDelayMs} outlast 11 silent endpoints`, async (context) => {
+    assert.ok((await simulateCall(context, { callCount: 50, silentCount: 11, minHedgeDelayMs })).isAnswered);
   });
 }

@@ -92,7 +92,7 @@ test("a number that moves keeps its digits, and a new number does not take those
   const stored = `[${elements}]`;
   const value = decodeJson(stored) as unknown[];
   assert.equal(encodeJson([5, ...value], stored), `[5,${elements}]`);
-  assert.equal(encodeJson({ moved: value }, stored), `{"moved":${stored}}`);
+  assert.equal(encodeJson({ moved: { list: value } }, `{"list":${stored}}`), `{"moved":{"list":${stored}}}`);
   assert.equal(encodeJson(value.slice(1, 3).reverse(), stored), "[19.90,0.100000000000000001]");
   assert.equal(encodeJson([...value, 0.1, 1], stored), `[${elements},0.1,1]`);
   assert.equal(encodeJson({ ratio: 0.5, count: 1 }, '{"ratio":1.0,"count":0}'), '{"ratio":0.5,"count":1}');
@@ -102,4 +102,28 @@ test("moving one of several numbers that round to the same double is an error", 
   const stored = "[1.000000000000000001,1.000000000000000002]";
   for (const value of [[5, 1, 1], [1]]) assert.throws(() => encodeJson(value, stored), /round to 1/);
   assert.equal(encodeJson([1, 2, 3], stored), "[1.000000000000000001,2,3]");
+});
+
+test("a number never takes the digits of one that was stored under another key", () => {
+  for (const [stored, value] of [
+    ['{"balance":0.999999999999999999,"withdrawals":0}', { balance: 0, withdrawals: 1 }],
+    ['{"price":0.100000000000000001}', { rate: 0.1 }],
+    ['{"prices":[[0.100000000000000001]],"rates":[]}', { prices: [], rates: [[0.1]] }],
+    ['{"a":[0.1,3],"b":0.10000000000000001}', { a: [0.1], b: 4 }],
+  ] as const)
+    assert.equal(encodeJson(value, stored), JSON.stringify(value));
+});
+
+test("a safe integer that may be new or a moved fraction is an error", () => {
+  const stored = '[{"count":0.999999999999999999},{"count":0}]';
+  assert.throws(() => encodeJson([{ count: 0 }, { count: 1 }], stored), /0.999999999999999999 rounds to 1/);
+  assert.equal(encodeJson([{ count: 1 }], stored), '[{"count":0.999999999999999999}]');
+  assert.equal(encodeJson([{ count: 1 }, { count: 1 }], stored), '[{"count":0.999999999999999999},{"count":1}]');
+});
+
+test("known issue: a changed json field identifies a number only by its last object key and its double", () => {
+  const stored = '{"a":{"price":0.100000000000000001}}';
+  const { price } = (decodeJson(stored) as { a: { price: number } }).a;
+  assert.equal(encodeJson({ a: { renamed: price } }, stored), '{"a":{"renamed":0.1}}');
+  assert.equal(encodeJson({ b: { price: 0.1 } }, stored), '{"b":{"price":0.100000000000000001}}');
 });

@@ -38,6 +38,17 @@ export class Deadline {
       clearTimeout(timer);
     }
   }
+
+  /** Resolves after the pending microtasks, or at the expiry. Unlike a timer, a message is not throttled in a background tab or faked by a test. */
+  async waitForNextTask(): Promise<void> {
+    // React Native has no MessageChannel.
+    if (typeof MessageChannel === "undefined") return this.race<undefined>(undefined, 0);
+    const { port1, port2 } = new MessageChannel();
+    const delivery = new Promise((resolve) => (port1.onmessage = resolve));
+    port2.postMessage(undefined);
+    await this.race(delivery);
+    port1.close();
+  }
 }
 
 /** Runs a function on behalf of all the calls that need it, one run at a time. */

@@ -59,6 +59,8 @@ const LARGE_UPLOAD_BYTES = 64 << 10;
 const MIN_UPLOAD_BYTES_PER_MS = 16;
 /** Hedges multiply up to this many attempts in flight. If half of the endpoints are silent, so are all of those in 0.02% of the calls. */
 const MAX_SEARCH_WIDTH = 12;
+/** Only this many calls of a pool multiply their hedges. The others hedge as soon as any call has found an endpoint. */
+const MAX_SEARCHING_CALLS = 4;
 /** The requests of hedges that start together are limited to what a slow link sends in `MAX_HEDGE_DELAY_MS`. */
 const MAX_HEDGE_BYTES = MIN_UPLOAD_BYTES_PER_MS * MAX_HEDGE_DELAY_MS;
 const MIN_BACKOFF_MS = 20;
@@ -129,6 +131,10 @@ export class EndpointPool {
   latencyMs = INITIAL_LATENCY_MS;
   /** No attempt is declinable before this time. */
   nextDeclineTime = 0;
+  /** The running calls that have multiplied their hedges. */
+  readonly searchingCalls = new Set<object>();
+  /** The running calls that `MAX_SEARCHING_CALLS` has denied a hedge since the last verified answer. */
+  readonly deferredCalls = new Set<{ requestHedge(): void }>();
 
   constructor(readonly options: PoolOptions) {
     this.setEndpoints(options.endpoints);
@@ -149,8 +155,13 @@ export class EndpointPool {
   async call<T>(request: PoolRequest<T>, deadline: Deadline): Promise<T> {
     const call = new Call(this, request);
     try {
-      return await call.run(deadline);
+      const result = await call.run(deadline);
+      for (const deferred of this.deferredCalls) deferred.requestHedge();
+      this.deferredCalls.clear();
+      return result;
     } finally {
+      this.deferredCalls.delete(call);
+      this.searchingCalls.delete(call);
       call.abortAttempts();
     }
   }
@@ -185,6 +196,8 @@ class Call<T> {
   private attemptCount = 0;
   private backoffMs = MIN_BACKOFF_MS;
   private worstError: ProofjoinError | undefined;
+  /** Ends the current wait for a reply, and makes the next hedge due. */
+  requestHedge = (): void => {};
 
   constructor(
     private readonly pool: EndpointPool,
@@ -207,9 +220,15 @@ class Call<T> {
       }
       const mayAttempt = this.attemptCount < maxAttempts;
       if (!mayAttempt && this.inFlight.size === 0) break;
+      const hedgeRequest = new Promise<undefined>((resolve) => {
+        this.requestHedge = () => {
+          [nextAttemptTime, isHedge] = [0, false];
+          resolve(undefined);
+        };
+      });
       // Promise.race of Hermes 0.12 takes only an array.
       const reply = await deadline.race(
-        Promise.race([...this.inFlight.values()]),
+        Promise.race([...this.inFlight.values(), hedgeRequest]),
         mayAttempt ? nextAttemptTime - performance.now() : undefined,
       );
       if (!reply) {
@@ -274,8 +293,15 @@ class Call<T> {
     const isSilent = ({ startTime, headerTime }: Attempt<T>) => headerTime === undefined && now >= startTime + MAX_HEDGE_DELAY_MS;
     const silentCount = [...this.inFlight.keys()].filter(isSilent).length;
     const requestBytes = this.startAttempt();
-    for (let count = 2; count <= silentCount && count * requestBytes <= MAX_HEDGE_BYTES && this.mayAddHedge(now); count++)
+    for (let count = 2; count <= silentCount && count * requestBytes <= MAX_HEDGE_BYTES && this.mayAddHedge(now); count++) {
+      const { searchingCalls, deferredCalls } = this.pool;
+      if (searchingCalls.size >= MAX_SEARCHING_CALLS && !searchingCalls.has(this)) {
+        deferredCalls.add(this);
+        return;
+      }
+      searchingCalls.add(this);
       this.startAttempt();
+    }
   }
 
   private mayAddHedge(now: number): boolean {

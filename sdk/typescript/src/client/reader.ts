@@ -344,8 +344,11 @@ export class QueryReader {
     if (freshness) await clockChecker.confirmFreshness(header, scope.maxAgeMs, deadline, freshness);
     else await clockChecker.checkFreshness(header, scope.maxAgeMs, deadline);
     const { session } = scope;
-    // A concurrent call may have accepted a lower answer in this run of microtasks. A timer fires after its delivery.
-    if (height > session.height && session.acceptedCount !== acceptedCountAtRequest) await new Promise((resolve) => setTimeout(resolve, 0));
+    // A concurrent call may have accepted a lower answer in this run of microtasks. The next task runs after its delivery.
+    if (height > session.height && session.acceptedCount !== acceptedCountAtRequest) {
+      await deadline.waitForNextTask();
+      if (deadline.isExpired) throw new OutdatedError("unavailable", "the call timed out or was aborted before its answer was delivered");
+    }
     if (height < session.height)
       throw new OutdatedError("stale_root", `a concurrent call raised the session from height ${height} to ${session.height}`);
     session.height = height;

@@ -1,5 +1,5 @@
 import { getMessage, rejectRequest } from "../errors.js";
-import { MovedNumbers } from "./json_numbers.js";
+import { MovedNumbers, type NumberMember } from "./json_numbers.js";
 
 const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}[\]]|-?\d[\d.eE+-]*|true|false|null/g;
 /** The deepest nesting that a replica accepts. */
@@ -89,19 +89,19 @@ function decodeNumber(token: string): number | bigint {
 export function encodeJson(input: unknown, storedText?: string): string | undefined {
   if (storedText === undefined) return stringifyRoot({ "": input }, undefined);
   const stored = { values: { "": decodeJson(storedText) }, tokens: parseNumberTokens(storedText) };
-  const storedTokens: string[] = [];
-  const unchangedText = stringifyRoot(stored.values, stored, (_, token) => {
-    if (token !== undefined) storedTokens.push(token);
-    return token;
+  const storedNumbers: NumberMember[] = [];
+  const unchangedText = stringifyRoot(stored.values, stored, (member) => {
+    storedNumbers.push(member);
+    return member.keptToken;
   });
-  const moved = new MovedNumbers(storedTokens);
-  stringifyRoot({ "": input }, stored, (value, token, isInShortenedArray) => {
-    moved.recordNumber(value, token !== undefined, isInShortenedArray);
+  const moved = new MovedNumbers(storedNumbers);
+  stringifyRoot({ "": input }, stored, (member) => {
+    moved.recordNumber(member);
     return "";
   });
-  const text = stringifyRoot({ "": input }, stored, (value, token) => {
-    const movedToken = moved.findToken(value);
-    return token ?? movedToken;
+  const text = stringifyRoot({ "": input }, stored, (member) => {
+    const movedToken = moved.findToken(member);
+    return member.keptToken ?? movedToken;
   });
   return text === unchangedText ? storedText : text;
 }
@@ -118,17 +118,19 @@ interface OpenContainer {
   readonly keys: Iterator<string | number, undefined>;
   readonly stored: StoredContainer | undefined;
   readonly closing: "]" | "}" | "";
+  /** The last object key of the path of `holder`. */
+  readonly objectKey: string;
   readonly isInShortenedArray: boolean;
   isEmpty: boolean;
 }
 
-/** Returns the token of `value`, or undefined for its default one. `token` is the stored one, if the same path had that value. */
-type NumberFormatter = (value: number, token: string | undefined, isInShortenedArray: boolean) => string | undefined;
+/** Returns the token of `member`, or undefined for its default one. */
+type NumberFormatter = (member: NumberMember) => string | undefined;
 
 /** Returns the text of the member "" of `root`. It uses its own stack, because a stored value can be `MAX_DEPTH` levels deep. */
 function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined, formatNumber?: NumberFormatter): string | undefined {
   const stack: OpenContainer[] = [
-    { holder: root, keys: [""].values(), stored: storedRoot, closing: "", isInShortenedArray: false, isEmpty: true },
+    { holder: root, keys: [""].values(), stored: storedRoot, closing: "", objectKey: "", isInShortenedArray: false, isEmpty: true },
   ];
   const ancestors = new Set<unknown>();
   let text = "";
@@ -143,7 +145,9 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined,
     }
     const [member, storedValue, storedToken] = [holder[key], stored?.values[key], stored?.tokens[key]];
     const keptToken = typeof storedToken === "string" && Object.is(member, storedValue) ? storedToken : undefined;
-    const numberToken = typeof member === "number" ? formatNumber?.(member, keptToken, isInShortenedArray) : undefined;
+    const objectKey = typeof key === "string" ? key : open.objectKey;
+    const numberToken =
+      typeof member === "number" ? formatNumber?.({ value: member, objectKey, keptToken, isInShortenedArray }) : undefined;
     const value = convertMember(member, String(key));
     const isArray = Array.isArray(value);
     const isNested = isContainer(value) && !isRawJson(value);
@@ -160,6 +164,7 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined,
       keys: isArray ? value.keys() : Object.keys(value).values(),
       stored: isContainer(storedValue) ? { values: storedValue, tokens: storedToken as Container } : undefined,
       closing: isArray ? "]" : "}",
+      objectKey,
       isInShortenedArray: isInShortenedArray || (isArray && Array.isArray(storedValue) && value.length < storedValue.length),
       isEmpty: true,
     });
