@@ -56,3 +56,6 @@ A fault check of four voters with 128 MiB passed ten kills, old disks, full disk
 Inner pages still enter the cache. The leaves that execution reads needed [another fix](execution-cached-leaves-above-the-limit.md).
 
 **Tests.** `TestLargeWritesStayWithinTwiceASmallMemory`, the former expected failure with its input and limit. `TestCommitLargerThanTheCacheTakesBoundedMemory` has 47 MB of pages in a cache of 4 MiB without the fix.
+
+**Write capacity.** One replica with 256 MiB and 3.7 million documents of `large-app.json`, on an idle guest of 32 vCPUs, under an overload of 20,000 writes/s:
+2,456 to 2,844 writes/s at 77bc36d and 2,472 to 2,968 at a4b23eb, in three alternating runs of 25 s.
