@@ -9,7 +9,7 @@
 **Fix.** That rule now covers every reader but one with `cacheAlways`. Execution could already get uncached pages, whenever too many evicted ones waited.
 The same import peaked at 234, 246, 231 and 232 MiB, on 3 vCPUs. The limit is 256 MiB.
 
-**Cost.** While the pool is exhausted, the commit reads such a leaf a second time. The write capacity was not measured.
+**Cost.** While the pool is exhausted, the commit reads such a leaf a second time. [The write capacity](large-writes-exceed-a-small-memory.md) stayed within its range.
 The old documents of one write are still on the Go heap together.
 
 **Test.** `TestReadsBeforeACommitCacheNoLeafInAnExhaustedPool` has 22 MB of pages in a cache of 4 MiB without the fix.
