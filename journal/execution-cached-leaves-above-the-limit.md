@@ -13,3 +13,6 @@ The same import peaked at 234, 246, 231 and 232 MiB, on 3 vCPUs. The limit is 25
 The old documents of one write are still on the Go heap together.
 
 **Test.** `TestReadsBeforeACommitCacheNoLeafInAnExhaustedPool` has 22 MB of pages in a cache of 4 MiB without the fix.
+
+**Open.** A test of the fix replaced documents of 128 KB with four concurrent imports, and measured 293 to 316 MiB. By the code, the values that a block reads stay on the
+Go heap, bounded only by its 128 MiB of work.

@@ -79,7 +79,7 @@ type proposedBlock struct {
 
 type certifiedBlock struct{ proposalTime, certificateTime time.Duration }
 
-// NewWindow starts from blockBytes, the size of the largest recent block of the previous leader.
+// NewWindow starts from blockBytes, the mean size of the recent blocks of the previous leader.
 func NewWindow(now, interval time.Duration, blockBytes int) Window {
 	rate := float64(blockBytes) / max(interval, minInterval).Seconds()
 	return Window{rate: min(max(rate, minRate), maxRate), last: certifiedBlock{now, now}, lastPayload: certifiedBlock{now, now}}
