@@ -94,6 +94,11 @@ func simplifyLiteral(literal any) any {
 			elements[index] = simplifyLiteral(value.Index(index).Interface())
 		}
 		return elements
+	case value.Kind() == reflect.Slice && !isListLiteral(value.Type()):
+		// encoding/json calls a marshaler with a pointer receiver only on an addressable value.
+		pointer := reflect.New(value.Type())
+		pointer.Elem().Set(value)
+		return pointer.Interface()
 	default:
 		return literal
 	}

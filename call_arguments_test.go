@@ -159,3 +159,35 @@ func TestBindReplacesAParameterInItsCopyOnly(t *testing.T) {
 		}
 	})
 }
+
+type pointerMarshaledBytes []byte
+
+func (b *pointerMarshaledBytes) MarshalText() ([]byte, error) { return *b, nil }
+
+func TestByteLiteralUsesAMarshalerWithAPointerReceiver(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Ada"))
+		query := proofjoin.From("profiles").Where("owner", proofjoin.Equal, pointerMarshaledBytes("ada")).Build()
+		result, err := cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
+		if requireSuccess(t, err); result.Page().At(0).GetString("name") != "Ada" {
+			t.Errorf("the query yields %v, expected the profile of ada", result.Decode())
+		}
+	})
+}
+
+func TestBindRefusesBytes(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(putProfile("ada", "Ada"))
+		session := cluster.openSession(proofjoin.Options{})
+		query := proofjoin.From("profiles").Where("owner", proofjoin.In, proofjoin.Parameter("owners")).Build()
+		for _, value := range []any{[]byte("a"), &[]byte{'a'}, []byte{}, pointerMarshaledBytes("ada")} {
+			_, err := session.Query(t.Context(), query.Bind("owners", value))
+			requireClass(t, err, proofjoin.ErrInvalidRequest)
+		}
+		type level uint8
+		for _, value := range []any{[]level{1}, []byte(nil)} {
+			_, err := session.Query(t.Context(), query.Bind("owners", value))
+			requireSuccess(t, err)
+		}
+	})
+}

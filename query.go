@@ -45,7 +45,7 @@ func newQuery(template *query.Template) Query {
 }
 
 // Bind returns a copy of q in which the parameter name has value: a value as in Fields, or a slice
-// of them for In. nil matches no document.
+// of them for In. nil matches no document. A query with a []byte value fails with ErrInvalidRequest.
 func (q Query) Bind(name string, value any) Query {
 	q.arguments.Parameters = slices.DeleteFunc(slices.Clone(q.arguments.Parameters), func(bound query.Parameter) bool { return bound.Name == name })
 	q.arguments.Parameters = append(q.arguments.Parameters, query.Parameter{Name: name, Value: value})

@@ -38,6 +38,10 @@ func (a Arguments) Append(destination []byte) ([]byte, error) {
 	destination = binary.AppendUvarint(append(destination, Version), uint64(a.Limit))
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, a.Offset), uint64(len(a.Parameters)))
 	for _, parameter := range a.Parameters {
+		if isByteSlice(parameter.Value) {
+			return nil, fmt.Errorf("%w: parameter %q has the type %T, expected a string for text or an []int for integers",
+				ErrInvalidQuery, parameter.Name, parameter.Value)
+		}
 		values := ListValues(parameter.Value)
 		destination = binary.AppendUvarint(codec.AppendPrefixed(destination, parameter.Name), uint64(len(values)))
 		for _, value := range values {
@@ -49,6 +53,12 @@ func (a Arguments) Append(destination []byte) ([]byte, error) {
 		}
 	}
 	return destination, nil
+}
+
+// isByteSlice reports whether input is a non-nil slice of bytes, which can mean either text or a list of integers.
+func isByteSlice(input any) bool {
+	value := reflect.Indirect(reflect.ValueOf(input))
+	return value.Kind() == reflect.Slice && !value.IsNil() && value.Type().Elem() == reflect.TypeFor[byte]()
 }
 
 // ListValues returns the elements of a slice, nothing for nil or a nil pointer, and otherwise input alone.
