@@ -560,6 +560,16 @@ test("a join that has the name of a field is not written to that field", async (
   }
 });
 
+test("known issue: a copy of a join's result overwrites the json field of that name", async () => {
+  await addCollection("overwritten", { data: "json" });
+  const putRow = (fields: Row) => adminSession.write(admin, [{ kind: "put", collection: "overwritten", fields }]);
+  await putRow({ id: 0, data: { kept: true } });
+  const byId = from("overwritten").where("id", "eq", 0);
+  const { page: row } = await adminSession.query(byId.join("data", from("overwritten").where("id", "eq", parent("id"))).build<Row>());
+  await putRow({ ...row, data: { ...(row.data as Row) } });
+  assert.deepEqual((await adminSession.query(byId.build())).page, { id: 0, data: { id: 0, data: { kept: true } } });
+});
+
 test("an operation whose keys do not match its kind is not sent", async () => {
   const document = { collection: "profiles", fields: { owner: "bob" } };
   for (const operation of [

@@ -6,8 +6,10 @@ import { Deadline } from "../src/client/deadline.js";
 import { EndpointPool, type Fetch } from "../src/client/failover.js";
 
 const TIMEOUT_MS = 10_000;
+const INVALID_REQUEST_REFUSAL = Uint8Array.of(1, 1, 0);
 const DEFAULTS = {
   callCount: 1,
+  refusedCallCount: 0,
   endpointCount: 60,
   silentCount: Infinity,
   bodyBytes: 100,
@@ -16,12 +18,15 @@ const DEFAULTS = {
   preferredEndpoint: "",
 };
 
-/** Runs `callCount` concurrent calls. The first `silentCount` endpoints that they try never respond. */
+/** Runs `callCount` concurrent calls after `refusedCallCount` invalid ones. The first `silentCount` endpoints that they try never respond. */
 async function simulateCall(
   context: TestContext,
   overrides: Partial<typeof DEFAULTS>,
 ): Promise<{ isAnswered: boolean; requestCount: number }> {
-  const { callCount, endpointCount, silentCount, bodyBytes, preferredEndpoint, ...options } = { ...DEFAULTS, ...overrides };
+  const { callCount, refusedCallCount, endpointCount, silentCount, bodyBytes, preferredEndpoint, ...options } = {
+    ...DEFAULTS,
+    ...overrides,
+  };
   let nowMs = 0;
   context.mock.method(performance, "now", () => nowMs);
   context.mock.timers.enable({ apis: ["setTimeout"] });
@@ -29,14 +34,17 @@ async function simulateCall(
   const silentHosts = new Set<string>();
   const fetch: Fetch = (url) =>
     new Promise((resolve) => {
-      const { host } = new URL(url);
+      const { host, pathname } = new URL(url);
       requestCount++;
       if (silentHosts.size < silentCount) silentHosts.add(host);
-      if (!silentHosts.has(host)) setTimeout(resolve, 1000, new Response("valid"));
+      const response = pathname === "/refused" ? new Response(INVALID_REQUEST_REFUSAL, { status: 400 }) : new Response("valid");
+      if (!silentHosts.has(host)) setTimeout(resolve, 1000, response);
     });
   const endpoints = Array.from({ length: endpointCount }, (_, index) => `http://r${index}`);
   const prepare = () => ({ body: new Uint8Array(bodyBytes), verify: () => Promise.resolve(true) });
   const pool = new EndpointPool({ ...options, endpoints, fetch, onFailure: undefined });
+  for (let index = 0; index < refusedCallCount; index++)
+    pool.call({ path: "/refused", prepare }, new Deadline(TIMEOUT_MS, undefined)).catch(() => false);
   const outcomes = Array.from({ length: callCount }, () =>
     pool.call({ path: "/v1/query", prepare, preferredEndpoint }, new Deadline(TIMEOUT_MS, undefined)).catch(() => false),
   );
@@ -77,5 +85,15 @@ test("only four of 50 concurrent calls multiply their hedges", async (context) =
 for (const minHedgeDelayMs of [150, 750]) {
   test(`50 concurrent calls with minHedgeDelayMs ${minHedgeDelayMs} outlast 11 silent endpoints`, async (context) => {
     assert.ok((await simulateCall(context, { callCount: 50, silentCount: 11, minHedgeDelayMs })).isAnswered);
+  });
+}
+
+for (const [silentCount, endpointCount] of [
+  [8, 12],
+  [11, 12],
+  [11, 26],
+] as const) {
+  test(`valid calls follow four refused ones past ${silentCount} silent endpoints of ${endpointCount}`, async (context) => {
+    assert.ok((await simulateCall(context, { callCount: 12, refusedCallCount: 4, silentCount, endpointCount })).isAnswered);
   });
 }

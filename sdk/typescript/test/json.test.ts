@@ -127,3 +127,25 @@ test("known issue: a changed json field identifies a number only by its last obj
   assert.equal(encodeJson({ a: { renamed: price } }, stored), '{"a":{"renamed":0.1}}');
   assert.equal(encodeJson({ b: { price: 0.1 } }, stored), '{"b":{"price":0.100000000000000001}}');
 });
+
+test("known issue: a number that moves to another key is rounded", () => {
+  const storedArray = "[0.100000000000000001]";
+  assert.equal(encodeJson({ moved: decodeJson(storedArray) }, storedArray), '{"moved":[0.1]}');
+  const stored = `{"pending":${storedArray},"done":[]}`;
+  const value = decodeJson(stored) as { pending: unknown[]; done: unknown[] };
+  value.done.push(value.pending.pop());
+  assert.equal(encodeJson(value, stored), '{"pending":[],"done":[0.1]}');
+});
+
+test("known issue: an array element takes the digits of an equal double that was stored at its index", () => {
+  const single = '[{"to":"ann","amount":0.999999999999999999}]';
+  assert.equal(
+    encodeJson([{ to: "bob", amount: 1 }, ...(decodeJson(single) as unknown[])], single),
+    '[{"to":"bob","amount":0.999999999999999999},{"to":"ann","amount":1}]',
+  );
+  const pair = '[{"to":"ann","amount":19.900000000000000001},{"to":"bob","amount":19.900000000000000002}]';
+  assert.equal(
+    encodeJson([...(decodeJson(pair) as unknown[]).slice(1), { to: "cy", amount: 5 }], pair),
+    '[{"to":"bob","amount":19.900000000000000001},{"to":"cy","amount":5}]',
+  );
+});

@@ -134,7 +134,7 @@ export class EndpointPool {
   /** The running calls that have multiplied their hedges. */
   readonly searchingCalls = new Set<object>();
   /** The running calls that `MAX_SEARCHING_CALLS` has denied a hedge since the last verified answer. */
-  readonly deferredCalls = new Set<{ requestHedge(): void }>();
+  readonly deferredCalls = new Set<{ requestHedge(): void; requestHedgeTo(endpoint: Endpoint): void }>();
 
   constructor(readonly options: PoolOptions) {
     this.setEndpoints(options.endpoints);
@@ -193,11 +193,14 @@ class Call<T> {
   private readonly refusers: Endpoint[] = [];
   /** The endpoints whose last attempt failed only because the client had not reached their epoch. */
   private readonly laterEpochs = new Map<Endpoint, LaterEpochError>();
+  private readonly attemptedEndpoints = new Set<Endpoint>();
+  /** The endpoint of the next attempt, if `requestHedge` has named one. */
+  private hedgeTarget: Endpoint | undefined;
   private attemptCount = 0;
   private backoffMs = MIN_BACKOFF_MS;
   private worstError: ProofjoinError | undefined;
   /** Ends the current wait for a reply, and makes the next hedge due. */
-  requestHedge = (): void => {};
+  requestHedge: (target?: Endpoint) => void = () => {};
 
   constructor(
     private readonly pool: EndpointPool,
@@ -221,7 +224,8 @@ class Call<T> {
       const mayAttempt = this.attemptCount < maxAttempts;
       if (!mayAttempt && this.inFlight.size === 0) break;
       const hedgeRequest = new Promise<undefined>((resolve) => {
-        this.requestHedge = () => {
+        this.requestHedge = (target) => {
+          this.hedgeTarget = target;
           [nextAttemptTime, isHedge] = [0, false];
           resolve(undefined);
         };
@@ -255,6 +259,11 @@ class Call<T> {
     const [oldest] = this.inFlight.keys();
     if (oldest) this.penalizeEndpoint(oldest.endpoint, UNAVAILABLE_PENALTY_MS);
     throw this.worstError ?? new ProofjoinError("unavailable", "no replica answered before the call timed out or was aborted");
+  }
+
+  /** Hedges to `endpoint`, which has responded to another call, unless this call has already tried it. */
+  requestHedgeTo(endpoint: Endpoint): void {
+    if (!this.attemptedEndpoints.has(endpoint)) this.requestHedge(endpoint);
   }
 
   abortAttempts(): void {
@@ -317,7 +326,9 @@ class Call<T> {
 
   /** Returns the size of the request's body. */
   private startAttempt(): number {
-    const endpoint = this.chooseEndpoint();
+    const endpoint = this.hedgeTarget ?? this.chooseEndpoint();
+    this.hedgeTarget = undefined;
+    this.attemptedEndpoints.add(endpoint);
     this.laterEpochs.delete(endpoint);
     const { body, verify } = this.request.prepare();
     const route = this.inFlight.size > 0 ? drawRoute() : endpoint.route;
@@ -377,7 +388,10 @@ class Call<T> {
       : error;
     if (!this.worstError || getPrecedence(outcome) >= getPrecedence(this.worstError)) this.worstError = outcome;
     if (error instanceof OutdatedError) return 0;
-    if (isRefusal) this.refusers.push(endpoint);
+    if (isRefusal) {
+      this.refusers.push(endpoint);
+      for (const deferred of this.pool.deferredCalls) deferred.requestHedgeTo(endpoint);
+    }
     if (error instanceof LaterEpochError) this.laterEpochs.set(endpoint, error);
     this.penalizeEndpoint(
       endpoint,
