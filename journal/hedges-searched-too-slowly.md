@@ -30,4 +30,4 @@ Of that report's 204,586 failed calls, 157,945 were refused, and its examples ar
 before the power loss, on cold caches, than during it. That load cannot be repeated on one machine.
 
 **Still open.** When the partition heals, the 29 catch up or sync at once. The generator failed 852 calls in one of the four runs, and 370 in the table, where the 29 were confined to three of the
-cores. The 370 failed after the heal; the timeline of the 852 was not kept. The examples are stale roots. Replicas alone used about 7 of the 8 cores in the 8 s after one heal, and the 31 spent an eighth of their time serving state syncs. So I suspect the shared cores, but did not rule out another cause.
+cores. The 370 failed after the heal; the timeline of the 852 was not kept. The examples are stale roots. Replicas alone used about 7 of the 8 cores in the 8 s after one heal, and the 31 spent an eighth of their time serving state syncs. [Runs with separate cores](failures-after-a-partition.md) failed none of the generator's calls.

@@ -14,9 +14,10 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
-// limitedFleet is four replicas that each serve one request at a time, in order of arrival. As on a
+// limitedFleet has replicas that each serve one request at a time, in order of arrival. As on a
 // real server, a canceled request still takes its turn, and costs the client its connection.
 type limitedFleet struct {
+	serviceTime time.Duration
 	// maxDelay is the queueing delay above which a replica sheds a request.
 	maxDelay time.Duration
 	mutex    sync.Mutex
@@ -27,13 +28,13 @@ type limitedFleet struct {
 
 const (
 	serviceTime = 4 * time.Millisecond
-	// capacity is the requests per second of a limitedFleet.
+	// capacity is the requests per second of four replicas with serviceTime.
 	capacity = int(4 * time.Second / serviceTime)
 )
 
 func (f *limitedFleet) answer(request *http.Request) (string, error) {
 	f.mutex.Lock()
-	delay := max(time.Until(f.freeAt[request.URL.Host]), 0) + serviceTime
+	delay := max(time.Until(f.freeAt[request.URL.Host]), 0) + f.serviceTime
 	answer := refuse(api.Overloaded)
 	if delay <= f.maxDelay {
 		answer, f.freeAt[request.URL.Host] = answerAfter(delay, "valid", nil), time.Now().Add(delay)
@@ -56,7 +57,7 @@ func TestGoodputHoldsAtThreeTimesCapacityAndLatencyRecovers(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				replicas, pool := newFleet(t, 4, 4)
-				limited := &limitedFleet{maxDelay: maxDelay, freeAt: map[string]time.Time{}}
+				limited := &limitedFleet{serviceTime: serviceTime, maxDelay: maxDelay, freeAt: map[string]time.Time{}}
 				replicas.setFault(4, limited.answer)
 				var calls sync.WaitGroup
 				// offer returns, while its calls continue, their running counts of successes and of those within 400 ms.

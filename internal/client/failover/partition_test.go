@@ -1,0 +1,71 @@
+package failover_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/client/failover"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+func TestBusyClientFailsNoCallWhileTheMinorityCatchesUp(t *testing.T) {
+	for name, catchUp := range map[string]behavior{
+		"lagging":          refuse(api.Lagging),
+		"slightly lagging": refuseAsLaggingAfter(500 * time.Millisecond),
+		"syncing":          refuse(api.Unavailable),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 60, 4)
+			offerLoad(t.Context(), pool, 100)
+			replicas.setFault(29, answerAfter(time.Hour, "", nil))
+			time.AfterFunc(3*time.Second, func() { replicas.setFault(29, catchUp) })
+			if failureCount, _ := offerLoad(t.Context(), pool, 10_000); failureCount > 0 || replicas.total > 7700 {
+				t.Errorf("%s: %d calls failed, and the last 7,000 took %d requests, expected no failure and at most 7,700", name, failureCount, replicas.total)
+			}
+		})
+	}
+}
+
+// Each replica has capacity for 25 of the 1,000 reads a second.
+func TestKnownIssueBareQuorumWithoutTheCapacityFailsReads(t *testing.T) {
+	const callCount = 10_000
+	for silentCount, isFailureExpected := range map[int]bool{0: false, 29: true} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 60, 60)
+			limited := &limitedFleet{serviceTime: 40 * time.Millisecond, maxDelay: 500 * time.Millisecond, freeAt: map[string]time.Time{}}
+			replicas.setFault(60, limited.answer)
+			for index := range silentCount {
+				replicas.faults[fmt.Sprint("r", index)] = answerAfter(time.Hour, "", nil)
+			}
+			if failureCount, _ := offerLoad(t.Context(), pool, callCount); (failureCount > callCount/1000) != isFailureExpected {
+				t.Errorf("with %d silent endpoints, %d of %d calls failed, expected over 0.1%%: %v", silentCount, failureCount, callCount, isFailureExpected)
+			}
+		})
+	}
+}
+
+// The backoff after each slow refusal leaves time for about 8 of the 60 endpoints. See journal/failures-after-a-partition.md.
+func TestKnownIssueSlowLaggingEndpointsTimeOutAFirstCall(t *testing.T) {
+	const maxClientCount = 10_000 // About one call in 300 fails.
+	var err error
+	for count := 0; count < maxClientCount && err == nil; count++ {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newConfiguredFleet(t, 60, failover.Config{ActiveCount: 4, MinHedgeDelay: 750 * time.Millisecond})
+			replicas.setFault(60, answerAfter(time.Second, "valid", nil))
+			for index := range 29 {
+				replicas.faults[fmt.Sprint("r", index)] = refuseAsLaggingAfter(time.Second)
+			}
+			err = call(t.Context(), pool, "")
+		})
+	}
+	if failure, isFailure := errors.AsType[*failover.Failure](err); !isFailure || failure.Kind != failover.Behind {
+		t.Errorf("error is %v, expected one of %d first calls to fail with kind Behind", err, maxClientCount)
+	}
+}
+
+func refuseAsLaggingAfter(latency time.Duration) behavior {
+	return answerAfter(latency, "", api.Refusef(api.Lagging, "no"))
+}
