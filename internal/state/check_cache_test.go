@@ -34,8 +34,9 @@ func TestDiscardedMatchesCountTowardTheLimitOfABlock(t *testing.T) {
 	t.Parallel()
 	f := newRulesFixture(t, replyRules, state.Options{MaxBlockWork: 1 << 20 / state.WorkUnitBytes})
 	writes := []*write.Signed{f.signPatternWrite("ann", 20), f.signWrite("admin", f.newReply("a", "admin", "root")), f.signPatternWrite("bob", 9), f.signPatternWrite("cat", 9)}
-	f.expectBlockStatuses(writes, write.TooExpensive, write.Applied, write.Applied, write.Pending)
-	f.expectBlockStatuses(writes[3:], write.Applied)
+	writes = append(writes, f.signWrite("admin", newKeyOperation(write.Check, "posts", "root")))
+	f.expectBlockStatuses(writes, write.TooExpensive, write.Applied, write.Applied, write.Pending, write.Applied)
+	f.expectBlockStatuses(writes[3:4], write.Applied)
 }
 
 func TestSplitDoesNotRepeatMatches(t *testing.T) {

@@ -158,8 +158,9 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 			source.mayHaveTombstones = new(true)
 		}
 	}
+	previousBody := d.current.body
 	e.setBody(d, body, values)
-	return e.claimUniqueValues(d)
+	return e.claimUniqueValues(d, previousBody)
 }
 
 // loadTombstone returns the tombstone of the primary key of d, which may be absent.

@@ -16,13 +16,28 @@ type uniqueClaim struct {
 }
 
 // claimUniqueValues checks that no other document has the values of d in a unique index.
-func (e *execution) claimUniqueValues(d *document) *rejection {
+func (e *execution) claimUniqueValues(d *document, previousBody []byte) *rejection {
 	for _, index := range d.collection.Indexes {
-		if index.Unique && e.claimValues(index, d) != nil {
+		if index.Unique && !e.keepsUniqueValues(index, d, previousBody) && e.claimValues(index, d) != nil {
 			return rejectf(write.UniqueViolation, "another document of %q has the same values in unique index %q", d.collection.Name, index.Name)
 		}
 	}
 	return nil
+}
+
+// keepsUniqueValues reports whether d had its current values in a complete index with previousBody too. It then holds them
+// already, by its stored entries or by an earlier claim. Versions before RulesVersion3 count the work of another claim.
+func (e *execution) keepsUniqueValues(index *schema.Index, d *document, previousBody []byte) bool {
+	if e.rules < RulesVersion3 || index.Backfilling || previousBody == nil {
+		return false
+	}
+	for _, column := range index.Columns {
+		previous, current := d.collection.ReadValue(column.Field, d.key, previousBody), d.collection.ReadValue(column.Field, d.key, d.current.body)
+		if (previous == nil) != (current == nil) || !bytes.Equal(previous, current) {
+			return false
+		}
+	}
+	return true
 }
 
 // uniqueKeyCache holds the sorted keys of documents in one index, while none of them changes.

@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -58,6 +59,21 @@ func TestWorkBoundsTheKeysThatAUniqueCheckBuilds(t *testing.T) {
 		}
 		if allocatedBytes := int(after.TotalAlloc - before.TotalAlloc); allocatedBytes > maxBytesPerWorkByte*effects.WorkBytes {
 			t.Errorf("%s: allocated %d bytes for a work of %d, expected at most %d times as many", name, allocatedBytes, effects.WorkBytes, maxBytesPerWorkByte)
+		}
+	}
+}
+
+func TestUnchangedUniqueValuesAreNotClaimedAgain(t *testing.T) {
+	const putCount, minClaimBytes = 100, 64
+	f := newFixture(t, schematest.Parse(t, aliasesSchemaJSON), state.Options{})
+	getAlias := func(index int) int { return index }
+	for range 2 { // The document is new, and then stored.
+		effects := f.executeBlock(f.signWrite("admin", slices.Repeat([]write.Operation{f.newAliasesPut(0, getAlias)}, putCount)...), f.signWrite("admin", f.newAliasesPut(1, getAlias)))
+		if effects.Outcomes[0].Result.Status != write.Applied || effects.Outcomes[1].Result.Status != write.UniqueViolation {
+			t.Errorf("the outcomes are %+v, expected an applied write and a unique violation", effects.Outcomes)
+		}
+		if maxWorkBytes := putCount * aliasCount * minClaimBytes; effects.WorkBytes >= maxWorkBytes {
+			t.Errorf("the work is %d bytes, expected less than %d", effects.WorkBytes, maxWorkBytes)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func TestImportSendsNoSecondLargeBatchBeforeItsFirstReceipt(t *testing.T) {
 	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
 		if request.URL.Path == api.WritePath && !hasForwardedWrite.Load() {
 			body, _ := io.ReadAll(request.Body) // The replica refuses a truncated body.
-			if bytes.Contains(body, []byte("note-3")) {
+			if bytes.Contains(body, []byte("note-1")) {
 				t.Error("the second batch was sent before the receipt of the first")
 			}
 			request.Body = io.NopCloser(bytes.NewReader(body))
