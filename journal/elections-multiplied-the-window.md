@@ -11,17 +11,21 @@ A new leader took the largest recent block as the bytes of one interval. Its own
 
 ## Fix
 
-It starts from the mean of the last 16 entries. Two runs of the script then took 1.5 and 1.6 s. Ten pauses at 70% of the capacity took 1.4 s, not 3.8 s.
+It starts from the mean of the last 16 entries, or from the rate whose first block equals the largest of them, whichever is more.
 
-Dividing the largest block by 2.3 intervals also passed the script. It underestimates a load without a backlog, and five scenarios of the model failed.
+| Initial rate | Time to a read in that script | Other result |
+|---|---|---|
+| The largest block over 2.3 intervals | 1.6 and 1.7 s | It underestimates a load without a backlog, and five scenarios of the model failed |
+| The mean, commit 5c19939 | 1.5 and 1.6 s | A test of it paused the leader ten times, on links of 100 ms. Each election shrank the window, and 2,260 of 5,039 writes failed |
+| The greater of both (chosen) | 1.6 and 1.7 s | 161 and 184 of those writes fail |
 
 ## Cost
 
-After a burst or many empty blocks, a new leader starts with a smaller window. That was not measured.
+In that second test, 37 writes failed before the fix and none in bbfbd88, in one run each. The fix stays, because the old bug stopped all reads.
 
 ## Open
 
-With one voter down and another pausing repeatedly in an overload, two of four runs still took 5.6 and 5.7 s. An empty block that waits through a pause counts
+With one voter down and another pausing repeatedly in an overload, two of four runs at 5c19939 still took 5.6 and 5.7 s. An empty block that waits through a pause counts
 as a measured delay, which raises both the horizon and the minimum rate.
 
 The room for [recurring stalls](../docs/flow-control.md#limits) has a cost too: when a saturated cluster then lost its capacity by a factor of 2.5, a write took 4.4 and 4.8 s, and
@@ -29,4 +33,4 @@ The room for [recurring stalls](../docs/flow-control.md#limits) has a cost too: 
 
 ## Tests
 
-`TestElectionDoesNotEnlargeTheBlocks`.
+`TestElectionKeepsTheSizeOfTheBlocks`.

@@ -60,18 +60,7 @@ func (c *Core) setLeading(isLeader bool) {
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins, p.sampler = c.disk.last.Index+1, map[uint32]join{}, acknowledgementSampler{}
-	p.window, p.lastTimestamp = flow.NewWindow(c.now.Monotonic, c.getBlockInterval(), getRecentMeanBytes(c.raft.windowSizes)), 0
-}
-
-// getRecentMeanBytes returns the mean of the last entrySizes, which estimates the bytes of one block interval. Under a backlog,
-// the largest holds those of several intervals, so each election would multiply the window's rate.
-func getRecentMeanBytes(entrySizes []int) int {
-	const maxEntryCount = 16
-	recentSizes, totalBytes := entrySizes[max(0, len(entrySizes)-maxEntryCount):], 0
-	for _, size := range recentSizes {
-		totalBytes += size
-	}
-	return totalBytes / max(len(recentSizes), 1)
+	p.window, p.lastTimestamp = flow.NewWindow(c.now.Monotonic, c.getBlockInterval(), flow.EstimateIntervalBytes(c.raft.windowSizes)), 0
 }
 
 // advanceDeadline returns the deadline one interval after deadline, skipping

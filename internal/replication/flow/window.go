@@ -79,7 +79,21 @@ type proposedBlock struct {
 
 type certifiedBlock struct{ proposalTime, certificateTime time.Duration }
 
-// NewWindow starts from blockBytes, the mean size of the recent blocks of the previous leader.
+// EstimateIntervalBytes returns the load of one block interval from the sizes of the recent blocks. That is
+// their mean, unless a small window has limited it. So it also lets a new window's first block equal the largest. A greater
+// result would multiply the rate at each election.
+func EstimateIntervalBytes(blockSizes []int) int {
+	if len(blockSizes) == 0 {
+		return 0
+	}
+	totalBytes := 0
+	for _, size := range blockSizes {
+		totalBytes += size
+	}
+	return max(totalBytes/len(blockSizes), int(float64(slices.Max(blockSizes))/(queueIntervals*2/3)))
+}
+
+// NewWindow starts from blockBytes, the load of one block interval under the previous leader.
 func NewWindow(now, interval time.Duration, blockBytes int) Window {
 	rate := float64(blockBytes) / max(interval, minInterval).Seconds()
 	return Window{rate: min(max(rate, minRate), maxRate), last: certifiedBlock{now, now}, lastPayload: certifiedBlock{now, now}}

@@ -6,9 +6,9 @@ import (
 )
 
 // Under a backlog, a payload holds the writes of several block intervals.
-func TestElectionDoesNotEnlargeTheBlocks(t *testing.T) {
+func TestElectionKeepsTheSizeOfTheBlocks(t *testing.T) {
 	t.Parallel()
-	const blockBytes, payloadInterval = 60_000, 400 * time.Millisecond
+	const blockBytes, payloadInterval = 60_000, 800 * time.Millisecond
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
 	var nextPayload time.Duration
 	c.takeWrites = func(int) int {
@@ -26,7 +26,7 @@ func TestElectionDoesNotEnlargeTheBlocks(t *testing.T) {
 	}
 	c.crashProcess(c.machines[c.findLeader().index])
 	c.runFor(3 * time.Second)
-	if len(limits) == 0 || limits[0] > blockBytes || limits[0] < blockBytes/4 {
-		t.Errorf("the new leader's block limits are %v, expected the first to be %d to %d", limits, blockBytes/4, blockBytes)
+	if len(limits) == 0 || limits[0] > blockBytes*101/100 || limits[0] < blockBytes*99/100 {
+		t.Errorf("the new leader's block limits are %v, expected the first within 1%% of %d", limits, blockBytes)
 	}
 }
