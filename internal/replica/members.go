@@ -242,7 +242,7 @@ func (p *pipeline) finishRemoval(ctx context.Context) error {
 
 // eraseKeys returns an error that wraps errRemoved.
 func (r *Replica) eraseKeys(ctx context.Context) error {
-	if err := os.Remove(filepath.Join(r.directory, membership.KeyFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := errors.Join(os.RemoveAll(filepath.Join(r.directory, membership.KeyFileName)), checkpoint.SyncDirectory(r.directory)); err != nil {
 		return fmt.Errorf("%w, but its keys were not erased: %w", errRemoved, err)
 	}
 	sleep(ctx, removalDelay) // Its peers still route through it.

@@ -1,13 +1,18 @@
 package operations
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 // mountImage returns the root of an ext4 image, whose journal is committed only by a sync.
@@ -20,25 +25,58 @@ func mountImage(t *testing.T, imagePath string) string {
 	return directory
 }
 
-// A copy of the mounted image is the disk after a power loss.
-func TestBackupAndKeysSurviveAPowerLoss(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+func createImage(t *testing.T) string {
 	imagePath := filepath.Join(t.TempDir(), "image")
 	if output, err := exec.CommandContext(t.Context(), "mkfs.ext4", "-q", imagePath, "16M").CombinedOutput(); err != nil {
 		t.Skipf("creating a small file system needs mkfs.ext4: %v: %s", err, output)
 	}
+	return imagePath
+}
+
+// mountAfterPowerLoss mounts a copy of a mounted image, which has only what was synced.
+func mountAfterPowerLoss(t *testing.T, imagePath string) string {
+	content, err := os.ReadFile(imagePath)
+	requireNoError(t, err)
+	copyPath := filepath.Join(t.TempDir(), "image")
+	requireNoError(t, os.WriteFile(copyPath, content, 0o600))
+	return mountImage(t, copyPath)
+}
+
+func TestBackupAndKeysSurviveAPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	imagePath := createImage(t)
 	directory := mountImage(t, imagePath)
 	for name, arguments := range map[string][]string{
 		"backup":        {"backup", "--dir", f.Directory, filepath.Join(directory, "backup")},
 		"identity.json": {"cluster", "keygen", "--dir", directory},
 	} {
 		mustRunCommand(t, arguments...)
-		content, err := os.ReadFile(imagePath)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(imagePath+name, content, 0o600))
-		if _, err := os.Stat(filepath.Join(mountImage(t, imagePath+name), name)); err != nil {
+		if _, err := os.Stat(filepath.Join(mountAfterPowerLoss(t, imagePath), name)); err != nil {
 			t.Errorf("after a power loss: %v", err)
 		}
+	}
+}
+
+// The replica's data is on another disk, so the syncs of its log do not cover the key's directory.
+func TestErasedKeyStaysErasedAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	imagePath := createImage(t)
+	directory := mountImage(t, imagePath)
+	created := clustertest.Init(t, cluster.InitOptions{Replicas: 2})
+	removed, movedDirectory := created.Replicas[1], filepath.Join(t.TempDir(), "replica")
+	requireNoError(t, errors.Join(os.Rename(removed.Directory, movedDirectory), os.Symlink(directory, removed.Directory)))
+	dataDirectory := filepath.Join(t.TempDir(), "data")
+	requireNoError(t, os.Rename(filepath.Join(movedDirectory, "data"), dataDirectory))
+	requireNoError(t, errors.Join(os.CopyFS(directory, os.DirFS(movedDirectory)), os.Symlink(dataDirectory, filepath.Join(directory, "data"))))
+	clustertest.StartAll(t, created)
+	requireNoError(t, exec.CommandContext(t.Context(), "sync", "--file-system", directory).Run())
+
+	f := newFixture(t, created, proofjoin.Options{})
+	mustRunCommand(t, f.getMemberArguments("remove", "1")...)
+	f.waitUntilKeyIsErased(1)
+	requireNoError(t, removed.Stop())
+	if _, err := os.Stat(filepath.Join(mountAfterPowerLoss(t, imagePath), membership.KeyFileName)); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("%s after a power loss: error is %v, expected that it does not exist", membership.KeyFileName, err)
 	}
 }
