@@ -8,7 +8,7 @@
 
 **Fix.** A validator precedes it, and the error names the line. A real U+FFFD is still accepted.
 
-**What remains.** A schema file has the same substitution, which can affect a pattern. Its parser also replays logs, so it is unchanged.
+**Twin.** A schema file had [the same substitution](schema-replaced-unpaired-surrogates.md).
 
 **Test.** `TestInvalidUTF16IsAnError`.
 

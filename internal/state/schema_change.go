@@ -27,15 +27,15 @@ func LoadCatalog(snapshot *store.Snapshot) (*catalog.Catalog, error) {
 
 // prepareSchemaChange returns the catalog that a SetSchema with schemaJSON turns current into, or the reason to reject it.
 func prepareSchemaChange(rules RulesVersion, current *catalog.Catalog, schemaJSON []byte) (*catalog.Catalog, error) {
-	change := current.Change
+	parse, change := schema.Parse, current.Change
 	switch rules {
 	case RulesVersion1:
 		return prepareVersion1Change(current, schemaJSON)
 	case RulesVersion2:
-		change = current.ChangeUnderVersion2
+		parse, change = schema.ParseWithReplacement, current.ChangeUnderVersion2
 	default:
 	}
-	proposed, err := schema.Parse(schemaJSON)
+	proposed, err := parse(schemaJSON)
 	if err != nil {
 		return nil, err
 	}

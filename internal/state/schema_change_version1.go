@@ -23,7 +23,7 @@ const backfillWorkDivisor = 32
 const backfillPrefetchFactor = 8
 
 func prepareVersion1Change(current *catalog.Catalog, schemaJSON []byte) (*catalog.Catalog, error) {
-	next, err := schema.Parse(schemaJSON)
+	next, err := schema.ParseWithReplacement(schemaJSON)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func IsPublic(s *schema.Schema) bool {
 // IsFirstReleaseText reports whether the first release can decode schemaJSON. It refuses a private key even if that is empty or null.
 func IsFirstReleaseText(schemaJSON []byte) bool {
 	var definition schema.Definition
-	file, err := strictjson.Decode(schemaJSON, schema.MaxSchemaBytes, &definition)
+	file, err := strictjson.DecodeWithReplacement(schemaJSON, schema.MaxSchemaBytes, &definition)
 	if err != nil {
 		return false
 	}

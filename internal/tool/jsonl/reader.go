@@ -13,11 +13,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
 
 // MaxLineBytes limits a line. It holds the largest document with every byte escaped.
@@ -50,12 +48,7 @@ func NewReader(input io.Reader, current *schema.Schema, importer *write.Account)
 			return nil, err
 		}
 	}
-	text := bufio.NewReader(input)
-	mark, _ := text.Peek(2) // The next read repeats an error.
-	if input = text; utf16ByteOrders[string(mark)] != nil {
-		input = transform.NewReader(text, utf16Validator{order: utf16ByteOrders[string(mark)]})
-	}
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner := bufio.NewScanner(strictjson.NewTextReader(input))
 	scanner.Buffer(nil, MaxLineBytes+len("\r\n"))
 	return &Reader{schema: current, importer: importer, scanner: scanner, digest: sha256.New()}, nil
 }

@@ -8,11 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
 
 // CollectionKey is the key of a line that names its collection.
@@ -22,9 +22,6 @@ const CollectionKey = "collection"
 // uses it for a text with whitespace between its tokens, which could break the line and which import
 // otherwise removes.
 const textSuffix = ":text"
-
-// escapePattern matches each escape of a JSON string. Its group matches an unpaired surrogate.
-var escapePattern = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
 
 // ParseObject splits one JSON object into its values. It rejects a repeated key, which
 // encoding/json would drop silently.
@@ -71,14 +68,7 @@ func checkText(value []byte) error {
 	if !utf8.Valid(value) {
 		return errors.New("the text is not valid UTF-8")
 	}
-	if bytes.Contains(value, []byte(`\ud`)) || bytes.Contains(value, []byte(`\uD`)) {
-		for _, match := range escapePattern.FindAllSubmatch(value, -1) {
-			if match[1] != nil {
-				return fmt.Errorf(`the escape \%s is half of a surrogate pair`, match[1])
-			}
-		}
-	}
-	return nil
+	return strictjson.CheckEscapes(value)
 }
 
 // DecodeFields converts the values of ParseObject for collection.Encode. It keeps the tokens of a

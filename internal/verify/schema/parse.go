@@ -34,9 +34,16 @@ func CheckName(name string) error {
 }
 
 // Parse validates a schema file. An error names the line and the field.
-func Parse(data []byte) (*Schema, error) {
+func Parse(data []byte) (*Schema, error) { return parseSchema(data, strictjson.Decode) }
+
+// ParseWithReplacement is Parse that reads an unpaired surrogate as U+FFFD, as rules versions 1 and 2 do.
+func ParseWithReplacement(data []byte) (*Schema, error) {
+	return parseSchema(data, strictjson.DecodeWithReplacement)
+}
+
+func parseSchema(data []byte, decode func(data []byte, maxBytes int, destination any) (*strictjson.File, error)) (*Schema, error) {
 	parsed := &Schema{}
-	file, err := strictjson.Decode(data, MaxSchemaBytes, &parsed.definition)
+	file, err := decode(data, MaxSchemaBytes, &parsed.definition)
 	if err == nil {
 		err = compiler{parsed, file}.compileSchema()
 	}

@@ -29,6 +29,15 @@ type File struct {
 // Decode decodes data, of at most maxBytes, into the struct that destination points to. Keys match
 // json tags exactly, a null is the same as an omitted key, and numbers in an `any` are json.Number.
 func Decode(data []byte, maxBytes int, destination any) (*File, error) {
+	file, err := DecodeWithReplacement(data, maxBytes, destination)
+	if err != nil {
+		return file, err
+	}
+	return file, checkSurrogates(data)
+}
+
+// DecodeWithReplacement is Decode that reads an unpaired surrogate as U+FFFD, as the schema changes of rules versions 1 and 2 do.
+func DecodeWithReplacement(data []byte, maxBytes int, destination any) (*File, error) {
 	if len(data) > maxBytes {
 		return nil, fmt.Errorf("input has %d bytes, expected at most %d", len(data), maxBytes)
 	}

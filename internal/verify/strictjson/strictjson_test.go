@@ -68,3 +68,23 @@ func FuzzDecodeAgreesWithEncodingJSON(f *testing.F) {
 		}
 	})
 }
+
+func TestHalfASurrogatePairIsAnError(t *testing.T) {
+	valid := "{\n\"name\": \"😀\ufffd\\ud83d\\ude00\\\\ud800?\"}"
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(valid)
+	for _, text := range []string{valid, utf16} {
+		var actual item
+		if _, err := strictjson.Decode([]byte(text), 1000, &actual); err != nil || actual.Name != "😀\ufffd😀\\ud800?" {
+			t.Errorf("%q: decoded %q, error %v", text, actual.Name, err)
+		}
+	}
+	for text, expected := range map[string]string{
+		strings.Replace(utf16, "?\x00", "\x00\xd8", 1): "line 2: the text is not valid UTF-16",
+		strings.Replace(utf16, "?\x00", "\x00\xdc", 1): "line 2: the text is not valid UTF-16",
+		strings.Replace(valid, "?", `\uD800`, 1):       `line 2: the escape \uD800 is half of a surrogate pair`,
+	} {
+		if _, err := strictjson.Decode([]byte(text), 1000, new(item)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: error is %v, expected %q", text, err, expected)
+		}
+	}
+}
