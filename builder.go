@@ -69,13 +69,15 @@ func (b Builder) Where(field string, operator Operator, operand any) Builder {
 	return b
 }
 
-// simplifyLiteral converts named types to their underlying ones, as a write does, so that no marshaler changes the value.
+// simplifyLiteral follows pointers and converts named types to their underlying ones, as a write does, so that no marshaler changes the value.
 func simplifyLiteral(literal any) any {
 	value := reflect.Indirect(reflect.ValueOf(literal))
 	if !value.IsValid() || value.Type() == reflect.TypeFor[json.Number]() {
 		return literal
 	}
 	switch instant, isTime := value.Interface().(time.Time); {
+	case value.Kind() == reflect.Pointer || value.Kind() == reflect.Interface:
+		return simplifyLiteral(value.Interface())
 	case isTime:
 		return instant.UTC().Truncate(time.Microsecond)
 	case value.Kind() == reflect.String:

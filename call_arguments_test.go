@@ -191,3 +191,18 @@ func TestBindRefusesBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestLiteralStandsForTheTargetOfAllItsPointers(t *testing.T) {
+	buildQuery := func(literal any) proofjoin.Query {
+		return proofjoin.From("profiles").Where("owner", proofjoin.In, literal).Build()
+	}
+	text, owner := []byte("ada"), prefixedOwner("ada")
+	for _, test := range []struct{ target, pointer any }{
+		{text, new(&text)}, {text, new(any(text))}, {owner, new(&owner)}, {"\xff", new(new("\xff"))},
+		{[]any{owner}, []any{new(&owner)}}, {(*string)(nil), new(*string)}, {nil, new(any)},
+	} {
+		if !reflect.DeepEqual(buildQuery(test.pointer), buildQuery(test.target)) {
+			t.Errorf("the query for a %T differs from that for its target %q", test.pointer, test.target)
+		}
+	}
+}

@@ -11,7 +11,8 @@ import (
 
 // Fields maps names to values. A value is a string, an integer, a bool, a time.Time, a []string or,
 // in a JSON field, anything that encoding/json marshals; a json.RawMessage is stored byte for byte.
-// A named type stands for its underlying type, and a pointer for its target. An absent field is
+// A named type stands for its underlying type, and a pointer for its target. So in a JSON field, a
+// "type T json.RawMessage" is a []byte, which encoding/json writes as base64. An absent field is
 // omitted or nil.
 //
 // Each operation also takes a struct, or a pointer to one, in place of Fields; see DecodeRow.
