@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -211,7 +212,7 @@ func TestMergeDetectsEachViolation(t *testing.T) {
 
 func TestMergeReportsEachMissedTimeLimit(t *testing.T) {
 	actual := mergeReports(t, simulateRun(t), MergeOptions{}).TimeLimits
-	if expected := (TimeLimits{VisibilityMaxMilliseconds: 300, CertificateGapMaxMilliseconds: 1300}); !reflect.DeepEqual(actual, expected) {
+	if expected := (TimeLimits{VisibilityMaxMilliseconds: new(int64(300)), CertificateGapMaxMilliseconds: new(int64(1300))}); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("time limits are %+v, expected %+v", actual, expected)
 	}
 	for expected, corrupt := range map[string]func(*Report){
@@ -410,5 +411,27 @@ func TestSampleOfPlannedAnswersIsCompleteEvenAndCheap(t *testing.T) {
 	}
 	if len(recorder.history.Samples) != sampleLimit || digestCount > 1.2*sampleLimit || slices.Min(quarterCounts[:]) < sampleLimit/10 {
 		t.Errorf("%d digests gave %v samples in the quarters of the run, expected %d in all and some in each", digestCount, quarterCounts, sampleLimit)
+	}
+}
+
+func TestUnmeasuredDelayHasNoFigure(t *testing.T) {
+	for expected, removeInput := range map[string]func(*Report){
+		`"visibility_max_ms":null,"certificate_gap_max_ms":1300`: func(report *Report) {
+			report.Run.SamplesAnswers, report.History.Writes, report.History.BlockTimes = false, nil, nil
+		},
+		`"visibility_max_ms":null,"certificate_gap_max_ms":null`: func(report *Report) { report.Run.ReadRate = 0 },
+	} {
+		reports := simulateRun(t)
+		for _, report := range reports {
+			removeInput(report)
+		}
+		summary := mergeReports(t, reports, MergeOptions{})
+		if actual, err := json.Marshal(summary.TimeLimits); err != nil || !strings.Contains(string(actual), expected) {
+			t.Errorf("time limits are %s with error %v, expected %s", actual, err, expected)
+		}
+		var text strings.Builder
+		if err := summary.WriteText(&text); err != nil || !strings.Contains(text.String(), "not measured from a write to a read") {
+			t.Errorf("text is %q with error %v, expected no figure from a write to a read", text.String(), err)
+		}
 	}
 }

@@ -47,7 +47,14 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	writeRow("history", "%d heights, %d with two roots; %d session height decreases; %d writes of unknown outcome",
 		s.HeightsObserved, s.ConflictingRoots, s.HeightDecreases, s.UnknownWrites)
-	writeRow("longest delays", "%d ms from a write to a read, %d ms without a new height", s.VisibilityMaxMilliseconds, s.CertificateGapMaxMilliseconds)
+	formatDelay := func(milliseconds *int64) string {
+		if milliseconds == nil {
+			return "not measured"
+		}
+		return printer.Sprintf("%d ms", *milliseconds)
+	}
+	writeRow("longest delays", "%s from a write to a read, %s without a new height",
+		formatDelay(s.VisibilityMaxMilliseconds), formatDelay(s.CertificateGapMaxMilliseconds))
 	for _, missed := range s.MissedLimits {
 		writeRow("time limit", "MISSED: %s", missed)
 	}

@@ -21,10 +21,10 @@ const (
 // connected throughout and had the capacity for the load, so missing one is not an error of the run.
 type TimeLimits struct {
 	// VisibilityMaxMilliseconds is the longest time from the proposal of a block with a write until any
-	// generator had read that height.
-	VisibilityMaxMilliseconds int64 `json:"visibility_max_ms"`
-	// CertificateGapMaxMilliseconds is the longest time in which no generator read a new height.
-	CertificateGapMaxMilliseconds int64 `json:"certificate_gap_max_ms"`
+	// generator had read that height. It is nil without reads, or without a recorded write.
+	VisibilityMaxMilliseconds *int64 `json:"visibility_max_ms"`
+	// CertificateGapMaxMilliseconds is the longest time in which no generator read a new height. It is nil without reads.
+	CertificateGapMaxMilliseconds *int64 `json:"certificate_gap_max_ms"`
 	// CoveredCalls and CoveredFailures leave out the calls that an isolation may have affected.
 	CoveredCalls    int64    `json:"covered_calls"`
 	CoveredFailures int64    `json:"covered_failures"`
@@ -57,9 +57,9 @@ func listNewHeights(reports []*Report) []sighting {
 
 func (s *Summary) checkTimeLimits(reports []*Report, isolation Isolation) {
 	run := reports[0].Run
-	checkLimit := func(name string, milliseconds int64, limit time.Duration) {
-		if milliseconds > limit.Milliseconds() {
-			s.MissedLimits = append(s.MissedLimits, fmt.Sprintf("%s is %d ms, expected at most %v", name, milliseconds, limit))
+	checkLimit := func(name string, milliseconds *int64, limit time.Duration) {
+		if milliseconds != nil && *milliseconds > limit.Milliseconds() {
+			s.MissedLimits = append(s.MissedLimits, fmt.Sprintf("%s is %d ms, expected at most %v", name, *milliseconds, limit))
 		}
 	}
 	// Only reads show the heights.
@@ -69,8 +69,8 @@ func (s *Summary) checkTimeLimits(reports []*Report, isolation Isolation) {
 	checkLimit("the longest time from a write to a read", s.VisibilityMaxMilliseconds, maxVisibilityDelay)
 	checkLimit("the longest time without a new height", s.CertificateGapMaxMilliseconds, maxCertificateGap)
 	maxAge := time.Duration(run.Workload.Reads.MaxRootAgeMilliseconds) * time.Millisecond
-	checkLimit("the age of the oldest root", int64(s.RootAgeMaxMilliseconds), maxAge+deliveryAllowance)
-	checkLimit("the age of the oldest root at the SDK's check", int64(s.CheckedRootAgeMaxMilliseconds), maxAge)
+	checkLimit("the age of the oldest root", new(int64(s.RootAgeMaxMilliseconds)), maxAge+deliveryAllowance)
+	checkLimit("the age of the oldest root at the SDK's check", new(int64(s.CheckedRootAgeMaxMilliseconds)), maxAge)
 
 	s.CoveredCalls, s.CoveredFailures = s.ReadCount+s.WriteCount, s.ReadFailures+s.WriteFailures
 	for _, report := range reports {
@@ -92,7 +92,7 @@ func (s *Summary) measureDelays(reports []*Report) {
 	newHeights, previous := listNewHeights(reports), start
 	for _, next := range append(slices.Clone(newHeights), sighting{time: end}) {
 		if next.time.After(previous) && !next.time.After(end) {
-			s.CertificateGapMaxMilliseconds = max(s.CertificateGapMaxMilliseconds, next.time.Sub(previous).Milliseconds())
+			s.CertificateGapMaxMilliseconds = getLongerDelay(s.CertificateGapMaxMilliseconds, next.time.Sub(previous))
 			previous = next.time
 		}
 	}
@@ -104,8 +104,13 @@ func (s *Summary) measureDelays(reports []*Report) {
 				read = newHeights[index].time
 			}
 			if !proposed.Before(start) {
-				s.VisibilityMaxMilliseconds = max(s.VisibilityMaxMilliseconds, read.Sub(proposed).Milliseconds())
+				s.VisibilityMaxMilliseconds = getLongerDelay(s.VisibilityMaxMilliseconds, read.Sub(proposed))
 			}
 		}
 	}
+}
+
+// getLongerDelay returns the larger of milliseconds, which is 0 if nil, and delay in milliseconds.
+func getLongerDelay(milliseconds *int64, delay time.Duration) *int64 {
+	return new(max(*cmp.Or(milliseconds, new(int64)), delay.Milliseconds()))
 }
