@@ -162,7 +162,7 @@ func TestNewOwnerFieldWaitsAtADeletionAboveTheLimit(t *testing.T) {
 	}
 	f.rules = state.RulesVersion3
 	definition := f.machine.GetSchema().CopyDefinition()
-	definition.Collections[0].Write.OwnerField = "id"
+	definition.Collections[0].Write.OwnerField, definition.Drop = "id", []string{"notes@owner"}
 	f.executeBlock(f.signWrite("ann", newDeleteAccount("ann")), f.signWrite("admin", f.newSetSchema(definition)))
 	if f.executeBlock(); f.readBody("notes", "ann") == nil {
 		t.Fatal("a step of finish_deletions exceeded the limit")

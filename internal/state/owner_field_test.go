@@ -32,6 +32,7 @@ func newReviewsFixture(t *testing.T, ownerField string, isIndexed bool, reviewCo
 func (f *fixture) setOwnerField(name string) {
 	f.Helper()
 	definition := f.machine.GetSchema().CopyDefinition()
+	definition.Drop = []string{definition.Collections[0].Name + "@" + definition.Collections[0].Write.OwnerField}
 	definition.Collections[0].Write.OwnerField = name
 	f.expectStatus(write.Applied, "admin", f.newSetSchema(definition))
 }

@@ -86,6 +86,9 @@ func (h *changeHistory) executeRandomBlock(changeCount int) {
 	var proposals []*schema.Schema
 	for position, base := 0, h.current.Declared; len(proposals) < changeCount; position++ {
 		proposed := g.editSchema(base, 1+g.IntN(4))
+		if h.rules != state.RulesVersion2 { // Its recorded roots depend on the bytes of each write.
+			proposed = h.confirmFieldDrops(h.current.Declared, proposed)
+		}
 		position += g.IntN(len(writes) - position + 1)
 		writes = slices.Insert(writes, position, h.signWrite("admin", write.Operation{Kind: write.SetSchema, Body: proposed.JSON}))
 		drawn, proposals, base = slices.Insert(drawn, position, drawnWrite{}), append(proposals, proposed), proposed
@@ -314,4 +317,19 @@ func TestSchemaChangesUnderWritesKeepTheCopiesExact(t *testing.T) {
 			t.Errorf("no history ran %s on a collection with copies", kind)
 		}
 	}
+}
+
+// confirmFieldDrops returns proposed with the numbered entry of each field of current, which drops nothing by itself.
+func (f *fixture) confirmFieldDrops(current, proposed *schema.Schema) *schema.Schema {
+	definition := proposed.CopyDefinition()
+	for _, c := range current.Collections {
+		for _, field := range c.VisibleFields {
+			definition.Drop = append(definition.Drop, fmt.Sprintf("%s.%s#%d", c.Name, field.Name, field.Number))
+		}
+	}
+	confirmed, err := schema.Compile(definition)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return confirmed
 }

@@ -22,7 +22,8 @@ func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkLargestSchema(next.Declared, clearPrivateKeys), checkUniquenessContinues(c, next), checkOwnerIndexRemains(c, next), checkFieldNamesRemain(c, next)); err != nil {
+	if err := cmp.Or(checkLargestSchema(next.Declared, clearPrivateKeys), checkUniquenessContinues(c, next), checkOwnerIndexRemains(c, next),
+		checkFieldNamesRemain(c, next), checkConfirmations(c, next, proposed.CopyDefinition().Drop)); err != nil {
 		return nil, err
 	}
 	return next, nil
@@ -50,7 +51,7 @@ func (c *Catalog) planChange(proposed *schema.Schema, plansOwnerTasks bool) (*Ca
 	for _, collection := range next.Declared.Collections {
 		active := findCollection(c.Active, collection.Name)
 		if p.planCollection(active, collection); plansOwnerTasks && active != nil && collection.OwnerField != nil {
-			p.planBuild(Task{Kind: FinishDeletions, Collection: collection.Name}, active.OwnerField != nil && active.OwnerField.Number == collection.OwnerField.Number)
+			p.planBuild(Task{Kind: FinishDeletions, Collection: collection.Name}, haveSameOwnerField(active, collection))
 		}
 	}
 	p.skipEmptyScans()
@@ -163,6 +164,11 @@ func countRetainedEmbedded(active, declared *schema.Collection) int {
 		}
 	}
 	return len(declared.Embedded)
+}
+
+// haveSameOwnerField requires that declared has an owner field.
+func haveSameOwnerField(active, declared *schema.Collection) bool {
+	return active.OwnerField != nil && active.OwnerField.Number == declared.OwnerField.Number
 }
 
 func haveSameEmbedded(active, declared *schema.Collection) bool {
