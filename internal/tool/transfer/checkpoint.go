@@ -75,11 +75,14 @@ func openCheckpoint(path string, client *proofjoin.Client) (*checkpointFile, *pr
 	if err == nil {
 		err = configfile.DecodeVersioned(data, checkpointVersion, &file.content)
 	}
+	if err == nil && file.content.Session == nil {
+		return nil, nil, fmt.Errorf("%s has no session, expected the checkpoint of an import; choose another path", path)
+	}
 	if err == nil {
 		err = session.SyncShared()
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("checkpoint %s: %w; delete it to import from the first line", path, err)
+		return nil, nil, fmt.Errorf("checkpoint %s: %w; if that is an import's checkpoint, delete it to import from the first line", path, err)
 	}
 	return file, session, nil
 }
