@@ -23,6 +23,8 @@ const (
 	backwardFlag
 	hasColumnsFlag
 	hasNullableFlag
+	// ignoresOffsetFlag starts at the first row of a page that has an offset. It excludes the other flags.
+	ignoresOffsetFlag
 
 	layoutFlags = hasColumnsFlag | hasNullableFlag
 )
@@ -145,7 +147,7 @@ func (n *node) decodeCursor(data []byte) (cursor, error) {
 		return cursor{}, errors.New("found a cursor, but the query has only one page")
 	case data[0] != Version:
 		return cursor{}, fmt.Errorf("cursor version is %d, expected %d", data[0], Version)
-	case len(data) < 2 || data[1] > hasPositionFlag|backwardFlag|layoutFlags:
+	case len(data) < 2 || data[1] > ignoresOffsetFlag:
 		return cursor{}, errors.New("cursor has no valid flags")
 	}
 	result := cursor{flags: data[1] &^ layoutFlags}
@@ -245,6 +247,9 @@ func (r Result) PreviousCursor() []byte {
 // so the cursor starts at the end of all rows.
 func (e *Executor) getEdgeCursor(key []byte, flags byte) []byte {
 	if key == nil {
+		if flags&backwardFlag == 0 && e.pageOffset > 0 {
+			flags = ignoresOffsetFlag
+		}
 		return cursor{flags: flags}.encode()
 	}
 	page := e.plan.getPage()

@@ -99,7 +99,7 @@ func TestInvalidArgumentsAndCursorsAreExplained(t *testing.T) {
 		"limit is 1001":                  {template: template, limit: query.MaxLimit + 1},
 		"needs a countable index":        {template: template, parameters: valid.parameters, offset: 1},
 		"cursor version is 2":            valid.withCursor([]byte{2, 0}),
-		"no valid flags":                 valid.withCursor([]byte{1, 16}),
+		"no valid flags":                 valid.withCursor([]byte{1, 17}),
 		"is not a position":              valid.withCursor(append(slices.Clone(cursor), 0)),
 		"only one page":                  {template: `{"collection":"follows","count":true}`, cursor: cursor},
 	} {

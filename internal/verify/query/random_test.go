@@ -132,4 +132,8 @@ func checkPaging(e naiveEvaluator, r request, page *querytest.Node) {
 		rows = append(result.Page().Decode().([]any), rows...)
 	}
 	checkEqual(e, "rows paged backward", rows, all)
+
+	emptyPage := e.read(r.withCursor(result.PreviousCursor()))
+	rows = e.read(r.withCursor(emptyPage.NextCursor())).Page().Decode().([]any)
+	checkEqual(e, "rows after the empty page before the first row", rows, all[:len(rows)])
 }

@@ -61,7 +61,7 @@ func (s scan) seekStreams(parent *row, from cursor, offset uint64) error {
 	s.openStreams(s.node, s.state, parent)
 	if from.flags&hasPositionFlag != 0 {
 		s.advanceStreams(from.position)
-	} else if !from.isBackward() && offset > 0 && len(s.state.streams) > 0 {
+	} else if from.flags&(backwardFlag|ignoresOffsetFlag) == 0 && offset > 0 && len(s.state.streams) > 0 {
 		return s.skipOffset(offset)
 	}
 	return nil

@@ -12,6 +12,8 @@ const IS_BACKWARD = 2;
 const HAS_COLUMNS = 4;
 const HAS_NULLABLE = 8;
 const ALL_FLAGS = HAS_POSITION | IS_BACKWARD | HAS_COLUMNS | HAS_NULLABLE;
+/** The cursor with flag 16, which excludes the other flags. */
+const IGNORES_OFFSET_CURSOR = "\x01\x10";
 
 /** Where an entry is in the order of its node. */
 export interface Position {
@@ -22,6 +24,8 @@ export interface Position {
 export interface Cursor {
   readonly isBackward: boolean;
   readonly position: Position | undefined;
+  /** Starts at the first row of a page that has an offset. */
+  readonly ignoresOffset?: boolean;
 }
 
 export const START_CURSOR: Cursor = { isBackward: false, position: undefined };
@@ -57,7 +61,8 @@ function describeLayout(page: PlanNode, flags: number): Binary {
 }
 
 /** Without `page`, the position has the default layout. */
-export function encodeCursor({ isBackward, position }: Cursor, page?: PlanNode): Binary {
+export function encodeCursor({ isBackward, position, ignoresOffset }: Cursor, page?: PlanNode): Binary {
+  if (ignoresOffset) return IGNORES_OFFSET_CURSOR;
   const flags = (isBackward ? IS_BACKWARD : 0) | (position ? HAS_POSITION : 0) | (position && page ? getLayoutFlags(page) : 0);
   return String.fromCharCode(1, flags) + (page ? describeLayout(page, flags) : "") + (position ? position.suffix + position.element : "");
 }
@@ -65,6 +70,7 @@ export function encodeCursor({ isBackward, position }: Cursor, page?: PlanNode):
 export function decodeCursor(data: Binary, page: PlanNode): Cursor {
   if (data === "") return START_CURSOR;
   if (!takesCursor(page)) rejectRequest("the query has a cursor, but its page is not a scan of several rows");
+  if (data === IGNORES_OFFSET_CURSOR) return { ...START_CURSOR, ignoresOffset: true };
   const flags = data.charCodeAt(1);
   const layout = describeLayout(page, flags);
   const start = 2 + layout.length;

@@ -236,12 +236,12 @@ class Executor {
 
   private scan(self: RowSource, parent: Match | undefined): Group {
     const { node } = self;
-    const { isBackward, position } = node === this.binding.plan.page ? this.binding.cursor : START_CURSOR;
+    const { isBackward, position, ignoresOffset } = node === this.binding.plan.page ? this.binding.cursor : START_CURSOR;
     const isDescending = Boolean(node.source.descending) !== isBackward;
     const reader = new StreamReader(() => this.proof.getTree(node.index.tree), Boolean(node.index.sum), isDescending);
     let streams = this.createStreams(node, parent);
     if (position) streams = streams.map((stream) => narrowBeyond(stream, position, isDescending));
-    else if (this.binding.getOffset(node) && !isBackward)
+    else if (this.binding.getOffset(node) && !isBackward && !ignoresOffset)
       streams = streams.flatMap((stream) => this.skipOffset(node, stream, isDescending));
 
     const group = new Group();

@@ -32,7 +32,7 @@ export function decodeAnswer(binding: Binding, answer: Answer): DecodedAnswer<un
   const siblings: Row = {};
   for (const [node, group] of answer.siblings) decoder.decodeInto(siblings, node, group);
   const page = decoder.decodeGroup(binding.plan.page, answer.page);
-  const [next, previous] = takesCursor(binding.plan.page) ? deriveCursors(binding.cursor, answer.page) : [];
+  const [next, previous] = takesCursor(binding.plan.page) ? deriveCursors(binding, answer.page) : [];
   return {
     page,
     siblings,
@@ -44,8 +44,11 @@ export function decodeAnswer(binding: Binding, answer: Answer): DecodedAnswer<un
   };
 }
 
-function deriveCursors(request: Cursor, { first, last, hasMore }: Group): [next: Cursor | undefined, previous: Cursor] {
-  if (request.isBackward) return [{ isBackward: false, position: first }, last ? { isBackward: true, position: last } : request];
+function deriveCursors(binding: Binding, { first, last, hasMore }: Group): [next: Cursor | undefined, previous: Cursor] {
+  if (binding.cursor.isBackward) {
+    const ignoresOffset = !first && binding.getOffset(binding.plan.page) > 0;
+    return [{ isBackward: false, position: first, ignoresOffset }, last ? { isBackward: true, position: last } : binding.cursor];
+  }
   return [hasMore ? { isBackward: false, position: last } : undefined, { isBackward: true, position: first }];
 }
 
