@@ -35,6 +35,8 @@ type execution struct {
 	// The work so far is the sum of work, in units, and workBytes. RulesVersion1 counts only the first.
 	work, workBytes int
 	changedJobKinds jobKindSet
+	// claimCount is the number of keys that claimValues has checked.
+	claimCount int
 	// undoLog reverts the current write.
 	undoLog []undoRecord
 

@@ -16,6 +16,10 @@ const maxFailedGroupCount = 64
 // ones. Unlike a changed entry, an operation takes its time before the commit. The factor also exceeds the depth of the splits.
 const operationWorkFactor = 12
 
+// claimOperationBytes is the work of other operations that takes as long as the claim of one unique value.
+// It counts only toward the limit of operationWorkFactor, so it makes no write too expensive.
+const claimOperationBytes = 2 << 10
+
 // splitPartCount is more than 2, because each level of splits executes the writes once more.
 const splitPartCount = 4
 
@@ -153,6 +157,14 @@ func (b *blockExecution) executeSingleWrite(position int) error {
 	err := b.executeWithoutLimit(single)
 	b.deferredAccounts[signed.Account] = true
 	return err
+}
+
+// addOperationWork adds the operations of e to operationWorkBytes. claimOperationBytes counts only once an account is deferred,
+// because the splits before the first expensive write could otherwise reach the limit, and defer it in every block.
+func (b *blockExecution) addOperationWork(e *execution) {
+	if b.operationWorkBytes += min(e.getWorkBytes(), e.maxWorkBytes); len(b.deferredAccounts) > 0 {
+		b.operationWorkBytes += e.claimCount * claimOperationBytes
+	}
 }
 
 // chargeAccounts divides the work of an accepted group among its operations. An account stops after half the

@@ -100,7 +100,7 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 		return prepared
 	}
 	e.executeWrites(b.Writes[g.start:g.end], b.effects.Outcomes[g.start:g.end])
-	b.operationWorkBytes += min(e.getWorkBytes(), g.maxWorkBytes)
+	b.addOperationWork(e)
 	if g.isLast && e.err == nil && e.rules == RulesVersion1 {
 		e.backfillIndexes()
 	}

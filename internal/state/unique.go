@@ -47,6 +47,9 @@ type uniqueKeyCache map[*document][][]byte
 func (e *execution) claimValues(index *schema.Index, d *document) (holder *document) {
 	c, cache := d.collection, uniqueKeyCache{}
 	for _, key := range e.getUniqueKeys(index, d) {
+		// A repeated claim needs no search, but building and recording its key takes most of the time.
+		e.addUniqueWork(WorkUnitBytes)
+		e.claimCount++
 		if e.addWorkBytes(readOverheadBytes + len(key)); e.err != nil {
 			return nil
 		}
@@ -77,7 +80,6 @@ func (e *execution) addUniqueWork(byteCount int) {
 // findStoredHolder returns a document other than d that had a key with prefix in index before the group and
 // still has, or nil. Only an index whose uniqueness is being checked can have several such keys.
 func (e *execution) findStoredHolder(cache uniqueKeyCache, index *schema.Index, prefix []byte, d *document) (holder *document) {
-	e.addUniqueWork(WorkUnitBytes)
 	e.recordError(e.snapshot.Tree(index.Tree).ScanKeys(trie.NewPrefixRange(prefix), false, 0, func(key []byte) bool {
 		if other := e.loadDocument(d.collection, index.AppendPrimaryKey(nil, key)); other != d && e.hasKeyWithPrefix(cache, other, index, prefix) {
 			holder = other

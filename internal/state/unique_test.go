@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
@@ -76,4 +77,40 @@ func TestUnchangedUniqueValuesAreNotClaimedAgain(t *testing.T) {
 			t.Errorf("the work is %d bytes, expected less than %d", effects.WorkBytes, maxWorkBytes)
 		}
 	}
+}
+
+func TestBlockLimitsTheClaimsOfUpdatesUnderACompoundIndex(t *testing.T) {
+	const accountCount, updateCount, maxBlockWork, maxResultCount = 48, 16, state.DefaultMaxBlockWork / 64, 3
+	s := schematest.Parse(t, `{"version": 1, "collections": [{"name": "users", "primary_key": ["owner"], "write": {"owner_field": "owner"},
+		"indexes": [{"name": "by_alias", "fields": ["aliases", "rank"], "unique": true}], "fields": [{"name": "owner", "type": "string", "max_bytes": 8},
+		{"name": "rank", "type": "int"}, {"name": "aliases", "type": "string_array", "max_bytes": 8, "max_items": 256}]}]}`)
+	seed := newFixture(t, s, state.Options{})
+	var documents []schema.Document
+	var writes []*write.Signed
+	for number := range accountCount {
+		owner, aliases := fmt.Sprint(number), make([]string, aliasCount)
+		for index := range aliases {
+			aliases[index] = fmt.Sprint(number*aliasCount + index)
+		}
+		var operations []write.Operation
+		for index := range updateCount {
+			operations = append(operations, seed.newPut("users", fields{"owner": owner, "aliases": aliases, "rank": index % 2}))
+		}
+		documents = append(documents, (&write.Account{Owner: owner, Keys: derivePublicKeys(owner)}).Encode(s))
+		writes = append(writes, seed.signWrite(owner, operations...))
+	}
+	// Each write has over maxBlockWork claims, and each result takes one attempt with that many.
+	f := newFixture(t, s, state.Options{MaxBlockWork: maxBlockWork}, documents...)
+	for pending := writes; len(pending) > 0; {
+		small := f.signWrite("ann", f.newPut("users", fields{"owner": "ann", "aliases": []string{"ann"}, "rank": len(pending)}))
+		effects := f.executeBlock(append([]*write.Signed{small}, pending...)...)
+		smallStatus, firstStatus, resultCount := effects.Outcomes[0].Result.Status, effects.Outcomes[1].Result.Status, len(pending)-len(effects.Deferred)
+		if smallStatus != write.Applied || firstStatus != write.TooExpensive || resultCount > maxResultCount {
+			t.Fatalf("the first statuses are %v and %v, and %d large writes have a result, expected applied, too_expensive and at most %d", smallStatus, firstStatus, resultCount, maxResultCount)
+		}
+		pending = pending[resultCount:]
+	}
+	f = newFixture(t, s, state.Options{MaxBlockWork: maxBlockWork}, documents...)
+	f.rules = state.RulesVersion2
+	f.expectBlockStatuses(writes[:1], write.Applied)
 }
