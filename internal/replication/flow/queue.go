@@ -16,7 +16,7 @@ const (
 	entryOverheadBytes = 192
 	// backlogBytes is the size of its queued writes above which an account has a backlog.
 	// After a pause every busy account has that much, and a request waits for the last of its writes. So unless
-	// a write was refused within overloadPeriod, the account must also have 1/backlogShareDivisor of the queue.
+	// a write was refused or deferred within overloadPeriod, the account must also have 1/backlogShareDivisor of the queue.
 	backlogBytes        = 8 << 10
 	backlogShareDivisor = 4
 
@@ -99,12 +99,14 @@ type termState struct {
 	proposed      [2]map[uint64]struct{}
 	proposedSince time.Time
 	// lastOverload is the time of the last refusal that was not IsAccountOnly.
-	isOverloaded              bool
-	lastOverload, lastRefusal time.Time
+	isOverloaded                            bool
+	lastOverload, lastRefusal, lastDeferral time.Time
 }
 
 type accountState struct {
 	byteCount int
+	// nonBacklogCount is the number of its entries whose backlogOffset is 0.
+	nonBacklogCount int
 	// nextOffset is the backlogOffset of the account's next write. It is 0 if the account has no backlog.
 	nextOffset int64
 }
@@ -179,6 +181,7 @@ func (q *Queue) addRequest(from *request, writes [][]byte, keyIndexes KeyIndexes
 	for index := range entries {
 		added := &entries[index]
 		if from.isDeferred {
+			q.lastDeferral = from.arrival
 			delete(q.proposed[0], added.hash)
 			delete(q.proposed[1], added.hash)
 		}
@@ -218,20 +221,27 @@ func (q *Queue) setPriority(added *entry, maxAccountBytes int) {
 	q.lastSequence++
 	added.sequence = q.lastSequence
 	account := q.accounts[added.accountHash]
+	// A deferred write with a backlog would follow the entries in nonBacklogCount, which could supersede it.
+	if added.request.arrival.Sub(q.lastDeferral) < overloadPeriod && account.nonBacklogCount == 0 {
+		maxAccountBytes = backlogBytes
+	}
 	hasBacklog := account.byteCount > maxAccountBytes || account.nextOffset != 0
 	switch {
 	case added.request.isDeferred:
 		added.sequence += deferredSequenceOffset
 		if hasBacklog {
-			added.backlogOffset = 1
+			added.backlogOffset, account.nextOffset = 1, max(account.nextOffset, 1)
 		}
 	case hasBacklog:
 		added.backlogOffset = max(account.nextOffset, q.proposedOffset+1)
 		account.nextOffset = added.backlogOffset + int64(len(added.data))
-		q.accounts[added.accountHash] = account
 	case added.isRecovery:
 		added.sequence += recoverySequenceOffset
 	}
+	if added.backlogOffset == 0 {
+		account.nonBacklogCount++
+	}
+	q.accounts[added.accountHash] = account
 }
 
 // TakeBlock removes and returns the writes of the next block, and refuses those that have waited too long.
@@ -328,6 +338,9 @@ func (q *Queue) remove(removed *entry, isRefused bool) {
 	delete(q.byHash, removed.hash)
 	account := q.accounts[removed.accountHash]
 	account.byteCount, q.byteCount = account.byteCount-len(removed.data), q.byteCount-len(removed.data)
+	if removed.backlogOffset == 0 {
+		account.nonBacklogCount--
+	}
 	if isRefused && account.byteCount <= backlogBytes {
 		account.nextOffset = 0
 	}

@@ -282,6 +282,30 @@ func TestDeferredWritesOfOneAccountFollowTheWritesOfOthers(t *testing.T) {
 	d.requireBlock(t, testInterval, 1000, slices.Concat([]string{"user"}, deferred, []string{"flooder/later"})...)
 }
 
+// listLargeAccounts returns over backlogBytes of writes for each of 8 accounts, so none has a quarter of them.
+func listLargeAccounts() (names []string) {
+	for account := range 8 {
+		names = append(names, listNames(fmt.Sprint(account, "/"), 2*backlogBytes/testWriteBytes)...)
+	}
+	return names
+}
+
+func TestLargeDeferredWritesOfManyAccountsFollowOnlySmallWrites(t *testing.T) {
+	d, deferred, large := newQueueDriver(), listLargeAccounts(), listNames("large/", 2*backlogBytes/testWriteBytes)
+	d.AddDeferred(d.now, encodeWrites(append(deferred, "small")...))
+	d.addRequest(large...)
+	d.waitWithClosedWindow(overloadPeriod)
+	d.addRequest("0/later", "user")
+	d.requireBlock(t, 0, 2+len(deferred), slices.Concat([]string{"small", "user"}, deferred)...)
+}
+
+func TestDeferredWritesPrecedeAQueuedWriteOfTheirAccount(t *testing.T) {
+	d, deferred := newQueueDriver(), listLargeAccounts()
+	d.addRequest("0/later")
+	d.AddDeferred(d.now, encodeWrites(deferred...))
+	d.requireBlock(t, 0, 1000, slices.Insert(deferred, slices.Index(deferred, "1/0000"), "0/later")...)
+}
+
 func TestQueueAndItsBlocksAreBounded(t *testing.T) {
 	const maxQueueBytes, maxBlockBytes = 16 << 20, 4 << 20
 	for _, writeBytes := range []int{8, 470, write.MaxBytes} {
