@@ -43,11 +43,15 @@ func (e *execution) runCheck(input checkInput, workBytes int, check func() error
 }
 
 func (e *execution) checkPattern(pattern *schema.Pattern, value schema.Value) error {
-	workBytes := pattern.Size * len(value)
-	if e.addWorkBytes(workBytes); len(value) == 0 {
-		return pattern.Check(value) // checkInput does not distinguish an absent value from an empty one.
+	workBytes, check := pattern.Size*len(value), pattern.Check
+	if e.rules < RulesVersion3 {
+		check = pattern.CheckWithRegexp
 	}
-	return e.runCheck(checkInput{pattern, string(value)}, workBytes, func() error { return pattern.Check(value) })
+	if e.addWorkBytes(workBytes); len(value) == 0 {
+		return check(value) // checkInput does not distinguish an absent value from an empty one.
+	}
+	// With this divisor, the matches of a block within its work limit never reach the limit of the checks.
+	return e.runCheck(checkInput{pattern, string(value)}, workBytes/BlockWorkFactor, func() error { return check(value) })
 }
 
 func (e *execution) validateKey(key write.PublicKey) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
 // signPatternWrite returns a write of putCount puts with distinct texts, each with about 0.1 MiB of pattern work.
@@ -33,10 +34,10 @@ func (f *fixture) expectBlockStatuses(writes []*write.Signed, expected ...write.
 func TestDiscardedMatchesCountTowardTheLimitOfABlock(t *testing.T) {
 	t.Parallel()
 	f := newRulesFixture(t, replyRules, state.Options{MaxBlockWork: 1 << 20 / state.WorkUnitBytes})
-	writes := []*write.Signed{f.signPatternWrite("ann", 20), f.signWrite("admin", f.newReply("a", "admin", "root")), f.signPatternWrite("bob", 9), f.signPatternWrite("cat", 9)}
-	writes = append(writes, f.signWrite("admin", newKeyOperation(write.Check, "posts", "root")))
-	f.expectBlockStatuses(writes, write.TooExpensive, write.Applied, write.Applied, write.Pending, write.Applied)
-	f.expectBlockStatuses(writes[3:4], write.Applied)
+	writes := []*write.Signed{f.signPatternWrite("ann", 20), f.signWrite("admin", f.newReply("a", "admin", "root")), f.signPatternWrite("moderator", 20)}
+	writes = append(writes, f.signPatternWrite("bob", 9), f.signPatternWrite("cat", 9), f.signWrite("admin", newKeyOperation(write.Check, "posts", "root")))
+	f.expectBlockStatuses(writes, write.TooExpensive, write.Applied, write.TooExpensive, write.Applied, write.Pending, write.Applied)
+	f.expectBlockStatuses(writes[4:5], write.Applied)
 }
 
 func TestSplitDoesNotRepeatMatches(t *testing.T) {
@@ -69,5 +70,23 @@ func TestSmallWriteDoesNotDeferTheMatchesOfALargeOne(t *testing.T) {
 	for putCount, expected := range map[int]write.Status{9: write.Applied, 20: write.TooExpensive} {
 		f := newRulesFixture(t, replyRules, state.Options{MaxBlockWork: 1 << 20 / state.WorkUnitBytes})
 		f.expectBlockStatuses([]*write.Signed{f.signPatternWrite("ann", 2), f.signPatternWrite("bob", putCount)}, write.Applied, expected)
+	}
+}
+
+func TestMatchesWithinTheWorkLimitOfABlockDeferNoWrite(t *testing.T) {
+	t.Parallel()
+	f := newRulesFixture(t, replyRules, state.Options{MaxBlockWork: 1 << 20 / state.WorkUnitBytes})
+	writes := []*write.Signed{f.signPatternWrite("ann", 4), f.signPatternWrite("bob", 4), f.signPatternWrite("cat", 4), f.signPatternWrite("admin", 6)}
+	f.expectBlockStatuses(writes, write.Applied, write.Applied, write.Applied, write.Applied)
+}
+
+func TestSurrogateMatchesTheReplacementCharacterOnlyUnderEarlierRules(t *testing.T) {
+	t.Parallel()
+	s := schematest.Parse(t, `{"version": 1, "collections": [{"name": "posts", "primary_key": ["id"],
+		"fields": [{"name": "id", "type": "string", "max_bytes": 8}], "write": {"rules": [{"field": "id", "pattern": "\\x{D800}"}]}}]}`)
+	for rules, expected := range map[state.RulesVersion]write.Status{state.RulesVersion2: write.Applied, state.RulesVersion3: write.PatternRuleFailed} {
+		f := newFixture(t, s, state.Options{})
+		f.rules = rules
+		f.expectBlockStatuses([]*write.Signed{f.signWrite("admin", f.newPut("posts", fields{"id": "\ufffd"}))}, expected)
 	}
 }

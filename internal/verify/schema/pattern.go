@@ -3,8 +3,10 @@ package schema
 import (
 	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // Limits of a pattern.
@@ -28,7 +30,9 @@ type Pattern struct {
 	Field *Field
 	Text  string
 	// Size bounds the steps that a match takes for each byte. It depends only on Text.
-	Size       int
+	Size int
+	// getMatcher builds the matcher on its first call, because most users of a schema match nothing.
+	getMatcher func() *matcher
 	expression *regexp.Regexp
 }
 
@@ -52,29 +56,40 @@ func newPattern(field *Field, text string) (*Pattern, error) {
 	if pattern.Size > maxPatternSize {
 		return nil, fmt.Errorf("the pattern has %d elements with its counts expanded, expected at most %d", pattern.Size, maxPatternSize)
 	}
-	// The enclosing group would accept unbalanced parentheses.
-	_, err := regexp.Compile(text)
-	if err == nil {
-		pattern.expression, err = regexp.Compile(`^(?:` + text + `)$`)
+	parsed, err := syntax.Parse(text, syntax.Perl)
+	if err != nil {
+		return nil, err
 	}
+	program, err := syntax.Compile(parsed.Simplify())
+	if err != nil {
+		return nil, err
+	}
+	pattern.getMatcher = sync.OnceValue(func() *matcher { return newMatcher(program) })
+	pattern.expression, err = regexp.Compile(`^(?:` + text + `)$`)
 	return pattern, err
 }
 
 // Check checks a valid value of the pattern's field, or each of its elements. An absent value passes.
-func (p *Pattern) Check(value Value) error {
+func (p *Pattern) Check(value Value) error { return p.checkValue(value, p.getMatcher().matchText) }
+
+// CheckWithRegexp is Check for rules version 2. It can take 100 times as long, and
+// a surrogate in the literal prefix of the pattern may match U+FFFD.
+func (p *Pattern) CheckWithRegexp(value Value) error { return p.checkValue(value, p.expression.Match) }
+
+func (p *Pattern) checkValue(value Value, matchText func([]byte) bool) error {
 	if p.Field.Type == String && value != nil {
-		return p.checkString(value)
+		return p.checkString(value, matchText)
 	}
 	for element := range value.Elements() {
-		if err := p.checkString(element); err != nil {
+		if err := p.checkString(element, matchText); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *Pattern) checkString(text Value) error {
-	if !p.expression.Match(text) {
+func (p *Pattern) checkString(text Value, matchText func([]byte) bool) error {
+	if !matchText(text) {
 		return fmt.Errorf("field %q: value is %.64q, expected it to match the pattern %s", p.Field.Name, text, p.Text)
 	}
 	return nil
