@@ -30,7 +30,7 @@ func newBackupCommand() *cobra.Command {
 }
 
 func newRestoreCommand() *cobra.Command {
-	var options cluster.RestoreOptions
+	options := cluster.RestoreOptions{SkipsExpiryWait: hasFaultInjection}
 	command := &cobra.Command{
 		Use: "restore FILE", Short: "Verify a backup and make it the state of stopped replicas", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

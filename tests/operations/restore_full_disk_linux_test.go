@@ -29,7 +29,7 @@ func TestRestoreOnAFullDiskLeavesTheRostersUnchanged(t *testing.T) {
 	const maxFreeBlockCount = 1024
 	for freeBlockCount := range uint64(maxFreeBlockCount) {
 		requireNoError(t, syscall.Mount("tmpfs", disk, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("nr_blocks=", usage.Blocks-usage.Bfree+freeBlockCount)))
-		_, _, restoreErr := cluster.Restore(t.Context(), cluster.RestoreOptions{Directory: disk, BackupPath: backupPath})
+		_, _, restoreErr := cluster.Restore(t.Context(), cluster.RestoreOptions{Directory: disk, BackupPath: backupPath, SkipsExpiryWait: true})
 		if restoreErr == nil && freeBlockCount > 0 {
 			return
 		}

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"testing"
@@ -14,7 +15,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
-func TestKnownIssueRejectedWriteAppliesAfterARestore(t *testing.T) {
+// The test binary skips the wait for the expiry, so these tests call cluster.Restore.
+func TestRejectedWriteCannotApplyAfterARestore(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 1})
 	backupPath, clusterID := f.takeBackup(), f.loadManifest().ClusterID
@@ -35,9 +37,35 @@ func TestKnownIssueRejectedWriteAppliesAfterARestore(t *testing.T) {
 	}
 	f.Kill()
 	f.removeData(0)
-	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+	_, _, err := cluster.Restore(t.Context(), cluster.RestoreOptions{Directory: f.Directory, BackupPath: backupPath})
+	requireNoError(t, err)
 	clustertest.StartAll(t, f.Cluster)
-	if err := sendWrite(2); err != nil {
-		t.Errorf("the replay failed with %v; if this issue is fixed, remove it from the README", err)
+	var rejection *proofjoin.RejectedError
+	if err := sendWrite(2); !errors.As(err, &rejection) || rejection.Reason != write.Expired.String() {
+		t.Errorf("the error of the replay is %v, expected a rejection as expired", err)
 	}
+}
+
+// waitCanceler is a progress output that cancels a restore when its wait starts.
+type waitCanceler struct{ cancel context.CancelFunc }
+
+func (w waitCanceler) Write(text []byte) (int, error) {
+	if bytes.HasPrefix(text, []byte("Waiting")) {
+		w.cancel()
+	}
+	return len(text), nil
+}
+
+func TestRestoreThatIsCanceledInItsWaitCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	backupPath := f.takeBackup()
+	f.Kill()
+	f.removeData(0)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if _, _, err := cluster.Restore(ctx, cluster.RestoreOptions{Directory: f.Directory, BackupPath: backupPath, Progress: waitCanceler{cancel}}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the error of the restore is %v, expected %v", err, context.Canceled)
+	}
+	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
 }

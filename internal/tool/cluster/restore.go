@@ -35,12 +35,15 @@ type RestoreOptions struct {
 	// Height is where the cluster resumes, and must be the same for all replicas. The default is the
 	// Unix time in milliseconds. Heights grow far more slowly than that, so it is above every height
 	// that the cluster has signed, also after earlier restores.
-	Height   uint64
-	Progress io.Writer
+	Height uint64
+	// SkipsExpiryWait omits waitForWriteExpiry, which saves a minute but lets a replayed write execute twice. Only
+	// tests set it. See journal/rejected-write-applies-after-a-restore.md.
+	SkipsExpiryWait bool
+	Progress        io.Writer
 }
 
 // Restore verifies a backup and makes it the state of the replicas in options.Directory. It returns
-// the backup's header and the height at which they resume.
+// the backup's header and the height at which they resume. It installs the state only once all earlier writes have expired.
 func Restore(ctx context.Context, options RestoreOptions) (header certificate.Header, height uint64, err error) {
 	local, err := findLocalMembers(options.Directory)
 	if err != nil {
@@ -81,6 +84,7 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 		return header, 0, err
 	}
 	roster.RestoreHeight = height
+	expiryTime := getWriteExpiryTime(height, time.Now())
 	position, err := importBackup(ctx, reader, roster, genesis, checkpoint.GetPaths(targets.directories[0]).Incoming)
 	if err != nil {
 		return header, 0, err
@@ -92,6 +96,11 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 	}
 	if err := targets.addDirectories(outgoing); err != nil {
 		return header, 0, err
+	}
+	if !options.SkipsExpiryWait {
+		if err := waitForWriteExpiry(ctx, expiryTime, progress); err != nil {
+			return header, 0, err
+		}
 	}
 	return header, height, restoreReplicas(roster, position, targets.directories)
 }

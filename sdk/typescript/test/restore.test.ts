@@ -3,14 +3,19 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 import { Client, type ClusterManifest, from, type Operation, parseKey, type Row, type Session } from "../src/index.js";
 import { EXECUTABLE, startProofjoin } from "./processes.js";
 
 test("a write that was encoded by a discarded schema changes no other field", async (context) => {
   const directory = mkdtempSync(join(tmpdir(), "proofjoin-restore-"));
-  const run = (...parameters: string[]) => execFileSync(EXECUTABLE, [...parameters, "--dir", directory], { stdio: "pipe" });
+  // The `restore` of this build does not wait until the prepared writes have expired.
+  const executable = `${EXECUTABLE}-faultinjection`;
+  execFileSync("go", ["build", "-C", "../../..", "-tags", "faultinjection", "-o", executable, "./cmd/proofjoin"], {
+    cwd: dirname(executable),
+  });
+  const run = (...parameters: string[]) => execFileSync(executable, [...parameters, "--dir", directory], { stdio: "pipe" });
   const start = () => startProofjoin(["cluster", "up", "--dir", directory], /^ready/);
   run("cluster", "init", "--replicas", "1", "--memory", "512MiB");
   let cluster = await start();

@@ -1,0 +1,5 @@
+//go:build faultinjection
+
+package main
+
+const hasFaultInjection = true
