@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
@@ -17,13 +18,16 @@ import (
 // write depends on them, so they do not cost a sync for each block.
 const certificateSyncInterval = time.Second
 
-// certificateRecorder writes each new highest certificate to disk, whether or not its block has executed.
+// certificateRecorder writes each new highest certificate to disk, whether or not its block has executed. It also
+// writes the last committed entry, without which a replay would end one block before that certificate.
 type certificateRecorder struct {
 	file   *checkpoint.CertificateFile
 	logger *slog.Logger
 	// recovered holds the certificates that the file had at the start, by height. It is immutable.
 	recovered map[uint64]*certificate.Certificate
 	pending   chan *certificate.Certificate
+	// commits has an element if the last committed entry may have changed.
+	commits chan struct{}
 	// highest is the highest known certificate, or nil. durableHeight is that of the highest synced one.
 	highest       atomic.Pointer[certificate.Certificate]
 	durableHeight atomic.Uint64
@@ -35,6 +39,7 @@ func openCertificateRecorder(path string, logger *slog.Logger) (*certificateReco
 		return nil, err
 	}
 	c := &certificateRecorder{file: file, logger: logger, recovered: recovered, pending: make(chan *certificate.Certificate, checkpoint.CertificateSlotCount)}
+	c.commits = make(chan struct{}, 1)
 	c.highest.Store(recovered[c.getRecoveredHeight()])
 	return c, nil
 }
@@ -78,8 +83,16 @@ func (c *certificateRecorder) addCertificate(verified *certificate.Certificate) 
 	c.pending <- verified
 }
 
+// reportCommit requests a write of the last committed entry, which can follow its certificate. It does not block.
+func (c *certificateRecorder) reportCommit() {
+	select {
+	case c.commits <- struct{}{}:
+	default:
+	}
+}
+
 // run writes the queued certificates until ctx ends and none is left. A failed write only leaves durableHeight behind.
-func (c *certificateRecorder) run(ctx context.Context) {
+func (c *certificateRecorder) run(ctx context.Context, getCommittedEntry func() consensus.CommittedEntry) {
 	writtenHeight := c.getRecoveredHeight()
 	warnings := rate.Sometimes{Interval: time.Minute}
 	ticker := time.NewTicker(certificateSyncInterval)
@@ -94,10 +107,12 @@ func (c *certificateRecorder) run(ctx context.Context) {
 			}
 			// The ring must not reach the slot of durableHeight. The first certificate may be the cluster's only one.
 			isSyncDue = unsyncedCount >= checkpoint.CertificateSlotCount/2 || c.durableHeight.Load() == 0
+		case <-c.commits:
 		case <-ticker.C:
 			isSyncDue = true
 		case <-ctx.Done():
 		}
+		err = errors.Join(err, c.file.WriteCommittedEntry(getCommittedEntry()))
 		if isSyncDue && writtenHeight > c.durableHeight.Load() {
 			syncErr := c.file.Sync()
 			if err = errors.Join(err, syncErr); syncErr == nil {

@@ -95,8 +95,10 @@ func (r *Replica) runNode(ctx context.Context) error {
 	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), os.RemoveAll(r.paths.Incoming)); err != nil {
 		return err
 	}
+	var committed consensus.CommittedEntry
 	// Only a pipeline needs the file, and reports its error.
 	if certificates, err := r.openCertificates(); err == nil {
+		committed = certificates.file.GetCommittedEntry()
 		certificates.file.Close()
 	}
 	store, err := r.openStoreOfLastRestore()
@@ -111,6 +113,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		GetMinHeight:     func() uint64 { return r.roster.Load().GetLastEpochEndHeight() },
 		LostVoters:       r.config.LostVoters,
 		ListSources:      r.listSyncSources,
+		Committed:        committed,
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position

@@ -87,7 +87,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	group.Go(func() error { return p.commitBlocks(groupContext, prepared) })
 	group.Go(func() error { return p.checkpointer.run(groupContext) })
 	group.Go(func() error {
-		certificates.run(groupContext)
+		certificates.run(groupContext, node.GetCommittedEntry)
 		return nil
 	})
 	group.Go(func() error { return p.purgeTakedowns(groupContext) })

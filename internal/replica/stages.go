@@ -67,6 +67,7 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		if err != nil {
 			return err
 		}
+		p.certificates.reportCommit()
 		if err := p.waitForClock(ctx, time.UnixMicro(block.Timestamp)); err != nil {
 			return err
 		}

@@ -2,8 +2,11 @@ package operations
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/proofjoin/proofjoin"
@@ -211,22 +214,31 @@ func TestBackupIsRefusedBelowTheLogOfAnotherSurvivor(t *testing.T) {
 	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Replicas[1].Directory, path)
 }
 
-// This test fails once a survivor replays a block above its stored commit index whose certificate it has.
-func TestKnownIssueBackupOfASurvivorLacksTheLastBlock(t *testing.T) {
+func TestBackupOfASurvivorHasTheLastCertifiedBlock(t *testing.T) {
 	t.Parallel()
-	// The kill must precede the next block, which a stalled machine can prevent.
-	for range 5 {
-		f := startWithLongBlockInterval(t)
-		f.killAfterReceipt()
-		requireNoError(t, f.Replicas[0].Start())
-		status := f.waitForStatus(0, "has replayed its log", func(status api.Status) bool {
-			return status.BackupHeight > 0 && status.BackupHeight == status.CommittedHeight
-		})
-		if status.MissingHeight >= f.session.Height() {
-			requireCommandError(t, "--allow-loss", "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
-			return
+	f := startWithLongBlockInterval(t)
+	f.acknowledged = []string{"last"}
+	_, err := f.session.Write(t.Context(), f.key, social.PutProfile("last", "name", ""))
+	requireNoError(t, err)
+	// The kill precedes the next block, with which the log would store its commit index.
+	clustertest.WaitUntil(t, "replica 0 has stored the certificate", func() error {
+		file, certificates, err := checkpoint.OpenCertificateFile(checkpoint.GetPaths(f.Replicas[0].Directory).Certificates)
+		requireNoError(t, err)
+		defer file.Close()
+		if height := slices.Max(slices.AppendSeq([]uint64{0}, maps.Keys(certificates))); height < f.session.Height() {
+			return fmt.Errorf("the highest stored certificate has height %d, expected at least %d", height, f.session.Height())
 		}
-		f.Kill()
-	}
-	t.Fatal("each survivor can supply its last certified write, expected the known issue")
+		return nil
+	})
+	f.waitForStatus(0, "serves the write", func(status api.Status) bool { return status.CertifiedHeight >= f.session.Height() })
+	f.Kill()
+	requireNoError(t, f.Replicas[0].Start())
+	f.waitForStatus(0, "can supply a backup", func(status api.Status) bool { return status.BackupHeight > 0 })
+	path := filepath.Join(t.TempDir(), "backup")
+	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, path)
+	f.Kill()
+	f.removeData(0, 1, 2, 3)
+	mustRunCommand(t, "restore", "--dir", f.Directory, path)
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0)
 }

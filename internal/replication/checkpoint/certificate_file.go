@@ -9,16 +9,19 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
 // The certificate file is a ring of slots in different disk blocks, so a torn write damages one certificate.
-// A slot is a CRC-32 of the rest of the slot, Version, a length-prefixed certificate and zeros.
+// A slot is a CRC-32 of the rest of the slot, Version, a length-prefixed certificate and zeros. The slot
+// after the ring holds a consensus.CommittedEntry in the same way.
 const (
 	// CertificateSlotCount covers the blocks by which the log's durable commit index trails the newest certificate.
 	CertificateSlotCount = 32
 	certificateSlotBytes = 4096
+	committedEntrySlot   = CertificateSlotCount
 )
 
 // CertificateFile stores the newest certificates, so that a replay without a quorum reaches a certified root.
@@ -26,6 +29,8 @@ const (
 type CertificateFile struct {
 	file     *os.File
 	nextSlot int
+	// committed is the content of committedEntrySlot.
+	committed consensus.CommittedEntry
 }
 
 // OpenCertificateFile returns the file at path, which it creates if necessary, and the certificates in
@@ -37,7 +42,7 @@ func OpenCertificateFile(path string) (*CertificateFile, map[uint64]*certificate
 	}
 	opened, certificates, maxHeight := &CertificateFile{file: file}, map[uint64]*certificate.Certificate{}, uint64(0)
 	data := make([]byte, certificateSlotBytes)
-	for slot := range CertificateSlotCount {
+	for slot := range committedEntrySlot + 1 {
 		if _, err := file.ReadAt(data, int64(slot*certificateSlotBytes)); err != nil || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
 			continue
 		}
@@ -45,7 +50,12 @@ func OpenCertificateFile(path string) (*CertificateFile, map[uint64]*certificate
 		if version := reader.ReadUint8(); version != Version {
 			return nil, nil, errors.Join(fmt.Errorf("%s: %w %d; this binary reads version %d", path, ErrUnknownVersion, version, Version), file.Close())
 		}
-		stored, err := certificate.Decode(bytes.Clone(reader.ReadPrefixed("certificate", certificate.MaxCertificateBytes)))
+		content := reader.ReadPrefixed("content", certificate.MaxCertificateBytes)
+		if slot == committedEntrySlot {
+			_, _ = binary.Decode(content, binary.BigEndian, &opened.committed) // An error leaves the zero value.
+			continue
+		}
+		stored, err := certificate.Decode(bytes.Clone(content))
 		if err != nil {
 			continue
 		}
@@ -61,10 +71,7 @@ func OpenCertificateFile(path string) (*CertificateFile, map[uint64]*certificate
 
 // Write replaces the oldest certificate with verified, which is durable after the next Sync.
 func (f *CertificateFile) Write(verified *certificate.Certificate) error {
-	data := make([]byte, certificateSlotBytes)
-	copy(data[crc32.Size:], codec.AppendPrefixed([]byte{Version}, verified.Append(nil)))
-	binary.BigEndian.PutUint32(data, crc32.ChecksumIEEE(data[crc32.Size:]))
-	if _, err := f.file.WriteAt(data, int64(f.nextSlot*certificateSlotBytes)); err != nil {
+	if err := f.writeSlot(f.nextSlot, verified.Append(nil)); err != nil {
 		f.nextSlot = 0 // A full disk still lets the existing slots be overwritten.
 		return err
 	}
@@ -72,7 +79,31 @@ func (f *CertificateFile) Write(verified *certificate.Certificate) error {
 	return nil
 }
 
-// Sync makes the written certificates durable.
+// GetCommittedEntry returns the stored entry, or the zero value.
+func (f *CertificateFile) GetCommittedEntry() consensus.CommittedEntry { return f.committed }
+
+// WriteCommittedEntry stores committed if it is after the stored entry. It is durable after the next Sync.
+func (f *CertificateFile) WriteCommittedEntry(committed consensus.CommittedEntry) error {
+	if committed.Index <= f.committed.Index {
+		return nil
+	}
+	content, _ := binary.Append(nil, binary.BigEndian, committed) // It fails only for a type without a fixed size.
+	if err := f.writeSlot(committedEntrySlot, content); err != nil {
+		return err
+	}
+	f.committed = committed
+	return nil
+}
+
+func (f *CertificateFile) writeSlot(slot int, content []byte) error {
+	data := make([]byte, certificateSlotBytes)
+	copy(data[crc32.Size:], codec.AppendPrefixed([]byte{Version}, content))
+	binary.BigEndian.PutUint32(data, crc32.ChecksumIEEE(data[crc32.Size:]))
+	_, err := f.file.WriteAt(data, int64(slot*certificateSlotBytes))
+	return err
+}
+
+// Sync makes the written slots durable.
 func (f *CertificateFile) Sync() error { return f.file.Sync() }
 
 // Close does not sync the file.

@@ -27,6 +27,9 @@ type CoreConfig struct {
 	// Checkpoint is the position of the application's state, or zero if it
 	// has none.
 	Checkpoint Position
+	// Committed is a result of Node.GetCommittedEntry from before the start. The log stores its commit index only
+	// with the next entry, so this may be later. It is ignored unless the log has that entry.
+	Committed CommittedEntry
 	// GetMinHeight, unless nil, returns a height that is known to be committed from a source outside the log, such
 	// as the end of the last epoch. The start-up check does not end below it, because the log's configuration may be
 	// obsolete. It must not block.
@@ -119,13 +122,17 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 			return nil, fmt.Errorf("raft log base: %w", err)
 		}
 	}
-	for c.position.Index < c.disk.state.Commit {
-		entries, err := log.Read(c.position.Index, c.disk.state.Commit, fetchBytes)
+	commitIndex, commitTerm := c.disk.state.Commit, c.disk.state.Term
+	if known := config.Committed; known.Index > commitIndex && log.HasEntry(known.Index, known.Term) {
+		commitIndex, commitTerm = known.Index, max(commitTerm, known.CommitTerm)
+	}
+	for c.position.Index < commitIndex {
+		entries, err := log.Read(c.position.Index, commitIndex, fetchBytes)
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range entries {
-			if _, err := c.position.advance(entry, c.disk.state.Term); err != nil {
+			if _, err := c.position.advance(entry, commitTerm); err != nil {
 				return nil, err
 			}
 		}

@@ -39,6 +39,8 @@ type Config struct {
 	// Checkpoint is the position of the application's state, after which
 	// NextBlock starts. It is zero if the application has no state.
 	Checkpoint Position
+	// Committed is CoreConfig.Committed.
+	Committed CommittedEntry
 	// GetMinHeight is CoreConfig.GetMinHeight.
 	GetMinHeight func() uint64
 	// LostVoters is CoreConfig.LostVoters.
@@ -124,7 +126,7 @@ func Open(config Config) (*Node, error) {
 	n.core, err = NewCore(CoreConfig{
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
-		ListFastPeers: config.ListFastPeers, ListSources: config.ListSources,
+		ListFastPeers: config.ListFastPeers, ListSources: config.ListSources, Committed: config.Committed,
 		GetMaxBlockBytes: config.GetMaxBlockBytes, GetMinHeight: config.GetMinHeight, LostVoters: config.LostVoters,
 	}, log, n.readClocks())
 	if err != nil {
@@ -286,6 +288,13 @@ func (n *Node) GetStatus() Status {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.status
+}
+
+// GetCommittedEntry returns the last entry that NextBlock can reach.
+func (n *Node) GetCommittedEntry() CommittedEntry {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return CommittedEntry{n.committed.Index, n.committed.Term, n.committed.CommitTerm}
 }
 
 // queueCall requires n.mutex.

@@ -30,6 +30,9 @@ type Position struct {
 	Membership Membership
 }
 
+// CommittedEntry identifies a committed Raft entry by the fields of its Position. The zero value identifies none.
+type CommittedEntry struct{ Index, Term, CommitTerm uint64 }
+
 // Genesis describes the first state of a new or restored cluster.
 type Genesis struct {
 	Voters, NonVoters []uint32
