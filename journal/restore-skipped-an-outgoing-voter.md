@@ -12,4 +12,4 @@ One host cannot see another's key. So if the quorum needs that voter, the restor
 
 **Cost.** The outgoing voter's `data/` must be empty too, and that refusal comes only after the import. An operator who passes `--height` on the first host gets a note instead of a refusal for a key on another host.
 
-**Left.** If the quorum needs a key that is lost, nobody can sign the transition, and the refusal stays. It also stays if the quorum needs two outgoing voters on different hosts; their directories must then be restored in one cluster directory.
+**Left.** If the quorum needs a key that is lost, nobody can sign the transition, and [the refusal stays](restore-needs-a-lost-key.md). Two outgoing voters on different hosts needed [another fix](restore-refused-two-outgoing-voters.md).

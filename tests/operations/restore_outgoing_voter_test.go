@@ -1,11 +1,64 @@
 package operations
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
+
+// loadRosterWithReplacements returns the roster of a replica that has executed the writes of `member replace` for the
+// first count voters and non-voters, and has no last certificate of epoch 0.
+func (f *fixture) loadRosterWithReplacements(count int) *membership.Roster {
+	roster, err := membership.LoadRoster(f.getRosterPath(1))
+	requireNoError(f.t, err)
+	for index, member := range roster.Genesis.Members[len(roster.Genesis.ListIndexes(membership.Voter)):][:count] {
+		member.Role = membership.Voter
+		roster.Changes = append(roster.Changes, membership.Change{Member: member, Quorum: roster.Genesis.Quorum, Replaces: new(uint32(index))})
+	}
+	return roster
+}
+
+// crashDuringReplacements returns a cluster without data, in which count of 2 voters are outgoing, and its backup.
+func crashDuringReplacements(t *testing.T, count int) (f *fixture, backupPath string) {
+	f = startFixture(t, cluster.InitOptions{Replicas: 2, Quorum: 2, NonVoting: count})
+	f.mustWriteProfiles(10)
+	backupPath = f.takeBackup()
+	f.Kill()
+	roster := f.loadRosterWithReplacements(count)
+	for index, process := range f.Replicas {
+		f.removeData(index)
+		requireNoError(t, roster.Save(process.Directory))
+	}
+	return f, backupPath
+}
+
+func TestRestoreCompletesTwoInterruptedReplacementsOnDifferentHosts(t *testing.T) {
+	t.Parallel()
+	f, backupPath := crashDuringReplacements(t, 2)
+	requireCommandError(t, "restore one of the outgoing voters [0 1] first", "restore", "--dir", f.Replicas[2].Directory, backupPath)
+	height := findRestoreHeight(mustRunCommand(t, "restore", "--dir", f.Replicas[0].Directory, backupPath))
+	for _, process := range f.Replicas[1:] {
+		mustRunCommand(t, "restore", "--dir", process.Directory, "--height", height, backupPath)
+	}
+	requireNoError(t, errors.Join(f.Replicas[0].Start(), f.Replicas[1].Start()))
+	f.startReplicas(2, 3)
+	f.waitUntilKeyIsErased(0)
+	f.waitUntilKeyIsErased(1)
+	f.requireAcknowledged(2, 3)
+}
+
+// This test fails once a cluster can be restored without the keys of a quorum of its last certified epoch.
+func TestKnownIssueRestoreNeedsTheLostKeyOfAnOutgoingVoter(t *testing.T) {
+	t.Parallel()
+	f, backupPath := crashDuringReplacements(t, 1)
+	requireNoError(t, os.Remove(filepath.Join(f.Replicas[0].Directory, membership.KeyFileName)))
+	requireCommandError(t, "remaining voters [1] are fewer than its quorum of 2", "restore", "--dir", f.Directory, backupPath)
+	mustRunCommand(t, "cluster", "init", "--dir", t.TempDir(), "--replicas", "4", "--backup", backupPath, "--backup-members", f.getRosterPath(1))
+}
 
 func TestRestoreCompletesAnInterruptedReplacement(t *testing.T) {
 	t.Parallel()
@@ -25,12 +78,7 @@ func TestRestoreCompletesAnInterruptedReplacement(t *testing.T) {
 			backupPath, incoming := f.takeBackup(), test.voterCount
 			remaining := []int{1, 2, 3}[:incoming]
 			f.Kill()
-			// Replica 1 has executed the write of `member replace 0 <incoming>`, and epoch 0 has no last certificate.
-			roster, err := membership.LoadRoster(f.getRosterPath(1))
-			requireNoError(t, err)
-			change := membership.Change{Member: roster.Genesis.Members[incoming], Quorum: test.quorum, Replaces: new(uint32(0))}
-			change.Member.Role = membership.Voter
-			roster.Changes = []membership.Change{change}
+			roster := f.loadRosterWithReplacements(1)
 			requireNoError(t, roster.Save(f.Replicas[1].Directory))
 
 			f.removeData(remaining...)
@@ -41,7 +89,7 @@ func TestRestoreCompletesAnInterruptedReplacement(t *testing.T) {
 				for _, process := range f.Replicas {
 					requireNoError(t, roster.Save(process.Directory))
 				}
-				requireCommandError(t, "restore the outgoing voters [0] first", "restore", "--dir", f.Replicas[1].Directory, backupPath)
+				requireCommandError(t, "restore one of the outgoing voters [0] first", "restore", "--dir", f.Replicas[1].Directory, backupPath)
 				height := findRestoreHeight(mustRunCommand(t, "restore", "--dir", f.Replicas[0].Directory, backupPath))
 				for _, process := range f.Replicas[1:] {
 					requireContains(t, mustRunCommand(t, "restore", "--dir", process.Directory, "--height", height, backupPath), "removal of voter 0 is not certified")

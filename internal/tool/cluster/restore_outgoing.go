@@ -16,7 +16,7 @@ func findOutgoingVoters(roster *membership.Roster, options RestoreOptions, progr
 	if err != nil {
 		return nil, err
 	}
-	var outgoing, unavailable []uint32
+	var outgoing, unavailable, remote []uint32
 	hasVoted := roster.GetPastAndPresentVoters()
 	for _, change := range roster.Changes[roster.GetCertifiedChangeCount():] {
 		index, isRemoval := change.GetRemovedIndex()
@@ -29,10 +29,15 @@ func findOutgoingVoters(roster *membership.Roster, options RestoreOptions, progr
 			directories = append(directories, options.Directory)
 		case hasMemberKeys(replicaDirectory, members[index]):
 			directories = append(directories, replicaDirectory)
-		// A restore with a Height continues that of the first host, which has checked the keys that are not here.
-		case options.Height == 0 || hasReplica(replicaDirectory):
+		case hasReplica(replicaDirectory):
 			unavailable = append(unavailable, index)
+		default:
+			remote = append(remote, index)
 		}
+	}
+	// No host can check the key of another. The first, which has no Height, must hold one if the quorum needs any.
+	if options.Height == 0 && len(directories) == 0 {
+		unavailable = append(unavailable, remote...)
 	}
 	if err := checkPendingEpochs(roster, unavailable); err != nil {
 		return nil, err
@@ -56,7 +61,7 @@ func checkPendingEpochs(roster *membership.Roster, unavailable []uint32) error {
 		remaining := slices.DeleteFunc(signing.ListIndexes(membership.Voter), func(index uint32) bool { return slices.Contains(unavailable, index) })
 		if epoch >= len(roster.EpochCertificates) && len(remaining) < signing.Quorum {
 			return fmt.Errorf("neither the backup nor %s has the last certificate of epoch %d, whose remaining voters %v are fewer than its quorum of %d; "+
-				"restore the outgoing voters %v first if they still have their %s, or else use a later backup or the %[1]s of another replica",
+				"restore one of the outgoing voters %v first if they still have their %s, or else use a later backup or the %[1]s of another replica",
 				membership.RosterFileName, epoch, remaining, signing.Quorum, unavailable, membership.KeyFileName)
 		}
 		signing = end.Next
