@@ -45,10 +45,16 @@ func newSchemaChange(current *catalog.Catalog) SchemaChange {
 
 // FetchSchemaChange returns the state of the last schema change.
 func (s *Session) FetchSchemaChange(ctx context.Context) (SchemaChange, error) {
+	requests, reported := s.copyUniqueRequests(), map[string]WriteID{}
 	current, err := s.readNewestCatalog(ctx)
 	if err != nil {
 		return SchemaChange{}, err
 	}
+	for _, violation := range current.Violations {
+		name := violation.Collection + "/" + violation.Index
+		reported[name] = requests[name]
+	}
+	s.removeUniqueRequests(reported)
 	return newSchemaChange(current), nil
 }
 
@@ -60,26 +66,38 @@ func (s *Session) readNewestCatalog(ctx context.Context) (*catalog.Catalog, erro
 
 // PlanSchemaChange returns the state that SetSchema(schemaJSON) would start from, and changes nothing.
 func (s *Session) PlanSchemaChange(ctx context.Context, schemaJSON []byte) (SchemaChange, error) {
-	current, err := s.client.readCatalog(ctx, s.newReadScope())
+	_, next, err := s.planCatalog(ctx, schemaJSON)
 	if err != nil {
 		return SchemaChange{}, err
 	}
+	return newSchemaChange(next), nil
+}
+
+// planCatalog returns the catalogs before and after SetSchema(schemaJSON).
+func (s *Session) planCatalog(ctx context.Context, schemaJSON []byte) (current, next *catalog.Catalog, err error) {
+	if current, err = s.client.readCatalog(ctx, s.newReadScope()); err != nil {
+		return nil, nil, err
+	}
 	proposed, err := schema.Parse(schemaJSON)
 	if err == nil {
-		current, err = current.Change(proposed)
+		next, err = current.Change(proposed)
 	}
 	if err != nil {
-		return SchemaChange{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	return newSchemaChange(current), nil
+	return current, next, nil
 }
 
 // WaitForSchemaChange returns once no task of a schema change remains, with ErrNotUnique if the change has
-// violations, or a uniqueness check that it has seen leaves no unique index.
+// violations, or a uniqueness check that it has seen leaves no unique index. The first wait after a SetSchema of this
+// Session also requires the unique indexes which that declared, whatever other changes have followed.
 // Only ctx limits the wait, and an error does not stop the change.
 func (s *Session) WaitForSchemaChange(ctx context.Context) error {
 	// A later change clears the violations, so only the final schema shows the outcome of these checks.
-	checkedIndexes := map[string]bool{}
+	checkedIndexes, requests := map[string]bool{}, s.copyUniqueRequests()
+	for name := range requests {
+		checkedIndexes[name] = true
+	}
 	for interval := minSchemaPollInterval; ; interval = min(2*interval, maxSchemaPollInterval) {
 		current, err := s.readNewestCatalog(ctx)
 		if err != nil {
@@ -94,6 +112,7 @@ func (s *Session) WaitForSchemaChange(ctx context.Context) error {
 			}
 		}
 		if len(current.ListTasks()) == 0 {
+			s.removeUniqueRequests(requests)
 			return checkUniqueIndexes(current, checkedIndexes)
 		}
 		select {
@@ -109,13 +128,8 @@ func checkUniqueIndexes(finished *catalog.Catalog, names map[string]bool) error 
 	if len(finished.Violations) > 0 {
 		return fmt.Errorf("%w: %s", ErrNotUnique, strings.Join(finished.DescribeViolations(), "; "))
 	}
-	for _, collection := range finished.Declared.Collections {
-		for _, index := range collection.Indexes {
-			if index.Unique {
-				delete(names, collection.Name+"/"+index.Name)
-			}
-		}
-	}
+	isUnique := getIndexUniqueness(finished.Declared)
+	maps.DeleteFunc(names, func(name string, _ bool) bool { return isUnique[name] })
 	if len(names) > 0 {
 		return fmt.Errorf("%w: the indexes %q are not unique; a later change has canceled their check or cleared its report", ErrNotUnique, slices.Sorted(maps.Keys(names)))
 	}
@@ -123,11 +137,16 @@ func checkUniqueIndexes(finished *catalog.Catalog, names map[string]bool) error 
 }
 
 // checkSchemaChange says why a SetSchema among operations is invalid. Its receipt would say only that it is.
-func (s *Session) checkSchemaChange(ctx context.Context, operations []Operation) (err error) {
-	if len(operations) == 1 && operations[0].encoded.Kind == write.SetSchema {
-		_, err = s.PlanSchemaChange(ctx, operations[0].encoded.Body)
+// The result is nil for other operations.
+func (s *Session) checkSchemaChange(ctx context.Context, operations []Operation) (*schemaWrite, error) {
+	if len(operations) != 1 || operations[0].encoded.Kind != write.SetSchema {
+		return nil, nil
 	}
-	return err
+	current, next, err := s.planCatalog(ctx, operations[0].encoded.Body)
+	if err != nil {
+		return nil, err
+	}
+	return &schemaWrite{previous: getIndexUniqueness(current.Declared), proposed: getIndexUniqueness(next.Declared)}, nil
 }
 
 // parsePublicSchema returns the schema that proofs hold while text is declared and no change is running.

@@ -12,27 +12,44 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-// addUniqueIndexAndSetSchemaAgain returns the session that made both changes, and the height of the first.
-func addUniqueIndexAndSetSchemaAgain(t *testing.T, cluster *fakeCluster, hasDuplicates bool) (*proofjoin.Session, uint64) {
+func newLikeIndexChange(t *testing.T, isUnique bool) proofjoin.Operation {
+	t.Helper()
+	var definition schema.Definition
+	requireSuccess(t, json.Unmarshal([]byte(socialschema.JSON), &definition))
+	likes := &definition.Collections[2]
+	likes.Indexes = append(likes.Indexes, schema.IndexDefinition{Name: "only_like", Fields: []string{"post"}, Unique: isUnique})
+	text, err := json.Marshal(definition)
+	requireSuccess(t, err)
+	return proofjoin.SetSchema(text)
+}
+
+// addUniqueLikeIndex returns the session that made the change, and its height, once the check has ended.
+func addUniqueLikeIndex(t *testing.T, cluster *fakeCluster, hasDuplicates bool) (*proofjoin.Session, uint64) {
 	t.Helper()
 	if cluster.apply(social.Like("ada", "post")); hasDuplicates {
 		cluster.apply(social.Like("bob", "post"))
 	}
-	var definition schema.Definition
-	requireSuccess(t, json.Unmarshal([]byte(socialschema.JSON), &definition))
-	likes := &definition.Collections[2]
-	likes.Indexes = append(likes.Indexes, schema.IndexDefinition{Name: "only_like", Fields: []string{"post"}, Unique: true})
-	text, err := json.Marshal(definition)
-	requireSuccess(t, err)
 	admin := cluster.openSession(proofjoin.Options{})
-	first, err := admin.Write(t.Context(), cluster.admin, proofjoin.SetSchema(text))
+	first, err := admin.Write(t.Context(), cluster.admin, newLikeIndexChange(t, true))
 	requireSuccess(t, err)
 	time.Sleep(2 * time.Second)
-	text, err = admin.FetchSchema(t.Context())
-	requireSuccess(t, err)
-	_, err = admin.Write(t.Context(), cluster.admin, proofjoin.SetSchema(text))
-	requireSuccess(t, err)
 	return admin, first.Height
+}
+
+func resendDeclaredSchema(t *testing.T, cluster *fakeCluster, session *proofjoin.Session) {
+	t.Helper()
+	text, err := session.FetchSchema(t.Context())
+	requireSuccess(t, err)
+	_, err = session.Write(t.Context(), cluster.admin, proofjoin.SetSchema(text))
+	requireSuccess(t, err)
+}
+
+// addUniqueIndexAndSetSchemaAgain returns the session that made both changes, and the height of the first.
+func addUniqueIndexAndSetSchemaAgain(t *testing.T, cluster *fakeCluster, hasDuplicates bool) (*proofjoin.Session, uint64) {
+	t.Helper()
+	admin, firstHeight := addUniqueLikeIndex(t, cluster, hasDuplicates)
+	resendDeclaredSchema(t, cluster, admin)
+	return admin, firstHeight
 }
 
 func TestWaitForSchemaChangeReportsAUniqueCheckAcrossALaterChange(t *testing.T) {
@@ -55,11 +72,46 @@ func TestWaitForSchemaChangeReportsAUniqueCheckAcrossALaterChange(t *testing.T) 
 	}
 }
 
-func TestKnownIssueLateSchemaWaitMissesAFailedUniqueCheck(t *testing.T) {
+func TestLateSchemaWaitReportsAUniqueCheckOnce(t *testing.T) {
+	for _, hasDuplicates := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasDuplicates), func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				admin, _ := addUniqueIndexAndSetSchemaAgain(t, cluster, hasDuplicates)
+				if hasDuplicates {
+					requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
+				}
+				requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
+			})
+		})
+	}
+}
+
+func TestLateSchemaWaitFailsAfterAnotherSessionClearsTheReport(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		admin, _ := addUniqueIndexAndSetSchemaAgain(t, cluster, true)
-		if err := admin.WaitForSchemaChange(t.Context()); err != nil {
-			t.Errorf("WaitForSchemaChange returned %v; if the known issue is fixed, remove it and this test", err)
+		admin, _ := addUniqueLikeIndex(t, cluster, true)
+		other := cluster.openSession(proofjoin.Options{})
+		resendDeclaredSchema(t, cluster, other)
+		requireSuccess(t, other.WaitForSchemaChange(t.Context()))
+		requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
+	})
+}
+
+func TestSchemaWaitOmitsAFailedCheckThatTheSessionHasFetched(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		admin, _ := addUniqueLikeIndex(t, cluster, true)
+		if change, err := admin.FetchSchemaChange(t.Context()); err != nil || len(change.Violations) != 1 {
+			t.Fatalf("FetchSchemaChange returned %+v and %v, expected one violation", change, err)
 		}
+		resendDeclaredSchema(t, cluster, admin)
+		requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
+	})
+}
+
+func TestSchemaWaitOmitsAConstraintThatTheSessionHasRemoved(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		admin, _ := addUniqueLikeIndex(t, cluster, false)
+		_, err := admin.Write(t.Context(), cluster.admin, newLikeIndexChange(t, false))
+		requireSuccess(t, err)
+		requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
 	})
 }

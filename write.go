@@ -100,7 +100,8 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 	if err := s.client.refreshIf(ctx, s.newReadScope(), func() bool { return !s.client.isSchemaUsable() }); err != nil {
 		return nil, err
 	}
-	if err := s.checkSchemaChange(ctx, operations); err != nil {
+	change, err := s.checkSchemaChange(ctx, operations)
+	if err != nil {
 		return nil, err
 	}
 	// An idle client reads the schema to confirm the time, and must encode by that schema.
@@ -109,7 +110,7 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 	}
 	unsigned := write.Write{Account: key.Account}
 	_, _ = rand.Read(unsigned.ID[:]) // It never returns an error.
-	err := s.client.useSchema(ctx, s.newReadScope(), func(current *schema.Schema) (err error) {
+	err = s.client.useSchema(ctx, s.newReadScope(), func(current *schema.Schema) (err error) {
 		unsigned.Operations, err = encodeOperations(current, operations)
 		return err
 	})
@@ -124,7 +125,7 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("%w (%w)", ErrUnavailable, err)
 		}
-		pending, blocker, err := s.signWrite(&unsigned, key, targets)
+		pending, blocker, err := s.signWrite(&unsigned, key, targets, change)
 		if blocker == nil {
 			return pending, err
 		}
@@ -151,8 +152,8 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 	return now + c.options.WriteLifetime.Microseconds(), nil
 }
 
-// signWrite enqueues the write, or returns the earlier write that it has to wait for.
-func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
+// signWrite enqueues the write, or returns the earlier write that it has to wait for. change is nil unless it is a SetSchema.
+func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, change *schemaWrite) (*PendingWrite, *writeRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.syncSharedLocked(); err != nil {
@@ -173,6 +174,10 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (
 	if err := s.syncSharedLocked(); err != nil {
 		s.unresolved.remove(pending.id)
 		return nil, nil, err
+	}
+	if change != nil {
+		change.id = pending.id
+		s.uniqueRequests.pending = append(s.uniqueRequests.pending, *change)
 	}
 	pending.submission = s.client.batcher.enqueue(pending)
 	return pending, nil, nil
@@ -236,6 +241,7 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 	s.raiseHeight(height)
 	s.mutex.Lock()
 	s.unresolved.remove(id)
+	s.uniqueRequests.finishWrite(id, result.Status == write.Applied)
 	err := s.syncSharedLocked()
 	s.mutex.Unlock()
 	if cached := s.client.schema.Load(); cached != nil && (result.Status == write.InvalidDocument || result.Status == write.UnknownCollection) {

@@ -8,6 +8,6 @@
 
 **Fix.** A wait remembers each index whose check or violation it has seen, and fails unless the final schema has it as unique. So it also fails if a later change cancels the check. The script now passes.
 
-**Limit.** A wait that starts after the later change describes only that one, as `status` does: `TestKnownIssueLateSchemaWaitMissesAFailedUniqueCheck`. A fix needs the state to retain earlier reports, and was not attempted.
+**Limit.** A wait that starts after the later change needed [another fix](late-schema-wait.md).
 
 **Tests.** `TestWaitForSchemaChangeReportsAUniqueCheckAcrossALaterChange`, and "a wait for a schema change fails if…" in cluster.test.ts.

@@ -23,6 +23,7 @@ import {
   parent,
   parseKey,
   type Row,
+  type Session,
   UnknownOutcomeError,
 } from "../src/index.js";
 import type { Services } from "../src/client/writer.js";
@@ -595,6 +596,44 @@ test("a wait for a schema change fails if a later change has cleared the report 
   // The first poll sees the report while another task of that change remains.
   readCatalog.mock.mockImplementationOnce(() => Promise.resolve({ ...reported, tasks: ["build_index posts/by_text"] }));
   await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /duplicates\/by_rank/ });
+  await adminSession.waitForSchemaChange();
+});
+
+test("a late wait for a schema change reports the session's failed uniqueness check once", async () => {
+  await addCollection("late_waits", { rank: "int" });
+  await adminSession.write(
+    admin,
+    [0, 1].map((id) => ({ kind: "put", collection: "late_waits", fields: { id, rank: 1 } })),
+  );
+  const declareIndex = async (session: Session, unique: boolean) => {
+    const schema = JSON.parse(await session.fetchSchema()) as { collections: CollectionDefinition[] };
+    const indexes = [{ name: "by_rank", fields: ["rank"], unique, sparse: true }];
+    Object.assign(schema.collections.find(({ name }) => name === "late_waits") ?? {}, { indexes });
+    const { writeId } = await session.write(admin, [{ kind: "set_schema", schemaJson: `\uFEFF${JSON.stringify(schema)}` }]);
+    await adminSession.resolve(writeId); // It raises that session to the change's height.
+  };
+  const copySession = () => openClient().restoreSession(adminSession.save());
+  const failCheck = async () => {
+    await declareIndex(adminSession, true);
+    await assert.rejects(copySession().waitForSchemaChange(), { code: "not_unique" });
+    await adminSession.write(admin, [{ kind: "put", collection: "late_waits", fields: { id: 2 } }]);
+  };
+  for (const getClearingSession of [copySession, () => adminSession]) {
+    await failCheck();
+    await declareIndex(getClearingSession(), false);
+    await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /late_waits\/by_rank/ });
+    await adminSession.waitForSchemaChange();
+  }
+
+  await failCheck();
+  assert.equal((await adminSession.fetchSchemaChange()).violations.length, 1);
+  await declareIndex(adminSession, false);
+  await adminSession.waitForSchemaChange();
+
+  // The session removes a constraint that has not failed.
+  await adminSession.write(admin, [{ kind: "delete", collection: "late_waits", fields: { id: 1 } }]);
+  await declareIndex(adminSession, true);
+  await declareIndex(adminSession, false);
   await adminSession.waitForSchemaChange();
 });
 

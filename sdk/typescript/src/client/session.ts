@@ -5,7 +5,7 @@ import { from } from "../query/builder.js";
 import { hashContent } from "../query/content.js";
 import type { Query } from "../query/query.js";
 import type { Row } from "../query/result.js";
-import { type Catalog, listUniqueIndexes, type SchemaChange } from "../verifier/catalog.js";
+import { type Catalog, getIndexUniqueness, type SchemaChange } from "../verifier/catalog.js";
 import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
@@ -88,25 +88,30 @@ export class Session implements Querier {
 
   /** Returns the state of the last schema change. */
   async fetchSchemaChange(options: CallOptions = {}): Promise<SchemaChange> {
-    const { tasks, violations } = await this.readCatalog(options);
+    const requests = this.writer.uniqueRequests.copyRequests();
+    const { tasks, violations, violatedIndexes } = await this.readCatalog(options);
+    this.writer.uniqueRequests.removeRequests([...requests].filter(([name]) => violatedIndexes.includes(name)));
     return { tasks, violations };
   }
 
   /**
    * Returns once no task of a schema change remains. Throws `not_unique` if it has violations, or a uniqueness check that
-   * it has seen leaves no unique index. Only each of its reads has a timeout.
+   * it has seen leaves no unique index. The first wait after a `set_schema` of this `Session` also requires the unique
+   * indexes which that declared, whatever other changes have followed. Only each of its reads has a timeout.
    */
   async waitForSchemaChange({ signal }: CallOptions = {}): Promise<void> {
     const options = { signal };
+    const requests = this.writer.uniqueRequests.copyRequests();
     // A later change clears the violations, so only the final schema shows the outcome of these checks.
-    const checkedIndexes = new Set<string>();
+    const checkedIndexes = new Set(requests.keys());
     for (let intervalMs = MIN_SCHEMA_POLL_INTERVAL_MS; ; intervalMs = Math.min(2 * intervalMs, MAX_SCHEMA_POLL_INTERVAL_MS)) {
       const catalog = await this.readCatalog(options);
       const { tasks, violations } = catalog;
       for (const name of catalog.checkedIndexes) checkedIndexes.add(name);
-      if (tasks.length === 0 && violations.length > 0) throw new ProofjoinError("not_unique", violations.join("; "));
       if (tasks.length === 0) {
-        for (const name of listUniqueIndexes(catalog)) checkedIndexes.delete(name);
+        this.writer.uniqueRequests.removeRequests(requests);
+        if (violations.length > 0) throw new ProofjoinError("not_unique", violations.join("; "));
+        for (const [name, isUnique] of getIndexUniqueness(catalog.declaredJson)) if (isUnique) checkedIndexes.delete(name);
         if (checkedIndexes.size === 0) return;
         const names = [...checkedIndexes].join(", ");
         throw new ProofjoinError(

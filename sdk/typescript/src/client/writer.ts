@@ -9,6 +9,7 @@ import type { Deadline } from "./deadline.js";
 import { DEFAULT_MAX_AGE_MS } from "./options.js";
 import type { FreshScope, QueryReader } from "./reader.js";
 import type { SessionState, WriteRecord } from "./saved_session.js";
+import { UniqueRequests } from "./unique_requests.js";
 
 /** How far the estimate of cluster time may be ahead of the newest certified timestamp when a write is dated. */
 const CONFIRMATION_AGE_MICROSECONDS = 10_000_000;
@@ -33,6 +34,7 @@ export interface Services {
 
 /** Signs the writes of one session in the order of the calls, and tracks their outcomes. */
 export class SessionWriter {
+  readonly uniqueRequests = new UniqueRequests();
   /** Settles when every earlier call of `sign` has. */
   private queue: Promise<unknown> = Promise.resolve();
 
@@ -85,6 +87,8 @@ export class SessionWriter {
       encodeOperations(schema, operations, crypto.sha256),
     );
     const targets = encoded.targets.map((target) => hashTarget(target, crypto.sha256));
+    const change = operations.find((operation) => operation.kind === "set_schema");
+    const previous = change && (await reader.readCatalog({ ...scope, isForWrite: true }, deadline));
     for (;;) {
       const now = await this.confirmTime(deadline);
       const superseded = this.findPredecessors(targets);
@@ -99,6 +103,7 @@ export class SessionWriter {
       checkUnexpired(deadline);
       const { writeId, contentHash } = signed;
       this.state.unresolved.set(writeId, { writeId, account: key.account, expiry, contentHash, targets });
+      if (previous) this.uniqueRequests.addWrite({ writeId, previousJson: previous.declaredJson, proposedJson: change.schemaJson });
       return signed;
     }
   }
@@ -131,6 +136,7 @@ export class SessionWriter {
   private recordResult(writeId: string, result: WriteResult): WriteResult {
     this.state.height = Math.max(this.state.height, result.height);
     this.state.unresolved.delete(writeId);
+    this.uniqueRequests.finishWrite(writeId, result.status === "applied");
     if (result.status === "invalid_document" || result.status === "unknown_collection") this.services.reader.suspectSchema();
     return result;
   }

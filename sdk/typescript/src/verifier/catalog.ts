@@ -36,8 +36,9 @@ export interface Catalog extends SchemaChange {
   readonly schema: Schema;
   /** The text of the last change. */
   readonly declaredJson: string;
-  /** Each `collection/index` whose uniqueness check remains or has failed. */
+  /** Each `collection/index` whose uniqueness check remains or has failed, and those whose check has failed. */
   readonly checkedIndexes: readonly string[];
+  readonly violatedIndexes: readonly string[];
 }
 
 function findLeaf(proof: Proof) {
@@ -59,14 +60,16 @@ export function decodeCatalog(schema: Schema, proof: Proof): Catalog {
     const keys = primary_keys.map((key) => encodeJson(new Document(schema.getCollection(collection), atob(key), EMPTY_BODY).decode()));
     return `index ${collection}/${index} is not unique: the documents ${keys.join(" and ")} have the same values`;
   });
+  const violatedIndexes = (state.violations ?? []).map(({ collection, index }) => `${collection}/${index}`);
   const tasks = [...(state.running ?? []), ...(state.pending ?? [])];
   return {
     schema,
     declaredJson: state.declared,
     checkedIndexes: [
       ...tasks.filter(({ kind }) => kind === "check_unique").map(({ collection, name = "" }) => `${collection}/${name}`),
-      ...(state.violations ?? []).map(({ collection, index }) => `${collection}/${index}`),
+      ...violatedIndexes,
     ],
+    violatedIndexes,
     tasks: tasks.map(describeTask),
     violations,
   };
@@ -82,10 +85,12 @@ export function compileDeclared({ declaredJson }: Catalog): Schema {
   return new Schema(declaredJson, new Uint8Array(), false);
 }
 
-/** Returns each `collection/index` that is declared as unique. */
-export function listUniqueIndexes({ declaredJson }: Catalog): string[] {
-  const { collections } = parseJson(declaredJson, "the declared schema") as {
-    collections: { name: string; indexes?: { name: string; unique?: boolean }[] }[];
+/** Maps each `collection/index` of `schemaJson`, which the cluster has accepted, to whether it is unique. */
+export function getIndexUniqueness(schemaJson: string): Map<string, boolean> {
+  const { collections } = parseJson(schemaJson.replace(/^\uFEFF/, ""), "the declared schema") as {
+    collections?: { name: string; indexes?: { name: string; unique?: boolean }[] }[];
   };
-  return collections.flatMap(({ name, indexes }) => (indexes ?? []).filter(({ unique }) => unique).map((index) => `${name}/${index.name}`));
+  return new Map(
+    collections?.flatMap(({ name, indexes }) => (indexes ?? []).map((index) => [`${name}/${index.name}`, index.unique === true] as const)),
+  );
 }

@@ -1,0 +1,50 @@
+import { getIndexUniqueness } from "../verifier/catalog.js";
+
+/** A `set_schema`, with the texts of the schemas before and after it. */
+interface SchemaWrite {
+  readonly writeId: string;
+  readonly previousJson: string;
+  readonly proposedJson: string;
+}
+
+/**
+ * Tracks the indexes that a session's `set_schema` writes declared as unique. Each change clears the cluster's report
+ * of duplicates, so only the session knows what a late wait has to check.
+ */
+export class UniqueRequests {
+  /** The writes without a known result, in the order of signing. */
+  private readonly pending: SchemaWrite[] = [];
+  /** Maps each `collection/index` whose outcome no call has returned to the write that last declared it. */
+  private unreported = new Map<string, string>();
+
+  addWrite(write: SchemaWrite): void {
+    this.pending.push(write);
+  }
+
+  /** Takes the final result of any write of the session. */
+  finishWrite(writeId: string, isApplied: boolean): void {
+    const position = this.pending.findIndex((write) => write.writeId === writeId);
+    const [finished] = position < 0 ? [] : this.pending.splice(position, 1);
+    if (!finished || !isApplied) return;
+    // An earlier write cannot execute after this one.
+    this.pending.splice(0, position);
+    const [previous, earlierRequests] = [getIndexUniqueness(finished.previousJson), this.unreported];
+    this.unreported = new Map();
+    for (const [name, isUnique] of getIndexUniqueness(finished.proposedJson)) {
+      const earlierId = earlierRequests.get(name);
+      if (isUnique) this.unreported.set(name, writeId);
+      // It lost `unique` before this write, so the session did not withdraw that.
+      else if (earlierId && !previous.get(name)) this.unreported.set(name, earlierId);
+    }
+  }
+
+  /** A later read of the session is not below the writes of the result. */
+  copyRequests(): Map<string, string> {
+    return new Map(this.unreported);
+  }
+
+  /** Removes those of `reported` that no later write has repeated. */
+  removeRequests(reported: Iterable<[string, string]>): void {
+    for (const [name, writeId] of reported) if (this.unreported.get(name) === writeId) this.unreported.delete(name);
+  }
+}

@@ -1,0 +1,72 @@
+package proofjoin
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+// uniqueRequests tracks the indexes that a session's SetSchema writes declared as unique. Each change clears the
+// cluster's report of duplicates, so only the session knows what a late wait has to check.
+type uniqueRequests struct {
+	// pending holds the writes without a known result, in the order of signing.
+	pending []schemaWrite
+	// unreported maps each "collection/index" whose outcome no call has returned to the write that last declared it.
+	unreported map[string]WriteID
+}
+
+// schemaWrite has the results of getIndexUniqueness for the schemas before and after a SetSchema.
+type schemaWrite struct {
+	id                 WriteID
+	previous, proposed map[string]bool
+}
+
+// getIndexUniqueness maps each "collection/index" of declared to whether it is unique.
+func getIndexUniqueness(declared *schema.Schema) map[string]bool {
+	isUnique := map[string]bool{}
+	for _, collection := range declared.Collections {
+		for _, index := range collection.Indexes[1:] {
+			isUnique[collection.Name+"/"+index.Name] = index.Unique
+		}
+	}
+	return isUnique
+}
+
+// finishWrite takes the final result of any write of the session.
+func (u *uniqueRequests) finishWrite(id WriteID, isApplied bool) {
+	position := slices.IndexFunc(u.pending, func(pending schemaWrite) bool { return pending.id == id })
+	if position < 0 {
+		return
+	}
+	finished := u.pending[position]
+	if !isApplied {
+		u.pending = slices.Delete(u.pending, position, position+1)
+		return
+	}
+	// An earlier write cannot execute after this one.
+	u.pending = slices.Delete(u.pending, 0, position+1)
+	unreported := map[string]WriteID{}
+	for name, isUnique := range finished.proposed {
+		if isUnique {
+			unreported[name] = id
+		} else if earlier, found := u.unreported[name]; found && !finished.previous[name] {
+			unreported[name] = earlier // It lost "unique" before this write, so the session did not withdraw that.
+		}
+	}
+	u.unreported = unreported
+}
+
+// copyUniqueRequests returns uniqueRequests.unreported. A later read of the session is not below those writes.
+func (s *Session) copyUniqueRequests() map[string]WriteID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.uniqueRequests.unreported)
+}
+
+// removeUniqueRequests removes those of reported that no later write has repeated.
+func (s *Session) removeUniqueRequests(reported map[string]WriteID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.uniqueRequests.unreported, func(name string, id WriteID) bool { return reported[name] == id })
+}
