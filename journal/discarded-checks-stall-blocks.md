@@ -23,6 +23,6 @@ exceeds it is deferred. The limit is that of the unsplit attempt, so a block tha
 
 **Cost.** A map entry and a copy of the value for each check, not measured. A block of up to 1,024 writes has 64 MiB of matches, not 128 MiB.
 
-**Open.** The limit is for each block, and the leader's window counts bytes, so it admits several such blocks after cheap traffic. A test of the fix measured
-4.4 and 6.4 s from a commit to its certificate with 16 accounts, on 3 cores of a loaded machine, and 10 of 44 other writes timed out in one run. This is a
-steep loss of capacity, which `TestKnownIssueSteepLossOfCapacityDelaysACertificate` shows in a model; no test has the pattern load itself.
+**Later.** The limit is for each block, and the leader's window counts bytes, so it admits several such blocks after cheap traffic. A test of the fix measured
+4.4 and 6.4 s from a commit to its certificate with 16 accounts, on 3 cores of a loaded machine, and 10 of 44 other writes timed out in one run. That needed
+[another fix](pattern-matches-delayed-certificates.md).

@@ -14,7 +14,7 @@ Under rules version 3, a put that leaves the values of a complete index unchange
 While an existing index is being checked for `unique`, an edit of another field of a duplicate now applies; the scan still reports the duplicate.
 
 An index over both the array and the changed field still claims every key, and so does one that is being built. A test of the fix measured
-5.8 to 8.1 s and 4.7 to 5.4 s without a certificate. Counting more work for each claim has not been tried.
+5.8 to 8.1 s and 4.7 to 5.4 s without a certificate. That needed [another fix](unique-claims-stalled-blocks.md).
 
 ## Tests
 
