@@ -93,3 +93,24 @@ func TestDamagedFormat1IsCorruption(t *testing.T) {
 	}
 	requireErrorIs(t, verifyStore(t.Context(), Options{FS: memory}), ErrCorrupt)
 }
+
+// Each sync and rename fails in turn, and the next start finishes the migration.
+func TestMigrationSurvivesAnyFailedSync(t *testing.T) {
+	for failingIndex := int64(1); ; failingIndex++ {
+		memory := copyFormat1(t)
+		var writeCount atomic.Int64
+		store, err := Open("store", Options{segmentBytes: 16 << 10, FS: errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpRename) && writeCount.Add(1) == failingIndex {
+				return syscall.EIO
+			}
+			return nil
+		}))})
+		if err == nil {
+			requireNoError(t, store.Close())
+		}
+		requireMigrated(t, memory)
+		if writeCount.Load() < failingIndex {
+			return
+		}
+	}
+}

@@ -137,6 +137,10 @@ func (s *Set) recoverFiles() error {
 		s.diskBytes.Add(entry.length)
 	}
 	s.state = state
+	// The manifest must be durable before any file of the previous one is removed.
+	if err := s.syncDirectory(s.directory); err != nil {
+		return err
+	}
 	for _, name := range unlisted {
 		if !isListed[name] {
 			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
@@ -318,9 +322,15 @@ func (s *Set) Close() (err error) {
 
 // RemoveUncommitted closes the set, and removes the segments that no commit lists.
 func (s *Set) RemoveUncommitted() error {
-	err := s.use(func() (err error) {
+	err := s.use(func() error {
+		// A commit whose last sync failed has replaced the manifest, and a crash may leave either version.
+		entries, _, err := s.readManifest()
+		if err != nil {
+			return err
+		}
 		for _, created := range *s.files.Load() {
-			if created != nil && !slices.Contains(s.committed, created) {
+			isListed := func(entry manifestEntry) bool { return entry.number == created.number }
+			if created != nil && !slices.Contains(s.committed, created) && !slices.ContainsFunc(entries, isListed) {
 				err = errors.Join(err, s.fs.Remove(s.getPath(created.number)))
 			}
 		}
