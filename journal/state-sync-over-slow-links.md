@@ -20,4 +20,15 @@ slow-links/member-replace-kill-all --faults 2 --seed 3`, 4 vCPUs). It passed, an
 
 **Cost.** If the only peers that do not refuse are silent, an attempt takes 10 s and not 1 s.
 
-**Not addressed.** The speed of a sync of 100 million documents under full load was not measured again.
+## Under load
+
+The one run of `benchmarks/state_sync.sh` with 101 million documents had been stopped after 150 s. I repeated it at a quarter of the size, `SCALE=0.0125 MEMORY=1500MiB`, with 2 vCPUs for the source, 2 for the
+receiver, and one shared disk.
+
+| Load | Source's CPU | Result |
+|---|--:|---|
+| 2,500 writes/s and 300 feeds/s | 1.0, and up to 1.6 in the sync | 5 GB in 104 s. The receiver served 138 s after its start. None of 1,679,930 calls failed |
+| 5,000 writes/s and 625 feeds/s | 1.8 to 1.9 before the sync | 2.8 GB after about 280 s, when the run ended. The source fell to about 3,700 writes/s, and a third of the calls failed |
+
+So the sync progresses steadily and never started again, but it shares the source's CPU. No change can bring every size within 60 s: 20 GB need 160 s on a link of 1 Gbit/s.
+`TestKnownIssueSyncOfALargeStateExceedsTheRecoveryTime` shows only that, and that a long sync finishes.

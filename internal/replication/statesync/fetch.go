@@ -31,12 +31,11 @@ const (
 	workerBytes = 10 << 20
 	// candidateCount is the number of peers, chosen at random, that one attempt asks.
 	candidateCount = 8
-	// heightTimeout covers the four round trips of a call on a new connection over a slow link. The other
-	// peers have heightGrace after the first has answered.
-	heightTimeout, heightGrace = 10 * time.Second, 100 * time.Millisecond
+	// heightTimeout covers the four round trips of a call on a new connection over a slow link.
+	heightTimeout = 10 * time.Second
 	// callTimeout limits the other calls, which write a checkpoint or carry megabytes.
 	callTimeout = 30 * time.Second
-	// stragglerDelay is how long the other sources have after the first has retained the state.
+	// stragglerDelay is how long the other peers have after the first has reported its height, or has retained the state.
 	stragglerDelay = time.Second
 	// maxFailureCount is the number of consecutive failed calls after which a worker gives up its source.
 	maxFailureCount = 3
@@ -60,6 +59,10 @@ type Fetcher struct {
 	CheckPosition func(consensus.Position) error
 	// OnProgress is called, from any goroutine, after each chunk.
 	OnProgress func(doneCount, totalCount int)
+
+	// failedOfferDuration is how long the last attempt waited in vain for its candidates. The next one
+	// waits that much longer for the other peers, because the fastest may be unable to supply a state.
+	failedOfferDuration time.Duration
 }
 
 // Result describes a fetched state.
@@ -104,6 +107,7 @@ func (f *Fetcher) findOffer(ctx context.Context, peers []uint32) (*offer, []uint
 		}
 		return nil, nil, err
 	}
+	start := time.Now()
 	offered, sources, err := f.retainOffer(ctx, candidates, peers, height)
 	if err == nil {
 		return offered, sources, nil
@@ -112,6 +116,7 @@ func (f *Fetcher) findOffer(ctx context.Context, peers []uint32) (*offer, []uint
 	// Without a quorum, each has one root, and the voters' logs may confirm only the newer ones.
 	offered, sources, newestErr := f.retainOffer(ctx, []uint32{candidates[rand.IntN(len(candidates))]}, peers, 0)
 	if newestErr != nil {
+		f.failedOfferDuration = time.Since(start)
 		return nil, nil, errors.Join(err, newestErr)
 	}
 	return offered, sources, nil
@@ -130,7 +135,7 @@ func (f *Fetcher) Renew(ctx context.Context, result Result) {
 func (f *Fetcher) chooseHeight(ctx context.Context, peers []uint32) (uint64, []uint32, error) {
 	peers = slices.Clone(peers)
 	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
-	responders, responses, err := f.callAll(ctx, peers[:min(len(peers), candidateCount)], encodeRequest(requestHeight, 0, nil), heightTimeout, heightGrace)
+	responders, responses, err := f.callAll(ctx, peers[:min(len(peers), candidateCount)], encodeRequest(requestHeight, 0, nil), heightTimeout, stragglerDelay+f.failedOfferDuration)
 	if err != nil {
 		return 0, nil, err
 	}

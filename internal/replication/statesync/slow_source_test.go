@@ -1,11 +1,13 @@
 package statesync
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
@@ -70,4 +72,29 @@ func TestFetchOverALinkThatCarriesOneChunkAtATime(t *testing.T) {
 	if root, err := fetchRoot(t, newGenesis(t, voters), narrow, servePosition(source)); err != nil || root != source.View.Root() {
 		t.Errorf("root is %x (%v), expected %x", root, err, source.View.Root())
 	}
+}
+
+// Each chunk stands for 1 GB, on a link of 50 MB/s. journal/state-sync-over-slow-links.md has the runs of real processes.
+func TestKnownIssueSyncOfALargeStateExceedsTheRecoveryTime(t *testing.T) {
+	t.Parallel()
+	voters := certificatetest.NewVoters(t, 0, 4)
+	serve, genesis := serveFrom(newSource(t, voters, testHeight, "value")), newGenesis(t, voters)
+	synctest.Test(t, func(t *testing.T) {
+		link, start := make(chan struct{}, 1), time.Now()
+		fetcher := &Fetcher{
+			Genesis: genesis, Logger: slog.New(slog.DiscardHandler),
+			Call: func(_ context.Context, _ uint32, request []byte) ([]byte, error) {
+				if bytes.HasPrefix(request, encodeRequest(requestChunk, testHeight, nil)) {
+					link <- struct{}{}
+					time.Sleep(20 * time.Second)
+					<-link
+				}
+				return serve(request)
+			},
+			OnProgress: func(int, int) {},
+		}
+		if _, err := fetcher.Fetch(t.Context(), t.TempDir(), []uint32{0, 1}); err != nil || time.Since(start) <= time.Minute {
+			t.Errorf("the sync took %v (%v), expected success after more than a minute", time.Since(start), err)
+		}
+	})
 }
