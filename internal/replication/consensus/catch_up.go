@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// fetchBytes is the size at which a response to a fetch ends.
-	fetchBytes = 2 << 20
-	// fetchTimeout is how long a replica waits before it asks another peer.
-	// A response that arrives later is still used.
-	fetchTimeout = 600 * time.Millisecond
 	// lagTimeout is how long a follower waits for the leader to send a
 	// committed entry before it fetches that entry.
 	lagTimeout = 400 * time.Millisecond
@@ -41,9 +36,13 @@ type catchUp struct {
 	lastAppend time.Duration
 	// sources are the peers to ask, in order. The first is asked until it fails.
 	sources []uint32
-	// isWaiting means that a request to sources[0] was sent at lastRequest.
-	isWaiting   bool
-	lastRequest time.Duration
+	// isWaiting means that a request to sources[0] was sent at lastRequest, and has until deadline.
+	isWaiting             bool
+	lastRequest, deadline time.Duration
+	limits                fetchLimits
+	// firstRequest is when the entries after requestedEntry were first requested. The latter is zero once they have arrived.
+	firstRequest   time.Duration
+	requestedEntry entryID
 	// isBehind means that sources[0] has more entries than it sent.
 	isBehind       bool
 	compactedCount int
@@ -54,6 +53,7 @@ type catchUp struct {
 // Fetch is a peer's request for committed entries.
 type Fetch struct {
 	self     uint32
+	maxBytes int
 	response message
 }
 
@@ -65,7 +65,7 @@ func (f Fetch) GetIndex() uint64 {
 // BuildResponse reads the requested entries. It may run on any goroutine.
 func (f Fetch) BuildResponse(log *raftlog.Log) (relay.Message, error) {
 	var err error
-	f.response.entries, err = log.Read(f.response.entry.Index, f.response.senderCommit, fetchBytes)
+	f.response.entries, err = log.Read(f.response.entry.Index, f.response.senderCommit, f.maxBytes)
 	if errors.Is(err, raftlog.ErrCompacted) {
 		f.response.reject, err = true, nil
 	}
@@ -73,7 +73,7 @@ func (f Fetch) BuildResponse(log *raftlog.Log) (relay.Message, error) {
 }
 
 func (c *Core) acceptFetch(m *message) {
-	c.output.Fetches = append(c.output.Fetches, Fetch{self: c.config.Self, response: message{
+	c.output.Fetches = append(c.output.Fetches, Fetch{self: c.config.Self, maxBytes: int(min(m.commit, fetchBytes)), response: message{
 		kind: kindEntries, peer: m.peer, term: c.position.CommitTerm, entry: m.entry, senderCommit: c.position.Index,
 	}})
 }
@@ -86,9 +86,9 @@ func (c *Core) NeedsStateSync() bool {
 func (c *Core) tickCatchUp() {
 	u, now := &c.catchUp, c.now.Monotonic
 	if c.position.Index >= u.sampledTarget {
-		u.sampledTarget, u.sampleTime = u.target, now
+		u.sampledTarget, u.sampleTime, u.limits = u.target, now, fetchLimits{}
 	}
-	if u.isWaiting && now >= u.lastRequest+fetchTimeout {
+	if u.isWaiting && now >= u.deadline {
 		u.isWaiting, u.sources = false, u.sources[1:]
 	}
 	isLagging := c.position.Index < u.target &&
@@ -119,7 +119,10 @@ func (c *Core) requestEntries() {
 	}
 	if len(u.sources) > 0 {
 		u.isWaiting, u.isBehind, u.lastRequest = true, false, c.now.Monotonic
-		c.send(&message{kind: kindFetch, peer: u.sources[0], entry: c.position.getEntryID()})
+		if u.deadline = u.lastRequest + u.limits.getTimeout(); u.requestedEntry != c.position.getEntryID() {
+			u.requestedEntry, u.firstRequest = c.position.getEntryID(), u.lastRequest
+		}
+		c.send(&message{kind: kindFetch, peer: u.sources[0], entry: u.requestedEntry, commit: uint64(u.limits.getMaxBytes())})
 	}
 }
 
@@ -162,16 +165,22 @@ func (c *Core) handleEntries(m *message) {
 	}
 	m.entries = c.cutFutureBlocks(m.entries)
 	status := c.raft.node.BasicStatus()
-	isAwaited := u.isWaiting && m.peer == u.sources[0]
+	if m.reject && m.entry.Index == c.position.Index {
+		u.compactedCount++
+	}
+	isRequested := m.entry == u.requestedEntry
+	if isRequested && len(m.entries) > 0 {
+		u.limits.addResponse(c.now.Monotonic - u.firstRequest)
+		u.requestedEntry = entryID{}
+	}
+	// The entries end the wait also if an earlier source sent them. A late copy of earlier entries does not.
+	isAwaited := u.isWaiting && isRequested && (m.peer == u.sources[0] || len(m.entries) > 0)
 	for len(m.entries) > 0 && m.entry.Index < status.GetCommit() {
 		m.entry, m.entries = getEntryID(m.entries[0]), m.entries[1:]
 	}
 	if isAwaited {
 		u.isWaiting = false
 		u.isBehind = len(m.entries) > 0 && m.senderCommit > m.entry.Index+uint64(len(m.entries))
-		if m.reject && m.entry.Index == c.position.Index {
-			u.compactedCount++
-		}
 		if m.reject || m.senderCommit <= m.entry.Index {
 			u.sources = u.sources[1:]
 		}

@@ -122,6 +122,9 @@ type machine struct {
 	process *process
 	// busyUntil is when its queued bulk packets will have been sent.
 	busyUntil time.Duration
+	// downlinkBandwidth, if not 0, limits the bulk packets that it receives, in bytes per second.
+	downlinkBandwidth int
+	downlinkBusyUntil time.Duration
 	// packetCount counts the packets that it has sent and received, and sentBytes the bytes of the former.
 	packetCount, sentBytes int
 	// budgetBytes counts its messages in the simulated second budgetSecond.
@@ -247,6 +250,10 @@ func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	}
 	if c.network.getDelay != nil {
 		departure += c.network.getDelay(sender.index, packet.To)
+	}
+	if receiver := c.machines[packet.To]; packet.Bulk && receiver.downlinkBandwidth > 0 {
+		departure = max(departure, receiver.downlinkBusyUntil) + time.Duration(len(data))*time.Second/time.Duration(receiver.downlinkBandwidth)
+		receiver.downlinkBusyUntil = departure
 	}
 	link := connection{from: sender.index, to: packet.To, bulk: packet.Bulk}
 	arrival := max(c.network.lastArrival[link], departure+c.drawDuration(c.latency, c.latency*5/4))

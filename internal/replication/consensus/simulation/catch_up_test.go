@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// restartFollowerAfter stops a follower for downtime, and calls degrade just before it starts again.
+func (c *cluster) restartFollowerAfter(downtime time.Duration, degrade func(*machine)) {
+	follower := c.machines[(int(c.findLeader().index)+1)%len(c.machines)]
+	c.crashProcess(follower)
+	c.runFor(downtime)
+	degrade(follower)
+	c.startProcess(follower)
+}
+
+// The writes take at most half of the link, so the rest carries those of the downtime within 30 s.
+func TestCatchUpFinishesOverANarrowLink(t *testing.T) {
+	t.Parallel()
+	for _, bytesPerSecond := range []int{250_000, 1_250_000} {
+		c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 6, latency: 2 * time.Millisecond, keys: newKeyring(t, 6)})
+		for _, m := range c.machines {
+			m.process.isCheckpointSuspended = true
+		}
+		c.payloadBytes = bytesPerSecond / 20
+		c.restartFollowerAfter(30*time.Second, func(follower *machine) { follower.downlinkBandwidth = bytesPerSecond })
+		start := c.now
+		c.requireProgress(time.Minute)
+		requireNoViolation(t, c)
+		t.Logf("at %d B/s, the catch-up took %v", bytesPerSecond, c.now-start)
+	}
+}
+
+func TestStateSyncStartsOverALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
+	c.restartFollowerAfter(5*logRetention, func(follower *machine) {
+		c.network.getDelay = func(from, to uint32) time.Duration {
+			if from == follower.index || to == follower.index {
+				return 350 * time.Millisecond
+			}
+			return 0
+		}
+	})
+	c.requireProgress(time.Minute)
+	requireNoViolation(t, c)
+	if c.history.stateSyncCount == 0 {
+		t.Error("the follower caught up from the log, expected a state sync")
+	}
+}
