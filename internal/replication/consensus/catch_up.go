@@ -46,6 +46,10 @@ type catchUp struct {
 	// isBehind means that sources[0] has more entries than it sent.
 	isBehind       bool
 	compactedCount int
+	// firstRejection is when compactedCount left 0.
+	firstRejection time.Duration
+	// syncSources retain the log after the last state sync, which the other peers may have compacted. It is empty once the log is complete.
+	syncSources []uint32
 	// leaderlessCount is the number of lists of sources that were chosen without a leader.
 	leaderlessCount int
 }
@@ -80,7 +84,9 @@ func (c *Core) acceptFetch(m *message) {
 
 // NeedsStateSync reports whether the log can continue only after a Restore.
 func (c *Core) NeedsStateSync() bool {
-	return (c.position.Index == 0 && c.recovery.requestedRestore.Index == 0) || c.catchUp.compactedCount >= compactedLimit
+	u := &c.catchUp
+	return (c.position.Index == 0 && c.recovery.requestedRestore.Index == 0) ||
+		u.compactedCount >= compactedLimit && (len(u.syncSources) == 0 || c.now.Monotonic >= u.firstRejection+fetchHoldTime)
 }
 
 func (c *Core) tickCatchUp() {
@@ -115,7 +121,9 @@ func (c *Core) requestEntries() {
 		return
 	}
 	if len(u.sources) == 0 {
-		u.sources = c.chooseSources()
+		if u.sources = c.chooseSources(); u.compactedCount > 0 {
+			u.sources = slices.Concat(u.syncSources, u.sources)
+		}
 	}
 	if len(u.sources) > 0 {
 		u.isWaiting, u.isBehind, u.lastRequest = true, false, c.now.Monotonic
@@ -166,7 +174,10 @@ func (c *Core) handleEntries(m *message) {
 	m.entries = c.cutFutureBlocks(m.entries)
 	status := c.raft.node.BasicStatus()
 	if m.reject && m.entry.Index == c.position.Index {
-		u.compactedCount++
+		if u.compactedCount++; u.compactedCount == 1 {
+			u.firstRejection = c.now.Monotonic
+		}
+		u.syncSources = slices.DeleteFunc(u.syncSources, func(source uint32) bool { return source == m.peer })
 	}
 	isRequested := m.entry == u.requestedEntry
 	if isRequested && len(m.entries) > 0 {
@@ -187,7 +198,9 @@ func (c *Core) handleEntries(m *message) {
 	}
 	u.target = max(u.target, m.senderCommit)
 	if len(m.entries) > 0 && status.RaftState != raft.StateLeader {
-		u.compactedCount = 0
+		if u.compactedCount = 0; m.entry.Index+uint64(len(m.entries)) >= m.senderCommit {
+			u.syncSources = nil
+		}
 		c.appendCommitted(max(m.term, status.GetTerm()), m.entry, m.entries)
 	}
 }

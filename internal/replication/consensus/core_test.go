@@ -338,3 +338,30 @@ func TestWithoutALeaderEveryVoterIsAskedForBlocks(t *testing.T) {
 		t.Errorf("replica %d received no fetch, expected one", promotedVoter)
 	}
 }
+
+// Only the source of the state sync retains the log. Its link is down for silence.
+func TestSilentSourceOfAStateSyncIsAskedAgain(t *testing.T) {
+	const source = 3
+	for silence, expectsSync := range map[time.Duration]bool{3 * time.Second: false, 2 * fetchHoldTime: true} {
+		s := startScriptedCore(t)
+		s.core.config.ListFastPeers = func() []uint32 { return []uint32{1, 2} }
+		s.finishCheck(1, genesisEntry)
+		s.core.Restore(s.core.position, source)
+		for end := s.now.Monotonic + silence; !s.core.NeedsStateSync(); {
+			s.sent = nil
+			s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100}, 1)
+			s.advanceTime(TickInterval)
+			if !s.takeSent(kindFetch) {
+				continue
+			}
+			if peer := s.core.catchUp.sources[0]; peer != source {
+				s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, reject: true, senderCommit: 100}, peer)
+			} else if s.now.Monotonic > end {
+				break
+			}
+		}
+		if actual := s.core.NeedsStateSync(); actual != expectsSync {
+			t.Errorf("after %v of silence, NeedsStateSync is %t, expected %t", silence, actual, expectsSync)
+		}
+	}
+}

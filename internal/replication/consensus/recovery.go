@@ -76,7 +76,7 @@ func (c *Core) startRecovery() {
 // Restore continues from a position that the application has reached without
 // this log, as by state sync. Sources are peers that retain the log after it.
 func (c *Core) Restore(position Position, sources ...uint32) {
-	c.catchUp = catchUp{target: c.catchUp.target, sources: slices.Clone(sources)}
+	c.catchUp = catchUp{target: c.catchUp.target, sources: slices.Clone(sources), syncSources: slices.Clone(sources)}
 	if position.Index > max(c.position.Index, c.recovery.requestedRestore.Index) {
 		c.recovery.requestedRestore = position
 		c.stopRaft()
