@@ -75,7 +75,7 @@ func TestInvalidTemplatesAreExplained(t *testing.T) {
 		join(`"collection":"users","where":[{"field":"id","parent":"text"}]`):                                            "has max_bytes 4096",
 		join(`"collection":"users"},{"name":"j","collection":"users"`):                                                   "already in use",
 		join(`"collection":"users","limit":1000`):                                                                        "cost limit exceeded",
-		`{` + byOwner + strings.Repeat(`,"join":[{"name":"j","collection":"users"`, 20) + strings.Repeat(`}]`, 20) + `}`: "nesting exceeds",
+		`{` + byOwner + strings.Repeat(`,"join":[{"name":"j","collection":"users"`, 80) + strings.Repeat(`}]`, 80) + `}`: "nesting exceeds",
 		`{` + byOwner + strings.Repeat(" ", query.MaxTemplateBytes) + `}`:                                                "expected at most 65536",
 	} {
 		if checkInvalid(t, f, request{template: template}, expected); len(f.prover.Selections) > 0 {
@@ -108,6 +108,14 @@ func TestInvalidArgumentsAndCursorsAreExplained(t *testing.T) {
 	for length := 1; length < len(cursor); length++ {
 		checkInvalid(t, f, valid.withCursor(cursor[:length]), "cursor")
 	}
+}
+
+func TestEveryNodeCanBeNested(t *testing.T) {
+	f, _ := newCommunityFixture(t)
+	const joinCount, join = 62, `,"join":[{"name":"j","collection":"posts","where":[{"field":"id","parent":"id"}]`
+	const innermost = `,"join":[{"name":"j","collection":"posts","where":[{"field":"id","op":"in","value":["a"]}]}]`
+	template := `{"collection":"posts","limit":1` + strings.Repeat(join, joinCount) + innermost + strings.Repeat("}]", joinCount) + "}"
+	checkEqual(t, "row count", f.read(request{template: template}).Page().Len(), 1)
 }
 
 func TestExtremeLimitsAndOffsets(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxDepth limits the nesting of decoded structs, maps and slices.
-const maxDepth = 32
+// maxDepth limits the nesting of decoded structs, maps and slices. Each of a query's 64 nodes can take two levels, and a condition four.
+const maxDepth = 2*64 + 4
 
 // File is a decoded file. It maps a path, such as "collections[0].name", to its position.
 type File struct {

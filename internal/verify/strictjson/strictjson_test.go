@@ -46,10 +46,10 @@ func TestErrorsNameLineAndField(t *testing.T) {
 		"{\n\"name\": \"a\",\n}":                 "line 3: invalid character '}'",
 		"{}\n{}":                                 "line 2: invalid character '{' after top-level value",
 		"{\n\"name\": \"\xe9\"}":                 "line 2: byte 0xe9 is not valid UTF-8",
-		strings.Repeat(" ", 1001):                "input has 1001 bytes",
-		strings.Repeat(`{"children":[`, 20) + strings.Repeat(`]}`, 20): "nesting exceeds 32 levels",
+		strings.Repeat(" ", 2001):                "input has 2001 bytes",
+		strings.Repeat(`{"children":[`, 80) + strings.Repeat(`]}`, 80): "nesting exceeds 132 levels",
 	} {
-		if _, err := strictjson.Decode([]byte(text), 1000, new(item)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := strictjson.Decode([]byte(text), 2000, new(item)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error is %v, expected %q", text, err, expected)
 		}
 	}
