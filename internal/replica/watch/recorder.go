@@ -18,19 +18,22 @@ type recorder struct {
 // NewRecorder returns a reader of source that adds what each call selects to reads.
 func NewRecorder(source Source, reads *ReadSet) trie.Reader { return &recorder{source, source, reads} }
 
-// Scan implements trie.Reader.
+// Scan implements trie.Reader. It also records the entry after the limit, on which the HasMore of a page depends.
 func (r *recorder) Scan(destination []trie.Entry, tree string, keys trie.Range, descending bool, limit int, parts trie.PartMask) ([]trie.Entry, error) {
-	entries, err := r.source.Scan(destination, tree, keys, descending, limit, parts)
-	if err != nil || limit <= 0 {
+	if limit <= 0 {
+		return destination, nil
+	}
+	entries, err := r.source.Scan(destination, tree, keys, descending, limit+1, parts)
+	if err != nil {
 		return entries, err
 	}
-	if isFull := len(entries)-len(destination) == limit; isFull && descending {
+	if isFull := len(entries)-len(destination) > limit; isFull && descending {
 		keys.Start = entries[len(entries)-1].Key
 	} else if isFull {
 		keys.End = trie.AppendSuccessor(nil, entries[len(entries)-1].Key)
 	}
 	r.reads.AddRanges(tree, keys)
-	return entries, nil
+	return entries[:min(len(entries), len(destination)+limit)], nil
 }
 
 // Lookup implements trie.Reader.

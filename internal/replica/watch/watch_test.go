@@ -110,6 +110,14 @@ func TestReadSetCoversEachChangedAnswer(t *testing.T) {
 			switch reader := NewRecorder(&prover, reads); method {
 			case 0:
 				answer, err = reader.Scan(nil, "t", keys, isDescending, limit, trie.AllParts)
+				requireNoError(t, err)
+				expected, _ := prover.Scan(nil, "t", keys, isDescending, limit, trie.AllParts)
+				if fmt.Sprint(answer) != fmt.Sprint(expected) {
+					t.Fatalf("entries are %v, expected %v", answer, expected)
+				}
+				if limit > 0 { // A page's HasMore depends on the next entry.
+					answer, err = prover.Scan(nil, "t", keys, isDescending, limit+1, trie.AllParts)
+				}
 			case 1:
 				answer, err = reader.Lookup(nil, "t", [][]byte{keys.Start, keys.End}, trie.AllParts)
 			case 2:
