@@ -6,6 +6,6 @@
 
 **Cause.** `eraseKeys` did not sync the directory. On one disk, a later sync of the log usually hid that.
 
-**Fix.** It syncs the directory.
+**Fix.** It syncs the directory. So does `serve` after it creates `data`, which no test shows, because ext4 commits that with the log.
 
 **Test.** `TestErasedKeyStaysErasedAfterAPowerLoss`, which needs the privilege to mount an image.

@@ -92,7 +92,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		return err
 	}
 	// An interrupted state sync is not resumed, and its files may be what fills the disk.
-	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), os.RemoveAll(r.paths.Incoming)); err != nil {
+	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), checkpoint.SyncDirectory(r.directory), os.RemoveAll(r.paths.Incoming)); err != nil {
 		return err
 	}
 	var committed consensus.CommittedEntry

@@ -95,5 +95,8 @@ func createFile(path string, data []byte, mode os.FileMode) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close(), configfile.SyncDirectory(filepath.Dir(path)))
+	if err = errors.Join(err, file.Sync(), file.Close(), configfile.SyncDirectory(filepath.Dir(path))); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }

@@ -51,28 +51,37 @@ type keyFile struct {
 }
 
 // CreateKeys generates keys, and writes replica.key with mode 0600 and identity.json to directory,
-// which it creates if necessary. It never overwrites a key.
+// which it creates if necessary. It never overwrites a key, and completes a call that wrote only the key.
 func CreateKeys(directory string) (Identity, error) {
-	_, peerKey, err := ed25519.GenerateKey(nil)
+	keyPath, identityPath := filepath.Join(directory, KeyFileName), filepath.Join(directory, IdentityFileName)
+	if _, err := os.Lstat(keyPath); errors.Is(err, os.ErrNotExist) {
+		if err := createKeyFile(keyPath); err != nil {
+			return Identity{}, err
+		}
+	} else if _, err := os.Lstat(identityPath); err == nil {
+		return Identity{}, fmt.Errorf("%s already exists", keyPath)
+	}
+	keys, err := LoadKeys(directory)
 	if err != nil {
 		return Identity{}, err
+	}
+	identity := Identity{write.GetPublicKey(keys.Peer), keys.Signing.PublicKey(), keys.Signing.ProvePossession()}
+	return identity, saveFile(identityPath, identityFile{Version, identity}, 0o644)
+}
+
+func createKeyFile(path string) error {
+	_, peerKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
 	}
 	signingKey, err := certificate.GenerateKey(rand.Reader)
 	if err != nil {
-		return Identity{}, err
+		return err
 	}
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return Identity{}, err
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
 	}
-	keyPath := filepath.Join(directory, KeyFileName)
-	if _, err := os.Lstat(keyPath); err == nil {
-		return Identity{}, fmt.Errorf("%s already exists", keyPath)
-	}
-	identity := Identity{write.GetPublicKey(peerKey), signingKey.PublicKey(), signingKey.ProvePossession()}
-	return identity, errors.Join(
-		saveFile(keyPath, keyFile{Version, peerKey.Seed(), signingKey}, 0o600),
-		saveFile(filepath.Join(directory, IdentityFileName), identityFile{Version, identity}, 0o644),
-	)
+	return saveFile(path, keyFile{Version, peerKey.Seed(), signingKey}, 0o600)
 }
 
 // LoadKeys reads replica.key in a replica's directory.
