@@ -104,14 +104,16 @@ type ChangePage struct {
 // PrunedError is the proof that the cluster no longer has all changes after a position, or that a restore
 // has undone some before it. It matches ErrNotRetained.
 type PrunedError struct {
-	// After is the query's position, and Oldest is the oldest one that is retained.
-	After, Oldest Position
+	// After is the query's position, and Start is the oldest one that was retained under the error's root.
+	After, Start Position
+	// Oldest continues at the oldest retained change. It is the empty position, because the next block can prune Start.
+	Oldest Position
 	// RestoreHeight is the height at which the last restore resumed, or 0 if none has recorded it.
 	RestoreHeight uint64
 }
 
 func (e *PrunedError) Error() string {
-	return fmt.Sprintf("%v: position is %s, expected at least %s, where the change stream starts", ErrNotRetained, e.After, e.Oldest)
+	return fmt.Sprintf("%v: position is %s, expected at least %s, where the change stream starts; to accept the gap, read without a position", ErrNotRetained, e.After, e.Start)
 }
 
 // Unwrap returns ErrNotRetained.
@@ -135,7 +137,7 @@ func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePa
 	}
 	defer result.Release()
 	if result.changes.IsPruned {
-		return nil, &PrunedError{query.After, c.formatPosition(result.changes.Start), result.changes.RestoreHeight}
+		return nil, &PrunedError{After: query.After, Start: c.formatPosition(result.changes.Start), RestoreHeight: result.changes.RestoreHeight}
 	}
 	// A reader that has started must get past the drop of one of its collections.
 	for _, name := range query.Collections {

@@ -28,8 +28,8 @@ func fetchHistoryStatus(ctx context.Context, session *proofjoin.Session, firstHe
 		return historyIntact, err
 	}
 	var start changes.Position
-	if _, err := fmt.Sscanf(string(pruned.Oldest), "%d.%d.", &start.Height, &start.Sequence); err != nil {
-		return historyPruned, fmt.Errorf("position %q: %w", pruned.Oldest, err)
+	if _, err := fmt.Sscanf(string(pruned.Start), "%d.%d.", &start.Height, &start.Sequence); err != nil {
+		return historyPruned, fmt.Errorf("position %q: %w", pruned.Start, err)
 	}
 	switch {
 	// An earlier release's restore records no height. Pruning ends at a record, and those count from 1.

@@ -60,13 +60,15 @@ export interface ChangePage extends ProofInfo {
 /** The proof that the cluster no longer has all changes after a position, or that a restore has undone some before it. */
 export class PrunedError extends ProofjoinError {
   override name = "PrunedError";
+  /** Continues at the oldest retained change. It is the empty position, because the next block can prune `start`. */
+  readonly oldest: string = "";
 
   constructor(
     readonly after: number | string,
-    /** The oldest position that is retained. */
-    readonly oldest: string,
+    /** The oldest position that was retained under the error's root. */
+    readonly start: string,
   ) {
-    super("not_retained", `position is ${after}, expected at least ${oldest}, where the change stream starts`);
+    super("not_retained", `position is ${after}, expected at least ${start}, where the change stream starts`);
   }
 }
 
