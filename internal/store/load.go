@@ -109,16 +109,27 @@ func loadChildren(loads []childLoad) error {
 	if tree.snapshot.view != nil && tree.snapshot.view.isClosed() {
 		return ErrClosed
 	}
-	if len(reads) <= segment.MaxBatchLength {
+	batchLength := getBatchLength(reads)
+	if len(reads) <= batchLength {
 		return tree.snapshot.recordError(readBatch(reads))
 	}
 	slices.SortFunc(reads, func(a, b *childLoad) int { return cmp.Compare(a.source, b.source) })
 	var group errgroup.Group
 	group.SetLimit(tree.readers.batchCount + 1)
-	for batch := range slices.Chunk(reads, segment.MaxBatchLength) {
+	for batch := range slices.Chunk(reads, batchLength) {
 		group.Go(func() error { return readBatch(batch) })
 	}
 	return tree.snapshot.recordError(group.Wait())
+}
+
+// getBatchLength returns how many of reads share a buffer, which is on the Go heap until all their pages are built.
+func getBatchLength(reads []*childLoad) int {
+	const targetBatchBytes = 512 << 10
+	totalBytes := 1
+	for _, load := range reads {
+		totalBytes += load.source.getLocation().GetLength()
+	}
+	return min(max(len(reads)*targetBatchBytes/totalBytes, 1), segment.MaxBatchLength)
 }
 
 // recordError remembers damage, so that the next checkpoint reports it even if no commit meets it.
@@ -146,6 +157,11 @@ func (l *childLoad) prepare() {
 		l.child.markUsed()
 	}
 	l.isCached = !isSealed && l.tree.snapshot.store.shouldCache(l.tree.caching, l.source == 0)
+	l.checkPoolSpace()
+}
+
+// checkPoolSpace keeps a leaf out of an exhausted pool.
+func (l *childLoad) checkPoolSpace() {
 	if l.isCached && l.tree.caching != cacheAlways && !isInnerChild(l.parent, l.index) && l.tree.snapshot.store.isPoolExhausted() {
 		l.isCached = false
 	}

@@ -92,6 +92,7 @@ func (r *pageReader) finishLoad(load *childLoad, content []byte, delta *pageReco
 	height := load.holder.getSlot(load.holderIndex).childHeight
 	items, err := r.decodeRecord(load.tree.kind, height, content, delta)
 	if err == nil {
+		load.checkPoolSpace() // The other loads of its round may have exhausted the pool since prepare.
 		err = load.buildChild(&r.scratch, height, items)
 	}
 	if err != nil {

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"crypto/rand"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -117,4 +119,57 @@ func TestReadsBeforeACommitCacheNoLeafInAnExhaustedPool(t *testing.T) {
 		t.Errorf("pages have %d bytes, expected at most %d", usedBytes, 2*smallCacheBytes)
 	}
 	requireDurableState(t, store)
+}
+
+func TestOneLookupStopsCachingLeavesOnceItExhaustsThePool(t *testing.T) {
+	store, keys := openStoreOnDisk(t, func() error { return nil }), make([][]byte, largeCommitEntryCount)
+	for number := range keys {
+		keys[number] = getNumberKey(number)
+	}
+	values, err := store.Latest().Tree("tree").GetAll(nil, keys)
+	requireNoError(t, err)
+	for number, value := range values {
+		if data := string(value.GetPart(0).Data); data != strings.Repeat("a", 1000) {
+			t.Fatalf("entry %d is %q, expected its stored value", number, data)
+		}
+	}
+	if usedBytes := store.recycler.pool.GetUsedBytes(); usedBytes > 2*smallCacheBytes {
+		t.Errorf("pages have %d bytes, expected at most %d", usedBytes, 2*smallCacheBytes)
+	}
+	commitAllEntries(t, store, "b")
+	requireDurableState(t, store)
+}
+
+func TestLookupBuffersFewLargeLeavesAtOnce(t *testing.T) {
+	const entryCount, valueBytes, maxBufferedBytes = 64, 128_000, 3 << 20
+	options, keys, data := Options{FS: vfs.NewMem()}, make([][]byte, entryCount), make([]byte, valueBytes)
+	store := openStore(t, options)
+	batch := store.NewBatch()
+	for number := range keys {
+		keys[number] = getNumberKey(number)
+		rand.Read(data)
+		batch.Tree("tree", trie.Plain).Put(keys[number], trie.NewValue(data))
+	}
+	_, err := batch.Commit()
+	requireNoError(t, err)
+	requireNoError(t, store.Checkpoint(store.Latest(), nil))
+	var onRead atomic.Pointer[func()]
+	options.CacheBytes, options.FS = smallCacheBytes, errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hook := onRead.Load(); hook != nil && op.Kind == errorfs.OpFileReadAt {
+			(*hook)()
+		}
+		return nil
+	}))
+	store = reopenStore(t, store, options)
+	tree, bufferedCount := store.Latest().Tree("tree"), int64(0)
+	// Each load that has started before the first read of its round has a buffer.
+	tree.beforeRead = func([]*childLoad) error {
+		finishedCount := store.pageLoadCount.Load()
+		onRead.Store(new(sync.OnceFunc(func() { bufferedCount = max(bufferedCount, store.pageLoadCount.Load()-finishedCount) })))
+		return nil
+	}
+	_, err = tree.GetAll(nil, keys)
+	if requireNoError(t, err); bufferedCount == 0 || bufferedCount*valueBytes > maxBufferedBytes {
+		t.Errorf("%d leaves had a buffer at once, expected 1 to %d", bufferedCount, maxBufferedBytes/valueBytes)
+	}
 }
