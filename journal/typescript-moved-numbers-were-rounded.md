@@ -13,3 +13,5 @@
 **Cost.** One more pass over such a value. A new number that equals a moved one as a double gets its digits, and a swap of two numbers of one double is invisible.
 
 **Tests.** "a number that moves keeps its digits…" and "moving one of several numbers…" in json.test.ts.
+
+**Superseded.** [A refusal](typescript-write-back-lacks-identity.md) replaced this fix and its tests.

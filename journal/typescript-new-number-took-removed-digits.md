@@ -15,3 +15,5 @@
 **Open.** A double has no identity: a new fraction takes the digits of a removed one with the same key and double. Shortening an array with different numbers of one double can be refused although none moved.
 
 **Tests.** "a number never takes the digits…", "a safe integer that may be new…" and "known issue: a changed json field…" in json.test.ts.
+
+**Superseded.** [A refusal](typescript-write-back-lacks-identity.md) replaced this fix and its tests.

@@ -555,20 +555,21 @@ test("a join that has the name of a field is not written to that field", async (
     const { page: row } = await adminSession.query(byId.join(name, joins[name]).build<Row>());
     for (const kind of ["put", "update"] as const)
       await assert.rejects(write(kind, { ...row }), { code: "invalid_request", message: new RegExp(`shadowed.${name} .* join`) });
-    await write("put", { ...row, [name]: stored[name] });
+    await write("put", name === "data" ? stored : { ...row, [name]: stored[name] });
     assert.deepEqual((await adminSession.query(byId.build())).page, stored);
     await write("delete", row);
   }
 });
 
-test("known issue: a copy of a join's result overwrites the json field of that name", async () => {
+test("a copy of a join's result does not overwrite the json field of that name", async () => {
   await addCollection("overwritten", { data: "json" });
   const putRow = (fields: Row) => adminSession.write(admin, [{ kind: "put", collection: "overwritten", fields }]);
   await putRow({ id: 0, data: { kept: true } });
   const byId = from("overwritten").where("id", "eq", 0);
   const { page: row } = await adminSession.query(byId.join("data", from("overwritten").where("id", "eq", parent("id"))).build<Row>());
-  await putRow({ ...row, data: { ...(row.data as Row) } });
-  assert.deepEqual((await adminSession.query(byId.build())).page, { id: 0, data: { id: 0, data: { kept: true } } });
+  for (const copy of [{ ...row, data: { ...(row.data as Row) } }, structuredClone(row)])
+    await assert.rejects(putRow(copy), { code: "invalid_request", message: /overwritten.data .* join/ });
+  assert.deepEqual((await adminSession.query(byId.build())).page, { id: 0, data: { kept: true } });
 });
 
 test("an operation whose keys do not match its kind is not sent", async () => {

@@ -1,7 +1,7 @@
 // Primary keys and bodies, as in docs/spec/schema.md.
 import { type Binary, decodeUtf8, Reader, Writer } from "../bytes.js";
 import { checkVersion, rejectProof, rejectRequest } from "../errors.js";
-import { isReproducible } from "./json.js";
+import { decodeExactJson, findRoundedNumbers, isReproducible, type JsonOrigin } from "./json.js";
 import type { Collection, Column, Field, Index } from "./schema.js";
 import { copyValue, decodeComponent, decodeInt, decodeValue, encodeComponent, encodeValue, skipComponent, splitElements } from "./value.js";
 
@@ -13,11 +13,26 @@ const MAX_BODY_BYTES = 131072;
  */
 const STORED_TEXTS = Symbol("stored JSON texts");
 
+/**
+ * The key under which a row holds the stored text of all its `json` fields if one has a rounded number, and null for each that a join
+ * replaces. Without it a write would change those fields, so it is a string, which deep copies keep too. It is not a valid field name.
+ */
+const STORED_JSON = "$storedJson";
+
 interface StoredTexts {
   [STORED_TEXTS]?: Map<string, string>;
+  [STORED_JSON]?: Readonly<Record<string, string | null>>;
 }
 
-/** The key under which a row holds the result of each join that replaces a field. It is enumerable, as `STORED_TEXTS` is. */
+function getJsonOrigin(fields: StoredTexts, name: string): JsonOrigin {
+  const texts = new Map(Object.entries(fields[STORED_JSON] ?? {}));
+  return {
+    storedText: texts.get(name) ?? fields[STORED_TEXTS]?.get(name),
+    rowTexts: [...texts.values()].filter((text) => text !== null),
+  };
+}
+
+/** The key under which a row holds the result of each join that replaces a field of another type. It is enumerable, as `STORED_TEXTS` is. */
 const REPLACING_JOINS = Symbol("joins that replace fields");
 /** The input that `copyFields` substitutes for such a result. */
 const JOIN_RESULT = Symbol("join result");
@@ -27,23 +42,49 @@ interface ReplacingJoins {
 }
 
 /** Records that `row[name]` is the result of a join, if writing it back would change a field of `document`. */
-export function markJoin(row: Record<string, unknown> & ReplacingJoins, name: string, document: Document): void {
+export function markJoin(row: Record<string, unknown> & ReplacingJoins & StoredTexts, name: string, document: Document): void {
   const field = document.collection.fields.find((field) => field.name === name);
-  if (field && (document.values[field.number] || row[name] !== null)) (row[REPLACING_JOINS] ??= new Map()).set(name, row[name]);
+  if (!field || (!document.values[field.number] && row[name] === null)) return;
+  if (field.type === "json") row[STORED_JSON] = { ...row[STORED_JSON], [name]: null };
+  else (row[REPLACING_JOINS] ??= new Map()).set(name, row[name]);
+}
+
+/** Reports whether `input` can be the result of a join that replaced the field `name`, or a copy of it that the field would accept. */
+function mayBeJoinResult(fields: ReplacingJoins & StoredTexts, name: string, input: unknown): boolean {
+  if (input === undefined) return false;
+  const result = fields[REPLACING_JOINS]?.get(name);
+  const areEmptyArrays = [result, input].every((value) => Array.isArray(value) && value.length === 0);
+  return fields[STORED_JSON]?.[name] === null || result === input || areEmptyArrays;
 }
 
 /** Field values by name. `null` and `undefined` are absent. */
 export type Fields = Readonly<Record<string, unknown>>;
 
 /** Returns fields that are encoded as `fields` is now, whatever its owner changes later. */
-export function copyFields(fields: Fields): Fields {
-  const storedTexts = (fields as StoredTexts)[STORED_TEXTS];
-  const joins = (fields as ReplacingJoins)[REPLACING_JOINS];
+export function copyFields(fields: Fields & StoredTexts): Fields {
   const entries = Object.entries(fields).map(([name, input]) => {
-    const isJoinResult = joins?.has(name) && joins.get(name) === input;
-    return [name, isJoinResult ? JOIN_RESULT : copyValue(input, storedTexts?.get(name))] as const;
+    if (name === STORED_JSON) return [name, { ...fields[STORED_JSON] }] as const;
+    return [name, mayBeJoinResult(fields, name, input) ? JOIN_RESULT : copyValue(input, getJsonOrigin(fields, name))] as const;
   });
-  return { ...Object.fromEntries(entries), [STORED_TEXTS]: storedTexts };
+  return { ...Object.fromEntries<unknown>(entries), [STORED_TEXTS]: fields[STORED_TEXTS] };
+}
+
+/**
+ * Returns a shallow copy of `row` whose `json` fields have a `JsonNumber` for each number that `row` has rounded to a double, so that any
+ * change to them is written exactly. It does not convert joined rows. It throws if `row` already has a change that a write would refuse.
+ */
+export function toExactRow(row: object): Record<string, unknown> {
+  const { [STORED_JSON]: texts, ...fields } = row as Fields & StoredTexts;
+  const exactRow: Record<string, unknown> & StoredTexts = fields;
+  for (const [name, text] of Object.entries(texts ?? {})) {
+    if (text === null) {
+      exactRow[STORED_JSON] = { ...exactRow[STORED_JSON], [name]: null };
+    } else if (exactRow[name] !== undefined && exactRow[name] !== null) {
+      exactRow[name] = decodeExactJson(decodeUtf8(encodeValue("json", exactRow[name], name, getJsonOrigin(row, name))));
+      exactRow[STORED_TEXTS] = new Map(exactRow[STORED_TEXTS]).set(name, text);
+    }
+  }
+  return exactRow;
 }
 
 /** A proven document, split into its values. */
@@ -100,13 +141,20 @@ export class Document {
 
   private decodeFields(): Fields {
     const fields: Record<string, unknown> & StoredTexts = {};
+    let texts: Record<string, string> | undefined;
     for (const { name, type, number } of this.collection.fields) {
       const value = this.values[number];
       if (!value) continue;
       fields[name] = decodeValue(type, value);
-      const text = type === "json" ? decodeUtf8(value) : undefined;
-      if (text !== undefined && !isReproducible(fields[name], text)) (fields[STORED_TEXTS] ??= new Map()).set(name, text);
+      if (type !== "json") continue;
+      const text = decodeUtf8(value);
+      (texts ??= {})[name] = text;
+      if (isReproducible(fields[name], text)) continue;
+      if (findRoundedNumbers(text).size > 0) fields[STORED_JSON] = texts;
+      else (fields[STORED_TEXTS] ??= new Map()).set(name, text);
     }
+    // The rows of one document share it.
+    Object.freeze(texts);
     return fields;
   }
 }
@@ -148,7 +196,7 @@ export function extractPrimaryKey(index: Index, indexKey: Binary): Binary {
 export function encodePrimaryKey(collection: Collection, fields: Fields): Binary {
   for (const [name, input] of Object.entries(fields)) {
     const isAbsentBodyField = (input === undefined || input === null) && collection.bodyFields.some((field) => field.name === name);
-    if (!isAbsentBodyField) collection.getField(name);
+    if (!isAbsentBodyField && name !== STORED_JSON) collection.getField(name);
   }
   return collection.primaryKey
     .map((field) =>
@@ -203,9 +251,11 @@ function encodeField(collection: Collection, field: Field, fields: Fields): Uint
   const name = `${collection.name}.${field.name}`;
   const input = getInput(fields, field);
   if (input === JOIN_RESULT)
-    rejectRequest(`${name} is the result of a join of that name, expected the field's value; rename the join, or list the fields to write`);
+    rejectRequest(
+      `${name} was replaced by a join of that name in this row, expected the field's value; rename the join, or list the fields to write`,
+    );
   if (input === undefined || input === null) return field.optional || field.block_time ? undefined : rejectRequest(`${name} is missing`);
-  const value = encodeValue(field.type, input, name, (fields as StoredTexts)[STORED_TEXTS]?.get(field.name));
+  const value = encodeValue(field.type, input, name, getJsonOrigin(fields, field.name));
   const checkRange = (quantity: string, actual: number | bigint, minimum: number | bigint, maximum: number | bigint) => {
     if (actual < minimum || actual > maximum) rejectRequest(`${quantity} is ${actual}, expected ${minimum} to ${maximum}`);
   };

@@ -1,12 +1,28 @@
 import { getMessage, rejectRequest } from "../errors.js";
-import { MovedNumbers, type NumberMember } from "./json_numbers.js";
+import { decodeExactNumber, decodeNumber, isRounded, JsonNumber } from "./json_numbers.js";
 
 const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}[\]]|-?\d[\d.eE+-]*|true|false|null/g;
+/** Matches every text with a number that a double cannot hold, which needs 16 digits or an exponent of 3 digits. */
+const LONG_NUMBER_PATTERN = /[\d.]{16}|[eE][+-]?\d{3,}(?![^\s,\]}])/;
 /** The deepest nesting that a replica accepts. */
 const MAX_DEPTH = 10_000;
 
+/**
+ * The key under which a decoded container with a rounded number, at any depth, holds the whole text that it was decoded from.
+ * It is enumerable, so that `{ ...container }` copies it.
+ */
+const ROUNDED_TEXT = Symbol("JSON text with rounded numbers");
+
 /** An object or an array. */
-type Container = Record<string, unknown>;
+type Container = Record<string, unknown> & { [ROUNDED_TEXT]?: string };
+
+/** What a row records about the origin of one of its `json` values. */
+export interface JsonOrigin {
+  /** The text that the field had. */
+  readonly storedText?: string | undefined;
+  /** The texts of the row's `json` fields, if one was decoded with a rounded number. */
+  readonly rowTexts?: readonly string[];
+}
 
 /** `decodeJson` that skips a byte order mark and refuses duplicate keys. `name` starts an error message. */
 export function parseJson(text: string, name: string): unknown {
@@ -37,16 +53,17 @@ function checkKeys(validText: string): void {
 /** Returns the value of `validText` under the key "". It does not recurse, because any account chooses the nesting. */
 function parseTokens(validText: string, convertNumber: (token: string) => unknown): Container {
   const root: Container = {};
-  const stack: (Container | unknown[])[] = [root];
+  const stack = [root];
   let key = "";
   for (const [token, quoted, colon] of validText.matchAll(TOKEN_PATTERN)) {
     if (token === "]" || token === "}") {
-      stack.pop();
+      if (stack.pop()?.[ROUNDED_TEXT]) (stack[stack.length - 1] as Container)[ROUNDED_TEXT] = validText;
     } else if (quoted && colon) {
       key = JSON.parse(quoted) as string;
     } else {
       const value: unknown = token === "[" ? [] : token === "{" ? {} : /^[-\d]/.test(token) ? convertNumber(token) : JSON.parse(token);
-      const holder = stack[stack.length - 1];
+      const holder = stack[stack.length - 1] as Container;
+      if (isRounded(value, token)) holder[ROUNDED_TEXT] = validText;
       if (Array.isArray(holder)) holder.push(value);
       // An assignment to the key `__proto__` would set the prototype.
       else Object.defineProperty(holder, key, { value, enumerable: true, writable: true, configurable: true });
@@ -64,7 +81,7 @@ function parseNumberTokens(validText: string): Container {
 /** `JSON.parse` that returns an integer beyond 2^53 as a bigint, and takes any nesting. */
 export function decodeJson(validText: string): unknown {
   try {
-    if (!/\d{16}/.test(validText)) return JSON.parse(validText);
+    if (!LONG_NUMBER_PATTERN.test(validText)) return JSON.parse(validText);
   } catch (error) {
     // The parser of Hermes takes only about 500 levels.
     if (!(error instanceof RangeError)) throw error;
@@ -72,41 +89,48 @@ export function decodeJson(validText: string): unknown {
   return parseTokens(validText, decodeNumber)[""];
 }
 
-function decodeNumber(token: string): number | bigint {
-  const number = Number(token);
-  try {
-    return Number.isSafeInteger(number) || !/^-?\d+$/.test(token) ? number : BigInt(token);
-  } catch {
-    // A bigint of Hermes has fewer than 20,000 digits.
-    return number;
+/** Returns each double that `decodeJson` rounds a number of `validText` to, with the token of one such number. */
+export function findRoundedNumbers(validText: string): Map<number, string> {
+  const tokens = new Map<number, string>();
+  if (!LONG_NUMBER_PATTERN.test(validText)) return tokens;
+  for (const [token] of validText.matchAll(TOKEN_PATTERN)) {
+    const value = /^[-\d]/.test(token) ? decodeNumber(token) : undefined;
+    if (isRounded(value, token)) tokens.set(value, token);
   }
+  return tokens;
 }
 
 /**
- * `JSON.stringify` that accepts a bigint, and throws where that would write `null` for a number. If `input` was decoded from
- * `storedText`, the result is that text or, after a change, has the tokens of its unchanged numbers, also of those that moved.
+ * `JSON.stringify` that accepts a bigint and a `JsonNumber`, and throws where that would write `null` for a number.
+ *
+ * An `input` that equals the value that was decoded becomes the text that it was decoded from. In any other `input`, each number is
+ * written with its own decimal value. A double that a decoded number was rounded to is then an error, because it can stand for either.
  */
-export function encodeJson(input: unknown, storedText?: string): string | undefined {
-  if (storedText === undefined) return stringifyRoot({ "": input }, undefined);
-  const stored = { values: { "": decodeJson(storedText) }, tokens: parseNumberTokens(storedText) };
-  const storedNumbers: NumberMember[] = [];
-  const unchangedText = stringifyRoot(stored.values, stored, (member) => {
-    storedNumbers.push(member);
-    return member.keptToken;
-  });
-  const moved = new MovedNumbers(storedNumbers);
-  stringifyRoot({ "": input }, stored, (member) => {
-    moved.recordNumber(member);
-    return "";
-  });
-  const text = stringifyRoot({ "": input }, stored, (member) => {
-    const movedToken = moved.findToken(member);
-    return member.keptToken ?? movedToken;
-  });
-  return text === unchangedText ? storedText : text;
+export function encodeJson(input: unknown, { storedText, rowTexts = [] }: JsonOrigin = {}): string | undefined {
+  const stored =
+    storedText === undefined ? undefined : { values: parseTokens(storedText, decodeExactNumber), tokens: parseNumberTokens(storedText) };
+  const { text, doubles, containerTexts } = stringifyRoot({ "": input }, stored);
+  for (const roundedText of new Set([...containerTexts, ...rowTexts])) {
+    for (const [double, token] of findRoundedNumbers(roundedText)) {
+      if (!doubles.has(double)) continue;
+      const [sourceText = storedText, otherText] = containerTexts;
+      if (sourceText && !otherText && text === stringifyRoot({ "": decodeJson(sourceText) }, stored).text) return sourceText;
+      throw new TypeError(
+        `the stored number ${token.slice(0, 64)} was read as ${double}, so ${double} in a changed value is ambiguous; ` +
+          "call toExactRow(row) before the change, and change and write its result",
+      );
+    }
+  }
+  for (const double of doubles) if (!Number.isFinite(double)) throw new TypeError(`JSON cannot express the number ${double}`);
+  return stored && text === stringifyRoot(stored.values, stored).text ? storedText : text;
 }
 
-/** One container of a stored text: as `decodeJson` returns it, and as `parseNumberTokens` does. */
+/** `decodeJson` that returns a `JsonNumber` instead of a rounded double. */
+export function decodeExactJson(validText: string): unknown {
+  return parseTokens(validText, decodeExactNumber)[""];
+}
+
+/** One container of a stored text: as `decodeExactJson` returns it, and as `parseNumberTokens` does. */
 interface StoredContainer {
   readonly values: Container;
   readonly tokens: Container;
@@ -118,24 +142,28 @@ interface OpenContainer {
   readonly keys: Iterator<string | number, undefined>;
   readonly stored: StoredContainer | undefined;
   readonly closing: "]" | "}" | "";
-  /** The last object key of the path of `holder`. */
-  readonly objectKey: string;
-  readonly isInShortenedArray: boolean;
   isEmpty: boolean;
 }
 
-/** Returns the token of `member`, or undefined for its default one. */
-type NumberFormatter = (member: NumberMember) => string | undefined;
+interface Serialization {
+  /** It is not valid JSON if one of `doubles` is not finite. */
+  readonly text: string | undefined;
+  readonly doubles: Set<number>;
+  /** The `ROUNDED_TEXT` of each container. */
+  readonly containerTexts: Set<string>;
+}
 
-/** Returns the text of the member "" of `root`. It uses its own stack, because a stored value can be `MAX_DEPTH` levels deep. */
-function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined, formatNumber?: NumberFormatter): string | undefined {
-  const stack: OpenContainer[] = [
-    { holder: root, keys: [""].values(), stored: storedRoot, closing: "", objectKey: "", isInShortenedArray: false, isEmpty: true },
-  ];
+/**
+ * Serializes the member "" of `root`. A number keeps the spelling, such as `1.0`, of an exactly equal one at its path in `storedRoot`.
+ * It uses its own stack, because a stored value can be `MAX_DEPTH` levels deep.
+ */
+function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined): Serialization {
+  const stack: OpenContainer[] = [{ holder: root, keys: [""].values(), stored: storedRoot, closing: "", isEmpty: true }];
+  const [doubles, containerTexts] = [new Set<number>(), new Set<string>()];
   const ancestors = new Set<unknown>();
   let text = "";
   for (let open = stack[0]; open; open = stack[stack.length - 1]) {
-    const { holder, stored, closing, isInShortenedArray } = open;
+    const { holder, stored, closing } = open;
     const key = open.keys.next().value;
     if (key === undefined) {
       text += closing;
@@ -144,14 +172,13 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined,
       continue;
     }
     const [member, storedValue, storedToken] = [holder[key], stored?.values[key], stored?.tokens[key]];
-    const keptToken = typeof storedToken === "string" && Object.is(member, storedValue) ? storedToken : undefined;
-    const objectKey = typeof key === "string" ? key : open.objectKey;
-    const numberToken =
-      typeof member === "number" ? formatNumber?.({ value: member, objectKey, keptToken, isInShortenedArray }) : undefined;
+    const keptToken =
+      typeof member === "number" && typeof storedToken === "string" && Object.is(member, storedValue) ? storedToken : undefined;
     const value = convertMember(member, String(key));
+    if (typeof value === "number") doubles.add(value);
     const isArray = Array.isArray(value);
     const isNested = isContainer(value) && !isRawJson(value);
-    const token = numberToken ?? (isNested ? (isArray ? "[" : "{") : stringifyScalar(value));
+    const token = keptToken ?? (isNested ? (isArray ? "[" : "{") : stringifyScalar(value));
     if (token === undefined && closing !== "]") continue;
     text += `${open.isEmpty ? "" : ","}${closing === "}" ? `${JSON.stringify(key)}:` : ""}${token ?? "null"}`;
     open.isEmpty = false;
@@ -159,17 +186,16 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined,
     if (ancestors.has(value)) throw new TypeError("JSON cannot express a circular structure");
     if (stack.length > MAX_DEPTH) throw new TypeError(`the value has more than ${MAX_DEPTH} levels of nesting`);
     ancestors.add(value);
+    if (value[ROUNDED_TEXT]) containerTexts.add(value[ROUNDED_TEXT]);
     stack.push({
       holder: value,
       keys: isArray ? value.keys() : Object.keys(value).values(),
-      stored: isContainer(storedValue) ? { values: storedValue, tokens: storedToken as Container } : undefined,
+      stored: isContainer(storedToken) ? { values: storedValue as Container, tokens: storedToken } : undefined,
       closing: isArray ? "]" : "}",
-      objectKey,
-      isInShortenedArray: isInShortenedArray || (isArray && Array.isArray(storedValue) && value.length < storedValue.length),
       isEmpty: true,
     });
   }
-  return text || undefined;
+  return { text: text || undefined, doubles, containerTexts };
 }
 
 /** Calls `toJSON` and unwraps a boxed primitive, as `JSON.stringify` does. A bigint stays an integer despite a `BigInt.prototype.toJSON`. */
@@ -182,12 +208,12 @@ function convertMember(member: unknown, key: string): unknown {
 
 /** Returns undefined for a value that `JSON.stringify` omits. */
 function stringifyScalar(value: unknown): string | undefined {
-  if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON cannot express the number ${value}`);
-  return typeof value === "bigint" ? String(value) : JSON.stringify(value);
+  const isNumeric = typeof value === "number" || typeof value === "bigint" || value instanceof JsonNumber;
+  return isNumeric ? String(value) : JSON.stringify(value);
 }
 
 function isContainer(value: unknown): value is Container {
-  return typeof value === "object" && value !== null;
+  return typeof value === "object" && value !== null && !(value instanceof JsonNumber);
 }
 
 function isRawJson(value: unknown): boolean {

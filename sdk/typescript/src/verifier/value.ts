@@ -1,7 +1,7 @@
 // Values and key components, as in docs/spec/schema.md.
 import { type Binary, binaryToBytes, bytesToBinary, decodeUtf8, encodeUtf8, Reader, Writer } from "../bytes.js";
 import { getMessage, rejectRequest } from "../errors.js";
-import { decodeJson, encodeJson } from "./json.js";
+import { decodeJson, encodeJson, type JsonOrigin } from "./json.js";
 
 export type FieldType = "string" | "int" | "timestamp" | "bool" | "json" | "string_array";
 
@@ -69,7 +69,7 @@ function parseInt64(input: unknown): bigint | undefined {
   return BigInt.asIntN(64, number) === number ? number : undefined;
 }
 
-function tryEncodeValue(type: FieldType, input: unknown, name: string, storedText?: string): Uint8Array | undefined {
+function tryEncodeValue(type: FieldType, input: unknown, name: string, origin?: JsonOrigin): Uint8Array | undefined {
   switch (type) {
     case "string":
       return typeof input === "string" ? encodeUtf8(input) : undefined;
@@ -84,7 +84,7 @@ function tryEncodeValue(type: FieldType, input: unknown, name: string, storedTex
     case "bool":
       return input === true || input === "true" ? Uint8Array.of(1) : input === false || input === "false" ? Uint8Array.of(0) : undefined;
     case "json":
-      return (input instanceof EncodedJson ? input : new EncodedJson(input, storedText)).getBytes(name);
+      return (input instanceof EncodedJson ? input : new EncodedJson(input, origin)).getBytes(name);
     case "string_array":
       if (!isStringArray(input)) return undefined;
       return input.reduce((writer, element) => writer.writePrefixed(encodeUtf8(element)), new Writer()).finish();
@@ -96,9 +96,9 @@ export class EncodedJson {
   private readonly text: string | undefined;
   private readonly errorMessage: string | undefined;
 
-  constructor(input: unknown, storedText: string | undefined) {
+  constructor(input: unknown, origin: JsonOrigin | undefined) {
     try {
-      this.text = encodeJson(input, storedText);
+      this.text = encodeJson(input, origin);
     } catch (error) {
       // An operation ignores some of its fields, so only a use of this one fails.
       this.errorMessage = getMessage(error);
@@ -117,21 +117,21 @@ export class EncodedJson {
 }
 
 /** Returns an input that `encodeValue` converts to any type as it converts `input` now, and that shares no object with it. */
-export function copyValue(input: unknown, storedText: string | undefined): unknown {
+export function copyValue(input: unknown, origin: JsonOrigin | undefined): unknown {
   if (typeof input !== "object" || input === null) return input;
   if (input instanceof Date) return new Date(input.getTime());
-  return isStringArray(input) ? [...input] : new EncodedJson(input, storedText);
+  return isStringArray(input) ? [...input] : new EncodedJson(input, origin);
 }
 
 function isStringArray(input: unknown): input is string[] {
   return Array.isArray(input) && Array.from(input).every((element) => typeof element === "string");
 }
 
-/** Converts a present input to `type`. An error message starts with `name`. `encodeJson` describes `storedText`. */
-export function encodeValue(type: FieldType, input: unknown, name: string, storedText?: string): Uint8Array {
+/** Converts a present input to `type`. An error message starts with `name`. `encodeJson` describes `origin`. */
+export function encodeValue(type: FieldType, input: unknown, name: string, origin?: JsonOrigin): Uint8Array {
   const expected = type === "timestamp" ? "a Date or RFC 3339 with an offset and at most microseconds" : type;
   return (
-    tryEncodeValue(type, input, name, storedText) ??
+    tryEncodeValue(type, input, name, origin) ??
     rejectRequest(`${name} is the ${typeof input} ${JSON.stringify(String(input).slice(0, 64))}, expected ${expected}`)
   );
 }
