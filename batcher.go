@@ -129,7 +129,7 @@ func (c *Client) sendBatch(batch []*submission) {
 	}
 	// The first attempt follows the pool's own choice, which spreads the load.
 	isRepeated := false
-	call.Suggest = func() []string {
+	call.Suggest = func() []failover.Responder {
 		if !isRepeated {
 			return nil
 		}

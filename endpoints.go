@@ -80,6 +80,6 @@ func (c *Client) refreshEndpoints(ctx context.Context) error {
 
 // listResponders returns the endpoints that last responded to a read and to a write. The pools of the background
 // tasks send too few requests to know which endpoints are dead.
-func (c *Client) listResponders() []string {
-	return []string{c.readPool.GetLastResponder(), c.writePool.GetLastResponder()}
+func (c *Client) listResponders() []failover.Responder {
+	return []failover.Responder{c.readPool.GetLastResponder(), c.writePool.GetLastResponder()}
 }

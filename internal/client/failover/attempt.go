@@ -56,6 +56,8 @@ type attempt struct {
 	failure    *Failure
 	latency    time.Duration
 	isPending  bool
+	// allowsRevisit means that the attempt failed only because its endpoint was down or its root was too old.
+	allowsRevisit bool
 	// hasEnded is set by the attempt's goroutine, also after the call has returned.
 	hasEnded atomic.Bool
 	// stallTime is the time after start until which a body counts as advancing, or 0. Until transferDeadline, that

@@ -60,8 +60,8 @@ type Request struct {
 	// attempt goes there, hedges start late, and no refusal is final until it has refused.
 	Preferred string
 	// Suggest, unless nil, names endpoints that other pools know to be reachable. An attempt goes to the first one
-	// that is healthy and untried.
-	Suggest func() []string
+	// that is healthy and untried. For tried ones, see scheduleRevisit.
+	Suggest func() []Responder
 	// OnFailure, unless nil, is called on the caller's goroutine after each attempt that an endpoint
 	// failed, with the error that the call would return if it ended now.
 	OnFailure func(failure, worst *Failure)
@@ -96,6 +96,9 @@ type call struct {
 	requestBytes int
 	// premature holds the failures with a PrematureError whose endpoints have not been asked again for that reason.
 	premature []*Failure
+	// revisitTarget, unless nil, is the endpoint of attempts[revisitIndex].
+	revisitTarget *endpoint
+	revisitIndex  int
 	// overloadCount counts the delays of Config.OverloadBackoff.
 	overloadCount       int
 	hedgeDelay, backoff time.Duration
@@ -188,6 +191,9 @@ func (c *call) requestAttempt() time.Duration {
 	}
 	if target == nil && c.request.Suggest != nil {
 		target = c.pool.findSuggested(c.request.Suggest(), c.tried)
+	}
+	if target == nil && len(c.attempts) == c.revisitIndex {
+		target = c.revisitTarget
 	}
 	if target, c.queued = c.pool.acquire(target, c.tried, c.start); target != nil {
 		c.startAttempt(target)
@@ -283,6 +289,7 @@ func (c *call) requestHedges() time.Duration {
 			silentCount++
 		}
 	}
+	c.scheduleRevisit()
 	delay := c.requestAttempt()
 	for count := 2; count <= silentCount && count*c.requestBytes <= maxHedgeBytes && c.approveExtraHedge(); count++ {
 		c.requestAttempt()
@@ -310,7 +317,7 @@ func (c *call) verify(finished *attempt) error {
 		return finished.failure
 	}
 	finished.response.Endpoint = finished.target.name
-	c.pool.lastResponder.Store(finished.target)
+	c.pool.recordResponse(finished.target)
 	err := finished.verify(finished.response)
 	if err != nil {
 		finished.response.Release()
@@ -360,6 +367,7 @@ func (c *call) recordSuccess(accepted *attempt) {
 
 func (c *call) recordFailure(failed *attempt, failure *Failure) {
 	failure.Endpoint = failed.target.name
+	failed.allowsRevisit = failure.Kind == Unreachable || failure.Kind == Outdated || failure.Kind == Behind
 	if failure.Kind == Outdated {
 		c.worst = cmp.Or(c.worst, failure)
 		return
@@ -424,6 +432,9 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 	}
 	hasOtherRoute := failure.Kind == Refused && c.mayUseLoadBalancers()
 	if (hasHealthy || hasOtherRoute) && len(c.attempts) < maxRefuserCount || len(c.attempts) == 1 && failure.Kind != Overloaded {
+		return 0, nil
+	}
+	if failure.Kind == Unreachable && c.scheduleRevisit() {
 		return 0, nil
 	}
 	return c.takeBackoff(), nil

@@ -97,6 +97,8 @@ type endpoint struct {
 	avoidUntil   atomic.Int64
 	// busyUntil is relative to Pool.origin. A busy endpoint is still healthy, because all may be busy.
 	busyUntil atomic.Int64
+	// responseTime is that of the last response with status 200, relative to Pool.origin.
+	responseTime atomic.Int64
 }
 
 // NewPool returns a pool that works until ctx ends, or an error that names an invalid endpoint.
@@ -226,18 +228,10 @@ func (p *Pool) findByName(name string) *endpoint {
 	return nil
 }
 
-// GetLastResponder returns the endpoint that last sent a response other than a refusal, or "".
-func (p *Pool) GetLastResponder() string {
-	if target := p.lastResponder.Load(); target != nil {
-		return target.name
-	}
-	return ""
-}
-
-// findSuggested returns the first of names that is healthy and not in tried, or nil.
-func (p *Pool) findSuggested(names []string, tried []*endpoint) *endpoint {
-	for _, name := range names {
-		if target := p.findByName(name); target != nil && target.isHealthy(int64(time.Since(p.origin))) && !slices.Contains(tried, target) {
+// findSuggested returns the first of responders that is healthy and not in tried, or nil.
+func (p *Pool) findSuggested(responders []Responder, tried []*endpoint) *endpoint {
+	for _, responder := range responders {
+		if target := p.findByName(responder.Endpoint); target != nil && target.isHealthy(int64(time.Since(p.origin))) && !slices.Contains(tried, target) {
 			return target
 		}
 	}

@@ -59,7 +59,7 @@ export class Connection {
     // After a change of members, most endpoints can be dead, and a call has no time for a second search among them.
     const onResponse = (url: string) => {
       this.epochPool.preferEndpoint(url);
-      for (const pool of [this.readPool, this.writePool, this.waitPool]) pool.lastResponder = url;
+      for (const pool of [this.readPool, this.writePool, this.waitPool]) pool.lastResponder = { url, time: performance.now() };
     };
     this.readPool = new EndpointPool({ ...this.epochPool.options, onResponse });
     this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS, onResponse });

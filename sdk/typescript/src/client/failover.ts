@@ -127,7 +127,7 @@ export class EndpointPool {
   /** The endpoint that gave the last verified answer. */
   current: Endpoint | undefined;
   /** The URL that last responded to any pool of the client. It replaces `current`, unless it has failed in this pool. */
-  lastResponder: string | undefined;
+  lastResponder: { readonly url: string; readonly time: number } | undefined;
   latencyMs = INITIAL_LATENCY_MS;
   /** No attempt is declinable before this time. */
   nextDeclineTime = 0;
@@ -196,6 +196,10 @@ class Call<T> {
   private readonly attemptedEndpoints = new Set<Endpoint>();
   /** The endpoint of the next attempt, if `requestHedge` has named one. */
   private hedgeTarget: Endpoint | undefined;
+  /** The start time of each endpoint's last attempt, if that failed only because it was down or its root was too old. */
+  private readonly failedStartTimes = new Map<Endpoint, number>();
+  /** The last choice of `scheduleRevisit`. */
+  private revisit: { readonly endpoint: Endpoint; readonly attemptIndex: number } | undefined;
   private attemptCount = 0;
   private backoffMs = MIN_BACKOFF_MS;
   private worstError: ProofjoinError | undefined;
@@ -248,6 +252,7 @@ class Call<T> {
         if (error instanceof FinalError) throw error.error;
         if (!(error instanceof ProofjoinError)) throw error;
         const isRefusal = "error" in reply ? FINAL_REFUSALS.includes(error.code) : error instanceof ImpliedRefusalError;
+        if (isUnreachable(error) || error.code === "stale_root") this.failedStartTimes.set(endpoint, reply.attempt.startTime);
         nextAttemptTime = performance.now() + this.recordFailure(endpoint, error, isRefusal);
         isHedge = false;
         // The other requests are as outdated, and the retry's response would wait for their verification.
@@ -301,6 +306,7 @@ class Call<T> {
     const now = performance.now();
     const isSilent = ({ startTime, headerTime }: Attempt<T>) => headerTime === undefined && now >= startTime + MAX_HEDGE_DELAY_MS;
     const silentCount = [...this.inFlight.keys()].filter(isSilent).length;
+    this.scheduleRevisit();
     const requestBytes = this.startAttempt();
     for (let count = 2; count <= silentCount && count * requestBytes <= MAX_HEDGE_BYTES && this.mayAddHedge(now); count++) {
       const { searchingCalls, deferredCalls } = this.pool;
@@ -311,6 +317,20 @@ class Call<T> {
       searchingCalls.add(this);
       this.startAttempt();
     }
+  }
+
+  /**
+   * Directs the next attempt to an endpoint that has responded since the call last tried it, and returns whether there is one.
+   * The call would otherwise try every other endpoint first, and each dead one costs a backoff or a hedge delay. No two
+   * consecutive attempts are revisits, so an endpoint that serves only other calls cannot end the search.
+   */
+  private scheduleRevisit(): boolean {
+    const { lastResponder } = this.pool;
+    if (!lastResponder || this.request.preferredEndpoint || this.revisit?.attemptIndex === this.attemptCount - 1) return false;
+    const endpoint = this.listIdleEndpoints().find(({ url }) => url === lastResponder.url);
+    if (!endpoint || lastResponder.time < (this.failedStartTimes.get(endpoint) ?? Infinity)) return false;
+    this.revisit = { endpoint, attemptIndex: this.attemptCount };
+    return true;
   }
 
   private mayAddHedge(now: number): boolean {
@@ -330,6 +350,7 @@ class Call<T> {
     this.hedgeTarget = undefined;
     this.attemptedEndpoints.add(endpoint);
     this.laterEpochs.delete(endpoint);
+    this.failedStartTimes.delete(endpoint);
     const { body, verify } = this.request.prepare();
     const route = this.inFlight.size > 0 ? drawRoute() : endpoint.route;
     const uploadEndTime = body.length < LARGE_UPLOAD_BYTES ? 0 : performance.now() + body.length / MIN_UPLOAD_BYTES_PER_MS;
@@ -361,12 +382,13 @@ class Call<T> {
     const preferred = this.findPreferred();
     if (preferred && this.attemptCount % 2 === 0) return preferred;
     for (const [endpoint, { isReached }] of this.laterEpochs) if (isReached()) return endpoint;
+    if (this.revisit?.attemptIndex === this.attemptCount) return this.revisit.endpoint;
     const idle = this.listIdleEndpoints();
     const now = performance.now();
     const getRank = (endpoint: Endpoint) => {
       if (endpoint.avoidedUntil > now) return endpoint.avoidedUntil;
       if (endpoint === current) return -Infinity;
-      return endpoint.url === lastResponder && endpoint.failureCount === 0 ? -2 : -1 / (1 + endpoint.failureCount);
+      return endpoint.url === lastResponder?.url && endpoint.failureCount === 0 ? -2 : -1 / (1 + endpoint.failureCount);
     };
     return (idle.length > 0 ? idle : endpoints).reduce((best, endpoint) => (getRank(endpoint) < getRank(best) ? endpoint : best));
   }
@@ -405,6 +427,7 @@ class Call<T> {
     if (error instanceof OverloadedError) this.pool.nextDeclineTime = now + DECLINE_INTERVAL_MS;
     const isFirstRound = this.attemptCount < this.pool.endpoints.length;
     if (isFirstRound && this.pool.endpoints.some(({ avoidedUntil }) => avoidedUntil <= now)) return 0;
+    if (isUnreachable(error) && endpoint.url !== this.pool.lastResponder?.url && this.scheduleRevisit()) return 0;
     const delayMs = this.backoffMs * (0.5 + Math.random() / 2);
     this.backoffMs = Math.min((error instanceof OverloadedError ? 4 : 2) * this.backoffMs, MAX_BACKOFF_MS);
     return delayMs;
@@ -432,6 +455,10 @@ class Call<T> {
   private findPreferred(): Endpoint | undefined {
     return this.pool.endpoints.find(({ url }) => url === this.request.preferredEndpoint);
   }
+}
+
+function isUnreachable(error: ProofjoinError): boolean {
+  return error.code === "unavailable" && !(error instanceof OverloadedError);
 }
 
 function drawRoute(): string {
