@@ -3,6 +3,9 @@ package proofjoin
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +19,8 @@ const (
 	endpointRefreshInterval = 5 * time.Minute
 	// endpointRetryInterval is the least time between two refreshes.
 	endpointRetryInterval = time.Second
+	// maxGenesisSourceCount endpoints confirm that cluster.json names no first member, as that many make a refusal final.
+	maxGenesisSourceCount = 8
 )
 
 // endpointFollower keeps the endpoints of cluster.json up to date with the cluster's members.
@@ -24,9 +29,11 @@ type endpointFollower struct {
 	// epoch and due, which is a reading of Clock.Elapsed, say when the next refresh starts.
 	epoch atomic.Uint64
 	due   atomic.Int64
-	// height is that of the last refresh. Only task uses it and knownGenesis.
+	// height is that of the last refresh. Only task uses it and the fields below.
 	height       uint64
 	knownGenesis map[string]bool
+	// genesisSources holds the endpoints that have sent a list of the first members while knownGenesis was empty.
+	genesisSources []string
 }
 
 // refreshEndpointsIfDue starts a refresh in the background.
@@ -45,7 +52,7 @@ func (c *Client) postponeEndpointRefresh(epoch uint64) {
 // refreshEndpoints stays due after a failure, unless the replicas refuse the request, as those that lack the path do.
 func (c *Client) refreshEndpoints(ctx context.Context) error {
 	f, epoch := c.follower, c.trust.GetSigners().Epoch()
-	_, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EndpointsPath, Suggest: c.listResponders, Prepare: func() ([]byte, failover.Verifier) {
+	accepted, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EndpointsPath, Suggest: c.listResponders, Prepare: func() ([]byte, failover.Verifier) {
 		known := c.trust.GetNewest()
 		request := api.EndpointsRequest{Root: api.RootSelector{MinHeight: max(getHeight(known), f.height), KnownHeight: getHeight(known)}}
 		return request.Append(nil), func(reply *failover.Response) error {
@@ -72,10 +79,44 @@ func (c *Client) refreshEndpoints(ctx context.Context) error {
 			return err
 		}
 	}})
+	if err == nil && len(f.knownGenesis) == 0 {
+		if c.fetchGenesisLists(ctx, accepted.Endpoint); len(f.knownGenesis) > 0 {
+			return nil // The first list was false, so the refresh stays due.
+		}
+	}
 	if err == nil || errors.Is(err, ErrInvalidRequest) {
 		c.postponeEndpointRefresh(epoch)
 	}
 	return err
+}
+
+// fetchGenesisLists asks the endpoints other than firstSource for the list of the first members. It is unproven, and a replica
+// that omits the client's endpoints from it would otherwise pass them off as load balancers.
+func (c *Client) fetchGenesisLists(ctx context.Context, firstSource string) {
+	f := c.follower
+	if !slices.Contains(f.genesisSources, firstSource) {
+		f.genesisSources = append(f.genesisSources, firstSource)
+	}
+	targets := slices.DeleteFunc(slices.Clone(c.options.Endpoints), func(endpoint string) bool { return slices.Contains(f.genesisSources, endpoint) })
+	targetCount := min(len(targets), max(maxGenesisSourceCount-len(f.genesisSources), 0))
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, index := range rand.Perm(len(targets))[:targetCount] {
+		calls.Go(func() {
+			// waitPool makes one attempt, so no other endpoint can answer. The next refresh repeats a failed call.
+			reply, err := c.waitPool.Call(ctx, failover.Request{Path: api.EndpointsPath, Preferred: targets[index], Prepare: func() ([]byte, failover.Verifier) {
+				return new(api.EndpointsRequest).Append(nil), func(*failover.Response) error { return nil }
+			}})
+			var response api.EndpointsResponse
+			if err == nil && response.Decode(reply.Body()) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				response.RecordGenesis(c.options.Endpoints, f.knownGenesis)
+				f.genesisSources = append(f.genesisSources, targets[index])
+			}
+		})
+	}
+	calls.Wait()
 }
 
 // listResponders returns the endpoints that last responded to a read and to a write. The pools of the background

@@ -40,10 +40,10 @@ func TestKnownIssueRefusalIsNeverFinalAfterASoleMemberIsReplaced(t *testing.T) {
 	}
 }
 
-// genesisListTransport signals each endpoints response on responses, and empties its unproven list if removesList is set.
+// genesisListTransport signals each endpoints response on responses, and empties the unproven list in those of lyingEndpoint.
 type genesisListTransport struct {
-	removesList bool
-	responses   chan struct{}
+	lyingEndpoint string
+	responses     chan struct{}
 }
 
 func (g genesisListTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -56,7 +56,7 @@ func (g genesisListTransport) RoundTrip(request *http.Request) (*http.Response, 
 	if err := errors.Join(err, response.Body.Close(), message.Decode(body)); err != nil {
 		return nil, err
 	}
-	if g.removesList {
+	if "http://"+request.URL.Host == g.lyingEndpoint {
 		message.GenesisEndpoints = nil
 	}
 	body = message.Append(nil)
@@ -68,23 +68,29 @@ func (g genesisListTransport) RoundTrip(request *http.Request) (*http.Response, 
 	return response, nil
 }
 
-// Without the list of the first members, the client treats its endpoint as a load balancer.
-func TestKnownIssueFalseGenesisListHidesNewEndpoints(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 2})
+// copyManifest returns the path of a copy of the current cluster.json that lists only endpoints.
+func (f *fixture) copyManifest(t *testing.T, endpoints ...string) string {
 	text, err := os.ReadFile(f.ManifestPath())
 	requireNoError(t, err)
 	var manifest map[string]any
 	requireNoError(t, json.Unmarshal(text, &manifest))
-	manifest["endpoints"] = []string{f.getEndpoint(2)}
+	manifest["endpoints"] = endpoints
 	text, err = json.Marshal(manifest)
 	requireNoError(t, err)
 	manifestPath := filepath.Join(t.TempDir(), "cluster.json")
 	requireNoError(t, os.WriteFile(manifestPath, text, 0o600))
+	return manifestPath
+}
+
+// A client's only endpoint can claim to be a load balancer, and no other endpoint can refute that.
+func TestKnownIssueFalseGenesisListHidesNewEndpoints(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 2})
+	manifestPath := f.copyManifest(t, f.getEndpoint(2))
 	mustRunCommand(t, f.getMemberArguments("replace", "0", "1")...)
 	f.waitUntilKeyIsErased(0)
-	openRefreshedClient := func(removesList bool) *proofjoin.Client {
-		transport := genesisListTransport{removesList, make(chan struct{}, 1)}
+	openRefreshedClient := func(lyingEndpoint string) *proofjoin.Client {
+		transport := genesisListTransport{lyingEndpoint, make(chan struct{}, 1)}
 		client, err := proofjoin.Open(manifestPath, proofjoin.Options{Transport: transport})
 		requireNoError(t, err)
 		t.Cleanup(func() { client.Close() })
@@ -95,11 +101,41 @@ func TestKnownIssueFalseGenesisListHidesNewEndpoints(t *testing.T) {
 		}
 		return client
 	}
-	informed, misled := openRefreshedClient(false), openRefreshedClient(true)
+	informed, misled := openRefreshedClient(""), openRefreshedClient(f.getEndpoint(2))
 	f.Replicas[2].Kill()
-	_, err = informed.NewSession().FetchSchema(t.Context())
+	_, err := informed.NewSession().FetchSchema(t.Context())
 	requireNoError(t, err)
 	if _, err := misled.NewSession().FetchSchema(t.Context()); !errors.Is(err, proofjoin.ErrUnavailable) {
 		t.Errorf("after a false list, error is %v; if the known issue is fixed, remove it and this test", err)
 	}
+}
+
+// liarFirstTransport fails the endpoints requests to other replicas until lyingEndpoint has answered one.
+type liarFirstTransport struct{ genesisListTransport }
+
+func (l liarFirstTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == api.EndpointsPath && len(l.responses) == 0 && "http://"+request.URL.Host != l.lyingEndpoint {
+		return nil, errors.New("connection reset")
+	}
+	return l.genesisListTransport.RoundTrip(request)
+}
+
+func TestClientLearnsNewEndpointsAfterAFalseGenesisList(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 3})
+	manifestPath := f.copyManifest(t, f.getEndpoint(0), f.getEndpoint(2), f.getEndpoint(3))
+	mustRunCommand(t, f.getMemberArguments("replace", "0", "1")...)
+	f.waitUntilKeyIsErased(0)
+	f.Replicas[0].Kill()
+	transport := liarFirstTransport{genesisListTransport{f.getEndpoint(2), make(chan struct{}, 1)}}
+	client, err := proofjoin.Open(manifestPath, proofjoin.Options{Transport: transport})
+	requireNoError(t, err)
+	defer client.Close()
+	clustertest.WaitUntil(t, "the client reads from the new voter", func() error {
+		result, err := client.NewSession().Query(t.Context(), proofjoin.From("profiles").Where("owner", proofjoin.Equal, "ada").Build())
+		if err == nil && result.Endpoint != f.getEndpoint(1) {
+			return errors.New("it read from " + result.Endpoint)
+		}
+		return err
+	})
 }

@@ -68,6 +68,15 @@ type membershipDocument struct {
 	}
 }
 
+// RecordGenesis adds the elements of configured that are in GenesisEndpoints to knownGenesis.
+func (r *EndpointsResponse) RecordGenesis(configured []string, knownGenesis map[string]bool) {
+	for _, endpoint := range r.GenesisEndpoints {
+		if slices.Contains(configured, string(endpoint)) {
+			knownGenesis[string(endpoint)] = true
+		}
+	}
+}
+
 // ListEndpoints returns configured with the membership changes in proof applied. If no element of
 // configured is a member's own endpoint, it names load balancers, and is returned as it is. knownGenesis accumulates the
 // elements of configured that any response has had in GenesisEndpoints, so that a false list cannot remove proven endpoints.
@@ -75,11 +84,7 @@ type membershipDocument struct {
 // A change names a replaced genesis member only by its index, so that endpoint stays. memberCount leaves those
 // out. configured may lack them already, so it is at least the number of proven members, and at least 2.
 func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string, knownGenesis map[string]bool, voterCount int) (_ []string, memberCount int, _ error) {
-	for _, endpoint := range r.GenesisEndpoints {
-		if slices.Contains(configured, string(endpoint)) {
-			knownGenesis[string(endpoint)] = true
-		}
-	}
+	r.RecordGenesis(configured, knownGenesis)
 	entries, err := proof.Lookup(nil, MembershipTree, [][]byte{[]byte(MembershipKey)}, trie.AllParts)
 	if err != nil || entries[0].Key == nil {
 		return configured, len(configured), err

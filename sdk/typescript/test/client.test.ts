@@ -168,30 +168,66 @@ function createMockPool(behaviors: Behavior[], requestBytes = 0) {
   return { pool, call };
 }
 
-test("a false list of the first members does not remove proven endpoints", async () => {
-  const [first, added] = ["http://0.invalid", "http://1.invalid"];
-  const data = Buffer.from(JSON.stringify({ changes: [{ member: { index: 1, role: "voter", endpoint: added }, replaces: 0 }] }));
+const ADDED_ENDPOINT = "http://99.invalid";
+const TRUE_GENESIS_LIST = Uint8Array.of(1, 1, "http://0.invalid".length, ...Buffer.from("http://0.invalid"));
+const EMPTY_GENESIS_LIST = Uint8Array.of(1, 0);
+
+/** Returns a function that runs any refresh that is due in an epoch, and returns whether the pool has `ADDED_ENDPOINT`. */
+function createMockFollower(behaviors: Behavior[]): (epoch: number) => Promise<boolean> {
+  const data = Buffer.from(JSON.stringify({ changes: [{ member: { index: 1, role: "voter", endpoint: ADDED_ENDPOINT }, replaces: 0 }] }));
   const proof = { getTree: () => ({ lookup: () => ({ parts: [{ data }] }) }) };
   let refresh: Promise<void> | undefined;
+  const signers = { epoch: 0, voters: [""] };
   const services = {
     options: { endpointOrder: "listed" },
-    trust: { signers: { epoch: 0, voters: [""] } },
+    trust: { signers },
     clock: { getMonotonicTime: () => 0 },
     createTask: () => ({ start: (run: (deadline: Deadline) => Promise<void>) => (refresh = run(new Deadline(undefined, undefined))) }),
-    verifyResponse: () => Promise.resolve({ header: { height: 1, epoch: 0 }, proof }),
+    verifyResponse: () => Promise.resolve({ header: { height: 1, epoch: signers.epoch }, proof }),
   };
-  const bodies = [Uint8Array.of(1, 1, first.length, ...Buffer.from(first)), Uint8Array.of(1, 0)];
-  const { pool } = createMockPool([() => Promise.resolve(new Response(bodies.shift()))]);
-  const follower = new EndpointFollower(services as unknown as Connection, [first], [pool]);
-  for (const epoch of [1, 2]) {
-    services.trust.signers.epoch = epoch;
+  const { pool } = createMockPool(behaviors);
+  const listUrls = () => pool.endpoints.map(({ url }) => url);
+  const configured = listUrls();
+  Object.assign(pool.options, { maxAttempts: 1 });
+  const follower = new EndpointFollower(services as unknown as Connection, configured, [pool]);
+  return async (epoch) => {
+    signers.epoch = epoch;
     follower.refreshIfDue();
     await refresh;
     assert.deepEqual(
-      pool.endpoints.map(({ url }) => url),
-      [first, added],
+      listUrls().filter((url) => url !== ADDED_ENDPOINT),
+      configured,
     );
-  }
+    return listUrls().includes(ADDED_ENDPOINT);
+  };
+}
+
+test("a false list of the first members does not remove proven endpoints", async () => {
+  const bodies = [TRUE_GENESIS_LIST, EMPTY_GENESIS_LIST];
+  const refreshEndpoints = createMockFollower([() => Promise.resolve(new Response(bodies.shift()))]);
+  for (const epoch of [1, 2]) assert.ok(await refreshEndpoints(epoch));
+  assert.equal(bodies.length, 0);
+});
+
+test("a replica that answers every refresh with a false list does not hide new endpoints", async () => {
+  const refreshEndpoints = createMockFollower([
+    () => Promise.resolve(new Response(EMPTY_GENESIS_LIST)),
+    resetConnection,
+    () => Promise.resolve(new Response(TRUE_GENESIS_LIST)),
+  ]);
+  await refreshEndpoints(1);
+  assert.ok(await refreshEndpoints(1));
+});
+
+test("a client of load balancers asks eight of them for the first members once, and bypasses none", async () => {
+  let requestCount = 0;
+  const answerWithoutMembers = () => {
+    requestCount++;
+    return Promise.resolve(new Response(EMPTY_GENESIS_LIST));
+  };
+  const refreshEndpoints = createMockFollower(Array.from({ length: 20 }, () => answerWithoutMembers));
+  for (const epoch of [1, 1, 2]) assert.ok(!(await refreshEndpoints(epoch)));
+  assert.equal(requestCount, 8 + 1);
 });
 
 test("a refusal is final from a majority of the members, whether or not cluster.json has the replaced ones", async () => {

@@ -7,13 +7,15 @@ import { ALL_PARTS, getPart } from "../verifier/tree.js";
 import type { CertifiedHeader, TrustStore } from "../verifier/trust.js";
 import { startResponse, startRootRequest } from "./api.js";
 import type { Deadline, SharedTask } from "./deadline.js";
-import type { EndpointPool } from "./failover.js";
+import { EndpointPool } from "./failover.js";
 import { type ClientOptions, resolveEndpoints } from "./options.js";
 
 /** Bounds how long an active client misses a change that ends no epoch. */
 const REFRESH_INTERVAL_MS = 300_000;
 const RETRY_INTERVAL_MS = 1000;
 const MAX_ENDPOINT_COUNT = 1 << 16;
+/** This many endpoints confirm that `cluster.json` names no first member, as that many make a refusal final. */
+const MAX_GENESIS_SOURCE_COUNT = 8;
 
 /** The part of a `Connection` that an `EndpointFollower` uses. */
 interface FollowerServices {
@@ -70,6 +72,8 @@ export class EndpointFollower {
   private height = 0;
   /** The elements of `configured` that any response has listed as first members, so that a false list cannot remove proven endpoints. */
   private knownGenesis: readonly string[] = [];
+  /** The endpoints that have sent a list of the first members. */
+  private readonly genesisSources = new Set<string>();
 
   constructor(
     private readonly connection: FollowerServices,
@@ -87,21 +91,48 @@ export class EndpointFollower {
       void this.task.start((deadline) => this.refresh(deadline));
   }
 
-  private refresh(deadline: Deadline): Promise<void> {
+  private async refresh(deadline: Deadline): Promise<void> {
+    await this.fetchChanges(deadline);
+    if (this.knownGenesis.length > 0) return;
+    await this.fetchGenesisLists(deadline);
+    // The first list was false, so the refresh is due again.
+    if (this.knownGenesis.length > 0) this.dueTime = -Infinity;
+  }
+
+  /** The list is unproven, and a replica that omits the client's endpoints from it would otherwise pass them off as load balancers. */
+  private async fetchGenesisLists(deadline: Deadline): Promise<void> {
+    const urls = resolveEndpoints(this.configured, "random").filter((url) => !this.genesisSources.has(url));
+    const verify = (body: Uint8Array, source: string) => Promise.resolve(this.recordGenesis(body, source));
+    const request = { path: "/v1/endpoints", prepare: () => ({ body: startRootRequest({ knownHeight: 0 }).finish(), verify }) };
+    const calls = urls.slice(0, Math.max(MAX_GENESIS_SOURCE_COUNT - this.genesisSources.size, 0)).map((url) => {
+      const pool = new EndpointPool({ ...this.pools[0].options, endpoints: [url], maxAttempts: 1 });
+      // The next refresh repeats a failed call.
+      return pool.call(request, deadline).catch(() => undefined);
+    });
+    await Promise.all(calls);
+  }
+
+  /** Records the list of the first members in a response, and returns the proof response that follows it. */
+  private recordGenesis(body: Uint8Array, source: string): Uint8Array {
+    const reader = startResponse(body);
+    const genesis = Array.from({ length: reader.readUvarint(MAX_ENDPOINT_COUNT) }, () => decodeUtf8(reader.readPrefixed()));
+    this.knownGenesis = this.configured.filter((url) => this.knownGenesis.includes(url) || genesis.includes(url));
+    this.genesisSources.add(source);
+    return reader.readRest();
+  }
+
+  private fetchChanges(deadline: Deadline): Promise<void> {
     const { connection } = this;
     const prepare = () => {
       const known = connection.trust.newest;
       const knownHeight = known?.height ?? 0;
       const minHeight = Math.max(knownHeight, this.height);
-      const verify = async (body: Uint8Array) => {
-        const reader = startResponse(body);
-        const genesis = Array.from({ length: reader.readUvarint(MAX_ENDPOINT_COUNT) }, () => decodeUtf8(reader.readPrefixed()));
-        const { header, proof } = await connection.verifyResponse(reader.readRest(), known);
+      const verify = async (body: Uint8Array, source: string) => {
+        const { header, proof } = await connection.verifyResponse(this.recordGenesis(body, source), known);
         if (header.height < minHeight)
           throw new ProofjoinError("stale_root", `the height is ${header.height}, expected at least ${minHeight}`);
         const entry = proof.getTree("$membership").lookup("m", ALL_PARTS);
         const { changes } = entry ? (JSON.parse(decodeUtf8(getPart(entry, 0))) as { changes: MembershipChange[] | null }) : {};
-        this.knownGenesis = this.configured.filter((url) => this.knownGenesis.includes(url) || genesis.includes(url));
         const { urls, memberCount } = applyChanges(
           this.configured,
           this.knownGenesis,
