@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/tool/terminal"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -139,10 +139,7 @@ func newAccountDeleteCommand() *cobra.Command {
 				return err
 			}
 			return write.runSession(func(_ *proofjoin.Client, session *proofjoin.Session) error {
-				notice := time.AfterFunc(5*time.Second, func() {
-					command.PrintErrln("waiting for the deletion; `proofjoin status` shows whether it is blocked")
-				})
-				defer notice.Stop()
+				defer terminal.ScheduleDeletionNotice(func(message string) { command.PrintErrln(message) }).Stop()
 				height, err := session.DeleteAccount(command.Context(), key, arguments[0])
 				if err != nil {
 					return err

@@ -118,10 +118,11 @@ func (f *readFlags) runQuerier(function func(proofjoin.Querier) error) error {
 
 // readInput returns the content of the file at path, or of standard input if path is "-".
 func readInput(command *cobra.Command, path string) ([]byte, error) {
+	read := configfile.Read
 	if path == "-" {
-		return configfile.ReadAll(command.InOrStdin(), "standard input")
+		read = func(string) ([]byte, error) { return configfile.ReadAll(command.InOrStdin(), "standard input") }
 	}
-	return configfile.Read(path)
+	return runInterruptibly(command.Context(), read, path)
 }
 
 // printJSON prints value on one line, or indented for a person.

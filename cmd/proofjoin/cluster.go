@@ -145,7 +145,7 @@ func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOption
 		}
 	}
 	if g.importPath != "" {
-		file, err := os.Open(g.importPath)
+		file, err := runInterruptibly(command.Context(), os.Open, g.importPath)
 		if err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ command resumes where it stopped.`,
 func runImport(command *cobra.Command, job *transfer.FileImport, path string, printReport func(transfer.Report) error) (err error) {
 	file := os.Stdin
 	if path != "-" {
-		if file, err = os.Open(path); err != nil {
+		if file, err = runInterruptibly(command.Context(), os.Open, path); err != nil {
 			return err
 		}
 		defer file.Close()

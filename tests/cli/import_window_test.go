@@ -1,14 +1,17 @@
 package cli_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -27,6 +30,15 @@ func (s *shell) waitForCheckpoint(lineCount int) {
 	})
 }
 
+func interruptCommand(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	requireSuccess(t, command.Process.Signal(os.Interrupt))
+	defer time.AfterFunc(clustertest.ReadyTimeout, func() { _ = command.Process.Kill() }).Stop()
+	if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
+		t.Errorf("the command ended with %v, expected status 1", err)
+	}
+}
+
 func TestImportOfAStalledPipeRecordsItsReceiptsAndEndsAtAnInterrupt(t *testing.T) {
 	t.Parallel()
 	s := startShell(t, cluster.InitOptions{Replicas: 1})
@@ -38,11 +50,7 @@ func TestImportOfAStalledPipeRecordsItsReceiptsAndEndsAtAnInterrupt(t *testing.T
 	_, err = io.WriteString(input, strings.Join(listPosts(3000, "text"), "")+`{"collection":`)
 	requireSuccess(t, err)
 	s.waitForCheckpoint(3000)
-	requireSuccess(t, command.Process.Signal(os.Interrupt))
-	defer time.AfterFunc(clustertest.ReadyTimeout, func() { _ = command.Process.Kill() }).Stop()
-	if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
-		t.Errorf("the import ended with %v, expected status 1", err)
-	}
+	interruptCommand(t, command)
 	requireContains(t, output.String(), "interrupt", "(lines 1-3000)")
 }
 
@@ -123,4 +131,49 @@ func TestFirstBatchOfAnImportPassesASlowUplinkBeforeItsHedge(t *testing.T) {
 	if actual := firstRequestBytes.Load(); actual <= 0 || actual > maxRequestBytes {
 		t.Errorf("the first write request has %d bytes, expected 1 to %d", actual, maxRequestBytes)
 	}
+}
+
+// Each command reads the FIFO "ready" after it has installed its signal handler, and before it opens its input.
+func TestInterruptEndsTheWaitForTheWriterOfAFIFO(t *testing.T) {
+	t.Parallel()
+	s := startShell(t, cluster.InitOptions{Replicas: 1})
+	key, err := os.ReadFile(s.cluster.AdminKeyPath())
+	requireSuccess(t, err)
+	for _, name := range []string{"ready", "input"} {
+		requireSuccess(t, syscall.Mkfifo(filepath.Join(s.directory, name), 0o600))
+	}
+	for line, content := range map[string]string{
+		"import $C --key ready input":                          string(key),
+		"cluster init --dir new --schema ready --import input": s.run("schema show $C"),
+	} {
+		command, output := s.newCommand(line), &strings.Builder{}
+		command.Stderr = output
+		requireSuccess(t, command.Start())
+		s.writeFile("ready", content)
+		interruptCommand(t, command)
+		requireContains(t, output.String(), "interrupt")
+	}
+}
+
+func TestImportSaysThatItWaitsForADeletion(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	var hasWritten, hasNotice atomic.Bool
+	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		if request.URL.Path == api.WritePath {
+			hasWritten.Store(true)
+		} else if request.URL.Path == api.QueryPath && hasWritten.Load() && !hasNotice.Load() {
+			replica = http.NotFoundHandler()
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	command := s.newCommand("import $A --endpoints", endpoint, s.writeFile("input", formatDeletedAccount("ann")))
+	output, err := command.StderrPipe()
+	requireSuccess(t, err)
+	requireSuccess(t, command.Start())
+	notice, err := bufio.NewReader(output).ReadString('\n')
+	requireSuccess(t, err)
+	requireContains(t, notice, "`proofjoin status` shows whether it is blocked")
+	hasNotice.Store(true)
+	requireSuccess(t, command.Wait())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
+	"github.com/proofjoin/proofjoin/internal/tool/terminal"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -60,6 +61,8 @@ type Importer struct {
 	Progress Progress
 	// OnProgress, unless nil, is called before a batch is sent and after its outcome. Its error ends the import.
 	OnProgress func(progress Progress, report Report) error
+	// Notify, unless nil, is FileImport.Notify.
+	Notify func(message string)
 
 	report Report
 	window []*batch
@@ -181,6 +184,9 @@ func (i *Importer) awaitReceipt(ctx context.Context, pending *proofjoin.PendingW
 // awaitAccountDeletions waits until Progress.PendingDeletions have no documents, which later blocks remove. A later
 // line may reuse their keys or unique values. A deletion has no time limit, and failed reads are retried for batchTimeout.
 func (i *Importer) awaitAccountDeletions(ctx context.Context) error {
+	if i.Notify != nil {
+		defer terminal.ScheduleDeletionNotice(i.Notify).Stop()
+	}
 	var firstFailureTime time.Time
 	for len(i.Progress.PendingDeletions) > 0 {
 		account := slices.Max(i.Progress.PendingDeletions)

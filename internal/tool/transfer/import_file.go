@@ -76,7 +76,7 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 	} else if !saved.hasWrittenLines() {
 		saved.FirstHeight = 0
 	}
-	importer := Importer{Session: session, Key: f.Key, Reader: reader, Progress: saved.Progress, OnProgress: func(progress Progress, report Report) error {
+	importer := Importer{Session: session, Key: f.Key, Reader: reader, Progress: saved.Progress, Notify: f.Notify, OnProgress: func(progress Progress, report Report) error {
 		f.OnProgress(report.DocumentCount)
 		return file.saveProgress(progress, cmp.Or(saved.FirstHeight, report.FirstHeight))
 	}}
