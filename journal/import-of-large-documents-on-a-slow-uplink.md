@@ -4,6 +4,21 @@
 
 At 0.25 Mbit/s, documents of 95 KB failed on the second batch in three of three runs, and those of 45 KB in one of two.
 
-**Cause.** `readBatch` exceeds its byte limit by up to one document, so the hedge starts during the upload and shares the link.
+**Cause.** `readBatch` exceeds its byte limit by up to one document. The hedge started after half of the timeout of 10 s, during the upload, and shared the link.
 
-**Open.** No fix has been tried, and there is no test.
+**Fix.** The default `--timeout` of `import` is 20 s, so a large batch is hedged no earlier than a replica refuses its upload.
+
+Ending a batch before the limit only moved the failure: a request below 64 KiB is hedged after 2 s. These are single runs of 1.4 MB:
+
+| Document | Batch within the limit | Timeout of 20 s |
+|---|---|---|
+| 45 KB | 47 s | 47 s |
+| 55 KB | 211 s | 47 s |
+| 64 KB | Fails | 45 s |
+| 95 KB | 45 s | 47 s |
+
+**Cost.** A large batch leaves a silent replica after up to 10 s, not 5 s. An unreachable cluster is reported after 20 s.
+
+**Remains.** Tiny documents are still uploaded several times: 25,000 with 20 bytes of text took 291 s and 9.1 MB.
+
+**Test.** `TestImportDoesNotHedgeLargeDocumentsWhileASlowUplinkWouldSendThem`.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -58,7 +59,7 @@ func (f *clientFlags) register(command *cobra.Command) {
 	flags.StringSliceVar(&f.options.Endpoints, "endpoints", nil, "base URLs to use in place of those in cluster.json")
 	flags.DurationVar(&f.options.MaxAge, "max-age", proofjoin.DefaultMaxAge, "refuse a root that is older than this")
 	flags.BoolVar(&f.options.TrustWallClock, "trust-clock", false, "skip the nonce exchange that checks this machine's clock, which takes about one block")
-	flags.DurationVar(&f.options.Timeout, "timeout", proofjoin.DefaultTimeout, "time limit of each request, retries included")
+	flags.DurationVar(&f.options.Timeout, "timeout", cmp.Or(f.options.Timeout, proofjoin.DefaultTimeout), "time limit of each request, retries included")
 }
 
 // registerWithSession is register for a command that calls runSession.

@@ -14,7 +14,7 @@ import (
 )
 
 func newImportCommand() *cobra.Command {
-	var client clientFlags
+	client := clientFlags{options: proofjoin.Options{Timeout: transfer.DefaultRequestTimeout}}
 	var keyPath string
 	var job transfer.FileImport
 	command := &cobra.Command{

@@ -177,3 +177,30 @@ func TestImportSaysThatItWaitsForADeletion(t *testing.T) {
 	hasNotice.Store(true)
 	requireSuccess(t, command.Wait())
 }
+
+func TestImportDoesNotHedgeLargeDocumentsWhileASlowUplinkWouldSendThem(t *testing.T) {
+	t.Parallel()
+	const textBytes = 95_000
+	const uploadTime = 2 * textBytes * 8 * time.Second / 250_000
+	s := startUsersShell(t)
+	var requestCount atomic.Int32
+	var lastReadTime atomic.Pointer[time.Time]
+	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
+		switch {
+		case request.URL.Path == api.QueryPath && requestCount.Load() == 0:
+			lastReadTime.Store(new(time.Now()))
+		case request.URL.Path == api.WritePath && requestCount.Add(1) == 1:
+			_, _ = io.Copy(io.Discard, request.Body) // The server detects a closed connection only after the body.
+			<-request.Context().Done()
+			return
+		case request.URL.Path == api.WritePath && time.Since(*lastReadTime.Load()) < uploadTime:
+			t.Errorf("a hedge started %v after the read that precedes the batch, expected at least %v", time.Since(*lastReadTime.Load()), uploadTime)
+		}
+		replica.ServeHTTP(writer, request)
+	})
+	var input strings.Builder
+	for index := range 2 {
+		fmt.Fprintf(&input, `{"collection":"notes","id":"%d","text":%q,"tags":[]}`+"\n", index, strings.Repeat("x", textBytes))
+	}
+	requireContains(t, s.run("import $A --endpoints", endpoint, s.writeFile("input", input.String())), "wrote 2 documents")
+}

@@ -3,6 +3,7 @@ package failover
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -139,6 +140,21 @@ func (a *attempt) isDeclined() bool {
 	}
 	refusal, isRefusal := errors.AsType[*api.Refusal](a.failure.Err)
 	return isRefusal && refusal.Code == api.Busy
+}
+
+// abort cancels the request, and discards the rest of it in the socket's buffer. After an orderly close, the kernel
+// would still send that, and so take the uplink from the next attempt.
+func (a *attempt) abort() {
+	if stored := a.connection.Load(); stored != nil && !a.hasEnded.Load() {
+		connection := *stored
+		if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+			connection = encrypted.NetConn()
+		}
+		if socket, isTCP := connection.(*net.TCPConn); isTCP {
+			_ = socket.SetLinger(0) // An error means that it is closed already.
+		}
+	}
+	a.cancel()
 }
 
 // closeConnection makes a load balancer that assigns connections choose a replica anew.

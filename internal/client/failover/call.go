@@ -174,7 +174,7 @@ func (c *call) detachAttempts() {
 	for _, lingering := range c.attempts {
 		if lingering.isPending {
 			lingering.isPending = false
-			time.AfterFunc(lingerTimeout, lingering.cancel)
+			time.AfterFunc(lingerTimeout, lingering.abort)
 		}
 	}
 	c.pendingCount = 0

@@ -83,5 +83,5 @@ func (c *call) postponeHedge() (delay time.Duration) {
 func (c *call) cancelAttempt(pending *attempt) {
 	pending.isPending = false
 	c.pendingCount--
-	pending.cancel()
+	pending.abort()
 }

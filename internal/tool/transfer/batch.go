@@ -10,8 +10,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
-// maxBatchBytes leaves room within write.MaxBytes for one more document and for the framing.
-const maxBatchBytes = 512 << 10
+// maxBatchBytes, plus the one document by which a batch can exceed it, reaches a replica within its limit of 10 s
+// at 0.5 Mbit/s. A batch is resent at its first size, also if the uplink has fallen since.
+const maxBatchBytes = 256 << 10
 
 // record is one document of the input.
 type record struct {

@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"io"
+	"math"
 	"strings"
 	"testing"
 
@@ -42,5 +43,23 @@ func TestBatchWaitsForThoseThatItMustNotOvertake(t *testing.T) {
 		if actual := parseBatch(test.later).dependsOn(parseBatch(test.earlier)); actual != test.isDependent {
 			t.Errorf("dependsOn is %t for %s after %s, expected %t", actual, test.later, test.earlier, test.isDependent)
 		}
+	}
+}
+
+func TestLargestBatchArrivesInTimeAfterTheUplinkFalls(t *testing.T) {
+	// A replica waits 10 s for a request, of which a lingering attempt can take 2 s.
+	const maxBytes = 8 * 500_000 / 8
+	current, err := schema.Parse([]byte(`{"version": 1, "collections": [{"name": "notes", "primary_key": ["id"],
+		"fields": [{"name": "id", "type": "int"}, {"name": "text", "type": "string", "max_bytes": 130000}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	line := `{"collection":"notes","id":1,"text":"` + strings.Repeat("x", 130_000) + "\"}\n"
+	reader, err := jsonl.NewReader(strings.NewReader(strings.Repeat(line, 10)), current, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if largest, err := (&batchReader{reader: reader}).readBatch(math.MaxInt); err != nil || largest.byteCount > maxBytes {
+		t.Errorf("the batch has %d bytes with error %v, expected at most %d", largest.byteCount, err, maxBytes)
 	}
 }

@@ -23,8 +23,11 @@ const (
 	// targetLatency is the time to a receipt by which the window's bytes are limited. Batches share the uplink, and a
 	// replica refuses a request that takes 10 s to arrive.
 	targetLatency = 3 * time.Second
-	// minWindowBytes is also the limit before the first receipt. At 0.25 Mbit/s, it arrives before the first hedge starts.
+	// minWindowBytes is also the limit before the first receipt. At 0.25 Mbit/s, it and one more document arrive within 10 s.
 	minWindowBytes = 96 << 10
+	// DefaultRequestTimeout is the Options.Timeout for an import. A hedge shares the uplink with an upload after half
+	// of it, which is when a replica refuses that upload anyway.
+	DefaultRequestTimeout = 20 * time.Second
 	// batchTimeout is how long an import waits for a cluster that does not acknowledge a batch.
 	batchTimeout = 2 * time.Minute
 )
