@@ -6,7 +6,7 @@ At 0.25 Mbit/s, documents of 95 KB failed on the second batch in three of three 
 
 **Cause.** `readBatch` exceeds its byte limit by up to one document. The hedge started after half of the timeout of 10 s, during the upload, and shared the link.
 
-**Fix.** The default `--timeout` of `import` is 20 s, so a large batch is hedged no earlier than a replica refuses its upload.
+**Fix.** The default `--timeout` of `import` is 20 s, so the hedge of a large batch waits for up to 10 s, which is when a replica refuses the upload.
 
 Ending a batch before the limit only moved the failure: a request below 64 KiB is hedged after 2 s. These are single runs of 1.4 MB:
 
