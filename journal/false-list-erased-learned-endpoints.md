@@ -10,6 +10,6 @@
 
 **Cost.** A replica that falsely lists a load balancer makes a client add the members' proven endpoints until it restarts, not until its next refresh. The balancer stays in the list.
 
-**Open.** A client that has had only false lists learns no endpoint until a later refresh. The state proves no endpoint of a first member, and ignoring the list would bypass load balancers: `TestKnownIssueFalseGenesisListHidesNewEndpoints`.
+**Open.** A client that has had only false lists learns no endpoint until a later refresh. The state proves no endpoint of a first member, and ignoring the list would bypass load balancers: `TestKnownIssueFalseGenesisListHidesNewEndpoints`. A [later fix](false-list-hid-new-endpoints.md) asks the other endpoints.
 
 **Tests.** `TestFalseGenesisListDoesNotRemoveProvenEndpoints`, and "a false list of the first members…" in client.test.ts.

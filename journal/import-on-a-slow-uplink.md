@@ -25,6 +25,6 @@ Its 2.6 MB then took 43 s at 0.5 Mbit/s and 86 s at 0.25 Mbit/s, one run each, w
 Three tests assumed the old minimum. The two of split batches now get the same work from a quarter of the bytes and four indexes, and still fail if splitting is disabled.
 `TestImportStopsAtABadRecordAndResumesThere` has one batch in flight beside the rejected one, not two.
 
-**Open.** A fall from 10 to 0.5 Mbit/s still fails the run, because a batch is resent at its first size. A resumed run starts at the minimum.
+A fall from 10 to 0.5 Mbit/s still failed the run until a [later fix](import-timed-out-after-its-uplink-fell.md).
 
 **Test.** `TestImportSendsNoSecondLargeBatchBeforeItsFirstReceipt`.
