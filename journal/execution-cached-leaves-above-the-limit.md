@@ -14,5 +14,4 @@ The old documents of one write are still on the Go heap together.
 
 **Test.** `TestReadsBeforeACommitCacheNoLeafInAnExhaustedPool` has 22 MB of pages in a cache of 4 MiB without the fix.
 
-**Open.** A test of the fix replaced documents of 128 KB with four concurrent imports, and measured 293 to 316 MiB. By the code, the values that a block reads stay on the
-Go heap, bounded only by its 128 MiB of work.
+**Later.** A test of the fix replaced documents of 128 KB with four concurrent imports, and measured 293 to 316 MiB. That needed [another fix](one-round-of-reads-exceeded-memory.md).
