@@ -92,7 +92,7 @@ func (c *Core) NeedsStateSync() bool {
 func (c *Core) tickCatchUp() {
 	u, now := &c.catchUp, c.now.Monotonic
 	if c.position.Index >= u.sampledTarget {
-		u.sampledTarget, u.sampleTime, u.limits = u.target, now, fetchLimits{}
+		u.sampledTarget, u.sampleTime = u.target, now
 	}
 	if u.isWaiting && now >= u.deadline {
 		u.isWaiting, u.sources = false, u.sources[1:]
@@ -179,9 +179,9 @@ func (c *Core) handleEntries(m *message) {
 		}
 		u.syncSources = slices.DeleteFunc(u.syncSources, func(source uint32) bool { return source == m.peer })
 	}
-	isRequested := m.entry == u.requestedEntry
+	isRequested, isLast := m.entry == u.requestedEntry, m.entry.Index+uint64(len(m.entries)) >= m.senderCommit
 	if isRequested && len(m.entries) > 0 {
-		u.limits.addResponse(c.now.Monotonic - u.firstRequest)
+		u.limits.addResponse(m.entries, isLast, c.now.Monotonic-u.firstRequest)
 		u.requestedEntry = entryID{}
 	}
 	// The entries end the wait also if an earlier source sent them. A late copy of earlier entries does not.
@@ -191,14 +191,14 @@ func (c *Core) handleEntries(m *message) {
 	}
 	if isAwaited {
 		u.isWaiting = false
-		u.isBehind = len(m.entries) > 0 && m.senderCommit > m.entry.Index+uint64(len(m.entries))
+		u.isBehind = len(m.entries) > 0 && !isLast
 		if m.reject || m.senderCommit <= m.entry.Index {
 			u.sources = u.sources[1:]
 		}
 	}
 	u.target = max(u.target, m.senderCommit)
 	if len(m.entries) > 0 && status.RaftState != raft.StateLeader {
-		if u.compactedCount = 0; m.entry.Index+uint64(len(m.entries)) >= m.senderCommit {
+		if u.compactedCount = 0; isLast {
 			u.syncSources = nil
 		}
 		c.appendCommitted(max(m.term, status.GetTerm()), m.entry, m.entries)

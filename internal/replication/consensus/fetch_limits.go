@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 const (
 	// initialFetchBytes and fetchBytes bound the size at which a response to a fetch ends.
@@ -22,8 +26,16 @@ func (l *fetchLimits) getMaxBytes() int { return max(l.maxBytes, initialFetchByt
 func (l *fetchLimits) getTimeout() time.Duration { return max(l.timeout, fetchTimeout) }
 
 // addResponse takes the time from the first request of some entries to their arrival. That includes the waits for
-// dead peers, and so the timeout at most doubles.
-func (l *fetchLimits) addResponse(duration time.Duration) {
+// dead peers, and so the timeout at most doubles. A short response with the sender's last entry ends the catch-up.
+func (l *fetchLimits) addResponse(entries []*raftpb.Entry, isLast bool, duration time.Duration) {
+	byteCount := 0
+	for _, entry := range entries {
+		byteCount += len(entry.GetData())
+	}
+	if isLast && byteCount < initialFetchBytes {
+		*l = fetchLimits{}
+		return
+	}
 	if duration < l.getTimeout() {
 		l.maxBytes = min(2*l.getMaxBytes(), fetchBytes)
 	}

@@ -76,7 +76,11 @@ func (c *Core) startRecovery() {
 // Restore continues from a position that the application has reached without
 // this log, as by state sync. Sources are peers that retain the log after it.
 func (c *Core) Restore(position Position, sources ...uint32) {
-	c.catchUp = catchUp{target: c.catchUp.target, sources: slices.Clone(sources), syncSources: slices.Clone(sources)}
+	// A voter accepts no entries from a non-voter.
+	syncSources := slices.DeleteFunc(slices.Clone(sources), func(source uint32) bool {
+		return position.Membership.GetMember(source).Role < position.Membership.GetMember(c.config.Self).Role
+	})
+	c.catchUp = catchUp{target: c.catchUp.target, sources: slices.Clone(sources), syncSources: syncSources}
 	if position.Index > max(c.position.Index, c.recovery.requestedRestore.Index) {
 		c.recovery.requestedRestore = position
 		c.stopRaft()

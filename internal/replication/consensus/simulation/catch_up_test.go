@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // restartFollowerAfter stops a follower for downtime, and calls degrade just before it starts again.
@@ -34,17 +36,32 @@ func TestCatchUpFinishesOverANarrowLink(t *testing.T) {
 func TestStateSyncStartsOverALongRoundTrip(t *testing.T) {
 	t.Parallel()
 	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
-	c.restartFollowerAfter(5*logRetention, func(follower *machine) {
-		c.network.getDelay = func(from, to uint32) time.Duration {
-			if from == follower.index || to == follower.index {
-				return 350 * time.Millisecond
-			}
-			return 0
-		}
-	})
+	c.restartFollowerAfter(5*logRetention, func(follower *machine) { c.delayLinksOf(follower, 350*time.Millisecond) })
 	c.requireProgress(time.Minute)
 	requireNoViolation(t, c)
 	if c.history.stateSyncCount == 0 {
 		t.Error("the follower caught up from the log, expected a state sync")
+	}
+}
+
+// Only fetches of the full size outrun these writes.
+func TestDistantVoterWithoutALogJoinsUnderHeavyWrites(t *testing.T) {
+	t.Parallel()
+	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
+	c.payloadBytes = 600_000
+	c.restartFollowerAfter(2*time.Second, func(follower *machine) {
+		follower.disk.files = vfs.NewMem()
+		c.delayLinksOf(follower, 150*time.Millisecond)
+	})
+	c.requireProgress(30 * time.Second)
+	requireNoViolation(t, c)
+}
+
+func (c *cluster) delayLinksOf(m *machine, delay time.Duration) {
+	c.network.getDelay = func(from, to uint32) time.Duration {
+		if from == m.index || to == m.index {
+			return delay
+		}
+		return 0
 	}
 }
