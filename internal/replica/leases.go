@@ -293,6 +293,9 @@ type syncSource struct {
 	peer uint32
 }
 
+// IsLeader implements statesync.Source.
+func (s syncSource) IsLeader() bool { return s.isLeader(s.leadership.Load().Status) }
+
 // GetCertifiedHeight implements statesync.Source.
 func (s syncSource) GetCertifiedHeight() (uint64, error) {
 	if p := s.pipeline.Load(); p != nil {

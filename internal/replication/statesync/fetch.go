@@ -140,13 +140,21 @@ func (f *Fetcher) chooseHeight(ctx context.Context, peers []uint32) (uint64, []u
 		return 0, nil, err
 	}
 	heights := make(map[uint32]uint64, len(responses))
+	var followers []uint32
 	for index, response := range responses {
-		if len(response) == 8 {
+		if len(response) >= 8 {
 			heights[responders[index]] = binary.BigEndian.Uint64(response)
+		}
+		if len(response) == 8 {
+			followers = append(followers, responders[index])
 		}
 	}
 	slices.SortStableFunc(responders, func(a, b uint32) int { return cmp.Compare(heights[a], heights[b]) })
 	median := heights[responders[(len(responders)-rand.IntN(2))/2]]
+	// The chunks would take the leader's uplink from the blocks.
+	if len(followers) >= 2 && f.failedOfferDuration == 0 {
+		responders = slices.DeleteFunc(responders, func(peer uint32) bool { return !slices.Contains(followers, peer) })
+	}
 	return median, responders[max(0, len(responders)-maxSourceCount):], nil
 }
 

@@ -29,6 +29,8 @@ type fixedSource struct{ Checkpoint }
 
 func (s fixedSource) GetCertifiedHeight() (uint64, error) { return testHeight, nil }
 
+func (s fixedSource) IsLeader() bool { return false }
+
 func (s fixedSource) RetainCheckpoint(context.Context, uint64) (Checkpoint, error) {
 	return s.Checkpoint, nil
 }

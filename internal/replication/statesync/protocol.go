@@ -12,7 +12,7 @@ import (
 // A request is its kind, a height as a uvarint, and for requestChunk the chunk's request. The
 // relay's protocol version covers this format.
 const (
-	// requestHeight asks for the peer's newest certified height, as 8 big-endian bytes.
+	// requestHeight asks for the peer's newest certified height, as 8 big-endian bytes. The leader appends a byte.
 	requestHeight = iota
 	// requestRetain asks the peer to retain the state at a height and the log after it.
 	requestRetain
@@ -30,6 +30,8 @@ func encodeRequest(kind byte, height uint64, chunkRequest []byte) []byte {
 type Source interface {
 	// GetCertifiedHeight returns the newest certified height.
 	GetCertifiedHeight() (uint64, error)
+	// IsLeader reports whether the replica leads, and so needs its uplink for the blocks.
+	IsLeader() bool
 	// RetainCheckpoint retains the state at height and the log after it, or extends their retention.
 	// A height of 0 selects the newest state, and InitialHeight the initial one.
 	// They remain for at least three times RenewalInterval.
@@ -48,7 +50,11 @@ func Serve(ctx context.Context, source Source, request []byte) ([]byte, error) {
 	}
 	if kind == requestHeight {
 		height, err := source.GetCertifiedHeight()
-		return binary.BigEndian.AppendUint64(nil, height), err
+		response := binary.BigEndian.AppendUint64(nil, height)
+		if source.IsLeader() {
+			response = append(response, 1)
+		}
+		return response, err
 	}
 	if kind == requestPosition {
 		position, err := source.FindPosition(height)

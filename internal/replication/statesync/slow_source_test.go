@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -97,4 +98,26 @@ func TestKnownIssueSyncOfALargeStateExceedsTheRecoveryTime(t *testing.T) {
 			t.Errorf("the sync took %v (%v), expected success after more than a minute", time.Since(start), err)
 		}
 	})
+}
+
+type leaderSource struct{ fixedSource }
+
+func (leaderSource) IsLeader() bool { return true }
+
+func TestLeaderIsASourceOnlyIfFewOtherPeersAre(t *testing.T) {
+	t.Parallel()
+	voters := certificatetest.NewVoters(t, 0, 4)
+	source := newSource(t, voters, testHeight, "value")
+	fetcher := &Fetcher{Genesis: newGenesis(t, voters), Call: func(_ context.Context, peer uint32, request []byte) ([]byte, error) {
+		if peer == 0 {
+			return serveFrom(leaderSource{source})(request)
+		}
+		return serveFrom(source)(request)
+	}}
+	for _, peers := range [][]uint32{{0, 1}, {0, 1, 2}} {
+		_, sources, err := fetcher.findOffer(t.Context(), peers)
+		if expected := len(peers) == 2; err != nil || slices.Contains(sources, 0) != expected {
+			t.Errorf("the sources among %v are %v (%v), expected the leader's presence to be %t", peers, sources, err, expected)
+		}
+	}
 }
