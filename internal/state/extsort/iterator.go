@@ -22,6 +22,9 @@ type Iterator struct {
 // Iterate waits for the sorter's background work and returns an iterator. All writers are closed.
 func (s *Sorter) Iterate() *Iterator {
 	iterator := &Iterator{err: s.flushes.Wait()}
+	if iterator.err != nil {
+		return iterator
+	}
 	for _, run := range s.runs {
 		reader := &runReader{input: bufio.NewReaderSize(io.NewSectionReader(s.file, run.offset, run.length), int(min(run.length, runBufferBytes)))}
 		iterator.err = errors.Join(iterator.err, reader.readRecord())
