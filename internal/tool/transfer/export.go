@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ import (
 const (
 	// targetPageBytes is the response size above which an export asks for smaller pages.
 	targetPageBytes = 2 << 20
+	// targetTransferTime does the same for the time by which a page is slower than the fastest one.
+	targetTransferTime = time.Second
 	// maxPageBytes is the response size at which an export stops the download of a page of more than initialPageLimit rows.
 	maxPageBytes = 4 * targetPageBytes
 	// initialPageLimit is the number of rows that fit targetPageBytes at their largest.
@@ -83,8 +86,9 @@ func renewLease(ctx context.Context, snapshot *proofjoin.Snapshot) {
 
 func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *schema.Collection, selectsDeleted bool, pages chan<- exportedPage) error {
 	scan := proofjoin.From(collection.Name).UseIndex(schema.PrimaryIndexName).Build()
+	minDuration := time.Duration(math.MaxInt64)
 	for limit, cursor := initialPageLimit, ""; ; {
-		pageContext := ctx
+		pageContext, start := ctx, time.Now()
 		if limit > initialPageLimit {
 			pageContext = failover.WithResponseLimit(ctx, maxPageBytes)
 		}
@@ -98,11 +102,17 @@ func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *s
 			limit = (limit + 3) / 4
 			continue
 		}
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && limit > 1 {
+			limit = 1
+			continue
+		}
 		if err != nil {
 			return err
 		}
-		cursor = result.NextCursor()
-		limit = min(max(limit*targetPageBytes/result.ResponseBytes, 1), 2*limit, query.MaxLimit)
+		duration := time.Since(start)
+		cursor, minDuration = result.NextCursor(), min(minDuration, duration)
+		limitByTime := int(time.Duration(limit) * targetTransferTime / max(duration-minDuration, targetTransferTime/2))
+		limit = max(min(limit*targetPageBytes/result.ResponseBytes, limitByTime, query.MaxLimit), 1)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
