@@ -24,6 +24,11 @@ func openSegments(directory string, options Options) (*segment.Set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}
+	if options.OnLock != nil {
+		if err := options.OnLock(); err != nil {
+			return nil, errors.Join(err, segments.Close())
+		}
+	}
 	oldNames, err := formatv1.ListFiles(options.FS, directory)
 	if err == nil && len(oldNames) > 0 && len(segments.GetState()) == 0 {
 		err = migrateFormat1(directory, options, segments)

@@ -114,3 +114,13 @@ func TestMigrationSurvivesAnyFailedSync(t *testing.T) {
 		}
 	}
 }
+
+func TestMigrationWaitsForOnLock(t *testing.T) {
+	memory := copyFormat1(t)
+	_, err := Open("store", Options{FS: memory, OnLock: func() error { return syscall.EIO }})
+	requireErrorIs(t, err, syscall.EIO)
+	if names, err := formatv1.ListFiles(memory, "store"); err != nil || len(names) == 0 || len(readSegments(t, memory)) > 0 {
+		t.Errorf("files of format 1 are %v (%v), expected them and no segment", names, err)
+	}
+	requireMigrated(t, memory)
+}

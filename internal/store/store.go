@@ -36,6 +36,8 @@ type Options struct {
 	FS vfs.FS
 	// Logger receives background errors; nil discards them.
 	Logger *slog.Logger
+	// OnLock, unless nil, runs once Open has locked the directory, and before a migration. Its error fails Open.
+	OnLock func() error
 
 	// These let tests get deep trees, many chunks and segments, and parallel updates from few entries.
 	forkChangeCount int

@@ -65,15 +65,12 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	if _, err := os.Stat(paths.State); err != nil {
 		return fmt.Errorf("the replica has no state: %w", err)
 	}
-	store, err := store.Open(paths.State, store.Options{})
+	// An earlier release must refuse the directory before its state is migrated.
+	store, err := store.Open(paths.State, store.Options{OnLock: func() error { return membership.UpgradeRoster(replicaDirectory) }})
 	if err != nil {
 		return fmt.Errorf("open the state, which requires that the replica is stopped: %w", err)
 	}
 	defer store.Close()
-	// Opening the store has migrated it.
-	if err := membership.UpgradeRoster(replicaDirectory); err != nil {
-		return err
-	}
 	view, err := store.OpenView()
 	if err != nil {
 		return err
