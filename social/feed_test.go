@@ -1,16 +1,19 @@
 package social_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/social"
+	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 func TestInvalidFeedQueriesAreRefused(t *testing.T) {
@@ -66,6 +69,16 @@ func TestFeedsOfTypedWrites(t *testing.T) {
 		}
 		if !slices.Equal(ids, expectedIDs) {
 			t.Errorf("entries after %q are %q, expected %q", postID, ids, expectedIDs)
+		}
+	}
+}
+
+func TestFeedOfASchemaWithoutABundledFieldIsRefused(t *testing.T) {
+	schemaJSON := bytes.Replace([]byte(socialschema.JSON), []byte(`"bio"`), []byte(`"about"`), 1)
+	client, _ := clustertest.OpenClient(t, clustertest.Start(t, cluster.InitOptions{Replicas: 1, SchemaJSON: schemaJSON}), proofjoin.Options{})
+	for _, query := range []social.FeedQuery{{Topic: "t"}, {Liked: true, Viewer: "u"}} {
+		if _, err := social.ReadFeed(t.Context(), client.NewSession(), query); !errors.Is(err, proofjoin.ErrInvalidRequest) || !strings.Contains(err.Error(), `"bio"`) {
+			t.Errorf("%+v: error is %v, expected ErrInvalidRequest for the field bio", query, err)
 		}
 	}
 }
