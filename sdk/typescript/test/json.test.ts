@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { decodeJson, encodeJson } from "../src/verifier/json.js";
+import { decodeJson, encodeJson, isReproducible } from "../src/verifier/json.js";
 
 test("a decoded value is encoded to its stored text", () => {
   const texts = [
@@ -85,4 +85,11 @@ test("a stored text is decoded and written back within the limits of Hermes", (c
   const [deep, long] = [`${"[".repeat(600)}1${"]".repeat(600)}`, "9".repeat(20_000)];
   assert.deepEqual([JSON.stringify(decodeJson(deep)), decodeJson(long)], [deep, Infinity]);
   for (const text of [deep, long]) assert.equal(encodeJson(decodeJson(text), { storedText: text, rowTexts: [text] }), text);
+});
+
+test("a deeply nested value is not given to JSON.stringify, whose time grows with depth times size", (context) => {
+  const stringify = context.mock.method(JSON, "stringify");
+  const text = `${'["]]",'.repeat(1000)}1${"]".repeat(1000)}`;
+  assert.deepEqual([isReproducible(JSON.parse(text), text), stringify.mock.callCount()], [false, 0]);
+  assert.ok(isReproducible([{ a: [1] }], '[{"a":[1]}]'));
 });

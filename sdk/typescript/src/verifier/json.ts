@@ -6,6 +6,8 @@ const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}[\]]|-?\d[\d.eE+-]*|
 const LONG_NUMBER_PATTERN = /[\d.]{16}|[eE][+-]?\d{3,}(?![^\s,\]}])/;
 /** The deepest nesting that a replica accepts. */
 const MAX_DEPTH = 10_000;
+/** `JSON.stringify` compares each container with all of its ancestors. */
+const MAX_STRINGIFY_DEPTH = 64;
 
 /**
  * The key under which a decoded container with a rounded number, at any depth, holds the whole text that it was decoded from.
@@ -220,12 +222,16 @@ function isRawJson(value: unknown): boolean {
   return (JSON as { isRawJSON?: (value: unknown) => boolean }).isRawJSON?.(value) ?? false;
 }
 
-/** Reports whether `JSON.stringify` turns `value` back into `text`. */
+function exceedsDepth(value: unknown, maxDepth: number): boolean {
+  return isContainer(value) && (maxDepth === 0 || Object.values(value).some((member) => exceedsDepth(member, maxDepth - 1)));
+}
+
+/** Reports whether `JSON.stringify` turns `value` back into `text`. It is false above `MAX_STRINGIFY_DEPTH`. */
 export function isReproducible(value: unknown, text: string): boolean {
   try {
-    return JSON.stringify(value) === text;
+    return !exceedsDepth(value, MAX_STRINGIFY_DEPTH) && JSON.stringify(value) === text;
   } catch {
-    // The value has a bigint, or is nested too deeply.
+    // The value has a bigint.
     return false;
   }
 }

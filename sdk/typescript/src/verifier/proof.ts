@@ -4,6 +4,7 @@ import { areBytesEqual, type Binary, bytesToBinary, EMPTY_BYTES, putUint64, Read
 import type { HashFunction } from "../crypto.js";
 import { checkVersion, rejectProof } from "../errors.js";
 import { PACKED_BODY_FLAG, unpackBody } from "./packed_body.js";
+import { HASH_BYTES, PartStore } from "./part_store.js";
 import { type Part, PLAIN, SUMMED, type Totals, Tree } from "./tree.js";
 
 export const PRUNED = 0;
@@ -17,7 +18,6 @@ const DIRECTORY_LEAF_TAG = 0x04;
 const EMPTY_STATE_TAG = 0x05;
 const LONG_PART_TAG = 0xff;
 
-const HASH_BYTES = 32;
 const MAX_KEY_BYTES = 1024;
 const MAX_LEAF_PARTS = 32;
 const MAX_TERMINAL_COUNT = 2 ** 19;
@@ -81,6 +81,7 @@ class ProofDecoder {
   /** The label of the current node, for the directory and for a tree below it. */
   private readonly directoryPath = new Uint8Array(MAX_KEY_BYTES);
   private readonly treePath = new Uint8Array(MAX_KEY_BYTES);
+  private readonly partStore = new PartStore();
   private terminalCount = 0;
   private partCount = 0;
   private totalKeyBytes = 0;
@@ -215,9 +216,11 @@ class ProofDecoder {
     }
     const sent = this.reader.readBytes(header === 1 ? HASH_BYTES : header / 2);
     const bytes = packedKey ? unpackBody(packedKey, sent) : sent;
-    const part =
-      header === 1 ? { data: undefined, hash: bytes } : { data: bytes, hash: bytes.length > HASH_BYTES ? this.sha256(bytes) : undefined };
-    if (part.hash) this.longParts.push(part);
+    const hash = header === 1 ? bytes : bytes.length > HASH_BYTES ? this.sha256(bytes) : undefined;
+    const source = header === 1 ? undefined : packedKey ? bytes : this.reader.data;
+    const end = packedKey ? bytes.length : this.reader.offset;
+    const part = this.partStore.addPart(source, end - bytes.length, end, hash);
+    if (hash) this.longParts.push(part);
     return part;
   }
 
