@@ -85,14 +85,20 @@ func (c *Core) tickHandover() bool {
 	if !h.isRetiring && !c.election.MustHandOver() && (!c.isLagging() && !c.isLosingVote() || now < h.nextTransfer) {
 		return false
 	}
+	// A leader that is losing its vote has one attempt before it proposes that change. On slow disks, the
+	// timeout has no room for the candidate to store any entries before its new term.
+	minIndex := c.position.Index
+	if c.isLosingVote() {
+		minIndex = c.disk.last.Index
+	}
 	var candidates []uint64
 	c.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != c.raft.id && !progress.IsLearner && progress.Match >= c.position.Index {
+		if id != c.raft.id && !progress.IsLearner && progress.Match >= minIndex {
 			candidates = append(candidates, id)
 		}
 	})
 	if len(candidates) == 0 {
-		return c.election.MustHandOver()
+		return c.election.MustHandOver() || c.position.Index < minIndex
 	}
 	h.transferEnd, h.nextTransfer = now+election.CampaignWindow, now+election.CampaignWindow+transferInterval
 	c.raft.node.TransferLeader(candidates[c.config.Random.IntN(len(candidates))])

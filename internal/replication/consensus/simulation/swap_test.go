@@ -33,3 +33,24 @@ func TestSwapToleratesARollbackAndCrashes(t *testing.T) {
 		}
 	}
 }
+
+// A leader that commits its own removal leaves the others to an election timeout.
+func TestReplacedLeaderHandsOverOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	keys := newKeyring(t, 5)
+	for seed := range uint64(20) {
+		c := startSteadyCluster(t, options{seed: seed, voterCount: 4, nonVoterCount: 1, latency: time.Millisecond, keys: keys})
+		for _, m := range c.machines {
+			m.diskLatency = 450 * time.Millisecond // A log write has two syncs.
+		}
+		c.runFor(3 * time.Second)
+		replaced := c.findLeader()
+		c.pendingChange = consensus.Change{Sequence: 1, Replica: 4, Role: consensus.RoleVoter, IsSwap: true, Replaced: replaced.index}
+		term := replaced.process.status.Term
+		c.runUntil(5*time.Second, func() bool { return replaced.process.core.GetPosition().Membership.ChangeCount == 1 })
+		requireNoViolation(t, c)
+		if position := replaced.process.core.GetPosition(); position.Membership.ChangeCount != 1 || position.Term != term+1 {
+			t.Errorf("seed %d: %d changes are committed in term %d, expected 1 in term %d", seed, position.Membership.ChangeCount, position.Term, term+1)
+		}
+	}
+}
