@@ -11,6 +11,8 @@ A new leader took the largest recent block as the bytes of one interval. Its own
 
 ## Fix
 
+This fix was later [replaced](elections-shrank-the-window.md), and the open cases below were [fixed](stalls-enlarged-the-window.md).
+
 It starts from the mean of the last 16 entries, or from the rate whose first block equals the largest of them, whichever is more.
 
 | Initial rate | Time to a read in that script | Other result |

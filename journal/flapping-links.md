@@ -35,4 +35,4 @@ The first two stalls can still cause refusals, which probably explains that row'
 
 **Tests.** `TestFlappingLeaderKeepsUpWithTheWrites` and `TestOnlyRecurringCommitStallsExtendTheHorizon`.
 
-**Cost.** During a write overload with recurring stalls, the window holds more writes, so a stored write takes about 1 s longer to a read: the last row.
+**Cost.** During a write overload with recurring stalls, the window holds more writes, so a stored write takes about 1 s longer to a read: the last row. That cost was later [removed](stalls-enlarged-the-window.md).

@@ -31,6 +31,9 @@ func encodeConsensusMessage(receiver uint32, kind byte, term uint64) relay.Messa
 	for _, field := range []uint64{incarnation, incarnation, term, 0, 0, 0, 0, 0, 0, uint64(time.Now().UnixMicro()), 0, 0, 0} {
 		payload = binary.AppendUvarint(payload, field)
 	}
+	if kind == kindHeartbeat {
+		payload = append(payload, 0, 0, 0) // The estimate of the window.
+	}
 	return relay.Message{To: receiver, Channel: relay.ChannelConsensus, Payload: payload}
 }
 

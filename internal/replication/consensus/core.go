@@ -225,6 +225,10 @@ func (c *Core) handleLeaderMessage(m *message) {
 	isDelivered := c.consultElection(kind, m)
 	if m.term == c.election.GetLeader().Term {
 		c.leaderID, c.catchUp.target = makeRaftID(m.peer, m.fromIncarnation), max(c.catchUp.target, m.senderCommit)
+		if m.kind == kindHeartbeat {
+			c.proposer.estimate = m.estimate
+			c.proposer.estimate.Time = c.now.Monotonic
+		}
 	}
 	if !isDelivered || !isStorable || !c.isAddressee(m) {
 		return

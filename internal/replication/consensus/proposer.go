@@ -21,6 +21,8 @@ type proposer struct {
 	nextHeartbeat, nextBlock, lastBlock time.Duration
 	window                              flow.Window
 	sampler                             acknowledgementSampler
+	// estimate is the last that this replica has sent as a leader, or received from one.
+	estimate flow.Estimate
 	// isBacklogged means that the window limited the last payload.
 	isBacklogged bool
 	// lastTimestamp is that which the last proposed block has once it is committed.
@@ -60,7 +62,7 @@ func (c *Core) setLeading(isLeader bool) {
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins, p.sampler = c.disk.last.Index+1, map[uint32]join{}, acknowledgementSampler{}
-	p.window, p.lastTimestamp = flow.NewWindow(c.now.Monotonic, c.getBlockInterval(), flow.EstimateIntervalBytes(c.raft.windowSizes)), 0
+	p.window, p.lastTimestamp = flow.NewWindow(c.now.Monotonic, c.getBlockInterval(), p.estimate), 0
 }
 
 // advanceDeadline returns the deadline one interval after deadline, skipping

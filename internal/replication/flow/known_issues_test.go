@@ -52,6 +52,51 @@ func TestKnownIssueShortOverloadWithPausesLosesThroughput(t *testing.T) {
 	}
 }
 
+// The smallest window holds over 2 s of these writes, and a new leader can add a second one.
+func TestKnownIssueElectionsDelayAnOverloadOfExpensiveWrites(t *testing.T) {
+	result := runSeed(0, newExpensiveOverloadWithElections)
+	if result.maxLatency <= 3*time.Second {
+		t.Errorf("the longest latency is %v, expected the known issue", result.maxLatency)
+	}
+}
+
+// The rate grows once in a round trip, and each term has about two.
+func TestKnownIssueShortTermsFailWritesBelowTheCapacity(t *testing.T) {
+	result := runSeed(0, func(random *rand.Rand) clusterModel {
+		return clusterModel{
+			start: changeTime, end: 40 * time.Second, getLoad: newConstant(150.0), getCapacity: newConstant(500.0), getDelay: newConstant(300 * ms), writeBytes: 2700,
+			interruptions: drawSeries(random, election, 1500*ms, 400*ms, 10),
+		}
+	})
+	if result.refusedCount == 0 {
+		t.Error("no write was refused, expected the known issue")
+	}
+}
+
+// Without the room for recurring stalls, over 90 of the seeds have refusals.
+func TestKnownIssueStallsWithShortGapsCanRefuseALightLoad(t *testing.T) {
+	refusingCount := 0
+	for seed := range uint64(100) {
+		refusingCount += min(runSeed(seed, flappingLinks{850 * ms, 100 * ms, 20 * ms}.newModel).refusedCount, 1)
+	}
+	if refusingCount == 0 || refusingCount > 40 {
+		t.Errorf("%d of 100 seeds had a refusal, expected the known issue in 1 to 40", refusingCount)
+	}
+}
+
+// The gaps are too short to show that the quorum is saturated before the window has grown.
+func TestKnownIssueStallsWithShortGapsCanDelayACertificate(t *testing.T) {
+	worst := scenario{newModel: func(random *rand.Rand) clusterModel {
+		model := flappingLinks{800 * ms, 300 * ms, 10 * ms}.newModel(random)
+		model.getLoad, model.getCapacity, model.getPause = newConstant(4500.0), newConstant(5000.0), newPauses(random, 200*ms, 500*ms)
+		return model
+	}}.runSeeds(100)
+	if worst.maxLatency <= 3*time.Second {
+		t.Errorf("the longest latency is %v, expected the known issue", worst.maxLatency)
+	}
+	t.Logf("%+v", worst)
+}
+
 // countRefusalsAfterACrash returns how many of the writes that arrive in the 2 minutes after an outage of 6 s are refused.
 // load arrive in each testInterval, and a block takes 100, or coldCapacity in the first 15 s.
 func countRefusalsAfterACrash(load, coldCapacity int) (refusedCount int) {

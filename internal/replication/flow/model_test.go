@@ -11,7 +11,7 @@ const (
 	// tickInterval and idleInterval are those of package consensus.
 	tickInterval = 20 * time.Millisecond
 	idleInterval = 250 * time.Millisecond
-	// modelMaxWait is the wait after which the model's queue refuses a write.
+	// modelMaxWait is the wait after which the model's queue refuses a write, apart from the time of one interruption.
 	modelMaxWait = 1500 * time.Millisecond
 )
 
@@ -38,7 +38,8 @@ type clusterModel struct {
 	// writeBytes, unless 0, replaces modelWriteBytes.
 	writeBytes int
 	// isLoadSmooth means that each tick has the same number of arrivals.
-	isLoadSmooth bool
+	isLoadSmooth  bool
+	interruptions interruptions
 }
 
 type modelResult struct {
@@ -59,15 +60,23 @@ type modelBatch struct {
 // run calls a Window as the leader does.
 func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 	type event struct{ proposed, time time.Duration }
-	var certificates []event
+	var commits, certificates []event
 	var queue, taken []modelBatch
 	stageEnds := make([]time.Duration, m.extraStageCount)
 	var latencyCounts [500]int // by tick
-	var nextBlock, lastBlock, checked, executed, certified time.Duration
+	var nextBlock, lastBlock, lastCommitted, checked, executed, certified time.Duration
 	interval, isBacklogged, totalCount := cmp.Or(m.interval, 100*time.Millisecond), false, 0
 	writeBytes := cmp.Or(m.writeBytes, modelWriteBytes)
-	window := NewWindow(0, interval, int(m.getLoad(0)*interval.Seconds())*writeBytes)
+	window := NewWindow(0, interval, Estimate{BytesPerSecond: uint64(m.getLoad(0)) * uint64(writeBytes)})
 	for now := tickInterval; now < m.end; now += tickInterval {
+		isInterrupted := m.interruptions.getResumeTime(now) > now
+		if m.interruptions.kind == election && !isInterrupted && m.interruptions.getResumeTime(now-tickInterval) > now-tickInterval {
+			window = NewWindow(now, interval, window.GetEstimate(now-m.interruptions.duration))
+		}
+		for ; len(commits) > 0 && commits[0].time <= now; commits = commits[1:] {
+			lastCommitted = commits[0].proposed
+		}
+		window.AddCommit(now, interval, lastCommitted.Microseconds())
 		for ; len(certificates) > 0 && certificates[0].time <= now; certificates = certificates[1:] {
 			window.AddCertificate(certificates[0].time, interval, certificates[0].proposed.Microseconds())
 		}
@@ -78,15 +87,20 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		if count := int(variation*m.getLoad(now)*tickInterval.Seconds() + random.Float64()); count > 0 {
 			queue = append(queue, modelBatch{now, count})
 		}
-		if now < nextBlock && (!isBacklogged || window.GetBlockLimit(now, interval) == 0) {
+		if isInterrupted && m.interruptions.kind == election || now < nextBlock && (!isBacklogged || window.GetBlockLimit(now, interval) == 0) {
 			continue
 		}
 		maxCount := (window.GetBlockLimit(now, interval) + writeBytes - 1) / writeBytes
 		writeCount, refusedCount := 0, 0
-		for taken = taken[:0]; len(queue) > 0 && writeCount < maxCount; {
+		// Forwarded writes do not reach the leader while its links stall.
+		lastArrival := now
+		if isInterrupted && m.interruptions.kind == linkStall {
+			lastArrival = m.interruptions.getResumeTime(now) - m.interruptions.duration
+		}
+		for taken = taken[:0]; len(queue) > 0 && queue[0].arrival <= lastArrival && writeCount < maxCount; {
 			oldest := &queue[0]
 			count := oldest.writeCount
-			if now-oldest.arrival > modelMaxWait {
+			if now-oldest.arrival > modelMaxWait+m.interruptions.duration {
 				refusedCount += count
 			} else {
 				count = min(count, maxCount-writeCount)
@@ -107,7 +121,9 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		if m.getDelay != nil {
 			delay = m.getDelay(now)
 		}
-		checked = max(checked, now+3*time.Millisecond) + time.Duration(writeCount)*12*time.Microsecond
+		committed := m.interruptions.getRoundTripEnd(now + 3*time.Millisecond)
+		commits = append(commits, event{now, committed})
+		checked = max(checked, committed) + time.Duration(writeCount)*12*time.Microsecond
 		prepared := checked
 		for stage := range stageEnds {
 			duration := time.Duration((0.5 + random.Float64()) * float64(writeCount) / m.getCapacity(now) * float64(time.Second))
@@ -121,8 +137,12 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		if writeCount == 0 {
 			executionTime = m.emptyBlockCost
 		}
-		executed += executionTime
-		certified = max(certified, executed+delay)
+		executed = m.interruptions.getExecutionEnd(executed, executionTime)
+		signed := m.interruptions.getRoundTripEnd(executed + delay)
+		if signed > executed+delay {
+			signed += drawDuration(random, 0, 60*ms)
+		}
+		certified = max(certified, m.interruptions.getResumeTime(signed))
 		if m.cleanupShare > 0 {
 			executed += time.Duration(random.Float64() * m.cleanupShare * float64(executionTime))
 		}
@@ -131,7 +151,7 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 			continue
 		}
 		totalCount, result.refusedCount = totalCount+writeCount, result.refusedCount+refusedCount
-		result.maxLatency = max(result.maxLatency, certified-now)
+		result.maxLatency = max(result.maxLatency, certified-now-m.interruptions.getPausedTime(now, certified))
 		for _, batch := range taken {
 			result.maxWait = max(result.maxWait, now-batch.arrival)
 			latencyCounts[min(int((certified-batch.arrival)/tickInterval), len(latencyCounts)-1)] += batch.writeCount

@@ -14,6 +14,8 @@ type commitStalls struct {
 	// last is the duration of the stall that ended at lastEnd, and recurring the shorter of that and the one before it.
 	// Both are 0 once maxHorizon has passed without a stall.
 	last, lastEnd, recurring time.Duration
+	// total is the duration of all stalls that have ended.
+	total time.Duration
 }
 
 func (s *commitStalls) addProposal(now time.Duration, timestamp int64) {
@@ -33,6 +35,19 @@ func (s *commitStalls) addCommit(now, minDuration time.Duration, timestamp int64
 	}
 	if wait := now - s.waitStart; wait > minDuration {
 		s.last, s.lastEnd, s.recurring = wait, now, min(wait, s.last, maxCommitStall)
+		s.total += wait
 	}
 	s.committedTimestamp, s.waitStart = timestamp, now
+}
+
+// getStalledTime returns the duration of all stalls until now, including one that has not ended.
+func (s *commitStalls) getStalledTime(now, minDuration time.Duration) time.Duration {
+	if wait := now - s.waitStart; s.committedTimestamp < s.proposedTimestamp && wait > minDuration {
+		return s.total + wait
+	}
+	return s.total
+}
+
+func (s *commitStalls) hasStalledSince(start, now, minDuration time.Duration) bool {
+	return start < s.lastEnd || s.getStalledTime(now, minDuration) > s.total
 }

@@ -21,7 +21,7 @@ func TestOnlyRecurringCommitStallsExtendTheHorizon(t *testing.T) {
 		"slow execution": {slices.Repeat([]block{{commitTime: ms, executionTime: time.Second}}, 5), 0},
 		"idle leader":    {slices.Repeat([]block{{idleTime: time.Second, commitTime: ms}}, 5), 0},
 	} {
-		window, now := NewWindow(0, minInterval, 0), time.Duration(0)
+		window, now := NewWindow(0, minInterval, Estimate{}), time.Duration(0)
 		for index, next := range scenario.blocks {
 			timestamp := int64(index + 1)
 			now += next.idleTime

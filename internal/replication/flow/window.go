@@ -31,6 +31,9 @@ const (
 	minRate, maxRate = 40 << 10, 64 << 20
 	// doublingTime is the shortest time in which the rate doubles.
 	doublingTime = 100 * time.Millisecond
+	// saturationPeriod is how long the quorum counts as saturated after a payload has waited for execution. It
+	// outlasts the longest stalls that count as recurring, and the time between them.
+	saturationPeriod = 2 * maxHorizon
 	// maxTrackedBlocks bounds the memory of a leader whose blocks get no certificate.
 	maxTrackedBlocks = 1024
 )
@@ -43,13 +46,15 @@ const (
 // window takes k horizons.
 //
 // The horizon is the delay of links and disks and their recurring stalls, which no smaller window would shorten, plus room for a queue.
+// Stalls get no room while the quorum is saturated, because the queue would take it.
 //
 // Invariants:
 //   - A block limit fits the window, and is 0 while a payload is older than 1.25 horizons.
 //   - After two overdue payloads that show a lower capacity, the rate is that capacity, however high it was.
-//   - With no uncertified payload, the block limit is positive.
+//   - With no uncertified payload, also of the previous term, the block limit is positive.
 //   - Only an empty block that waited for no payload raises the delay above maxPipelineDelay, so a queue
 //     cannot enlarge the window that admitted it beyond that.
+//   - While the quorum is saturated, a stall counts neither as a delay nor as a higher rate.
 //
 // Times are monotonic. A Window belongs to one term, and is not safe for concurrent use.
 type Window struct {
@@ -61,11 +66,16 @@ type Window struct {
 	// blocks are uncertified, oldest first, and byteCount is the sum of their payloads.
 	blocks    []proposedBlock
 	byteCount int
+	// inheritedBytes were uncertified at the end of the previous term. They occupy the window until a block of this term is certified.
+	inheritedBytes int
 	// queueStart is when the oldest uncertified payload became the oldest.
 	queueStart time.Duration
 	// last is the newest certified block, and lastPayload the newest of those with a payload.
 	last, lastPayload certifiedBlock
 	stalls            commitStalls
+	hasCertificate    bool
+	// saturationEnd is the end of the last saturationPeriod.
+	saturationEnd time.Duration
 }
 
 type proposedBlock struct {
@@ -75,41 +85,66 @@ type proposedBlock struct {
 	// quorum could work from queueStart on.
 	byteCount, queuedBytes int
 	queueStart             time.Duration
+	// commitTime is getUnstalledTime at its commit.
+	commitTime time.Duration
+	// firstProposal is the proposalTime of the oldest payload in queuedBytes.
+	firstProposal time.Duration
 }
 
 type certifiedBlock struct{ proposalTime, certificateTime time.Duration }
 
-// EstimateIntervalBytes returns the load of one block interval from the sizes of the recent blocks. That is
-// their mean, unless a small window has limited it. So it also lets a new window's first block equal the largest. A greater
-// result would multiply the rate at each election.
-func EstimateIntervalBytes(blockSizes []int) int {
-	if len(blockSizes) == 0 {
-		return 0
-	}
-	totalBytes := 0
-	for _, size := range blockSizes {
-		totalBytes += size
-	}
-	return max(totalBytes/len(blockSizes), int(float64(slices.Max(blockSizes))/(queueIntervals*2/3)))
+// Estimate is the state of a Window that outlasts its term. A leader sends it to the followers, so an election
+// neither enlarges nor shrinks the window.
+type Estimate struct {
+	BytesPerSecond, UncertifiedBytes uint64
+	Delay                            time.Duration
+	// Time is when this replica took or received the estimate.
+	Time time.Duration
 }
 
-// NewWindow starts from blockBytes, the load of one block interval under the previous leader.
-func NewWindow(now, interval time.Duration, blockBytes int) Window {
-	rate := float64(blockBytes) / max(interval, minInterval).Seconds()
-	return Window{rate: min(max(rate, minRate), maxRate), last: certifiedBlock{now, now}, lastPayload: certifiedBlock{now, now}}
+// NewWindow continues from the estimate of the previous leader, which may be zero or out of range.
+func NewWindow(now, interval time.Duration, previous Estimate) Window {
+	w := Window{delay: min(max(previous.Delay, 0), maxHorizon), last: certifiedBlock{now, now}, lastPayload: certifiedBlock{now, now}}
+	w.rate = min(max(float64(previous.BytesPerSecond), w.getMinRate(interval)), maxRate)
+	// The quorum executes during the election, although nobody collects its signatures.
+	remainingBytes := float64(previous.UncertifiedBytes) - float64(previous.BytesPerSecond)*(now-previous.Time).Seconds()
+	w.inheritedBytes = int(min(max(remainingBytes, 0), w.rate*maxHorizon.Seconds()))
+	return w
+}
+
+// GetEstimate returns the input of the next leader's NewWindow.
+func (w *Window) GetEstimate(now time.Duration) Estimate {
+	estimate := Estimate{uint64(w.rate), uint64(w.byteCount + w.inheritedBytes), w.delay, now}
+	if w.rate <= minRate && !w.hasCertificate {
+		// Nothing shows that the quorum executes at this rate, so each election could add a window to its backlog.
+		estimate.BytesPerSecond = 0
+	}
+	return estimate
 }
 
 func getQueueTime(interval time.Duration) time.Duration {
 	return time.Duration(queueIntervals * float64(max(interval, minInterval)))
 }
 
-// getHorizon triples a long delay, because it varies and because the rate grows only by the surplus in each round trip.
 func (w *Window) getHorizon(interval time.Duration) time.Duration {
-	return min(max(max(w.delay, w.stalls.recurring)+getQueueTime(interval), 3*w.delay), maxHorizon)
+	return w.getHorizonForStall(interval, w.stalls.recurring)
+}
+
+// getHorizonForStall triples a long delay, because it varies and because the rate grows only by the surplus in each round trip.
+func (w *Window) getHorizonForStall(interval, stall time.Duration) time.Duration {
+	return min(max(max(w.delay, stall)+getQueueTime(interval), 3*w.delay), maxHorizon)
 }
 
 func (w *Window) isOverdue(latency, interval time.Duration) bool {
 	return latency > w.getHorizon(interval)*5/4
+}
+
+// getOldestPayloadAge returns 0 if every payload of this term is certified.
+func (w *Window) getOldestPayloadAge(now time.Duration) time.Duration {
+	if oldest := slices.IndexFunc(w.blocks, func(block proposedBlock) bool { return block.byteCount > 0 }); oldest >= 0 {
+		return now - w.blocks[oldest].proposalTime
+	}
+	return 0
 }
 
 // GetBlockLimit returns the payload bytes of the next block, which may exceed them by one write. Behind other
@@ -117,13 +152,16 @@ func (w *Window) isOverdue(latency, interval time.Duration) bool {
 // costs, and larger ones would not overlap their stages. While it is 0, the leader must propose an empty block
 // in each interval.
 func (w *Window) GetBlockLimit(now, interval time.Duration) int {
-	windowBytes := int(w.rate * w.getHorizon(interval).Seconds())
-	oldest := slices.IndexFunc(w.blocks, func(block proposedBlock) bool { return block.byteCount > 0 })
-	switch freeBytes := windowBytes - w.byteCount; {
-	case oldest < 0:
+	stall := w.stalls.recurring
+	if now < w.saturationEnd {
+		stall = 0
+	}
+	windowBytes := int(w.rate * w.getHorizonForStall(interval, stall).Seconds())
+	switch freeBytes := windowBytes - w.byteCount - w.inheritedBytes; {
+	case freeBytes == windowBytes:
 		// This lets the rate double. A block of most of a long horizon would pass through the stages alone.
 		return max(int(w.rate*getQueueTime(interval).Seconds())*2/3, windowBytes/4)
-	case freeBytes < windowBytes/5 || w.isOverdue(now-w.blocks[oldest].proposalTime, interval):
+	case freeBytes < windowBytes/5 || w.isOverdue(w.getOldestPayloadAge(now), interval):
 		return 0
 	default:
 		return min(freeBytes, windowBytes/4)
@@ -137,14 +175,31 @@ func (w *Window) AddProposal(now time.Duration, timestamp int64, byteCount int) 
 		w.queueStart = now
 	}
 	if byteCount > 0 || len(w.blocks) < maxTrackedBlocks {
+		firstProposal := now - w.getOldestPayloadAge(now)
 		w.byteCount += byteCount
-		w.blocks = append(w.blocks, proposedBlock{timestamp, now, byteCount, w.byteCount, w.queueStart})
+		w.blocks = append(w.blocks, proposedBlock{timestamp, now, byteCount, w.byteCount, w.queueStart, 0, firstProposal})
 	}
 }
 
 // AddCommit reports that the blocks up to timestamp are committed.
 func (w *Window) AddCommit(now, interval time.Duration, timestamp int64) {
+	previous := w.stalls.committedTimestamp
 	w.stalls.addCommit(now, getQueueTime(interval), timestamp)
+	for index, block := range w.blocks {
+		if previous < block.timestamp && block.timestamp <= timestamp {
+			w.blocks[index].commitTime = w.getUnstalledTime(now, interval)
+		}
+	}
+}
+
+// getUnstalledTime reads a clock that stops during each stall.
+func (w *Window) getUnstalledTime(now, interval time.Duration) time.Duration {
+	return now - w.stalls.getStalledTime(now, getQueueTime(interval))
+}
+
+// isDistorted reports whether a stall has affected a sample from start until now, and a larger window would only lengthen the queue.
+func (w *Window) isDistorted(start, now, interval time.Duration) bool {
+	return now < w.saturationEnd && w.stalls.hasStalledSince(start, now, getQueueTime(interval))
 }
 
 // AddCertificate releases the blocks up to timestamp, and takes a sample of the delay and of the rate.
@@ -152,15 +207,23 @@ func (w *Window) AddCertificate(now, interval time.Duration, timestamp int64) {
 	if len(w.blocks) == 0 || w.blocks[0].timestamp > timestamp {
 		return
 	}
+	w.AddCommit(now, interval, timestamp)
+	w.inheritedBytes, w.hasCertificate = 0, true
 	var newest proposedBlock
+	var commitTime time.Duration
 	queuedBytes, queueStart, previous := w.byteCount, w.queueStart, w.lastPayload
 	for ; len(w.blocks) > 0 && w.blocks[0].timestamp <= timestamp; w.blocks = w.blocks[1:] {
 		if newest = w.blocks[0]; newest.byteCount > 0 {
+			commitTime = newest.commitTime
 			w.byteCount, w.queueStart, w.lastPayload = w.byteCount-newest.byteCount, now, certifiedBlock{newest.proposalTime, now}
 		}
 	}
 	w.updateDelay(now, interval, newest)
 	if certifiedBytes := queuedBytes - w.byteCount; certifiedBytes > 0 {
+		// Slow links and disks take less than half of the horizon from a commit to its certificate.
+		if w.getUnstalledTime(now, interval)-commitTime > max(getQueueTime(interval), w.getHorizonForStall(interval, 0)/2) {
+			w.saturationEnd = now + saturationPeriod
+		}
 		w.limitRate(now, interval, previous, float64(certifiedBytes)/(now-queueStart).Seconds())
 	}
 	w.updateRate(now, interval, newest)
@@ -178,7 +241,7 @@ func (w *Window) updateDelay(now, interval time.Duration, newest proposedBlock) 
 	switch {
 	case latency < w.delay:
 		w.delay = (w.delay + latency) / 2
-	case isMeasurement:
+	case isMeasurement && !w.isDistorted(newest.proposalTime, now, interval):
 		w.delay = min(latency, maxHorizon)
 	case newest.byteCount == 0 || (w.delay < maxPipelineDelay && latency > w.getHorizon(interval)*3/4):
 		w.delay += (min(latency, maxPipelineDelay) - w.delay) / 8
@@ -199,15 +262,23 @@ func (w *Window) limitRate(now, interval time.Duration, previous certifiedBlock,
 }
 
 func (w *Window) updateRate(now, interval time.Duration, newest proposedBlock) {
-	sample := float64(newest.queuedBytes) / max(now-newest.queueStart, interval, minInterval).Seconds()
+	sampleTime := max(now-newest.queueStart, interval, minInterval)
+	if w.isDistorted(newest.firstProposal, now, interval) {
+		// A stall also delays certificates, so the quorum may have executed some of these bytes before queueStart.
+		sampleTime = max(sampleTime, newest.proposalTime-newest.firstProposal)
+	}
+	sample := float64(newest.queuedBytes) / sampleTime.Seconds()
 	// Certificates that arrive together count as one round trip.
 	grown := w.rate * math.Exp2(float64(now-max(newest.proposalTime, w.last.certificateTime))/float64(doublingTime))
 	// The time between proposals excludes a pause of the replicas, which is no fall of the load.
 	decayed := w.rate * math.Exp(-float64(newest.proposalTime-w.last.proposalTime)/float64(3*w.getHorizon(interval)))
-	lowest := float64(minRate)
-	if w.delay <= maxPipelineDelay {
-		// An assumed delay does not enlarge the smallest window, whose writes may be expensive.
-		lowest *= float64(getQueueTime(interval)) / float64(w.getHorizon(interval))
+	w.rate = max(min(sample, grown, maxRate), decayed, w.getMinRate(interval))
+}
+
+func (w *Window) getMinRate(interval time.Duration) float64 {
+	if w.delay > maxPipelineDelay {
+		return minRate
 	}
-	w.rate = max(min(sample, grown, maxRate), decayed, lowest)
+	// An assumed delay does not enlarge the smallest window, whose writes may be expensive.
+	return minRate * (float64(getQueueTime(interval)) / float64(w.getHorizon(interval)))
 }

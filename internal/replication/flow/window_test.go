@@ -171,7 +171,7 @@ func (s scenario) runSeeds(seedCount uint64) modelResult {
 }
 
 func TestWindowScenarios(t *testing.T) {
-	for _, current := range slices.Concat(listSlowdowns(), listOverloads(), listDelays()) {
+	for _, current := range slices.Concat(listSlowdowns(), listOverloads(), listDelays(), listInterruptions()) {
 		t.Run(current.name, func(t *testing.T) {
 			worst, limits := current.runSeeds(100), current.limits
 			exceeds := func(value, limit time.Duration) bool { return limit != 0 && value > limit }
@@ -185,7 +185,7 @@ func TestWindowScenarios(t *testing.T) {
 
 func TestWindowClosesWhileACertificateIsOverdue(t *testing.T) {
 	const interval, smallBytes = 100 * ms, 1000
-	window, proposedCount := NewWindow(0, interval, 8<<20), 0
+	window, proposedCount := NewWindow(0, interval, Estimate{BytesPerSecond: maxRate}), 0
 	for now := interval; now < time.Hour; now += interval {
 		byteCount := min(window.GetBlockLimit(now, interval), smallBytes)
 		window.AddProposal(now, now.Microseconds(), byteCount)
@@ -196,5 +196,17 @@ func TestWindowClosesWhileACertificateIsOverdue(t *testing.T) {
 	}
 	if window.AddCertificate(time.Hour, interval, math.MaxInt64); window.GetBlockLimit(time.Hour, interval) <= 0 {
 		t.Error("the window is closed without an uncertified payload")
+	}
+}
+
+// The estimate comes from a peer.
+func TestWindowLimitsAnEstimateThatIsOutOfRange(t *testing.T) {
+	for _, estimate := range []Estimate{{math.MaxUint64, math.MaxUint64, math.MaxInt64, 0}, {0, math.MaxUint64, math.MinInt64, 0}} {
+		window := NewWindow(0, minInterval, estimate)
+		window.AddProposal(0, 1, 0)
+		window.AddCertificate(ms, minInterval, 1)
+		if limit := window.GetBlockLimit(ms, minInterval); limit <= 0 || limit > maxRate {
+			t.Errorf("%+v: the block limit after one certificate is %d, expected 1 to %d", estimate, limit, maxRate)
+		}
 	}
 }

@@ -5,28 +5,27 @@ import (
 	"time"
 )
 
-// Under a backlog, a payload holds the writes of several block intervals.
+// The limits of a steady load depend on the measured rate and, on slow links, on the measured delay.
 func TestElectionKeepsTheSizeOfTheBlocks(t *testing.T) {
 	t.Parallel()
-	const blockBytes, payloadInterval = 60_000, 800 * time.Millisecond
-	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
-	var nextPayload time.Duration
-	c.takeWrites = func(int) int {
-		if c.now < nextPayload {
-			return 1
+	const payloadBytes = 60_000
+	for _, latency := range []time.Duration{2 * time.Millisecond, 100 * time.Millisecond} {
+		c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: latency, keys: newKeyring(t, 4)})
+		var limits []int
+		c.takeWrites = func(targetBytes int) int {
+			limits = append(limits, targetBytes)
+			return min(payloadBytes, targetBytes)
 		}
-		nextPayload = c.now + payloadInterval
-		return blockBytes
-	}
-	c.runFor(5 * time.Second)
-	var limits []int
-	c.takeWrites = func(targetBytes int) int {
-		limits = append(limits, targetBytes)
-		return 1
-	}
-	c.crashProcess(c.machines[c.findLeader().index])
-	c.runFor(3 * time.Second)
-	if len(limits) == 0 || limits[0] > blockBytes*101/100 || limits[0] < blockBytes*99/100 {
-		t.Errorf("the new leader's block limits are %v, expected the first within 1%% of %d", limits, blockBytes)
+		c.runFor(10 * time.Second)
+		oldCount := len(limits) + 1
+		c.runUntil(time.Second, func() bool { return len(limits) == oldCount })
+		c.crashProcess(c.findLeader())
+		c.runFor(3 * time.Second)
+		if len(limits) <= oldCount {
+			t.Fatalf("links of %v: the new leader proposed no payload", latency)
+		}
+		if expected, actual := limits[oldCount-1], limits[oldCount]; expected < payloadBytes || actual > expected*101/100 || actual < expected*99/100 {
+			t.Errorf("links of %v: the new leader's first block limit is %d, expected within 1%% of the previous leader's last, %d", latency, actual, expected)
+		}
 	}
 }
