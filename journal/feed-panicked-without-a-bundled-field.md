@@ -4,6 +4,6 @@
 
 **Cause.** A row's getters panic on an undeclared field, and the query does not name those that a post copies.
 
-**Fix.** `ReadFeed` and `WatchFeed` check them, and fail with `ErrInvalidRequest`. `NewFeed` returns no error, and leaves that to its caller.
+**Fix.** `ReadFeed`, `WatchFeed` and the command check them in `NewCheckedFeed`, and fail with `ErrInvalidRequest`. `NewFeed` returns no error, and leaves that to its caller.
 
 **Test.** `TestFeedOfASchemaWithoutABundledFieldIsRefused`.

@@ -100,7 +100,7 @@ func ReadFeed(ctx context.Context, querier proofjoin.Querier, feedQuery FeedQuer
 	if err != nil {
 		return nil, err
 	}
-	return feedQuery.newCheckedFeed(result)
+	return feedQuery.NewCheckedFeed(result)
 }
 
 // NewFeed returns the view of an answer to the query of Build.
@@ -117,7 +117,7 @@ func WatchFeed(ctx context.Context, session *proofjoin.Session, feedQuery FeedQu
 		for result, err := range session.Watch(ctx, built) {
 			if err != nil {
 				yield(nil, err)
-			} else if feed, err := feedQuery.newCheckedFeed(result); !yield(feed, err) || err != nil {
+			} else if feed, err := feedQuery.NewCheckedFeed(result); !yield(feed, err) || err != nil {
 				return
 			}
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
-// newCheckedFeed is NewFeed for a cluster whose schema may lack a field that Entry reads, on which a getter would panic.
-func (q FeedQuery) newCheckedFeed(result *proofjoin.Result) (*Feed, error) {
+// NewCheckedFeed is NewFeed for a cluster whose schema may lack a field that Entry reads, on which a getter would panic.
+func (q FeedQuery) NewCheckedFeed(result *proofjoin.Result) (*Feed, error) {
 	feed := q.NewFeed(result)
 	entry := feed.GetEntry(0) // An absent row has its collection too.
 	author, moderation := entry.post.GetJoin("author").At(0), entry.post.GetJoin("moderation").At(0)

@@ -30,11 +30,14 @@ func newFeedCommand() *cobra.Command {
 				return err
 			}
 			return read.printAnswers(command.Context(), query, func(result *proofjoin.Result) error {
-				feed := feedQuery.NewFeed(result)
+				feed, err := feedQuery.NewCheckedFeed(result)
+				if err != nil {
+					return err
+				}
 				if isJSON {
 					return printJSON(command, feed, true)
 				}
-				_, err := io.WriteString(command.OutOrStdout(), terminal.FormatFeed(feed))
+				_, err = io.WriteString(command.OutOrStdout(), terminal.FormatFeed(feed))
 				return err
 			})
 		},
