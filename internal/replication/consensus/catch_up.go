@@ -46,6 +46,8 @@ type catchUp struct {
 	// isBehind means that sources[0] has more entries than it sent.
 	isBehind       bool
 	compactedCount int
+	// hasReachedSource means that the last entries that arrived ended at their sender's commit index.
+	hasReachedSource bool
 	// firstRejection is when compactedCount left 0.
 	firstRejection time.Duration
 	// syncSources retain the log after the last state sync, which the other peers may have compacted. It is empty once the log is complete.
@@ -87,6 +89,11 @@ func (c *Core) NeedsStateSync() bool {
 	u := &c.catchUp
 	return (c.position.Index == 0 && c.recovery.requestedRestore.Index == 0) ||
 		u.compactedCount >= compactedLimit && (len(u.syncSources) == 0 || c.now.Monotonic >= u.firstRejection+fetchHoldTime)
+}
+
+// isCaughtUp reports whether the log is as current as this replica's disk and links allow.
+func (c *Core) isCaughtUp() bool {
+	return c.catchUp.hasReachedSource || c.position.Index+windowEntries/2 >= c.catchUp.target
 }
 
 func (c *Core) tickCatchUp() {
@@ -198,7 +205,7 @@ func (c *Core) handleEntries(m *message) {
 	}
 	u.target = max(u.target, m.senderCommit)
 	if len(m.entries) > 0 && status.RaftState != raft.StateLeader {
-		if u.compactedCount = 0; isLast {
+		if u.compactedCount, u.hasReachedSource = 0, isLast; isLast {
 			u.syncSources = nil
 		}
 		c.appendCommitted(max(m.term, status.GetTerm()), m.entry, m.entries)

@@ -176,7 +176,7 @@ func (c *Core) tickRecovery() {
 			c.send(&message{kind: kindQuery, peer: voter, token: r.token})
 		}
 	case !c.hasLeader():
-	case r.isJoining && c.position.Index+windowEntries/2 >= c.catchUp.target && member.Role != RoleNone:
+	case r.isJoining && c.isCaughtUp() && member.Role != RoleNone:
 		r.nextRequest = c.now.Monotonic + joinInterval
 		c.send(&message{kind: kindJoin, peer: leader.Peer, fromIncarnation: member.Incarnation, token: r.token})
 	case !r.isJoining && !r.isConfirmed && r.leaderEnd.Term < leader.Term:
