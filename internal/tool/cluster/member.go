@@ -224,7 +224,8 @@ func (a *Admin) checkAndApplyChange(ctx context.Context, change membership.Chang
 	if err != nil {
 		return err
 	}
-	if !isForced {
+	// A member may need a leader to join, and one or two voters elect none without it.
+	if !isForced || change.Member.Role == membership.Voter && len(next.ListIndexes(membership.Voter)) <= 2 {
 		if err := a.checkServing(ctx, next, change.Member); err != nil {
 			return err
 		}
