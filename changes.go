@@ -106,14 +106,14 @@ type ChangePage struct {
 type PrunedError struct {
 	// After is the query's position, and Start is the oldest one that was retained under the error's root.
 	After, Start Position
-	// Oldest continues at the oldest retained change. It is the empty position, because the next block can prune Start.
+	// Oldest continues at the oldest retained change. It follows the pruning, because the next block can prune Start.
 	Oldest Position
 	// RestoreHeight is the height at which the last restore resumed, or 0 if none has recorded it.
 	RestoreHeight uint64
 }
 
 func (e *PrunedError) Error() string {
-	return fmt.Sprintf("%v: position is %s, expected at least %s, where the change stream starts; to accept the gap, read without a position", ErrNotRetained, e.After, e.Start)
+	return fmt.Sprintf("%v: position is %s, expected at least %s, where the change stream starts; to accept the gap, continue at %s", ErrNotRetained, e.After, e.Start, e.Oldest)
 }
 
 // Unwrap returns ErrNotRetained.
@@ -137,7 +137,7 @@ func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePa
 	}
 	defer result.Release()
 	if result.changes.IsPruned {
-		return nil, &PrunedError{After: query.After, Start: c.formatPosition(result.changes.Start), RestoreHeight: result.changes.RestoreHeight}
+		return nil, &PrunedError{query.After, c.formatPosition(result.changes.Start), c.formatPosition(changes.Position{}), result.changes.RestoreHeight}
 	}
 	// A reader that has started must get past the drop of one of its collections.
 	for _, name := range query.Collections {

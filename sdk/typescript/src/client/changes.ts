@@ -60,13 +60,13 @@ export interface ChangePage extends ProofInfo {
 /** The proof that the cluster no longer has all changes after a position, or that a restore has undone some before it. */
 export class PrunedError extends ProofjoinError {
   override name = "PrunedError";
-  /** Continues at the oldest retained change. It is the empty position, because the next block can prune `start`. */
-  readonly oldest: string = "";
 
   constructor(
     readonly after: number | string,
     /** The oldest position that was retained under the error's root. */
     readonly start: string,
+    /** Continues at the oldest retained change. It follows the pruning, because the next block can prune `start`. */
+    readonly oldest: string,
   ) {
     super("not_retained", `position is ${after}, expected at least ${start}, where the change stream starts`);
   }
@@ -114,8 +114,9 @@ export async function readChangePage(
   const { after, collections = [], omitDocuments = false, limit = 0 } = query;
   const text = String(after ?? "");
   checkCount(collections.length, MAX_COLLECTION_COUNT, "the number of collections");
+  const oldest = formatPosition({ height: 0, sequence: 0 }, clusterId);
   const request = {
-    after: text === "" ? undefined : parsePosition(text, clusterId),
+    after: text === "" || text === oldest ? undefined : parsePosition(text, clusterId),
     collections,
     omitsDocuments: omitDocuments,
     limit: checkCount(limit, MAX_LIMIT, "limit"),
@@ -124,7 +125,8 @@ export async function readChangePage(
   const reading = reader.readChanges(scope, request, deadline, (schema, proof, height) => {
     attempt.isProven = true;
     const start = readStart(proof, height);
-    if (request.after && comparePositions(request.after, start) < 0) throw new PrunedError(after ?? "", formatPosition(start, clusterId));
+    if (request.after && comparePositions(request.after, start) < 0)
+      throw new PrunedError(after ?? "", formatPosition(start, clusterId), oldest);
     const { records, end, hasMore } = readChanges(proof, schema, height, request.after ?? start, request);
     // A reader that has started must get past the drop of one of its collections.
     if (!text.includes(".")) for (const name of collections) schema.getCollection(name);
