@@ -183,3 +183,20 @@ test("known issue: a deep copy of a row writes a join's null to the replaced fie
   markJoin(row, "tags", document);
   assert.deepEqual(writeRow(structuredClone(row)), ["1", "2"]);
 });
+
+test("an edit of an exact row does not change its source, whatever the stored numbers", () => {
+  for (const stored of ['[{"n":5}]', '[{"n":1.0}]', '[{"n":0.999999999999999999}]', `[{"n":${"[".repeat(9000)}${"]".repeat(9000)}}]`]) {
+    const row = readRow(stored);
+    const exact = toExactRow(row);
+    assert.deepEqual(writeRow(exact), [stored]);
+    for (const element of exact.a as { n: unknown }[]) element.n = 7;
+    assert.deepEqual([writeRow(row), writeRow(exact)], [[stored], ['[{"n":7}]']]);
+  }
+});
+
+test("an exact number that replaces a rounded one is an edit", () => {
+  for (const balance of [new JsonNumber("1"), 1n]) {
+    const row = readRow('{"balance":0.999999999999999999,"rate":0.250000000000000001}');
+    assert.throws(() => writeRow({ ...row, a: { ...(row.a as object), balance } }), AMBIGUOUS);
+  }
+});

@@ -1,7 +1,7 @@
 // Primary keys and bodies, as in docs/spec/schema.md.
 import { type Binary, decodeUtf8, Reader, Writer } from "../bytes.js";
 import { checkVersion, rejectProof, rejectRequest } from "../errors.js";
-import { decodeExactJson, findRoundedNumbers, isReproducible, type JsonOrigin } from "./json.js";
+import { copyContainers, decodeExactJson, findRoundedNumbers, isReproducible, type JsonOrigin } from "./json.js";
 import type { Collection, Column, Field, Index } from "./schema.js";
 import { copyValue, decodeComponent, decodeInt, decodeValue, encodeComponent, encodeValue, skipComponent, splitElements } from "./value.js";
 
@@ -70,12 +70,13 @@ export function copyFields(fields: Fields & StoredTexts): Fields {
 }
 
 /**
- * Returns a shallow copy of `row` whose `json` fields have a `JsonNumber` for each number that `row` has rounded to a double, so that any
+ * Returns a deep copy of `row` whose `json` fields have a `JsonNumber` for each number that `row` has rounded to a double, so that any
  * change to them is written exactly. It does not convert joined rows. It throws if `row` already has a change that a write would refuse.
  */
 export function toExactRow(row: object): Record<string, unknown> {
   const { [STORED_JSON]: texts, ...fields } = row as Fields & StoredTexts;
   const exactRow: Record<string, unknown> & StoredTexts = fields;
+  for (const [name, value] of Object.entries(exactRow)) if (!mayBeJoinResult(row, name, value)) exactRow[name] = copyContainers(value);
   for (const [name, text] of Object.entries(texts ?? {})) {
     if (text === null) {
       exactRow[STORED_JSON] = { ...exactRow[STORED_JSON], [name]: null };

@@ -111,12 +111,13 @@ export function findRoundedNumbers(validText: string): Map<number, string> {
 export function encodeJson(input: unknown, { storedText, rowTexts = [] }: JsonOrigin = {}): string | undefined {
   const stored =
     storedText === undefined ? undefined : { values: parseTokens(storedText, decodeExactNumber), tokens: parseNumberTokens(storedText) };
-  const { text, doubles, containerTexts } = stringifyRoot({ "": input }, stored);
+  const { text, doubles, exactOffsets, containerTexts } = stringifyRoot({ "": input }, stored);
   for (const roundedText of new Set([...containerTexts, ...rowTexts])) {
     for (const [double, token] of findRoundedNumbers(roundedText)) {
       if (!doubles.has(double)) continue;
       const [sourceText = storedText, otherText] = containerTexts;
-      if (sourceText && !otherText && text === stringifyRoot({ "": decodeJson(sourceText) }, stored).text) return sourceText;
+      const source = sourceText && !otherText ? stringifyRoot({ "": decodeJson(sourceText) }, stored) : undefined;
+      if (source && text === source.text && exactOffsets.join() === source.exactOffsets.join()) return sourceText;
       throw new TypeError(
         `the stored number ${token.slice(0, 64)} was read as ${double}, so ${double} in a changed value is ambiguous; ` +
           "call toExactRow(row) before the change, and change and write its result",
@@ -151,6 +152,8 @@ interface Serialization {
   /** It is not valid JSON if one of `doubles` is not finite. */
   readonly text: string | undefined;
   readonly doubles: Set<number>;
+  /** The length of `text` before each bigint and `JsonNumber`. */
+  readonly exactOffsets: readonly number[];
   /** The `ROUNDED_TEXT` of each container. */
   readonly containerTexts: Set<string>;
 }
@@ -162,6 +165,7 @@ interface Serialization {
 function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined): Serialization {
   const stack: OpenContainer[] = [{ holder: root, keys: [""].values(), stored: storedRoot, closing: "", isEmpty: true }];
   const [doubles, containerTexts] = [new Set<number>(), new Set<string>()];
+  const exactOffsets: number[] = [];
   const ancestors = new Set<unknown>();
   let text = "";
   for (let open = stack[0]; open; open = stack[stack.length - 1]) {
@@ -178,6 +182,7 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined)
       typeof member === "number" && typeof storedToken === "string" && Object.is(member, storedValue) ? storedToken : undefined;
     const value = convertMember(member, String(key));
     if (typeof value === "number") doubles.add(value);
+    if (typeof value === "bigint" || value instanceof JsonNumber) exactOffsets.push(text.length);
     const isArray = Array.isArray(value);
     const isNested = isContainer(value) && !isRawJson(value);
     const token = keptToken ?? (isNested ? (isArray ? "[" : "{") : stringifyScalar(value));
@@ -197,7 +202,7 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined)
       isEmpty: true,
     });
   }
-  return { text: text || undefined, doubles, containerTexts };
+  return { text: text || undefined, doubles, exactOffsets, containerTexts };
 }
 
 /** Calls `toJSON` and unwraps a boxed primitive, as `JSON.stringify` does. A bigint stays an integer despite a `BigInt.prototype.toJSON`. */
@@ -220,6 +225,20 @@ function isContainer(value: unknown): value is Container {
 
 function isRawJson(value: unknown): boolean {
   return (JSON as { isRawJSON?: (value: unknown) => boolean }).isRawJSON?.(value) ?? false;
+}
+
+/** Copies the arrays and plain objects in `root`, at any depth and with their symbols. It shares every other value. */
+export function copyContainers(root: unknown): unknown {
+  const copies = new Map<unknown, Container>();
+  const getCopy = (value: unknown): unknown => {
+    if (!isContainer(value) || !(Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype)) return value;
+    if (!copies.has(value)) copies.set(value, Array.isArray(value) ? Object.assign([], value) : { ...value });
+    return copies.get(value);
+  };
+  const rootCopy = getCopy(root);
+  // The iteration also visits the copies that it adds.
+  for (const copy of copies.values()) for (const key of Object.keys(copy)) copy[key] = getCopy(copy[key]);
+  return rootCopy;
 }
 
 function exceedsDepth(value: unknown, maxDepth: number): boolean {
