@@ -6,4 +6,4 @@
 
 **Fix.** It also asks once a fetch has reached its source's commit index.
 
-**Test.** `TestVoterWithASlowDiskAndWithoutALogJoins`.
+**Test.** `TestReplicaJoinsOnceAFetchReachesItsSource`.

@@ -365,3 +365,18 @@ func TestSilentSourceOfAStateSyncIsAskedAgain(t *testing.T) {
 		}
 	}
 }
+
+// On a slow disk, the cluster commits many blocks during each write.
+func TestReplicaJoinsOnceAFetchReachesItsSource(t *testing.T) {
+	s := startScriptedCore(t)
+	s.core.recovery.isChecking, s.core.recovery.isJoining = false, true
+	s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 20}, 1)
+	for _, previous := range []entryID{genesisEntry, {Term: 2, Index: 2}} {
+		s.advanceTime(10 * TickInterval)
+		s.requireSent(kindJoin, false)
+		entry := makeBlockEntry(time.Duration(previous.Index) * time.Millisecond)
+		s.receive(message{kind: kindEntries, term: 2, entry: previous, entries: []*raftpb.Entry{entry}, senderCommit: 3}, 2)
+	}
+	s.advanceTime(10 * TickInterval)
+	s.requireSent(kindJoin, true)
+}

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 )
 
 // restartFollowerAfter stops a follower for downtime, and calls degrade just before it starts again.
@@ -65,20 +63,5 @@ func (c *cluster) delayLinksOf(m *machine, delay time.Duration) {
 			return delay
 		}
 		return 0
-	}
-}
-
-func TestVoterWithASlowDiskAndWithoutALogJoins(t *testing.T) {
-	t.Parallel()
-	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
-	for _, m := range c.machines {
-		m.process.isCheckpointSuspended = true
-	}
-	var slow *machine
-	c.restartFollowerAfter(time.Second, func(follower *machine) {
-		slow, follower.disk.files, follower.diskLatency = follower, vfs.NewMem(), 2*time.Second
-	})
-	if !c.runUntil(time.Minute, func() bool { return slow.process.status.Phase == consensus.PhaseActive }) {
-		t.Errorf("status is %+v (%v), expected an active voter", slow.process.status, c.violation)
 	}
 }
