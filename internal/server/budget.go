@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/bits"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -23,7 +22,7 @@ const (
 //
 // Invariants:
 //   - The reservations in holders have at most capacity bytes, and at most maxBuildCount are builds.
-//   - The next waiter is from the sizeClass that would then hold the fewest bytes, and the oldest of that class.
+//   - The next waiter is from the sizeClass that would then hold the fewest bytes, and the first of its waiterQueue.
 //   - A waiter that does not fit evicts transfers that have stalled or are at least twice its size,
 //     largest first, and only if that makes it fit. So transfers of similar size never evict each other
 //     while they progress.
@@ -46,7 +45,7 @@ type budget struct {
 
 // sizeClass has the builds with their responses, or the other transfers, whose sizes are within one power of two.
 type sizeClass struct {
-	waiters   []*reservation // in order of arrival
+	waiters   waiterQueue
 	heldBytes int64
 	// bypassedBytes is the size of the builds that have started while the first waiter, a build, waited.
 	bypassedBytes int64
@@ -68,6 +67,8 @@ const (
 type reservation struct {
 	budget *budget
 	class  *sizeClass
+	// flow is the zero value except in a build, so an upload keeps its position each time that it grows.
+	flow flowKey
 	// totalBytes is the size of the whole transfer, as far as it is known, and arrival the time of its start.
 	byteCount, totalBytes int64
 	arrival               time.Time
@@ -90,6 +91,13 @@ func (b *budget) reserve(ctx context.Context, deadline time.Time, byteCount int,
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.waitForGrant(ctx, deadline, &reservation{byteCount: int64(byteCount), totalBytes: int64(byteCount), arrival: time.Now(), usage: purpose, evict: evict})
+}
+
+// reserveBuild is reserve for buildUsage. The build takes turns with those of other flows.
+func (b *budget) reserveBuild(ctx context.Context, deadline time.Time, byteCount int, flow flowKey, evict func()) (*reservation, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.waitForGrant(ctx, deadline, &reservation{flow: flow, byteCount: int64(byteCount), totalBytes: int64(byteCount), arrival: time.Now(), usage: buildUsage, evict: evict})
 }
 
 // upload describes a body whose memory is reserved as it arrives.
@@ -129,8 +137,7 @@ func (b *budget) waitForGrant(ctx context.Context, deadline time.Time, r *reserv
 		classIndex++
 	}
 	r.budget, r.class, r.granted = b, &b.classes[classIndex], make(chan struct{})
-	index := sort.Search(len(r.class.waiters), func(index int) bool { return r.class.waiters[index].arrival.After(r.arrival) })
-	r.class.waiters = slices.Insert(r.class.waiters, index, r)
+	r.class.waiters.add(r)
 	for {
 		b.grantWaiters()
 		if !r.progressTime.IsZero() {
@@ -138,7 +145,7 @@ func (b *budget) waitForGrant(ctx context.Context, deadline time.Time, r *reserv
 		}
 		remaining := time.Until(deadline)
 		if remaining <= 0 || ctx.Err() != nil {
-			r.class.waiters = slices.DeleteFunc(r.class.waiters, func(waiter *reservation) bool { return waiter == r })
+			r.class.waiters.remove(r)
 			b.endPartial(r)
 			b.grantWaiters()
 			return nil, api.Refusef(api.Overloaded, "the replica has no capacity for another request or response of up to %d bytes", r.totalBytes)
@@ -162,7 +169,7 @@ func (b *budget) grantWaiters() {
 		if b.usedBytes+waiter.byteCount > b.capacity {
 			return
 		}
-		waiter.class.waiters = slices.Delete(waiter.class.waiters, 0, 1)
+		waiter.class.waiters.removeFirst()
 		if waiter.usage == buildUsage {
 			b.recordBuild(waiter)
 		}
@@ -177,10 +184,10 @@ func (b *budget) selectWaiter() (selected *reservation) {
 	var minBytes int64
 	for index := range b.classes {
 		class := &b.classes[index]
-		if len(class.waiters) == 0 || class.waiters[0].usage == buildUsage && b.buildCount == b.maxBuildCount {
+		first := class.waiters.getFirst()
+		if first == nil || first.usage == buildUsage && b.buildCount == b.maxBuildCount {
 			continue
 		}
-		first := class.waiters[0]
 		shareBytes := class.heldBytes + first.byteCount
 		if b.usedBytes+first.byteCount <= b.capacity {
 			shareBytes -= class.bypassedBytes
@@ -195,7 +202,7 @@ func (b *budget) selectWaiter() (selected *reservation) {
 // recordBuild updates bypassedBytes for the start of a build.
 func (b *budget) recordBuild(started *reservation) {
 	for index := 1; index < len(b.classes); index += 2 {
-		if class := &b.classes[index]; class == started.class || len(class.waiters) == 0 {
+		if class := &b.classes[index]; class == started.class || class.waiters.getFirst() == nil {
 			class.bypassedBytes = 0
 		} else {
 			class.bypassedBytes += started.byteCount

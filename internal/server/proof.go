@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"math/bits"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -45,6 +46,8 @@ type read struct {
 	resultKeys []write.ResultKey
 	changes    *changes.Request
 	waiter     *watch.Waiter
+	// cost is that of the query, or 0 until an attempt has bound its arguments.
+	cost int
 }
 
 // exchange holds the memory in which one proof is built. Exchanges are pooled by processor, not kept
@@ -109,7 +112,8 @@ func (s *server) proveLarge(r *request) error {
 func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Time) (err error) {
 	c, response := r.connection, &r.response
 	response.releaseBody()
-	if response.reservation, err = s.transfers.reserve(c.ctx, deadline, limitBytes, buildUsage, c.abort); err != nil {
+	flow := flowKey{client: c.client, costClass: bits.Len(uint(r.read.cost))}
+	if response.reservation, err = s.transfers.reserveBuild(c.ctx, deadline, limitBytes, flow, c.abort); err != nil {
 		return err
 	}
 	root, err := s.replica.SelectRoot(&r.read.Root, c.getRemoteAddress())
@@ -192,10 +196,11 @@ func (s *server) appendQueryProof(destination []byte, e *exchange, proven *read,
 	if err == nil {
 		err = e.executor.Bind(plan, proven.Arguments, proven.Cursor)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case e.executor.GetCost() > maxCost:
+	}
+	switch proven.cost = e.executor.GetCost(); {
+	case proven.cost > maxCost:
 		return nil, errLargeRead
 	case proven.waiter != nil:
 		if err := e.executor.Prove(plan, proven.Arguments, proven.Cursor, watch.NewRecorder(&e.prover, &proven.waiter.Reads)); err != nil {

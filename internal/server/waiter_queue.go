@@ -1,0 +1,58 @@
+package server
+
+import (
+	"net/netip"
+	"slices"
+	"sort"
+)
+
+// flowKey identifies the requests that wait behind each other.
+type flowKey struct {
+	client netip.Prefix
+	// costClass is the bit length of read.cost. It separates the kinds of reads behind one load balancer, and has
+	// too few values to give one client many turns.
+	costClass int
+}
+
+// waiterQueue orders reservations round-robin among their flows, and by arrival within each. The zero value is empty.
+type waiterQueue struct {
+	// rotation has the keys of flows, none of which is empty, in the order of their turns.
+	rotation []flowKey
+	flows    map[flowKey][]*reservation
+}
+
+func (q *waiterQueue) add(r *reservation) {
+	if q.flows == nil {
+		q.flows = map[flowKey][]*reservation{}
+	}
+	waiters := q.flows[r.flow]
+	if len(waiters) == 0 {
+		q.rotation = append(q.rotation, r.flow)
+	}
+	index := sort.Search(len(waiters), func(index int) bool { return waiters[index].arrival.After(r.arrival) })
+	q.flows[r.flow] = slices.Insert(waiters, index, r)
+}
+
+// getFirst returns nil if q is empty.
+func (q *waiterQueue) getFirst() *reservation {
+	if len(q.rotation) == 0 {
+		return nil
+	}
+	return q.flows[q.rotation[0]][0]
+}
+
+// removeFirst also ends the turn of that reservation's flow.
+func (q *waiterQueue) removeFirst() {
+	first := q.getFirst()
+	q.rotation = append(q.rotation[1:], first.flow)
+	q.remove(first)
+}
+
+// remove keeps the position of r's flow, which would otherwise get no turn while its oldest requests time out.
+func (q *waiterQueue) remove(r *reservation) {
+	q.flows[r.flow] = slices.DeleteFunc(q.flows[r.flow], func(waiter *reservation) bool { return waiter == r })
+	if len(q.flows[r.flow]) == 0 {
+		delete(q.flows, r.flow)
+		q.rotation = slices.DeleteFunc(q.rotation, func(flow flowKey) bool { return flow == r.flow })
+	}
+}

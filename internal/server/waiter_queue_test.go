@@ -1,0 +1,97 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replica"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+)
+
+const floodReadCount = 50
+
+// largeRead is a scan of limit rows by the client at prefix.
+type largeRead struct {
+	prefix           string
+	limit, bodyBytes int
+}
+
+// countBuildsBefore queues floodReadCount copies of flood and then other, and returns how many would start before other.
+func countBuildsBefore(t *testing.T, flood, other largeRead) (buildCount int) {
+	opened, err := store.Open(t.TempDir(), store.Options{})
+	requireNoError(t, err)
+	defer opened.Close()
+	dataSchema, err := schema.Parse([]byte(`{"version": 1, "collections": [{"name": "posts", "fields": [{"name": "id", "type": "string", "max_bytes": 64}], "primary_key": ["id"], "write": {"owner_field": "id"}}]}`))
+	requireNoError(t, err)
+	arguments, err := query.Arguments{}.Append(nil)
+	requireNoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		s, root := &server{transfers: newBudget(64<<20, 0)}, &replica.Root{Snapshot: opened.Latest(), Schema: dataSchema}
+		startRead := func(started largeRead) {
+			time.Sleep(time.Millisecond)
+			r := &request{connection: &connection{ctx: t.Context(), client: netip.MustParsePrefix(started.prefix)}, body: make([]byte, started.bodyBytes)}
+			r.read.Template, r.read.Arguments = fmt.Appendf(nil, `{"version": 1, "collection": "posts", "limit": 1, "siblings": [{"name": "others", "collection": "posts", "limit": %d}]}`, started.limit), arguments
+			if err := s.proveSmall(r, root); !errors.Is(err, errLargeRead) {
+				t.Fatalf("the error of %+v is %v, expected %v", started, err, errLargeRead)
+			}
+			go func() { _ = s.proveLarge(r) }() // The end of the test cancels it.
+			synctest.Wait()
+		}
+		for range floodReadCount {
+			startRead(flood)
+		}
+		startRead(other)
+		for index := range s.transfers.classes {
+			for waiters := &s.transfers.classes[index].waiters; waiters.getFirst() != nil && waiters.getFirst().arrival.Before(time.Now()); buildCount++ {
+				waiters.removeFirst()
+			}
+		}
+	})
+	return buildCount
+}
+
+func TestLargeReadTakesTurnsWithAFlood(t *testing.T) {
+	other := largeRead{prefix: "192.0.2.1/32", limit: 3000}
+	for name, flood := range map[string]largeRead{
+		"another address": {prefix: "192.0.2.2/32", limit: other.limit},
+		"another cost":    {prefix: other.prefix, limit: 2 * other.limit},
+		"a large body":    {prefix: other.prefix, limit: other.limit, bodyBytes: smallBodyBytes + 1},
+	} {
+		if buildCount := countBuildsBefore(t, flood, other); buildCount != 1 {
+			t.Errorf("a read waits for %d builds of a flood with %s, expected 1", buildCount, name)
+		}
+	}
+}
+
+func TestKnownIssueLargeReadWaitsForAFloodOfItsAddressAndCost(t *testing.T) {
+	flood, other := largeRead{prefix: "192.0.2.1/32", limit: 3100}, largeRead{prefix: "192.0.2.1/32", limit: 3000}
+	if buildCount := countBuildsBefore(t, flood, other); buildCount != floodReadCount {
+		t.Errorf("a read waits for %d of %d builds, expected the known issue", buildCount, floodReadCount)
+	}
+}
+
+func TestTimeoutKeepsTheTurnOfAFlow(t *testing.T) {
+	var queue waiterQueue
+	var waiters []*reservation
+	for _, costClass := range []int{1, 1, 1, 2, 3} {
+		waiters = append(waiters, &reservation{flow: flowKey{costClass: costClass}})
+		queue.add(waiters[len(waiters)-1])
+	}
+	queue.remove(waiters[0])
+	queue.remove(waiters[3])
+	for _, index := range []int{1, 4, 2} {
+		if first := queue.getFirst(); first != waiters[index] {
+			t.Fatalf("the first waiter is %+v, expected waiter %d", first, index)
+		}
+		queue.removeFirst()
+	}
+	if queue.getFirst() != nil || len(queue.flows) != 0 {
+		t.Errorf("the queue is %+v, expected it to be empty", queue)
+	}
+}
