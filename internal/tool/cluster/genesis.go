@@ -111,15 +111,20 @@ func installGenesis(replicaDirectories []string, position consensus.Position, sh
 		return err
 	}
 	return runForEach(len(replicaDirectories), func(index int) error {
-		paths := checkpoint.GetPaths(replicaDirectories[index])
-		if err := os.Rename(paths.Incoming, paths.State); err != nil {
-			return err
-		}
-		if err := consensus.Bootstrap(paths.Log, position); err != nil {
-			return err
-		}
-		return errors.Join(checkpoint.SyncDirectory(paths.Data), checkpoint.SyncDirectory(replicaDirectories[index]))
+		return installState(checkpoint.GetPaths(replicaDirectories[index]).Incoming, replicaDirectories[index], position)
 	})
+}
+
+// installState moves the store at source into the data directory of a replica, and starts its log at position.
+func installState(source, replicaDirectory string, position consensus.Position) error {
+	paths := checkpoint.GetPaths(replicaDirectory)
+	if err := os.Rename(source, paths.State); err != nil {
+		return err
+	}
+	if err := consensus.Bootstrap(paths.Log, position); err != nil {
+		return err
+	}
+	return errors.Join(checkpoint.SyncDirectory(paths.Data), checkpoint.SyncDirectory(replicaDirectory))
 }
 
 // copyStore copies a closed store. Only its segments, which no store changes once it has been closed, can be links.

@@ -7,16 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 
-	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
@@ -52,14 +47,10 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 	progress := cmp.Or(options.Progress, io.Discard)
 	local.reportAbsent(progress, "restored")
 	roster, targets := local.roster, &restoreTargets{}
+	defer targets.removeStagingDirectories()
 	if err := targets.addDirectories(local.current); err != nil {
 		return header, 0, err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, revertRestore(targets.directories, targets.originalRosters))
-		}
-	}()
 	genesis, err := checkpoint.NewChain(roster)
 	if err != nil {
 		return header, 0, err
@@ -85,7 +76,7 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 	}
 	roster.RestoreHeight = height
 	expiryTime := getWriteExpiryTime(height, time.Now())
-	position, err := importBackup(ctx, reader, roster, genesis, checkpoint.GetPaths(targets.directories[0]).Incoming)
+	position, err := importBackup(ctx, reader, roster, genesis, targets.replicas[0].getStagedState())
 	if err != nil {
 		return header, 0, err
 	}
@@ -97,37 +88,22 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 	if err := targets.addDirectories(outgoing); err != nil {
 		return header, 0, err
 	}
+	if err := targets.copyStagedState(); err != nil {
+		return header, 0, err
+	}
 	if !options.SkipsExpiryWait {
 		if err := waitForWriteExpiry(ctx, expiryTime, progress); err != nil {
 			return header, 0, err
 		}
 	}
-	return header, height, restoreReplicas(roster, position, targets.directories)
-}
-
-// restoreTargets lists the directories that a restore writes, with the content of their rosters before it.
-type restoreTargets struct {
-	directories     []string
-	originalRosters [][]byte
-}
-
-// addDirectories adds those of directories that t lacks. It refuses one that has data.
-func (t *restoreTargets) addDirectories(directories []string) error {
-	for _, directory := range directories {
-		if slices.Contains(t.directories, directory) {
-			continue
-		}
-		data := checkpoint.GetPaths(directory).Data
-		if entries, err := os.ReadDir(data); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return errors.Join(fmt.Errorf("%s is not empty; stop every replica of the cluster and move its data directory away", data), err)
-		}
-		original, err := os.ReadFile(filepath.Join(directory, membership.RosterFileName))
-		if err != nil {
-			return err
-		}
-		t.directories, t.originalRosters = append(t.directories, directory), append(t.originalRosters, original)
+	// The operator may have moved the old data back meanwhile, which revertInstallation would delete.
+	if err := errors.Join(ctx.Err(), targets.checkNoData()); err != nil {
+		return header, 0, err
 	}
-	return nil
+	if err := targets.installStagedStates(roster, position); err != nil {
+		return header, 0, errors.Join(err, targets.revertInstallation())
+	}
+	return header, height, nil
 }
 
 // importBackup writes the state for roster.RestoreHeight to incoming, with the newest members that roster or the backup has.
@@ -141,36 +117,6 @@ func importBackup(ctx context.Context, reader *statesync.BackupReader, roster *m
 	}
 	position, err = writeRestoredCheckpoint(store, reader.GetMetadata(), roster, genesis)
 	return position, errors.Join(err, store.Close())
-}
-
-// restoreReplicas gives each of directories roster, the state that was imported into the first, and a new log at position.
-func restoreReplicas(roster *membership.Roster, position consensus.Position, directories []string) (err error) {
-	// The rosters come first: a crash must not leave a restored state beside the roster of the old cluster.
-	for index := 0; index < len(directories) && err == nil; index++ {
-		err = roster.Save(directories[index])
-	}
-	for index := 0; index < len(directories) && err == nil; index++ {
-		data := checkpoint.GetPaths(directories[index]).Data
-		err = errors.Join(os.MkdirAll(data, 0o700), roster.CreateRestoreMark(data))
-	}
-	if err != nil {
-		return err
-	}
-	return installGenesis(directories, position, false)
-}
-
-// revertRestore empties the data directories before it writes any roster, because they may have filled the disk.
-func revertRestore(directories []string, originalRosters [][]byte) (err error) {
-	for _, directory := range directories {
-		_ = removeContent(checkpoint.GetPaths(directory).Data) // It was empty or absent before.
-	}
-	for index, directory := range directories {
-		path := filepath.Join(directory, membership.RosterFileName)
-		if current, _ := os.ReadFile(path); !slices.Equal(current, originalRosters[index]) {
-			err = errors.Join(err, renameio.WriteFile(path, originalRosters[index], 0o644), configfile.SyncDirectory(directory))
-		}
-	}
-	return err
 }
 
 // writeRestoredCheckpoint gives the store and roster the same members, and replaces the store's metadata.
