@@ -4,8 +4,8 @@
 
 **Cause.** Its pages doubled to 2 MiB whatever they took, and a timeout ended it.
 
-**Fix.** A page may take 1 s longer than the fastest one, so a long round trip does not shrink it. After a timeout, the export starts again from pages of one row.
+**Fix.** A page may [take 4 s](export-fell-to-one-row-a-page.md). After a timeout, the export starts again from pages of one row.
 
 **Cost.** An export from a cluster that has stopped fails after two timeouts, not one.
 
-**Test.** `TestExportFinishesOverASlowLink`, which covers the retry. The size by time was checked only with the tester's script.
+**Test.** `TestExportFinishesOverASlowLink`.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -17,15 +16,12 @@ import (
 	"github.com/proofjoin/proofjoin/internal/client/failover"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
-	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 const (
 	// targetPageBytes is the response size above which an export asks for smaller pages.
 	targetPageBytes = 2 << 20
-	// targetTransferTime does the same for the time by which a page is slower than the fastest one.
-	targetTransferTime = time.Second
 	// maxPageBytes is the response size at which an export stops the download of a page of more than initialPageLimit rows.
 	maxPageBytes = 4 * targetPageBytes
 	// initialPageLimit is the number of rows that fit targetPageBytes at their largest.
@@ -86,7 +82,6 @@ func renewLease(ctx context.Context, snapshot *proofjoin.Snapshot) {
 
 func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *schema.Collection, selectsDeleted bool, pages chan<- exportedPage) error {
 	scan := proofjoin.From(collection.Name).UseIndex(schema.PrimaryIndexName).Build()
-	minDuration := time.Duration(math.MaxInt64)
 	for limit, cursor := initialPageLimit, ""; ; {
 		pageContext, start := ctx, time.Now()
 		if limit > initialPageLimit {
@@ -109,10 +104,7 @@ func fetchPages(ctx context.Context, snapshot *proofjoin.Snapshot, collection *s
 		if err != nil {
 			return err
 		}
-		duration := time.Since(start)
-		cursor, minDuration = result.NextCursor(), min(minDuration, duration)
-		limitByTime := int(time.Duration(limit) * targetTransferTime / max(duration-minDuration, targetTransferTime/2))
-		limit = max(min(limit*targetPageBytes/result.ResponseBytes, limitByTime, query.MaxLimit), 1)
+		cursor, limit = result.NextCursor(), chooseNextPageLimit(limit, result.ResponseBytes, time.Since(start))
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
