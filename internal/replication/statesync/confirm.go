@@ -31,14 +31,21 @@ func (f *Fetcher) confirmPosition(ctx context.Context, metadata *checkpoint.Meta
 		return !isVoter
 	})
 	rand.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
-	voters = voters[:min(len(voters), 2*requiredCount+candidateCount)]
+	groupSize := 2*requiredCount + candidateCount
 
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	positions := make(chan consensus.Position, len(voters))
 	request := encodeRequest(requestPosition, metadata.Position.Height, nil)
-	for _, voter := range voters {
+	for index, voter := range voters {
 		go func() {
+			// The first group usually suffices, so the others are asked one after another.
+			select {
+			case <-time.After(time.Duration(index/groupSize) * stragglerDelay):
+			case <-ctx.Done():
+				positions <- consensus.Position{}
+				return
+			}
 			// After either error the position is zero, and confirms nothing.
 			response, _ := f.Call(ctx, voter, request)
 			position, _ := consensus.DecodePosition(response)
@@ -55,5 +62,5 @@ func (f *Fetcher) confirmPosition(ctx context.Context, metadata *checkpoint.Meta
 			return nil
 		}
 	}
-	return fmt.Errorf("%d of the voters %v confirm the log position of height %d, expected %d", confirmedCount, voters, metadata.Position.Height, requiredCount)
+	return fmt.Errorf("%d of %d other voters confirm the log position of height %d, expected %d", confirmedCount, len(voters), metadata.Position.Height, requiredCount)
 }

@@ -41,3 +41,24 @@ func TestNearbyPeerWithAHungDiskDoesNotHideTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoOfManyVotersConfirmAPositionInOneAttempt(t *testing.T) {
+	t.Parallel()
+	const voterCount = 100
+	voters := certificatetest.NewVoters(t, 0, voterCount)
+	source, genesis := newSource(t, voters, testHeight, "value"), newGenesis(t, voters)
+	synctest.Test(t, func(t *testing.T) {
+		fetcher := &Fetcher{Genesis: genesis, Call: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
+			if peer < 2 {
+				return serveFrom(source)(request)
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}}
+		var peers []uint32
+		for peer := range uint32(voterCount) {
+			peers = append(peers, peer)
+		}
+		requireNoError(t, fetcher.confirmPosition(t.Context(), source.Metadata, peers))
+	})
+}
