@@ -47,3 +47,12 @@ func TestOutdatedFileDoesNotChangeTheOwnerField(t *testing.T) {
 	requireMissingEntry(t, current, second, "projects@")
 	must(current.Change(buildProjects(`"projects@"`, "", byOwner)))
 }
+
+func TestKnownIssueOutdatedFileAppliesAgainAfterARevert(t *testing.T) {
+	const byCreator, byOwner = `"owner_field": "creator"`, `"owner_field": "owner"`
+	outdated := buildProjects(`"projects@creator"`, "", byOwner)
+	changed := must(must(catalog.New(buildProjects("", "", byCreator))).Change(outdated))
+	if _, err := must(changed.Change(buildProjects(`"projects@owner"`, "", byCreator))).Change(outdated); err != nil {
+		t.Errorf("error is %v, expected the known issue", err)
+	}
+}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -47,14 +48,18 @@ func TestStateSyncStartsOverALongRoundTrip(t *testing.T) {
 // Only fetches of the full size outrun these writes.
 func TestDistantVoterWithoutALogJoinsUnderHeavyWrites(t *testing.T) {
 	t.Parallel()
+	requireNoViolation(t, rejoinUnderHeavyWrites(t, 300*time.Millisecond))
+}
+
+func rejoinUnderHeavyWrites(t *testing.T, roundTrip time.Duration) *cluster {
 	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
 	c.payloadBytes = 600_000
 	c.restartFollowerAfter(2*time.Second, func(follower *machine) {
 		follower.disk.files = vfs.NewMem()
-		c.delayLinksOf(follower, 150*time.Millisecond)
+		c.delayLinksOf(follower, roundTrip/2)
 	})
 	c.requireProgress(30 * time.Second)
-	requireNoViolation(t, c)
+	return c
 }
 
 func (c *cluster) delayLinksOf(m *machine, delay time.Duration) {
@@ -63,5 +68,12 @@ func (c *cluster) delayLinksOf(m *machine, delay time.Duration) {
 			return delay
 		}
 		return 0
+	}
+}
+
+func TestKnownIssueWritesOutrunTheCatchUpOfADistantVoter(t *testing.T) {
+	t.Parallel()
+	if c := rejoinUnderHeavyWrites(t, 500*time.Millisecond); !errors.Is(c.violation, errNoProgress) {
+		t.Errorf("the violation is %v, expected the known issue", c.violation)
 	}
 }
