@@ -32,8 +32,10 @@ The model had missed those refusals, because a commit and its certificate both a
 | Real processes, four clusters on four vCPUs | bbfbd88 | Before | After |
 |---|---|---|---|
 | Stalls and a slowdown: time to a read | 1.6 s | 4.4, 4.7 s | 1.6, 1.6, 1.7 s |
-| Pauses of a needed voter: time to a read, without the pauses | 5.3 s | 1.7, 3.9, 5.8 s | 1.0, 1.0, 1.2 s |
+| Pauses of a needed voter: time to a read, without the pauses | 5.3 s | 1.7, 3.9, 5.8 s | 1.0 to 1.4 s in 18 runs of six clusters at a time |
 | Stalls of 850 ms, 100 ms apart, under a light load: refusals of 10,185 | 2,636 | 0 | 0, 0 |
+
+Before heartbeats carried the saturation, 2 of 12 runs with pauses still took 3.0 and 4.5 s. In both, a pause followed a new term at once, and counted as a delay.
 
 ## Cost
 
@@ -50,4 +52,4 @@ Both cases are from the model alone.
 
 ## Tests
 
-The scenarios with stalls and pauses in `TestWindowScenarios`. `TestKnownIssueStallsWithShortGapsCanRefuseALightLoad` and `TestKnownIssueStallsWithShortGapsCanDelayACertificate` run the open cases.
+The scenarios with stalls and pauses in `TestWindowScenarios`, and `TestPauseJustAfterAnElectionIsNoDelayOfASaturatedQuorum`. `TestKnownIssueStallsWithShortGapsCanRefuseALightLoad` and `TestKnownIssueStallsWithShortGapsCanDelayACertificate` run the open cases.

@@ -32,7 +32,7 @@ func encodeConsensusMessage(receiver uint32, kind byte, term uint64) relay.Messa
 		payload = binary.AppendUvarint(payload, field)
 	}
 	if kind == kindHeartbeat {
-		payload = append(payload, 0, 0, 0) // The estimate of the window.
+		payload = append(payload, 0, 0, 0, 0) // The estimate of the window.
 	}
 	return relay.Message{To: receiver, Channel: relay.ChannelConsensus, Payload: payload}
 }

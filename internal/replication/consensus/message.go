@@ -91,7 +91,7 @@ func (m *message) encode(self uint32) relay.Message {
 		uint64(m.fromIncarnation), uint64(m.toIncarnation), m.term, m.entry.Term, m.entry.Index, m.commit,
 		encodeBool(m.reject), m.rejectHint, m.senderCommit, uint64(m.clock), m.token, encodeBool(m.isUnconfirmed), encodeBool(m.isForHandover))
 	if m.kind == kindHeartbeat {
-		payload = appendUvarints(payload, m.estimate.BytesPerSecond, m.estimate.UncertifiedBytes, uint64(m.estimate.Delay))
+		payload = appendUvarints(payload, m.estimate.BytesPerSecond, m.estimate.UncertifiedBytes, uint64(m.estimate.Delay), uint64(m.estimate.SaturationTime))
 	}
 	var bodies [][]byte
 	for _, entry := range m.entries {
@@ -118,7 +118,10 @@ func decodeMessage(input relay.Message) (message, error) {
 		isUnconfirmed: reader.ReadCount("unconfirmed flag", 1) == 1, isForHandover: reader.ReadCount("handover flag", 1) == 1,
 	}
 	if m.kind == kindHeartbeat {
-		m.estimate = flow.Estimate{BytesPerSecond: reader.ReadUvarint(), UncertifiedBytes: reader.ReadUvarint(), Delay: time.Duration(reader.ReadUvarint())}
+		m.estimate = flow.Estimate{
+			BytesPerSecond: reader.ReadUvarint(), UncertifiedBytes: reader.ReadUvarint(),
+			Delay: time.Duration(reader.ReadUvarint()), SaturationTime: time.Duration(reader.ReadUvarint()),
+		}
 	}
 	if m.kind < kindQuery && (m.term == 0 || m.fromIncarnation == 0) {
 		reader.Failf("raft message has term %d and incarnation %d, expected both above 0", m.term, m.fromIncarnation)

@@ -98,6 +98,8 @@ type certifiedBlock struct{ proposalTime, certificateTime time.Duration }
 type Estimate struct {
 	BytesPerSecond, UncertifiedBytes uint64
 	Delay                            time.Duration
+	// SaturationTime is what remains of the saturationPeriod.
+	SaturationTime time.Duration
 	// Time is when this replica took or received the estimate.
 	Time time.Duration
 }
@@ -109,12 +111,13 @@ func NewWindow(now, interval time.Duration, previous Estimate) Window {
 	// The quorum executes during the election, although nobody collects its signatures.
 	remainingBytes := float64(previous.UncertifiedBytes) - float64(previous.BytesPerSecond)*(now-previous.Time).Seconds()
 	w.inheritedBytes = int(min(max(remainingBytes, 0), w.rate*maxHorizon.Seconds()))
+	w.saturationEnd = now + min(max(previous.SaturationTime, 0), saturationPeriod)
 	return w
 }
 
 // GetEstimate returns the input of the next leader's NewWindow.
 func (w *Window) GetEstimate(now time.Duration) Estimate {
-	estimate := Estimate{uint64(w.rate), uint64(w.byteCount + w.inheritedBytes), w.delay, now}
+	estimate := Estimate{uint64(w.rate), uint64(w.byteCount + w.inheritedBytes), w.delay, max(w.saturationEnd-now, 0), now}
 	if w.rate <= minRate && !w.hasCertificate {
 		// Nothing shows that the quorum executes at this rate, so each election could add a window to its backlog.
 		estimate.BytesPerSecond = 0

@@ -201,12 +201,26 @@ func TestWindowClosesWhileACertificateIsOverdue(t *testing.T) {
 
 // The estimate comes from a peer.
 func TestWindowLimitsAnEstimateThatIsOutOfRange(t *testing.T) {
-	for _, estimate := range []Estimate{{math.MaxUint64, math.MaxUint64, math.MaxInt64, 0}, {0, math.MaxUint64, math.MinInt64, 0}} {
+	for _, estimate := range []Estimate{{math.MaxUint64, math.MaxUint64, math.MaxInt64, math.MaxInt64, 0}, {0, math.MaxUint64, math.MinInt64, math.MinInt64, 0}} {
 		window := NewWindow(0, minInterval, estimate)
 		window.AddProposal(0, 1, 0)
 		window.AddCertificate(ms, minInterval, 1)
 		if limit := window.GetBlockLimit(ms, minInterval); limit <= 0 || limit > maxRate {
 			t.Errorf("%+v: the block limit after one certificate is %d, expected 1 to %d", estimate, limit, maxRate)
 		}
+	}
+}
+
+func TestPauseJustAfterAnElectionIsNoDelayOfASaturatedQuorum(t *testing.T) {
+	previous := NewWindow(0, minInterval, Estimate{})
+	previous.AddProposal(0, 1, 10_000)
+	previous.AddCommit(ms, minInterval, 1)
+	previous.AddCertificate(700*ms, minInterval, 1)
+	window := NewWindow(2000*ms, minInterval, previous.GetEstimate(800*ms))
+	window.AddProposal(2000*ms, 2, 0)
+	window.AddCertificate(2010*ms, minInterval, 2)
+	window.AddProposal(2250*ms, 3, 0)
+	if window.AddCertificate(3400*ms, minInterval, 3); window.delay > maxPipelineDelay {
+		t.Errorf("the delay is %v, expected at most %v", window.delay, maxPipelineDelay)
 	}
 }
