@@ -2,6 +2,7 @@
 package configfile
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -10,6 +11,8 @@ import (
 	"io"
 	"os"
 	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
 
 // MaxBytes bounds the memory that naming the wrong file can take. It holds the members.json of the
@@ -36,6 +39,15 @@ func ReadAll(input io.Reader, name string) ([]byte, error) {
 		return nil, fmt.Errorf("%s exceeds %d bytes", name, MaxBytes)
 	}
 	return data, err
+}
+
+// DecodeVersionedText is DecodeVersioned for a file that an editor may have saved with a byte order mark, or as UTF-16.
+func DecodeVersionedText(data []byte, version int, destination any, olderVersions ...int) error {
+	text, err := io.ReadAll(strictjson.NewTextReader(bytes.NewReader(data)))
+	if err != nil {
+		return err
+	}
+	return DecodeVersioned(text, version, destination, olderVersions...)
 }
 
 // DecodeVersioned decodes a JSON object, and ignores unknown keys. It checks the key "version" first,

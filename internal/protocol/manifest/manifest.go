@@ -3,7 +3,6 @@
 package manifest
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -74,7 +73,7 @@ func encodeFile(content any) []byte {
 
 // decodeFile accepts the byte order mark that an editor may have added.
 func decodeFile(data []byte, content any) error {
-	return configfile.DecodeVersioned(bytes.TrimPrefix(data, []byte("\ufeff")), Version, content)
+	return configfile.DecodeVersionedText(data, Version, content)
 }
 
 func loadFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {

@@ -105,7 +105,7 @@ func loadFile(path string, destination any, version int, olderVersions ...int) e
 	if err != nil {
 		return err
 	}
-	if err := configfile.DecodeVersioned(content, version, destination, olderVersions...); err != nil {
+	if err := configfile.DecodeVersionedText(content, version, destination, olderVersions...); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
