@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -65,5 +66,5 @@ func (f sessionFile) update(merge func(stored []byte) ([]byte, error)) (err erro
 	if err != nil || bytes.Equal(merged, stored) {
 		return err
 	}
-	return renameio.WriteFile(path, merged, 0o600)
+	return errors.Join(renameio.WriteFile(path, merged, 0o600), configfile.SyncDirectory(filepath.Dir(path)))
 }

@@ -49,6 +49,7 @@ func TestBackupAndKeysSurviveAPowerLoss(t *testing.T) {
 	directory := mountImage(t, imagePath)
 	for name, arguments := range map[string][]string{
 		"backup":        {"backup", "--dir", f.Directory, filepath.Join(directory, "backup")},
+		"session":       {"feed", "--cluster", cluster.ManifestPath(f.Directory), "--topic", "go", "--session", filepath.Join(directory, "session")},
 		"identity.json": {"cluster", "keygen", "--dir", directory},
 	} {
 		mustRunCommand(t, arguments...)

@@ -114,7 +114,7 @@ func (f *checkpointFile) saveLocked() error {
 	if err != nil || bytes.Equal(data, f.savedData) {
 		return err
 	}
-	if err := renameio.WriteFile(f.path, data, 0o600); err != nil {
+	if err := errors.Join(renameio.WriteFile(f.path, data, 0o600), configfile.SyncDirectory(filepath.Dir(f.path))); err != nil {
 		return fmt.Errorf("save the checkpoint: %w", err)
 	}
 	f.savedData = data
