@@ -1,5 +1,6 @@
 // The hedges of a call whose endpoints are silent, in simulated time.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Connection } from "../src/client/connection.js";
@@ -162,3 +163,92 @@ for (const serveDead of [refuseConnection, neverAnswer]) {
     assert.ok(await outcome);
   });
 }
+
+function createPool(endpoints: string[], fetch: Fetch): EndpointPool {
+  return new EndpointPool({ endpoints, fetch, maxAttempts: Infinity, minHedgeDelayMs: 150, onFailure: undefined });
+}
+
+/** Resolves to whether the call succeeds. */
+function startCall(pool: EndpointPool, { bodyBytes = 100, timeoutMs = TIMEOUT_MS, verify = () => Promise.resolve(true) } = {}) {
+  const prepare = () => ({ body: new Uint8Array(bodyBytes), verify });
+  return pool.call({ path: "/v1/query", prepare }, new Deadline(timeoutMs, undefined)).catch(() => false);
+}
+
+/** Queues the requests beyond `connectionCount`, as a browser does. */
+function limitConnections(connectionCount: number, serve: (url: string) => Promise<Response>): Fetch {
+  const queue: (() => void)[] = [];
+  let requestCount = 0;
+  return async (url, { signal }) => {
+    if (++requestCount > connectionCount) await new Promise<void>((resolve) => queue.push(resolve));
+    try {
+      signal.throwIfAborted();
+      return await Promise.race([serve(url), once(signal, "abort").then(refuseConnection)]);
+    } finally {
+      requestCount--;
+      queue.shift()?.();
+    }
+  };
+}
+
+/** Returns how many of six calls succeed in a browser if their route leads to a silent replica. */
+async function simulateSilentRoute(context: TestContext, bodyBytes: number): Promise<number> {
+  const advanceTime = mockTime(context);
+  let silentRoute: string | null = null;
+  const fetch = limitConnections(6, (url) => {
+    const route = new URL(url).searchParams.get("route");
+    return route === (silentRoute ??= route) ? neverAnswer() : Promise.resolve(new Response("valid"));
+  });
+  const pool = createPool(["http://balancer"], fetch);
+  const outcomes = Array.from({ length: 6 }, () => startCall(pool, { bodyBytes }));
+  await advanceTime(TIMEOUT_MS);
+  return (await Promise.all(outcomes)).filter(Boolean).length;
+}
+
+test("calls leave a silent replica behind a load balancer although its requests hold every connection", async (context) => {
+  assert.equal(await simulateSilentRoute(context, 15_000), 6);
+});
+
+test("known issue: requests of 20 KB at a silent replica behind a load balancer hold every connection", async (context) => {
+  assert.equal(await simulateSilentRoute(context, 20_000), 0, "if the known issue is fixed, remove it and this test");
+});
+
+for (const { bodyBytes, latencyMs } of [
+  { bodyBytes: 100, latencyMs: 9000 },
+  { bodyBytes: 30_000, latencyMs: 9900 },
+]) {
+  test(`a call of ${bodyBytes} bytes succeeds at a single endpoint that takes ${latencyMs} ms`, async (context) => {
+    const advanceTime = mockTime(context);
+    const fetch = limitConnections(6, () => new Promise((resolve) => setTimeout(resolve, latencyMs, new Response("valid"))));
+    const outcome = startCall(createPool(["http://balancer"], fetch), { bodyBytes });
+    await advanceTime(TIMEOUT_MS);
+    assert.ok(await outcome);
+  });
+}
+
+for (const stoppedHost of ["r0", "r1", "r2", "r3"]) {
+  test(`a call leaves the stopped endpoint ${stoppedHost} while all are avoided for invalid proofs`, async (context) => {
+    const advanceTime = mockTime(context);
+    const pool = createPool(["http://r0", "http://r1", "http://r2", "http://r3"], (url) =>
+      performance.now() > 1000 && new URL(url).host === stoppedHost ? refuseConnection() : Promise.resolve(new Response("valid")),
+    );
+    const verify = () => Promise.reject(new ProofjoinError("invalid_proof", "truncated"));
+    const damagedOutcome = startCall(pool, { timeoutMs: 1000, verify });
+    await advanceTime(2000);
+    const outcome = startCall(pool);
+    await advanceTime(2000 + TIMEOUT_MS);
+    assert.deepEqual([await damagedOutcome, await outcome], [false, true]);
+  });
+}
+
+// `fetch` cannot close idle connections, so each attempt discards one.
+test("known issue: a write request times out on six dropped idle connections", async (context) => {
+  const advanceTime = mockTime(context);
+  let droppedCount = 6;
+  const fetch = limitConnections(6, () => (droppedCount-- > 0 ? neverAnswer() : Promise.resolve(new Response("valid"))));
+  const { writePool } = new Connection(loadVectorFile("certificates.json").cluster, { endpoints: ["http://balancer"], fetch });
+  for (const expected of [false, true]) {
+    const outcome = startCall(writePool);
+    await advanceTime(performance.now() + TIMEOUT_MS);
+    assert.equal(await outcome, expected, "if the known issue is fixed, remove it and this test");
+  }
+});

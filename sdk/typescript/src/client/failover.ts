@@ -193,7 +193,7 @@ class Call<T> {
   private readonly refusers: Endpoint[] = [];
   /** The endpoints whose last attempt failed only because the client had not reached their epoch. */
   private readonly laterEpochs = new Map<Endpoint, LaterEpochError>();
-  private readonly attemptedEndpoints = new Set<Endpoint>();
+  private readonly attemptCounts = new Map<Endpoint, number>();
   /** The endpoint of the next attempt, if `requestHedge` has named one. */
   private hedgeTarget: Endpoint | undefined;
   /** The start time of each endpoint's last attempt, if that failed only because it was down or its root was too old. */
@@ -201,6 +201,9 @@ class Call<T> {
   /** The last choice of `scheduleRevisit`. */
   private revisit: { readonly endpoint: Endpoint; readonly attemptIndex: number } | undefined;
   private attemptCount = 0;
+  /** The total size of the attempts' requests. */
+  private sentBytes = 0;
+  private hasReleasedConnection = false;
   private backoffMs = MIN_BACKOFF_MS;
   private worstError: ProofjoinError | undefined;
   /** Ends the current wait for a reply, and makes the next hedge due. */
@@ -268,7 +271,7 @@ class Call<T> {
 
   /** Hedges to `endpoint`, which has responded to another call, unless this call has already tried it. */
   requestHedgeTo(endpoint: Endpoint): void {
-    if (!this.attemptedEndpoints.has(endpoint)) this.requestHedge(endpoint);
+    if (!this.attemptCounts.has(endpoint)) this.requestHedge(endpoint);
   }
 
   abortAttempts(): void {
@@ -304,8 +307,8 @@ class Call<T> {
    */
   private startHedges(): void {
     const now = performance.now();
-    const isSilent = ({ startTime, headerTime }: Attempt<T>) => headerTime === undefined && now >= startTime + MAX_HEDGE_DELAY_MS;
-    const silentCount = [...this.inFlight.keys()].filter(isSilent).length;
+    const silentCount = [...this.inFlight.keys()].filter((attempt) => isSilent(attempt, now)).length;
+    this.releaseConnection(now);
     this.scheduleRevisit();
     const requestBytes = this.startAttempt();
     for (let count = 2; count <= silentCount && count * requestBytes <= MAX_HEDGE_BYTES && this.mayAddHedge(now); count++) {
@@ -317,6 +320,20 @@ class Call<T> {
       searchingCalls.add(this);
       this.startAttempt();
     }
+  }
+
+  /**
+   * A browser has six connections to an endpoint, and queues the hedges if attempts at a silent replica behind it hold them all.
+   * So the oldest attempt is aborted if its hedge at the same endpoint is silent too, and neither can still be uploading.
+   * A call does that once, because it would otherwise never receive a slow answer.
+   */
+  private releaseConnection(now: number): void {
+    const [oldest, hedge] = this.inFlight.keys();
+    if (this.hasReleasedConnection || !oldest || oldest.endpoint !== hedge?.endpoint) return;
+    if (![oldest, hedge].every((attempt) => isSilent(attempt, now - this.sentBytes / MIN_UPLOAD_BYTES_PER_MS))) return;
+    this.hasReleasedConnection = true;
+    this.inFlight.delete(oldest);
+    oldest.controller.abort();
   }
 
   /**
@@ -348,7 +365,7 @@ class Call<T> {
   private startAttempt(): number {
     const endpoint = this.hedgeTarget ?? this.chooseEndpoint();
     this.hedgeTarget = undefined;
-    this.attemptedEndpoints.add(endpoint);
+    this.attemptCounts.set(endpoint, (this.attemptCounts.get(endpoint) ?? 0) + 1);
     this.laterEpochs.delete(endpoint);
     this.failedStartTimes.delete(endpoint);
     const { body, verify } = this.request.prepare();
@@ -364,6 +381,7 @@ class Call<T> {
       controller: new AbortController(),
     };
     this.attemptCount++;
+    this.sentBytes += body.length;
     this.inFlight.set(attempt, this.pool.send(attempt, this.request.path, body));
     return body.length;
   }
@@ -390,7 +408,10 @@ class Call<T> {
       if (endpoint === current) return -Infinity;
       return endpoint.url === lastResponder?.url && endpoint.failureCount === 0 ? -2 : -1 / (1 + endpoint.failureCount);
     };
-    return (idle.length > 0 ? idle : endpoints).reduce((best, endpoint) => (getRank(endpoint) < getRank(best) ? endpoint : best));
+    // Avoided endpoints take turns, because a short penalty does not extend a long one, and so leaves their ranks as they are.
+    const getTurn = (endpoint: Endpoint) => (endpoint.avoidedUntil > now ? (this.attemptCounts.get(endpoint) ?? 0) : 0);
+    const compareEndpoints = (a: Endpoint, b: Endpoint) => getTurn(a) - getTurn(b) || getRank(a) - getRank(b);
+    return (idle.length > 0 ? idle : endpoints).reduce((best, endpoint) => (compareEndpoints(endpoint, best) < 0 ? endpoint : best));
   }
 
   private recordSuccess({ endpoint, route }: Attempt<T>, result: T): T {
@@ -455,6 +476,10 @@ class Call<T> {
   private findPreferred(): Endpoint | undefined {
     return this.pool.endpoints.find(({ url }) => url === this.request.preferredEndpoint);
   }
+}
+
+function isSilent<T>({ startTime, headerTime }: Attempt<T>, now: number): boolean {
+  return headerTime === undefined && now >= startTime + MAX_HEDGE_DELAY_MS;
 }
 
 function isUnreachable(error: ProofjoinError): boolean {
