@@ -183,12 +183,14 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	if options.OnFailure != nil {
 		config.OnFailure = func(failure *failover.Failure) { options.OnFailure(failure.Endpoint, classifyFailure(failure)) }
 	}
+	// A wait is silent until a change, which says nothing about the connections.
+	waitConfig := config
+	config.Transport = failover.MonitorSilence(config.Transport)
 	client.background, client.cancelBackground = context.WithCancel(context.Background())
 	if client.readPool, err = failover.NewPool(client.background, config); err == nil {
 		client.epochPool, err = failover.NewPool(client.background, config)
 	}
 	if err == nil {
-		waitConfig := config
 		waitConfig.MaxAttempts, waitConfig.MaxInFlight = 1, math.MaxInt32
 		client.waitPool, err = failover.NewPool(client.background, waitConfig)
 	}

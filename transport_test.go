@@ -1,10 +1,16 @@
 package proofjoin_test
 
 import (
+	"bufio"
 	"compress/gzip"
+	"context"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,4 +40,80 @@ func TestCompressedResponseEndsAtTheLimitOfAResponse(t *testing.T) {
 	if _, err := client.NewSession().FetchSchema(t.Context()); err == nil || !strings.Contains(err.Error(), "response exceeds 67108864 bytes") {
 		t.Errorf("the error is %v, expected the limit of a response", err)
 	}
+}
+
+// statefulFirewall carries HTTP connections to cluster. It discards the traffic of those that precede its generation.
+type statefulFirewall struct {
+	cluster               *fakeCluster
+	generation, dialCount atomic.Int32
+}
+
+func (f *statefulFirewall) dialConnection(context.Context, string, string) (net.Conn, error) {
+	f.dialCount.Add(1)
+	client, server := net.Pipe()
+	go f.serveConnection(server, f.generation.Load())
+	return client, nil
+}
+
+func (f *statefulFirewall) serveConnection(connection net.Conn, generation int32) {
+	defer connection.Close()
+	for reader := bufio.NewReader(connection); ; {
+		request, err := http.ReadRequest(reader)
+		if err != nil || generation != f.generation.Load() {
+			_, _ = io.Copy(io.Discard, reader) // It ends when the client closes the connection.
+			return
+		}
+		time.Sleep(5 * time.Millisecond) // Concurrent requests each need a connection.
+		request.URL.Host = request.Host
+		if f.serveRequest(connection, request) != nil {
+			return
+		}
+	}
+}
+
+func (f *statefulFirewall) serveRequest(connection net.Conn, request *http.Request) error {
+	response, err := f.cluster.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	response.ContentLength, response.TransferEncoding = -1, []string{"chunked"}
+	return response.Write(connection)
+}
+
+func TestCallsSucceedAfterAFirewallDropsIdleConnections(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		firewall := &statefulFirewall{cluster: cluster}
+		transport := &http.Transport{DialContext: firewall.dialConnection, MaxIdleConnsPerHost: 320}
+		defer transport.CloseIdleConnections()
+		client, err := proofjoin.NewClient(cluster.manifest.Marshal(), proofjoin.Options{Transport: transport})
+		requireSuccess(t, err)
+		defer client.Close()
+		session := client.NewSession()
+		readConcurrently := func(readCount int) {
+			var reads sync.WaitGroup
+			for range readCount {
+				reads.Go(func() {
+					if _, _, err := readName(t.Context(), session); err != nil {
+						t.Errorf("one of %d reads failed: %v", readCount, err)
+					}
+				})
+			}
+			reads.Wait()
+			time.Sleep(5 * time.Second)
+		}
+		readConcurrently(300)
+		dialCount := firewall.dialCount.Load()
+		if readConcurrently(1); dialCount < 100 || firewall.dialCount.Load() != dialCount {
+			t.Errorf("dialCount rose from %d to %d without a fault, expected at least 100 reused connections", dialCount, firewall.dialCount.Load())
+		}
+		for _, readCount := range []int{1, 300} {
+			firewall.generation.Add(1)
+			readConcurrently(readCount)
+			readConcurrently(300)
+		}
+		firewall.generation.Add(1)
+		_, err = session.Write(t.Context(), cluster.admin, createPostsOfSize(250)...)
+		requireSuccess(t, err)
+	})
 }

@@ -49,6 +49,7 @@ func (r *Response) Release() {
 // the attempt to the call. Only the call uses isPending.
 type attempt struct {
 	target     *endpoint
+	route      *route
 	verify     Verifier
 	start      time.Time
 	cancel     context.CancelFunc
@@ -57,6 +58,7 @@ type attempt struct {
 	failure    *Failure
 	latency    time.Duration
 	isPending  bool
+	isHedge    bool
 	// allowsRevisit means that the attempt failed only because its endpoint was down or its root was too old.
 	allowsRevisit bool
 	// hasEnded is set by the attempt's goroutine, also after the call has returned.
@@ -74,13 +76,13 @@ type attempt struct {
 	maxResponseBytes int64
 }
 
-func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path string, route uint32, body []byte) {
+func (a *attempt) run(ctx context.Context, transport http.RoundTripper, path string, body []byte) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { a.connection.Store(&info.Conn) },
 	})
 	address := *a.target.baseURL
 	address.Path = strings.TrimSuffix(address.Path, "/") + path
-	address.RawQuery = "route=" + strconv.FormatUint(uint64(route), 16)
+	address.RawQuery = "route=" + strconv.FormatUint(uint64(a.route.id), 16)
 	if a.isDeclinable {
 		address.RawQuery += "&" + api.DeclinableParameter
 	}

@@ -127,7 +127,9 @@ func (p *Pool) Call(ctx context.Context, request Request) (*Response, error) {
 		var granted <-chan *endpoint
 		expired := timer.C
 		if c.queued != nil {
-			granted, expired = c.queued.granted, nil
+			if granted = c.queued.granted; c.pendingCount == 0 {
+				expired = nil
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -180,7 +182,7 @@ func (c *call) detachAttempts() {
 	c.pendingCount = 0
 }
 
-// requestAttempt starts an attempt or queues for one, and returns the delay until the next hedge.
+// requestAttempt starts an attempt or queues for one, and returns the delay until the next hedge or replaceSilentAttempt.
 func (c *call) requestAttempt() time.Duration {
 	var target *endpoint
 	if len(c.attempts)%2 == 0 {
@@ -195,9 +197,10 @@ func (c *call) requestAttempt() time.Duration {
 	if target == nil && len(c.attempts) == c.revisitIndex {
 		target = c.revisitTarget
 	}
-	if target, c.queued = c.pool.acquire(target, c.tried, c.start); target != nil {
-		c.startAttempt(target)
+	if target, c.queued = c.pool.acquire(target, c.tried, c.start); target == nil {
+		return freeHedgeDelay
 	}
+	c.startAttempt(target)
 	return c.hedgeDelay
 }
 
@@ -214,13 +217,13 @@ func (c *call) takeVerifiableEndpoint() *endpoint {
 
 // startAttempt takes over an acquired endpoint. Whoever ends up with the finished attempt releases it.
 func (c *call) startAttempt(target *endpoint) {
-	route := target.route.Load()
-	if c.pendingCount > 0 {
-		route = rand.Uint32()
-	}
 	body, verify := c.request.Prepare()
 	ctx, cancel := context.WithCancel(c.pool.ctx)
 	started := &attempt{target: target, verify: verify, start: time.Now(), cancel: cancel, isPending: true, transferDeadline: getTransferDeadline(c.ctx)}
+	started.route, started.isHedge = target.route.Load(), c.pendingCount > 0
+	if started.isHedge {
+		started.route = newRoute()
+	}
 	started.maxResponseBytes = getResponseLimit(c.ctx)
 	started.presumedUploadTime = getPresumedUploadTime(c.request.LargestWriteBytes)
 	started.isDeclinable = len(c.attempts) == 0 && c.preferred == nil && c.pool.hasAlternative(target)
@@ -228,7 +231,7 @@ func (c *call) startAttempt(target *endpoint) {
 	c.pendingCount, c.successCount, c.requestBytes = c.pendingCount+1, c.pool.successCount.Load(), len(body)
 	go func() {
 		defer cancel()
-		started.run(ctx, c.pool.config.Transport, c.request.Path, route, body)
+		started.run(ctx, c.pool.config.Transport, c.request.Path, body)
 		started.hasEnded.Store(true)
 		select {
 		case c.finished <- started:
@@ -252,6 +255,9 @@ func (c *call) hasAttemptsLeft() bool {
 
 // handleTimer starts a retry or a hedge if it may, and returns the delay until the next one.
 func (c *call) handleTimer() time.Duration {
+	if c.queued != nil {
+		return c.replaceSilentAttempt()
+	}
 	switch c.next {
 	case hedge:
 		if delay := c.postponeHedge(); delay > 0 {
@@ -382,7 +388,7 @@ func (c *call) recordFailure(failed *attempt, failure *Failure) {
 	if failure.Kind == Refused {
 		// The request may be at fault, so only a later success penalizes the endpoint.
 		c.refusers = append(c.refusers, failed.target)
-		failed.target.route.Store(rand.Uint32())
+		failed.target.route.Store(newRoute())
 		failure = &Failure{Kind: Unreachable, Endpoint: failure.Endpoint, Err: failure.Err}
 	} else {
 		c.pool.penalize(failed.target, failure.Kind)

@@ -88,9 +88,8 @@ type endpoint struct {
 	name     string
 	baseURL  *url.URL
 	inFlight atomic.Int32
-	// route is sent in the query string. A load balancer that hashes it keeps the client on one
-	// replica until a failure replaces the route.
-	route atomic.Uint32
+	// route is shared by all attempts but hedges, until a failure replaces it.
+	route atomic.Pointer[route]
 	// mutex serializes penalties. avoidUntil is relative to Pool.origin.
 	mutex        sync.Mutex
 	failureCount atomic.Int32
@@ -99,6 +98,8 @@ type endpoint struct {
 	busyUntil atomic.Int64
 	// responseTime is that of the last response with status 200, relative to Pool.origin.
 	responseTime atomic.Int64
+	// overloadedUntil is overloadTimeout after the last refusal as overloaded, relative to Pool.origin.
+	overloadedUntil atomic.Int64
 }
 
 // NewPool returns a pool that works until ctx ends, or an error that names an invalid endpoint.
@@ -129,7 +130,7 @@ func (p *Pool) SetEndpoints(names []string, memberCount int) error {
 				return fmt.Errorf("endpoint is %q, expected a URL such as http://host:port", names[index])
 			}
 			target, isChanged = &endpoint{name: names[index], baseURL: baseURL}, true
-			target.route.Store(rand.Uint32())
+			target.route.Store(newRoute())
 		}
 		endpoints = append(endpoints, target)
 	}
@@ -253,16 +254,19 @@ func (e *endpoint) isLessLoaded(other *endpoint, now int64) bool {
 }
 
 func (p *Pool) markBusy(target *endpoint) {
-	target.route.Store(rand.Uint32())
+	target.route.Store(newRoute())
 	target.busyUntil.Store(int64(time.Since(p.origin) + busyPeriod))
 }
 
 // penalize counts concurrent failures as one, so that a burst does not escalate the penalty.
 func (p *Pool) penalize(target *endpoint, kind Kind) {
 	now := int64(time.Since(p.origin))
-	target.route.Store(rand.Uint32())
+	target.route.Store(newRoute())
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
+	if kind == Overloaded {
+		target.overloadedUntil.Store(now + int64(overloadTimeout))
+	}
 	if target.avoidUntil.Load() <= now {
 		target.failureCount.Add(1)
 	}

@@ -27,7 +27,11 @@ func getPresumedUploadTime(largestWriteBytes int) time.Duration {
 	if largestWriteBytes < minTrackedUploadBytes {
 		return 0
 	}
-	return time.Duration(largestWriteBytes) * time.Second / minUploadBytesPerSecond
+	return getSlowUploadTime(largestWriteBytes)
+}
+
+func getSlowUploadTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / minUploadBytesPerSecond
 }
 
 // progressReader records in attempt when a body advances.
@@ -42,6 +46,7 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	if count > 0 {
 		r.attempt.transferredBytes.Add(int64(count))
+		r.attempt.route.recordProgress()
 		r.attempt.stallTime.Store(int64(max(time.Since(r.attempt.start)+r.stallTimeout, r.minStallTime)))
 	}
 	return count, err

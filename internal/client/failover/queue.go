@@ -56,6 +56,13 @@ func (p *Pool) acquire(preferred *endpoint, tried []*endpoint, callStart time.Ti
 	return nil, queued
 }
 
+// acquireReplacement reserves an attempt at target beyond its limit. The caller cancels another one there.
+func (p *Pool) acquireReplacement(target *endpoint) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target.inFlight.Add(1)
+}
+
 // isOldestFirst holds for requests that load the whole cluster. It refuses their excess itself, so calls
 // queue here only behind the backlog of an outage, which the oldest have the least time to outlast.
 func (p *Pool) isOldestFirst() bool { return p.config.OverloadBackoff != 0 }
