@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -53,8 +54,10 @@ func TestBackupAndKeysSurviveAPowerLoss(t *testing.T) {
 		"identity.json": {"cluster", "keygen", "--dir", directory},
 	} {
 		mustRunCommand(t, arguments...)
-		if _, err := os.Stat(filepath.Join(mountAfterPowerLoss(t, imagePath), name)); err != nil {
-			t.Errorf("after a power loss: %v", err)
+		expected, err := os.ReadFile(filepath.Join(directory, name))
+		requireNoError(t, err)
+		if actual, err := os.ReadFile(filepath.Join(mountAfterPowerLoss(t, imagePath), name)); err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("%s differs after a power loss (%v)", name, err)
 		}
 	}
 }
