@@ -29,11 +29,11 @@ For 5 s after it, a stall gets no room, measures no delay, and gives no rate abo
 
 The model had missed those refusals, because a commit and its certificate both arrived at the end of a stall. Each now needs a round trip between stalls.
 
-| Real processes, four clusters on four vCPUs | bbfbd88 | Before | After |
+| Real processes, four to six clusters on four vCPUs | bbfbd88 | Before | After |
 |---|---|---|---|
 | Stalls and a slowdown: time to a read | 1.6 s | 4.4, 4.7 s | 1.6, 1.6, 1.7 s |
 | Pauses of a needed voter: time to a read, without the pauses | 5.3 s | 1.7, 3.9, 5.8 s | 1.0 to 1.4 s in 18 runs of six clusters at a time |
-| Stalls of 850 ms, 100 ms apart, under a light load: refusals of 10,185 | 2,636 | 0 | 0, 0 |
+| Stalls of 850 ms, 100 ms apart, under a light load: refusals of 10,185 | 2,636 | 148 to 4,266 in 3 of 7 runs, otherwise 0 | 649 to 3,715 in 3 of 9 runs, otherwise 0 |
 
 Before heartbeats carried the saturation, 2 of 12 runs with pauses still took 3.0 and 4.5 s. In both, a pause followed a new term at once, and counted as a delay.
 
@@ -44,7 +44,7 @@ at a capacity of 5,000 gets a median of 2,345, against 2,940 before and 1,464 in
 
 ## Open
 
-Both cases are from the model alone.
+These figures are from the model. The first case also shows in the last row of the real runs.
 
 - With only 100 ms between stalls of 850 ms, 146 of 500 seeds refuse part of a light load, as before. bbfbd88 has 480.
 - Short gaps give little evidence of saturation. With the stalls of the previous section and a load of 4,500 writes/s, 124 of 500 seeds take up to 3.35 s to a certificate, against 356 before and 2 in bbfbd88.
