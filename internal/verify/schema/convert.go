@@ -180,6 +180,9 @@ func encodeJSON(input any) (Value, error) {
 	return bytes.TrimSpace(buffer.Bytes()), nil
 }
 
+// invalidOffsetPattern matches the UTC offsets with hour 24 or minute 60, which time.Parse accepts and RFC 3339 does not.
+var invalidOffsetPattern = regexp.MustCompile(`[-+](24(:?\d\d)?|\d\d:?60)$`)
+
 // parseTimestamp accepts RFC 3339 in either case, with a space in place of the T, and with an
 // offset of the form +hhmm or +hh. A time without an offset is ambiguous, and is rejected.
 func parseTimestamp(text string) (Value, error) {
@@ -188,6 +191,9 @@ func parseTimestamp(text string) (Value, error) {
 		instant, err := time.Parse(layout, normalized)
 		if err == nil && instant.Nanosecond()%int(time.Microsecond) != 0 {
 			return nil, fmt.Errorf("timestamp %.64q is more precise than a microsecond", text)
+		}
+		if err == nil && instant.Location() != time.UTC && invalidOffsetPattern.MatchString(text) {
+			return nil, fmt.Errorf("timestamp %.64q has an invalid UTC offset, expected at most 23 hours and 59 minutes", text)
 		}
 		if err == nil {
 			return Timestamp.Encode(instant)

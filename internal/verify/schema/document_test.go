@@ -69,6 +69,17 @@ func TestSpellingsOfOneValueEncodeAlike(t *testing.T) {
 	}
 }
 
+func TestTimestampOffsetIsAtMost23Hours59Minutes(t *testing.T) {
+	for offset, isValid := range map[string]bool{
+		"+23:59": true, "-2359": true, "+23": true, "+00:24": true, "-0024": true, "Z": true,
+		"+24:60": false, "+24:00": false, "+00:60": false, "-2400": false, "-0060": false, "+24": false,
+	} {
+		if _, err := schema.Timestamp.Encode("2024-03-24T15:24:24" + offset); (err == nil) != isValid {
+			t.Errorf("offset %s: error is %v, expected isValid %v", offset, err, isValid)
+		}
+	}
+}
+
 func TestInvalidValuesNameTheirField(t *testing.T) {
 	notes := loadNotes()
 	for name, values := range map[string][]any{
