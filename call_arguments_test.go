@@ -130,6 +130,29 @@ func TestTimeLiteralKeepsTheSecondsOfItsZoneOffset(t *testing.T) {
 	}
 }
 
+func TestOffsetOfZeroReplacesThatOfTheTemplate(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		for _, owner := range []string{"a", "b", "c"} {
+			cluster.apply(proofjoin.Put("likes", proofjoin.Fields{"owner": owner, "post": "p"}))
+		}
+		session := cluster.openSession(proofjoin.Options{})
+		requireOwner := func(query proofjoin.Query, expected string) (nextCursor string) {
+			t.Helper()
+			result, err := session.Query(t.Context(), query)
+			if requireSuccess(t, err); result.Page().At(0).GetString("owner") != expected {
+				t.Errorf("the query yields %v, expected the owner %q", result.Decode(), expected)
+			}
+			return result.NextCursor()
+		}
+		query, err := proofjoin.ParseQuery([]byte(`{"collection": "likes", "where": [{"field": "post", "op": "eq", "value": "p"}], "offset": 2, "limit": 1}`))
+		requireSuccess(t, err)
+		requireOwner(query, "c")
+		requireOwner(query.WithOffset(0).WithOffset(1), "b")
+		cursor := requireOwner(query.WithOffset(0).WithCursor(""), "a")
+		requireOwner(query.WithCursor(cursor).WithOffset(0), "b")
+	})
+}
+
 func TestArrayAndByteLiteralsAreLists(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.apply(putProfile("ada", "Ada"))

@@ -23,6 +23,8 @@ type Query struct {
 	source    []byte
 	arguments query.Arguments
 	cursor    string
+	// hasOffsetArgument distinguishes WithOffset(0) from no call, which the encoded arguments cannot.
+	hasOffsetArgument, hasTemplateOffset bool
 	// err is a failure to build template, which every call returns.
 	err error
 }
@@ -41,7 +43,7 @@ func ParseQuery(templateJSON []byte) (Query, error) {
 
 func newQuery(template *query.Template) Query {
 	data, err := json.Marshal(template)
-	return Query{template: data, err: err}
+	return Query{template: data, hasTemplateOffset: template.Offset > 0, err: err}
 }
 
 // Bind returns a copy of q in which the parameter name has value: a value as in Fields, or a slice
@@ -58,9 +60,10 @@ func (q Query) WithLimit(limit int) Query {
 	return q
 }
 
-// WithOffset returns a copy of q whose page skips offset rows of a countable index.
+// WithOffset returns a copy of q whose page skips offset rows of a countable index. It replaces the template's
+// offset, also if it is 0.
 func (q Query) WithOffset(offset uint64) Query {
-	q.arguments.Offset = offset
+	q.arguments.Offset, q.hasOffsetArgument = offset, true
 	return q
 }
 
@@ -99,6 +102,9 @@ func (q *Query) encode(request *api.QueryRequest) (err error) {
 	}
 	if request.Cursor, err = base64.RawURLEncoding.Strict().DecodeString(q.cursor); err != nil {
 		return fmt.Errorf("cursor %.64q is not one that a result returned: %w", q.cursor, err)
+	}
+	if q.cursor == "" && q.hasTemplateOffset && q.hasOffsetArgument && q.arguments.Offset == 0 {
+		request.Cursor = query.EncodeFirstRowCursor()
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package proofjoin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -263,7 +264,8 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 
 // Resolve returns the final outcome of a write, as Write does, without sending the write again.
 // It waits until the write has a result or has expired, which can take Options.WriteLifetime.
-// Results are retained for two minutes after expiry.
+// Results are retained for two minutes after expiry. An id that expires over two minutes from now
+// has an unknown outcome whose cause is ErrInvalidRequest.
 func (s *Session) Resolve(ctx context.Context, id WriteID) (Receipt, error) {
 	for {
 		result, height, err := s.client.fetchResult(ctx, id)
@@ -312,9 +314,19 @@ func (c *Client) fetchResult(ctx context.Context, id WriteID) (result write.Resu
 			if result, height = results[0], header.Height; result.Status != write.Pending {
 				return nil
 			}
-			return c.checkFreshness(ctx, header, DefaultMaxAge)
+			return cmp.Or(c.checkFreshness(ctx, header, DefaultMaxAge), checkExpiry(write.ResultKey(id), header.Timestamp))
 		}
 	}
 	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnFailure: c.newClockWatcher()})
 	return result, height, err
+}
+
+// checkExpiry refuses a key whose expiry is too far after rootTimestamp for any client to have chosen it. An old root
+// has the same effect, so the refusal is final only if several replicas agree.
+func checkExpiry(key write.ResultKey, rootTimestamp int64) error {
+	const maxRemainingTime = 2 * write.MaxLifetime
+	if key.GetExpiry() <= rootTimestamp+maxRemainingTime.Microseconds() {
+		return nil
+	}
+	return failover.Fail(failover.Refused, api.Refusef(api.BadRequest, "the write id expires more than %v after the cluster's time, expected at most %v", maxRemainingTime, write.MaxLifetime))
 }

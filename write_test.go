@@ -224,6 +224,17 @@ func TestResolveFindsTheFinalOutcome(t *testing.T) {
 	})
 }
 
+func TestResolveRefusesAnIDWithAFarFutureExpiry(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		id := write.NewResultKey("ada", write.Reference{Expiry: time.Now().Add(time.Hour).UnixMicro()})
+		_, err := cluster.openSession(proofjoin.Options{}).Resolve(ctx, proofjoin.WriteID(id))
+		requireUnknownOutcome(t, err)
+		requireClass(t, err, proofjoin.ErrInvalidRequest)
+	})
+}
+
 func TestUnknownOutcomeIsListedForAsLongAsItCanBeResolved(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{})

@@ -41,7 +41,7 @@ func newQueryCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.parameters, "param", nil, "NAME=VALUE of a parameter; repeat a name for a list, or give NAME alone for no value")
 	flags.IntVar(&f.limit, "limit", 0, "number of rows, in place of the query's")
-	flags.Uint64Var(&f.offset, "offset", 0, "rows to skip, in a countable index")
+	flags.Uint64Var(&f.offset, "offset", 0, "rows to skip in a countable index, in place of the query's")
 	flags.StringVar(&f.cursor, "cursor", "", "continue at the cursor of an earlier page")
 	flags.BoolVar(&f.isBypassed, "bypass-join-index", false, "prove each join from its own tree")
 	flags.BoolVar(&f.isExplained, "explain", false, "add the plan and the bytes of each part of the proof")
@@ -76,7 +76,10 @@ func (f *queryFlags) loadQuery(command *cobra.Command, source string) (query pro
 	if f.isBypassed {
 		query = query.BypassJoinIndex()
 	}
-	return query.WithLimit(f.limit).WithOffset(f.offset).WithCursor(f.cursor), nil
+	if command.Flags().Changed("offset") {
+		query = query.WithOffset(f.offset)
+	}
+	return query.WithLimit(f.limit).WithCursor(f.cursor), nil
 }
 
 func isJSONObject(argument string) bool { return strings.HasPrefix(strings.TrimSpace(argument), "{") }

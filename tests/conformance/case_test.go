@@ -96,7 +96,10 @@ func runWithGo(ctx context.Context, client *proofjoin.Client, input call) outcom
 	for _, name := range slices.Sorted(maps.Keys(input.Parameters)) {
 		query = query.Bind(name, input.Parameters[name])
 	}
-	result, err := session.Query(ctx, query.WithLimit(input.Limit).WithOffset(input.Offset).WithCursor(input.Cursor))
+	if input.Offset != 0 {
+		query = query.WithOffset(input.Offset)
+	}
+	result, err := session.Query(ctx, query.WithLimit(input.Limit).WithCursor(input.Cursor))
 	if err != nil {
 		return describeError(err)
 	}

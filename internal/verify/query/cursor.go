@@ -29,6 +29,9 @@ const (
 	layoutFlags = hasColumnsFlag | hasNullableFlag
 )
 
+// EncodeFirstRowCursor returns the cursor that starts at the first row of a page that has an offset.
+func EncodeFirstRowCursor() []byte { return cursor{flags: ignoresOffsetFlag}.encode() }
+
 // position orders the rows of a scan across all of its ranges. It does not depend on the row still
 // existing. Two entries of one scan have the same position only if they are of the same document.
 type position struct {

@@ -788,6 +788,31 @@ test("an unknown outcome resolves to the receipt or to the expiry, also after a 
   }
 });
 
+test("resolve refuses an id with a far-future expiry", async () => {
+  for (const expiry of [(1000 * (Date.now() + HOUR_MS)).toString(16).padStart(16, "0"), "f".repeat(16)]) {
+    await assert.rejects(adminSession.resolve(expiry + "ab".repeat(32), { signal: AbortSignal.timeout(10_000) }), {
+      code: "unknown_outcome",
+      message: /expires more than 120 s after/,
+    });
+  }
+});
+
+test("an offset of 0 replaces that of the template", async () => {
+  await adminSession.write(
+    admin,
+    ["a", "b", "c"].map((owner) => likePost(owner, "offsets")),
+  );
+  const query = from("likes").where("post", "eq", "offsets").offset(2).limit(1).build();
+  const { nextCursor } = await adminSession.query(query.withOffset(0));
+  for (const [variant, expected] of [
+    [query, "c"],
+    [query.withOffset(0).withCursor(null), "a"],
+    [query.withOffset(0).withOffset(1), "b"],
+    [query.withCursor(nextCursor).withOffset(0), "b"],
+  ] as const)
+    assert.equal((await adminSession.query(variant)).page[0]?.owner, expected);
+});
+
 for (const offsetMs of [-HOUR_MS, HOUR_MS]) {
   test(`a client whose clock is off by ${offsetMs} ms reads and writes after a nonce exchange`, async () => {
     const client = openClient({ clock: createSkewedClock(offsetMs) });

@@ -39,7 +39,8 @@ async function executeCall(client: Client, call: Call): Promise<Outcome> {
   }
   let query = Query.fromTemplate<unknown>(call.template ?? "");
   for (const [name, texts] of Object.entries(call.parameters ?? {})) query = query.bind(name, texts);
-  query = query.withLimit(call.limit ?? 0).withOffset(call.offset ?? 0);
+  query = query.withLimit(call.limit ?? 0);
+  if (call.offset) query = query.withOffset(call.offset);
   const { page, siblings, isTruncated, ...info } = await session.query(query.withCursor(call.cursor));
   return {
     result: { page, ...(isTruncated && { page_truncated: true }), ...(Object.keys(siblings).length > 0 && { siblings }) },

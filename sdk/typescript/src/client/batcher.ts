@@ -1,11 +1,14 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ProofjoinError } from "../errors.js";
-import { readWriteResult, type SignedWrite, type WriteResult } from "../write/write.js";
+import { getExpiry, readWriteResult, type SignedWrite, type WriteResult } from "../write/write.js";
 import { startRequest, startRootRequest } from "./api.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
+import { ImpliedRefusalError } from "./failover.js";
 import { DEFAULT_MAX_AGE_MS } from "./options.js";
 
+/** Twice the longest lifetime of a write. No client chooses an expiry that is this far after a fresh root. */
+const MAX_REMAINING_SECONDS = 120;
 /** How long a write waits for others to share its request. A block takes far longer. */
 const BATCH_DELAY_MS = 5;
 /**
@@ -53,7 +56,10 @@ export class WriteBatcher {
       const verify = async (body: Uint8Array) => {
         const { header, proof } = await connection.verifyResponse(body, known);
         const result = readWriteResult(proof, header, writeId);
-        if (result.status === "pending") await connection.clockChecker.checkFreshness(header, DEFAULT_MAX_AGE_MS, deadline);
+        if (result.status !== "pending") return result;
+        await connection.clockChecker.checkFreshness(header, DEFAULT_MAX_AGE_MS, deadline);
+        if (getExpiry(writeId) > header.timestamp + 1e6 * MAX_REMAINING_SECONDS)
+          throw new ImpliedRefusalError("invalid_request", `writeId expires more than ${MAX_REMAINING_SECONDS} s after the cluster's time`);
         return result;
       };
       const request = startRootRequest({ knownHeight: known?.height ?? 0 }).writeList([hexToBytes(writeId)]);

@@ -9,7 +9,7 @@ import { MAX_COST } from "./template.js";
 
 export interface QueryArguments {
   readonly limit: number;
-  readonly offset: number;
+  readonly offset?: number;
   /** The text of each value, by parameter name. */
   readonly parameters: ReadonlyMap<string, readonly string[]>;
   readonly cursor: Binary;

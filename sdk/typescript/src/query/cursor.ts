@@ -13,7 +13,7 @@ const HAS_COLUMNS = 4;
 const HAS_NULLABLE = 8;
 const ALL_FLAGS = HAS_POSITION | IS_BACKWARD | HAS_COLUMNS | HAS_NULLABLE;
 /** The cursor with flag 16, which excludes the other flags. */
-const IGNORES_OFFSET_CURSOR = "\x01\x10";
+export const IGNORES_OFFSET_CURSOR = "\x01\x10";
 
 /** Where an entry is in the order of its node. */
 export interface Position {

@@ -3,6 +3,7 @@ import { rejectRequest } from "../errors.js";
 import { parseJson } from "../verifier/json.js";
 import type { Schema } from "../verifier/schema.js";
 import { Binding, type QueryArguments } from "./binding.js";
+import { IGNORES_OFFSET_CURSOR } from "./cursor.js";
 import { createPlan, type Plan } from "./plan.js";
 import type { Row } from "./result.js";
 import { checkCount, MAX_LIMIT, MAX_TEMPLATE_BYTES, normalizeScalar, normalizeTemplate, type Scalar, type Template } from "./template.js";
@@ -49,7 +50,7 @@ export class Query<Page = Row[]> {
 
   private constructor(
     private readonly compiled: CompiledTemplate,
-    private readonly input: QueryArguments = { limit: 0, offset: 0, parameters: new Map(), cursor: "" },
+    private readonly input: QueryArguments = { limit: 0, parameters: new Map(), cursor: "" },
   ) {}
 
   /** Returns the query of a template or of a query file's text. Names are checked when the query runs. */
@@ -73,7 +74,7 @@ export class Query<Page = Row[]> {
     return new Query(this.compiled, { ...this.input, limit: checkCount(limit, MAX_LIMIT, "limit") });
   }
 
-  /** Skips `offset` rows of a countable index. */
+  /** Skips `offset` rows of a countable index. It replaces the template's offset, also if it is 0. */
   withOffset(offset: number): Query<Page> {
     return new Query(this.compiled, { ...this.input, offset: checkCount(offset, Number.MAX_SAFE_INTEGER, "offset") });
   }
@@ -92,7 +93,7 @@ export class Query<Page = Row[]> {
 
   /** @internal Returns the query's fields of a request. */
   encode(): EncodedQuery {
-    const { limit, offset, parameters, cursor } = this.input;
+    const { limit, offset = 0, parameters, cursor } = this.getArguments();
     const writer = new Writer().writeByte(1).writeUvarint(limit).writeUvarint(offset).writeUvarint(parameters.size);
     for (const [name, texts] of parameters) writer.writePrefixed(encodeUtf8(name)).writeList(texts.map(encodeUtf8));
     const { siblings, where } = this.compiled.template;
@@ -102,7 +103,13 @@ export class Query<Page = Row[]> {
 
   /** @internal Throws `invalid_request` unless the query is valid for `schema`. */
   createBinding(schema: Schema): Binding {
-    return new Binding(this.compiled.getPlan(schema), this.input);
+    return new Binding(this.compiled.getPlan(schema), this.getArguments());
+  }
+
+  /** An encoded offset of 0 means the template's, so only a cursor can replace that with 0. */
+  private getArguments(): QueryArguments {
+    const { input } = this;
+    return input.offset === 0 && input.cursor === "" && this.compiled.template.offset ? { ...input, cursor: IGNORES_OFFSET_CURSOR } : input;
   }
 }
 

@@ -98,10 +98,15 @@ export interface WriteResult {
   readonly operationIndex: number;
 }
 
+/** Returns the expiry in `writeId`, in microseconds. */
+export function getExpiry(writeId: string): number {
+  return Number.parseInt(writeId.slice(0, 16), 16);
+}
+
 /** Reads the outcome of a write from a proof that is verified under `header`. */
 export function readWriteResult(proof: Proof, header: Header, writeId: string): WriteResult {
   const resultKey = hexToBytes(writeId);
-  const expiry = new Reader(resultKey, "write id").readUint(8);
+  const expiry = getExpiry(writeId);
   const leaf = proof.getTree("$results").lookup(bytesToBinary(resultKey), ALL_PARTS);
   if (!leaf) {
     const { height, timestamp } = header;
