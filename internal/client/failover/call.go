@@ -279,11 +279,23 @@ func (c *call) handleTimer() time.Duration {
 		return c.requestHedges()
 	case retry:
 		// While no attempt of any call succeeds, only probes and the budget ask again.
-		if c.pool.successCount.Load() == c.successCount && !c.pool.hasHealthy(nil) && !c.pool.spendBudget() {
+		if c.pool.successCount.Load() == c.successCount && !c.pool.hasHealthy(nil) && !c.pool.spendBudget() && !c.scheduleProbe() {
 			return c.takeBackoff()
 		}
 	}
 	return c.requestAttempt()
+}
+
+// scheduleProbe directs the next attempt to the idle endpoint with the earliest probeTime, and reports whether that has
+// passed. The network may have caused the long penalties of all endpoints, as a captive portal does.
+func (c *call) scheduleProbe() (isScheduled bool) {
+	earliest := int64(time.Since(c.pool.origin))
+	for _, target := range c.pool.listEndpoints() {
+		if probeTime := target.probeTime.Load(); probeTime <= earliest && target.inFlight.Load() == 0 {
+			c.revisitTarget, c.revisitIndex, earliest, isScheduled = target, len(c.attempts), probeTime, true
+		}
+	}
+	return isScheduled
 }
 
 // requestHedges requests a hedge for each attempt that has been silent for maxHedgeDelay, and at least one. It returns
@@ -374,7 +386,12 @@ func (c *call) recordSuccess(accepted *attempt) {
 func (c *call) recordFailure(failed *attempt, failure *Failure) {
 	failure.Endpoint = failed.target.name
 	failed.allowsRevisit = failure.Kind == Unreachable || failure.Kind == Outdated || failure.Kind == Behind
+	isRepeated := slices.Index(c.tried, failed.target) < slices.Index(c.attempts, failed)
 	if failure.Kind == Outdated {
+		// A replica behind a load balancer may delay each answer until it is outdated.
+		if isRepeated {
+			failed.target.route.CompareAndSwap(failed.route, newRoute())
+		}
 		c.worst = cmp.Or(c.worst, failure)
 		return
 	}
@@ -397,7 +414,6 @@ func (c *call) recordFailure(failed *attempt, failure *Failure) {
 		c.worst = failure
 	}
 	// The same endpoint may lead to another replica. New connections would add to an overload.
-	isRepeated := slices.Index(c.tried, failed.target) < slices.Index(c.attempts, failed)
 	if failure.Kind >= Incompatible || failure.Kind != Overloaded && isRepeated {
 		failed.closeConnection()
 	}

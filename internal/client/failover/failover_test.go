@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -364,6 +365,77 @@ func TestSilentEndpointIsAvoidedByCallsWithAShortTimeout(t *testing.T) {
 		}
 		if failureCount > 20 {
 			t.Errorf("%d of 100 calls failed, expected at most 20: those of the first second, and the probes", failureCount)
+		}
+	})
+}
+
+func TestInvalidResponseSparesOtherCallsOfAnHTTP2Connection(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	received, released := make(chan struct{}), make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 1 {
+			close(received)
+			<-released
+			_, _ = io.WriteString(writer, "valid")
+		}
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	pool, err := failover.NewPool(t.Context(), failover.Config{Endpoints: []string{server.URL}, Transport: server.Client().Transport, MaxInFlight: 2, MaxAttempts: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var other sync.WaitGroup
+	defer other.Wait()
+	other.Go(func() {
+		defer close(released)
+		if <-received; call(t.Context(), pool, "") == nil {
+			t.Error("a call accepted an empty response")
+		}
+	})
+	if err := call(t.Context(), pool, ""); err != nil {
+		t.Errorf("the concurrent call failed: %v", err)
+	}
+}
+
+func TestRepeatedlyOutdatedCallChangesItsRoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 1, 1)
+		replicas.setFault(1, func(request *http.Request) (string, error) {
+			return answerAfter(honestLatency, request.URL.Query().Get("route"), nil)(request)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+		defer cancel()
+		var routes []string
+		verify := func(response *failover.Response) error {
+			if routes = append(routes, string(response.Body())); routes[0] == string(response.Body()) {
+				return failover.Fail(failover.Outdated, errors.New("overtaken"))
+			}
+			return nil
+		}
+		_, err := pool.Call(ctx, failover.Request{Path: api.QueryPath, Prepare: func() ([]byte, failover.Verifier) { return nil, verify }})
+		if err != nil || len(routes) != 3 {
+			t.Errorf("error is %v after %d attempts, expected success after 3", err, len(routes))
+		}
+	})
+}
+
+func TestCallLeavesStoppedEndpointsWhileAllAreAvoidedForInvalidResponses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 4, 4)
+		replicas.setFault(4, answerAfter(honestLatency, "portal", nil))
+		if offerLoad(t.Context(), pool, 20); replicas.total > 280 {
+			t.Errorf("20 calls sent %d requests, expected at most 280 with the budget and one probe per endpoint and second", replicas.total)
+		}
+		time.Sleep(honestLatency)
+		replicas.setFault(0, nil)
+		for range 4 {
+			if err := call(t.Context(), pool, ""); err != nil {
+				t.Fatal(err)
+			}
+			replicas.faults[strings.TrimPrefix(pool.GetLastResponder().Endpoint, "http://")] = answerAfter(0, "", errors.New("connection refused"))
 		}
 	})
 }

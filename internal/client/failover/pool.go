@@ -94,6 +94,8 @@ type endpoint struct {
 	mutex        sync.Mutex
 	failureCount atomic.Int32
 	avoidUntil   atomic.Int64
+	// probeTime replaces avoidUntil while no endpoint is healthy and the budget is empty.
+	probeTime atomic.Int64
 	// busyUntil is relative to Pool.origin. A busy endpoint is still healthy, because all may be busy.
 	busyUntil atomic.Int64
 	// responseTime is that of the last response with status 200, relative to Pool.origin.
@@ -270,8 +272,9 @@ func (p *Pool) penalize(target *endpoint, kind Kind) {
 	if target.avoidUntil.Load() <= now {
 		target.failureCount.Add(1)
 	}
-	until := now + int64(kind.getPenalty(max(int(target.failureCount.Load())-1, 0)))
-	target.avoidUntil.Store(max(target.avoidUntil.Load(), until))
+	earlierCount := max(int(target.failureCount.Load())-1, 0)
+	target.avoidUntil.Store(max(target.avoidUntil.Load(), now+int64(kind.getPenalty(earlierCount))))
+	target.probeTime.Store(now + int64(max(Unreachable.getPenalty(earlierCount), maxBackoff)))
 }
 
 // recordSuccess does not shorten a penalty, so a replica that lies now and then stays avoided.

@@ -5,7 +5,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Connection } from "../src/client/connection.js";
 import { Deadline } from "../src/client/deadline.js";
-import { EndpointPool, type Fetch } from "../src/client/failover.js";
+import { EndpointPool, type Fetch, OutdatedError } from "../src/client/failover.js";
 import { ProofjoinError } from "../src/errors.js";
 import { loadVectorFile } from "./vector_file.js";
 
@@ -237,6 +237,23 @@ for (const stoppedHost of ["r0", "r1", "r2", "r3"]) {
     const outcome = startCall(pool);
     await advanceTime(2000 + TIMEOUT_MS);
     assert.deepEqual([await damagedOutcome, await outcome], [false, true]);
+  });
+}
+
+for (const endpoints of [["http://balancer"], ["http://r0", "http://r1", "http://r2"]]) {
+  test(`a call with ${endpoints.length} endpoints leaves a replica whose answers are always outdated`, async (context) => {
+    const advanceTime = mockTime(context);
+    const replicas: (string | null)[] = [];
+    const pool = createPool(endpoints, (url) => {
+      const { host, searchParams } = new URL(url);
+      replicas.push(host === "balancer" ? searchParams.get("route") : host);
+      return new Promise((resolve) => setTimeout(resolve, 100, new Response("valid")));
+    });
+    const verify = () =>
+      replicas.at(-1) === replicas[0] ? Promise.reject(new OutdatedError("stale_root", "overtaken")) : Promise.resolve(true);
+    const outcome = startCall(pool, { verify });
+    await advanceTime(TIMEOUT_MS);
+    assert.deepEqual([await outcome, replicas.length], [true, 3]);
   });
 }
 

@@ -31,7 +31,7 @@ export interface PoolRequest<T> {
   readonly onFailure?: ((error: ProofjoinError) => void) | undefined;
 }
 
-/** A failed attempt that is not its endpoint's fault, and so is repeated at once. */
+/** A failed attempt that need not be its endpoint's fault, and so is repeated at once. */
 export class OutdatedError extends ProofjoinError {}
 
 /** A root has aged in transit, and the attempt has already waited for the nonce exchange that the next one needs. */
@@ -430,7 +430,11 @@ class Call<T> {
       ? new ProofjoinError("unavailable", `too few endpoints confirm the refusal of ${endpoint.url}: ${error.message}`, { cause: error })
       : error;
     if (!this.worstError || getPrecedence(outcome) >= getPrecedence(this.worstError)) this.worstError = outcome;
-    if (error instanceof OutdatedError) return 0;
+    if (error instanceof OutdatedError) {
+      // A replica may delay each answer until it is outdated.
+      if ((this.attemptCounts.get(endpoint) ?? 0) > 1) this.penalizeEndpoint(endpoint, DEFAULT_PENALTY_MS);
+      return 0;
+    }
     if (isRefusal) {
       this.refusers.push(endpoint);
       for (const deferred of this.pool.deferredCalls) deferred.requestHedgeTo(endpoint);
