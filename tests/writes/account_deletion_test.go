@@ -99,7 +99,7 @@ func TestBothImportsFinishTheDeletionThatAnExportInterrupted(t *testing.T) {
 // The export is at the height of the change, before finish_deletions has removed the document.
 func TestExportWithADocumentOfADeletedAccountImports(t *testing.T) {
 	t.Parallel()
-	const schemaJSON = `{"version": 1, "collections": [{"name": "notes", "primary_key": ["id"], "write": {%s}, "fields": [{"name": "id", "type": "string", "max_bytes": 64}]}]}`
+	const schemaJSON = `{"version": 1, "drop": ["notes@"], "collections": [{"name": "notes", "primary_key": ["id"], "write": {%s}, "fields": [{"name": "id", "type": "string", "max_bytes": 64}]}]}`
 	owned := fmt.Appendf(nil, schemaJSON, `"owner_field": "id"`)
 	source := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, schemaJSON, "")})
 	source.createAccount(source.admin, "ann")
