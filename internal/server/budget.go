@@ -184,6 +184,7 @@ func (b *budget) selectWaiter() (selected *reservation) {
 	var minBytes int64
 	for index := range b.classes {
 		class := &b.classes[index]
+		class.waiters.endExpiredTurn()
 		first := class.waiters.getFirst()
 		if first == nil || first.usage == buildUsage && b.buildCount == b.maxBuildCount {
 			continue

@@ -4,7 +4,11 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
+	"time"
 )
+
+// turnDuration is how long a flow can start builds, so that a turn has many cheap ones or one expensive one for each processor.
+const turnDuration = 100 * time.Millisecond
 
 // flowKey identifies the requests that wait behind each other.
 type flowKey struct {
@@ -19,6 +23,8 @@ type waiterQueue struct {
 	// rotation has the keys of flows, none of which is empty, in the order of their turns.
 	rotation []flowKey
 	flows    map[flowKey][]*reservation
+	// turnStart is when the first flow started the first build of its turn, or zero before that.
+	turnStart time.Time
 }
 
 func (q *waiterQueue) add(r *reservation) {
@@ -41,18 +47,28 @@ func (q *waiterQueue) getFirst() *reservation {
 	return q.flows[q.rotation[0]][0]
 }
 
-// removeFirst also ends the turn of that reservation's flow.
+// endExpiredTurn moves the first flow to the end if its turnDuration has passed.
+func (q *waiterQueue) endExpiredTurn() {
+	if !q.turnStart.IsZero() && time.Since(q.turnStart) >= turnDuration {
+		q.rotation, q.turnStart = append(q.rotation[1:], q.rotation[0]), time.Time{}
+	}
+}
+
+// removeFirst also starts the turn of that reservation's flow.
 func (q *waiterQueue) removeFirst() {
-	first := q.getFirst()
-	q.rotation = append(q.rotation[1:], first.flow)
-	q.remove(first)
+	if q.turnStart.IsZero() {
+		q.turnStart = time.Now()
+	}
+	q.remove(q.getFirst())
 }
 
 // remove keeps the position of r's flow, which would otherwise get no turn while its oldest requests time out.
 func (q *waiterQueue) remove(r *reservation) {
 	q.flows[r.flow] = slices.DeleteFunc(q.flows[r.flow], func(waiter *reservation) bool { return waiter == r })
 	if len(q.flows[r.flow]) == 0 {
-		delete(q.flows, r.flow)
+		if delete(q.flows, r.flow); slices.Index(q.rotation, r.flow) == 0 {
+			q.turnStart = time.Time{}
+		}
 		q.rotation = slices.DeleteFunc(q.rotation, func(flow flowKey) bool { return flow == r.flow })
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
-const floodReadCount = 50
+const floodReadCount, expensiveBuildTime = 50, 150 * time.Millisecond
 
 // largeRead is a scan of limit rows by the client at prefix.
 type largeRead struct {
@@ -47,9 +48,12 @@ func countBuildsBefore(t *testing.T, flood, other largeRead) (buildCount int) {
 			startRead(flood)
 		}
 		startRead(other)
+		otherArrival := time.Now()
 		for index := range s.transfers.classes {
-			for waiters := &s.transfers.classes[index].waiters; waiters.getFirst() != nil && waiters.getFirst().arrival.Before(time.Now()); buildCount++ {
+			for waiters := &s.transfers.classes[index].waiters; waiters.getFirst() != nil && waiters.getFirst().arrival.Before(otherArrival); buildCount++ {
 				waiters.removeFirst()
+				time.Sleep(expensiveBuildTime)
+				waiters.endExpiredTurn()
 			}
 		}
 	})
@@ -89,9 +93,35 @@ func TestTimeoutKeepsTheTurnOfAFlow(t *testing.T) {
 		if first := queue.getFirst(); first != waiters[index] {
 			t.Fatalf("the first waiter is %+v, expected waiter %d", first, index)
 		}
+		queue.turnStart = time.Now().Add(-turnDuration)
 		queue.removeFirst()
+		queue.endExpiredTurn()
 	}
 	if queue.getFirst() != nil || len(queue.flows) != 0 {
 		t.Errorf("the queue is %+v, expected it to be empty", queue)
 	}
+}
+
+func TestTurnCoversManyCheapBuilds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiterCount = 20
+		b, buildTimes := newBudget(64<<20, 1), []time.Duration{expensiveBuildTime, time.Millisecond}
+		var finished [2]atomic.Int64
+		for range waiterCount {
+			for costClass, buildTime := range buildTimes {
+				go func() {
+					r, err := b.reserveBuild(t.Context(), time.Now().Add(time.Minute), 1<<20, flowKey{costClass: costClass}, func() {})
+					requireNoError(t, err)
+					time.Sleep(buildTime)
+					finished[costClass].Add(1)
+					r.release()
+				}()
+			}
+		}
+		time.Sleep(2 * expensiveBuildTime)
+		if count := finished[1].Load(); count != waiterCount {
+			t.Errorf("%d cheap builds have finished, expected %d", count, waiterCount)
+		}
+		time.Sleep(waiterCount * expensiveBuildTime)
+	})
 }
