@@ -43,6 +43,8 @@ type catchUp struct {
 	// firstRequest is when the entries after requestedEntry were first requested. The latter is zero once they have arrived.
 	firstRequest   time.Duration
 	requestedEntry entryID
+	// requestTarget was the target at lastRequest.
+	requestTarget uint64
 	// isBehind means that sources[0] has more entries than it sent.
 	isBehind       bool
 	compactedCount int
@@ -133,7 +135,7 @@ func (c *Core) requestEntries() {
 		}
 	}
 	if len(u.sources) > 0 {
-		u.isWaiting, u.isBehind, u.lastRequest = true, false, c.now.Monotonic
+		u.isWaiting, u.isBehind, u.lastRequest, u.requestTarget = true, false, c.now.Monotonic, u.target
 		if u.deadline = u.lastRequest + u.limits.getTimeout(); u.requestedEntry != c.position.getEntryID() {
 			u.requestedEntry, u.firstRequest = c.position.getEntryID(), u.lastRequest
 		}
@@ -188,7 +190,7 @@ func (c *Core) handleEntries(m *message) {
 	}
 	isRequested, isLast := m.entry == u.requestedEntry, m.entry.Index+uint64(len(m.entries)) >= m.senderCommit
 	if isRequested && len(m.entries) > 0 {
-		u.limits.addResponse(m.entries, isLast, c.now.Monotonic-u.firstRequest)
+		u.limits.addResponse(m, isLast, c.now.Monotonic-u.firstRequest)
 		u.requestedEntry = entryID{}
 	}
 	// The entries end the wait also if an earlier source sent them. A late copy of earlier entries does not.
@@ -199,7 +201,8 @@ func (c *Core) handleEntries(m *message) {
 	if isAwaited {
 		u.isWaiting = false
 		u.isBehind = len(m.entries) > 0 && !isLast
-		if m.reject || m.senderCommit <= m.entry.Index {
+		isTooSlow := u.isBehind && uint64(len(m.entries)) <= u.target-u.requestTarget
+		if m.reject || m.senderCommit <= m.entry.Index || isTooSlow {
 			u.sources = u.sources[1:]
 		}
 	}

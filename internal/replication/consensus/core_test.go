@@ -380,3 +380,19 @@ func TestReplicaJoinsOnceAFetchReachesItsSource(t *testing.T) {
 	s.advanceTime(10 * TickInterval)
 	s.requireSent(kindJoin, true)
 }
+
+func TestCatchUpLeavesASourceThatIsSlowerThanTheWrites(t *testing.T) {
+	for committedCount, expectsSameSource := range map[uint64]bool{1: true, 3: false} {
+		s := startScriptedCore(t)
+		s.finishCheck(1, genesisEntry)
+		s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100}, 1)
+		s.advanceTime(TickInterval)
+		source := s.core.catchUp.sources[0]
+		s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100 + committedCount}, 1)
+		entries := []*raftpb.Entry{makeBlockEntry(time.Millisecond), makeBlockEntry(2 * time.Millisecond)}
+		s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, entries: entries, senderCommit: 100}, source)
+		if next := s.core.catchUp.sources[0]; (next == source) != expectsSameSource {
+			t.Errorf("replica %d sent 2 entries during %d commits, and the next source is %d", source, committedCount, next)
+		}
+	}
+}

@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "time"
 
 const (
 	// initialFetchBytes and fetchBytes bound the size at which a response to a fetch ends.
@@ -27,17 +23,17 @@ func (l *fetchLimits) getTimeout() time.Duration { return max(l.timeout, fetchTi
 
 // addResponse takes the time from the first request of some entries to their arrival. That includes the waits for
 // dead peers, and so the timeout at most doubles. A short response with the sender's last entry ends the catch-up.
-func (l *fetchLimits) addResponse(entries []*raftpb.Entry, isLast bool, duration time.Duration) {
+func (l *fetchLimits) addResponse(response *message, isLast bool, duration time.Duration) {
 	byteCount := 0
-	for _, entry := range entries {
+	for _, entry := range response.entries {
 		byteCount += len(entry.GetData())
 	}
 	if isLast && byteCount < initialFetchBytes {
 		*l = fetchLimits{}
 		return
 	}
-	if duration < l.getTimeout() {
-		l.maxBytes = min(2*l.getMaxBytes(), fetchBytes)
+	if duration < fetchTimeout+response.roundTrip && l.maxBytes < fetchBytes {
+		l.maxBytes, duration = 2*l.getMaxBytes(), 2*duration
 	}
-	l.timeout = min(4*duration, 2*l.getTimeout())
+	l.timeout = min(max(3*duration, l.getTimeout()/2), 2*l.getTimeout())
 }

@@ -35,7 +35,7 @@ const (
 	// A leader adds its last index in commit. A replica without a Raft id only sets reject.
 	kindQuery
 	kindAnswer
-	// kindFetch asks for the committed entries after entry. kindEntries
+	// kindFetch asks for the committed entries after entry, up to a size of commit bytes. kindEntries
 	// repeats entry and gives them with the sender's term, or sets reject if
 	// they are compacted.
 	kindFetch
