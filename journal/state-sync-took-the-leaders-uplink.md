@@ -4,8 +4,6 @@
 
 **Cause.** The leader was one of the sources, and 16 connections for chunks competed with its three for blocks.
 
-**Fix.** The leader marks its answer, and is a source only if fewer than two other peers answer, or if an offer has failed.
+**Fix.** The leader marks its answer, and serves [one chunk at a time](state-sync-skipped-the-nearby-leader.md) unless it is the only source.
 
-**Cost.** Four voters give a sync one source less.
-
-**Test.** `TestLeaderIsASourceOnlyIfFewOtherPeersAre`.
+**Test.** `TestLeaderServesOneChunkAtATime`.

@@ -63,6 +63,8 @@ type Fetcher struct {
 	// failedOfferDuration is how long the last attempt waited in vain for its candidates. The next one
 	// waits that much longer for the other peers, because the fastest may be unable to supply a state.
 	failedOfferDuration time.Duration
+	// leaders has the peers that claimed to lead at the start of the attempt.
+	leaders []uint32
 }
 
 // Result describes a fetched state.
@@ -140,21 +142,17 @@ func (f *Fetcher) chooseHeight(ctx context.Context, peers []uint32) (uint64, []u
 		return 0, nil, err
 	}
 	heights := make(map[uint32]uint64, len(responses))
-	var followers []uint32
+	f.leaders = nil
 	for index, response := range responses {
 		if len(response) >= 8 {
 			heights[responders[index]] = binary.BigEndian.Uint64(response)
 		}
-		if len(response) == 8 {
-			followers = append(followers, responders[index])
+		if len(response) > 8 {
+			f.leaders = append(f.leaders, responders[index])
 		}
 	}
 	slices.SortStableFunc(responders, func(a, b uint32) int { return cmp.Compare(heights[a], heights[b]) })
 	median := heights[responders[(len(responders)-rand.IntN(2))/2]]
-	// The chunks would take the leader's uplink from the blocks.
-	if len(followers) >= 2 && f.failedOfferDuration == 0 {
-		responders = slices.DeleteFunc(responders, func(peer uint32) bool { return !slices.Contains(followers, peer) })
-	}
 	return median, responders[max(0, len(responders)-maxSourceCount):], nil
 }
 
@@ -284,6 +282,10 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 	for _, source := range sources {
 		// Concurrent chunks can all time out on a narrow link, so one worker outlasts the others.
 		workers.Go(func() { runWorker(source, 2*maxFailureCount) })
+		// More chunks at once would take the leader's uplink from the blocks.
+		if len(sources) > 1 && slices.Contains(f.leaders, source) {
+			continue
+		}
 		for range f.countWorkers(len(sources)) - 1 {
 			workers.Go(func() { runWorker(source, maxFailureCount) })
 		}

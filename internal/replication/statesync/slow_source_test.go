@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -104,20 +103,26 @@ type leaderSource struct{ fixedSource }
 
 func (leaderSource) IsLeader() bool { return true }
 
-func TestLeaderIsASourceOnlyIfFewOtherPeersAre(t *testing.T) {
+func TestLeaderServesOneChunkAtATime(t *testing.T) {
 	t.Parallel()
 	voters := certificatetest.NewVoters(t, 0, 4)
-	source := newSource(t, voters, testHeight, "value")
-	fetcher := &Fetcher{Genesis: newGenesis(t, voters), Call: func(_ context.Context, peer uint32, request []byte) ([]byte, error) {
-		if peer == 0 {
-			return serveFrom(leaderSource{source})(request)
+	source, genesis := newSource(t, voters, testHeight, "value"), newGenesis(t, voters)
+	serve := []func([]byte) ([]byte, error){serveFrom(leaderSource{source}), serveFrom(source), serveFrom(source)}
+	synctest.Test(t, func(t *testing.T) {
+		var leaderChunkCount atomic.Int64
+		fetcher := &Fetcher{Genesis: genesis, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int, int) {}, Call: func(_ context.Context, peer uint32, request []byte) ([]byte, error) {
+			if request[0] == requestChunk && peer != 0 {
+				return nil, context.DeadlineExceeded
+			} else if request[0] == requestChunk {
+				leaderChunkCount.Add(1)
+				time.Sleep(5 * time.Second)
+			}
+			return serve[peer](request)
+		}}
+		start := time.Now()
+		_, err := fetcher.Fetch(t.Context(), t.TempDir(), []uint32{0, 1, 2})
+		if count := leaderChunkCount.Load(); err != nil || count < 2 || time.Since(start) < time.Duration(count)*5*time.Second {
+			t.Errorf("the leader served %d chunks in %v (%v), expected several in sequence", count, time.Since(start), err)
 		}
-		return serveFrom(source)(request)
-	}}
-	for _, peers := range [][]uint32{{0, 1}, {0, 1, 2}} {
-		_, sources, err := fetcher.findOffer(t.Context(), peers)
-		if expected := len(peers) == 2; err != nil || slices.Contains(sources, 0) != expected {
-			t.Errorf("the sources among %v are %v (%v), expected the leader's presence to be %t", peers, sources, err, expected)
-		}
-	}
+	})
 }
