@@ -58,12 +58,13 @@ func CreateKeys(directory string) (Identity, error) {
 		if err := createKeyFile(keyPath); err != nil {
 			return Identity{}, err
 		}
-	} else if _, err := os.Lstat(identityPath); err == nil {
-		return Identity{}, fmt.Errorf("%s already exists", keyPath)
 	}
 	keys, err := LoadKeys(directory)
 	if err != nil {
 		return Identity{}, err
+	}
+	if existing, err := LoadIdentity(identityPath); err == nil && keys.Matches(existing) {
+		return Identity{}, fmt.Errorf("%s already exists", keyPath)
 	}
 	identity := Identity{write.GetPublicKey(keys.Peer), keys.Signing.PublicKey(), keys.Signing.ProvePossession()}
 	return identity, saveFile(identityPath, identityFile{Version, identity}, 0o644)
