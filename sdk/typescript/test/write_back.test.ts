@@ -200,3 +200,19 @@ test("an exact number that replaces a rounded one is an edit", () => {
     assert.throws(() => writeRow({ ...row, a: { ...(row.a as object), balance } }), AMBIGUOUS);
   }
 });
+
+test("a row inside a json value is written without its stored texts, unlike a stored key of that name", () => {
+  const { a, ...summary } = readRow("[0.10000000000000001]");
+  assert.deepEqual([String(a), writeRow({ id: "id", b: [summary] })], ["0.1", ['[{"id":"id"}]']]);
+  assert.deepEqual(writeRow({ id: "id", b: toExactRow({ summary }) }), ['{"summary":{"id":"id"}}']);
+  assert.deepEqual(writeRow({ id: "id", b: [readRow('{"$storedJson":{"a":"1"}}').a] }), ['[{"$storedJson":{"a":"1"}}]']);
+});
+
+test("a value that JSON.parse cannot decode is decoded when it is read", () => {
+  for (const [text, isLazy] of [
+    ["[1e400]", true],
+    ["[12345678901234567890]", true],
+    ['["12345678901234567890"]', false],
+  ] as const)
+    assert.equal("get" in (Object.getOwnPropertyDescriptor(readRow(text), "a") ?? {}), isLazy);
+});

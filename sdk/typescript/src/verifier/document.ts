@@ -1,7 +1,15 @@
 // Primary keys and bodies, as in docs/spec/schema.md.
 import { type Binary, decodeUtf8, Reader, Writer } from "../bytes.js";
 import { checkVersion, rejectProof, rejectRequest } from "../errors.js";
-import { copyContainers, decodeExactJson, findRoundedNumbers, isReproducible, type JsonOrigin } from "./json.js";
+import {
+  copyContainers,
+  decodeExactJson,
+  hasInexactNumber,
+  hasRoundedNumber,
+  isReproducible,
+  type JsonOrigin,
+  ROW_METADATA,
+} from "./json.js";
 import type { Collection, Column, Field, Index } from "./schema.js";
 import { copyValue, decodeComponent, decodeInt, decodeValue, encodeComponent, encodeValue, skipComponent, splitElements } from "./value.js";
 
@@ -45,7 +53,7 @@ interface ReplacingJoins {
 export function markJoin(row: Record<string, unknown> & ReplacingJoins & StoredTexts, name: string, document: Document): void {
   const field = document.collection.fields.find((field) => field.name === name);
   if (!field || (!document.values[field.number] && row[name] === null)) return;
-  if (field.type === "json") row[STORED_JSON] = { ...row[STORED_JSON], [name]: null };
+  if (field.type === "json") ROW_METADATA.add((row[STORED_JSON] = { ...row[STORED_JSON], [name]: null }));
   else (row[REPLACING_JOINS] ??= new Map()).set(name, row[name]);
 }
 
@@ -79,7 +87,7 @@ export function toExactRow(row: object): Record<string, unknown> {
   for (const [name, value] of Object.entries(exactRow)) if (!mayBeJoinResult(row, name, value)) exactRow[name] = copyContainers(value);
   for (const [name, text] of Object.entries(texts ?? {})) {
     if (text === null) {
-      exactRow[STORED_JSON] = { ...exactRow[STORED_JSON], [name]: null };
+      ROW_METADATA.add((exactRow[STORED_JSON] = { ...exactRow[STORED_JSON], [name]: null }));
     } else if (exactRow[name] !== undefined && exactRow[name] !== null) {
       exactRow[name] = decodeExactJson(decodeUtf8(encodeValue("json", exactRow[name], name, getJsonOrigin(row, name))));
       exactRow[STORED_TEXTS] = new Map(exactRow[STORED_TEXTS]).set(name, text);
@@ -94,6 +102,8 @@ export class Document {
   readonly values: (Uint8Array | undefined)[] = [];
   private readonly components: (Binary | undefined)[] = [];
   private decoded: Fields | undefined;
+  /** Whether `decoded` has null for a value that needs the slow parser, which must not age the root of a read. */
+  private hasDeferredValue = false;
 
   constructor(
     readonly collection: Collection,
@@ -130,7 +140,7 @@ export class Document {
   decode(): Record<string, unknown> {
     const isRepeated = this.decoded !== undefined;
     const row: Record<string, unknown> = { ...(this.decoded ??= this.decodeFields()) };
-    if (!isRepeated) return row;
+    if (!isRepeated && !this.hasDeferredValue) return row;
     for (const { name, type, number } of this.collection.fields) {
       const [bytes, value] = [this.values[number], row[name]];
       if (!bytes || typeof value !== "object") continue;
@@ -146,12 +156,14 @@ export class Document {
     for (const { name, type, number } of this.collection.fields) {
       const value = this.values[number];
       if (!value) continue;
-      fields[name] = decodeValue(type, value);
-      if (type !== "json") continue;
-      const text = decodeUtf8(value);
+      const text = type === "json" ? decodeUtf8(value) : undefined;
+      const isDeferred = text !== undefined && hasInexactNumber(text);
+      fields[name] = isDeferred ? null : decodeValue(type, value);
+      if (text === undefined) continue;
+      this.hasDeferredValue ||= isDeferred;
       (texts ??= {})[name] = text;
-      if (isReproducible(fields[name], text)) continue;
-      if (findRoundedNumbers(text).size > 0) fields[STORED_JSON] = texts;
+      if (!isDeferred && isReproducible(fields[name], text)) continue;
+      if (hasRoundedNumber(text)) ROW_METADATA.add((fields[STORED_JSON] = texts));
       else (fields[STORED_TEXTS] ??= new Map()).set(name, text);
     }
     // The rows of one document share it.

@@ -2,6 +2,7 @@ import { getMessage, rejectRequest } from "../errors.js";
 import { decodeExactNumber, decodeNumber, isRounded, JsonNumber } from "./json_numbers.js";
 
 const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}[\]]|-?\d[\d.eE+-]*|true|false|null/g;
+const SCALAR_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 /** Matches every text with a number that a double cannot hold, which needs 16 digits or an exponent of 3 digits. */
 const LONG_NUMBER_PATTERN = /[\d.]{16}|[eE][+-]?\d{3,}(?![^\s,\]}])/;
 /** The deepest nesting that a replica accepts. */
@@ -14,6 +15,9 @@ const MAX_STRINGIFY_DEPTH = 64;
  * It is enumerable, so that `{ ...container }` copies it.
  */
 const ROUNDED_TEXT = Symbol("JSON text with rounded numbers");
+
+/** The objects in which rows hold their stored texts. A value that contains a row is written without them. */
+export const ROW_METADATA = new WeakSet();
 
 /** An object or an array. */
 type Container = Record<string, unknown> & { [ROUNDED_TEXT]?: string };
@@ -80,10 +84,27 @@ function parseNumberTokens(validText: string): Container {
   return parseTokens(validText, String);
 }
 
+/** Returns each number of `validText` that a double may be unable to hold. */
+function* listLongNumbers(validText: string): Generator<string> {
+  if (!LONG_NUMBER_PATTERN.test(validText)) return;
+  for (const [token] of validText.matchAll(SCALAR_PATTERN)) if (token[0] !== '"' && LONG_NUMBER_PATTERN.test(token)) yield token;
+}
+
+/** Reports whether `validText` has a number that is decoded as a bigint or is rounded, and so needs the slow parser. */
+export function hasInexactNumber(validText: string): boolean {
+  for (const token of listLongNumbers(validText)) if (typeof decodeExactNumber(token) !== "number") return true;
+  return false;
+}
+
+export function hasRoundedNumber(validText: string): boolean {
+  for (const token of listLongNumbers(validText)) if (isRounded(decodeNumber(token), token)) return true;
+  return false;
+}
+
 /** `JSON.parse` that returns an integer beyond 2^53 as a bigint, and takes any nesting. */
 export function decodeJson(validText: string): unknown {
   try {
-    if (!LONG_NUMBER_PATTERN.test(validText)) return JSON.parse(validText);
+    if (!hasInexactNumber(validText)) return JSON.parse(validText);
   } catch (error) {
     // The parser of Hermes takes only about 500 levels.
     if (!(error instanceof RangeError)) throw error;
@@ -94,9 +115,8 @@ export function decodeJson(validText: string): unknown {
 /** Returns each double that `decodeJson` rounds a number of `validText` to, with the token of one such number. */
 export function findRoundedNumbers(validText: string): Map<number, string> {
   const tokens = new Map<number, string>();
-  if (!LONG_NUMBER_PATTERN.test(validText)) return tokens;
-  for (const [token] of validText.matchAll(TOKEN_PATTERN)) {
-    const value = /^[-\d]/.test(token) ? decodeNumber(token) : undefined;
+  for (const token of listLongNumbers(validText)) {
+    const value = decodeNumber(token);
     if (isRounded(value, token)) tokens.set(value, token);
   }
   return tokens;
@@ -178,6 +198,7 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined)
       continue;
     }
     const [member, storedValue, storedToken] = [holder[key], stored?.values[key], stored?.tokens[key]];
+    if (isContainer(member) && ROW_METADATA.has(member)) continue;
     const keptToken =
       typeof member === "number" && typeof storedToken === "string" && Object.is(member, storedValue) ? storedToken : undefined;
     const value = convertMember(member, String(key));
@@ -231,7 +252,8 @@ function isRawJson(value: unknown): boolean {
 export function copyContainers(root: unknown): unknown {
   const copies = new Map<unknown, Container>();
   const getCopy = (value: unknown): unknown => {
-    if (!isContainer(value) || !(Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype)) return value;
+    if (!isContainer(value) || ROW_METADATA.has(value) || !(Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype))
+      return value;
     if (!copies.has(value)) copies.set(value, Array.isArray(value) ? Object.assign([], value) : { ...value });
     return copies.get(value);
   };
@@ -242,7 +264,11 @@ export function copyContainers(root: unknown): unknown {
 }
 
 function exceedsDepth(value: unknown, maxDepth: number): boolean {
-  return isContainer(value) && (maxDepth === 0 || Object.values(value).some((member) => exceedsDepth(member, maxDepth - 1)));
+  if (!isContainer(value)) return false;
+  if (maxDepth === 0) return true;
+  for (const member of Array.isArray(value) ? (value as unknown[]) : Object.values(value))
+    if (exceedsDepth(member, maxDepth - 1)) return true;
+  return false;
 }
 
 /** Reports whether `JSON.stringify` turns `value` back into `text`. It is false above `MAX_STRINGIFY_DEPTH`. */
