@@ -101,6 +101,8 @@ type termState struct {
 	// lastOverload is the time of the last refusal that was not IsAccountOnly.
 	isOverloaded                            bool
 	lastOverload, lastRefusal, lastDeferral time.Time
+	// lastBacklogProposal is when a block last took a write of a backlog. endBacklogStall resets it to zero.
+	lastBacklogProposal time.Time
 }
 
 type accountState struct {
@@ -142,10 +144,25 @@ func (q *Queue) ReportCertificate(now time.Time) {
 	defer q.mutex.Unlock()
 	gap := now.Sub(q.lastCertificate)
 	if gap >= minStall && !q.lastCertificate.IsZero() {
-		q.stallCredit, q.stallEnd = min(max(gap, q.getStallCredit(now)), maxStall), now
+		q.addStall(now, gap)
 	}
 	if gap > 0 {
 		q.lastCertificate = now
+	}
+}
+
+func (q *Queue) addStall(now time.Time, duration time.Duration) {
+	q.stallCredit, q.stallEnd = min(max(duration, q.getStallCredit(now)), maxStall), now
+}
+
+// endBacklogStall counts the time since lastBacklogProposal as a stall, at the first block after minStall. The window
+// counts bytes, so a backlog of expensive writes can occupy it for seconds while certificates continue. That wait is
+// no overload, because the other accounts had no queued write at that proposal.
+func (q *Queue) endBacklogStall(now time.Time, mayRefuse bool) {
+	if gap := now.Sub(q.lastBacklogProposal); gap >= minStall && !q.lastBacklogProposal.IsZero() {
+		if q.lastBacklogProposal = (time.Time{}); mayRefuse {
+			q.addStall(now, gap)
+		}
 	}
 }
 
@@ -256,12 +273,14 @@ func (q *Queue) TakeBlock(now time.Time, limitBytes, maxBytes int) (writes [][]b
 		clear(q.proposed[1])
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
-	if q.byteCount <= min(limitBytes, maxBytes) && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder {
-		writes = q.takeAll()
+	mayTakeAll := q.byteCount <= min(limitBytes, maxBytes) && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder
+	q.endBacklogStall(now, !mayTakeAll)
+	if mayTakeAll {
+		writes = q.takeAll(now)
 	} else {
 		// Some writes must wait or be refused, and the requests of the oldest would end before their certificate.
 		refusals = q.refuseOlder(now, burstWait+q.getStallCredit(now), refusals)
-		writes = q.takeByPriority(limitBytes, maxBytes)
+		writes = q.takeByPriority(now, limitBytes, maxBytes)
 	}
 	if q.isOverloaded {
 		refusals = q.refuseOlder(now, overloadWait, refusals)
@@ -271,11 +290,12 @@ func (q *Queue) TakeBlock(now time.Time, limitBytes, maxBytes int) (writes [][]b
 }
 
 // takeAll keeps the order of arrival among accounts too.
-func (q *Queue) takeAll() [][]byte {
+func (q *Queue) takeAll(now time.Time) [][]byte {
 	writes := make([][]byte, 0, len(q.byHash))
 	for _, queued := range q.byArrival {
 		if !queued.isRemoved() {
-			writes, q.proposed[0][queued.hash] = append(writes, queued.data), struct{}{}
+			writes = append(writes, queued.data)
+			q.recordProposal(now, queued)
 		}
 	}
 	q.byPriority, q.byArrival, q.byteCount = nil, nil, 0
@@ -284,18 +304,26 @@ func (q *Queue) takeAll() [][]byte {
 	return writes
 }
 
-func (q *Queue) takeByPriority(limitBytes, maxBytes int) (writes [][]byte) {
+func (q *Queue) takeByPriority(now time.Time, limitBytes, maxBytes int) (writes [][]byte) {
 	q.needsPriorityOrder = false
 	for byteCount := 0; len(q.byPriority) > 0 && len(writes) < MaxBlockWriteCount && byteCount < limitBytes; {
 		next := q.byPriority[0]
 		if byteCount += len(next.data); byteCount > maxBytes {
 			break
 		}
-		writes, q.proposed[0][next.hash] = append(writes, next.data), struct{}{}
+		writes = append(writes, next.data)
+		q.recordProposal(now, next)
 		next.request.isStarted, q.proposedOffset = true, max(q.proposedOffset, next.backlogOffset)
 		q.remove(next, false)
 	}
 	return writes
+}
+
+func (q *Queue) recordProposal(now time.Time, proposed *entry) {
+	q.proposed[0][proposed.hash] = struct{}{}
+	if proposed.backlogOffset != 0 {
+		q.lastBacklogProposal = now
+	}
 }
 
 // refuseOlder refuses the writes that have waited longer than maxWait. overloadWait spares a request that
