@@ -216,3 +216,14 @@ test("a value that JSON.parse cannot decode is decoded when it is read", () => {
   ] as const)
     assert.equal("get" in (Object.getOwnPropertyDescriptor(readRow(text), "a") ?? {}), isLazy);
 });
+
+test("toExactRow converts a value that has moved to another field or left its row", () => {
+  const row = readRow("[0.999999999999999999]");
+  for (const fields of [
+    { ...row, a: null, b: row.a },
+    { id: "id", b: row.a },
+  ]) {
+    const exact = toExactRow(fields);
+    assert.deepEqual(writeRow({ ...exact, b: (exact.b as unknown[]).concat(5) }), ["[0.999999999999999999,5]"]);
+  }
+});

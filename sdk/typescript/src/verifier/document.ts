@@ -7,6 +7,7 @@ import {
   hasInexactNumber,
   hasRoundedNumber,
   isReproducible,
+  isRoundedContainer,
   type JsonOrigin,
   ROW_METADATA,
 } from "./json.js";
@@ -84,12 +85,17 @@ export function copyFields(fields: Fields & StoredTexts): Fields {
 export function toExactRow(row: object): Record<string, unknown> {
   const { [STORED_JSON]: texts, ...fields } = row as Fields & StoredTexts;
   const exactRow: Record<string, unknown> & StoredTexts = fields;
-  for (const [name, value] of Object.entries(exactRow)) if (!mayBeJoinResult(row, name, value)) exactRow[name] = copyContainers(value);
+  for (const [name, value] of Object.entries(exactRow)) {
+    if (value === undefined || value === null || mayBeJoinResult(row, name, value)) continue;
+    const isJson = typeof texts?.[name] === "string" || isRoundedContainer(value);
+    exactRow[name] = isJson
+      ? decodeExactJson(decodeUtf8(encodeValue("json", value, name, getJsonOrigin(row, name))))
+      : copyContainers(value);
+  }
   for (const [name, text] of Object.entries(texts ?? {})) {
     if (text === null) {
       ROW_METADATA.add((exactRow[STORED_JSON] = { ...exactRow[STORED_JSON], [name]: null }));
     } else if (exactRow[name] !== undefined && exactRow[name] !== null) {
-      exactRow[name] = decodeExactJson(decodeUtf8(encodeValue("json", exactRow[name], name, getJsonOrigin(row, name))));
       exactRow[STORED_TEXTS] = new Map(exactRow[STORED_TEXTS]).set(name, text);
     }
   }

@@ -96,6 +96,11 @@ export function hasInexactNumber(validText: string): boolean {
   return false;
 }
 
+/** Reports whether `value` is a decoded array or object with a rounded number. */
+export function isRoundedContainer(value: unknown): boolean {
+  return isContainer(value) && ROUNDED_TEXT in value;
+}
+
 export function hasRoundedNumber(validText: string): boolean {
   for (const token of listLongNumbers(validText)) if (isRounded(decodeNumber(token), token)) return true;
   return false;
@@ -203,7 +208,7 @@ function stringifyRoot(root: Container, storedRoot: StoredContainer | undefined)
       typeof member === "number" && typeof storedToken === "string" && Object.is(member, storedValue) ? storedToken : undefined;
     const value = convertMember(member, String(key));
     if (typeof value === "number") doubles.add(value);
-    if (typeof value === "bigint" || value instanceof JsonNumber) exactOffsets.push(text.length);
+    if (typeof value === "bigint" || value instanceof JsonNumber || isRawJson(value)) exactOffsets.push(text.length);
     const isArray = Array.isArray(value);
     const isNested = isContainer(value) && !isRawJson(value);
     const token = keptToken ?? (isNested ? (isArray ? "[" : "{") : stringifyScalar(value));

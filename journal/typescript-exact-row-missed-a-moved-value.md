@@ -1,0 +1,9 @@
+# toExactRow missed a value that had moved
+
+**Found by** an independent test of the exact write-back. A list moved to a field that the document lacked kept its rounded doubles, and an edit then stored 1 for 0.999999999999999999.
+
+**Cause.** Only the fields that the row had stored were converted.
+
+**Fix.** So is any array or object that was decoded with a rounded number. A moved bare double has no origin, and stays a known issue. `JSON.rawJSON` now counts as an exact number too, which no test covers.
+
+**Test.** "toExactRow converts a value that has moved to another field or left its row" in write_back.test.ts.
