@@ -34,4 +34,4 @@ runs the two seeds of 150 voters, and `-voters 1000` gives it the full size, in 
 **A split vote** took one of 80 idle partitions of 150 voters to 3.2 s. Two pre-votes with equal logs passed within a few milliseconds. I let a candidate that does not yield withhold its answer to the rival. That seed then took
 1.9 s, but in 409 partitions of 36 voters with pauses, the runs with a failed term only fell from 12 to 10, and those over 3 s from 9 to 7. Not kept. The first two rows of the table had that rule.
 
-**Restarts of 96 s** in the same run were replays on one core that a generator shared. I did not reproduce them.
+**Restarts of 96 s** in the same run were replays on one core that a generator shared. [One slow core reproduces them](restart-on-a-slow-core.md).

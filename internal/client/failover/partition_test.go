@@ -31,11 +31,21 @@ func TestBusyClientFailsNoCallWhileTheMinorityCatchesUp(t *testing.T) {
 
 // Each replica has capacity for 25 of the 1,000 reads a second.
 func TestKnownIssueBareQuorumWithoutTheCapacityFailsReads(t *testing.T) {
+	checkReadsFailWithSilentEndpoints(t, 29, 40*time.Millisecond)
+}
+
+// The reads take 90% of the capacity of all 60 replicas. See journal/power-loss-of-ten-voters.md.
+func TestKnownIssuePowerLossNearTheCapacityFailsReads(t *testing.T) {
+	checkReadsFailWithSilentEndpoints(t, 10, 54*time.Millisecond)
+}
+
+// checkReadsFailWithSilentEndpoints requires that 60 endpoints serve 1,000 reads a second, unless lostCount are silent.
+func checkReadsFailWithSilentEndpoints(t *testing.T, lostCount int, serviceTime time.Duration) {
 	const callCount = 10_000
-	for silentCount, isFailureExpected := range map[int]bool{0: false, 29: true} {
+	for silentCount, isFailureExpected := range map[int]bool{0: false, lostCount: true} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newFleet(t, 60, 60)
-			limited := &limitedFleet{serviceTime: 40 * time.Millisecond, maxDelay: 500 * time.Millisecond, freeAt: map[string]time.Time{}}
+			limited := &limitedFleet{serviceTime: serviceTime, maxDelay: 500 * time.Millisecond, freeAt: map[string]time.Time{}}
 			replicas.setFault(60, limited.answer)
 			for index := range silentCount {
 				replicas.faults[fmt.Sprint("r", index)] = answerAfter(time.Hour, "", nil)
