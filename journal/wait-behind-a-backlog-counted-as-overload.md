@@ -16,7 +16,7 @@ No write outside a backlog was queued after that proposal, so the wait shows no 
 
 | Four voters on 4 cores of a loaded machine, 60 s | Others' timeouts before | After | Others' slowest write after |
 |---|--:|--:|--:|
-| 256 in flight | 7,114 of 30,174 | 0 in two runs | 4.5 and 7.0 s |
+| 256 in flight | 7,114 of 30,174 | 0, 0 and 1 in three runs | 4.5, 7.0 and 10 s |
 | 128 in flight | 3 | 0 | 2.9 s |
 | 32 in flight | not run | 0 | 2.7 s |
 | 256 in flight, 100 small puts a second | 12 | 0 | 3.7 s |
@@ -25,12 +25,13 @@ No write outside a backlog was queued after that proposal, so the wait shows no 
 `TestWaitBehindABacklogIsNoOverloadButALongerWaitIs` checks that an overload is still refused.
 
 **Cost.** After a backlog, the first refusal of an overload comes later by the stall, which is 1 s or more. The flood's own writes also wait longer for their refusal.
-The puts that are no longer refused raise the window's rate: in the simulation, the longest time to a certificate rose from 2.4 to 3.3 s. On real processes it was 2.3 to 3.5 s before, and 2.3 to 3.4 s after.
+The puts that are no longer refused raise the window's rate: in the simulation, the longest time to a certificate rose from 2.4 to 3.3 s. On real processes it was 2.3 to 3.5 s before, and 2.3 to 4.2 s after.
 
 **Open.**
 
 - The window still counts bytes, so a certificate can take over 3 s: `TestKnownIssueExpensiveWritesAmongCheapOnesDelayACertificate`.
   Weighting each account's bytes by its earlier work was considered and not built. It raises the rate in bytes, which the next account without an estimate could fill.
 - A put of 10 KB can count as a backlog, and then follows the flood's deferred writes. One was refused after 4.4 s, and took the 7.0 s above.
+  The one timeout was also such a put, in a run without a trace. That run had 3.3 s without a new root, and its slowest small put took 4.4 s. No test covers these puts.
 - With 48 accounts that each keep 4 such writes in flight, 5 to 64% of the others' writes timed out before, and 0.1 to 58% after, in four runs of 30 s each:
   `TestKnownIssueExpensiveWritesOfManyAccountsCauseRefusalsForOthers`.
