@@ -100,7 +100,12 @@ func (c *Core) tickHandover() bool {
 	if len(candidates) == 0 {
 		return c.election.MustHandOver() || c.position.Index < minIndex
 	}
-	h.transferEnd, h.nextTransfer = now+election.CampaignWindow, now+election.CampaignWindow+transferInterval
+	if h.transferEnd = now + election.CampaignWindow; c.isLosingVote() {
+		// The candidate first stores its term, which takes about as long as a commit. A block meanwhile would make it lose.
+		commitAge := time.Duration(c.now.Wall-c.position.Timestamp) * time.Microsecond
+		h.transferEnd += min(max(commitAge, 0), 2*election.CampaignWindow)
+	}
+	h.nextTransfer = h.transferEnd + transferInterval
 	c.raft.node.TransferLeader(candidates[c.config.Random.IntN(len(candidates))])
 	return true
 }

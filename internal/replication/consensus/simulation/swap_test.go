@@ -37,20 +37,51 @@ func TestSwapToleratesARollbackAndCrashes(t *testing.T) {
 // A leader that commits its own removal leaves the others to an election timeout.
 func TestReplacedLeaderHandsOverOnSlowDisks(t *testing.T) {
 	t.Parallel()
-	keys := newKeyring(t, 5)
 	for seed := range uint64(20) {
-		c := startSteadyCluster(t, options{seed: seed, voterCount: 4, nonVoterCount: 1, latency: time.Millisecond, keys: keys})
-		for _, m := range c.machines {
-			m.diskLatency = 450 * time.Millisecond // A log write has two syncs.
-		}
-		c.runFor(3 * time.Second)
-		replaced := c.findLeader()
-		c.pendingChange = consensus.Change{Sequence: 1, Replica: 4, Role: consensus.RoleVoter, IsSwap: true, Replaced: replaced.index}
+		c, replaced := startReplacingLeader(t, seed, 450*time.Millisecond) // A log write has two syncs.
 		term := replaced.process.status.Term
 		c.runUntil(5*time.Second, func() bool { return replaced.process.core.GetPosition().Membership.ChangeCount == 1 })
 		requireNoViolation(t, c)
 		if position := replaced.process.core.GetPosition(); position.Membership.ChangeCount != 1 || position.Term != term+1 {
 			t.Errorf("seed %d: %d changes are committed in term %d, expected 1 in term %d", seed, position.Membership.ChangeCount, position.Term, term+1)
 		}
+	}
+}
+
+// startReplacingLeader requests the replacement of the leader of a cluster whose log writes take up to diskLatency.
+func startReplacingLeader(t *testing.T, seed uint64, diskLatency time.Duration) (c *cluster, replaced *machine) {
+	c = startSteadyCluster(t, options{seed: seed, voterCount: 4, nonVoterCount: 1, latency: time.Millisecond, keys: newKeyring(t, 5)})
+	for _, m := range c.machines {
+		m.diskLatency = diskLatency
+	}
+	c.runFor(3 * time.Second)
+	replaced = c.findLeader()
+	c.pendingChange = consensus.Change{Sequence: 1, Replica: 4, Role: consensus.RoleVoter, IsSwap: true, Replaced: replaced.index}
+	return c, replaced
+}
+
+// A block of the old leader during the transfer would make the candidate lose.
+func TestReplacedLeaderProposesNothingWhileItsCandidateStoresTheTerm(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		c, replaced := startReplacingLeader(t, seed, 700*time.Millisecond)
+		c.runFor(100 * time.Millisecond)
+		payloadCount := c.payloadCount
+		if !c.runUntil(5*time.Second, func() bool { return !replaced.process.isLeader() }) || c.payloadCount != payloadCount {
+			t.Errorf("seed %d: the leader proposed %d payloads, expected none before it steps down", seed, c.payloadCount-payloadCount)
+		}
+	}
+}
+
+func TestKnownIssueReplacingTheLeaderOnSlowDisksExceedsTheLimit(t *testing.T) {
+	t.Parallel()
+	var worst serviceTimes
+	for seed := range uint64(20) {
+		c, replaced := startReplacingLeader(t, seed, time.Second)
+		worst = worst.getMaximum(c.measureService(15*time.Second, []uint32{replaced.index}))
+		requireNoViolation(t, c)
+	}
+	if worst.gap <= failoverLimit {
+		t.Errorf("%v, expected the known issue", worst)
 	}
 }
