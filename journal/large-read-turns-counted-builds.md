@@ -6,4 +6,4 @@
 
 **Fix.** A flow starts builds for 100 ms. None of those timelines fails now, and the slowest takes 233 ms.
 
-**Test.** `TestTurnCoversManyCheapBuilds`. The other tests of the queue now let time pass for each build.
+**Test.** `TestTurnCoversManyCheapBuilds`. The other tests of the queue now give each build a whole turn.

@@ -23,6 +23,13 @@ type largeRead struct {
 	limit, bodyBytes int
 }
 
+// runExpensiveBuild removes the first waiter as a build that takes its whole turn.
+func runExpensiveBuild(queue *waiterQueue) {
+	queue.turnStart = time.Now().Add(-turnDuration)
+	queue.removeFirst()
+	queue.endExpiredTurn()
+}
+
 // countBuildsBefore queues floodReadCount copies of flood and then other, and returns how many would start before other.
 func countBuildsBefore(t *testing.T, flood, other largeRead) (buildCount int) {
 	opened, err := store.Open(t.TempDir(), store.Options{})
@@ -48,12 +55,9 @@ func countBuildsBefore(t *testing.T, flood, other largeRead) (buildCount int) {
 			startRead(flood)
 		}
 		startRead(other)
-		otherArrival := time.Now()
 		for index := range s.transfers.classes {
-			for waiters := &s.transfers.classes[index].waiters; waiters.getFirst() != nil && waiters.getFirst().arrival.Before(otherArrival); buildCount++ {
-				waiters.removeFirst()
-				time.Sleep(expensiveBuildTime)
-				waiters.endExpiredTurn()
+			for waiters := &s.transfers.classes[index].waiters; waiters.getFirst() != nil && waiters.getFirst().arrival.Before(time.Now()); buildCount++ {
+				runExpensiveBuild(waiters)
 			}
 		}
 	})
@@ -93,9 +97,7 @@ func TestTimeoutKeepsTheTurnOfAFlow(t *testing.T) {
 		if first := queue.getFirst(); first != waiters[index] {
 			t.Fatalf("the first waiter is %+v, expected waiter %d", first, index)
 		}
-		queue.turnStart = time.Now().Add(-turnDuration)
-		queue.removeFirst()
-		queue.endExpiredTurn()
+		runExpensiveBuild(&queue)
 	}
 	if queue.getFirst() != nil || len(queue.flows) != 0 {
 		t.Errorf("the queue is %+v, expected it to be empty", queue)
@@ -118,7 +120,7 @@ func TestTurnCoversManyCheapBuilds(t *testing.T) {
 				}()
 			}
 		}
-		time.Sleep(2 * expensiveBuildTime)
+		time.Sleep(3 * expensiveBuildTime) // One build can be running, and another can have the next turn.
 		if count := finished[1].Load(); count != waiterCount {
 			t.Errorf("%d cheap builds have finished, expected %d", count, waiterCount)
 		}

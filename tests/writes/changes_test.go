@@ -107,8 +107,12 @@ func TestChangeStreamHasATypedErrorBeyondItsRetention(t *testing.T) {
 	if !isPruned || !errors.Is(err, proofjoin.ErrNotRetained) {
 		t.Fatalf("error is %v, expected a PrunedError", err)
 	}
+	actual, _, err := followUntil(t.Context(), f.session, proofjoin.ChangeQuery{After: pruned.Start}, 2)
+	if expected := []string{"put b <nil>", "put c <nil>"}; err != nil || !slices.Equal(actual, expected) {
+		t.Fatalf("changes are %q with error %v, expected %q", actual, err, expected)
+	}
 	f.mustWrite(f.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "d"})) // It prunes another change.
-	actual, _, err := followUntil(t.Context(), f.session, proofjoin.ChangeQuery{After: pruned.Oldest, Collections: []string{"notes", "dropped"}}, 2)
+	actual, _, err = followUntil(t.Context(), f.session, proofjoin.ChangeQuery{After: pruned.Oldest, Collections: []string{"notes", "dropped"}}, 2)
 	if expected := []string{"put c <nil>", "put d <nil>"}; err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("changes are %q with error %v, expected %q", actual, err, expected)
 	}

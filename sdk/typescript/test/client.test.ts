@@ -194,11 +194,9 @@ function createMockFollower(behaviors: Behavior[]): (epoch: number) => Promise<b
     signers.epoch = epoch;
     follower.refreshIfDue();
     await refresh;
-    assert.deepEqual(
-      listUrls().filter((url) => url !== ADDED_ENDPOINT),
-      configured,
-    );
-    return listUrls().includes(ADDED_ENDPOINT);
+    const isAdded = listUrls().includes(ADDED_ENDPOINT);
+    assert.deepEqual(listUrls(), isAdded ? [...configured, ADDED_ENDPOINT] : configured);
+    return isAdded;
   };
 }
 
