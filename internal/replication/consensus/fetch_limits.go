@@ -32,7 +32,8 @@ func (l *fetchLimits) addResponse(response *message, isLast bool, duration time.
 		*l = fetchLimits{}
 		return
 	}
-	if duration < fetchTimeout+response.roundTrip && l.maxBytes < fetchBytes {
+	// The link is idle for one round trip of each fetch.
+	if duration < fetchTimeout+5*response.roundTrip && l.maxBytes < fetchBytes {
 		l.maxBytes, duration = 2*l.getMaxBytes(), 2*duration
 	}
 	l.timeout = min(max(3*duration, l.getTimeout()/2), 2*l.getTimeout())

@@ -18,3 +18,15 @@ func TestFetchTimeoutStaysShortOnANarrowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestFetchesKeepADistantLinkBusy(t *testing.T) {
+	const roundTrip, bytesPerSecond = 300 * time.Millisecond, 800_000
+	var limits fetchLimits
+	getTransferTime := func() time.Duration { return time.Duration(limits.getMaxBytes()) * time.Second / bytesPerSecond }
+	for range 10 {
+		limits.addResponse(&message{roundTrip: roundTrip}, false, roundTrip+getTransferTime())
+	}
+	if getTransferTime() < 4*roundTrip {
+		t.Errorf("a transfer takes %v, expected at least four round trips", getTransferTime())
+	}
+}
