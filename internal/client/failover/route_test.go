@@ -126,3 +126,31 @@ func TestKnownIssueLargeRequestsAtASilentRouteHoldEverySlot(t *testing.T) {
 		}
 	})
 }
+
+// Without replaced attempts, the three rounds would take 9 s.
+func TestKnownIssueReplacedAttemptsDelayQueuedCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 1, 1)
+		replicas.setFault(1, answerAfter(3*time.Second, "valid", nil))
+		if offerBurst(t.Context(), pool, 3*maxInFlight, 100) == 0 {
+			t.Error("no call failed, expected the known issue")
+		}
+	})
+}
+
+// Requests that start during the outage are never answered.
+func TestKnownIssueSilentHedgesHoldEverySlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 1, 1)
+		outageEnd := time.Now().Add(4 * time.Second)
+		replicas.setFault(1, func(request *http.Request) (string, error) {
+			if time.Now().After(outageEnd) {
+				return answerHonestly()(request)
+			}
+			return answerAfter(time.Hour, "", nil)(request)
+		})
+		if offerBurst(t.Context(), pool, 100, 100) == 0 {
+			t.Error("no call failed, expected the known issue")
+		}
+	})
+}
