@@ -8,7 +8,8 @@ import (
 )
 
 // turnDuration is how long a flow can start builds, so that a turn has many cheap ones or one expensive one for each processor.
-const turnDuration = 100 * time.Millisecond
+// Many flows share roundDuration instead.
+const turnDuration, roundDuration = 100 * time.Millisecond, time.Second
 
 // flowKey identifies the requests that wait behind each other.
 type flowKey struct {
@@ -49,7 +50,7 @@ func (q *waiterQueue) getFirst() *reservation {
 
 // endExpiredTurn moves the first flow to the end if its turnDuration has passed.
 func (q *waiterQueue) endExpiredTurn() {
-	if !q.turnStart.IsZero() && time.Since(q.turnStart) >= turnDuration {
+	if !q.turnStart.IsZero() && time.Since(q.turnStart) >= min(turnDuration, roundDuration/time.Duration(len(q.rotation))) {
 		q.rotation, q.turnStart = append(q.rotation[1:], q.rotation[0]), time.Time{}
 	}
 }

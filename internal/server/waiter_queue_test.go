@@ -127,3 +127,22 @@ func TestTurnCoversManyCheapBuilds(t *testing.T) {
 		time.Sleep(waiterCount * expensiveBuildTime)
 	})
 }
+
+func TestManyBusyFlowsShareOneRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount = 200
+		var queue waiterQueue
+		for index := range 2 * flowCount {
+			queue.add(&reservation{flow: flowKey{costClass: index % flowCount}})
+		}
+		start := time.Now()
+		for ; queue.getFirst().flow.costClass < flowCount-1; queue.endExpiredTurn() {
+			queue.add(&reservation{flow: queue.getFirst().flow})
+			queue.removeFirst()
+			time.Sleep(time.Millisecond)
+		}
+		if time.Since(start) > time.Second {
+			t.Errorf("the last flow waited %v, expected at most 1s", time.Since(start))
+		}
+	})
+}
