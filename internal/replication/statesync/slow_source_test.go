@@ -103,11 +103,10 @@ type leaderSource struct{ fixedSource }
 
 func (leaderSource) IsLeader() bool { return true }
 
-func TestLeaderServesOneChunkAtATime(t *testing.T) {
-	t.Parallel()
+// fetchFromLeader reports whether peer 0, which leads after electionChunkCount chunks, serves one chunk at a time.
+func fetchFromLeader(t *testing.T, electionChunkCount int64) (isSequential bool) {
 	voters := certificatetest.NewVoters(t, 0, 4)
 	source, genesis := newSource(t, voters, testHeight, "value"), newGenesis(t, voters)
-	serve := []func([]byte) ([]byte, error){serveFrom(leaderSource{source}), serveFrom(source), serveFrom(source)}
 	synctest.Test(t, func(t *testing.T) {
 		var leaderChunkCount atomic.Int64
 		fetcher := &Fetcher{Genesis: genesis, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int, int) {}, Call: func(_ context.Context, peer uint32, request []byte) ([]byte, error) {
@@ -117,12 +116,31 @@ func TestLeaderServesOneChunkAtATime(t *testing.T) {
 				leaderChunkCount.Add(1)
 				time.Sleep(5 * time.Second)
 			}
-			return serve[peer](request)
+			if peer == 0 && leaderChunkCount.Load() >= electionChunkCount {
+				return serveFrom(leaderSource{source})(request)
+			}
+			return serveFrom(source)(request)
 		}}
 		start := time.Now()
 		_, err := fetcher.Fetch(t.Context(), t.TempDir(), []uint32{0, 1, 2})
-		if count := leaderChunkCount.Load(); err != nil || count < 2 || time.Since(start) < time.Duration(count)*5*time.Second {
-			t.Errorf("the leader served %d chunks in %v (%v), expected several in sequence", count, time.Since(start), err)
+		if err != nil || leaderChunkCount.Load() < 2 {
+			t.Fatalf("the leader served %d chunks (%v), expected several", leaderChunkCount.Load(), err)
 		}
+		isSequential = time.Since(start) >= time.Duration(leaderChunkCount.Load())*5*time.Second
 	})
+	return isSequential
+}
+
+func TestLeaderServesOneChunkAtATime(t *testing.T) {
+	t.Parallel()
+	if !fetchFromLeader(t, 0) {
+		t.Error("the leader served concurrent chunks, expected a sequence")
+	}
+}
+
+func TestKnownIssueNewLeaderServesConcurrentChunks(t *testing.T) {
+	t.Parallel()
+	if fetchFromLeader(t, 1) {
+		t.Error("the leader served a sequence of chunks, expected the known issue")
+	}
 }
