@@ -208,13 +208,28 @@ test("a row inside a json value is written without its stored texts, unlike a st
   assert.deepEqual(writeRow({ id: "id", b: [readRow('{"$storedJson":{"a":"1"}}').a] }), ['[{"$storedJson":{"a":"1"}}]']);
 });
 
-test("a value that JSON.parse cannot decode is decoded when it is read", () => {
-  for (const [text, isLazy] of [
-    ["[1e400]", true],
-    ["[12345678901234567890]", true],
-    ['["12345678901234567890"]', false],
-  ] as const)
-    assert.equal("get" in (Object.getOwnPropertyDescriptor(readRow(text), "a") ?? {}), isLazy);
+// MobX turns an accessor into a property that is not enumerable, which a write-back then omits.
+test("the first row of a document has no accessor", () => {
+  for (const text of ["[1e400]", "[12345678901234567890]"])
+    assert.ok("value" in (Object.getOwnPropertyDescriptor(readRow(text), "a") ?? {}));
+});
+
+test("known issue: a later row of a document has an accessor for a json field", () => {
+  const document = createDocument("[1]");
+  document.decode();
+  assert.ok("get" in (Object.getOwnPropertyDescriptor(document.decode(), "a") ?? {}));
+});
+
+test("known issue: a read converts each long number several times before it checks the root's age", (context) => {
+  const document = createDocument(`[${"1e100,".repeat(999)}1e100]`);
+  const conversion = context.mock.method(Number, "isSafeInteger");
+  document.decode();
+  assert.ok(conversion.mock.callCount() >= 2000);
+});
+
+test("known issue: toExactRow misses a number that was first wrapped into a field that the document lacks", () => {
+  const row = readRow("[0.999999999999999999]");
+  assert.deepEqual(writeRow(toExactRow({ ...row, a: null, b: [...(row.a as unknown[])] })), ["[1]"]);
 });
 
 test("toExactRow converts a value that has moved to another field or left its row", () => {

@@ -108,8 +108,6 @@ export class Document {
   readonly values: (Uint8Array | undefined)[] = [];
   private readonly components: (Binary | undefined)[] = [];
   private decoded: Fields | undefined;
-  /** Whether `decoded` has null for a value that needs the slow parser, which must not age the root of a read. */
-  private hasDeferredValue = false;
 
   constructor(
     readonly collection: Collection,
@@ -146,7 +144,7 @@ export class Document {
   decode(): Record<string, unknown> {
     const isRepeated = this.decoded !== undefined;
     const row: Record<string, unknown> = { ...(this.decoded ??= this.decodeFields()) };
-    if (!isRepeated && !this.hasDeferredValue) return row;
+    if (!isRepeated) return row;
     for (const { name, type, number } of this.collection.fields) {
       const [bytes, value] = [this.values[number], row[name]];
       if (!bytes || typeof value !== "object") continue;
@@ -162,13 +160,11 @@ export class Document {
     for (const { name, type, number } of this.collection.fields) {
       const value = this.values[number];
       if (!value) continue;
-      const text = type === "json" ? decodeUtf8(value) : undefined;
-      const isDeferred = text !== undefined && hasInexactNumber(text);
-      fields[name] = isDeferred ? null : decodeValue(type, value);
-      if (text === undefined) continue;
-      this.hasDeferredValue ||= isDeferred;
+      fields[name] = decodeValue(type, value);
+      if (type !== "json") continue;
+      const text = decodeUtf8(value);
       (texts ??= {})[name] = text;
-      if (!isDeferred && isReproducible(fields[name], text)) continue;
+      if (isReproducible(fields[name], text)) continue;
       if (hasRoundedNumber(text)) ROW_METADATA.add((fields[STORED_JSON] = texts));
       else (fields[STORED_TEXTS] ??= new Map()).set(name, text);
     }
