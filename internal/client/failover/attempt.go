@@ -59,8 +59,6 @@ type attempt struct {
 	latency    time.Duration
 	isPending  bool
 	isHedge    bool
-	// ownsConnection is set with an HTTP/1 response. Without a response, the transport closes such a connection itself.
-	ownsConnection bool
 	// allowsRevisit means that the attempt failed only because its endpoint was down or its root was too old.
 	allowsRevisit bool
 	// hasEnded is set by the attempt's goroutine, also after the call has returned.
@@ -110,7 +108,6 @@ func (a *attempt) exchange(transport http.RoundTripper, request *http.Request) (
 		return nil, &Failure{Kind: Unreachable, Err: err}
 	}
 	defer reply.Body.Close()
-	a.ownsConnection = reply.ProtoMajor < 2
 	response := responsePool.Get().(*Response)
 	response.body.Grow(int(min(max(reply.ContentLength, 0), maxPooledBytes)) + bytes.MinRead)
 	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, a, stallTimeout, 0}, a.maxResponseBytes+1))
@@ -162,10 +159,9 @@ func (a *attempt) abort() {
 	a.cancel()
 }
 
-// closeConnection makes a load balancer that assigns connections choose a replica anew. An HTTP/2 connection
-// carries other calls too, and ends at a balancer that assigns requests, because replicas serve only HTTP/1.
+// closeConnection makes a load balancer that assigns connections choose a replica anew.
 func (a *attempt) closeConnection() {
-	if connection := a.connection.Load(); connection != nil && a.ownsConnection {
+	if connection := a.connection.Load(); connection != nil {
 		_ = (*connection).Close() // An error means that it is closed already.
 	}
 }
