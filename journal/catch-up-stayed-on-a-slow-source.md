@@ -7,3 +7,5 @@
 **Fix.** The next source is asked if a response has no more entries than were committed meanwhile.
 
 **Test.** `TestCatchUpLeavesASourceThatIsSlowerThanTheWrites`.
+
+**Open.** A source with 1.8 times the load is kept, and left a voter 405 blocks behind after 60 s: `TestKnownIssueCatchUpKeepsASourceThatIsBarelyFasterThanTheWrites`.

@@ -381,18 +381,30 @@ func TestReplicaJoinsOnceAFetchReachesItsSource(t *testing.T) {
 	s.requireSent(kindJoin, true)
 }
 
+// keepsSource reports whether a source is asked again after it sent entryCount entries during commitCount commits.
+func keepsSource(t *testing.T, entryCount int, commitCount uint64) bool {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 1000}, 1)
+	s.advanceTime(TickInterval)
+	source := s.core.catchUp.sources[0]
+	s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 1000 + commitCount}, 1)
+	var entries []*raftpb.Entry
+	for index := range entryCount {
+		entries = append(entries, makeBlockEntry(time.Duration(index+1)*time.Millisecond))
+	}
+	s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, entries: entries, senderCommit: 1000}, source)
+	return s.core.catchUp.sources[0] == source
+}
+
 func TestCatchUpLeavesASourceThatIsSlowerThanTheWrites(t *testing.T) {
-	for committedCount, expectsSameSource := range map[uint64]bool{1: true, 3: false} {
-		s := startScriptedCore(t)
-		s.finishCheck(1, genesisEntry)
-		s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100}, 1)
-		s.advanceTime(TickInterval)
-		source := s.core.catchUp.sources[0]
-		s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100 + committedCount}, 1)
-		entries := []*raftpb.Entry{makeBlockEntry(time.Millisecond), makeBlockEntry(2 * time.Millisecond)}
-		s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, entries: entries, senderCommit: 100}, source)
-		if next := s.core.catchUp.sources[0]; (next == source) != expectsSameSource {
-			t.Errorf("replica %d sent 2 entries during %d commits, and the next source is %d", source, committedCount, next)
-		}
+	if keepsSource(t, 2, 3) || !keepsSource(t, 2, 1) {
+		t.Error("expected that only a source that is faster than the writes is kept")
+	}
+}
+
+func TestKnownIssueCatchUpKeepsASourceThatIsBarelyFasterThanTheWrites(t *testing.T) {
+	if !keepsSource(t, 11, 10) {
+		t.Error("the source was replaced, expected the known issue")
 	}
 }
