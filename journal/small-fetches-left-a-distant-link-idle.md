@@ -6,6 +6,6 @@
 
 **Fix.** The size grows until a transfer also covers four round trips.
 
-**Cost.** A dead source costs a distant replica a longer timeout.
+**Cost.** A dead source costs a distant replica a longer timeout: 15 to 17 s without a root in a tester's runs, against 9 s. Ending the wait when the relay loses the source was not tried.
 
-**Test.** `TestFetchesKeepADistantLinkBusy`.
+**Tests.** `TestFetchesKeepADistantLinkBusy` and `TestKnownIssueDistantReplicaWaitsLongForADeadSource`.

@@ -19,14 +19,26 @@ func TestFetchTimeoutStaysShortOnANarrowLink(t *testing.T) {
 	}
 }
 
-func TestFetchesKeepADistantLinkBusy(t *testing.T) {
-	const roundTrip, bytesPerSecond = 300 * time.Millisecond, 800_000
+const distantRoundTrip = 300 * time.Millisecond
+
+// adaptToDistantLink returns the transfer time and the timeout of a fetch after ten responses at 800 KB/s.
+func adaptToDistantLink() (transferTime, timeout time.Duration) {
 	var limits fetchLimits
-	getTransferTime := func() time.Duration { return time.Duration(limits.getMaxBytes()) * time.Second / bytesPerSecond }
 	for range 10 {
-		limits.addResponse(&message{roundTrip: roundTrip}, false, roundTrip+getTransferTime())
+		transferTime = time.Duration(limits.getMaxBytes()) * time.Second / 800_000
+		limits.addResponse(&message{roundTrip: distantRoundTrip}, false, distantRoundTrip+transferTime)
 	}
-	if getTransferTime() < 4*roundTrip {
-		t.Errorf("a transfer takes %v, expected at least four round trips", getTransferTime())
+	return transferTime, limits.getTimeout()
+}
+
+func TestFetchesKeepADistantLinkBusy(t *testing.T) {
+	if transferTime, _ := adaptToDistantLink(); transferTime < 4*distantRoundTrip {
+		t.Errorf("a transfer takes %v, expected at least four round trips", transferTime)
+	}
+}
+
+func TestKnownIssueDistantReplicaWaitsLongForADeadSource(t *testing.T) {
+	if _, timeout := adaptToDistantLink(); timeout <= 3*time.Second {
+		t.Errorf("the timeout is %v, expected the known issue", timeout)
 	}
 }
