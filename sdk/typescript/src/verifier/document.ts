@@ -4,7 +4,6 @@ import { checkVersion, rejectProof, rejectRequest } from "../errors.js";
 import {
   copyContainers,
   decodeExactJson,
-  hasInexactNumber,
   hasRoundedNumber,
   isReproducible,
   isRoundedContainer,
