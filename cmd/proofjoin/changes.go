@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/tool/terminal"
 )
@@ -82,7 +82,7 @@ func (f *changesFlags) printChanges(ctx context.Context, output io.Writer, sessi
 			return err
 		}
 		if err = terminal.WriteJSONValues(output, page.Changes, false); err == nil && f.positionPath != "" {
-			err = renameio.WriteFile(f.positionPath, []byte(page.Position+"\n"), 0o644)
+			err = atomicfile.Write(f.positionPath, []byte(page.Position+"\n"), 0o644)
 		}
 		if err != nil || !page.HasMore && !f.isFollowing {
 			return err

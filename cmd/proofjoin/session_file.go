@@ -11,8 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 )
 
@@ -66,5 +65,5 @@ func (f sessionFile) update(merge func(stored []byte) ([]byte, error)) (err erro
 	if err != nil || bytes.Equal(merged, stored) {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(path, merged, 0o600), configfile.SyncDirectory(filepath.Dir(path)))
+	return errors.Join(atomicfile.Write(path, merged, 0o600), configfile.SyncDirectory(filepath.Dir(path)))
 }

@@ -9,8 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -84,7 +83,7 @@ func (p *pipeline) purgeTrees(ctx context.Context, last purgeRecord) (purgeRecor
 	if err != nil {
 		return next, err
 	}
-	return next, renameio.WriteFile(p.replica.paths.Purged, data, 0o600)
+	return next, atomicfile.Write(p.replica.paths.Purged, data, 0o600)
 }
 
 // removeLaterPurgeRecord removes the record if it is above height, which is that of a store that has executed no

@@ -15,8 +15,7 @@ import (
 	"net"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
@@ -80,7 +79,7 @@ func (r *Replica) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(filepath.Join(directory, FileName), append(content, '\n'), 0o644), configfile.SyncDirectory(directory))
+	return errors.Join(atomicfile.Write(filepath.Join(directory, FileName), append(content, '\n'), 0o644), configfile.SyncDirectory(directory))
 }
 
 func (r *Replica) validate() error {

@@ -7,8 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
@@ -97,7 +96,7 @@ func saveFile(path string, value any, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(path, append(content, '\n'), mode), configfile.SyncDirectory(filepath.Dir(path)))
+	return errors.Join(atomicfile.Write(path, append(content, '\n'), mode), configfile.SyncDirectory(filepath.Dir(path)))
 }
 
 func loadFile(path string, destination any, version int, olderVersions ...int) error {

@@ -12,9 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
@@ -167,7 +166,7 @@ func (p *Process) SetFaults(faults config.Faults) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(p.Directory, config.FaultsFileName), content, 0o644)
+	return atomicfile.Write(filepath.Join(p.Directory, config.FaultsFileName), content, 0o644)
 }
 
 // AdminURL returns the base URL of the replica's admin endpoints: /ready,

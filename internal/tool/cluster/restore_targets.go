@@ -8,8 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
@@ -100,7 +99,7 @@ func (t *restoreTargets) revertInstallation() (err error) {
 	for _, r := range t.replicas {
 		path := filepath.Join(r.directory, membership.RosterFileName)
 		if current, _ := os.ReadFile(path); !slices.Equal(current, r.originalRoster) {
-			err = errors.Join(err, renameio.WriteFile(path, r.originalRoster, 0o644), configfile.SyncDirectory(r.directory))
+			err = errors.Join(err, atomicfile.Write(path, r.originalRoster, 0o644), configfile.SyncDirectory(r.directory))
 		}
 	}
 	return err

@@ -12,9 +12,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 )
 
@@ -114,7 +113,7 @@ func (f *checkpointFile) saveLocked() error {
 	if err != nil || bytes.Equal(data, f.savedData) {
 		return err
 	}
-	if err := errors.Join(renameio.WriteFile(f.path, data, 0o600), configfile.SyncDirectory(filepath.Dir(f.path))); err != nil {
+	if err := errors.Join(atomicfile.Write(f.path, data, 0o600), configfile.SyncDirectory(filepath.Dir(f.path))); err != nil {
 		return fmt.Errorf("save the checkpoint: %w", err)
 	}
 	f.savedData = data
