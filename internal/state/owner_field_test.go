@@ -33,6 +33,13 @@ func (f *fixture) setOwnerField(name string) {
 	f.Helper()
 	definition := f.machine.GetSchema().CopyDefinition()
 	definition.Drop = []string{definition.Collections[0].Name + "@" + definition.Collections[0].Write.OwnerField}
+	current, err := state.LoadCatalog(f.store.Latest())
+	if err != nil {
+		f.Fatal(err)
+	}
+	if slices.Contains(current.UsedDropEntries, definition.Drop[0]) {
+		definition.Drop[0] += "#1"
+	}
 	definition.Collections[0].Write.OwnerField = name
 	f.expectStatus(write.Applied, "admin", f.newSetSchema(definition))
 }

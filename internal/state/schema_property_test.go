@@ -319,12 +319,14 @@ func TestSchemaChangesUnderWritesKeepTheCopiesExact(t *testing.T) {
 	}
 }
 
-// confirmFieldDrops returns proposed with the numbered entry of each field of current, which drops nothing by itself.
+// confirmFieldDrops returns proposed with the numbered entry of each field of current that it drops.
 func (f *fixture) confirmFieldDrops(current, proposed *schema.Schema) *schema.Schema {
 	definition := proposed.CopyDefinition()
 	for _, c := range current.Collections {
 		for _, field := range c.VisibleFields {
-			definition.Drop = append(definition.Drop, fmt.Sprintf("%s.%s#%d", c.Name, field.Name, field.Number))
+			if path := c.Name + "." + field.Name; slices.Contains(definition.Drop, path) {
+				definition.Drop = append(definition.Drop, fmt.Sprintf("%s#%d", path, field.Number))
+			}
 		}
 	}
 	confirmed, err := schema.Compile(definition)

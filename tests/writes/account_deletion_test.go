@@ -99,9 +99,9 @@ func TestBothImportsFinishTheDeletionThatAnExportInterrupted(t *testing.T) {
 // The export is at the height of the change, before finish_deletions has removed the document.
 func TestExportWithADocumentOfADeletedAccountImports(t *testing.T) {
 	t.Parallel()
-	const schemaJSON = `{"version": 1, "drop": ["notes@"], "collections": [{"name": "notes", "primary_key": ["id"], "write": {%s}, "fields": [{"name": "id", "type": "string", "max_bytes": 64}]}]}`
-	owned := fmt.Appendf(nil, schemaJSON, `"owner_field": "id"`)
-	source := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, schemaJSON, "")})
+	const schemaJSON = `{"version": 1, "drop": [%s], "collections": [{"name": "notes", "primary_key": ["id"], "write": {%s}, "fields": [{"name": "id", "type": "string", "max_bytes": 64}]}]}`
+	owned := fmt.Appendf(nil, schemaJSON, `"notes@"`, `"owner_field": "id"`)
+	source := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, schemaJSON, "", "")})
 	source.createAccount(source.admin, "ann")
 	_, err := source.session.Write(t.Context(), source.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "ann"}), proofjoin.DeleteAccount("ann"))
 	requireNoError(t, err)

@@ -41,6 +41,8 @@ type State struct {
 	Violations []Violation `json:"violations,omitempty"`
 	// DroppedCollections cannot be declared again, because a client may still encode documents by their fields.
 	DroppedCollections []string `json:"dropped_collections,omitempty"`
+	// UsedDropEntries lists the entries in "drop" of the accepted files, the oldest first. None can erase data again.
+	UsedDropEntries []string `json:"used_drop_entries,omitempty"`
 }
 
 // storedState is the JSON form of StatePart.
@@ -61,7 +63,7 @@ func New(s *schema.Schema) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalog{Declared: declared}
+	c := &Catalog{Declared: declared, State: State{UsedDropEntries: addUsedDropEntries(nil, s)}}
 	return c, c.compileSchemas()
 }
 
@@ -149,7 +151,7 @@ func (c *Catalog) compileSchemas() (err error) {
 	if c.Public, err = compileUnlessEqual(c.getPublicDefinition(), c.Active); err != nil {
 		return err
 	}
-	if c.Public.Hash != c.Declared.Hash || len(c.Running)+len(c.Pending)+len(c.Violations)+len(c.DroppedCollections) > 0 {
+	if c.Public.Hash != c.Declared.Hash || len(c.Running)+len(c.Pending)+len(c.Violations)+len(c.DroppedCollections)+len(c.UsedDropEntries) > 0 {
 		c.encodedState, err = json.Marshal(storedState{string(c.Declared.JSON), c.State})
 	}
 	return err

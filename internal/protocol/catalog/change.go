@@ -34,12 +34,15 @@ func (c *Catalog) ChangeUnderVersion2(proposed *schema.Schema) (*Catalog, error)
 	return c.planChange(proposed, false)
 }
 
-func (c *Catalog) planChange(proposed *schema.Schema, plansOwnerTasks bool) (*Catalog, error) {
+func (c *Catalog) planChange(proposed *schema.Schema, isVersion3 bool) (*Catalog, error) {
 	definition, err := c.alignDefinition(proposed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", schema.ErrInvalidSchema, err)
 	}
 	next := &Catalog{State: State{DroppedCollections: slices.Clone(c.DroppedCollections)}}
+	if isVersion3 {
+		next.UsedDropEntries = addUsedDropEntries(c.UsedDropEntries, proposed)
+	}
 	if next.Declared, err = schema.Compile(definition); err != nil {
 		return nil, err
 	}
@@ -50,7 +53,7 @@ func (c *Catalog) planChange(proposed *schema.Schema, plansOwnerTasks bool) (*Ca
 	p.planCleanup()
 	for _, collection := range next.Declared.Collections {
 		active := findCollection(c.Active, collection.Name)
-		if p.planCollection(active, collection); plansOwnerTasks && active != nil && collection.OwnerField != nil {
+		if p.planCollection(active, collection); isVersion3 && active != nil && collection.OwnerField != nil {
 			p.planBuild(Task{Kind: FinishDeletions, Collection: collection.Name}, haveSameOwnerField(active, collection))
 		}
 	}

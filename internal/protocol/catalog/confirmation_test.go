@@ -48,11 +48,57 @@ func TestOutdatedFileDoesNotChangeTheOwnerField(t *testing.T) {
 	must(current.Change(buildProjects(`"projects@"`, "", byOwner)))
 }
 
-func TestKnownIssueOutdatedFileAppliesAgainAfterARevert(t *testing.T) {
+func TestOutdatedFileDoesNotApplyAgainAfterARevert(t *testing.T) {
 	const byCreator, byOwner = `"owner_field": "creator"`, `"owner_field": "owner"`
-	outdated := buildProjects(`"projects@creator"`, "", byOwner)
-	changed := must(must(catalog.New(buildProjects("", "", byCreator))).Change(outdated))
-	if _, err := must(changed.Change(buildProjects(`"projects@owner"`, "", byCreator))).Change(outdated); err != nil {
+	outdated, revert := buildProjects(`"projects@creator"`, "", byOwner), buildProjects(`"projects@owner"`, "", byCreator)
+	_, current := finishTasks(must(must(must(catalog.New(buildProjects("", "", byCreator))).Change(outdated)).Change(revert)))
+	current = must(catalog.Decode(current.Public, current.Encode().GetPart(catalog.StatePart).Data))
+	requireMissingEntry(t, current, outdated, "projects@creator#1")
+
+	confirmed := buildProjects(`"projects@creator#1"`, "", byOwner)
+	current = must(current.Change(confirmed))
+	if !must(current.Change(confirmed)).IsEqual(current) {
+		t.Error("the same file changed the catalog again")
+	}
+	requireMissingEntry(t, current, revert, "projects@owner#1")
+	requireMissingEntry(t, must(current.Change(buildProjects(`"projects@owner#1"`, "", byCreator))), confirmed, "projects@creator#2")
+}
+
+func TestOutdatedFileDoesNotDropALaterField(t *testing.T) {
+	withScore := buildProjects("", `, {"name": "score", "type": "int", "optional": true}`, "")
+	for drops, entry := range map[string]string{`"projects.score"`: "projects.score#3", `"projects.score", "projects.score#3"`: "projects.score#4"} {
+		outdated := buildProjects(drops, "", "")
+		for _, accepted := range []*catalog.Catalog{must(catalog.New(outdated)), must(must(catalog.New(buildProjects("", "", ""))).Change(outdated))} {
+			current := must(accepted.Change(withScore))
+			requireMissingEntry(t, current, outdated, entry)
+			must(current.Change(buildProjects(fmt.Sprintf("%s, %q", drops, entry), "", "")))
+		}
+	}
+}
+
+func TestOutdatedFileDoesNotDropALaterCollection(t *testing.T) {
+	outdated := editSample(t, draftsCollection, "", `"drop": []`, `"drop": ["drafts"]`)
+	current := must(must(catalog.New(outdated)).Change(editSample(t)))
+	requireMissingEntry(t, current, outdated, "drafts#1")
+	must(current.Change(editSample(t, draftsCollection, "", `"drop": []`, `"drop": ["drafts", "drafts#1"]`)))
+}
+
+func TestUsedDropEntriesAreBounded(t *testing.T) {
+	var drops strings.Builder
+	for index := range 2000 {
+		fmt.Fprintf(&drops, `"c%d", `, index)
+	}
+	fmt.Fprintf(&drops, `"projects/index", %q`, strings.Repeat("x", 65))
+	used := must(catalog.New(buildProjects(drops.String(), "", ""))).UsedDropEntries
+	if len(used) != 1024 || used[0] != "c976" || used[1023] != "c1999" {
+		t.Errorf("entries are %q, expected c976 to c1999", used)
+	}
+}
+
+func TestKnownIssueOutdatedFileOfAnEarlierReleaseDropsALaterField(t *testing.T) {
+	outdated := buildProjects(`"projects.score"`, "", "")
+	current := must(must(catalog.New(buildProjects("", "", ""))).ChangeUnderVersion2(outdated))
+	if _, err := must(current.Change(buildProjects("", `, {"name": "score", "type": "int", "optional": true}`, ""))).Change(outdated); err != nil {
 		t.Errorf("error is %v, expected the known issue", err)
 	}
 }

@@ -203,7 +203,7 @@ func (c *Catalog) continueFrom(previous *Catalog) error {
 }
 
 func (c *Catalog) clone() *Catalog {
-	return &Catalog{Declared: c.Declared, State: State{slices.Clone(c.Running), slices.Clone(c.Pending), slices.Clone(c.Violations), c.DroppedCollections}}
+	return &Catalog{Declared: c.Declared, State: State{slices.Clone(c.Running), slices.Clone(c.Pending), slices.Clone(c.Violations), c.DroppedCollections, c.UsedDropEntries}}
 }
 
 // FinishScan returns the catalog after the Running tasks have passed their last item. It fails only for a change that
