@@ -12,5 +12,4 @@
 
 **Cost.** `{ ...row, j: newValue }` is refused too. The app lists the fields, or renames the join.
 
-**Open.** For a field of another type, a deep copy still loses the record, and writes a result that fits the type: null, a count or an empty list.
-A string key would fix that, but would appear in the rows of every app that names a join after its reference, also if it only reads.
+A field of another type needed [another fix](typescript-copied-join-overwrote-a-typed-field.md).

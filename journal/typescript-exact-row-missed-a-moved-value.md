@@ -4,6 +4,6 @@
 
 **Cause.** Only the fields that the row had stored were converted.
 
-**Fix.** So is any array or object that was decoded with a rounded number. A moved bare double, and a value inside a new container, stay known issues. `JSON.rawJSON` now counts as an exact number too, which no test covers.
+**Fix.** So is any array or object that was decoded with a rounded number. A bare double or a new container in such a field needed [another fix](typescript-exact-row-missed-an-absent-field.md). `JSON.rawJSON` now counts as an exact number too, which "a JSON.rawJSON number is written exactly…" tests.
 
 **Test.** "toExactRow converts a value that has moved to another field or left its row" in write_back.test.ts.

@@ -25,3 +25,6 @@ A record of rounded numbers in the client would grow without a bound.
 
 **Open.** A bare double that is written without its row and its container, as in `{ id, list: [...row.list] }`, cannot be told from a new number.
 Assigning 1 to a number that was read as 1 cannot be told from no edit. Only the first rejected design would change either.
+
+No fix is possible while a read returns the result of `JSON.parse`, as both releases document. If `row.list` was `[0.999999999999999999]`, then `{ id, list: [...row.list] }` and `{ id, list: [1] }` are
+equal arguments that must store different texts. `row.list[0] = 1` leaves the row as it was. Only a setter or a proxy would see it, and [MobX hides the first, while `structuredClone` refuses the second](typescript-repeated-row-had-accessors.md).

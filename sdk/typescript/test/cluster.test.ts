@@ -692,7 +692,7 @@ test("a watch reports a truncation, a further page and a dropped field", { timeo
   await adminSession.waitForSchemaChange();
 });
 
-test("a document that is joined to many rows is parsed once, and its rows share no object", async (context) => {
+test("a document that is joined to many rows gives rows of plain data that share no object", async () => {
   await addCollection("repeats", { data: "json", tags: "string_array" });
   const shared = { id: 0, data: { marker: [1] }, tags: ["a"] };
   const documents = [shared, ...Array.from({ length: 50 }, (_, index) => ({ id: 1 + index }))];
@@ -703,16 +703,33 @@ test("a document that is joined to many rows is parsed once, and its rows share 
   const query = from("repeats")
     .where("id", "gt", 0)
     .join("shared", from("repeats").where("id", "eq", 0));
-  const parse = context.mock.method(JSON, "parse");
   const { page } = await adminSession.query(query.build<{ shared: typeof shared }[]>());
-  assert.equal(parse.mock.calls.filter((call) => call.arguments[0].includes("marker")).length, 1);
   for (const row of page) {
+    assert.ok(Object.values(Object.getOwnPropertyDescriptors(row.shared)).every((descriptor) => descriptor.writable));
     assert.deepEqual(row.shared, shared);
     row.shared.tags.push("b");
     row.shared.data.marker.push(2);
     row.shared.data = { marker: [...row.shared.data.marker, 3] };
     assert.deepEqual({ ...row.shared }, { id: 0, data: { marker: [1, 2, 3] }, tags: ["a", "b"] });
   }
+});
+
+test("an answer copies at most 8 MiB of the json values of a repeated document", async () => {
+  await addCollection("large_repeats", { data: "json" });
+  const shared = { id: 0, data: ["x".repeat(65536 - '[""]'.length)] };
+  const documents = [shared, ...Array.from({ length: 200 }, (_, index) => ({ id: 1 + index }))];
+  await adminSession.write(
+    admin,
+    documents.map((fields) => ({ kind: "put", collection: "large_repeats", fields })),
+  );
+  const query = from("large_repeats")
+    .where("id", "gt", 0)
+    .limit(200)
+    .join("shared", from("large_repeats").where("id", "eq", 0));
+  const { page } = await adminSession.query(query.build<{ shared: typeof shared }[]>());
+  for (const row of page) assert.deepEqual(row.shared, shared);
+  // The first value, 128 copies and the frozen value.
+  assert.deepEqual([page.length, new Set(page.map((row) => row.shared.data)).size], [200, 130]);
 });
 
 test("concurrent writes share a request, and those to one document keep their order", async () => {

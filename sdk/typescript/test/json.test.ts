@@ -73,6 +73,7 @@ test("toJSON, boxed values, holes, omitted values and cycles are treated as by J
 test("a text with a long integer is decoded as by JSON.parse", () => {
   const text = String.raw` { "a" : [true,false,null,-0,1.5e3,{},[[]],"]\"{"], "a\u0062":"1234567890123456", "__proto__":{"":1}, "2":0, "d":1, "d":[2] } `;
   assert.deepEqual(decodeJson(text), JSON.parse(text));
+  assert.deepEqual(decodeJson(`[${text},"\\\\",\t9007199254740993\r\n]`), [JSON.parse(text), "\\", 9007199254740993n]);
 });
 
 test("a stored text is decoded and written back within the limits of Hermes", (context) => {

@@ -1,5 +1,6 @@
 // Reading a row, changing it and encoding it for a write.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { decodeUtf8, encodeUtf8, Writer } from "../src/bytes.js";
 import { JsonNumber, type Row, toExactRow } from "../src/index.js";
@@ -14,6 +15,7 @@ const COLLECTION = new Collection({
     { name: "a", type: "json", optional: true },
     { name: "b", type: "json", optional: true },
     { name: "tags", type: "string_array", optional: true },
+    { name: "count", type: "int", optional: true },
   ],
 });
 const AMBIGUOUS = { code: "invalid_request", message: /the stored number .* is ambiguous; call toExactRow/ };
@@ -177,11 +179,24 @@ test("known issue: a double is the same value as the stored number that was roun
   assert.deepEqual(writeRow({ ...row, a: [1] }), ["[0.999999999999999999]"]);
 });
 
-test("known issue: a deep copy of a row writes a join's null to the replaced field, unless that is a json field", () => {
+test("no copy of a row writes a join's null, count or empty list to the replaced field, and each takes another value", () => {
   const document = createDocument("1", "2", "\x01t");
-  const row = { ...document.decode(), tags: null };
-  markJoin(row, "tags", document);
-  assert.deepEqual(writeRow(structuredClone(row)), ["1", "2"]);
+  const joinRow = (name: string, result: unknown) => {
+    const row = { ...document.decode(), [name]: result };
+    markJoin(row, name, document);
+    return row;
+  };
+  for (const copyRow of [...COPY_FUNCTIONS, (row: Row) => structuredClone(toExactRow(row))]) {
+    for (const row of [joinRow("tags", null), joinRow("tags", []), joinRow("count", 3)].map(copyRow)) {
+      assert.throws(() => writeRow(row), /was replaced by a join/);
+      assert.deepEqual(writeRow({ ...row, tags: ["u"], count: null }), ["1", "2", "\x01u"]);
+    }
+  }
+  // The field refuses these results itself, so the row needs no extra key.
+  for (const row of [joinRow("tags", { id: "joined" }), joinRow("tags", [null]), joinRow("tags", 3), joinRow("id", null)]) {
+    assert.deepEqual(Object.keys(row), ["id", "a", "b", "tags"]);
+    assert.throws(() => writeRow(structuredClone(row)), { code: "invalid_request" });
+  }
 });
 
 test("an edit of an exact row does not change its source, whatever the stored numbers", () => {
@@ -201,6 +216,30 @@ test("an exact number that replaces a rounded one is an edit", () => {
   }
 });
 
+test("a JSON.rawJSON number is written exactly, and is an edit of the rounded number that it replaces", () => {
+  const script = `
+    import { encodeJson } from ${JSON.stringify(new URL("../src/verifier/json.js", import.meta.url))};
+    const storedText = "[0.999999999999999999,0.250000000000000001]";
+    for (const rate of [JSON.rawJSON("0.250000000000000002"), 0.25]) {
+      try {
+        console.log(encodeJson([JSON.rawJSON("1"), rate], { storedText, rowTexts: [storedText] }));
+      } catch (error) {
+        console.log(error.message);
+      }
+    }`;
+  // Node 20 has the function only with this flag.
+  const flags = "rawJSON" in JSON ? [] : ["--harmony-json-parse-with-source"];
+  const output = execFileSync(process.execPath, [...flags, "--input-type=module", "--eval", script], { encoding: "utf8" });
+  const [written, refusal = ""] = output.split("\n");
+  assert.equal(written, "[1,0.250000000000000002]");
+  assert.match(refusal, AMBIGUOUS.message);
+});
+
+test("known issue: a deep copy of a row inside a json value is written with its stored texts", () => {
+  const summary = { ...readRow("[0.10000000000000001]"), a: undefined };
+  assert.match(writeRow({ id: "id", b: [structuredClone(summary)] }).join(), /"\$storedJson":{"a":"\[0.10000000000000001\]"/);
+});
+
 test("a row inside a json value is written without its stored texts, unlike a stored key of that name", () => {
   const { a, ...summary } = readRow("[0.10000000000000001]");
   assert.deepEqual([String(a), writeRow({ id: "id", b: [summary] })], ["0.1", ['[{"id":"id"}]']]);
@@ -209,27 +248,42 @@ test("a row inside a json value is written without its stored texts, unlike a st
 });
 
 // MobX turns an accessor into a property that is not enumerable, which a write-back then omits.
-test("the first row of a document has no accessor", () => {
-  for (const text of ["[1e400]", "[12345678901234567890]"])
-    assert.ok("value" in (Object.getOwnPropertyDescriptor(readRow(text), "a") ?? {}));
+test("no row of a document has an accessor, and those beyond the copy budget share a frozen value", () => {
+  for (const text of ['[{"n":[1]}]', '[{"n":[1.0]}]', '[{"n":[1e400]}]', '[{"n":[12345678901234567890]}]']) {
+    const [document, copyBudget] = [createDocument(text), { remainingBytes: 2 * text.length }];
+    const rows = Array.from({ length: 5 }, () => document.decode(copyBudget));
+    for (const row of rows) assert.ok("value" in (Object.getOwnPropertyDescriptor(row, "a") ?? {}));
+    for (const [index, row] of rows.entries()) {
+      const appendNumber = ({ a }: Row) => (a as [{ n: unknown[] }])[0].n.push(5);
+      assert.deepEqual(writeRow(row), [text]);
+      assert.equal(appendNumber(toExactRow(row)), 2);
+      if (index < 3) assert.equal(appendNumber(row), 2);
+      else assert.throws(() => appendNumber(row), TypeError);
+    }
+    assert.equal(rows[3]?.a, rows[4]?.a);
+  }
 });
 
-test("known issue: a later row of a document has an accessor for a json field", () => {
-  const document = createDocument("[1]");
-  document.decode();
-  assert.ok("get" in (Object.getOwnPropertyDescriptor(document.decode(), "a") ?? {}));
+test("a read does not format a short number with a large exponent to compare its digits", (context) => {
+  const documents = ["1e100", "-2.5E-300", "1e400"].map((token) => createDocument(`[${`${token},`.repeat(999)}${token}]`));
+  const format = context.mock.method(globalThis, "String");
+  const rows = documents.map((document) => document.decode());
+  const formatCount = format.mock.callCount();
+  format.mock.restore();
+  assert.ok(formatCount < 10, `${formatCount} calls`);
+  assert.deepEqual(
+    rows.map((row) => "$storedJson" in row),
+    [false, false, true],
+  );
 });
 
-test("known issue: a read converts each long number several times before it checks the root's age", (context) => {
-  const document = createDocument(`[${"1e100,".repeat(999)}1e100]`);
-  const conversion = context.mock.method(Number, "isSafeInteger");
-  document.decode();
-  assert.ok(conversion.mock.callCount() >= 2000);
-});
-
-test("known issue: toExactRow misses a number that was first wrapped into a field that the document lacks", () => {
-  const row = readRow("[0.999999999999999999]");
-  assert.deepEqual(writeRow(toExactRow({ ...row, a: null, b: [...(row.a as unknown[])] })), ["[1]"]);
+test("toExactRow refuses a rounded number that was first moved to a field that the document lacks", () => {
+  for (const copyRow of COPY_FUNCTIONS) {
+    const row = copyRow(readRow("[0.999999999999999999]"));
+    const list = row.a as unknown[];
+    for (const b of [[...list], { list }, list[0]]) assert.throws(() => toExactRow({ ...row, a: null, b }), AMBIGUOUS);
+    assert.deepEqual(writeRow(toExactRow({ ...row, b: [2] })), ["[0.999999999999999999]", "[2]"]);
+  }
 });
 
 test("toExactRow converts a value that has moved to another field or left its row", () => {

@@ -7,6 +7,12 @@ import { type Cursor, encodeCursor, takesCursor } from "./cursor.js";
 import type { Answer, Group, Match } from "./executor.js";
 import type { PlanNode } from "./plan_node.js";
 
+/**
+ * The bytes of `json` text that an answer parses again for its repeated documents. A document can be joined to every row, and any account
+ * chooses its size. The limit is above a default page of 100 rows with the same 64 KiB each.
+ */
+const MAX_COPIED_JSON_BYTES = 8 << 20;
+
 /** The present fields of a document, and its joins by name. */
 export type Row = Record<string, unknown>;
 
@@ -55,6 +61,7 @@ function deriveCursors(binding: Binding, { first, last, hasMore }: Group): [next
 class AnswerDecoder {
   documentBytes = 0;
   private readonly counted = new Set<Document>();
+  private readonly copyBudget = { remainingBytes: MAX_COPIED_JSON_BYTES };
 
   decodeInto(holder: Row, node: PlanNode, group: Group): void {
     holder[node.name] = this.decodeGroup(node, group);
@@ -72,7 +79,7 @@ class AnswerDecoder {
     const { document, joins } = match;
     if (!this.counted.has(document)) this.documentBytes += document.key.length + document.body.length;
     this.counted.add(document);
-    const row = document.decode();
+    const row = document.decode(this.copyBudget);
     // A stored field must not pass as the flag of a join that can be truncated.
     for (const join of node.joins) if (join.exclusions.length > 0) Reflect.deleteProperty(row, `${join.name}_truncated`);
     node.joins.forEach((join, index) => {

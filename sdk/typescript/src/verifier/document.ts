@@ -4,7 +4,8 @@ import { checkVersion, rejectProof, rejectRequest } from "../errors.js";
 import {
   copyContainers,
   decodeExactJson,
-  hasRoundedNumber,
+  decodeStoredJson,
+  freezeContainers,
   isReproducible,
   isRoundedContainer,
   type JsonOrigin,
@@ -22,22 +23,31 @@ const MAX_BODY_BYTES = 131072;
 const STORED_TEXTS = Symbol("stored JSON texts");
 
 /**
- * The key under which a row holds the stored text of all its `json` fields if one has a rounded number, and null for each that a join
- * replaces. Without it a write would change those fields, so it is a string, which deep copies keep too. It is not a valid field name.
+ * The key under which a row holds a `FieldRecord` for each field that a write would otherwise change. It is a string, which deep copies
+ * keep too. It is not a valid field name.
  */
 const STORED_JSON = "$storedJson";
 
+/**
+ * If a row has a rounded number, each of its `json` fields has its stored text, or "null" if it is absent. One that a join replaces has null.
+ * A field of another type has the `formatJoinResult` of the join that replaces it, if it would accept that result.
+ */
+type FieldRecord = string | null | { readonly joinResult: string };
+
 interface StoredTexts {
   [STORED_TEXTS]?: Map<string, string>;
-  [STORED_JSON]?: Readonly<Record<string, string | null>>;
+  [STORED_JSON]?: Readonly<Record<string, FieldRecord>>;
+}
+
+function addFieldRecords(row: StoredTexts, records: Record<string, FieldRecord>): void {
+  // The rows of one document share the object.
+  ROW_METADATA.add((row[STORED_JSON] = Object.freeze({ ...row[STORED_JSON], ...records })));
 }
 
 function getJsonOrigin(fields: StoredTexts, name: string): JsonOrigin {
-  const texts = new Map(Object.entries(fields[STORED_JSON] ?? {}));
-  return {
-    storedText: texts.get(name) ?? fields[STORED_TEXTS]?.get(name),
-    rowTexts: [...texts.values()].filter((text) => text !== null),
-  };
+  const records = Object.entries(fields[STORED_JSON] ?? {});
+  const texts = new Map(records.filter((entry): entry is [string, string] => typeof entry[1] === "string"));
+  return { storedText: texts.get(name) ?? fields[STORED_TEXTS]?.get(name), rowTexts: [...texts.values()] };
 }
 
 /** The key under which a row holds the result of each join that replaces a field of another type. It is enumerable, as `STORED_TEXTS` is. */
@@ -53,16 +63,29 @@ interface ReplacingJoins {
 export function markJoin(row: Record<string, unknown> & ReplacingJoins & StoredTexts, name: string, document: Document): void {
   const field = document.collection.fields.find((field) => field.name === name);
   if (!field || (!document.values[field.number] && row[name] === null)) return;
-  if (field.type === "json") ROW_METADATA.add((row[STORED_JSON] = { ...row[STORED_JSON], [name]: null }));
-  else (row[REPLACING_JOINS] ??= new Map()).set(name, row[name]);
+  if (field.type === "json") {
+    addFieldRecords(row, { [name]: null });
+    return;
+  }
+  const result = row[name];
+  (row[REPLACING_JOINS] ??= new Map()).set(name, result);
+  const joinResult = formatJoinResult(result);
+  const isAccepted = result === null ? field.optional || field.block_time : field.type === (Array.isArray(result) ? "string_array" : "int");
+  if (joinResult !== undefined && isAccepted) addFieldRecords(row, { [name]: { joinResult } });
+}
+
+/** Returns the JSON text of null, a count or an empty list. Only a `json` field accepts any other result of a join. */
+function formatJoinResult(result: unknown): string | undefined {
+  if (Array.isArray(result)) return result.length === 0 ? "[]" : undefined;
+  return result === null || typeof result === "number" || typeof result === "bigint" ? String(result) : undefined;
 }
 
 /** Reports whether `input` can be the result of a join that replaced the field `name`, or a copy of it that the field would accept. */
 function mayBeJoinResult(fields: ReplacingJoins & StoredTexts, name: string, input: unknown): boolean {
   if (input === undefined) return false;
-  const result = fields[REPLACING_JOINS]?.get(name);
-  const areEmptyArrays = [result, input].every((value) => Array.isArray(value) && value.length === 0);
-  return fields[STORED_JSON]?.[name] === null || result === input || areEmptyArrays;
+  const record = fields[STORED_JSON]?.[name];
+  if (record === null || fields[REPLACING_JOINS]?.get(name) === input) return true;
+  return typeof record === "object" && record.joinResult === formatJoinResult(input);
 }
 
 /** Field values by name. `null` and `undefined` are absent. */
@@ -92,8 +115,8 @@ export function toExactRow(row: object): Record<string, unknown> {
       : copyContainers(value);
   }
   for (const [name, text] of Object.entries(texts ?? {})) {
-    if (text === null) {
-      ROW_METADATA.add((exactRow[STORED_JSON] = { ...exactRow[STORED_JSON], [name]: null }));
+    if (typeof text !== "string") {
+      addFieldRecords(exactRow, { [name]: text });
     } else if (exactRow[name] !== undefined && exactRow[name] !== null) {
       exactRow[STORED_TEXTS] = new Map(exactRow[STORED_TEXTS]).set(name, text);
     }
@@ -107,6 +130,8 @@ export class Document {
   readonly values: (Uint8Array | undefined)[] = [];
   private readonly components: (Binary | undefined)[] = [];
   private decoded: Fields | undefined;
+  /** The `json` values that rows share, by field number. */
+  private readonly frozenValues: unknown[] = [];
 
   constructor(
     readonly collection: Collection,
@@ -137,51 +162,43 @@ export class Document {
   }
 
   /**
-   * Returns a new row, which shares no object with an earlier one. A document can be joined to every row of a page, and any
-   * account chooses its size, so a later row parses a `json` field only when that is read.
+   * Returns a new row of plain data. Each row after the first parses its `json` arrays and objects again, and subtracts their sizes
+   * from `copyBudget`. Once that is exhausted, the rows share one frozen value.
    */
-  decode(): Record<string, unknown> {
+  decode(copyBudget = { remainingBytes: Infinity }): Record<string, unknown> {
     const isRepeated = this.decoded !== undefined;
     const row: Record<string, unknown> = { ...(this.decoded ??= this.decodeFields()) };
     if (!isRepeated) return row;
     for (const { name, type, number } of this.collection.fields) {
       const [bytes, value] = [this.values[number], row[name]];
       if (!bytes || typeof value !== "object") continue;
-      if (type === "json") defineLazyProperty(row, name, () => decodeValue(type, bytes));
-      else row[name] = [...(value as string[])];
+      if (type !== "json") row[name] = [...(value as string[])];
+      else if ((copyBudget.remainingBytes -= bytes.length) >= 0) row[name] = decodeValue(type, bytes);
+      else row[name] = this.frozenValues[number] ??= freezeContainers(decodeValue(type, bytes));
     }
     return row;
   }
 
   private decodeFields(): Fields {
     const fields: Record<string, unknown> & StoredTexts = {};
-    let texts: Record<string, string> | undefined;
+    const texts: Record<string, string> = {};
+    let hasRoundedNumber = false;
     for (const { name, type, number } of this.collection.fields) {
       const value = this.values[number];
+      if (type !== "json") {
+        if (value) fields[name] = decodeValue(type, value);
+        continue;
+      }
+      const text = (texts[name] = value ? decodeUtf8(value) : "null");
       if (!value) continue;
-      fields[name] = decodeValue(type, value);
-      if (type !== "json") continue;
-      const text = decodeUtf8(value);
-      (texts ??= {})[name] = text;
-      if (isReproducible(fields[name], text)) continue;
-      if (hasRoundedNumber(text)) ROW_METADATA.add((fields[STORED_JSON] = texts));
-      else (fields[STORED_TEXTS] ??= new Map()).set(name, text);
+      const decoded = decodeStoredJson(text);
+      fields[name] = decoded.value;
+      if (decoded.hasRoundedNumber) hasRoundedNumber = true;
+      else if (!isReproducible(decoded.value, text)) (fields[STORED_TEXTS] ??= new Map()).set(name, text);
     }
-    // The rows of one document share it.
-    Object.freeze(texts);
+    if (hasRoundedNumber) addFieldRecords(fields, texts);
     return fields;
   }
-}
-
-/** Makes `name` a writable, enumerable property of `holder` whose first value is that of `compute`. */
-function defineLazyProperty(holder: object, name: string, compute: () => unknown): void {
-  let cached: { value: unknown } | undefined;
-  Object.defineProperty(holder, name, {
-    enumerable: true,
-    configurable: true,
-    get: () => (cached ??= { value: compute() }).value,
-    set: (value: unknown) => (cached = { value }),
-  });
 }
 
 /** Returns the offset after the component of `column` at `offset` of `key`, or -1 if it is malformed. */

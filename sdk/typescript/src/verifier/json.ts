@@ -2,7 +2,8 @@ import { getMessage, rejectRequest } from "../errors.js";
 import { decodeExactNumber, decodeNumber, isRounded, JsonNumber } from "./json_numbers.js";
 
 const TOKEN_PATTERN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}[\]]|-?\d[\d.eE+-]*|true|false|null/g;
-const SCALAR_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** Matches each string, and each number that is as long as `1e400`. A double holds every shorter one. */
+const SCALAR_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]{4,}/g;
 /** Matches every text with a number that a double cannot hold, which needs 16 digits or an exponent of 3 digits. */
 const LONG_NUMBER_PATTERN = /[\d.]{16}|[eE][+-]?\d{3,}(?![^\s,\]}])/;
 /** The deepest nesting that a replica accepts. */
@@ -56,27 +57,66 @@ function checkKeys(validText: string): void {
   }
 }
 
+/** Returns the offset after the string, number or literal that starts at `start` of `validText`. */
+function skipScalar(validText: string, start: number): number {
+  let end = start + 1;
+  if (validText[start] === '"') {
+    while (end < validText.length && validText[end] !== '"') end += validText[end] === "\\" ? 2 : 1;
+    return end + 1;
+  }
+  while (end < validText.length && !isSeparator(validText[end]) && validText[end] !== "]" && validText[end] !== "}") end++;
+  return end;
+}
+
+function isSeparator(character: string | undefined): boolean {
+  return character === "," || character === ":" || character === " " || character === "\n" || character === "\r" || character === "\t";
+}
+
+/** `members` has each key before its value. */
+function createObject(members: readonly unknown[]): Container {
+  const object: Container = {};
+  for (let index = 0; index < members.length; index += 2) {
+    const key = members[index] as string;
+    const value = members[index + 1];
+    // An assignment to an inherited key, such as `__proto__`, can call a setter.
+    if (key in Object.prototype) Object.defineProperty(object, key, { value, enumerable: true, writable: true, configurable: true });
+    else object[key] = value;
+  }
+  return object;
+}
+
 /** Returns the value of `validText` under the key "". It does not recurse, because any account chooses the nesting. */
 function parseTokens(validText: string, convertNumber: (token: string) => unknown): Container {
-  const root: Container = {};
-  const stack = [root];
-  let key = "";
-  for (const [token, quoted, colon] of validText.matchAll(TOKEN_PATTERN)) {
-    if (token === "]" || token === "}") {
-      if (stack.pop()?.[ROUNDED_TEXT]) (stack[stack.length - 1] as Container)[ROUNDED_TEXT] = validText;
-    } else if (quoted && colon) {
-      key = JSON.parse(quoted) as string;
-    } else {
-      const value: unknown = token === "[" ? [] : token === "{" ? {} : /^[-\d]/.test(token) ? convertNumber(token) : JSON.parse(token);
-      const holder = stack[stack.length - 1] as Container;
-      if (isRounded(value, token)) holder[ROUNDED_TEXT] = validText;
-      if (Array.isArray(holder)) holder.push(value);
-      // An assignment to the key `__proto__` would set the prototype.
-      else Object.defineProperty(holder, key, { value, enumerable: true, writable: true, configurable: true });
-      if (isContainer(value)) stack.push(value);
+  // The keys and values of all open containers, and the index at which those of each start.
+  const members: unknown[] = [""];
+  const startIndexes = [0];
+  // The number of open containers, from the root, that have a rounded number.
+  let roundedDepth = 0;
+  const closeContainer = (isArray: boolean): Container => {
+    const ownMembers = members.splice(startIndexes.pop() ?? 0);
+    const container = (isArray ? ownMembers : createObject(ownMembers)) as Container;
+    if (roundedDepth > startIndexes.length) {
+      roundedDepth--;
+      container[ROUNDED_TEXT] = validText;
+    }
+    return container;
+  };
+  for (let offset = 0; offset < validText.length; offset++) {
+    const character = validText[offset];
+    if (character === "[" || character === "{") {
+      startIndexes.push(members.length);
+    } else if (character === "]" || character === "}") {
+      members.push(closeContainer(character === "]"));
+    } else if (!isSeparator(character)) {
+      const token = validText.slice(offset, skipScalar(validText, offset));
+      const isNumber = character !== '"' && character !== "t" && character !== "f" && character !== "n";
+      const value: unknown = isNumber ? convertNumber(token) : JSON.parse(token);
+      if (roundedDepth < startIndexes.length && isRounded(value, token)) roundedDepth = startIndexes.length;
+      members.push(value);
+      offset += token.length - 1;
     }
   }
-  return root;
+  return closeContainer(false);
 }
 
 /** Returns the value of `validText` under the key "", with each number as the string of its token. */
@@ -85,15 +125,14 @@ function parseNumberTokens(validText: string): Container {
 }
 
 /** Returns each number of `validText` that a double may be unable to hold. */
-function* listLongNumbers(validText: string): Generator<string> {
-  if (!LONG_NUMBER_PATTERN.test(validText)) return;
-  for (const [token] of validText.matchAll(SCALAR_PATTERN)) if (token[0] !== '"' && LONG_NUMBER_PATTERN.test(token)) yield token;
+function listLongNumbers(validText: string): string[] {
+  if (!LONG_NUMBER_PATTERN.test(validText)) return [];
+  return (validText.match(SCALAR_PATTERN) ?? []).filter((token) => token[0] !== '"' && LONG_NUMBER_PATTERN.test(token));
 }
 
 /** Reports whether `validText` has a number that is decoded as a bigint or is rounded, and so needs the slow parser. */
-export function hasInexactNumber(validText: string): boolean {
-  for (const token of listLongNumbers(validText)) if (typeof decodeExactNumber(token) !== "number") return true;
-  return false;
+function hasInexactNumber(validText: string): boolean {
+  return listLongNumbers(validText).some((token) => typeof decodeExactNumber(token) !== "number");
 }
 
 /** Reports whether `value` is a decoded array or object with a rounded number. */
@@ -101,20 +140,21 @@ export function isRoundedContainer(value: unknown): boolean {
   return isContainer(value) && ROUNDED_TEXT in value;
 }
 
-export function hasRoundedNumber(validText: string): boolean {
-  for (const token of listLongNumbers(validText)) if (isRounded(decodeNumber(token), token)) return true;
-  return false;
-}
-
 /** `JSON.parse` that returns an integer beyond 2^53 as a bigint, and takes any nesting. */
 export function decodeJson(validText: string): unknown {
+  return decodeStoredJson(validText).value;
+}
+
+/** `decodeJson` that also reports whether it rounded a number. */
+export function decodeStoredJson(validText: string): { value: unknown; hasRoundedNumber: boolean } {
   try {
-    if (!hasInexactNumber(validText)) return JSON.parse(validText);
+    if (!hasInexactNumber(validText)) return { value: JSON.parse(validText), hasRoundedNumber: false };
   } catch (error) {
     // The parser of Hermes takes only about 500 levels.
     if (!(error instanceof RangeError)) throw error;
   }
-  return parseTokens(validText, decodeNumber)[""];
+  const root = parseTokens(validText, decodeNumber);
+  return { value: root[""], hasRoundedNumber: isRoundedContainer(root) };
 }
 
 /** Returns each double that `decodeJson` rounds a number of `validText` to, with the token of one such number. */
@@ -266,6 +306,14 @@ export function copyContainers(root: unknown): unknown {
   // The iteration also visits the copies that it adds.
   for (const copy of copies.values()) for (const key of Object.keys(copy)) copy[key] = getCopy(copy[key]);
   return rootCopy;
+}
+
+/** Freezes each array and object of the decoded value `root`, and returns it. */
+export function freezeContainers(root: unknown): unknown {
+  const values = [root];
+  // The iteration also visits the values that it adds.
+  for (const value of values) if (isContainer(value)) for (const member of Object.values(Object.freeze(value))) values.push(member);
+  return root;
 }
 
 function exceedsDepth(value: unknown, maxDepth: number): boolean {

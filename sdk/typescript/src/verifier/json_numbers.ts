@@ -43,10 +43,12 @@ export function decodeExactNumber(token: string): number | bigint | JsonNumber {
 /** Reports whether `value`, which was decoded from `token`, is a double that would be written as another decimal number. */
 export function isRounded(value: unknown, token: string): value is number {
   if (typeof value !== "number") return false;
+  // A double in the normal range holds any 15 digits.
+  if (token.length <= 15 && Number.isFinite(value) && Math.abs(value) >= 1e-307) return false;
   const written = String(value);
   return written !== token && getSignificantDigits(written) !== getSignificantDigits(token);
 }
 
 function getSignificantDigits(token: string): string {
-  return /[1-9](\d*[1-9])?/.exec(token.replace(/[eE].*|\./g, ""))?.[0] ?? "";
+  return /^[-0.]*([1-9](?:[\d.]*[1-9])?)?/.exec(token)?.[1]?.replace(".", "") ?? "";
 }
