@@ -109,8 +109,8 @@ func TestTurnCoversManyCheapBuilds(t *testing.T) {
 		const waiterCount = 20
 		b, buildTimes := newBudget(64<<20, 1), []time.Duration{expensiveBuildTime, time.Millisecond}
 		var finished [2]atomic.Int64
-		for range waiterCount {
-			for costClass, buildTime := range buildTimes {
+		for costClass, buildTime := range buildTimes {
+			for range waiterCount {
 				go func() {
 					r, err := b.reserveBuild(t.Context(), time.Now().Add(time.Minute), 1<<20, flowKey{costClass: costClass}, func() {})
 					requireNoError(t, err)
@@ -118,6 +118,7 @@ func TestTurnCoversManyCheapBuilds(t *testing.T) {
 					finished[costClass].Add(1)
 					r.release()
 				}()
+				synctest.Wait() // Fixes the order of arrival.
 			}
 		}
 		time.Sleep(3 * expensiveBuildTime) // One build can be running, and another can have the next turn.
