@@ -1,7 +1,11 @@
 package operations
 
 import (
+	"encoding/json"
 	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +16,16 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
+// startDisconnected starts a replica that listens on a port that its peers do not know, and dials only its own admin port.
+func (f *fixture) startDisconnected(index int) {
+	process := f.Replicas[index]
+	settings := loadConfig(f.t, process)
+	settings.PeerListen, settings.Peers = "127.0.0.1:0", slices.Repeat([]string{settings.AdminListen}, len(f.Replicas))
+	requireNoError(f.t, settings.Save(process.Directory))
+	requireNoError(f.t, process.Start())
+	f.waitForStatus(index, "has opened its checkpoint", func(status api.Status) bool { return status.CheckpointHeight > 0 })
+}
+
 func TestBackupDoesNotUseADisconnectedReplica(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{})
@@ -19,12 +33,8 @@ func TestBackupDoesNotUseADisconnectedReplica(t *testing.T) {
 	f.requireAcknowledged(0)
 	requireNoError(t, stale.Stop())
 	f.mustWriteProfiles(10)
-	// Replica 0 listens on a port that its peers do not know, and dials only its own admin port.
-	connected, disconnected := loadConfig(t, stale), loadConfig(t, stale)
-	disconnected.PeerListen, disconnected.Peers = "127.0.0.1:0", slices.Repeat([]string{connected.AdminListen}, len(f.Replicas))
-	requireNoError(t, disconnected.Save(stale.Directory))
-	requireNoError(t, stale.Start())
-	f.waitForStatus(0, "has opened its checkpoint", func(status api.Status) bool { return status.CheckpointHeight > 0 })
+	connected := loadConfig(t, stale)
+	f.startDisconnected(0)
 
 	stalePath := filepath.Join(t.TempDir(), "stale")
 	requireCommandError(t, "--allow-loss", "backup", "--dir", stale.Directory, stalePath)
@@ -51,4 +61,34 @@ func TestBackupDoesNotUseADisconnectedReplica(t *testing.T) {
 	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0)
+}
+
+func TestBackupIsRefusedBelowAnOutgoingVoter(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 1})
+	incoming := f.Replicas[1]
+	f.requireAcknowledged(1)
+	mustRunCommand(t, "backup", "--dir", incoming.Directory, filepath.Join(t.TempDir(), "checkpoint"))
+	requireNoError(t, incoming.Stop())
+	f.mustWriteProfiles(10)
+	requireNoError(t, f.loadRosterWithReplacements(1).Save(incoming.Directory))
+	f.startDisconnected(1)
+	requireCommandError(t, "because replica 0 has certified height", "backup", "--dir", incoming.Directory, filepath.Join(t.TempDir(), "backup"))
+}
+
+func TestRemovedVoterCannotFailABackup(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.replaceWithNewMember(0)
+	f.waitForStatus(1, "has completed the replacement", func(status api.Status) bool { return status.MembershipChanges >= 2 && !status.IsJoint })
+	f.Replicas[0].Kill()
+	listener, err := net.Listen("tcp", loadConfig(t, f.Replicas[0]).ClientListen)
+	requireNoError(t, err)
+	falseStatus := api.Status{ClusterID: f.loadManifest().ClusterID.String(), CertifiedHeight: 1 << 60}
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(falseStatus)
+	})}}
+	server.Start()
+	defer server.Close()
+	mustRunCommand(t, "backup", "--dir", f.Replicas[1].Directory, filepath.Join(t.TempDir(), "backup"))
 }

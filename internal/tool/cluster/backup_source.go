@@ -115,13 +115,24 @@ func fetchBackupSources(ctx context.Context, directories []string) []backupSourc
 	return sources
 }
 
+// fetchMemberStatuses also asks the outgoing members, which acknowledge writes until their removal takes effect.
 func fetchMemberStatuses(ctx context.Context, roster *membership.Roster) []EndpointStatus {
-	members, _ := roster.ListMembers() // LoadRoster has validated the changes.
-	target := &manifest.Manifest{ClusterID: roster.ClusterID}
-	for _, member := range members {
-		if member.Role != membership.Removed {
-			target.Endpoints = append(target.Endpoints, member.Endpoint)
+	current, _ := roster.Genesis.Apply(roster.Changes) // LoadRoster has validated the changes.
+	remote := NewRemote(&manifest.Manifest{ClusterID: roster.ClusterID, Endpoints: listEndpoints(current)}, nil)
+	statuses := remote.FetchStatuses(ctx)
+	settledCount, isAsked := uint64(roster.GetSettledChangeCount()), map[string]bool{}
+	for _, entry := range statuses {
+		if isAsked[entry.Endpoint] = true; entry.Status != nil && !entry.IsJoint {
+			settledCount = max(settledCount, min(entry.MembershipChanges, uint64(len(roster.Changes))))
 		}
 	}
-	return NewRemote(target, nil).FetchStatuses(ctx)
+	settled, _ := roster.Genesis.Apply(roster.Changes[:settledCount])
+	var outgoing []string
+	// FetchStatuses also omits the members that only a newer roster removes.
+	for index, member := range current.Members {
+		if !isAsked[member.Endpoint] && (index >= len(settled.Members) || settled.Members[index].Role != membership.Removed) {
+			outgoing = append(outgoing, member.Endpoint)
+		}
+	}
+	return append(statuses, remote.fetchStatuses(ctx, outgoing)...)
 }
