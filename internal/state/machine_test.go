@@ -115,6 +115,23 @@ func TestDelayedWriteDoesNotOverrideLaterWrite(t *testing.T) {
 	}
 }
 
+// A restore waits for one MaxLifetime, so a superseded write that expires later could apply after it.
+func TestNoResultIsStoredForAnExpiryBeyondTheLifetime(t *testing.T) {
+	f := newDefaultFixture(t)
+	like := f.newWrite("ann", f.newLike("ann", "p"))
+	like.Expiry = f.timestamp + (2*blockInterval + write.MaxLifetime).Microseconds()
+	distant := f.signWith("ann", like)
+	unlike := f.newWrite("ann", newKeyOperation(write.Delete, "likes", "ann", "p"))
+	unlike.Supersedes = []write.Reference{distant.GetReference()}
+	successor := f.signWith("ann", unlike)
+	for _, expected := range [][2]write.Status{{write.Pending, write.Pending}, {write.Applied, write.Superseded}} {
+		f.executeBlock(successor, distant)
+		if statuses := [2]write.Status{f.readResult(successor).Status, f.readResult(distant).Status}; statuses != expected {
+			t.Errorf("the statuses are %v, expected %v", statuses, expected)
+		}
+	}
+}
+
 func TestInvalidSignatureRecordsNothing(t *testing.T) {
 	f := newDefaultFixture(t)
 	var block state.Block

@@ -70,7 +70,7 @@ func (e *execution) executeWrite(position int, signed *write.Signed, storedResul
 		outcome.Result.Status = write.Expired
 		return outcome
 	}
-	if signed.Expiry > e.timestamp+write.MaxLifetime.Microseconds() {
+	if e.isExpiryTooLate(signed) {
 		outcome.Reason = ErrExpiryTooLate
 		return outcome
 	}
@@ -97,6 +97,18 @@ func (e *execution) executeWrite(position int, signed *write.Signed, storedResul
 	outcome.Result, e.results[outcome.Key] = result, result
 	e.addWorkBytes(WorkUnitBytes)
 	return outcome
+}
+
+// isExpiryTooLate reports whether signed could store a result for an expiry that is over write.MaxLifetime ahead.
+// A restore discards results and waits only that long, so such a write could apply after it.
+func (e *execution) isExpiryTooLate(signed *write.Signed) bool {
+	expiry := signed.Expiry
+	if e.rules >= RulesVersion3 {
+		for _, reference := range signed.Supersedes {
+			expiry = max(expiry, reference.Expiry)
+		}
+	}
+	return expiry > e.timestamp+write.MaxLifetime.Microseconds()
 }
 
 func (e *execution) deferWrite(signed *write.Signed, outcome Outcome) Outcome {
