@@ -32,6 +32,9 @@ The puts that are no longer refused raise the window's rate: in the simulation, 
 - The window still counts bytes, so a certificate can take over 3 s: `TestKnownIssueExpensiveWritesAmongCheapOnesDelayACertificate`.
   Weighting each account's bytes by its earlier work was considered and not built. It raises the rate in bytes, which the next account without an estimate could fill.
 - A put of 10 KB can count as a backlog, and then follows the flood's deferred writes. One was refused after 4.4 s, and took the 7.0 s above.
-  The one timeout was also such a put, in a run without a trace. That run had 3.3 s without a new root, and its slowest small put took 4.4 s. No test covers these puts.
+  The one timeout was also such a put, in a run without a trace. That run had 3.3 s without a new root, and its slowest small put took 4.4 s.
+  `TestKnownIssueLargeWriteTimesOutBehindExpensiveWrites` adds such writes to the simulation for 90 s. One takes 10.4 s, mostly because one certificate takes 9.5 s.
+  That exceeds the longest wait, so 9,389 small puts are refused too. Not counting the added write toward a backlog gave 7.7 and 7.6 s in that one run.
+  It was not kept: the window is the main cause, and each of [many accounts](small-writes-waited-behind-deferred-ones.md) could put a write of any size ahead of the small ones.
 - With 48 accounts that each keep 4 such writes in flight, 5 to 64% of the others' writes timed out before, and 0.1 to 58% after, in four runs of 30 s each:
   `TestKnownIssueExpensiveWritesOfManyAccountsCauseRefusalsForOthers`.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -14,30 +15,47 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
-// simulateFlood runs a leader's queue and window and a machine in simulated time. floodAccountCount accounts flood them
-// with updates under a compound unique index, and 50 others send 500 small puts per second. It returns the number of
-// refused puts, and the longest time from a proposal to its certificate.
-func simulateFlood(t *testing.T, floodAccountCount uint64) (refusedCount int, maxLatency time.Duration) {
+// floodOptions describes updates under a compound unique index, of which accountCount accounts keep concurrency in flight.
+type floodOptions struct {
+	accountCount uint64
+	concurrency  int
+	// duration is 20 s if zero.
+	duration time.Duration
+	// hasLargeWrites adds 5 cheap writes of 10 KB per second by other accounts. Each is sent again after a refusal.
+	hasLargeWrites bool
+}
+
+type floodResult struct {
+	// refusedCount is the number of refused small puts.
+	refusedCount int
+	// maxLatency is the longest time to a certificate from a proposal, and maxLargeWriteTime from the first arrival of a large write.
+	maxLatency, maxLargeWriteTime time.Duration
+}
+
+// simulateFlood runs a leader's queue and window and a machine in simulated time, with flood and 500 small puts per
+// second by 50 other accounts.
+func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 	const (
 		// workDivisor scales down the array and the work limit. At full scale, a replica took 4 to 6 ms for each MiB.
 		workDivisor, timePerMiB            = 16, 6 * time.Millisecond
-		interval, duration                 = 20 * time.Millisecond, 20 * time.Second
+		interval                           = 20 * time.Millisecond
 		accountCount, putsPerInterval      = 50, 10
-		floodConcurrency, floodUpdateCount = 64, 149
+		floodUpdateCount, largeUpdateCount = 149, 200
+		largeWriteInterval, retryDelay     = 200 * time.Millisecond, 500 * time.Millisecond
 	)
 	s := schematest.Parse(t, `{"version": 1, "collections": [{"name": "users", "primary_key": ["id"], "write": {"owner_field": "owner"},
 		"indexes": [{"name": "by_alias", "fields": ["aliases", "rank"], "unique": true}], "fields": [{"name": "id", "type": "int"},
 		{"name": "owner", "type": "string", "max_bytes": 8}, {"name": "text", "type": "string", "max_bytes": 100},
 		{"name": "rank", "type": "int"}, {"name": "aliases", "type": "string_array", "max_bytes": 16, "max_items": 256}]}]}`)
 	var accounts []schema.Document
-	for number := range accountCount + floodAccountCount {
+	for number := range accountCount + flood.accountCount {
 		accounts = append(accounts, (&write.Account{Owner: fmt.Sprint(number), Keys: derivePublicKeys(fmt.Sprint(number))}).Encode(s))
 	}
 	f := newFixture(t, s, state.Options{MaxBlockWork: state.DefaultMaxBlockWork / workDivisor}, accounts...)
 	f.executeBlock()
 	start, queue, window := time.UnixMicro(f.timestamp), flow.NewQueue(math.MaxInt), flow.NewWindow(0, interval, flow.Estimate{})
 	floodOrigin, signedWrites := flow.Origin{Replica: 1}, map[string]*write.Signed{}
-	addWrite := func(origin flow.Origin, owner string, elementCount, updateCount int) {
+	addWrite := func(origin flow.Origin, owner string, elementCount, updateCount int) *write.Signed {
 		id, aliases := int(f.writeCount), make([]string, elementCount)
 		for index := range aliases {
 			aliases[index] = fmt.Sprint(id, "-", index)
@@ -49,6 +67,7 @@ func simulateFlood(t *testing.T, floodAccountCount uint64) (refusedCount int, ma
 		signed := f.signWrite(owner, operations...)
 		signedWrites[string(signed.Bytes)] = signed
 		queue.Add(time.UnixMicro(f.timestamp), origin, [][]byte{signed.Bytes}, flow.KeyIndexes{})
+		return signed
 	}
 	type uncertifiedBlock struct {
 		timestamp       int64
@@ -57,8 +76,12 @@ func simulateFlood(t *testing.T, floodAccountCount uint64) (refusedCount int, ma
 	}
 	var blocks []uncertifiedBlock
 	var executionEnd time.Duration
+	// The request id of a large write is its index in largeWrites.
+	const largeWriteReplica = 2
+	var largeWrites []*write.Signed
+	arrivals, retries := map[*write.Signed]time.Duration{}, map[time.Duration][]flow.Origin{}
 	floodCount := 0
-	for elapsed := interval; elapsed < duration; elapsed += interval {
+	for elapsed := interval; elapsed < cmp.Or(flood.duration, 20*time.Second); elapsed += interval {
 		now := start.Add(elapsed)
 		f.height, f.timestamp = f.height+1, now.UnixMicro()
 		for ; len(blocks) > 0 && blocks[0].certificateTime <= elapsed; blocks = blocks[1:] {
@@ -66,18 +89,29 @@ func simulateFlood(t *testing.T, floodAccountCount uint64) (refusedCount int, ma
 			queue.ReportCertificate(now)
 			window.AddCertificate(elapsed, interval, blocks[0].timestamp)
 		}
-		for ; floodCount < floodConcurrency; floodCount++ {
-			addWrite(floodOrigin, fmt.Sprint(accountCount+f.writeCount%floodAccountCount), aliasCount/workDivisor, floodUpdateCount)
+		for ; floodCount < flood.concurrency; floodCount++ {
+			addWrite(floodOrigin, fmt.Sprint(accountCount+f.writeCount%flood.accountCount), aliasCount/workDivisor, floodUpdateCount)
 		}
 		for range putsPerInterval {
 			addWrite(flow.Origin{}, fmt.Sprint(f.writeCount%accountCount), 0, 0)
 		}
+		if flood.hasLargeWrites && elapsed%largeWriteInterval == 0 {
+			origin := flow.Origin{Replica: largeWriteReplica, RequestID: uint64(len(largeWrites))}
+			signed := addWrite(origin, fmt.Sprint(len(largeWrites)%accountCount), 0, largeUpdateCount)
+			largeWrites, arrivals[signed] = append(largeWrites, signed), elapsed
+		}
+		for _, origin := range retries[elapsed] {
+			queue.Add(now, origin, [][]byte{largeWrites[origin.RequestID].Bytes}, flow.KeyIndexes{})
+		}
 		writes, refusals := queue.TakeBlock(now, window.GetBlockLimit(elapsed, interval), math.MaxInt)
 		for _, refusal := range refusals {
-			if refusal.Origin == floodOrigin {
+			switch refusal.Replica {
+			case floodOrigin.Replica:
 				floodCount--
-			} else {
-				refusedCount++
+			case largeWriteReplica:
+				retries[elapsed+retryDelay] = append(retries[elapsed+retryDelay], refusal.Origin)
+			default:
+				result.refusedCount++
 			}
 		}
 		input, byteCount := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion}, 0
@@ -90,35 +124,48 @@ func simulateFlood(t *testing.T, floodAccountCount uint64) (refusedCount int, ma
 		if err != nil {
 			t.Fatal(err)
 		}
+		executionEnd = max(executionEnd, elapsed) + time.Duration(workBytes)*workDivisor*timePerMiB>>20
 		for index, outcome := range effects.Outcomes {
-			if len(input.Writes[index].Operations) > 1 && outcome.Result.Status == write.Applied {
+			switch arrival, isLarge := arrivals[input.Writes[index]]; {
+			case outcome.Result.Status != write.Applied:
+			case isLarge:
+				result.maxLargeWriteTime = max(result.maxLargeWriteTime, executionEnd-arrival)
+			case len(input.Writes[index].Operations) > 1:
 				floodCount--
 			}
 		}
-		executionEnd = max(executionEnd, elapsed) + time.Duration(workBytes)*workDivisor*timePerMiB>>20
-		blocks, maxLatency = append(blocks, uncertifiedBlock{f.timestamp, executionEnd, effects.Deferred}), max(maxLatency, executionEnd-elapsed)
+		blocks, result.maxLatency = append(blocks, uncertifiedBlock{f.timestamp, executionEnd, effects.Deferred}), max(result.maxLatency, executionEnd-elapsed)
 	}
-	t.Logf("%d puts were refused, and the longest latency is %v", refusedCount, maxLatency)
-	return refusedCount, maxLatency
+	t.Logf("%d puts were refused, the longest latency is %v, and the slowest large write took %v", result.refusedCount, result.maxLatency, result.maxLargeWriteTime)
+	return result
 }
 
 func TestExpensiveWritesOfOneAccountCauseNoRefusalForOthers(t *testing.T) {
 	t.Parallel()
-	if refusedCount, _ := simulateFlood(t, 1); refusedCount > 0 {
+	if refusedCount := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64}).refusedCount; refusedCount > 0 {
 		t.Errorf("the queue refused %d writes of other accounts, expected 0", refusedCount)
 	}
 }
 
 func TestKnownIssueExpensiveWritesAmongCheapOnesDelayACertificate(t *testing.T) {
 	t.Parallel()
-	if _, maxLatency := simulateFlood(t, 1); maxLatency <= 3*time.Second {
+	if maxLatency := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64}).maxLatency; maxLatency <= 3*time.Second {
 		t.Errorf("the longest latency is %v, expected the known issue", maxLatency)
 	}
 }
 
 func TestKnownIssueExpensiveWritesOfManyAccountsCauseRefusalsForOthers(t *testing.T) {
 	t.Parallel()
-	if refusedCount, _ := simulateFlood(t, 48); refusedCount == 0 {
+	if refusedCount := simulateFlood(t, floodOptions{accountCount: 48, concurrency: 64}).refusedCount; refusedCount == 0 {
 		t.Error("the queue refused no write of another account, expected the known issue")
+	}
+}
+
+func TestKnownIssueLargeWriteTimesOutBehindExpensiveWrites(t *testing.T) {
+	t.Parallel()
+	const callTimeout = 10 * time.Second
+	result := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64, duration: 90 * time.Second, hasLargeWrites: true})
+	if result.maxLargeWriteTime <= callTimeout {
+		t.Errorf("the slowest large write took %v, expected the known issue", result.maxLargeWriteTime)
 	}
 }
