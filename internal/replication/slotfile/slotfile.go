@@ -77,15 +77,9 @@ func Open(fileSystem vfs.FS, path string, format Format) (*File, []byte, error) 
 		return nil, nil, err
 	}
 	opened := &File{file: file, format: format}
-	var newest []byte
-	for slot := range slotCount {
-		record, err := opened.readSlot(slot)
-		if err != nil {
-			return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
-		}
-		if bytes.Compare(record, newest) > 0 {
-			newest, opened.nextSlot = record, slot
-		}
+	newest, err := opened.readNewest(path)
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
 	}
 	if newest == nil {
 		return opened, nil, nil
@@ -95,6 +89,34 @@ func Open(fileSystem vfs.FS, path string, format Format) (*File, []byte, error) 
 		return nil, nil, errors.Join(err, file.Close())
 	}
 	return opened, newest, nil
+}
+
+// OpenReadOnly is Open without any write, so the record may not be durable.
+func OpenReadOnly(fileSystem vfs.FS, path string, format Format) (*File, []byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	opened := &File{file: file, format: format}
+	newest, err := opened.readNewest(path)
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return opened, newest, nil
+}
+
+// readNewest returns the newest record or nil, and sets nextSlot to its slot.
+func (f *File) readNewest(path string) (newest []byte, err error) {
+	for slot := range slotCount {
+		record, err := f.readSlot(slot)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if bytes.Compare(record, newest) > 0 {
+			newest, f.nextSlot = record, slot
+		}
+	}
+	return newest, nil
 }
 
 // readSlot returns nil for a slot that is invalid or unreadable.

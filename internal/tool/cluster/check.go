@@ -9,7 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
@@ -114,6 +117,18 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	for _, owner := range deletedOwners {
 		fmt.Fprintf(output, "accounts:     %s %q, as after a change of owner_field; `account delete` deletes them\n", DeletedOwnerText, owner)
 	}
+	return checkLog(paths.Log, output)
+}
+
+func checkLog(directory string, output io.Writer) error {
+	if _, err := os.Stat(directory); errors.Is(err, os.ErrNotExist) {
+		fmt.Fprintln(output, "log:          none is stored, so the replica needs that of its peers")
+		return nil
+	}
+	if err := raftlog.Verify(vfs.Default, directory); err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "log:          every synced record is present and matches its checksum")
 	return nil
 }
 

@@ -21,12 +21,19 @@ func (l *Log) encodeEnd() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.segment), uint64(l.length))
 }
 
-// openEndFile compares the loaded segments with the end file, and opens that for writing. newestVersion is the
+// openEndFile compares the loaded segments with the end file, and leaves that open. newestVersion is the
 // format of the newest segment, or 0 if there is none.
 func (l *Log) openEndFile(newestVersion byte) error {
 	path := l.fileSystem.PathJoin(l.directory, endFileName)
-	file, end, err := slotfile.Open(l.fileSystem, path, endFormat)
+	openFile := slotfile.Open
+	if l.isReadOnly {
+		openFile = slotfile.OpenReadOnly
+	}
+	file, end, err := openFile(l.fileSystem, path, endFormat)
 	if errors.Is(err, fs.ErrNotExist) && newestVersion < formatVersion {
+		if l.isReadOnly {
+			return nil
+		}
 		if err := slotfile.Create(l.fileSystem, path, endFormat, l.encodeEnd()); err != nil {
 			return err
 		}

@@ -61,6 +61,8 @@ type Batch struct {
 type Log struct {
 	fileSystem vfs.FS
 	directory  string
+	// isReadOnly is set by Verify.
+	isReadOnly bool
 
 	// These fields belong to the writing goroutine.
 	file          vfs.File

@@ -110,6 +110,9 @@ func TestCrashKeepsEveryFinishedWrite(t *testing.T) {
 			if random.IntN(2) == 0 {
 				files = files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
 			}
+			if _, err := files.Stat(testDirectory); err == nil {
+				requireNoError(t, verifyReadOnly(files))
+			}
 			log, err = Open(files, testDirectory)
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
@@ -160,8 +163,16 @@ func buildTwoSegments(t testing.TB) (files *vfs.MemFS, log *Log) {
 	return files, log
 }
 
+// verifyReadOnly calls Verify on a view of files in which every write fails.
+func verifyReadOnly(files vfs.FS) error {
+	return Verify(errorfs.Wrap(files, errorfs.ErrInjected.If(errorfs.Writes)), testDirectory)
+}
+
 func requireCorruption(t *testing.T, files vfs.FS, description string) {
 	t.Helper()
+	if err := verifyReadOnly(files); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("%s: error of Verify is %v, expected ErrCorrupt", description, err)
+	}
 	if _, err := Open(files, testDirectory); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("%s: error is %v, expected ErrCorrupt", description, err)
 	}
@@ -192,6 +203,7 @@ func TestTornWriteIsDropped(t *testing.T) {
 	for length := start; length < log.length; length++ {
 		files := beforeWrite.CrashClone(vfs.CrashCloneCfg{})
 		writeFile(t, files, path, readFile(t, original, path)[:length])
+		requireNoError(t, verifyReadOnly(files))
 		if count := len(readModel(t, openLog(t, files)).entries); count != 4 {
 			t.Fatalf("length %d: log has %d entries, expected 4", length, count)
 		}
@@ -255,6 +267,7 @@ func encodeTestBodies(version byte) (head, entries []byte) {
 func TestFormatVersions(t *testing.T) {
 	head, entries := encodeTestBodies(1)
 	files := writeSegment(t, head, entries)
+	requireNoError(t, verifyReadOnly(files))
 	appendEntry(t, openLog(t, files), 2, "b")
 	log := openLog(t, files)
 	if count := len(readModel(t, log).entries); count != 2 {

@@ -38,6 +38,12 @@ func Open(fileSystem vfs.FS, directory string) (*Log, error) {
 	return log, nil
 }
 
+// Verify returns the error that Open would for a damaged log, and writes nothing. directory must exist.
+func Verify(fileSystem vfs.FS, directory string) error {
+	log := &Log{fileSystem: fileSystem, directory: directory, isReadOnly: true}
+	return errors.Join(log.loadSegments(), log.Close())
+}
+
 // listSegments returns the segment numbers in ascending order.
 func (l *Log) listSegments() ([]uint64, error) {
 	names, err := l.fileSystem.List(l.directory)
@@ -78,8 +84,10 @@ func (l *Log) loadSegments() error {
 	}
 	l.oldestSegment, l.segment, l.length = newest.head.oldestSegment, segments[len(segments)-1], newest.length
 	// A new end file, and the removal of compacted segments, depend on the last record.
-	if err := errors.Join(l.rewriteLastRecord(newest.lastRecord), syncDirectory(l.fileSystem, l.directory)); err != nil {
-		return err
+	if !l.isReadOnly {
+		if err := errors.Join(l.rewriteLastRecord(newest.lastRecord), syncDirectory(l.fileSystem, l.directory)); err != nil {
+			return err
+		}
 	}
 	if err := l.openEndFile(newest.head.version); err != nil {
 		return err
@@ -107,7 +115,7 @@ func (l *Log) loadSegments() error {
 		return err
 	}
 	for _, segment := range segments {
-		if segment < l.oldestSegment {
+		if segment < l.oldestSegment && !l.isReadOnly {
 			if err := l.fileSystem.Remove(l.getPath(segment)); err != nil {
 				return err
 			}
