@@ -19,7 +19,7 @@ Seconds for a query of 200 values of 64 KB, in three alternating runs on Node 20
 | Subnormal numbers such as `1E-320`, then one `1e400` | 0.33 to 0.41 | 3.6 to 10.3, once stale | 1.7 to 5.0 |
 | `1e400` in 500 nested arrays | 3.3 to 4.1 | 12.7 to 13.3, always stale | 3.5 to 5.9 |
 
-So a hostile page of 12.8 MB still takes seconds, as its nested arrays do in bbfbd88.
+So a hostile page of 12.8 MB still takes seconds, as its nested arrays do in bbfbd88. That stays a known issue, with a test in write_back.test.ts.
 
 **Rejected.** A conservative test without any conversion would give `$storedJson` to rows of ordinary doubles of 17 digits, and a long integer must become a bigint anyway.
 

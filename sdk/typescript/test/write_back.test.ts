@@ -277,6 +277,13 @@ test("a read does not format a short number with a large exponent to compare its
   );
 });
 
+test("known issue: a read formats each subnormal number before it checks the root's age", (context) => {
+  const document = createDocument(`[${"1E-320,".repeat(999)}1E-320]`);
+  const format = context.mock.method(globalThis, "String");
+  document.decode();
+  assert.ok(format.mock.callCount() >= 1000);
+});
+
 test("toExactRow refuses a rounded number that was first moved to a field that the document lacks", () => {
   for (const copyRow of COPY_FUNCTIONS) {
     const row = copyRow(readRow("[0.999999999999999999]"));
