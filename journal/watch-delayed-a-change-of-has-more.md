@@ -4,7 +4,7 @@
 
 **Cause.** A replica recorded a full scan only up to its last entry. A client's `HasMore` also depends on whether another follows.
 
-**Fix.** The recorded range ends one entry later. A row beyond a range condition can also turn `HasMore` true, which a watch still yields only after its wait, within the promised 22 s.
+**Fix.** The recorded range ends one entry later. That left [a row beyond a range condition](watch-missed-a-row-beyond-its-range.md).
 
 **Cost.** A change of that entry also ends the wait. A merged timeline reads one more entry for each of its scans. Neither was measured.
 

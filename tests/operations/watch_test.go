@@ -118,6 +118,33 @@ func TestWatchReadsOnlyAfterAChangeAndSurvivesItsReplica(t *testing.T) {
 	watched.waitFor(t, "posts: b/0 a/1")
 }
 
+func TestWatchSeesAChangeOfHasMoreBeyondItsRange(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{MaxWait: api.MaxWaitTimeout})
+	f.mustWrite(putPost("b", "t"))
+	posts := proofjoin.From("posts").OrderBy("id").Limit(1)
+	for outsideID, builder := range map[string]proofjoin.Builder{
+		"c": posts.Where("id", proofjoin.LessOrEqual, "b"),
+		"a": posts.Where("id", proofjoin.GreaterOrEqual, "b").Descending(),
+	} {
+		// The context ends before any wait reaches its timeout.
+		ctx, cancel := context.WithTimeout(t.Context(), api.MaxWaitTimeout)
+		t.Cleanup(cancel)
+		operations, answerCount := []proofjoin.Operation{putPost(outsideID, "t"), social.DeletePost(outsideID)}, 0
+		for result, err := range client.NewSession().Watch(ctx, builder.Build()) {
+			if requireNoError(t, err); result.HasMore() != (answerCount == 1) {
+				t.Fatalf("HasMore of answer %d is %t, expected true only for answer 1", answerCount, result.HasMore())
+			}
+			if answerCount == len(operations) {
+				break
+			}
+			f.mustWrite(operations[answerCount])
+			answerCount++
+		}
+	}
+}
+
 // silentWaits is a transport on which no wait is ever answered.
 type silentWaits struct{ http.Transport }
 

@@ -23,6 +23,17 @@ func (r *recorder) Scan(destination []trie.Entry, tree string, keys trie.Range, 
 	if limit <= 0 {
 		return destination, nil
 	}
+	return r.scanWithNextEntry(destination, tree, keys, descending, limit, parts)
+}
+
+// RecordFirstEntry implements query.DependencyRecorder.
+func (r *recorder) RecordFirstEntry(tree string, keys trie.Range, descending bool) error {
+	_, err := r.scanWithNextEntry(nil, tree, keys, descending, 0, 0)
+	return err
+}
+
+// scanWithNextEntry returns limit entries, and records the range up to the one after them.
+func (r *recorder) scanWithNextEntry(destination []trie.Entry, tree string, keys trie.Range, descending bool, limit int, parts trie.PartMask) ([]trie.Entry, error) {
 	entries, err := r.source.Scan(destination, tree, keys, descending, limit+1, parts)
 	if err != nil {
 		return entries, err

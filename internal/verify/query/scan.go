@@ -44,7 +44,11 @@ func (e *Executor) runScan(n *node, state *nodeState, parents []row) error {
 		}
 		if examined.hasMore = examined.hasMore && !n.isSingle; isPage {
 			if examined.hasMore && len(state.rows) == limit {
-				examined.hasMore = !s.endsPrefix(examined.lastKey)
+				isLast, err := s.endsPrefix(examined.lastKey)
+				if err != nil {
+					return err
+				}
+				examined.hasMore = !isLast
 			}
 			e.extent = examined
 		}
@@ -67,17 +71,28 @@ func (s scan) seekStreams(parent *row, from cursor, offset uint64) error {
 	return nil
 }
 
+// DependencyRecorder is a trie.Reader that records on which keys an answer depends.
+type DependencyRecorder interface {
+	// RecordFirstEntry adds a dependency, which is not a read of the proof, on the first entry of keys or its absence.
+	RecordFirstEntry(tree string, keys trie.Range, descending bool) error
+}
+
 // endsPrefix reports whether a proof shows that key is the last with the prefix of the only stream.
 // That takes no further read, and every proof gives the same answer: each sibling on the path to
 // key either holds only keys with the prefix, or none.
-func (s scan) endsPrefix(key []byte) bool {
+func (s scan) endsPrefix(key []byte) (bool, error) {
 	proof, isProof := s.reader.(*trie.Proof)
-	if !isProof || len(s.state.streams) != 1 {
-		return false
+	recorder, isRecorder := s.reader.(DependencyRecorder)
+	if !isProof && !isRecorder || len(s.state.streams) != 1 {
+		return false, nil
 	}
 	whole := s.state.streams[0]
 	whole.keys = s.narrowRange(trie.Range{}, Prefix, whole.prefix)
-	return proof.ShowsEmpty(s.index.Tree, s.skipTo(&whole, s.getPosition(key), s.direction))
+	remaining := s.skipTo(&whole, s.getPosition(key), s.direction)
+	if isRecorder {
+		return false, recorder.RecordFirstEntry(s.index.Tree, remaining, s.direction)
+	}
+	return proof.ShowsEmpty(s.index.Tree, remaining), nil
 }
 
 func (s scan) advanceStreams(p position) {
