@@ -91,8 +91,11 @@ func (s *Session) planCatalog(ctx context.Context, schemaJSON []byte) (current, 
 // WaitForSchemaChange returns once no task of a schema change remains, with ErrNotUnique if the change has
 // violations, or a uniqueness check that it has seen leaves no unique index. The first wait after a SetSchema of this
 // Session also requires the unique indexes which that declared, whatever other changes have followed.
-// Only ctx limits the wait, and an error does not stop the change.
+// It first resolves such a write whose outcome is unknown. Only ctx limits the wait, and an error does not stop the change.
 func (s *Session) WaitForSchemaChange(ctx context.Context) error {
+	if err := s.resolveSchemaWrites(ctx); err != nil {
+		return err
+	}
 	// A later change clears the violations, so only the final schema shows the outcome of these checks.
 	checkedIndexes, requests := map[string]bool{}, s.copyUniqueRequests()
 	for name := range requests {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social"
 	"github.com/proofjoin/proofjoin/social/socialschema"
@@ -113,5 +114,49 @@ func TestSchemaWaitOmitsAConstraintThatTheSessionHasRemoved(t *testing.T) {
 		_, err := admin.Write(t.Context(), cluster.admin, newLikeIndexChange(t, false))
 		requireSuccess(t, err)
 		requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
+	})
+}
+
+func TestSchemaWaitResolvesAChangeWithoutAReceipt(t *testing.T) {
+	for name, test := range map[string]struct {
+		usesSameSession bool
+		delay           time.Duration
+	}{
+		"cleared by another session": {},
+		"cleared by the session":     {usesSameSession: true},
+		"result not retained":        {delay: 2 * write.ResultRetention},
+	} {
+		for _, hasDuplicates := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", hasDuplicates), func(t *testing.T) {
+				simulate(t, func(t *testing.T, cluster *fakeCluster) {
+					if cluster.apply(social.Like("ada", "post")); hasDuplicates {
+						cluster.apply(social.Like("bob", "post"))
+					}
+					admin, clearing := cluster.openSession(proofjoin.Options{}), cluster.openSession(proofjoin.Options{})
+					_, withheld := withholdWrite(t, cluster, admin, newLikeIndexChange(t, true))
+					cluster.propose(withheld)
+					if time.Sleep(2 * time.Second); test.usesSameSession {
+						clearing = admin
+					}
+					resendDeclaredSchema(t, cluster, clearing)
+					if time.Sleep(test.delay); hasDuplicates {
+						requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
+					}
+					requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
+				})
+			})
+		}
+	}
+}
+
+func TestSchemaWaitLastsUntilAWithheldChangeExecutesOrExpires(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(social.Like("ada", "post"), social.Like("bob", "post"))
+		admin := cluster.openSession(proofjoin.Options{})
+		withholdWrite(t, cluster, admin, newLikeIndexChange(t, true))
+		requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
+		_, withheld := withholdWrite(t, cluster, admin, newLikeIndexChange(t, true))
+		time.AfterFunc(time.Second, func() { cluster.propose(withheld) })
+		requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
 	})
 }

@@ -1,9 +1,12 @@
 package proofjoin
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -34,17 +37,22 @@ func getIndexUniqueness(declared *schema.Schema) map[string]bool {
 }
 
 // finishWrite takes the final result of any write of the session.
-func (u *uniqueRequests) finishWrite(id WriteID, isApplied bool) {
+func (u *uniqueRequests) finishWrite(id WriteID, status write.Status) {
 	position := slices.IndexFunc(u.pending, func(pending schemaWrite) bool { return pending.id == id })
 	if position < 0 {
 		return
 	}
 	finished := u.pending[position]
-	if !isApplied {
-		u.pending = slices.Delete(u.pending, position, position+1)
+	if status != write.Applied {
+		if u.pending = slices.Delete(u.pending, position, position+1); status == write.Pruned {
+			u.addPossibleRequests(finished, finished.proposed)
+		}
 		return
 	}
-	// An earlier write cannot execute after this one.
+	// An earlier write cannot execute after this one, but may have declared any index that existed before it.
+	for _, earlier := range u.pending[:position] {
+		u.addPossibleRequests(earlier, finished.previous)
+	}
 	u.pending = slices.Delete(u.pending, 0, position+1)
 	unreported := map[string]WriteID{}
 	for name, isUnique := range finished.proposed {
@@ -55,6 +63,32 @@ func (u *uniqueRequests) finishWrite(id WriteID, isApplied bool) {
 		}
 	}
 	u.unreported = unreported
+}
+
+// addPossibleRequests adds each key of indexes that unknown, which may have been applied, declared as unique.
+func (u *uniqueRequests) addPossibleRequests(unknown schemaWrite, indexes map[string]bool) {
+	if u.unreported == nil {
+		u.unreported = map[string]WriteID{}
+	}
+	for name := range indexes {
+		if unknown.proposed[name] {
+			u.unreported[name] = unknown.id
+		}
+	}
+}
+
+// resolveSchemaWrites waits until each SetSchema of the session has a result or has expired.
+func (s *Session) resolveSchemaWrites(ctx context.Context) error {
+	s.mutex.Lock()
+	writes := slices.Clone(s.uniqueRequests.pending)
+	s.mutex.Unlock()
+	for _, pending := range writes {
+		_, err := s.Resolve(ctx, pending.id)
+		if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown && !errors.Is(err, ErrNotRetained) {
+			return unknown.Cause
+		}
+	}
+	return nil
 }
 
 // copyUniqueRequests returns uniqueRequests.unreported. A later read of the session is not below those writes.

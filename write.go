@@ -242,7 +242,7 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 	s.raiseHeight(height)
 	s.mutex.Lock()
 	s.unresolved.remove(id)
-	s.uniqueRequests.finishWrite(id, result.Status == write.Applied)
+	s.uniqueRequests.finishWrite(id, result.Status)
 	err := s.syncSharedLocked()
 	s.mutex.Unlock()
 	if cached := s.client.schema.Load(); cached != nil && (result.Status == write.InvalidDocument || result.Status == write.UnknownCollection) {

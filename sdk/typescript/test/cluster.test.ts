@@ -638,6 +638,49 @@ test("a late wait for a schema change reports the session's failed uniqueness ch
   await adminSession.waitForSchemaChange();
 });
 
+test("a wait for a schema change resolves a change whose receipt was lost", async () => {
+  await addCollection("lost_receipts", { rank: "int" });
+  await adminSession.write(
+    admin,
+    [0, 1].map((id) => ({ kind: "put", collection: "lost_receipts", fields: { id, rank: 1 } })),
+  );
+  const schema = JSON.parse(await adminSession.fetchSchema()) as { collections: CollectionDefinition[] };
+  const declareIndex = (unique: boolean): Operation[] => {
+    const indexes = [{ name: "by_rank", fields: ["rank"], unique, sparse: true }];
+    Object.assign(schema.collections.find(({ name }) => name === "lost_receipts") ?? {}, { indexes });
+    return [{ kind: "set_schema", schemaJson: JSON.stringify(schema) }];
+  };
+  // The replica executes the write, and the client gets the refusal of an empty request.
+  let losesReceipts = false;
+  const session = openClient({
+    fetch: async (url, init) => {
+      if (!losesReceipts || !url.includes("/v1/write")) return fetch(url, init);
+      await (await fetch(url, init)).arrayBuffer();
+      return fetch(url, { ...init, body: new Uint8Array() });
+    },
+  }).restoreSession(adminSession.save());
+  const writeWithoutReceipt = async (operations: Operation[]) => {
+    const prepared = await session.prepareWrite(admin, operations);
+    losesReceipts = true;
+    await assert.rejects(prepared.send(), UnknownOutcomeError);
+    losesReceipts = false;
+    return adminSession.resolve(prepared.writeId);
+  };
+  for (const clearingSession of [adminSession, session]) {
+    await writeWithoutReceipt(declareIndex(true));
+    await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique" });
+    await assert.rejects(writeWithoutReceipt([{ kind: "set_schema", schemaJson: "{" }]), { reason: "invalid_schema" });
+    await clearingSession.write(admin, declareIndex(false));
+    await assert.rejects(session.waitForSchemaChange(), { code: "not_unique", message: /lost_receipts\/by_rank/ });
+    await session.waitForSchemaChange();
+  }
+
+  // A wait does not let a prepared write expire.
+  const prepared = await session.prepareWrite(admin, declareIndex(false));
+  await session.waitForSchemaChange();
+  await prepared.send();
+});
+
 test("a watch reports each stored json text, and each row can be written back", { timeout: 120_000 }, async () => {
   await addCollection("texts", { data: "json" });
   const answers = openClient({ maxWaitMs: 1000 }).restoreSession(adminSession.save()).watch(from("texts").build());

@@ -97,10 +97,13 @@ export class Session implements Querier {
   /**
    * Returns once no task of a schema change remains. Throws `not_unique` if it has violations, or a uniqueness check that
    * it has seen leaves no unique index. The first wait after a `set_schema` of this `Session` also requires the unique
-   * indexes which that declared, whatever other changes have followed. Only each of its reads has a timeout.
+   * indexes which that declared, whatever other changes have followed. It first resolves such a write whose outcome is
+   * unknown. Only each of its reads has a timeout.
    */
   async waitForSchemaChange({ signal }: CallOptions = {}): Promise<void> {
     const options = { signal };
+    for (const writeId of this.writer.uniqueRequests.listUnresolved())
+      await this.services.connection.runWithDeadline(options, (deadline) => this.writer.waitForResult(writeId, deadline), false);
     const requests = this.writer.uniqueRequests.copyRequests();
     // A later change clears the violations, so only the final schema shows the outcome of these checks.
     const checkedIndexes = new Set(requests.keys());

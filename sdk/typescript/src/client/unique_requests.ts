@@ -1,10 +1,12 @@
 import { getIndexUniqueness } from "../verifier/catalog.js";
+import type { WriteResult } from "../write/write.js";
 
 /** A `set_schema`, with the texts of the schemas before and after it. */
 interface SchemaWrite {
   readonly writeId: string;
   readonly previousJson: string;
   readonly proposedJson: string;
+  isSent?: boolean;
 }
 
 /**
@@ -21,14 +23,26 @@ export class UniqueRequests {
     this.pending.push(write);
   }
 
+  /** Takes any write of the session. A prepared one may never be sent. */
+  markSent(writeId: string): void {
+    for (const write of this.pending) if (write.writeId === writeId) write.isSent = true;
+  }
+
+  /** Returns the ids of the sent writes without a known result. */
+  listUnresolved(): string[] {
+    return this.pending.filter(({ isSent }) => isSent).map(({ writeId }) => writeId);
+  }
+
   /** Takes the final result of any write of the session. */
-  finishWrite(writeId: string, isApplied: boolean): void {
+  finishWrite(writeId: string, status: WriteResult["status"]): void {
     const position = this.pending.findIndex((write) => write.writeId === writeId);
     const [finished] = position < 0 ? [] : this.pending.splice(position, 1);
-    if (!finished || !isApplied) return;
-    // An earlier write cannot execute after this one.
-    this.pending.splice(0, position);
+    if (finished && status === "pruned") for (const name of listUniqueIndexes(finished)) this.unreported.set(name, writeId);
+    if (!finished || status !== "applied") return;
     const [previous, earlierRequests] = [getIndexUniqueness(finished.previousJson), this.unreported];
+    // An earlier write cannot execute after this one, but may have declared any index that existed before it.
+    for (const earlier of this.pending.splice(0, position).filter(({ isSent }) => isSent))
+      for (const name of listUniqueIndexes(earlier)) if (previous.has(name)) earlierRequests.set(name, earlier.writeId);
     this.unreported = new Map();
     for (const [name, isUnique] of getIndexUniqueness(finished.proposedJson)) {
       const earlierId = earlierRequests.get(name);
@@ -46,5 +60,14 @@ export class UniqueRequests {
   /** Removes those of `reported` that no later write has repeated. */
   removeRequests(reported: Iterable<[string, string]>): void {
     for (const [name, writeId] of reported) if (this.unreported.get(name) === writeId) this.unreported.delete(name);
+  }
+}
+
+/** Returns each `collection/index` that `write` declares as unique. A malformed text, which the cluster rejects, has none. */
+function listUniqueIndexes(write: SchemaWrite): string[] {
+  try {
+    return [...getIndexUniqueness(write.proposedJson)].filter(([, isUnique]) => isUnique).map(([name]) => name);
+  } catch {
+    return [];
   }
 }

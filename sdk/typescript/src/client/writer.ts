@@ -57,6 +57,7 @@ export class SessionWriter {
 
   /** Sends `write`, and records its result even if no caller waits for it any more. */
   async send(write: SignedWrite): Promise<Receipt> {
+    this.uniqueRequests.markSent(write.writeId);
     const result = await this.services.batcher.send(write).catch((error: unknown) => {
       throw new UnknownOutcomeError(write.writeId, error);
     });
@@ -136,7 +137,7 @@ export class SessionWriter {
   private recordResult(writeId: string, result: WriteResult): WriteResult {
     this.state.height = Math.max(this.state.height, result.height);
     this.state.unresolved.delete(writeId);
-    this.uniqueRequests.finishWrite(writeId, result.status === "applied");
+    this.uniqueRequests.finishWrite(writeId, result.status);
     if (result.status === "invalid_document" || result.status === "unknown_collection") this.services.reader.suspectSchema();
     return result;
   }
