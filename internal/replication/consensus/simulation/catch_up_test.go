@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,5 +76,32 @@ func TestKnownIssueWritesOutrunTheCatchUpOfADistantVoter(t *testing.T) {
 	t.Parallel()
 	if c := rejoinUnderHeavyWrites(t, 500*time.Millisecond); !errors.Is(c.violation, errNoProgress) {
 		t.Errorf("the violation is %v, expected the known issue", c.violation)
+	}
+}
+
+// Any crash makes the quorum wait for the rest of the catch-up. That of its source adds the timeout of a fetch.
+func TestKnownIssueDeadSourceOfADistantVoterProlongsAnOutage(t *testing.T) {
+	t.Parallel()
+	const voterCount, bytesPerSecond = 4, 800_000
+	var gaps []time.Duration
+	for offset := 1; offset < voterCount; offset++ {
+		c := startSteadyCluster(t, options{seed: 1, voterCount: voterCount, latency: 2 * time.Millisecond, keys: newKeyring(t, voterCount)})
+		for _, m := range c.machines {
+			m.process.isCheckpointSuspended = true
+		}
+		c.payloadBytes = bytesPerSecond / 20
+		var failing *machine
+		c.restartFollowerAfter(10*time.Second, func(follower *machine) {
+			follower.downlinkBandwidth, failing = bytesPerSecond, c.machines[(int(follower.index)+offset)%voterCount]
+			c.delayLinksOf(follower, 150*time.Millisecond)
+		})
+		c.runFor(11 * time.Second)
+		c.crashProcess(failing)
+		gaps = append(gaps, c.measureLongestGap(40*time.Second))
+		requireNoViolation(t, c)
+	}
+	t.Logf("the times without a new root are %v", gaps)
+	if slices.Max(gaps)-slices.Min(gaps) <= 5*time.Second {
+		t.Error("no crash prolongs the outage by over 5s, expected the known issue")
 	}
 }
