@@ -7,6 +7,6 @@ The client's own transport has a custom dialer, and so does not offer HTTP/2.
 
 **Tried, and undone.** It did so only after an HTTP/1 response. A tester then put a TLS terminator before each replica, and every call failed while one replica was stopped. Losing an attempt is the lesser bug.
 
-That tester also found that a silently dropped HTTP/2 connection is never replaced, because it is never idle. No fix was tried.
+That tester also found that a silently dropped HTTP/2 connection [was never replaced](silent-http2-connection.md).
 
-**Tests.** `TestKnownIssueInvalidResponseEndsOtherAttemptsOfAnHTTP2Connection` and `TestKnownIssueSilentHTTP2ConnectionIsNotReplaced`.
+**Test.** `TestKnownIssueInvalidResponseEndsOtherAttemptsOfAnHTTP2Connection`.

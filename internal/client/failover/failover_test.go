@@ -439,27 +439,3 @@ func TestCallLeavesStoppedEndpointsWhileAllAreAvoidedForInvalidResponses(t *test
 		}
 	})
 }
-
-// The first connection is silent, as if a NAT had dropped it.
-func TestKnownIssueSilentHTTP2ConnectionIsNotReplaced(t *testing.T) {
-	t.Parallel()
-	var silentAddress atomic.Pointer[string]
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if silentAddress.CompareAndSwap(nil, &request.RemoteAddr); *silentAddress.Load() == request.RemoteAddr {
-			<-request.Context().Done()
-			return
-		}
-		_, _ = io.WriteString(writer, "valid")
-	}))
-	server.EnableHTTP2 = true
-	server.StartTLS()
-	defer server.Close()
-	defer server.CloseClientConnections()
-	pool, err := failover.NewPool(t.Context(), failover.Config{Endpoints: []string{server.URL}, Transport: failover.MonitorSilence(server.Client().Transport), MaxInFlight: maxInFlight})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if call(t.Context(), pool, "") == nil {
-		t.Error("the call succeeded, expected the known issue")
-	}
-}

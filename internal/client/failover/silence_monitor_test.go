@@ -1,6 +1,10 @@
 package failover_test
 
 import (
+	"context"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -38,6 +42,85 @@ func TestKnownIssueLiveConnectionHidesDroppedOnes(t *testing.T) {
 		}
 		if count := transport.closeCount.Load(); count > 0 {
 			t.Errorf("the idle connections were closed %d times, expected the known issue", count)
+		}
+	})
+}
+
+// pipeListener accepts in-memory connections until ctx ends.
+type pipeListener struct {
+	ctx         context.Context
+	connections chan net.Conn
+}
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (pipeListener) Close() error { return nil }
+
+func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (l pipeListener) dialConnection(context.Context, string, string) (net.Conn, error) {
+	client, server := net.Pipe()
+	context.AfterFunc(l.ctx, func() { _ = server.Close() })
+	l.connections <- server
+	return client, nil
+}
+
+// newHTTP2Pool returns a pool whose endpoints answer after firstLatency on the first connection of each, and after
+// laterLatency on the others.
+func newHTTP2Pool(t *testing.T, endpointCount int, firstLatency, laterLatency time.Duration) *failover.Pool {
+	type latencyKey struct{}
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	listener, connectionCount := pipeListener{t.Context(), make(chan net.Conn)}, 0
+	server := &http.Server{
+		Protocols: &protocols,
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			if connectionCount++; connectionCount <= endpointCount {
+				return context.WithValue(ctx, latencyKey{}, firstLatency)
+			}
+			return context.WithValue(ctx, latencyKey{}, laterLatency)
+		},
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := answerAfter(request.Context().Value(latencyKey{}).(time.Duration), "valid", nil)(request)
+			_, _ = io.WriteString(writer, body)
+		}),
+	}
+	go func() { _ = server.Serve(listener) }()
+	transport := &http.Transport{Protocols: &protocols, DialContext: listener.dialConnection}
+	config := failover.Config{Transport: failover.MonitorSilence(transport), MaxInFlight: maxInFlight, ActiveCount: endpointCount}
+	for index := range endpointCount {
+		config.Endpoints = append(config.Endpoints, fmt.Sprint("http://r", index))
+	}
+	pool, err := failover.NewPool(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pool
+}
+
+// The first connection of each endpoint is silent, as if a NAT had dropped it.
+func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
+	for _, scenario := range []struct{ endpointCount, callCount int }{{1, 1}, {1, 100}, {4, 300}} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newHTTP2Pool(t, scenario.endpointCount, time.Hour, honestLatency)
+			if failureCount, _ := offerLoad(t.Context(), pool, scenario.callCount); failureCount > 0 {
+				t.Errorf("%+v: %d calls failed, expected none", scenario, failureCount)
+			}
+		})
+	}
+}
+
+func TestSlowResponseArrivesOnAReplacedHTTP2Connection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := call(t.Context(), newHTTP2Pool(t, 1, 9*time.Second, time.Hour), ""); err != nil {
+			t.Errorf("error is %v, expected the response to the first attempt", err)
 		}
 	})
 }
