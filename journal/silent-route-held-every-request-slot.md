@@ -17,3 +17,5 @@ In an overload (`bench`, 15,000 feeds/s and 3,000 writes/s, four replicas on one
 1,428, 1,472 and 977 before against 1,768, 795 and 858 after with the old build first, and 1,598, 1,265 and 439 against 2,195, 1,399 and 877 with the new one first.
 
 **Open.** Requests of 110 KB count as uploading until their timeout: `TestKnownIssueLargeRequestsAtASilentRouteHoldEverySlot`. A socket's buffer hides whether they are.
+
+**Later.** The replacement timed out slow reads, and now [waits for a loss probe](go-replaced-attempts-delay-queued-calls.md).

@@ -58,7 +58,8 @@ type attempt struct {
 	failure    *Failure
 	latency    time.Duration
 	isPending  bool
-	isHedge    bool
+	// isLossProbe means that the attempt holds no slot of Config.MaxInFlight. See replaceSilentAttempt.
+	isLossProbe bool
 	// allowsRevisit means that the attempt failed only because its endpoint was down or its root was too old.
 	allowsRevisit bool
 	// hasEnded is set by the attempt's goroutine, also after the call has returned.

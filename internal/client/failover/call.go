@@ -217,13 +217,20 @@ func (c *call) takeVerifiableEndpoint() *endpoint {
 
 // startAttempt takes over an acquired endpoint. Whoever ends up with the finished attempt releases it.
 func (c *call) startAttempt(target *endpoint) {
-	body, verify := c.request.Prepare()
-	ctx, cancel := context.WithCancel(c.pool.ctx)
-	started := &attempt{target: target, verify: verify, start: time.Now(), cancel: cancel, isPending: true, transferDeadline: getTransferDeadline(c.ctx)}
-	started.route, started.isHedge = target.route.Load(), c.pendingCount > 0
-	if started.isHedge {
+	started := &attempt{target: target, route: target.route.Load()}
+	if c.pendingCount > 0 {
 		started.route = newRoute()
 	}
+	c.sendAttempt(started)
+}
+
+// sendAttempt initializes and runs an attempt that has a target and a route.
+func (c *call) sendAttempt(started *attempt) {
+	target := started.target
+	body, verify := c.request.Prepare()
+	ctx, cancel := context.WithCancel(c.pool.ctx)
+	started.verify, started.start, started.cancel, started.isPending = verify, time.Now(), cancel, true
+	started.transferDeadline = getTransferDeadline(c.ctx)
 	started.maxResponseBytes = getResponseLimit(c.ctx)
 	started.presumedUploadTime = getPresumedUploadTime(c.request.LargestWriteBytes)
 	started.isDeclinable = len(c.attempts) == 0 && c.preferred == nil && c.pool.hasAlternative(target)
@@ -246,7 +253,13 @@ func (c *call) discard(finished *attempt) {
 	if finished.response != nil {
 		finished.response.Release()
 	}
-	c.pool.release(finished.target)
+	c.releaseSlot(finished)
+}
+
+func (c *call) releaseSlot(finished *attempt) {
+	if !finished.isLossProbe {
+		c.pool.release(finished.target)
+	}
 }
 
 func (c *call) hasAttemptsLeft() bool {
@@ -328,7 +341,7 @@ func (c *call) takeBackoff() time.Duration {
 }
 
 func (c *call) verify(finished *attempt) error {
-	defer c.pool.release(finished.target)
+	defer c.releaseSlot(finished)
 	finished.isPending = false
 	c.pendingCount--
 	if finished.failure != nil {
@@ -380,6 +393,9 @@ func (c *call) recordSuccess(accepted *attempt) {
 		for _, refuser := range c.refusers {
 			c.pool.penalize(refuser, Refused)
 		}
+	}
+	if accepted.isLossProbe {
+		c.recordLoss(accepted)
 	}
 }
 

@@ -45,6 +45,7 @@ type Config struct {
 	ActiveCount int
 	// MaxInFlight limits the attempts at one endpoint, and so its connections. An attempt counts
 	// until its response is verified, so the limit also holds if the client is the bottleneck.
+	// Loss probes do not count; see replaceSilentAttempt.
 	MaxInFlight int
 	Transport   http.RoundTripper
 	// MinHedgeDelay is the shortest time for which an attempt runs alone.
@@ -102,6 +103,9 @@ type endpoint struct {
 	responseTime atomic.Int64
 	// overloadedUntil is overloadTimeout after the last refusal as overloaded, relative to Pool.origin.
 	overloadedUntil atomic.Int64
+	// nextLossProbeTime is relative to Pool.origin. probedRoute is the route of the last accepted loss probe, or nil.
+	nextLossProbeTime atomic.Int64
+	probedRoute       atomic.Pointer[route]
 }
 
 // NewPool returns a pool that works until ctx ends, or an error that names an invalid endpoint.

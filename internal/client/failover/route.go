@@ -7,6 +7,13 @@ import (
 	"time"
 )
 
+const (
+	// lossProbeInterval is the minimum time between two loss probes of an endpoint.
+	lossProbeInterval = 250 * time.Millisecond
+	// lossPollInterval is how often a call with a silent attempt checks for an accepted loss probe.
+	lossPollInterval = 50 * time.Millisecond
+)
+
 // route stands for one replica behind an endpoint. Its id is sent in the query string, for a load balancer to hash.
 type route struct {
 	id     uint32
@@ -23,11 +30,12 @@ func (r *route) getTimeSinceProgress() time.Duration {
 	return time.Since(r.origin) - time.Duration(r.progressTime.Load())
 }
 
-// replaceSilentAttempt runs while the call's hedge is queued, and returns the delay until it should run again. The attempts
-// of a silent route can hold every slot of Config.MaxInFlight, so it repeats such an attempt in its slot, with a new route.
-// That costs a connection and the attempt's progress, so it spares hedges, possible uploads and overloaded endpoints.
+// replaceSilentAttempt runs while the call's hedge is queued, and returns the delay until it should run again. Silent
+// attempts can hold every slot of Config.MaxInFlight, and may be lost or only slow. A loss probe, which is a hedge without
+// a slot, distinguishes the two: once one is accepted, each older silent attempt is repeated in its slot, on that route.
+// Possible uploads and attempts at overloaded endpoints do not count as silent.
 func (c *call) replaceSilentAttempt() time.Duration {
-	index := slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.isPending && !a.isHedge && !a.hasEnded.Load() })
+	index := slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.isPending && !a.isLossProbe && !a.hasEnded.Load() })
 	if index < 0 {
 		return maxHedgeDelay
 	}
@@ -41,12 +49,34 @@ func (c *call) replaceSilentAttempt() time.Duration {
 		return delay
 	}
 	silent.target.route.CompareAndSwap(silent.route, newRoute())
-	c.pool.acquireReplacement(silent.target)
-	c.startAttempt(silent.target)
-	c.cancelAttempt(silent)
+	if probed := silent.target.probedRoute.Load(); probed != nil && silent.start.Before(probed.origin) {
+		c.pool.acquireReplacement(silent.target)
+		c.sendAttempt(&attempt{target: silent.target, route: probed})
+		c.cancelAttempt(silent)
+	} else if c.approveLossProbe(silent.target) {
+		c.sendAttempt(&attempt{target: silent.target, route: newRoute(), isLossProbe: true})
+	}
 	if !c.hasAttemptsLeft() {
 		c.pool.cancelWait(c.queued)
 		c.queued = nil
 	}
-	return c.hedgeDelay
+	return lossPollInterval
+}
+
+// approveLossProbe reports whether the call may send a loss probe to target, and then postpones the next one.
+func (c *call) approveLossProbe(target *endpoint) bool {
+	now, next := int64(time.Since(c.pool.origin)), target.nextLossProbeTime.Load()
+	return now >= next && !slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.isPending && a.isLossProbe }) &&
+		target.nextLossProbeTime.CompareAndSwap(next, now+int64(lossProbeInterval))
+}
+
+// recordLoss directs later attempts to the route of an accepted loss probe, and frees the slots that the call still holds.
+func (c *call) recordLoss(probe *attempt) {
+	probe.target.route.Store(probe.route)
+	probe.target.probedRoute.Store(probe.route)
+	for _, lost := range c.attempts {
+		if lost.isPending {
+			c.cancelAttempt(lost)
+		}
+	}
 }

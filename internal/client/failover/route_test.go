@@ -93,9 +93,9 @@ func TestSlowAttemptsThatHoldEverySlotSucceed(t *testing.T) {
 		requestBytes          int
 		isOverloaded          bool
 	}{
-		"slow answer, replaced once": {latency: 7 * time.Second, expectedTime: 9 * time.Second},
-		"slow upload":                {latency: 9 * time.Second, expectedTime: 9 * time.Second, requestBytes: 120_000},
-		"overloaded replica":         {latency: 4 * time.Second, expectedTime: 4 * time.Second, isOverloaded: true},
+		"slow answer":        {latency: 7 * time.Second, expectedTime: 7 * time.Second},
+		"slow upload":        {latency: 9 * time.Second, expectedTime: 9 * time.Second, requestBytes: 120_000},
+		"overloaded replica": {latency: 4 * time.Second, expectedTime: 4 * time.Second, isOverloaded: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newConfiguredFleet(t, 1, failover.Config{MaxAttempts: 5})
@@ -127,30 +127,70 @@ func TestKnownIssueLargeRequestsAtASilentRouteHoldEverySlot(t *testing.T) {
 	})
 }
 
-// Without replaced attempts, the three rounds would take 9 s.
-func TestKnownIssueReplacedAttemptsDelayQueuedCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		replicas, pool := newFleet(t, 1, 1)
-		replicas.setFault(1, answerAfter(3*time.Second, "valid", nil))
-		if offerBurst(t.Context(), pool, 3*maxInFlight, 100) == 0 {
-			t.Error("no call failed, expected the known issue")
-		}
-	})
+func TestSlowAttemptsAreNotReplaced(t *testing.T) {
+	for latency, callCount := range map[time.Duration]int{3 * time.Second: 100, 9 * time.Second: maxInFlight} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 1, 1)
+			var requestCount, canceledCount atomic.Int64
+			replicas.setFault(1, func(request *http.Request) (string, error) {
+				// Distinct latencies fix the order in which slots are released.
+				number := requestCount.Add(1)
+				body, err := answerAfter(latency+time.Duration(number)*time.Microsecond, "valid", nil)(request)
+				if err != nil && number <= maxInFlight {
+					canceledCount.Add(1)
+				}
+				return body, err
+			})
+			if failureCount, _ := offerLoad(t.Context(), pool, callCount); failureCount > 0 || canceledCount.Load() > 0 {
+				t.Errorf("latency %v: %d calls failed and %d of the first attempts were canceled, expected none", latency, failureCount, canceledCount.Load())
+			}
+		})
+	}
+}
+
+// Without hedges, the three rounds take 9 s.
+func TestKnownIssueHedgesOfSlowAttemptsDelayQueuedCalls(t *testing.T) {
+	for maxAttempts, isFailureExpected := range map[int]bool{1: false, 0: true} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newConfiguredFleet(t, 1, failover.Config{MaxAttempts: maxAttempts})
+			replicas.setFault(1, answerAfter(3*time.Second, "valid", nil))
+			if failureCount := offerBurst(t.Context(), pool, 3*maxInFlight, 100); (failureCount > 0) != isFailureExpected {
+				t.Errorf("with MaxAttempts %d, %d calls failed, expected a failure: %v", maxAttempts, failureCount, isFailureExpected)
+			}
+		})
+	}
 }
 
 // Requests that start during the outage are never answered.
-func TestKnownIssueSilentHedgesHoldEverySlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		replicas, pool := newFleet(t, 1, 1)
-		outageEnd := time.Now().Add(4 * time.Second)
-		replicas.setFault(1, func(request *http.Request) (string, error) {
-			if time.Now().After(outageEnd) {
-				return answerHonestly()(request)
+func TestCallsSucceedAfterAnOutageThatLosesEveryAttempt(t *testing.T) {
+	// The hedges of the smaller burst hold half of the slots.
+	for _, callCount := range []int{maxInFlight / 2, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 1, 1)
+			outageEnd := time.Now().Add(4 * time.Second)
+			replicas.setFault(1, func(request *http.Request) (string, error) {
+				if time.Now().After(outageEnd) {
+					return answerHonestly()(request)
+				}
+				return answerAfter(time.Hour, "", nil)(request)
+			})
+			if failureCount := offerBurst(t.Context(), pool, callCount, 100); failureCount > 0 || time.Since(outageEnd) > 500*time.Millisecond {
+				t.Errorf("%d of %d calls failed, and the last ended %v after the outage, expected none and at most 500ms", failureCount, callCount, time.Since(outageEnd))
 			}
-			return answerAfter(time.Hour, "", nil)(request)
 		})
-		if offerBurst(t.Context(), pool, 100, 100) == 0 {
-			t.Error("no call failed, expected the known issue")
-		}
-	})
+	}
+}
+
+func TestLossProbesAreLimitedForEachEndpointAndCall(t *testing.T) {
+	// Probes start after 2 s of the calls' 10, at four a second.
+	for callCount, maxProbeCount := range map[int]int{1000: 32, 22: 22} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 1, 1)
+			replicas.setFault(1, answerAfter(time.Hour, "", nil))
+			offerBurst(t.Context(), pool, callCount, 100)
+			if synctest.Wait(); replicas.total != maxInFlight+maxProbeCount {
+				t.Errorf("%d calls took %d requests, expected %d", callCount, replicas.total, maxInFlight+maxProbeCount)
+			}
+		})
+	}
 }
