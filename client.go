@@ -59,6 +59,7 @@ type Options struct {
 	ActiveEndpoints int
 	// MaxInFlight limits the concurrent read requests, and so the connections, to one endpoint.
 	// Further calls wait in a queue. Raise it if rate times round trip comes near it.
+	// While requests have been silent for 2 s, up to four more start in each second.
 	MaxInFlight int
 	// MaxAge is the freshness bound of new sessions.
 	MaxAge time.Duration

@@ -29,7 +29,7 @@ In 36 more cases, among them closed loops with a dead endpoint and randomly lost
 On real replicas behind a proxy that adds 3 s, three runs each failed 6 to 13 of 100 reads before and none after. Neither build failed a call with a paused replica behind deploy/haproxy.cfg (16 clients each,
 slowest read 2.1 s before and 2.2 s after), or with all replicas paused for 5 s under `bench` (three runs each).
 
-**Cost.** Probes exceed `MaxInFlight`: by up to 36 requests at an endpoint with the default timeout, and never by more than one for each call with a silent attempt. Leaving a silent route takes one more answer's time.
+**Cost.** Probes exceed `MaxInFlight`: by up to 36 requests at an endpoint in these simulations, and never by more than one for each call with a silent attempt. Leaving a silent route takes one more answer's time.
 In the fifth row the median write takes 6.7 s, not 5.6 s, and in the sixth the median read 8.4 s, not 5.2 s.
 
 **Tests.** `TestSlowAttemptsAreNotReplaced` and `TestLossProbesAreLimitedForEachEndpointAndCall`. The third row has [an older cause](go-hedges-delay-queued-calls.md).
