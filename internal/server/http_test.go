@@ -204,18 +204,22 @@ func testHTTP(t *testing.T, settings config.Settings, tlsConfig *tls.Config) {
 				c.requireSameProof(expected)
 			}
 		},
+		// Without rounds, a slow machine sees a lasting overload, in which readQueue lets the oldest reads time out.
 		"many connections": func(c *testClient) {
-			var group sync.WaitGroup
-			for range 50 {
-				other := connect(c.t, address, tlsConfig)
-				group.Go(func() {
-					for range 10 {
+			others := make([]*testClient, 50)
+			for index := range others {
+				others[index] = connect(c.t, address, tlsConfig)
+			}
+			for range 10 {
+				var round sync.WaitGroup
+				for _, other := range others {
+					round.Go(func() {
 						other.send(request)
 						other.requireSameProof(expected)
-					}
-				})
+					})
+				}
+				round.Wait()
 			}
-			group.Wait()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
