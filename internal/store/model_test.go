@@ -284,7 +284,9 @@ func (g generator) cleanSegments(t testing.TB, store *Store, divisor int) {
 	if g.IntN(2) == 0 {
 		requireNoError(t, store.segments.Seal())
 	}
-	for _, info := range store.cleaner.listCandidates() {
+	candidates := store.cleaner.listCandidates()
+	store.waitForLinks() // A precondition of cleanSegment.
+	for _, info := range candidates {
 		if g.IntN(divisor) == 0 {
 			requireNoError(t, store.cleanSegment(t.Context(), info))
 		}
