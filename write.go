@@ -95,6 +95,12 @@ func (s *Session) Write(ctx context.Context, key *Key, operations ...Operation) 
 // was sent. If an earlier write of the session to one of the same documents has not executed when
 // this one does, that earlier write is rejected whole, as "superseded".
 func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation) (*PendingWrite, error) {
+	return s.SubmitWithCallback(ctx, key, func(WriteID) {}, operations...)
+}
+
+// SubmitWithCallback is Submit, but calls onSign before a shared session saves the write, and so before it is sent.
+// It is for this module's tools. onSign must not use the session.
+func (s *Session) SubmitWithCallback(ctx context.Context, key *Key, onSign func(WriteID), operations ...Operation) (*PendingWrite, error) {
 	if err := validateKey(key); err != nil {
 		return nil, err
 	}
@@ -126,7 +132,7 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("%w (%w)", ErrUnavailable, err)
 		}
-		pending, blocker, err := s.signWrite(&unsigned, key, targets, change)
+		pending, blocker, err := s.signWrite(&unsigned, key, targets, change, onSign)
 		if blocker == nil {
 			return pending, err
 		}
@@ -154,7 +160,7 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 }
 
 // signWrite enqueues the write, or returns the earlier write that it has to wait for. change is nil unless it is a SetSchema.
-func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, change *schemaWrite) (*PendingWrite, *writeRecord, error) {
+func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, change *schemaWrite, onSign func(WriteID)) (*PendingWrite, *writeRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.syncSharedLocked(); err != nil {
@@ -171,6 +177,7 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, c
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
+	onSign(pending.id)
 	s.unresolved.add(pending.id, &writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})
 	if err := s.syncSharedLocked(); err != nil {
 		s.unresolved.remove(pending.id)

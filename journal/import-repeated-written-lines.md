@@ -12,8 +12,7 @@ of each id and body, so that those are skipped even if the correction moves thei
 
 **Cost.** Up to 750 KB in the checkpoint after a failure.
 
-**Open.** A line that was applied without a receipt is still repeated, and overwrites an edit from between the runs: `TestKnownIssueResumedImportOverwritesAnEditOfAnUnacknowledgedLine`.
-Its result is retained for 2 minutes, and the change stream does not name the write that changed a key. Skipping the line on a guess could drop it.
+**Open.** A line that was applied without a receipt [can still be repeated](import-repeated-a-batch-without-a-receipt.md).
 A key with two different lines after a rejected batch is repeated too.
 
 **Tests.** `TestImportResumesAfterAKillWithinASplitBatch`, `TestResumedImportKeepsAnEditOfTheWrittenPartOfABatch`, `TestResumedImportKeepsAnEditOfABatchAfterARejectedOne`.

@@ -6,11 +6,15 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
@@ -55,8 +59,22 @@ func fillBatch(lines, prefix string) string {
 	return lines + filler.String()
 }
 
-// killImportAfterLine kills an import of the file "input" between the execution of the write that has line and its receipt.
+// killImportAfterLine is killImportBeforeReceipt for a run that resumes after write.ResultRetention. To spare that wait,
+// it replaces the checkpoint's write ids by one that expired in 1970.
 func (s *shell) killImportAfterLine(line string) {
+	s.killImportBeforeReceipt(line)
+	paths, err := filepath.Glob(filepath.Join(s.directory, "proofjoin", "import-*.json"))
+	if err != nil || len(paths) != 1 {
+		s.t.Fatalf("checkpoints are %q with error %v, expected one", paths, err)
+	}
+	content, err := os.ReadFile(paths[0])
+	requireSuccess(s.t, err)
+	content = regexp.MustCompile(`"write_id":"\w+"`).ReplaceAll(content, fmt.Appendf(nil, `"write_id":"%s"`, proofjoin.WriteID{}))
+	requireSuccess(s.t, os.WriteFile(paths[0], content, 0o600))
+}
+
+// killImportBeforeReceipt kills an import of the file "input" between the execution of the write that has line and its receipt.
+func (s *shell) killImportBeforeReceipt(line string) {
 	executed := make(chan struct{})
 	signalExecution := sync.OnceFunc(func() { close(executed) })
 	command := s.newCommand("import $A input --endpoints", s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
@@ -113,6 +131,29 @@ func TestResumedImportKeepsAnEditOfABatchAfterARejectedOne(t *testing.T) {
 	// The corrected line has the key of a written one, which must still win.
 	s.run("import $A", s.writeFile("input", formatPost(2450, "replaced")+input))
 	s.requirePosts(lines)
+}
+
+func TestResumedImportKeepsAnEditOfAnUnacknowledgedLine(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	// The second input's batch is split, and its last part has no receipt.
+	for _, input := range []string{formatUsers("a=1"), formatExpensiveNote("1") + formatExpensiveNote("2") + formatUsers("a=1") + formatExpensiveNote("3")} {
+		s.writeFile("input", input)
+		s.killImportBeforeReceipt(formatUsers("a=1"))
+		s.run("update $A users id=a handle=edited")
+		s.run("put $A users id=b handle=replaced")
+		requireContains(t, s.run("import $A", s.writeFile("input", input+formatUsers("b=2"))), "wrote 1 document")
+		requireContains(t, s.run("export $C"), formatUsers("a=edited b=2"))
+	}
+}
+
+func TestResumedImportWritesAChangedLineOfAnUnacknowledgedBatch(t *testing.T) {
+	t.Parallel()
+	s := startUsersShell(t)
+	s.writeFile("input", formatUsers("a=1 b=2"))
+	s.killImportBeforeReceipt(formatUsers("a=1"))
+	s.run("import $A", s.writeFile("input", formatUsers("a=3 b=2")))
+	requireContains(t, s.run("export $C"), formatUsers("a=3 b=2"))
 }
 
 func TestKnownIssueResumedImportOverwritesAnEditOfAnUnacknowledgedLine(t *testing.T) {

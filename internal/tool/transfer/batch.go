@@ -52,6 +52,8 @@ type batch struct {
 	// isOrdered means that the batch must not overtake any earlier line. A line can take a unique value that another
 	// releases, and only the cluster knows the released value. Progress.LaterDocuments holds one version of each key.
 	isOrdered bool
+	// isApplied means that an earlier run has written the batch.
+	isApplied bool
 	// digest is that of the input up to lines.Last.
 	digest  []byte
 	pending *proofjoin.PendingWrite
@@ -87,11 +89,16 @@ type batchReader struct {
 	lookahead *record
 	// lastLine is where the previous batch ends.
 	lastLine int
+	// applied lists the batches of an earlier run, which keep their bounds.
+	applied []SentBatch
 }
 
 // readBatch returns the documents that precede its error, if any. The batch ends once it has byteLimit bytes.
 func (r *batchReader) readBatch(byteLimit int) (*batch, error) {
 	next := &batch{lines: LineRange{First: r.lastLine + 1}, ids: map[string]bool{}}
+	if slices.ContainsFunc(r.applied, func(sent SentBatch) bool { return sent.FirstLine == next.lines.First }) {
+		byteLimit = maxBatchBytes
+	}
 	for len(next.records) < write.MaxOperationCount && next.byteCount < min(byteLimit, maxBatchBytes) {
 		added, err := r.readRecord()
 		if err != nil {
@@ -103,6 +110,9 @@ func (r *batchReader) readBatch(byteLimit int) (*batch, error) {
 		}
 		next.appendRecord(added)
 		r.lastLine = added.lineNumber
+		if slices.ContainsFunc(r.applied, func(sent SentBatch) bool { return sent.LastLine == r.lastLine || sent.FirstLine == r.lastLine+1 }) {
+			break
+		}
 	}
 	return next, nil
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/proofjoin/proofjoin"
@@ -100,9 +101,16 @@ func (f *checkpointFile) updateSession(merge func(stored []byte) ([]byte, error)
 func (f *checkpointFile) saveProgress(progress Progress, firstHeight uint64) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	progress.LaterDocuments = maps.Clone(progress.LaterDocuments)
+	progress.LaterDocuments, progress.SentBatches = maps.Clone(progress.LaterDocuments), slices.Clone(progress.SentBatches)
 	f.content.Progress, f.content.FirstHeight, f.isStarted = progress, firstHeight, true
 	return f.saveLocked()
+}
+
+// setSentBatches leaves it to the next updateSession to save them.
+func (f *checkpointFile) setSentBatches(sentBatches []SentBatch) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.content.SentBatches = slices.Clone(sentBatches)
 }
 
 func (f *checkpointFile) saveLocked() error {

@@ -64,6 +64,8 @@ type Importer struct {
 	Progress Progress
 	// OnProgress, unless nil, is called before a batch is sent and after its outcome. Its error ends the import.
 	OnProgress func(progress Progress, report Report) error
+	// OnSign, unless nil, receives Progress.SentBatches with each new batch, before Session saves and sends that.
+	OnSign func(sentBatches []SentBatch)
 	// Notify, unless nil, is FileImport.Notify.
 	Notify func(message string)
 
@@ -78,7 +80,7 @@ type Importer struct {
 // Run imports from the reader's current line. After a bad record, every line before it is written.
 func (i *Importer) Run(ctx context.Context) (Report, error) {
 	i.maxWindowBytes = minWindowBytes
-	batches := batchReader{reader: i.Reader, lastLine: i.Reader.LineNumber()}
+	batches := batchReader{reader: i.Reader, lastLine: i.Reader.LineNumber(), applied: slices.Clone(i.Progress.SentBatches)}
 	var readErr error
 	for readErr == nil && i.err == nil {
 		var next *batch
@@ -126,6 +128,9 @@ func (i *Importer) submitBatch(ctx context.Context, next *batch) {
 		return
 	}
 	next.records = i.Progress.removeWrittenRecords(next.records)
+	if i.Progress.hasAppliedBatch(next) {
+		next.isApplied, next.byteCount = true, 0
+	}
 	next.windowBytes, next.sendTime = i.countWindowBytes()+next.byteCount, time.Now()
 	if i.err = i.sendBatch(ctx, next); i.err == nil {
 		i.window = append(i.window, next)
@@ -133,10 +138,16 @@ func (i *Importer) submitBatch(ctx context.Context, next *batch) {
 }
 
 func (i *Importer) sendBatch(ctx context.Context, next *batch) (err error) {
-	if err := i.reportProgress(); err != nil || len(next.records) == 0 {
+	if err := i.reportProgress(); err != nil || len(next.records) == 0 || next.isApplied {
 		return err
 	}
-	next.pending, err = i.Session.Submit(ctx, i.Key, next.listOperations()...)
+	next.pending, err = i.Session.SubmitWithCallback(ctx, i.Key, func(id proofjoin.WriteID) {
+		i.Progress.removeSentBatches(next.lines)
+		i.Progress.SentBatches = append(i.Progress.SentBatches, SentBatch{WriteID: id, FirstLine: next.lines.First, LastLine: next.lines.Last, Digest: next.digest})
+		if i.OnSign != nil {
+			i.OnSign(i.Progress.SentBatches)
+		}
+	}, next.listOperations()...)
 	return err
 }
 
@@ -160,7 +171,10 @@ func (i *Importer) reportProgress() error {
 
 func (i *Importer) recordWrittenBatch(written *batch) {
 	i.report.Written = appendRange(i.report.Written, written.lines)
-	i.report.DocumentCount += len(written.records)
+	if !written.isApplied {
+		i.report.DocumentCount += len(written.records)
+	}
+	i.Progress.removeSentBatches(written.lines)
 	i.Progress.addPendingDeletions(written.records)
 	if written.lines.First > i.Progress.Position.LineCount+1 {
 		i.Progress.addLaterDocuments(written.records)
@@ -230,13 +244,16 @@ func (i *Importer) removeFinishedDeletions(ctx context.Context) error {
 
 // awaitBatch records the outcome of a batch that has been submitted.
 func (i *Importer) awaitBatch(ctx context.Context, sent *batch) error {
-	if len(sent.records) == 0 {
+	if len(sent.records) == 0 || sent.isApplied {
 		i.recordWrittenBatch(sent)
 		return nil
 	}
 	receipt, err := i.awaitReceipt(ctx, sent.pending)
 	if err == nil && sent.windowBytes > 0 {
 		i.maxWindowBytes = max(minWindowBytes, int(float64(sent.windowBytes)*targetLatency.Seconds()/time.Since(sent.sendTime).Seconds()))
+	}
+	if errors.Is(err, proofjoin.ErrWriteRejected) {
+		i.Progress.removeSentBatches(sent.lines)
 	}
 	var rejected *proofjoin.RejectedError
 	switch {

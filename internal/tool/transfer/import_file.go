@@ -51,8 +51,13 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	if saved.hasWrittenLines() && status != historyIntact {
-		f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", saved.Position.LineCount+len(saved.LaterDocuments)))
+		f.Notify(fmt.Sprintf("a restore may have removed the %d lines that an earlier run wrote; importing from line 1", saved.countWrittenLines()))
+	}
+	if status != historyIntact {
 		saved = checkpoint{}
+	}
+	if err := saved.resolveSentBatches(ctx, session, f.Notify); err != nil {
+		return Report{}, err
 	}
 	schemaJSON, err := session.FetchSchema(ctx)
 	if err != nil {
@@ -80,6 +85,7 @@ func (f *FileImport) Run(ctx context.Context) (Report, error) {
 		f.OnProgress(report.DocumentCount)
 		return file.saveProgress(progress, cmp.Or(saved.FirstHeight, report.FirstHeight))
 	}}
+	importer.OnSign = file.setSentBatches
 	input.onStall = func() error { return importer.finishBatches(ctx) }
 	report, err := importer.Run(ctx)
 	if firstHeight := cmp.Or(saved.FirstHeight, report.FirstHeight); err == nil && firstHeight > 0 {

@@ -20,6 +20,8 @@ type Progress struct {
 	LaterDocuments map[string]string `json:"later_documents,omitempty"`
 	// PendingDeletions lists the accounts that written lines delete, and that may still have documents.
 	PendingDeletions []string `json:"pending_deletions,omitempty"`
+	// SentBatches lets a later run get the receipts that this one has missed.
+	SentBatches []SentBatch `json:"sent_batches,omitempty"`
 }
 
 func formatHash(data []byte) string {
@@ -28,7 +30,17 @@ func formatHash(data []byte) string {
 }
 
 func (p *Progress) hasWrittenLines() bool {
-	return p.Position.LineCount > 0 || len(p.LaterDocuments) > 0
+	return p.countWrittenLines() > 0
+}
+
+func (p *Progress) countWrittenLines() int {
+	lineCount := p.Position.LineCount + len(p.LaterDocuments)
+	for _, sent := range p.SentBatches {
+		if sent.IsApplied {
+			lineCount += sent.LastLine - sent.FirstLine + 1
+		}
+	}
+	return lineCount
 }
 
 func (p *Progress) addPendingDeletions(written []record) {

@@ -1,0 +1,57 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/proofjoin/proofjoin"
+)
+
+// SentBatch is a batch that was signed, and whose lines Progress does not yet record as written.
+type SentBatch struct {
+	WriteID   proofjoin.WriteID `json:"write_id"`
+	FirstLine int               `json:"first_line"`
+	LastLine  int               `json:"last_line"`
+	// Digest is that of the input up to LastLine.
+	Digest []byte `json:"digest"`
+	// IsApplied means that a later run has verified the receipt.
+	IsApplied bool `json:"is_applied,omitempty"`
+}
+
+// resolveSentBatches leaves in c.SentBatches only those that were applied.
+func (c *checkpoint) resolveSentBatches(ctx context.Context, session *proofjoin.Session, notify func(message string)) error {
+	if len(c.SentBatches) > 0 {
+		notify(fmt.Sprintf("resolving the last writes of an earlier run, which can take %v", proofjoin.DefaultWriteLifetime))
+	}
+	var applied []SentBatch
+	for _, sent := range c.SentBatches {
+		switch receipt, err := session.Resolve(ctx, sent.WriteID); {
+		case sent.IsApplied: // Its result need not be retained any more.
+			applied = append(applied, sent)
+		case err == nil:
+			sent.IsApplied, c.FirstHeight = true, min(c.FirstHeight, receipt.Height)
+			applied = append(applied, sent)
+		case errors.Is(err, proofjoin.ErrNotRetained):
+			notify(fmt.Sprintf("the result of lines %d to %d is no longer retained, so they are sent again", sent.FirstLine, sent.LastLine))
+		case !errors.Is(err, proofjoin.ErrWriteRejected):
+			return fmt.Errorf("lines %d to %d of an earlier run: %w", sent.FirstLine, sent.LastLine, err)
+		}
+	}
+	c.SentBatches = applied
+	return nil
+}
+
+// hasAppliedBatch reports whether an earlier run has applied next, with the same input up to its last line.
+func (p *Progress) hasAppliedBatch(next *batch) bool {
+	return slices.ContainsFunc(p.SentBatches, func(sent SentBatch) bool {
+		return sent.IsApplied && sent.FirstLine == next.lines.First && bytes.Equal(sent.Digest, next.digest)
+	})
+}
+
+// removeSentBatches removes those that overlap lines.
+func (p *Progress) removeSentBatches(lines LineRange) {
+	p.SentBatches = slices.DeleteFunc(p.SentBatches, func(sent SentBatch) bool { return sent.FirstLine <= lines.Last && lines.First <= sent.LastLine })
+}
