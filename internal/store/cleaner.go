@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
@@ -22,8 +23,9 @@ import (
 type cleaner struct {
 	store *Store
 	wake  signal
-	// runMutex is held while segments are cleaned, and guards the next two fields.
-	runMutex sync.Mutex
+	// runLock, of weight 1, is held while segments are cleaned, and guards the next two fields. Its holder may
+	// wait for a commit until the store closes, so a wait for it must end with its context.
+	runLock *semaphore.Weighted
 	// purged is true for the segments that a purge still has to clean.
 	purged map[uint32]bool
 	// bytesPerStateByte is the size of the live records over that of the keys and values, when last measured.
@@ -171,8 +173,10 @@ func (c *cleaner) run(ctx context.Context) {
 
 // removeGarbage cleans segments until the dead bytes are at most ratio of the live ones, or minBytes.
 func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int64) error {
-	c.runMutex.Lock()
-	defer c.runMutex.Unlock()
+	if err := c.runLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.runLock.Release(1)
 	candidates, stateBytes := c.listCandidates(), float64(c.store.Latest().getTotalSummary().byteCount)
 	var sealedBytes int64
 	for _, info := range candidates {

@@ -84,6 +84,26 @@ func TestCleaningTakesBoundedMemoryWhileCommitsWaitForIt(t *testing.T) {
 	checkDisk(t, store)
 }
 
+// A replica that stops makes no more commits, and closes the store only after these calls have returned.
+func TestCanceledCallsDoNotWaitForACleanerThatNeedsACommit(t *testing.T) {
+	store := openDeepStore(t)
+	store.ExpectCommits()
+	// The negative allowance selects every segment.
+	store.workers.Go(func() { _ = store.cleaner.removeGarbage(store.background, -1, math.MinInt64) })
+	for !store.cleaner.needsCommit() {
+		time.Sleep(time.Millisecond)
+	}
+	for _, call := range []func(context.Context) error{
+		store.Preload,
+		func(ctx context.Context) error { return store.Purge(ctx) },
+		func(ctx context.Context) error { _, err := store.cleaner.cleanNextPurged(ctx); return err },
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		requireErrorIs(t, call(ctx), context.DeadlineExceeded)
+		cancel()
+	}
+}
+
 func TestReleaseCacheWaitsForReaders(t *testing.T) {
 	store := openStore(t, Options{FS: vfs.NewMem()})
 	putEntries(t, store, 0, 100, 200)

@@ -279,8 +279,8 @@ func checkDisk(t testing.TB, store *Store) {
 // cleanSegments cleans each sealed segment with probability 1 in divisor.
 func (g generator) cleanSegments(t testing.TB, store *Store, divisor int) {
 	t.Helper()
-	store.cleaner.runMutex.Lock()
-	defer store.cleaner.runMutex.Unlock()
+	requireNoError(t, store.cleaner.runLock.Acquire(t.Context(), 1))
+	defer store.cleaner.runLock.Release(1)
 	if g.IntN(2) == 0 {
 		requireNoError(t, store.segments.Seal())
 	}

@@ -18,8 +18,10 @@ const taskBytes, maxTaskCount = 8 << 20, 8
 // their latency, so run it in the background.
 func (s *Store) Preload(ctx context.Context) error {
 	// The cleaner does not see the base of a delta on disk, and would take its segment for emptier than it is.
-	s.cleaner.runMutex.Lock()
-	defer s.cleaner.runMutex.Unlock()
+	if err := s.cleaner.runLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.cleaner.runLock.Release(1)
 	evictionCount := s.cache.evictionCount.Load()
 	if _, err := s.preloadPages(ctx, isInnerChild); err != nil {
 		return err

@@ -38,13 +38,15 @@ func (s *Store) Purge(ctx context.Context, trees ...string) error {
 // because a purge of a large store takes hours.
 func (s *Store) cleanTagged(ctx context.Context, tags uint64) error {
 	c := &s.cleaner
-	c.runMutex.Lock()
+	if err := c.runLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
 	err := s.segments.Seal()
 	for _, info := range c.listCandidates() {
 		c.purged[info.Number] = info.Tags&tags != 0
 	}
 	s.waitForLinks()
-	c.runMutex.Unlock()
+	c.runLock.Release(1)
 	for isFinished := false; !isFinished && err == nil; {
 		if isFinished, err = c.cleanNextPurged(ctx); err == nil && c.needsCheckpoint() {
 			err = s.waitForRemoval(ctx)
@@ -58,8 +60,10 @@ func (s *Store) cleanTagged(ctx context.Context, tags uint64) error {
 
 // cleanNextPurged cleans one segment of a purge, unless none is left.
 func (c *cleaner) cleanNextPurged(ctx context.Context) (isFinished bool, err error) {
-	c.runMutex.Lock()
-	defer c.runMutex.Unlock()
+	if err := c.runLock.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer c.runLock.Release(1)
 	for _, info := range c.listCandidates() {
 		if c.purged[info.Number] {
 			return false, c.store.cleanSegment(ctx, info)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
@@ -125,6 +126,7 @@ func Open(directory string, options Options) (*Store, error) {
 	s.recycler.pool, s.evictor.store = slab.NewPool(s.cache.getMaxUsedBytes()), s
 	s.cache.isComplete.Store(len(trees) == 0)
 	s.cleaner.store, s.cleaner.wake, s.cleaner.cleaned, s.cleaner.purged = s, newSignal(), map[uint32]cleanedSegment{}, map[uint32]bool{}
+	s.cleaner.runLock = semaphore.NewWeighted(1)
 	s.background, s.stopBackground = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.runEviction(s.background) })
 	s.workers.Go(func() { s.cleaner.run(s.background) })
