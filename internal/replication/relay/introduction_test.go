@@ -3,6 +3,7 @@ package relay
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 type testIntroducer struct {
@@ -29,4 +30,24 @@ func TestRemovedReplicaOfALargeClusterReceivesItsIntroduction(t *testing.T) {
 	}
 	c.start(0, 1)
 	c.waitUntil("the introduction arrives", func() bool { return removed.receivedBytes.Load() == int64(len(member.introduction)) })
+}
+
+// A replica that keeps dialing must not get every exchange that introductionInterval allows.
+func TestRefusedDialersShareTheIntroductions(t *testing.T) {
+	c := newTestCluster(t, 3)
+	first, second := &testIntroducer{}, &testIntroducer{}
+	c.configs[0].Introducer, c.configs[0].Peers = &testIntroducer{introduction: []byte("members")}, nil
+	c.configs[1].Introducer, c.configs[2].Introducer = first, second
+	c.start(0, 1)
+	c.waitUntil("the first dialer has its introduction", func() bool { return first.receivedBytes.Load() > 0 })
+	time.Sleep(incompatibleRedialDelay / 2)
+	c.start(2)
+	for deadline := time.Now().Add(time.Minute); second.receivedBytes.Load() == 0; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the second dialer has no introduction after 60 s")
+		}
+		for _, dialer := range c.networks[1:] {
+			dialer.Send(Message{To: 0, Channel: ChannelConsensus, Payload: []byte("request")})
+		}
+	}
 }

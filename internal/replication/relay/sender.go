@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -53,7 +54,8 @@ func (s *sender) run() {
 			warnings.Do(func() {
 				s.transport.config.Logger.Warn("cannot connect to a peer", "peer", s.peer.ID, "address", s.peer.Address, "error", err)
 			})
-			sleep(ctx, incompatibleRedialDelay)
+			// Without jitter, the dialer that got one introduction would be the first after each introductionInterval.
+			sleep(ctx, incompatibleRedialDelay/2+rand.N(incompatibleRedialDelay))
 		} else {
 			sleep(ctx, redialDelay)
 		}
