@@ -29,9 +29,20 @@ func (m *member) matches(name string) bool {
 	return strings.EqualFold(m.Name, name) || strings.EqualFold(m.Name, strings.ReplaceAll(name, "_", ""))
 }
 
-// findField returns the one field of collection that m stands for.
+// findField returns the one field of collection that m stands for. That is a dropped one only if no other matches.
 func (m *member) findField(collection *schema.Collection) (found *schema.Field, err error) {
-	for _, field := range collection.Fields {
+	if found, err = m.findMatch(collection.VisibleFields); found == nil && err == nil {
+		found, err = m.findMatch(collection.DroppedFields)
+	}
+	if found == nil && err == nil {
+		err = fmt.Errorf(`collection %q has no such field; expected a proofjoin tag with a field's name, the option "join", or "-"`, collection.Name)
+	}
+	return found, err
+}
+
+// findMatch returns nil if m matches none of fields.
+func (m *member) findMatch(fields []*schema.Field) (found *schema.Field, err error) {
+	for _, field := range fields {
 		if !m.matches(field.Name) {
 			continue
 		}
@@ -40,10 +51,7 @@ func (m *member) findField(collection *schema.Collection) (found *schema.Field, 
 		}
 		found = field
 	}
-	if found == nil {
-		err = fmt.Errorf(`collection %q has no such field; expected a proofjoin tag with a field's name, the option "join", or "-"`, collection.Name)
-	}
-	return found, err
+	return found, nil
 }
 
 func (m *member) wrapError(structType reflect.Type, err error) error {
