@@ -234,6 +234,8 @@ test("concurrent reads of a session succeed although no timer of 0 ms fires", as
     endpoints: manifest.endpoints?.slice(0, 1) ?? [],
     maxAgeMs: HOUR_MS,
     preferVerifiedRoot: false,
+    // A hedge would end the read, and the test, before `beforeRequest` has mocked `setTimeout`.
+    maxAttempts: 1,
     fetch: async (url, init) => {
       const hook = beforeRequest;
       beforeRequest = undefined;
