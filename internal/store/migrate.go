@@ -20,6 +20,9 @@ const migrationBytesPerTree = 8 << 20
 // The new files are written beside the old ones. Those are removed only once a checkpoint with the same
 // root is durable, so a migration that is interrupted starts again or finishes the removal.
 func openSegments(directory string, options Options) (*segment.Set, error) {
+	if err := formatv1.CheckUnlocked(options.FS, directory); err != nil {
+		return nil, fmt.Errorf("open store %q: %w", directory, err)
+	}
 	segments, err := segment.Open(options.FS, directory, options.segmentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)

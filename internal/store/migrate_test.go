@@ -124,3 +124,16 @@ func TestMigrationWaitsForOnLock(t *testing.T) {
 	}
 	requireMigrated(t, memory)
 }
+
+func TestOpenChangesNothingWhileTheFirstReleaseRuns(t *testing.T) {
+	memory := copyFormat1(t)
+	running, err := formatv1.Open(memory, "store")
+	requireNoError(t, err)
+	files, isCalled := memory.String(), false
+	_, err = Open("store", Options{FS: memory, OnLock: func() error { isCalled = true; return nil }})
+	if err == nil || isCalled || memory.String() != files {
+		t.Errorf("Open returned %v, called OnLock (%t) and left\n%sexpected an error, no call and\n%s", err, isCalled, memory, files)
+	}
+	requireNoError(t, running.Close())
+	requireMigrated(t, memory)
+}

@@ -34,6 +34,19 @@ func ListFiles(fileSystem vfs.FS, directory string) ([]string, error) {
 	}), err
 }
 
+// CheckUnlocked returns an error if a process has a store of format 1 open in directory, which need not exist.
+func CheckUnlocked(fileSystem vfs.FS, directory string) error {
+	path := fileSystem.PathJoin(directory, "LOCK")
+	if _, err := fileSystem.Stat(path); err != nil {
+		return nil //nolint:nilerr // segment.Open classifies a fault of the directory, and Open takes the lock too.
+	}
+	lock, err := fileSystem.Lock(path)
+	if err != nil {
+		return fmt.Errorf("lock %s: %w", path, err)
+	}
+	return lock.Close()
+}
+
 // Reader reads the last checkpoint of a store, and changes none of its files.
 type Reader struct{ database *pebble.DB }
 
