@@ -95,11 +95,13 @@ func (s *Session) Write(ctx context.Context, key *Key, operations ...Operation) 
 // was sent. If an earlier write of the session to one of the same documents has not executed when
 // this one does, that earlier write is rejected whole, as "superseded".
 func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation) (*PendingWrite, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.client.options.Timeout)
+	defer cancel()
 	return s.SubmitWithCallback(ctx, key, func(WriteID) {}, operations...)
 }
 
 // SubmitWithCallback is Submit, but calls onSign before a shared session saves the write, and so before it is sent.
-// It is for this module's tools. onSign must not use the session.
+// It is for this module's tools. onSign must not use the session. Only ctx limits its wait for an earlier write.
 func (s *Session) SubmitWithCallback(ctx context.Context, key *Key, onSign func(WriteID), operations ...Operation) (*PendingWrite, error) {
 	if err := validateKey(key); err != nil {
 		return nil, err

@@ -288,3 +288,18 @@ func TestWriteWaitsForAnEarlierOneThatItCannotSupersede(t *testing.T) {
 		requireName(t, session, "later")
 	})
 }
+
+func TestSubmitTimesOutBehindAWriteThatItCannotSupersede(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		withholdWrite(t, cluster, session, putProfile("ada", "earlier"))
+		start := time.Now()
+		_, err := session.Submit(t.Context(), proofjoin.GenerateKey("ada"), putProfile("ada", "later"))
+		if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, proofjoin.ErrUnknownOutcome) || time.Since(start) != proofjoin.DefaultTimeout {
+			t.Errorf("error is %v after %v, expected an unsent write after %v", err, time.Since(start), proofjoin.DefaultTimeout)
+		}
+		if unresolved := session.ListUnresolved(); len(unresolved) != 1 {
+			t.Errorf("unresolved writes are %v, expected only the earlier one", unresolved)
+		}
+	})
+}
