@@ -29,6 +29,41 @@ met two of them in a row, and took ten times the mean latency (both computed).
 ## The reads: open
 
 Calls failed only in the last two rows, where the restarted ten took CPU time that the others needed. In the last row, read p99 was over 2 s before any fault. The fleet was overloaded before its fault too: read p99 was
-3.7 to 9.4 s, and reads failed at a higher rate than during it. Its load of 150,000 feeds/s on cold caches was not repeated, and no change was tried, since promise 6 assumes the capacity.
+3.7 to 9.4 s, and reads failed at a higher rate than during it. Its load of 150,000 feeds/s on cold caches was not repeated. Promise 6 assumes the capacity.
 
 `TestKnownIssuePowerLossNearTheCapacityFailsReads` shows the limit in simulated time: 60 endpoints carry a load that 50 cannot.
+
+A load of 108% for 16 s leaves a backlog of only 1.3 s, so no read would have to fail. Two policies of the Go SDK, both made for a lasting overload, fail some anyway. Nine changes were tried, and none was kept.
+
+The real runs below had six non-voters, each limited to a share of one core, and 2,700 feeds/s for 26 s from `bench`. Two of the six were paused for 16 s. The machine was shared, and the capacity varied by about a fifth.
+
+### The retry budget
+
+In that test, replicas shed at once. Every failed read ends within moments, after its refusals found the retry budget empty. Failed reads in simulated time, of 1,000 a second, as means of 1 to 3 runs:
+
+| Policy | The test | A loss of 16 s in 30 s | A loss of 40 s | Why it was not kept |
+|---|--:|--:|--:|---|
+| Now | 413 | 1,018 | 2,669 | |
+| No budget while an untried endpoint is healthy | 416 | 1,006 | 2,696 | No gain |
+| A backoff of 0.5 to 1 s before a paid retry | 287 | 923 | 2,553 | Little gain; p99 rises from 0.12 to 1.07 s at three times the capacity |
+| No budget | 0 | 77 | 392 | 18.5 requests for each call when all replicas shed |
+| Wait for budget or a healthy endpoint | 0 | 2,206 | 2,994 | Fails more reads, and two overload tests |
+| Wait for budget or a probe | 0 | 751 | 1,881 | Passes the test only because its load ends after 10 s. Each failure takes the whole timeout, and real runs failed 3,664 and 7,870 reads |
+
+### The order of the queue
+
+In the real runs, no read failed for the budget. 97% of the failures were reads that timed out in the client's queue without any attempt. Once one has waited 100 ms, the newest go first,
+so the oldest starve for as long as the queue is not empty. That needs no fault: a pool of workers that is five times `MaxInFlight` does it too (`TestKnownIssueNewestFirstQueueStarvesReads`).
+
+The simulated columns have 30,000 reads at 90% of the capacity of six endpoints, one of which is silent for 16 s.
+
+| Order | Failed real reads of 70,029, two runs | Simulated, timeouts of 10 s | Of 700 ms | Half of each | Why it was not kept |
+|---|---|--:|--:|--:|---|
+| Now | 2,296; 2,765 | 487 to 926 | 1,172 | 768 | |
+| Oldest first until one has waited 5 s | 0; 0 | 0 | | | At three times the capacity, the median answer takes 3.4 s, not 0.26 s |
+| Every fifth slot goes to a read that has waited 7 s | 12; 18 | 0 | | | At three times the capacity, 5% more reads fail |
+| Oldest first while the queue can drain in 2 s | 0; 0 | 0 | 13,323 | 5,596 | Reads with short timeouts get their slots too late |
+| The same, in a fifth of the remaining time of the oldest and the newest read | | 0 | 1,185 | 984 | See below |
+
+The last is the best lead. It estimates the time to drain as the queue's length times the mean latency, divided by the slots. It failed more reads with mixed timeouts, doubles the median latency with those of 10 s,
+and was not run on real processes or under the fault check's `overload`.

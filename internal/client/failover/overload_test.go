@@ -224,3 +224,27 @@ func TestWritesAreNotHedgedWhileOthersQueueAndAReplicaMayHoldThem(t *testing.T) 
 		calls.Wait()
 	})
 }
+
+// In order of arrival, each call would take 250 ms. See journal/power-loss-of-ten-voters.md.
+func TestKnownIssueNewestFirstQueueStarvesReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 1, 1)
+		replicas.setFault(1, answerAfter(50*time.Millisecond, "valid", nil))
+		end := time.Now().Add(callTimeout + 2*time.Second)
+		var failureCount atomic.Int64
+		var workers sync.WaitGroup
+		for range 5 * maxInFlight {
+			workers.Go(func() {
+				for time.Now().Before(end) {
+					if call(t.Context(), pool, "") != nil {
+						failureCount.Add(1)
+					}
+				}
+			})
+			time.Sleep(time.Microsecond)
+		}
+		if workers.Wait(); failureCount.Load() == 0 {
+			t.Error("no call failed, expected the known issue")
+		}
+	})
+}
