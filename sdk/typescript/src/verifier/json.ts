@@ -72,16 +72,19 @@ function isSeparator(character: string | undefined): boolean {
   return character === "," || character === ":" || character === " " || character === "\n" || character === "\r" || character === "\t";
 }
 
+/**
+ * Returns an object to which the caller can assign `keys`. With `{}`, an inherited key such as `__proto__` could call a setter,
+ * and V8 would allocate 12 KB for one key such as "1000". `JSON.parse` does neither.
+ */
+function allocateObject(keys: readonly string[]): Container {
+  if (!keys.some((key) => key in Object.prototype || /^\d/.test(key))) return {};
+  return JSON.parse(`{${keys.map((key) => `${JSON.stringify(key)}:null`).join()}}`) as Container;
+}
+
 /** `members` has each key before its value. */
 function createObject(members: readonly unknown[]): Container {
-  const object: Container = {};
-  for (let index = 0; index < members.length; index += 2) {
-    const key = members[index] as string;
-    const value = members[index + 1];
-    // An assignment to an inherited key, such as `__proto__`, can call a setter.
-    if (key in Object.prototype) Object.defineProperty(object, key, { value, enumerable: true, writable: true, configurable: true });
-    else object[key] = value;
-  }
+  const object = allocateObject(members.filter((_, index) => index % 2 === 0) as string[]);
+  for (let index = 0; index < members.length; index += 2) object[members[index] as string] = members[index + 1];
   return object;
 }
 
@@ -299,7 +302,7 @@ export function copyContainers(root: unknown): unknown {
   const getCopy = (value: unknown): unknown => {
     if (!isContainer(value) || ROW_METADATA.has(value) || !(Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype))
       return value;
-    if (!copies.has(value)) copies.set(value, Array.isArray(value) ? Object.assign([], value) : { ...value });
+    if (!copies.has(value)) copies.set(value, Object.assign(Array.isArray(value) ? [] : allocateObject(Object.keys(value)), value));
     return copies.get(value);
   };
   const rootCopy = getCopy(root);
