@@ -45,3 +45,29 @@ func TestBackupAndRestoreSkipTheDirectoryOfAnUnfinishedAdd(t *testing.T) {
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0, 1)
 }
+
+// `member add` of cc41a0b saves the roster without restore_digest.
+func TestKnownIssueOldMemberAddOmitsTheRestoreDigest(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(1)
+	backupPath := f.takeBackup()
+	f.Kill()
+	f.removeData(0)
+	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
+	f.startReplicas(0)
+	index := f.addMember()
+	added := f.Replicas[index]
+	roster, err := membership.LoadRoster(f.getRosterPath(index))
+	requireNoError(t, err)
+	incomplete := *roster
+	incomplete.RestoreDigest = nil
+	requireNoError(t, errors.Join(incomplete.Save(added.Directory), added.Start()))
+	f.waitForReason(index, "differ in their cluster or last restore")
+
+	added.Kill()
+	f.removeData(index)
+	requireNoError(t, roster.Save(added.Directory))
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(index)
+}

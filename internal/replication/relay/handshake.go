@@ -103,7 +103,7 @@ func (t *transport) checkHello(c *connection, frame []byte) (hello, error) {
 		return received, err
 	}
 	if received.clusterID != t.config.ClusterID {
-		return received, fmt.Errorf("cluster id is %x, expected %x", received.clusterID, t.config.ClusterID)
+		return received, fmt.Errorf("the members.json files differ in their cluster or last restore: the hashed cluster id is %x, expected %x", received.clusterID, t.config.ClusterID)
 	}
 	peer, err := t.findPeer(received.replica)
 	if err != nil {
