@@ -161,11 +161,17 @@ func (s *Session) readChangeProof(ctx context.Context, request changes.Request) 
 		if errors.Is(err, failover.ErrUnknownPath) {
 			return nil, fmt.Errorf("%w; replicas of the first version have no change stream, so upgrade the replicas first", err)
 		}
-		if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.TooLarge || request.Limit == 1 {
+		if !needsLowerLimit(err, &request) {
 			return result, err
 		}
 		request.Limit = max(cmp.Or(request.Limit, api.MaxChangeLimit)/limitDivisor, 1)
 	}
+}
+
+// needsLowerLimit reports whether err refuses request as too large, and its limit can be lowered.
+func needsLowerLimit(err error, request *changes.Request) bool {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	return isRefusal && refusal.Code == api.TooLarge && request.Limit != 1
 }
 
 func (c *Client) newChangePage(result *Result) (*ChangePage, error) {

@@ -96,6 +96,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	call := failover.Request{Path: api.QueryPath}
 	if scope.changes != nil {
 		call.Path = api.ChangesPath
+		call.HasFallback = func(refusal error) bool { return needsLowerLimit(refusal, scope.changes) }
 	}
 	if err := cmp.Or(scope.session.SyncShared(), c.prepareScope(ctx, scope, &call)); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"slices"
@@ -85,6 +86,12 @@ func TestChangeStreamIsCompleteAndResumesOnAnotherReplica(t *testing.T) {
 	client, _ = clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{server.URL}})
 	if actual, _, err = followUntil(t.Context(), client.NewSession(), query, len(rest)); err != nil || !slices.Equal(actual, rest) {
 		t.Fatalf("changes are %q with error %v if larger pages are refused, expected %q", actual, err, rest)
+	}
+	unavailable := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) }))
+	defer unavailable.Close()
+	client, _ = clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{server.URL, unavailable.URL}})
+	if actual, _, err = followUntil(t.Context(), client.NewSession(), query, 1); err != nil || !slices.Equal(actual, rest[:1]) {
+		t.Fatalf("changes are %q with error %v if only half of the endpoints can refuse larger pages, expected %q", actual, err, rest[:1])
 	}
 	for name, attack := range tamper.ListChangeAttacks() {
 		proxy.SetChangeAttack(attack)

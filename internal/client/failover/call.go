@@ -65,6 +65,9 @@ type Request struct {
 	// OnFailure, unless nil, is called on the caller's goroutine after each attempt that an endpoint
 	// failed, with the error that the call would return if it ended now.
 	OnFailure func(failure, worst *Failure)
+	// HasFallback, unless nil, reports whether the caller answers a refusal with a smaller request. Such a refusal is
+	// final unless it is the call's first, whichever endpoints have refused.
+	HasFallback func(refusal error) bool
 }
 
 type attemptKind uint8
@@ -440,7 +443,7 @@ func (c *call) recordFailure(failed *attempt, failure *Failure) {
 
 // scheduleRetry returns the delay before the attempt that follows failure, or the call's error.
 func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
-	if failure.Kind == Refused && (c.isRefusalFinal() || !c.hasAttemptsLeft() && c.pendingCount == 0) {
+	if failure.Kind == Refused && (c.isRefusalFinal(failure) || !c.hasAttemptsLeft() && c.pendingCount == 0) {
 		return 0, failure
 	}
 	hasHealthy, isAllowed := c.pool.hasHealthy(c.tried), c.hasAttemptsLeft()
@@ -480,7 +483,10 @@ func (c *call) scheduleRetry(failure *Failure) (time.Duration, error) {
 
 func (c *call) mayUseLoadBalancers() bool { return len(c.pool.listEndpoints()) < minRefusalCount }
 
-func (c *call) isRefusalFinal() bool {
+func (c *call) isRefusalFinal(refusal *Failure) bool {
+	if len(c.refusers) > 1 && c.request.HasFallback != nil && c.request.HasFallback(refusal) {
+		return true
+	}
 	if c.mayUseLoadBalancers() && len(c.refusers) < maxRefuserCount {
 		return false
 	}

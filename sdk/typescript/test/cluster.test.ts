@@ -22,8 +22,10 @@ import {
   type Operation,
   parent,
   parseKey,
+  Query,
   type Row,
   type Session,
+  toExactRow,
   UnknownOutcomeError,
 } from "../src/index.js";
 import type { Services } from "../src/client/writer.js";
@@ -540,6 +542,80 @@ test("a stored field does not pass as a like of a feed, or as the flag of a join
     .exclude(from("profiles").where("owner", "eq", parent("owner")));
   const { page } = await adminSession.query(from("posts").where("id", "eq", "named0").join("fans", fans).build<Row>());
   assert.deepEqual([(page.fans as Row[]).length, page.fans_truncated], [1, undefined]);
+});
+
+test("the flag of a join neither removes nor overwrites the field that it hides", async () => {
+  await addCollection("flagged", { title: "string", items_truncated: "bool" });
+  const write = (kind: "put" | "update", fields: Row) => adminSession.write(admin, [{ kind, collection: "flagged", fields }]);
+  const selectRow = (id: number) => from("flagged").where("id", "eq", id);
+  const readJoinedRow = async (id: number, isTruncated: boolean) => {
+    const exclude = [{ collection: "flagged", where: [{ field: "id", parent: "id" }] }];
+    const join = [{ name: "items", collection: "flagged", limit: 1, exclude, scan_limit: isTruncated ? 1 : 8 }];
+    const query = Query.fromTemplate<Row>({ collection: "flagged", where: [{ field: "id", value: id }], join });
+    const { items, ...row } = (await adminSession.query(query)).page;
+    assert.deepEqual([items, row.items_truncated], [[], isTruncated || undefined]);
+    return row;
+  };
+  for (const id of [0, 1, 2]) await write("put", { id });
+  for (const [id, flag] of [{}, { items_truncated: false }, { items_truncated: true }].entries()) {
+    for (const isTruncated of [false, true]) {
+      await write("put", { id, ...flag });
+      const row = await readJoinedRow(id, isTruncated);
+      const isStoredValue = row.items_truncated === flag.items_truncated;
+      const checkOutcome = (writing: Promise<unknown>, isApplied: boolean) =>
+        isApplied ? writing : assert.rejects(writing, { code: "invalid_request", message: /flagged.items_truncated .* rename the join/ });
+      await checkOutcome(
+        adminSession.write(admin, [{ kind: "check", collection: "flagged", fields: { id }, if: { unchanged: row } }]),
+        isStoredValue,
+      );
+      for (const copy of [row, JSON.parse(JSON.stringify(row)) as Row, toExactRow(row)]) {
+        await checkOutcome(write("put", copy), isStoredValue);
+        await checkOutcome(write("update", { ...copy, title: null }), isStoredValue || !isTruncated);
+      }
+      assert.deepEqual((await adminSession.query(selectRow(id).build())).page, { id, ...flag });
+      await write("put", { ...row, items_truncated: false });
+      await write("put", { ...row, items_truncated: null });
+      assert.deepEqual((await adminSession.query(selectRow(id).build())).page, { id });
+    }
+  }
+});
+
+/** Returns a session whose cached schema lacks the field `approver` of the new `collection`, and the read that cached it. */
+async function addFieldAfterCaching(collection: string) {
+  await addCollection(collection, {});
+  const session = openClient().restoreSession(adminSession.save());
+  const { reader } = (session as unknown as { services: Services }).services;
+  const oldRead = await (session as unknown as { services: Services }).services.connection.runWithDeadline({}, (deadline) =>
+    reader.readSchema({ session: { height: adminSession.height }, maxAgeMs: HOUR_MS }, deadline),
+  );
+  await changeCollections((collections) =>
+    collections.find(({ name }) => name === collection)?.fields.push({ name: "approver", type: "string", optional: true }),
+  );
+  await session.write(admin, [{ kind: "put", collection, fields: { id: 0 } }]);
+  const checkUnchanged = (unchanged: Row) => session.write(admin, [{ kind: "check", collection, fields: { id: 0 }, if: { unchanged } }]);
+  return { reader, oldRead, checkUnchanged };
+}
+
+test("unchanged compares a field that the cached schema lacks, and ignores keys that are not fields", async (context) => {
+  const removed = await addFieldAfterCaching("approver_removed");
+  await assert.rejects(removed.checkUnchanged({ id: 0, approver: "ann" }), { reason: "condition_failed" });
+
+  const { reader, checkUnchanged } = await addFieldAfterCaching("approver_kept");
+  const row = { id: 0, approver: "ann" };
+  await adminSession.write(admin, [{ kind: "put", collection: "approver_kept", fields: row }]);
+  await checkUnchanged(row);
+  const { mock } = context.mock.method(reader, "readSchema");
+  await checkUnchanged({ ...row, emptyJoin: null });
+  assert.equal(mock.callCount(), 0);
+  await Promise.all(Array.from({ length: 20 }, () => checkUnchanged({ ...row, joined: [{ id: 1 }], isSelected: true })));
+  assert.equal(mock.callCount(), 1);
+});
+
+test("known issue: unchanged omits a new field if the schema comes from a replica that has not executed its addition", async (context) => {
+  const { reader, oldRead, checkUnchanged } = await addFieldAfterCaching("approver_lagging");
+  context.mock.method(reader, "readSchema", () => Promise.resolve(oldRead), { times: 1 });
+  await assert.doesNotReject(checkUnchanged({ id: 0, approver: "ann" }));
+  await assert.rejects(checkUnchanged({ id: 0, approver: "ann" }), { reason: "condition_failed" });
 });
 
 test("a join that has the name of a field is not written to that field", async () => {
@@ -1079,6 +1155,11 @@ test("the change stream has each change in order, and a watch reads only after a
   };
   const smallPage = await openClient({ fetch: refuseLargePages }).createSession().readChanges({ after: height });
   assert.deepEqual([smallPage.changes.length, smallPage.hasMore, refusalCount > 0], [1, true, true]);
+  const refuseAtHalf: Fetch = (url, init) =>
+    manifest.endpoints?.slice(2).some((endpoint) => url.startsWith(`${endpoint}/`))
+      ? Promise.reject(new Error("connection refused"))
+      : refuseLargePages(url, init);
+  assert.deepEqual((await openClient({ fetch: refuseAtHalf }).createSession().readChanges({ after: height })).changes.length, 1);
   const ends = Promise.all([pages.next(), feeds.next()]);
   controller.abort();
   assert.deepEqual(

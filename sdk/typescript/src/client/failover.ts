@@ -27,6 +27,8 @@ export interface PoolRequest<T> {
   prepare(): { body: Uint8Array; verify: (body: Uint8Array, endpoint: string) => Promise<T> };
   /** The response is too small to compete with a hedge for the link, so its progress postpones none. */
   readonly hasSmallResponse?: boolean;
+  /** The caller answers `invalid_request` with a smaller request, so the second refusal is final, whichever endpoints sent the two. */
+  readonly hasFallback?: boolean;
   readonly preferredEndpoint?: string | undefined;
   readonly onFailure?: ((error: ProofjoinError) => void) | undefined;
 }
@@ -260,7 +262,7 @@ class Call<T> {
         isHedge = false;
         // The other requests are as outdated, and the retry's response would wait for their verification.
         if (mayAttempt && (error instanceof AgedRootError || error instanceof OutdatedError)) this.abortAttempts();
-        if (isRefusal && (this.isRefused() || (!mayAttempt && this.inFlight.size === 0))) throw error;
+        if (isRefusal && (this.isRefused(error) || (!mayAttempt && this.inFlight.size === 0))) throw error;
       }
     }
     // The next call must not start at the same endpoint, even if this one has ended before a hedge. Later attempts had less time.
@@ -464,7 +466,8 @@ class Call<T> {
   }
 
   /** A refusal is not signed, so it takes three, from a majority of the members or from eight, including the preferred one. */
-  private isRefused(): boolean {
+  private isRefused({ code }: ProofjoinError): boolean {
+    if (this.request.hasFallback && code === "invalid_request" && this.refusers.length > 1) return true;
     const refusers = new Set(this.refusers);
     const preferred = this.findPreferred();
     if (preferred && !refusers.has(preferred)) return false;

@@ -266,7 +266,9 @@ export class QueryReader {
       }
       watchClock(error);
     };
-    const options = isFresh ? { onFailure } : { preferredEndpoint: scope.leaseEndpoint };
+    const options = isFresh
+      ? { onFailure, hasFallback: changes !== undefined && changes.limit !== 1 }
+      : { preferredEndpoint: scope.leaseEndpoint };
     for (;;) {
       const read = await connection.readPool
         .call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline)

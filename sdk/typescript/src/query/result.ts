@@ -1,6 +1,6 @@
 // The JSON form of an answer and its cursors, as in docs/spec/query.md, "Cursors" and "Result".
 import { encodeBase64Url } from "../bytes.js";
-import { type Document, markJoin } from "../verifier/document.js";
+import { type Document, hideField, markJoin } from "../verifier/document.js";
 import { narrowInt } from "../verifier/value.js";
 import type { Binding } from "./binding.js";
 import { type Cursor, encodeCursor, takesCursor } from "./cursor.js";
@@ -81,7 +81,9 @@ class AnswerDecoder {
     this.counted.add(document);
     const row = document.decode(this.copyBudget);
     // A stored field must not pass as the flag of a join that can be truncated.
-    for (const join of node.joins) if (join.exclusions.length > 0) Reflect.deleteProperty(row, `${join.name}_truncated`);
+    node.joins.forEach((join, index) => {
+      if (join.exclusions.length > 0) hideField(row, `${join.name}_truncated`, document, (joins[index] as Group).isTruncated);
+    });
     node.joins.forEach((join, index) => {
       this.decodeInto(row, join, joins[index] as Group);
       markJoin(row, join.name, document);

@@ -31,8 +31,9 @@ const STORED_JSON = "$storedJson";
 /**
  * If a row has a rounded number, each of its `json` fields has its stored text, or "null" if it is absent. One that a join replaces has null.
  * A field of another type has the `formatJoinResult` of the join that replaces it, if it would accept that result.
+ * A field that the flag of a join hides has `isHidden` if it is present, and the `joinResult` "true" if that flag is set and differs from it.
  */
-type FieldRecord = string | null | { readonly joinResult: string };
+type FieldRecord = string | null | { readonly joinResult: string | null; readonly isHidden?: boolean };
 
 interface StoredTexts {
   [STORED_TEXTS]?: Map<string, string>;
@@ -74,10 +75,18 @@ export function markJoin(row: Record<string, unknown> & ReplacingJoins & StoredT
   if (joinResult !== undefined && isAccepted) addFieldRecords(row, { [name]: { joinResult } });
 }
 
-/** Returns the JSON text of null, a count or an empty list. Only a `json` field accepts any other result of a join. */
+/** Removes the field `name`, which is also the flag of a join, from `row`, and records how writing `row` back would change that field. */
+export function hideField(row: Record<string, unknown> & StoredTexts, name: string, document: Document, isTruncated: boolean): void {
+  if (!document.collection.fields.some((field) => field.name === name)) return;
+  const record = { joinResult: isTruncated && row[name] !== true ? "true" : null, isHidden: row[name] !== undefined };
+  Reflect.deleteProperty(row, name);
+  if (record.joinResult !== null || record.isHidden) addFieldRecords(row, { [name]: record });
+}
+
+/** Returns the JSON text of null, a flag, a count or an empty list. Only a `json` field accepts any other result of a join. */
 function formatJoinResult(result: unknown): string | undefined {
   if (Array.isArray(result)) return result.length === 0 ? "[]" : undefined;
-  return result === null || typeof result === "number" || typeof result === "bigint" ? String(result) : undefined;
+  return result === null || result === true || typeof result === "number" || typeof result === "bigint" ? String(result) : undefined;
 }
 
 /** Reports whether `input` can be the result of a join that replaced the field `name`, or a copy of it that the field would accept. */
@@ -236,6 +245,14 @@ export function encodePrimaryKey(collection: Collection, fields: Fields): Binary
     .join("");
 }
 
+/** Reports whether `fields` has a value under a name that `collection` does not declare, which `encodeBody` omits. */
+export function hasUndeclaredField(collection: Collection, fields: Fields): boolean {
+  return Object.entries(fields).some(
+    ([name, input]) =>
+      input !== undefined && input !== null && name !== STORED_JSON && !collection.fields.some((field) => field.name === name),
+  );
+}
+
 export function encodeBody(collection: Collection, fields: Fields): Uint8Array {
   const values = collection.bodyFields.map((field) => encodeField(collection, field, fields));
   return joinValues(collection, values);
@@ -285,6 +302,9 @@ function encodeField(collection: Collection, field: Field, fields: Fields): Uint
     rejectRequest(
       `${name} was replaced by a join of that name in this row, expected the field's value; rename the join, or list the fields to write`,
     );
+  const record = (fields as StoredTexts)[STORED_JSON]?.[field.name];
+  if (input === undefined && typeof record === "object" && record?.isHidden)
+    rejectRequest(`${name} is hidden by the flag of a join in this row, expected the field's value; rename the join, or use update`);
   if (input === undefined || input === null) return field.optional || field.block_time ? undefined : rejectRequest(`${name} is missing`);
   const value = encodeValue(field.type, input, name, getJsonOrigin(fields, field.name));
   const checkRange = (quantity: string, actual: number | bigint, minimum: number | bigint, maximum: number | bigint) => {

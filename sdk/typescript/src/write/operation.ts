@@ -4,7 +4,15 @@ import { binaryToBytes, encodeUtf8, Writer } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { rejectRequest } from "../errors.js";
 import { checkCount } from "../query/template.js";
-import { copyFields, encodeBody, encodeChanges, encodePrimaryKey, type Fields, listUsedFields } from "../verifier/document.js";
+import {
+  copyFields,
+  encodeBody,
+  encodeChanges,
+  encodePrimaryKey,
+  type Fields,
+  hasUndeclaredField,
+  listUsedFields,
+} from "../verifier/document.js";
 import { isObject } from "../verifier/json.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
@@ -120,6 +128,16 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
   }
   const version = operations.some((operation) => "collection" in operation || operation.kind === "set_schema") ? 2 : 1;
   return { version, bytes: writer.finish(), targets: [...targets] };
+}
+
+/** Reports whether an `unchanged` row has a key that `schema` lacks: a join, a key of the app, or a field of a later schema. */
+export function hasUndeclaredCondition(schema: Schema, operations: readonly Operation[]): boolean {
+  return operations.some(
+    (operation) =>
+      "collection" in operation &&
+      typeof operation.if === "object" &&
+      hasUndeclaredField(schema.getCollection(operation.collection), operation.if.unchanged),
+  );
 }
 
 /** Returns the 64-bit hash by which a saved session of either SDK names one of `EncodedOperations.targets`. */
