@@ -44,7 +44,8 @@ func listIndexPairs(stages ...indexStage) (pairs []indexPair) {
 }
 
 func (p indexPair) buildSchema() *schema.Schema {
-	var indexes, drops []string
+	var indexes []string
+	drops := []string{`"c/i0@i1"`, `"c/i1@i0"`}
 	for number, model := range p {
 		if model.fields == "" {
 			drops = append(drops, fmt.Sprintf(`"c/i%d"`, number))
@@ -128,6 +129,50 @@ func TestDropMarkerOfAnotherFieldIsRefused(t *testing.T) {
 	for names, isValid := range map[string]bool{"kept dropped added": true, "kept": true, "kept added dropped": false, "added kept dropped": false, "kept added": false, "dropped": false} {
 		if _, err := current.Change(buildSchema(names)); isValid != (err == nil) || !isValid && !strings.Contains(err.Error(), "Dropped__2") {
 			t.Errorf("the error for the fields %q is %v, expected validity %t", names, err, isValid)
+		}
+	}
+}
+
+// buildIndexSchema has an index for each word of indexes: one field for each letter, then "!" for unique and "#" for countable.
+func buildIndexSchema(indexes, dropEntry string) *schema.Schema {
+	var definitions []string
+	for number, word := range strings.Fields(indexes) {
+		definitions = append(definitions, fmt.Sprintf(`{"name": "i%d", "fields": ["%s"], "unique": %t, "countable": %t}`,
+			number, strings.Join(strings.Split(strings.Trim(word, "!#"), ""), `", "`), strings.Contains(word, "!"), strings.Contains(word, "#")))
+	}
+	return must(schema.Parse(fmt.Appendf(nil, `{"version": 1, "drop": [%q], "collections": [{"name": "c", "primary_key": ["id"], "indexes": [%s],
+		"fields": [{"name": "id", "type": "int"}, {"name": "a", "type": "int"}, {"name": "b", "type": "int"}, {"name": "c", "type": "int"}]}]}`,
+		dropEntry, strings.Join(definitions, ","))))
+}
+
+func TestRebuildNeedsAnEntryExactlyIfItChangesResults(t *testing.T) {
+	for _, test := range []struct{ name, current, proposed, expectedEntry string }{
+		{"another order", "ab ac", "ab# ac", "c/i0@i1"},
+		{"another order of ties", "ab abc", "ab# abc", "c/i0@i1"},
+		{"row for a list", "a a!", "a# a!", "c/i0@i1"},
+		{"row for a list, with permuted equalities", "ab ba!", "ab# ba!", "c/i0@i1"},
+		{"offset", "ab ab# ac#", "ab ab ac#", "c/i1@i2"},
+		{"equal order", "ab ab", "ab# ab", ""},
+		{"permuted equalities", "ab ba", "ab# ba", ""},
+		{"other leading field", "ab cb", "ab# cb", ""},
+		{"later index", "ab ac", "ab ac#", ""},
+		{"query of an earlier index", "a ab ac", "a ab# ac", ""},
+		{"both in one scan", "ab ac", "ab# ac#", ""},
+		{"new index in the same scan", "ab", "ab# ac", ""},
+	} {
+		current := must(catalog.New(buildIndexSchema(test.current, "c/i9")))
+		next, err := current.Change(buildIndexSchema(test.proposed, "c/i9"))
+		if test.expectedEntry != "" {
+			if !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), test.expectedEntry) {
+				t.Errorf("%s: error is %v, expected one that names %s", test.name, err, test.expectedEntry)
+			}
+			next, err = current.Change(buildIndexSchema(test.proposed, test.expectedEntry))
+		}
+		if err == nil {
+			_, err = next.Change(buildIndexSchema(test.current, fmt.Sprint("c/i", len(strings.Fields(test.current)))))
+		}
+		if err != nil {
+			t.Errorf("%s: the change or its cancellation has error %v", test.name, err)
 		}
 	}
 }

@@ -22,8 +22,9 @@ func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
+	drops := proposed.CopyDefinition().Drop
 	if err := cmp.Or(checkLargestSchema(next.Declared, clearPrivateKeys), checkUniquenessContinues(c, next), checkOwnerIndexRemains(c, next),
-		checkFieldNamesRemain(c, next), checkConfirmations(c, next, proposed.CopyDefinition().Drop)); err != nil {
+		checkFieldNamesRemain(c, next), checkConfirmations(c, next, drops), checkQueryResultsRemain(c, next, drops)); err != nil {
 		return nil, err
 	}
 	return next, nil

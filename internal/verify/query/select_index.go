@@ -58,8 +58,7 @@ func (n *node) selectIndex(definition *Node, conditions []*condition) error {
 				n.equalities = append(n.equalities, d.findEquality(column.Field))
 			}
 		}
-		isKeyBound := !slices.ContainsFunc(n.collection.PrimaryKey, func(field *schema.Field) bool { return d.findEquality(field) == nil })
-		n.isSingle = n.list == nil && (isKeyBound || index.Unique && len(n.equalities) >= index.DeclaredCount)
+		n.isSingle = d.isSingleIn(index)
 		return nil
 	}
 	return err
@@ -114,6 +113,12 @@ func (d *demand) findEquality(field *schema.Field) *condition {
 		return d.equalities[index]
 	}
 	return nil
+}
+
+// isSingleIn reports whether index, which serves d, gives a row in place of a list.
+func (d *demand) isSingleIn(index *schema.Index) bool {
+	isKeyBound := !slices.ContainsFunc(index.Collection.PrimaryKey, func(field *schema.Field) bool { return d.findEquality(field) == nil })
+	return d.list == nil && (isKeyBound || index.Unique && len(d.equalities) >= index.DeclaredCount)
 }
 
 // getSortColumns returns the columns that order the entries: all but the trailing summed field.
