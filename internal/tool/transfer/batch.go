@@ -85,18 +85,18 @@ func (b *batch) appendRecord(added record) {
 // batchReader divides the input into consecutive batches.
 type batchReader struct {
 	reader *jsonl.Reader
-	// lookahead, unless nil, is the record that the previous batch could not take.
-	lookahead *record
+	// lookahead holds the records that were read after lastLine.
+	lookahead []record
 	// lastLine is where the previous batch ends.
 	lastLine int
-	// applied lists the batches of an earlier run, which keep their bounds.
-	applied []SentBatch
+	// sent lists the batches of an earlier run, which keep their bounds.
+	sent []SentBatch
 }
 
 // readBatch returns the documents that precede its error, if any. The batch ends once it has byteLimit bytes.
 func (r *batchReader) readBatch(byteLimit int) (*batch, error) {
 	next := &batch{lines: LineRange{First: r.lastLine + 1}, ids: map[string]bool{}}
-	if slices.ContainsFunc(r.applied, func(sent SentBatch) bool { return sent.FirstLine == next.lines.First }) {
+	if slices.ContainsFunc(r.sent, func(sent SentBatch) bool { return sent.FirstLine == next.lines.First }) {
 		byteLimit = maxBatchBytes
 	}
 	for len(next.records) < write.MaxOperationCount && next.byteCount < min(byteLimit, maxBatchBytes) {
@@ -105,22 +105,28 @@ func (r *batchReader) readBatch(byteLimit int) (*batch, error) {
 			return next, err
 		}
 		if !next.canAppend(added) {
-			r.lookahead = new(added)
+			r.lookahead = slices.Insert(r.lookahead, 0, added)
 			break
 		}
 		next.appendRecord(added)
 		r.lastLine = added.lineNumber
-		if slices.ContainsFunc(r.applied, func(sent SentBatch) bool { return sent.LastLine == r.lastLine || sent.FirstLine == r.lastLine+1 }) {
+		if slices.ContainsFunc(r.sent, func(sent SentBatch) bool { return sent.LastLine == r.lastLine || sent.FirstLine == r.lastLine+1 }) {
 			break
 		}
 	}
 	return next, nil
 }
 
+// unreadBatch makes readBatch return the records of last again, without the size that an earlier run gave them.
+func (r *batchReader) unreadBatch(last *batch) {
+	r.lookahead, r.lastLine = slices.Concat(last.records, r.lookahead), last.lines.First-1
+	r.sent = slices.DeleteFunc(r.sent, func(sent SentBatch) bool { return sent.FirstLine == last.lines.First })
+}
+
 func (r *batchReader) readRecord() (record, error) {
-	if lookahead := r.lookahead; lookahead != nil {
-		r.lookahead = nil
-		return *lookahead, nil
+	if lookahead := r.lookahead; len(lookahead) > 0 {
+		r.lookahead = lookahead[1:]
+		return lookahead[0], nil
 	}
 	document, err := r.reader.Read()
 	if err != nil {

@@ -80,11 +80,11 @@ type Importer struct {
 // Run imports from the reader's current line. After a bad record, every line before it is written.
 func (i *Importer) Run(ctx context.Context) (Report, error) {
 	i.maxWindowBytes = minWindowBytes
-	batches := batchReader{reader: i.Reader, lastLine: i.Reader.LineNumber(), applied: slices.Clone(i.Progress.SentBatches)}
+	batches := batchReader{reader: i.Reader, lastLine: i.Reader.LineNumber(), sent: slices.Clone(i.Progress.SentBatches)}
 	var readErr error
 	for readErr == nil && i.err == nil {
 		var next *batch
-		if next, readErr = batches.readBatch(i.maxWindowBytes); len(next.records) > 0 {
+		if next, readErr = i.readBatch(ctx, &batches); len(next.records) > 0 {
 			i.submitBatch(ctx, next)
 		}
 	}
@@ -95,6 +95,29 @@ func (i *Importer) Run(ctx context.Context) (Report, error) {
 		i.err = readErr
 	}
 	return i.report, i.err
+}
+
+// readBatch returns the next batch, and sets isApplied if an earlier run has written it.
+func (i *Importer) readBatch(ctx context.Context, batches *batchReader) (*batch, error) {
+	next, err := batches.readBatch(i.maxWindowBytes)
+	sent, isFound := i.Progress.findSentBatch(next)
+	if next.isApplied = sent.IsApplied; err != nil || !isFound || sent.IsApplied {
+		return next, err
+	}
+	height, err := findBatchHeight(ctx, i.Session, sent, next.records)
+	if err != nil {
+		return &batch{}, fmt.Errorf("lines %d to %d of an earlier run: %w", sent.FirstLine, sent.LastLine, err)
+	}
+	if height > 0 {
+		next.isApplied, i.report.FirstHeight = true, min(cmp.Or(i.report.FirstHeight, height), height)
+		return next, nil
+	}
+	if i.Notify != nil {
+		i.Notify(fmt.Sprintf("neither a result nor the change stream shows that lines %d to %d were written, so they are sent again", sent.FirstLine, sent.LastLine))
+	}
+	// The earlier bounds may be too large for the current uplink.
+	batches.unreadBatch(next)
+	return batches.readBatch(i.maxWindowBytes)
 }
 
 // finishBatches records the outcome of each batch in flight, and returns the import's first failure.
@@ -128,8 +151,8 @@ func (i *Importer) submitBatch(ctx context.Context, next *batch) {
 		return
 	}
 	next.records = i.Progress.removeWrittenRecords(next.records)
-	if i.Progress.hasAppliedBatch(next) {
-		next.isApplied, next.byteCount = true, 0
+	if next.isApplied {
+		next.byteCount = 0
 	}
 	next.windowBytes, next.sendTime = i.countWindowBytes()+next.byteCount, time.Now()
 	if i.err = i.sendBatch(ctx, next); i.err == nil {
@@ -141,9 +164,10 @@ func (i *Importer) sendBatch(ctx context.Context, next *batch) (err error) {
 	if err := i.reportProgress(); err != nil || len(next.records) == 0 || next.isApplied {
 		return err
 	}
+	height := i.Session.Height()
 	next.pending, err = i.Session.SubmitWithCallback(ctx, i.Key, func(id proofjoin.WriteID) {
 		i.Progress.removeSentBatches(next.lines)
-		i.Progress.SentBatches = append(i.Progress.SentBatches, SentBatch{WriteID: id, FirstLine: next.lines.First, LastLine: next.lines.Last, Digest: next.digest})
+		i.Progress.SentBatches = append(i.Progress.SentBatches, SentBatch{WriteID: id, FirstLine: next.lines.First, LastLine: next.lines.Last, Digest: next.digest, Height: height})
 		if i.OnSign != nil {
 			i.OnSign(i.Progress.SentBatches)
 		}

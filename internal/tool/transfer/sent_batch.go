@@ -17,38 +17,43 @@ type SentBatch struct {
 	LastLine  int               `json:"last_line"`
 	// Digest is that of the input up to LastLine.
 	Digest []byte `json:"digest"`
+	// Height precedes the block that executes the batch.
+	Height uint64 `json:"height"`
 	// IsApplied means that a later run has verified the receipt.
 	IsApplied bool `json:"is_applied,omitempty"`
 }
 
-// resolveSentBatches leaves in c.SentBatches only those that were applied.
+// resolveSentBatches leaves in c.SentBatches only those that were applied, and those whose result is no longer retained.
 func (c *checkpoint) resolveSentBatches(ctx context.Context, session *proofjoin.Session, notify func(message string)) error {
 	if len(c.SentBatches) > 0 {
 		notify(fmt.Sprintf("resolving the last writes of an earlier run, which can take %v", proofjoin.DefaultWriteLifetime))
 	}
-	var applied []SentBatch
+	var kept []SentBatch
 	for _, sent := range c.SentBatches {
 		switch receipt, err := session.Resolve(ctx, sent.WriteID); {
 		case sent.IsApplied: // Its result need not be retained any more.
-			applied = append(applied, sent)
+			kept = append(kept, sent)
 		case err == nil:
 			sent.IsApplied, c.FirstHeight = true, min(c.FirstHeight, receipt.Height)
-			applied = append(applied, sent)
+			kept = append(kept, sent)
 		case errors.Is(err, proofjoin.ErrNotRetained):
-			notify(fmt.Sprintf("the result of lines %d to %d is no longer retained, so they are sent again", sent.FirstLine, sent.LastLine))
+			kept = append(kept, sent)
 		case !errors.Is(err, proofjoin.ErrWriteRejected):
 			return fmt.Errorf("lines %d to %d of an earlier run: %w", sent.FirstLine, sent.LastLine, err)
 		}
 	}
-	c.SentBatches = applied
+	c.SentBatches = kept
 	return nil
 }
 
-// hasAppliedBatch reports whether an earlier run has applied next, with the same input up to its last line.
-func (p *Progress) hasAppliedBatch(next *batch) bool {
-	return slices.ContainsFunc(p.SentBatches, func(sent SentBatch) bool {
-		return sent.IsApplied && sent.FirstLine == next.lines.First && bytes.Equal(sent.Digest, next.digest)
-	})
+// findSentBatch returns the batch in which an earlier run has sent next, with the same input up to its last line.
+func (p *Progress) findSentBatch(next *batch) (sent SentBatch, isFound bool) {
+	for _, sent := range p.SentBatches {
+		if sent.FirstLine == next.lines.First && bytes.Equal(sent.Digest, next.digest) {
+			return sent, true
+		}
+	}
+	return SentBatch{}, false
 }
 
 // removeSentBatches removes those that overlap lines.
