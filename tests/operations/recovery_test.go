@@ -159,20 +159,35 @@ func TestReplicaSyncsOnceForOneBacklog(t *testing.T) {
 	}
 }
 
-// The peers stop while the replica executes its first write, so its sync finds no source.
-func TestReplayContinuesAfterAFailedSync(t *testing.T) {
-	t.Parallel()
+// killPeersDuringReplay kills peers while replica 1 executes the first write of its backlog. Only that write is slow.
+func killPeersDuringReplay(t *testing.T, peers ...int) (*fixture, uint64) {
 	f, height := startWithLongBacklog(t, 6*time.Second)
 	fetched := f.waitForStatus(1, "has the log", func(status api.Status) bool { return status.CommittedHeight > height }).CommittedHeight
 	f.waitForStatus(1, "has heard a certificate", func(status api.Status) bool { return status.CommittedHeight > fetched+2 })
-	for _, index := range []int{0, 2, 3} {
+	for _, index := range peers {
 		f.Replicas[index].Kill()
 	}
 	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{}))
+	return f, height
+}
+
+// The peers stop while the replica executes its first write, so its sync finds no source.
+func TestReplayContinuesAfterAFailedSync(t *testing.T) {
+	t.Parallel()
+	f, height := killPeersDuringReplay(t, 0, 2, 3)
 	f.waitForStatus(1, "has replayed its log", func(status api.Status) bool { return status.ExecutedHeight >= height })
 	requireContains(t, f.Replicas[1].ReadLogTail(), "the replay continues")
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(1)
+}
+
+// Without replica 0, the quorum needs replica 1. It copies the whole state before it signs, although the rest of its replay is cheap.
+func TestKnownIssueQuorumWaitsForAnOptionalSync(t *testing.T) {
+	t.Parallel()
+	f, _ := killPeersDuringReplay(t, 0)
+	height := f.waitForStatus(2, "has a log", func(status api.Status) bool { return status.CommittedHeight > 0 }).CommittedHeight
+	f.waitForStatus(2, "has a root that replica 1 signed", func(status api.Status) bool { return status.CertifiedHeight > height })
+	requireContains(t, f.Replicas[1].ReadLogTail(), "in place of the replay", "state sync finished")
 }
 
 func TestReplicaDoesNotAnswerBeforeItHasCaughtUp(t *testing.T) {

@@ -36,7 +36,10 @@ const (
 	// callTimeout limits the other calls, which write a checkpoint or carry megabytes.
 	callTimeout = 30 * time.Second
 	// stragglerDelay is how long the other peers have after the first has reported its height, or has retained the state.
+	// It is also how long a worker is idle before it hedges.
 	stragglerDelay = time.Second
+	// hedgeTimeout limits the second request for a chunk, and so the time that it takes from the first on a narrow link.
+	hedgeTimeout = 3 * time.Second
 	// maxFailureCount is the number of consecutive failed calls after which a worker gives up its source.
 	maxFailureCount = 3
 	retryDelay      = 500 * time.Millisecond
@@ -234,7 +237,7 @@ func (f *Fetcher) countWorkers(sourceCount int) int {
 }
 
 // fetchChunks runs several workers for each source. They share one queue, so a fast source serves
-// more chunks, and the chunk of a failed source goes to another.
+// more chunks, and the chunk of a failed or silent source goes to another.
 func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *offer, importer *store.Importer) error {
 	totalCount := len(offered.chunkRequests)
 	if totalCount == 0 {
@@ -248,33 +251,70 @@ func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *of
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var doneCount atomic.Int64
+	tracker := newChunkTracker(totalCount)
+	fetchChunk := func(source uint32, index int, timeout time.Duration) error {
+		callContext, cancelCall := context.WithTimeout(ctx, timeout)
+		defer cancelCall()
+		chunk, err := f.Call(callContext, source, encodeRequest(requestChunk, offered.getRequestHeight(), offered.chunkRequests[index]))
+		if err != nil {
+			return err
+		}
+		return tracker.storeChunkOnce(index, func() error {
+			if err := importer.AddChunk(index, chunk); err != nil {
+				if !errors.Is(err, store.ErrInvalidChunk) {
+					cancel(err)
+				}
+				return err
+			}
+			done := int(doneCount.Add(1))
+			f.OnProgress(done, totalCount)
+			if done == totalCount {
+				cancel(nil)
+			}
+			return nil
+		})
+	}
+	// hedgeChunks asks an idle source for the pending chunks of the others, whose requests continue. The delay may be
+	// that of the receiver's own link, so only one hedged request runs at a time, and a source gets none after its first failed one.
+	var hedgeMutex sync.Mutex
+	hasFailedHedge := map[uint32]bool{}
+	hedgeChunks := func(source uint32) {
+		if !hedgeMutex.TryLock() {
+			return
+		}
+		defer hedgeMutex.Unlock()
+		for !hasFailedHedge[source] {
+			index, isFound := tracker.findChunkToHedge(source)
+			if !isFound {
+				return
+			}
+			hasFailedHedge[source] = fetchChunk(source, index, hedgeTimeout) != nil
+		}
+	}
 	runWorker := func(source uint32, failureLimit int) {
 		for failureCount := 0; failureCount < failureLimit && ctx.Err() == nil; {
 			var index int
 			select {
 			case index = <-queue:
 			case index = <-retries:
+			case <-time.After(stragglerDelay):
+				if failureCount == 0 { // This worker then has all of its attempts for a chunk that the hedge makes time out.
+					hedgeChunks(source)
+				}
+				continue
 			case <-ctx.Done():
 				return
 			}
-			chunk, err := f.callOne(ctx, source, encodeRequest(requestChunk, offered.getRequestHeight(), offered.chunkRequests[index]))
-			if err == nil {
-				if err = importer.AddChunk(index, chunk); err != nil && !errors.Is(err, store.ErrInvalidChunk) {
-					cancel(err)
-				}
+			if !tracker.assignChunk(index, source) {
+				continue
 			}
-			if err != nil {
+			if err := fetchChunk(source, index, callTimeout); err == nil {
+				failureCount = 0
+			} else if ctx.Err() == nil {
 				f.Logger.Warn("state sync chunk failed", "source", source, "chunk", index, "error", err)
 				retries <- index
 				failureCount++
 				time.Sleep(retryDelay)
-				continue
-			}
-			failureCount = 0
-			done := int(doneCount.Add(1))
-			f.OnProgress(done, totalCount)
-			if done == totalCount {
-				cancel(nil)
 			}
 		}
 	}
