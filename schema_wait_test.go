@@ -160,3 +160,28 @@ func TestSchemaWaitLastsUntilAWithheldChangeExecutesOrExpires(t *testing.T) {
 		requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
 	})
 }
+
+func TestSchemaWaitIgnoresASupersededChange(t *testing.T) {
+	for _, isResolved := range []bool{false, true} {
+		for _, hasEarlierFailure := range []bool{false, true} {
+			t.Run(fmt.Sprint(isResolved, " ", hasEarlierFailure), func(t *testing.T) {
+				simulate(t, func(t *testing.T, cluster *fakeCluster) {
+					cluster.apply(social.Like("ada", "post"), social.Like("bob", "post"))
+					admin := cluster.openSession(proofjoin.Options{})
+					_, applied := withholdWrite(t, cluster, admin, newLikeIndexChange(t, hasEarlierFailure))
+					cluster.propose(applied)
+					time.Sleep(2 * time.Second)
+					lostID, _ := withholdWrite(t, cluster, admin, newLikeIndexChange(t, true))
+					if resendDeclaredSchema(t, cluster, admin); isResolved {
+						_, err := admin.Resolve(t.Context(), lostID)
+						requireClass(t, err, proofjoin.ErrWriteRejected)
+					}
+					if hasEarlierFailure {
+						requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
+					}
+					requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
+				})
+			})
+		}
+	}
+}

@@ -23,6 +23,15 @@ type uniqueRequests struct {
 type schemaWrite struct {
 	id                 WriteID
 	previous, proposed map[string]bool
+	// hasAppliedSuccessor means that a later write has a receipt. proposed then has only the indexes that it left to this one.
+	hasAppliedSuccessor bool
+}
+
+// retainsEarlierRequest reports whether the index name lacks "unique" before and after w, which so neither withdraws nor repeats that.
+func (w schemaWrite) retainsEarlierRequest(name string) bool {
+	wasUnique, existed := w.previous[name]
+	isUnique, exists := w.proposed[name]
+	return existed && exists && !wasUnique && !isUnique
 }
 
 // getIndexUniqueness maps each "collection/index" of declared to whether it is unique.
@@ -43,17 +52,19 @@ func (u *uniqueRequests) finishWrite(id WriteID, status write.Status) {
 		return
 	}
 	finished := u.pending[position]
-	if status != write.Applied {
-		if u.pending = slices.Delete(u.pending, position, position+1); status == write.Pruned {
-			u.addPossibleRequests(finished, finished.proposed)
-		}
+	u.pending = slices.Delete(u.pending, position, position+1)
+	if status != write.Applied && status != write.Pruned {
 		return
 	}
-	// An earlier write cannot execute after this one, but may have declared any index that existed before it.
-	for _, earlier := range u.pending[:position] {
-		u.addPossibleRequests(earlier, finished.previous)
+	if status == write.Pruned || finished.hasAppliedSuccessor {
+		u.addPossibleRequests(finished)
+		return
 	}
-	u.pending = slices.Delete(u.pending, 0, position+1)
+	// An earlier write cannot execute after this one, but only its result shows whether it did before.
+	for index := range position {
+		u.pending[index].hasAppliedSuccessor = true
+		maps.DeleteFunc(u.pending[index].proposed, func(name string, _ bool) bool { return !finished.retainsEarlierRequest(name) })
+	}
 	unreported := map[string]WriteID{}
 	for name, isUnique := range finished.proposed {
 		if isUnique {
@@ -65,13 +76,13 @@ func (u *uniqueRequests) finishWrite(id WriteID, status write.Status) {
 	u.unreported = unreported
 }
 
-// addPossibleRequests adds each key of indexes that unknown, which may have been applied, declared as unique.
-func (u *uniqueRequests) addPossibleRequests(unknown schemaWrite, indexes map[string]bool) {
+// addPossibleRequests adds each index that unknown, which may have been applied, declared as unique.
+func (u *uniqueRequests) addPossibleRequests(unknown schemaWrite) {
 	if u.unreported == nil {
 		u.unreported = map[string]WriteID{}
 	}
-	for name := range indexes {
-		if unknown.proposed[name] {
+	for name, isUnique := range unknown.proposed {
+		if isUnique {
 			u.unreported[name] = unknown.id
 		}
 	}

@@ -730,10 +730,11 @@ test("a wait for a schema change resolves a change whose receipt was lost", asyn
   };
   // The replica executes the write, and the client gets the refusal of an empty request.
   let losesReceipts = false;
+  let losesRequests = false;
   const session = openClient({
     fetch: async (url, init) => {
       if (!losesReceipts || !url.includes("/v1/write")) return fetch(url, init);
-      await (await fetch(url, init)).arrayBuffer();
+      if (!losesRequests) await (await fetch(url, init)).arrayBuffer();
       return fetch(url, { ...init, body: new Uint8Array() });
     },
   }).restoreSession(adminSession.save());
@@ -750,6 +751,17 @@ test("a wait for a schema change resolves a change whose receipt was lost", asyn
     await assert.rejects(writeWithoutReceipt([{ kind: "set_schema", schemaJson: "{" }]), { reason: "invalid_schema" });
     await clearingSession.write(admin, declareIndex(false));
     await assert.rejects(session.waitForSchemaChange(), { code: "not_unique", message: /lost_receipts\/by_rank/ });
+    await session.waitForSchemaChange();
+  }
+
+  // The replica never gets the first change, and the second supersedes it.
+  for (const isResolved of [false, true]) {
+    const lost = await session.prepareWrite(admin, declareIndex(true));
+    losesRequests = losesReceipts = true;
+    await assert.rejects(lost.send(), UnknownOutcomeError);
+    losesRequests = losesReceipts = false;
+    await session.write(admin, declareIndex(false));
+    if (isResolved) await assert.rejects(session.resolve(lost.writeId), { reason: "superseded" });
     await session.waitForSchemaChange();
   }
 

@@ -7,6 +7,8 @@ interface SchemaWrite {
   readonly previousJson: string;
   readonly proposedJson: string;
   isSent?: boolean;
+  /** Once a later write has a receipt: the unique indexes of this one that no such write has withdrawn or repeated. */
+  remainingRequests?: string[];
 }
 
 /**
@@ -37,14 +39,22 @@ export class UniqueRequests {
   finishWrite(writeId: string, status: WriteResult["status"]): void {
     const position = this.pending.findIndex((write) => write.writeId === writeId);
     const [finished] = position < 0 ? [] : this.pending.splice(position, 1);
-    if (finished && status === "pruned") for (const name of listUniqueIndexes(finished)) this.unreported.set(name, writeId);
-    if (!finished || status !== "applied") return;
-    const [previous, earlierRequests] = [getIndexUniqueness(finished.previousJson), this.unreported];
-    // An earlier write cannot execute after this one, but may have declared any index that existed before it.
-    for (const earlier of this.pending.splice(0, position).filter(({ isSent }) => isSent))
-      for (const name of listUniqueIndexes(earlier)) if (previous.has(name)) earlierRequests.set(name, earlier.writeId);
+    if (!finished || (status !== "applied" && status !== "pruned")) return;
+    if (status === "pruned" || finished.remainingRequests) {
+      for (const name of finished.remainingRequests ?? listUniqueIndexes(finished)) this.unreported.set(name, writeId);
+      return;
+    }
+    const [previous, proposed] = [getIndexUniqueness(finished.previousJson), getIndexUniqueness(finished.proposedJson)];
+    // An earlier write cannot execute after this one, but only its result shows whether it did before.
+    const earlierWrites = this.pending.splice(0, position).filter(({ isSent }) => isSent);
+    for (const earlier of earlierWrites) {
+      const names = earlier.remainingRequests ?? listUniqueIndexes(earlier);
+      earlier.remainingRequests = names.filter((name) => previous.get(name) === false && proposed.get(name) === false);
+    }
+    this.pending.unshift(...earlierWrites);
+    const earlierRequests = this.unreported;
     this.unreported = new Map();
-    for (const [name, isUnique] of getIndexUniqueness(finished.proposedJson)) {
+    for (const [name, isUnique] of proposed) {
       const earlierId = earlierRequests.get(name);
       if (isUnique) this.unreported.set(name, writeId);
       // It lost `unique` before this write, so the session did not withdraw that.
