@@ -194,3 +194,17 @@ func TestLossProbesAreLimitedForEachEndpointAndCall(t *testing.T) {
 		})
 	}
 }
+
+// The 22 calls hold every slot, and have sent all of their loss probes after 7.5 s.
+func TestKnownIssueLostLossProbesProlongAnOutage(t *testing.T) {
+	for outage, isFailureExpected := range map[time.Duration]bool{4 * time.Second: false, 8500 * time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 1, 1)
+			replicas.setFault(1, answerAfter(time.Hour, "", nil))
+			time.AfterFunc(outage, func() { replicas.setFault(1, answerHonestly()) })
+			if failureCount := offerBurst(t.Context(), pool, 22, 100); (failureCount > 0) != isFailureExpected {
+				t.Errorf("after an outage of %v, %d calls failed, expected a failure: %v", outage, failureCount, isFailureExpected)
+			}
+		})
+	}
+}

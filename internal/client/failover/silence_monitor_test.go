@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -123,4 +124,60 @@ func TestSlowResponseArrivesOnAReplacedHTTP2Connection(t *testing.T) {
 			t.Errorf("error is %v, expected the response to the first attempt", err)
 		}
 	})
+}
+
+// droppableConnection gets no ACK once isDropped is set. A write that then exceeds freeBufferBytes calls blockWrite.
+type droppableConnection struct {
+	net.Conn
+	isDropped       atomic.Bool
+	freeBufferBytes int
+	blockWrite      func()
+}
+
+func (c *droppableConnection) Write(data []byte) (int, error) {
+	if !c.isDropped.Load() {
+		return c.Conn.Write(data)
+	}
+	if c.freeBufferBytes -= len(data); c.freeBufferBytes >= 0 {
+		return len(data), nil
+	}
+	c.blockWrite()
+	return 0, net.ErrClosed
+}
+
+// This test uses real time, because a wait for net/http's write mutex stops the clock of synctest.
+func TestKnownIssueHTTP2ConnectionWithAFullSendBufferIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	blocked, onBlock := context.WithCancel(t.Context())
+	defer onBlock()
+	connections, base := make(chan *droppableConnection, 16), server.Client().Transport.(*http.Transport)
+	base.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		connection := &droppableConnection{Conn: socket, freeBufferBytes: 30_000, blockWrite: func() { onBlock(); <-t.Context().Done() }}
+		connections <- connection
+		return connection, err
+	}
+	transport := failover.MonitorSilence(base)
+	sendRequest := func(transport http.RoundTripper, bodyBytes int) {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, bytes.NewReader(make([]byte, bodyBytes)))
+		if response, err := transport.RoundTrip(request); err == nil {
+			_ = response.Body.Close()
+		}
+	}
+	sendRequest(transport, 100)
+	(<-connections).isDropped.Store(true)
+	// The upload does not start the silence timer, so the first request after it never has Request.Close set.
+	go sendRequest(base, 60_000)
+	<-blocked.Done()
+	for range 8 {
+		go sendRequest(transport, 100)
+		time.Sleep(500 * time.Millisecond)
+	}
+	if len(connections) > 0 {
+		t.Error("the connection was replaced, expected the known issue")
+	}
 }
