@@ -13,6 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/tool/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -103,4 +104,28 @@ func TestImportResumesAfterTheResultRetention(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One run has written line 2. The next had other input, whose line 1 overwrote that document.
+func TestImportRepeatsTheBatchesAfterOneOfOtherInput(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		const lineFormat = `{"collection":"profiles","id":%q,"owner":%[1]q,"name":"imported","bio":""}` + "\n"
+		session := cluster.openSession(proofjoin.Options{})
+		runImport := func(sent ...transfer.SentBatch) (digest []byte, documentCount int) {
+			reader, err := jsonl.NewReader(strings.NewReader(fmt.Sprintf(lineFormat, "a")+fmt.Sprintf(lineFormat, "b")), cluster.getBlock(0).schema, nil)
+			requireSuccess(t, err)
+			importer := transfer.Importer{Session: session, Key: cluster.admin, Reader: reader, Progress: transfer.Progress{SentBatches: sent}}
+			report, err := importer.Run(t.Context())
+			requireSuccess(t, err)
+			return importer.Progress.Position.Digest, report.DocumentCount
+		}
+		digest, _ := runImport()
+		second := transfer.SentBatch{FirstLine: 2, LastLine: 2, Digest: digest, IsApplied: true}
+		if _, count := runImport(second); count != 1 {
+			t.Errorf("without the other input, the import wrote %d documents, expected 1", count)
+		}
+		if _, count := runImport(second, transfer.SentBatch{FirstLine: 1, LastLine: 1, Digest: []byte("other"), IsApplied: true}); count != 2 {
+			t.Errorf("after the other input, the import wrote %d documents, expected 2", count)
+		}
+	})
 }

@@ -19,4 +19,6 @@ func TestCheckFindsCorruptionOfTheLog(t *testing.T) {
 	requireCommandError(t, "raft log is corrupt", "check", "--dir", f.Directory)
 	requireNoError(t, os.RemoveAll(logDirectory))
 	requireContains(t, mustRunCommand(t, "check", "--dir", f.Directory), "log:          none")
+	requireNoError(t, os.Mkdir(logDirectory, 0o700))
+	requireContains(t, mustRunCommand(t, "check", "--dir", f.Directory), "log:          none")
 }

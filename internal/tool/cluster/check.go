@@ -121,7 +121,7 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 }
 
 func checkLog(directory string, output io.Writer) error {
-	if _, err := os.Stat(directory); errors.Is(err, os.ErrNotExist) {
+	if entries, err := os.ReadDir(directory); errors.Is(err, os.ErrNotExist) || err == nil && len(entries) == 0 {
 		fmt.Fprintln(output, "log:          none is stored, so the replica needs that of its peers")
 		return nil
 	}

@@ -54,6 +54,8 @@ type batch struct {
 	isOrdered bool
 	// isApplied means that an earlier run has written the batch.
 	isApplied bool
+	// replacesOtherInput means that an earlier run may have written other content for these lines.
+	replacesOtherInput bool
 	// digest is that of the input up to lines.Last.
 	digest  []byte
 	pending *proofjoin.PendingWrite

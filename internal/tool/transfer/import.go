@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -101,6 +102,7 @@ func (i *Importer) Run(ctx context.Context) (Report, error) {
 func (i *Importer) readBatch(ctx context.Context, batches *batchReader) (*batch, error) {
 	next, err := batches.readBatch(i.maxWindowBytes)
 	sent, isFound := i.Progress.findSentBatch(next)
+	next.replacesOtherInput = !isFound && slices.ContainsFunc(i.Progress.SentBatches, next.lines.overlapsBatch)
 	if next.isApplied = sent.IsApplied; err != nil || !isFound || sent.IsApplied {
 		return next, err
 	}
@@ -166,7 +168,12 @@ func (i *Importer) sendBatch(ctx context.Context, next *batch) (err error) {
 	}
 	height := i.Session.Height()
 	next.pending, err = i.Session.SubmitWithCallback(ctx, i.Key, func(id proofjoin.WriteID) {
-		i.Progress.removeSentBatches(next.lines)
+		obsolete := next.lines
+		if next.replacesOtherInput {
+			// That input may have overwritten the documents of any later batch. A resubmission keeps the batches of this run.
+			obsolete.Last, next.replacesOtherInput = math.MaxInt, false
+		}
+		i.Progress.removeSentBatches(obsolete)
 		i.Progress.SentBatches = append(i.Progress.SentBatches, SentBatch{WriteID: id, FirstLine: next.lines.First, LastLine: next.lines.Last, Digest: next.digest, Height: height})
 		if i.OnSign != nil {
 			i.OnSign(i.Progress.SentBatches)

@@ -60,6 +60,11 @@ func (p *Progress) addLaterDocuments(written []record) {
 	}
 }
 
+func (p *Progress) hasOtherBody(source record) bool {
+	bodyHash, isWritten := p.LaterDocuments[formatHash([]byte(source.getID()))]
+	return isWritten && bodyHash != formatHash(source.Body)
+}
+
 func (p *Progress) removeLaterDocuments(ids map[string]bool) {
 	if len(p.LaterDocuments) == 0 {
 		return

@@ -47,9 +47,10 @@ func (c *checkpoint) resolveSentBatches(ctx context.Context, session *proofjoin.
 }
 
 // findSentBatch returns the batch in which an earlier run has sent next, with the same input up to its last line.
+// It finds none if a run with other input has since overwritten one of the documents.
 func (p *Progress) findSentBatch(next *batch) (sent SentBatch, isFound bool) {
 	for _, sent := range p.SentBatches {
-		if sent.FirstLine == next.lines.First && bytes.Equal(sent.Digest, next.digest) {
+		if sent.FirstLine == next.lines.First && bytes.Equal(sent.Digest, next.digest) && !slices.ContainsFunc(next.records, p.hasOtherBody) {
 			return sent, true
 		}
 	}
@@ -58,5 +59,9 @@ func (p *Progress) findSentBatch(next *batch) (sent SentBatch, isFound bool) {
 
 // removeSentBatches removes those that overlap lines.
 func (p *Progress) removeSentBatches(lines LineRange) {
-	p.SentBatches = slices.DeleteFunc(p.SentBatches, func(sent SentBatch) bool { return sent.FirstLine <= lines.Last && lines.First <= sent.LastLine })
+	p.SentBatches = slices.DeleteFunc(p.SentBatches, lines.overlapsBatch)
+}
+
+func (r LineRange) overlapsBatch(sent SentBatch) bool {
+	return sent.FirstLine <= r.Last && r.First <= sent.LastLine
 }
