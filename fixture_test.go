@@ -229,6 +229,10 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	// As in net/http, a canceled request is not sent.
+	if err := request.Context().Err(); err != nil {
+		return nil, err
+	}
 	c.mutex.Lock()
 	serve := c.interceptors[request.URL.Host]
 	c.requestCounts[request.URL.Path]++
