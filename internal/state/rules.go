@@ -21,8 +21,10 @@ const (
 	RulesVersion2 RulesVersion = 2
 	// RulesVersion3 differs from RulesVersion2 as that page lists.
 	RulesVersion3 RulesVersion = 3
+	// RulesVersion4 differs from RulesVersion3 as that page lists.
+	RulesVersion4 RulesVersion = 4
 	// CurrentRulesVersion is the version that this binary proposes.
-	CurrentRulesVersion = RulesVersion3
+	CurrentRulesVersion = RulesVersion4
 )
 
 // The Plain tree, and the key of its one leaf, that holds a version above RulesVersion1 as a uvarint.

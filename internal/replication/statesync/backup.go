@@ -21,7 +21,7 @@ const (
 	backupMagic = "proofjoin backup\n"
 	// backupVersion increases with each rules version of the state, although the frames are the same. An earlier
 	// binary would restore trees that it does not maintain.
-	backupVersion = 3
+	backupVersion = 4
 )
 
 // WriteBackup writes the backup of retained to output. It calls renew before each chunk.
@@ -92,8 +92,8 @@ func NewBackupReader(input io.Reader, genesis *checkpoint.Chain) (*BackupReader,
 	if _, err := io.ReadFull(input, prefix[:]); err != nil || string(prefix[:len(backupMagic)]) != backupMagic {
 		return nil, errors.Join(errors.New("the input is not a proofjoin backup"), err)
 	}
-	if version := prefix[len(backupMagic)]; version != 1 && version != backupVersion {
-		return nil, fmt.Errorf("backup format version is %d, but this binary reads versions 1 and %d", version, backupVersion)
+	if version := prefix[len(backupMagic)]; version == 0 || version > backupVersion {
+		return nil, fmt.Errorf("backup format version is %d, but this binary reads versions 1 to %d", version, backupVersion)
 	}
 	encodedOffer, err := readFrame(input)
 	if err != nil {
