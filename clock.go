@@ -147,7 +147,7 @@ func (c *Client) isProvenFresh(header *certificate.Header, evidence freshness.Ev
 }
 
 // confirmFreshness fails the attempt unless header passes checkLeadAndEpoch and isProvenFresh. Without a nonce exchange,
-// a replica that replays the past looks current to a client whose clock is slow. See journal/stale-roots.md.
+// a replica that replays the past looks current to a client whose clock is slow. See journal/bugs/stale-roots.md.
 func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Header, maxAge time.Duration, request freshnessRequest) error {
 	transit := c.options.Clock.Elapsed() - request.sendTime
 	if request.exchange != nil {

@@ -102,4 +102,4 @@ new epoch therefore resets the estimate, and costs each client one exchange.
 - `PreferVerifiedRoot` stays on a verified root until it nears the bound. It replaces one pairing per block with one per
   4.75 seconds at the default bound, and makes answers that much older. It is on in TypeScript, where a new root costs 40 times as much.
 
-The tolerance for a plausible wall clock, the fallback and `DistrustWallClock` were later removed; see [stale-roots.md](stale-roots.md).
+The tolerance for a plausible wall clock, the fallback and `DistrustWallClock` were later removed; see [stale-roots.md](bugs/stale-roots.md).

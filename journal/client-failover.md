@@ -60,7 +60,7 @@ seconds, then half of it. Each row is one run.
 | Queue | Closed-loop feeds/s | Goodput in each second of overload | Open files | New calls in seconds 2 to 4 after it: median | p99 |
 |---|---|---|---|---|---|
 | The backlog may fill every slot | 5,828 | 3,275-5,089 | 312 | 34-47 ms | 135-151 ms |
-| Calls older than 1 s use a quarter of the slots (chosen, and [later removed](queued-reads-starve.md)) | 5,409 | 2,940-4,926 | 317 | 8-14 ms | 28-132 ms |
+| Calls older than 1 s use a quarter of the slots (chosen, and [later removed](bugs/queued-reads-starve.md)) | 5,409 | 2,940-4,926 | 317 | 8-14 ms | 28-132 ms |
 
 Goodput is about 72% of the closed-loop rate, with the same two cores also creating and failing 12,000 calls a second. No
 call that started after the overload failed, and the median was back at 1 ms once the backlog had drained, after 4 to 5

@@ -4,7 +4,7 @@
 
 | Test | Now |
 |---|---|
-| Replacement on slow links | Restored, and [passes](state-sync-over-slow-links.md) with the greatest delay. |
+| Replacement on slow links | Restored, and [passes](bugs/state-sync-over-slow-links.md) with the greatest delay. |
 | CI's maintenance run | An account deletion meets `kill-all` again, and a schema change has 2 minutes. The later faults stay. |
 | CI's 12 voters | 196 writes/s and the default block interval, from 5 cores on. It passed twice on 5. |
 | `TestSlowMinorityDelaysNoOtherReplica` | Restored for delays of 200 and 600 ms. With 1,100 ms, a message that is already on its way to a slow relay needs 2.2 s, so only a copy can meet 1.5 s. 17 seeds of 12 and 60 replicas failed without the hedge, which stays for that delay. |

@@ -8,12 +8,12 @@ reading. The random histories of `internal/state` fail on any of these errors, b
 
 | Error | Input | Entry |
 |---|---|---|
-| A key above 1,024 bytes in `$counts` | A long reference | [long-reference-halt.md](long-reference-halt.md) |
-| `FinishScan`: the public schema is too large | A schema near 256 KiB | [large-schema-halt.md](large-schema-halt.md) |
+| A key above 1,024 bytes in `$counts` | A long reference | [long-reference-halt.md](bugs/long-reference-halt.md) |
+| `FinishScan`: the public schema is too large | A schema near 256 KiB | [large-schema-halt.md](bugs/large-schema-halt.md) |
 | `restartBackfills`: the schema or its state is too large | Such a schema of the first version, with an unfinished backfill | Same |
-| A part above 1 MiB in `$membership` | Many or long membership changes | [membership-document-halt.md](membership-document-halt.md) |
+| A part above 1 MiB in `$membership` | Many or long membership changes | [membership-document-halt.md](bugs/membership-document-halt.md) |
 
-Memory is no error value, but ends the same way: see [unbounded-deletion.md](unbounded-deletion.md).
+Memory is no error value, but ends the same way: see [unbounded-deletion.md](bugs/unbounded-deletion.md).
 
 ## Execution
 
@@ -48,7 +48,7 @@ Memory is no error value, but ends the same way: see [unbounded-deletion.md](unb
 | The membership document does not decode or apply, or gives no signer set | `AppendChange` encoded it after applying it, and checked the key and the number of voters. |
 | The list of peers is refused | An index is at most 4,096 and the number of changes, far below 65,536, unless the genesis has that many non-voters. Keys have a fixed length. |
 | The progress of a scan cannot be read, or `members.json` saved | Only the disk causes that. |
-| The block has an unknown rules version | Only a newer or a faulty leader proposes it; see [unknown-rules-version.md](unknown-rules-version.md). |
+| The block has an unknown rules version | Only a newer or a faulty leader proposes it; see [unknown-rules-version.md](bugs/unknown-rules-version.md). |
 
 ## Panics
 

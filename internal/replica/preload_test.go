@@ -8,7 +8,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
-// The clock is simulated, and the preload outlasts the test. journal/slow-restarts.md has the runs of real processes.
+// The clock is simulated, and the preload outlasts the test. journal/bugs/slow-restarts.md has the runs of real processes.
 func TestKnownIssueReplayWaitsForTheCacheToLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const outage, maxDelay = 5 * time.Second, 3 * time.Second

@@ -10,7 +10,7 @@ import (
 )
 
 // docs/storage.md allows 200 bytes a document after a load, and 300 under writes. The test replaces values with others of
-// the same size, and runs each eviction, checkpoint and cleaning as soon as it is due. See journal/disk-exceeds-300-bytes.md.
+// the same size, and runs each eviction, checkpoint and cleaning as soon as it is due. See journal/bugs/disk-exceeds-300-bytes.md.
 func TestKnownIssueWritesGrowTheDiskByMoreThanHalf(t *testing.T) {
 	const entryCount, valueBytes, maxGrowthFactor = 16_000, 1000, 300.0 / 200
 	options := Options{FS: vfs.NewMem(), CacheBytes: entryCount * valueBytes / 10, segmentBytes: 64 << 10}

@@ -2,7 +2,7 @@ package store
 
 // A cached page that a commit replaces, and one that is evicted after it, stay in memory until their snapshots expire.
 // One commit can change more leaves than the cache holds. So once the pool is exhausted, it reads each missing leaf
-// into the Go heap, and writes the next version to disk at once. See journal/large-writes-exceed-a-small-memory.md.
+// into the Go heap, and writes the next version to disk at once. See journal/bugs/large-writes-exceed-a-small-memory.md.
 
 // uncachedLeaves is the state of a treeUpdate for the leaves that are not in the cache.
 type uncachedLeaves struct {

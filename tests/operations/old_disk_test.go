@@ -131,7 +131,7 @@ func TestSecondChainOfTheFirstVoterStopsWhenAnotherVoterReturns(t *testing.T) {
 	}
 }
 
-// The copy holds all that the only voter of epoch 0 ever knew. See journal/old-disk-forked-a-grown-cluster.md.
+// The copy holds all that the only voter of epoch 0 ever knew. See journal/bugs/old-disk-forked-a-grown-cluster.md.
 func TestKnownIssueOldDirectoryOfTheFirstVoterForksWhileTheOthersAreDown(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 1})

@@ -12,7 +12,7 @@ import (
 
 // A backlog drains only at the spare write capacity. WriteCost stands for a slow core, and ExecutionDelay for the time
 // that such a core takes to sync a state and load its cache. A slower machine only lengthens the recovery.
-// journal/restart-on-a-slow-core.md has the runs without injected delays.
+// journal/bugs/restart-on-a-slow-core.md has the runs without injected delays.
 func TestKnownIssueRestartOnASlowCoreExceedsTheRecoveryTime(t *testing.T) {
 	t.Parallel()
 	const outage, maxRecoveryTime, writeRate, writeCost = 12 * time.Second, time.Minute, 10, 95 * time.Millisecond

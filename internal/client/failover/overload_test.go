@@ -225,7 +225,7 @@ func TestWritesAreNotHedgedWhileOthersQueueAndAReplicaMayHoldThem(t *testing.T) 
 	})
 }
 
-// In order of arrival, each call would take 250 ms. See journal/power-loss-of-ten-voters.md.
+// In order of arrival, each call would take 250 ms. See journal/bugs/power-loss-of-ten-voters.md.
 func TestKnownIssueNewestFirstQueueStarvesReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 1, 1)

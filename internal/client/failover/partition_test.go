@@ -34,7 +34,7 @@ func TestKnownIssueBareQuorumWithoutTheCapacityFailsReads(t *testing.T) {
 	checkReadsFailWithSilentEndpoints(t, 29, 40*time.Millisecond)
 }
 
-// The reads take 90% of the capacity of all 60 replicas. See journal/power-loss-of-ten-voters.md.
+// The reads take 90% of the capacity of all 60 replicas. See journal/bugs/power-loss-of-ten-voters.md.
 func TestKnownIssuePowerLossNearTheCapacityFailsReads(t *testing.T) {
 	checkReadsFailWithSilentEndpoints(t, 10, 54*time.Millisecond)
 }
@@ -57,7 +57,7 @@ func checkReadsFailWithSilentEndpoints(t *testing.T, lostCount int, serviceTime 
 	}
 }
 
-// The backoff after each slow refusal leaves time for about 8 of the 60 endpoints. See journal/failures-after-a-partition.md.
+// The backoff after each slow refusal leaves time for about 8 of the 60 endpoints. See journal/bugs/failures-after-a-partition.md.
 func TestKnownIssueSlowLaggingEndpointsTimeOutAFirstCall(t *testing.T) {
 	const maxClientCount = 10_000 // About one call in 300 fails.
 	var err error

@@ -10,7 +10,7 @@ import (
 const stepConfirmationTime = 30 * time.Second
 
 // clockStep protects a cluster of one voter, whose clock no other voter checks. Timestamps never decrease, so one
-// block from the future stops it until that time. See journal/clock-step-halted-a-sole-voter.md.
+// block from the future stops it until that time. See journal/bugs/clock-step-halted-a-sole-voter.md.
 type clockStep struct {
 	// acceptedOrigin is the greatest accepted wall clock at the monotonic time 0, in microseconds. So the
 	// correction of a step back is no step forward.

@@ -13,7 +13,7 @@ import (
 // quorumGate withholds the votes and acknowledgements of unconfirmed voters from the library until they are part
 // of a quorum that voterSets.isRollbackSafe accepts. A voter is unconfirmed from its start until
 // recovery.isConfirmed. With an even number of voters, every majority is such a quorum.
-// See journal/old-disk-with-odd-voters.md.
+// See journal/bugs/old-disk-with-odd-voters.md.
 type quorumGate struct {
 	// The responses belong to the pre-vote, the vote or the leadership that kind and term identify.
 	kind raftpb.MessageType

@@ -15,7 +15,7 @@ type clockReading struct {
 // contradict the local clock, that is the one wrong clock of the fault model, and a quorum may still need this voter.
 //
 // They affect only elections. A voter can forge them, so no timestamp is stored or signed because of them.
-// See journal/wrong-clock-blocked-elections.md.
+// See journal/bugs/wrong-clock-blocked-elections.md.
 type clockReadings [2]clockReading
 
 func getWallOrigin(view *View) int64 {

@@ -113,7 +113,7 @@ func countRefusalsAfterACrash(load, coldCapacity int) (refusedCount int) {
 	return refusedCount
 }
 
-// A replica with a cold cache has about half of its capacity. journal/slow-restarts.md has the runs of real clusters.
+// A replica with a cold cache has about half of its capacity. journal/bugs/slow-restarts.md has the runs of real clusters.
 func TestKnownIssueCrashNearTheCapacityFailsWrites(t *testing.T) {
 	for _, current := range []struct {
 		load, coldCapacity int

@@ -6,7 +6,7 @@ import (
 )
 
 // A relay states who sent a message, and only voters are assumed honest. So a message between two voters passes
-// through no non-voter, and one that claims to have is dropped. See journal/non-voter-disturbed-ordering.md.
+// through no non-voter, and one that claims to have is dropped. See journal/bugs/non-voter-disturbed-ordering.md.
 
 // SetNonVoters replaces the list of the members that have never been voters, in any order.
 func (r *Router) SetNonVoters(nonVoters []uint32) {

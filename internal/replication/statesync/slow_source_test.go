@@ -74,7 +74,7 @@ func TestFetchOverALinkThatCarriesOneChunkAtATime(t *testing.T) {
 	}
 }
 
-// Each chunk stands for 1 GB, on a link of 50 MB/s. journal/state-sync-over-slow-links.md has the runs of real processes.
+// Each chunk stands for 1 GB, on a link of 50 MB/s. journal/bugs/state-sync-over-slow-links.md has the runs of real processes.
 func TestKnownIssueSyncOfALargeStateExceedsTheRecoveryTime(t *testing.T) {
 	t.Parallel()
 	voters := certificatetest.NewVoters(t, 0, 4)

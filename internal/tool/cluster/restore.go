@@ -32,7 +32,7 @@ type RestoreOptions struct {
 	// that the cluster has signed, also after earlier restores.
 	Height uint64
 	// SkipsExpiryWait omits waitForWriteExpiry, which saves a minute but lets a replayed write execute twice. Only
-	// tests set it. See journal/rejected-write-applies-after-a-restore.md.
+	// tests set it. See journal/bugs/rejected-write-applies-after-a-restore.md.
 	SkipsExpiryWait bool
 	Progress        io.Writer
 }

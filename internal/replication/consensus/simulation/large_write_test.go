@@ -22,7 +22,7 @@ func countElectionsForOneMegabyte(t *testing.T, writeBytes int) int {
 	return len(c.history.leaders) - leaderCount
 }
 
-// See journal/large-write-deposes-leaders.md.
+// See journal/bugs/large-write-deposes-leaders.md.
 func TestKnownIssueLargeWriteOnNarrowLinksDeposesTheLeader(t *testing.T) {
 	t.Parallel()
 	if electionCount := countElectionsForOneMegabyte(t, 100_000); electionCount != 0 {

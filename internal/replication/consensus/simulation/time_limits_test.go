@@ -135,7 +135,7 @@ func TestVotesAvoidASilentRelay(t *testing.T) {
 	}
 }
 
-// These seeds are the slowest of the first 1,000. See journal/silent-relay-kept-its-routes.md.
+// These seeds are the slowest of the first 1,000. See journal/bugs/silent-relay-kept-its-routes.md.
 func TestKnownIssueFailoverToABareQuorumCanExceedTheLimit(t *testing.T) {
 	if duration := measureSlowestSeed(t, "bare_quorum_after_slow_links", 683, 560, 923, 23); duration <= failoverLimit {
 		t.Errorf("every failover took at most %v, expected the known issue", duration)
@@ -156,14 +156,14 @@ func TestStatelessRelaysDelayNoCertificate(t *testing.T) {
 	}
 }
 
-// A busy voter wins the election, and must be replaced too. See journal/failovers-above-the-limit.md.
+// A busy voter wins the election, and must be replaced too. See journal/bugs/failovers-above-the-limit.md.
 func TestKnownIssueBusyMinorityCanExceedTheLimit(t *testing.T) {
 	if duration := measureSlowestSeed(t, "busy_minority", 199, 181, 545); duration <= readLimit {
 		t.Errorf("every seed took at most %v, expected the known issue", duration)
 	}
 }
 
-// See journal/failovers-above-the-limit.md.
+// See journal/bugs/failovers-above-the-limit.md.
 func TestKnownIssueFailoverOnSlowDisksExceedsTheLimit(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 40 * time.Millisecond, keys: newKeyring(t, 4)})
 	for _, m := range c.machines {
@@ -176,7 +176,7 @@ func TestKnownIssueFailoverOnSlowDisksExceedsTheLimit(t *testing.T) {
 	}
 }
 
-// A voter accepts blocks of the slow leader between a pre-vote and its vote. See journal/failovers-above-the-limit.md.
+// A voter accepts blocks of the slow leader between a pre-vote and its vote. See journal/bugs/failovers-above-the-limit.md.
 func TestKnownIssueSlowLinksAtTheLargestMinorityCanExceedTheLimit(t *testing.T) {
 	if duration := measureSlowestSeed(t, "slow_leader", 1089, 1254, 2867); duration <= readLimit {
 		t.Errorf("every seed took at most %v, expected the known issue", duration)

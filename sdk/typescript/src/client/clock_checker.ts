@@ -110,7 +110,7 @@ export class ClockChecker {
     return !needsExchange(evidence) && header.timestamp >= evidence.getMinTimestamp(1000 * maxAgeMs);
   }
 
-  /** Fails the attempt unless `header` passes `checkLeadAndEpoch` and `isProvenFresh`. See journal/stale-roots.md. */
+  /** Fails the attempt unless `header` passes `checkLeadAndEpoch` and `isProvenFresh`. See journal/bugs/stale-roots.md. */
   async confirmFreshness(header: CertifiedHeader, maxAgeMs: number, deadline: Deadline, request: FreshnessRequest): Promise<void> {
     const { time } = this.connection;
     // The time of a concurrent attempt includes the wait for a block.

@@ -17,7 +17,7 @@ A restore discards the later history of the schema, so the next change assigns t
 | Put the schema's hash in the write | Every schema change would reject the next write of every client. Not built. |
 | **Put a hash of the used fields in each operation** | Chosen. A change of other fields rejects nothing. |
 
-**Fix.** A write of version 2 has a [layout](../docs/spec/write.md#layouts) after each document operation. A mismatch is `invalid_document`, after which both SDKs read the schema again.
+**Fix.** A write of version 2 has a [layout](../../docs/spec/write.md#layouts) after each document operation. A mismatch is `invalid_document`, after which both SDKs read the schema again.
 Both SDKs, the commands, `import` and `bench` send layouts. The size limit of such a write is 25,000 bytes higher, so every write that fitted before still fits.
 It needs rules version 3. A new leader states that version in every payload, so the first write after an upgrade applies.
 

@@ -24,4 +24,4 @@ During the build, one run had 1.1 s. Adding the 2 KiB to the work itself would h
 **Cost.** A write that repeats about 180,000 claims, like those of the script, is now `too_expensive`. A block rejects at most three such writes.
 
 **Open.** After cheap traffic the window admits several such blocks at once. With distinct values, a committed block waited up to 2.2 and 3.3 s for its certificate in two runs.
-That is [a steep loss of capacity](window-limits.md).
+That is [a steep loss of capacity](../window-limits.md).

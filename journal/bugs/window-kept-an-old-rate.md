@@ -29,6 +29,6 @@ the quorum was executing it, and the rate falls to the higher of their two measu
 
 On 3 shared vCPUs, the command gave 5.4 s without a height and 6.5 s to a read before. Four runs after the fix passed, with 1.2 to 1.3 s and 2.0 to 2.3 s.
 
-**Cost.** One of 600 seeds of "certificates of 0.5s to 1.5s" now carries less than 95% of its load, where none did. The blocks that are in flight at a slowdown are [as late as before](window-limits.md).
+**Cost.** One of 600 seeds of "certificates of 0.5s to 1.5s" now carries less than 95% of its load, where none did. The blocks that are in flight at a slowdown are [as late as before](../window-limits.md).
 
 **Test.** The two scenarios "slowdown by 3 just after a load of" in `TestWindowScenarios`.

@@ -1,6 +1,6 @@
 # A membership document above 1 MiB stopped every replica
 
-**Found** while [listing the errors of a commit](execution-errors.md), and at the same time by an independent test of the core, which halted a cluster with about 1,425
+**Found** while [listing the errors of a commit](../execution-errors.md), and at the same time by an independent test of the core, which halted a cluster with about 1,425
 additions and removals of non-voters.
 
 **Cause.** The document lists every change, at about 735 bytes each, and is one part of a leaf. Nothing bounded it, and the commit failed.

@@ -28,7 +28,7 @@ With 300 voters, 11 MB/s and 8 seeds:
 ## Still open
 
 The three seeds of 1,000 voters now have gaps of 3.1 to 3.4 s, and 4.0 to 4.4 s to a read. In the traces of the variants above, 1.2 to 3.9 s passed between the last certificate and the next leader. While the partition spreads,
-the old leader still reaches voters, and routes keep breaking. Ending the leases of a leader without certificates was [tried before](elections.md) without a measurable gain. `TestKnownIssueLoadedPartitionCanExceedTheLimit`
+the old leader still reaches voters, and routes keep breaking. Ending the leases of a leader without certificates was [tried before](../elections.md) without a measurable gain. `TestKnownIssueLoadedPartitionCanExceedTheLimit`
 runs the two seeds of 150 voters, and `-voters 1000` gives it the full size, in about 4 minutes and 7 GB for each seed.
 
 **A split vote** took one of 80 idle partitions of 150 voters to 3.2 s. Two pre-votes with equal logs passed within a few milliseconds. I let a candidate that does not yield withhold its answer to the rival. That seed then took

@@ -1,6 +1,6 @@
 # A state sync could not finish over a slow link
 
-**Found by** the fault check, where a new member on links with a round trip of 2 s never synced ([fault-check.md](fault-check.md)).
+**Found by** the fault check, where a new member on links with a round trip of 2 s never synced ([fault-check.md](../fault-check.md)).
 
 **Causes.**
 

@@ -1,6 +1,6 @@
 # One deletion on data of the first version had no bound
 
-**Found by** the fault check, and documented as a limit: [271 MB stopped certificates for 4.2 s](work-limit.md#deletions), and an old schema allowed 17 GB. Any
+**Found by** the fault check, and documented as a limit: [271 MB stopped certificates for 4.2 s](../work-limit.md#deletions), and an old schema allowed 17 GB. Any
 account could prepare such a deletion, and a block that exhausts a replica's memory does so again in each replay.
 
 **Cause.** One deletion in each block, and the single item of a step, were exempt from the work limit, so that nobody could prevent a removal.

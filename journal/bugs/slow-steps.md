@@ -1,6 +1,6 @@
 # Steps of jobs were as large on a slow machine
 
-**Found by** the fault check: with four replicas of 128 MiB on 3 vCPUs, 21 blocks of a schema change took 3.0 to 4.0 s to a read ([job-pacing.md](job-pacing.md)). A later run of it had 266 MiB resident.
+**Found by** the fault check: with four replicas of 128 MiB on 3 vCPUs, 21 blocks of a schema change took 3.0 to 4.0 s to a read ([job-pacing.md](../job-pacing.md)). A later run of it had 266 MiB resident.
 
 **Cause.** A step aimed at 4 MiB of work and could have 16 MiB, on any machine. In a cache of 46 MiB, a usual step replaced 20 MiB of pages, and the largest 70 MiB, which took the slabs to 114 MiB.
 

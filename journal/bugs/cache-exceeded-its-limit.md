@@ -1,6 +1,6 @@
 # The cache exceeded its limit with little memory for each document
 
-**Found by** a benchmark: with 20 B of memory a document, a replica was killed for memory twice, and the second kill had no known cause ([state-store.md](state-store.md)).
+**Found by** a benchmark: with 20 B of memory a document, a replica was killed for memory twice, and the second kill had no known cause ([state-store.md](../state-store.md)).
 An independent test of resource limits saw a related growth: restarts within the process took a replica from 177 to 607 MiB.
 
 **Reproduced** at a twentieth of the size: `large-app.json` at scale 0.005 (9.9 million documents), `memory` 290 MiB, of which the cache has 104, 2,500 writes/s and 60 feeds/s,

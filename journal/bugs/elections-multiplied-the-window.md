@@ -30,7 +30,7 @@ In that second test, 37 writes failed before the fix and none in bbfbd88, in one
 With one voter down and another pausing repeatedly in an overload, two of four runs at 5c19939 still took 5.6 and 5.7 s. An empty block that waits through a pause counts
 as a measured delay, which raises both the horizon and the minimum rate.
 
-The room for [recurring stalls](../docs/flow-control.md#limits) has a cost too: when a saturated cluster then lost its capacity by a factor of 2.5, a write took 4.4 and 4.8 s, and
+The room for [recurring stalls](../../docs/flow-control.md#limits) has a cost too: when a saturated cluster then lost its capacity by a factor of 2.5, a write took 4.4 and 4.8 s, and
 1.6 s without that room. The room stays, because without it a light load fails for as long as the stalls last. No fix was tried for either.
 
 ## Tests

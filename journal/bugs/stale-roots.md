@@ -42,7 +42,7 @@ preceded its block; the client now keeps the last two.
 |---|---|
 | Only drop the tolerance of 1 s and the fallback | It passes both scripts, and leaves the last three rows. |
 | Add the 2 s only if the wall clock disagrees with the block | A client that is 1.9 s slow under a leader that is 1.9 s late sees the same bytes as one with a right clock. |
-| Only the second bound | Every read would depend on the write path; see [client-clock.md](client-clock.md). |
+| Only the second bound | Every read would depend on the write path; see [client-clock.md](../client-clock.md). |
 
 ## Cost
 

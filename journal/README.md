@@ -1,0 +1,78 @@
+# Journal
+
+Each file here records one design decision: the problem, every option that was tried with its numbers, and the reason for the choice.
+Figures are those of the commit that was measured; [docs/](../docs) has the current ones. [bugs/](bugs) has one report for each bug, named after its symptom.
+
+## Proofs and queries
+
+- [Leaves with parts, and index entries that carry their joins](commitment.md)
+- [The query executor](query-executor.md)
+- [Choosing the bundled schema's join index](join-index-options.md)
+- [Maintaining the join index](join-index-maintenance.md)
+- [Smaller first reads without more writes](frequent-targets.md)
+- [Leaving out what a client holds](refresh-deltas.md)
+- [Timelines of many follows](merged-timelines.md)
+- [The speed of the Go verifier](verifier-speed.md)
+- [A second verifier, in TypeScript](typescript-verifier.md)
+- [A review of what a client trusts](review.md)
+
+## Storage
+
+- [A state store built for a Merkle tree](state-store.md)
+- [Pages in memory](page-structure.md)
+- [Memory for pages](page-memory.md)
+- [Pages on disk](disk-layout.md)
+- [The cost of a page that is not in memory](disk-reads.md)
+- [Bytes written for each write](write-amplification.md)
+- [When to checkpoint, and which root](checkpoint-schedule.md)
+
+## Execution and schemas
+
+- [The cost of a write](write-path.md)
+- [Overlapping execution, disk reads and hashing](block-pipeline.md)
+- [Bounding the work of a block](work-limit.md)
+- [Pacing the steps of jobs](job-pacing.md)
+- [Every error of execution and commit](execution-errors.md)
+- [Changing the execution rules of a running cluster](rules-versions.md)
+- [Changing the schema of a running cluster](schema-changes.md)
+- [Write rules](write-rules.md)
+- [Deleting an account](account-deletion.md)
+- [The change stream, and waiting for a change](change-stream.md)
+- [Keeping data unchanged through rewrites and imports](lossless-data.md)
+- [Parsing an initial import](initial-import.md)
+
+## Replication
+
+- [Signatures and their aggregation](certificates.md)
+- [The shape of the relay tree](relay-tree.md)
+- [Elections that finish in 3 seconds](elections.md)
+- [Block time rests on the signers' clocks](block-time.md)
+- [Backpressure on writes](write-backpressure.md)
+- [Limits of the window that no constant removes](window-limits.md)
+- [Recovery from lost, old and lagging disks](recovery.md)
+- [State sync under load](state-sync.md)
+- [Changing members safely](membership.md)
+- [The height after a restore](restore-height.md)
+
+## Serving
+
+- [The read path](read-path.md)
+- [The event loop](event-loop.md)
+- [Overload control](overload-control.md)
+- [Tuning the whole replica](performance.md)
+
+## Clients
+
+- [The client's estimate of cluster time](client-clock.md)
+- [Client retries and hedging](client-failover.md)
+- [The time of every command and SDK call](call-timing.md)
+
+## Measurement and tests
+
+- [The baseline](baseline.md)
+- [The load generator and its answer check](load-generator.md)
+- [Results of the first version](first-version-results.md)
+- [Running on many machines](fleet.md)
+- [The history check](fault-check.md)
+- [Do the regression tests detect their bugs?](regression-tests.md)
+- [Tests that had been eased](eased-tests.md)
