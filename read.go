@@ -11,6 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/client/proofcache"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
@@ -48,6 +49,8 @@ type readScope struct {
 	prefersNewest bool
 	// changes, unless nil, is read in place of a query, under a root that has reached its position.
 	changes *changes.Request
+	// positionsAccount, unless empty, is the account whose positions are read in place of a query.
+	positionsAccount string
 }
 
 func (s *Session) newReadScope() readScope {
@@ -97,6 +100,8 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	if scope.changes != nil {
 		call.Path = api.ChangesPath
 		call.HasFallback = func(refusal error) bool { return needsLowerLimit(refusal, scope.changes) }
+	} else if scope.positionsAccount != "" {
+		call.Path = api.PositionsPath
 	}
 	if err := cmp.Or(scope.session.SyncShared(), c.prepareScope(ctx, scope, &call)); err != nil {
 		return nil, err
@@ -223,6 +228,9 @@ func (a *readAttempt) encodeRequest() []byte {
 		a.requestBytes = len(body)
 		return body
 	}
+	if a.scope.positionsAccount != "" {
+		return (&api.PositionsRequest{Root: *root, SchemaHash: a.request.SchemaHash, Account: a.scope.positionsAccount}).Append(nil)
+	}
 	if a.base != nil {
 		a.request.Held = a.base.Fingerprints
 	}
@@ -285,6 +293,8 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 		_, err = lookupCatalogState(&workspace.proof)
 	case a.scope.changes != nil:
 		result.changes, err = changes.Read(&workspace.proof, cache.schema, header.Height, a.scope.changes)
+	case a.scope.positionsAccount != "":
+		result.positions, err = write.ReadPositions(&workspace.proof, a.scope.positionsAccount)
 	}
 	// The schema or the data can prove a query invalid, which counts only under an acceptable root.
 	if err != nil && !errors.Is(err, query.ErrInvalidQuery) {

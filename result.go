@@ -49,7 +49,9 @@ type Result struct {
 	Info
 	answer query.Result
 	// changes stands in for answer in the result of a read of the change stream.
-	changes   changes.Page
+	changes changes.Page
+	// positions stands in for answer in the result of FetchPositions.
+	positions map[string][]byte
 	schema    *schema.Schema
 	header    *certificate.Header
 	response  *failover.Response

@@ -42,6 +42,16 @@ func (s *server) handleChanges(r *request) error {
 	return s.admitRead(r)
 }
 
+// handlePositions needs no check of the cost, because write.MaxPositionCount is that of a small read.
+func (s *server) handlePositions(r *request) error {
+	var decoded api.PositionsRequest
+	if err := decoded.Decode(r.body); err != nil {
+		return refuseMalformed(err)
+	}
+	r.read.Root, r.read.SchemaHash, r.read.positionsAccount = decoded.Root, decoded.SchemaHash, decoded.Account
+	return s.admitRead(r)
+}
+
 // admitRead returns errQueued once the replica has a root for the read. So a read that waits for a
 // root is neither queued nor counted as executing.
 func (s *server) admitRead(r *request) error {

@@ -38,7 +38,7 @@ var errLargeRead = errors.New("the read is too large for this attempt")
 var schemaKeys = [][]byte{[]byte(schema.TreeKey)}
 
 // read is a request for a proof: that of resultKeys if isResults is set, and otherwise that of the schema and of
-// the query or changes. With a waiter, it only records what the query selects.
+// the query, changes or positions. With a waiter, it only records what the query selects.
 // It holds no root, so that a read that waits retains no snapshot.
 type read struct {
 	api.QueryRequest
@@ -46,6 +46,8 @@ type read struct {
 	resultKeys []write.ResultKey
 	changes    *changes.Request
 	waiter     *watch.Waiter
+	// positionsAccount, unless empty, is the account whose positions are read.
+	positionsAccount string
 	// cost is that of the query, or 0 until an attempt has bound its arguments.
 	cost int
 }
@@ -213,7 +215,7 @@ func (s *server) appendQueryProof(destination []byte, e *exchange, proven *read,
 	return e.proveQuery(destination, proven, root, plan)
 }
 
-// proveQuery appends the proof of the schema and, unless they are nil, of plan or of the changes.
+// proveQuery appends the proof of the schema and, unless they are nil, of plan, of the changes or of the positions.
 func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Root, plan *query.Plan) ([]byte, error) {
 	var schemaParts trie.PartMask
 	if proven.SchemaHash != root.Schema.Hash {
@@ -224,6 +226,8 @@ func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Ro
 		err = e.executor.Prove(plan, proven.Arguments, proven.Cursor, &e.prover)
 	} else if err == nil && proven.changes != nil {
 		_, err = changes.Read(&e.prover, root.Schema, root.Header.Height, proven.changes)
+	} else if err == nil && proven.positionsAccount != "" {
+		_, err = write.ReadPositions(&e.prover, proven.positionsAccount)
 	}
 	if err != nil {
 		return nil, err

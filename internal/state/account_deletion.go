@@ -145,6 +145,7 @@ func (e *execution) deleteDocuments(documents []*document) {
 // finishAccountDeletion also has the replicas purge each collection in which the account may ever have had a document.
 func (e *execution) finishAccountDeletion(owner string) {
 	e.setBody(e.loadAccount(owner), (&write.Account{Owner: owner, Deletion: write.DeletionDone}).Encode(e.schema).Body, nil)
+	e.deletePositions(owner)
 	for _, c := range e.collections {
 		if c.OwnerField != nil || c.Collection == e.schema.Accounts {
 			e.recordTakedown(c)

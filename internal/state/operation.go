@@ -17,6 +17,8 @@ func (e *execution) applyOperation(author *author, operation *write.Operation) *
 		return e.applyDocumentOperation(author, operation)
 	case !author.hasRole():
 		return rejectf(write.PermissionDenied, "%v needs the role %q", kind, write.RoleAdmin)
+	case kind == write.SetPosition:
+		return e.setPosition(author, operation)
 	case kind == write.SetSchema:
 		return e.changeSchema(operation)
 	}

@@ -29,6 +29,7 @@ func listMessages() []message {
 		&api.ResultsRequest{Root: root, Keys: list},
 		&api.ChangesRequest{Root: root, Request: changes.Request{After: changes.Position{Height: 3, Sequence: 9}, Collections: []string{"a"}, OmitsDocuments: true, Limit: 200}},
 		&api.WaitRequest{Timeout: api.MaxWaitTimeout, Template: []byte("{}"), Arguments: []byte{1}, Cursor: []byte{2}, Collections: []string{"a", "b"}},
+		&api.PositionsRequest{Root: root, SchemaHash: trie.Hash{1}, Account: "admin"},
 		&api.NonceRequest{Nonce: [32]byte{5}},
 		&api.EpochsRequest{Epoch: 1000},
 		&api.ProofResponse{Certificate: []byte("certificate"), Proof: []byte("proof")},

@@ -56,6 +56,9 @@ const (
 
 	// DeleteAccount removes the keys and rights of the account Account.Owner, and has later blocks delete its documents.
 	DeleteAccount
+
+	// SetPosition sets the signing account's position with the name Key to Body, or deletes it if Body is empty (Key, Body, Condition).
+	SetPosition
 )
 
 // operationField is a set of the fields that an operation encodes, in the order of the constants.
@@ -63,6 +66,7 @@ type operationField uint16
 
 const (
 	fieldDocumentKey operationField = 1 << iota
+	fieldPosition
 	fieldBody
 	fieldRemoved
 	fieldCondition
@@ -97,6 +101,8 @@ func (k Kind) getFields() operationField {
 		return fieldOwner | fieldWriteLimit
 	case DeleteAccount:
 		return fieldOwner
+	case SetPosition:
+		return fieldPosition | fieldCondition
 	case SetSchema, SetMembership:
 		return fieldBody | fieldCondition
 	}
@@ -170,6 +176,9 @@ func appendOperation(data []byte, operation *Operation) []byte {
 	if fields&fieldDocumentKey != 0 {
 		data = codec.AppendPrefixed(codec.AppendPrefixed(data, operation.Collection), operation.Key)
 	}
+	if fields&fieldPosition != 0 {
+		data = appendPositionFields(data, operation)
+	}
 	if fields&fieldBody != 0 {
 		data = codec.AppendPrefixed(data, operation.Body)
 	}
@@ -227,11 +236,14 @@ func readOperation(reader *codec.Reader) Operation {
 	operation := Operation{Kind: Kind(reader.ReadUint8())}
 	fields := operation.Kind.getFields()
 	if fields == 0 {
-		reader.Failf("operation kind is %d, expected 1 to %d", operation.Kind, DeleteAccount)
+		reader.Failf("operation kind is %d, expected 1 to %d", operation.Kind, SetPosition)
 	}
 	if fields&fieldDocumentKey != 0 {
 		operation.Collection = readName(reader, "collection", trie.MaxTreeNameBytes)
 		operation.Key = reader.ReadPrefixed("document key", trie.MaxKeyBytes)
+	}
+	if fields&fieldPosition != 0 {
+		readPositionFields(reader, &operation)
 	}
 	if fields&fieldBody != 0 {
 		operation.Body = reader.ReadPrefixed("body", trie.MaxPartBytes)
@@ -294,6 +306,6 @@ func (k Kind) String() string {
 	return [...]string{
 		"put", "import", "delete", "takedown", "check", "create_account", "add_keys", "revoke_keys", "replace_keys",
 		"set_recovery_key", "set_roles", "set_suspended", "set_write_limit", "set_schema", "set_membership", "update",
-		"delete_account",
+		"delete_account", "set_position",
 	}[k-1]
 }

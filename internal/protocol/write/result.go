@@ -97,7 +97,7 @@ func (s Status) getText() statusText {
 		UniqueViolation:    {"unique_violation", "another document has the same value in a unique index"},
 		KeyDeleted:         {"key_deleted", "the key was permanently deleted and cannot be reused"},
 		AccountExists:      {"account_exists", "the account already exists"},
-		InvalidAccount:     {"invalid_account", "the account would have no key, too many keys, or an invalid or repeated key or role; or an admin would suspend, demote or delete itself"},
+		InvalidAccount:     {"invalid_account", "the account would have no key, too many keys or positions, or an invalid or repeated key or role; or an admin would suspend, demote or delete itself"},
 		InvalidSchema:      {"invalid_schema", "the schema is invalid or is not a supported change"},
 		InvalidMembership:  {"invalid_membership", "the membership change is invalid"},
 		TooExpensive:       {"too_expensive", "the write changes more index entries than one block allows; split it"},

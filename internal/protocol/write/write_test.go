@@ -51,6 +51,7 @@ func newWrite() *write.Write {
 			{Kind: write.SetRoles, Account: &write.Account{Owner: "ann", Roles: account.Roles}},
 			{Kind: write.SetSuspended, Account: &write.Account{Owner: "ann", Suspended: true}},
 			{Kind: write.SetWriteLimit, Account: &write.Account{Owner: "ann", WriteLimit: 1}},
+			write.NewSetPosition("name", []byte{1}, []byte{2}),
 			{Kind: write.Update, Collection: "posts", Key: key, Body: []byte{1}, Removed: write.FieldSet{0, 2}},
 		},
 	}
