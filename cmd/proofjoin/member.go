@@ -68,7 +68,7 @@ func newMemberAddCommand() *cobra.Command {
 func newMemberRoleCommand(name, description, outcome string, role membership.Role) *cobra.Command {
 	command := &cobra.Command{Use: name + " INDEX", Short: description, Args: cobra.ExactArgs(1)}
 	openAdmin := addAdminFlags(command)
-	quorum := command.Flags().Int("quorum", 0, "quorum after the change (default: a majority; required for an odd number of voters)")
+	quorum := command.Flags().Int("quorum", 0, "quorum after the change (default: a majority; required for an odd number of voters, including 1)")
 	isForced := addForceFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		index, err := parseReplicaIndex(arguments[0])

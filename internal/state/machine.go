@@ -21,8 +21,9 @@ import (
 type Options struct {
 	// ChangeMembership returns the membership document that results from the body of an admin's
 	// SetMembership operation, or an error to reject it. stored is nil before the first change.
+	// keepsSoleVoter is set from RulesVersion4 on, and forbids a change of the voters while there is only one.
 	// It must be deterministic. If it is nil, each such operation is rejected.
-	ChangeMembership func(stored, request []byte) ([]byte, error)
+	ChangeMembership func(stored, request []byte, keepsSoleVoter bool) ([]byte, error)
 	// MaxBlockWork replaces DefaultMaxBlockWork unless it is 0.
 	MaxBlockWork int
 }

@@ -403,7 +403,7 @@ func TestSchemaChange(t *testing.T) {
 }
 
 func TestMembershipDocumentAboveThePartLimitIsRejected(t *testing.T) {
-	options := state.Options{ChangeMembership: func(stored, request []byte) ([]byte, error) { return slices.Concat(stored, request), nil }}
+	options := state.Options{ChangeMembership: func(stored, request []byte, _ bool) ([]byte, error) { return slices.Concat(stored, request), nil }}
 	for rules := state.RulesVersion1; rules <= state.CurrentRulesVersion; rules++ {
 		f := newFixture(t, schematest.Parse(t, testSchemaJSON), options)
 		f.rules = rules

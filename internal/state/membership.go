@@ -50,7 +50,7 @@ func (e *execution) changeMembership(operation *write.Operation) *rejection {
 	if e.rules == RulesVersion1 {
 		request = keepVersion1Keys(request)
 	}
-	next, err := e.options.ChangeMembership(stored, request)
+	next, err := e.options.ChangeMembership(stored, request, e.rules >= RulesVersion4)
 	if err != nil {
 		return &rejection{write.InvalidMembership, err}
 	}

@@ -63,7 +63,7 @@ func TestOverlappedBlocksGiveTheRootsOfSequentialOnes(t *testing.T) {
 			t.Parallel()
 			options := state.Options{
 				MaxBlockWork:     []int{0, 1000, 100}[seed%3],
-				ChangeMembership: func(stored, request []byte) ([]byte, error) { return slices.Concat(stored, request), nil },
+				ChangeMembership: func(stored, request []byte, _ bool) ([]byte, error) { return slices.Concat(stored, request), nil },
 			}
 			blocks := recordHistory(t, seed, options)
 			f, _, _ := newHistory(t, seed, options)

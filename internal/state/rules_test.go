@@ -87,7 +87,7 @@ func TestRulesVersion1IgnoresTheReplacementInAMembershipChange(t *testing.T) {
 	replacement := strings.Replace(promotion, `"quorum":3`, `"quorum":3,"replaces":3`, 1)
 	for rules, expected := range map[state.RulesVersion]string{state.RulesVersion1: promotion, state.RulesVersion2: replacement} {
 		f := newDefaultFixture(t)
-		f.restartMachine(state.Options{ChangeMembership: func(_, request []byte) ([]byte, error) { return request, nil }})
+		f.restartMachine(state.Options{ChangeMembership: func(_, request []byte, _ bool) ([]byte, error) { return request, nil }})
 		f.rules = rules
 		effects := f.executeBlock(f.signWrite("admin", write.Operation{Kind: write.SetMembership, Body: []byte(replacement)}))
 		if string(effects.Membership) != expected {

@@ -77,7 +77,7 @@ func TestErasedKeyStaysErasedAfterAPowerLoss(t *testing.T) {
 	requireNoError(t, exec.CommandContext(t.Context(), "sync", "--file-system", directory).Run())
 
 	f := newFixture(t, created, proofjoin.Options{})
-	mustRunCommand(t, f.getMemberArguments("remove", "1")...)
+	mustRunCommand(t, f.getMemberArguments("remove", "1", "--quorum", "1")...)
 	f.waitUntilKeyIsErased(1)
 	requireNoError(t, removed.Stop())
 	if _, err := os.Stat(filepath.Join(mountAfterPowerLoss(t, imagePath), membership.KeyFileName)); !errors.Is(err, fs.ErrNotExist) {

@@ -35,7 +35,7 @@ func writeReleasedDirectory(t *testing.T) {
 	}
 	clustertest.StartAll(t, created)
 	f := newFixture(t, created, proofjoin.Options{DistrustWallClock: true})
-	mustRunCommand(t, f.getMemberArguments("remove", "1")...)
+	mustRunCommand(t, f.getMemberArguments("remove", "1", "--quorum", "1")...)
 	f.Replicas[1].Kill()
 	_, err := f.session.Write(t.Context(), f.key,
 		social.PutPost(social.Draft{ID: "quoted", Owner: "user0000000", Topic: "go", Text: "first"}),

@@ -36,7 +36,7 @@ func (f *fixture) waitForAnswerFrom(client *proofjoin.Client, endpoint string) {
 
 func TestClientLearnsOfNewReplicas(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f := startFixture(t, cluster.InitOptions{Replicas: 2})
 	original := f.loadManifest().Endpoints
 	clock := &advancingClock{origin: time.Now()}
 	idle, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Clock: clock})
@@ -50,10 +50,11 @@ func TestClientLearnsOfNewReplicas(t *testing.T) {
 	f.waitForAnswerFrom(idle, endpoint)
 
 	// A new epoch starts a refresh at once, and the client then outlives every replica of its file.
-	mustRunCommand(t, f.getMemberArguments("promote", "1")...)
+	mustRunCommand(t, f.getMemberArguments("replace", "1", "2")...)
+	f.Replicas[1].Kill()
 	f.waitForAnswerFrom(f.client, endpoint)
 	f.waitForAnswerFrom(fixed, original[0])
-	mustRunCommand(t, f.getMemberArguments("remove", "0")...)
+	mustRunCommand(t, f.getMemberArguments("remove", "0", "--quorum", "1")...)
 	f.Replicas[0].Kill()
 	f.mustWriteProfiles(1)
 	if _, err := fixed.NewSession().FetchSchema(t.Context()); err == nil {

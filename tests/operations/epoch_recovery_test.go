@@ -17,21 +17,38 @@ import (
 
 func TestNewVoterFetchesTheEndOfTheEpochFromTheReplacedVoter(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 1})
-	// The delay keeps replica 1 from storing the transition before its crash.
-	f.Replicas[1].Kill()
-	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{TransitionDelay: time.Hour}))
-	clustertest.StartAll(t, f.Cluster)
-	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("replace", "0", "1")...)
-	requireNoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() }) // The crash may fail it.
-	f.waitForStatus(0, "has certified the end of its epoch", func(status api.Status) bool { return status.Epoch == 1 })
-	f.Replicas[1].Kill()
-	requireNoError(t, f.Replicas[1].SetFaults(config.Faults{}))
-	// A power loss can take the last second of certificates.
-	requireNoError(t, os.Remove(checkpoint.GetPaths(f.Replicas[1].Directory).Certificates))
-	f.startReplicas(1)
-	f.requireAcknowledged(1)
+	for _, voterCount := range []int{1, 2} {
+		t.Run(strconv.Itoa(voterCount), func(t *testing.T) {
+			t.Parallel()
+			created := clustertest.Init(t, cluster.InitOptions{Replicas: voterCount, NonVoting: 1})
+			remaining := []int{1, 2}[:voterCount]
+			// The delay keeps the remaining replicas from storing the transition before their crash.
+			for _, index := range remaining {
+				requireNoError(t, created.Replicas[index].SetFaults(config.Faults{TransitionDelay: time.Hour}))
+			}
+			if voterCount == 1 {
+				requireNoError(t, created.Replicas[0].SetFaults(rulesVersion3Faults))
+			}
+			clustertest.StartAll(t, created)
+			f := newFixture(t, created, proofjoin.Options{})
+			if voterCount == 1 {
+				requireNoError(t, f.recordPromotion(1, new(uint32(0))))
+			} else {
+				command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("replace", "0", "2")...)
+				requireNoError(t, command.Start())
+				t.Cleanup(func() { _ = command.Wait() }) // The crash may fail it.
+			}
+			f.waitForStatus(0, "has certified the end of its epoch", func(status api.Status) bool { return status.Epoch == 1 })
+			for _, index := range remaining {
+				f.Replicas[index].Kill()
+				requireNoError(t, f.Replicas[index].SetFaults(config.Faults{}))
+				// A power loss can take the last second of certificates.
+				requireNoError(t, os.Remove(checkpoint.GetPaths(f.Replicas[index].Directory).Certificates))
+			}
+			f.startReplicas(remaining...)
+			f.requireAcknowledged(remaining...)
+		})
+	}
 }
 
 // withShortLogs returns the options of a cluster in which a short absence takes a state sync.

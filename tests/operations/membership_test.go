@@ -74,10 +74,11 @@ func TestSurvivorsRecoverFromACrashJustAfterARemoval(t *testing.T) {
 		options   cluster.InitOptions
 		dead      []int
 		survivors []int
+		quorum    string
 	}{
-		"2 to 1":                     {cluster.InitOptions{Replicas: 2}, nil, []int{1}},
-		"3 to 2":                     {cluster.InitOptions{Replicas: 3, Quorum: 3}, nil, []int{1, 2}},
-		"5 to 4 with one voter dead": {cluster.InitOptions{Replicas: 5, Quorum: 4}, []int{4}, []int{1, 2, 3}},
+		"2 to 1":                     {cluster.InitOptions{Replicas: 2}, nil, []int{1}, "1"},
+		"3 to 2":                     {cluster.InitOptions{Replicas: 3, Quorum: 3}, nil, []int{1, 2}, "2"},
+		"5 to 4 with one voter dead": {cluster.InitOptions{Replicas: 5, Quorum: 4}, []int{4}, []int{1, 2, 3}, "3"},
 	} {
 		for _, isCrashAtErasure := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/at the erasure=%t", name, isCrashAtErasure), func(t *testing.T) {
@@ -91,7 +92,7 @@ func TestSurvivorsRecoverFromACrashJustAfterARemoval(t *testing.T) {
 					f.mustWriteProfiles(1000)
 				}
 				mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
-				command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("remove", "0")...)
+				command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("remove", "0", "--quorum", scenario.quorum)...)
 				requireNoError(t, command.Start())
 				if isCrashAtErasure {
 					f.waitUntilKeyIsErased(0)
@@ -199,7 +200,7 @@ func TestClusterDirectoryIgnoresAReplicaThatWasRemovedWhileDown(t *testing.T) {
 func TestRemovedReplicaErasesItsKeys(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 2})
-	mustRunCommand(t, f.getMemberArguments("remove", "1")...)
+	mustRunCommand(t, f.getMemberArguments("remove", "1", "--quorum", "1")...)
 	f.waitUntilKeyIsErased(1)
 	f.waitForStatus(1, "has stopped", func(status api.Status) bool { return status.State == api.Stopped })
 	adminURL, err := f.Replicas[0].AdminURL()

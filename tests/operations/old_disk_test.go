@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -13,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -52,98 +50,6 @@ func TestOldDiskAmongThreeVotersWaitsForTheIntactOne(t *testing.T) {
 	f.waitUntilVoting(0)
 	f.waitUntilVoting(2)
 	f.requireAcknowledged(0, 1, 2)
-}
-
-// growFromOneVoter adds and promotes replica 1, and writes a profile that both voters certify.
-func (f *fixture) growFromOneVoter() {
-	requireNoError(f.t, f.Replicas[f.addMember()].Start())
-	f.waitForStatus(1, "serves", func(status api.Status) bool { return status.State == api.Serving })
-	mustRunCommand(f.t, f.getMemberArguments("promote", "1")...)
-	f.mustWriteProfiles(1)
-}
-
-func TestOldDataOfTheFirstVoterDoesNotForkAGrownCluster(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1})
-	rollBack := f.copyReplicaDirectory(f.Replicas[0].DataDirectory())
-	f.growFromOneVoter()
-	f.Kill()
-	rollBack()
-	requireNoError(t, f.Replicas[0].Start())
-	f.waitForReason(0, "the voters changed at height")
-	f.startReplicas(1)
-	f.waitUntilVoting(0)
-	f.requireAcknowledged(0, 1)
-}
-
-func TestOldDirectoryOfTheFirstVoterLearnsOfTheRunningVoters(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1})
-	rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)
-	f.growFromOneVoter()
-	f.Replicas[0].Kill()
-	rollBack()
-	f.startReplicas(0)
-	f.requireAcknowledged(0, 1)
-}
-
-func TestOldDirectoryOfTheFirstVoterAsksAllOfItsNonVoters(t *testing.T) {
-	t.Parallel()
-	const stoppedCount = 9
-	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 1})
-	for range stoppedCount {
-		f.addMember()
-	}
-	rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)
-	mustRunCommand(t, f.getMemberArguments("promote", "1")...)
-	f.mustWriteProfiles(1)
-	f.Replicas[0].Kill()
-	rollBack()
-	f.startReplicas(0)
-	f.requireAcknowledged(0, 1)
-}
-
-func TestSecondChainOfTheFirstVoterStopsWhenAnotherVoterReturns(t *testing.T) {
-	t.Parallel()
-	for name, nonVoterCount := range map[string]int{"unknown member": 0, "known member": 1} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: nonVoterCount})
-			rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)
-			if nonVoterCount == 0 {
-				f.growFromOneVoter()
-			} else {
-				mustRunCommand(t, f.getMemberArguments("promote", "1")...)
-			}
-			endHeight := f.waitForStatus(1, "serves epoch 1", func(status api.Status) bool { return status.Epoch == 1 }).CertifiedHeight
-			f.Kill()
-			rollBack()
-			f.startReplicas(0)
-			f.waitForStatus(0, "has passed the end of epoch 0", func(status api.Status) bool { return status.CertifiedHeight > endHeight+1 })
-			requireNoError(t, f.Replicas[1].Start())
-			f.waitForReason(0, "has continued alone")
-			if result := sendRequest(t, http.MethodGet, f.getEndpoint(0)+api.ReadyPath, nil); result.statusCode == http.StatusOK {
-				t.Error("the stopped replica is ready")
-			}
-			requireNoError(t, errors.Join(f.Replicas[1].Stop(), f.Replicas[0].Stop(), f.Replicas[0].Start()))
-			f.waitForReason(0, "has continued alone")
-		})
-	}
-}
-
-// The copy holds all that the only voter of epoch 0 ever knew. See journal/bugs/old-disk-forked-a-grown-cluster.md.
-func TestKnownIssueOldDirectoryOfTheFirstVoterForksWhileTheOthersAreDown(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1})
-	rollBack := f.copyReplicaDirectory(f.Replicas[0].Directory)
-	f.growFromOneVoter()
-	f.Kill()
-	rollBack()
-	f.startReplicas(0)
-	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{f.getEndpoint(0)}})
-	if owners, err := listOwners(t.Context(), client.NewSession()); err != nil || len(owners) != 0 {
-		t.Fatalf("the answer is %v with error %v, expected the known issue: a verified answer without the acknowledged profile", owners, err)
-	}
 }
 
 func TestUnknownVersionOfTheSignedRecordEndsTheReplica(t *testing.T) {

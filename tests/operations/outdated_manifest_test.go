@@ -14,15 +14,14 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
-	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 // The replaced member's endpoint stays in the client's list, and a final refusal needs both endpoints.
 func TestKnownIssueRefusalIsNeverFinalAfterASoleMemberIsReplaced(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 1})
-	mustRunCommand(t, f.getMemberArguments("replace", "0", "1")...)
+	f := startSoleVoterOfRulesVersion3(t, 1)
+	f.replaceSoleVoter()
 	f.waitUntilKeyIsErased(0)
 	f.Replicas[0].Kill()
 	readRetiredHeight := func(options proofjoin.Options) error {
@@ -85,9 +84,9 @@ func (f *fixture) copyManifest(t *testing.T, endpoints ...string) string {
 // A client's only endpoint can claim to be a load balancer, and no other endpoint can refute that.
 func TestKnownIssueFalseGenesisListHidesNewEndpoints(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 2})
+	f := startSoleVoterOfRulesVersion3(t, 2)
 	manifestPath := f.copyManifest(t, f.getEndpoint(2))
-	mustRunCommand(t, f.getMemberArguments("replace", "0", "1")...)
+	f.replaceSoleVoter()
 	f.waitUntilKeyIsErased(0)
 	openRefreshedClient := func(lyingEndpoint string) *proofjoin.Client {
 		transport := genesisListTransport{lyingEndpoint, make(chan struct{}, 1)}
@@ -122,9 +121,9 @@ func (l liarFirstTransport) RoundTrip(request *http.Request) (*http.Response, er
 
 func TestClientLearnsNewEndpointsAfterAFalseGenesisList(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 3})
+	f := startSoleVoterOfRulesVersion3(t, 3)
 	manifestPath := f.copyManifest(t, f.getEndpoint(0), f.getEndpoint(2), f.getEndpoint(3))
-	mustRunCommand(t, f.getMemberArguments("replace", "0", "1")...)
+	f.replaceSoleVoter()
 	f.waitUntilKeyIsErased(0)
 	f.Replicas[0].Kill()
 	transport := liarFirstTransport{genesisListTransport{f.getEndpoint(2), make(chan struct{}, 1)}}

@@ -51,8 +51,8 @@ func TestRestoreCompletesTwoInterruptedReplacementsOnDifferentHosts(t *testing.T
 	f.requireAcknowledged(2, 3)
 }
 
-// This test fails once a cluster can be restored without the keys of a quorum of its last certified epoch.
-func TestKnownIssueRestoreNeedsTheLostKeyOfAnOutgoingVoter(t *testing.T) {
+// Clients accept a new signer set only from a quorum of the last certified epoch, so fewer keys can only seed a new cluster.
+func TestRestoreNeedsTheKeysOfAQuorum(t *testing.T) {
 	t.Parallel()
 	f, backupPath := crashDuringReplacements(t, 1)
 	requireNoError(t, os.Remove(filepath.Join(f.Replicas[0].Directory, membership.KeyFileName)))

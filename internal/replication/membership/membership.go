@@ -174,7 +174,8 @@ func DecodeChanges(data []byte) ([]Change, error) {
 
 // AppendChange returns the membership document that results from stored and an admin's request,
 // which is a document with one change. c is the genesis configuration. The result is deterministic.
-func (c Configuration) AppendChange(stored, request []byte) ([]byte, error) {
+// If keepsSoleVoter, the change must pass CheckKeepsSoleVoter.
+func (c Configuration) AppendChange(stored, request []byte, keepsSoleVoter bool) ([]byte, error) {
 	changes, err := DecodeChanges(stored)
 	if err != nil {
 		return nil, err
@@ -186,10 +187,15 @@ func (c Configuration) AppendChange(stored, request []byte) ([]byte, error) {
 	if len(requested) != 1 {
 		return nil, fmt.Errorf("the request has %d changes, expected 1", len(requested))
 	}
-	changes = append(changes, requested[0])
-	next, err := c.Apply(changes)
+	next, err := c.Apply(append(changes, requested[0]))
 	if err != nil {
 		return nil, err
+	}
+	if keepsSoleVoter {
+		current, _ := c.Apply(changes) // These are a prefix of the valid changes.
+		if err := current.CheckKeepsSoleVoter(requested[0]); err != nil {
+			return nil, err
+		}
 	}
 	if voterCount := len(next.ListIndexes(Voter)); voterCount > certificate.MaxSigners {
 		return nil, fmt.Errorf("the cluster would have %d voters, expected at most %d", voterCount, certificate.MaxSigners)
@@ -198,5 +204,5 @@ func (c Configuration) AppendChange(stored, request []byte) ([]byte, error) {
 	if _, err := certificate.NewSignerSet(0, 1, []certificate.Signer{requested[0].Member.getSigner()}); err != nil {
 		return nil, err
 	}
-	return EncodeChanges(changes)
+	return EncodeChanges(append(changes, requested[0]))
 }

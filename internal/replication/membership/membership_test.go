@@ -44,10 +44,10 @@ func TestChangesAccumulate(t *testing.T) {
 	for _, change := range []Change{{added, 2, nil}, {withRole(added, Voter), 3, nil}, {withRole(genesis.Members[0], Removed), 2, nil}} {
 		var err error
 		request := encodeChange(t, change.Member, change.Quorum)
-		if stored, err = genesis.AppendChange(stored, request); err != nil {
+		if stored, err = genesis.AppendChange(stored, request, true); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := genesis.AppendChange(stored, request); err == nil {
+		if _, err := genesis.AppendChange(stored, request, true); err == nil {
 			t.Errorf("change of replica %d to %s was accepted twice", change.Member.Index, change.Member.Role)
 		}
 	}
@@ -77,7 +77,7 @@ func TestInvalidChangesAreRejected(t *testing.T) {
 		"has 0 changes":             nil,
 		"format version is 2":       []byte(`{"version": 2}`),
 	} {
-		if _, err := genesis.AppendChange(nil, request); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if _, err := genesis.AppendChange(nil, request, true); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error is %v, expected %q", err, expectedText)
 		}
 	}
@@ -107,7 +107,7 @@ func FuzzAppendChange(f *testing.F) {
 	f.Add(encodeChange(f, newMember(f, 3, NonVoter), 2))
 	f.Add(encodeChange(f, withRole(genesis.Members[1], Removed), 1))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		stored, err := genesis.AppendChange(nil, request)
+		stored, err := genesis.AppendChange(nil, request, true)
 		if err != nil {
 			return
 		}

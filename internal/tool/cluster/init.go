@@ -109,6 +109,9 @@ A quorum is %s. The number of faulty voters that it tolerates:
   dishonest, with no two states certified at one height:  %d
 `, options.Directory, english.Plural(options.Replicas, "voter", ""), english.Plural(options.NonVoting, "non-voting replica", ""), content,
 		english.Plural(options.Quorum, "voter", ""), tolerance.Unavailable, tolerance.Dishonest, tolerance.Equivocating)
+	if roster.Genesis.HasSoleVoter() {
+		fmt.Fprintln(cmp.Or(options.Summary, io.Discard), "A cluster of one voter cannot gain another. To grow it, move its data to a new cluster with `cluster init --backup`.")
+	}
 	return nil
 }
 

@@ -30,6 +30,10 @@ const (
 	maxRosterSourceCount = 16
 )
 
+// errLeavesSoleVoter asks for the confirmation of a removal that membership.Configuration.CheckKeepsSoleVoter makes irreversible.
+var errLeavesSoleVoter = errors.New("the removal would leave one voter, and such a cluster can never gain another or replace it; " +
+	"use `member replace`, or promote another replica first, or pass --quorum 1 to confirm")
+
 // Admin changes the members of a running cluster, one change for each Admin.
 type Admin struct {
 	remote *Remote
@@ -188,6 +192,9 @@ func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role,
 	if quorum == 0 && change.Member.Role == membership.NonVoter && role == membership.Voter {
 		change.Quorum, err = certificate.DefaultQuorum(voterCount + 1)
 	} else if quorum == 0 && change.Member.Role == membership.Voter && role == membership.Removed {
+		if voterCount == 2 {
+			return 0, errLeavesSoleVoter
+		}
 		change.Quorum, err = certificate.DefaultQuorum(voterCount - 1)
 	}
 	if err != nil {
@@ -202,10 +209,6 @@ func (a *Admin) SetRole(ctx context.Context, index uint32, role membership.Role,
 func (a *Admin) ReplaceVoter(ctx context.Context, replacedIndex, index uint32, isForced bool) error {
 	if err := a.checkIndex(max(index, replacedIndex)); err != nil {
 		return err
-	}
-	// The first release ignores Change.Replaces, and would only promote.
-	if a.roster.Version < membership.RosterVersion {
-		return fmt.Errorf("the replicas serve version %d of %s, expected %d; upgrade them first", a.roster.Version, api.MembersPath, membership.RosterVersion)
 	}
 	change := membership.Change{Member: a.Current.Members[index], Quorum: a.Current.Quorum, Replaces: &replacedIndex}
 	change.Member.Role = membership.Voter
@@ -224,8 +227,12 @@ func (a *Admin) checkAndApplyChange(ctx context.Context, change membership.Chang
 	if err != nil {
 		return err
 	}
-	// A member may need a leader to join, and one or two voters elect none without it.
-	if !isForced || change.Member.Role == membership.Voter && len(next.ListIndexes(membership.Voter)) <= 2 {
+	if err := a.Current.CheckKeepsSoleVoter(change); err != nil {
+		return err
+	}
+	// A member may need a leader to join, and two voters elect none without it.
+	joinsPairOfVoters := change.Member.Role == membership.Voter && len(next.ListIndexes(membership.Voter)) == 2
+	if !isForced || joinsPairOfVoters {
 		if err := a.checkServing(ctx, next, change.Member); err != nil {
 			return err
 		}

@@ -51,13 +51,13 @@ func TestQuorumWithAFastClockElectsALeader(t *testing.T) {
 }
 
 // A voter stores no block that is ahead of its own clock, whatever other voters say about the time.
-func TestKnownIssueQuorumWithASlowClockCommitsNothing(t *testing.T) {
+func TestQuorumWithASlowClockCommitsNothing(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
 	skewed, _ := c.crashLeaderAfterClockStep(-time.Hour, 4*time.Second, false)
 	height := c.history.newest.header.Height
 	c.runFor(20 * time.Second)
 	if actual := c.history.newest.header.Height; actual > height+2 {
-		t.Errorf("the height has advanced from %d to %d: remove the known issue", height, actual)
+		t.Errorf("the height has advanced from %d to %d, expected no commit by a voter that cannot check its time", height, actual)
 	}
 	skewed.clockOffset = 0
 	c.requireProgress(10 * time.Second)
@@ -117,21 +117,21 @@ func TestSoleVoterAcceptsALastingClockStep(t *testing.T) {
 }
 
 // The voter cannot distinguish this step from that of TestSoleVoterAcceptsALastingClockStep.
-func TestKnownIssueSoleVoterStampsBlocksWithALastingWrongTime(t *testing.T) {
+func TestSoleVoterStampsBlocksWithALastingWrongTime(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 1, latency: time.Millisecond, keys: newKeyring(t, 1)})
 	c.machines[0].clockOffset = 24 * time.Hour
 	if c.runFor(time.Minute); !errors.Is(c.violation, errTimestamp) {
-		t.Errorf("the violation is %v, expected %q: remove the known issue", c.violation, errTimestamp)
+		t.Errorf("the violation is %v, expected %q", c.violation, errTimestamp)
 	}
 }
 
 // To a voter whose clock is over 2 s ahead, every block looks late, so clients cannot finish a nonce exchange.
-func TestKnownIssueQuorumWithAFastClockCertifiesNoNonce(t *testing.T) {
+func TestQuorumWithAFastClockCertifiesNoNonce(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
 	skewed, leader := c.crashLeaderAfterClockStep(3*time.Second, time.Second, false)
 	c.measureFailover(leader)
 	if c.runUntil(20*time.Second, func() bool { return skewed.process.certified.NonceRoot != emptyNonceRoot }) {
-		t.Error("a block with a nonce has a certificate: remove the known issue")
+		t.Error("a block with a nonce has a certificate, expected none from a voter that cannot check its time")
 	}
 	requireNoViolation(t, c)
 }
