@@ -76,8 +76,8 @@ func TestCachedSchemaOutlastsChangesToUnusedFields(t *testing.T) {
 	})
 }
 
-// The released SDKs send operations without a layout. This test fails once replicas no longer misread those.
-func TestKnownIssueWriteWithoutLayoutUsesRestoredFieldNumbers(t *testing.T) {
+// The SDKs of cc41a0b and bbfbd88 send operations without a layout. The fake cluster forwards them to execution.
+func TestWriteWithoutALayoutCannotSetAnotherField(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.apply(declareNotes("", cityField+bioField))
 		notes, err := cluster.getBlock(0).schema.FindCollection("notes")
@@ -87,7 +87,11 @@ func TestKnownIssueWriteWithoutLayoutUsesRestoredFieldNumbers(t *testing.T) {
 		cluster.restoreGenesis()
 		cluster.produceBlock()
 		cluster.apply(declareNotes("", bioField+cityField))
-		cluster.apply(proofjoin.NewEncodedOperation(write.Operation{Kind: write.Put, Collection: "notes", Key: document.Key, Body: document.Body}))
-		requireNote(cluster, proofjoin.Fields{"id": "a", "bio": "Bergen"})
+		put := proofjoin.NewEncodedOperation(write.Operation{Kind: write.Put, Collection: "notes", Key: document.Key, Body: document.Body})
+		_, err = cluster.openSession(proofjoin.Options{}).Write(t.Context(), cluster.admin, put)
+		if rejected, _ := errors.AsType[*proofjoin.RejectedError](err); rejected == nil || rejected.Reason != "invalid_document" {
+			t.Fatalf("error is %v, expected invalid_document", err)
+		}
+		cluster.apply(proofjoin.Check("notes", proofjoin.Fields{"id": "a"}).IfAbsent())
 	})
 }

@@ -157,15 +157,23 @@ func (s *proofjoinStore) PrepareBlock(likes []like) (func() error, error) {
 	s.preparedBlockCount++
 	height := s.preparedBlockCount
 	timestamp := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(height) * blockInterval).UnixMicro()
+	collection, err := s.schema.FindCollection("likes")
+	if err != nil {
+		return nil, err
+	}
 	writes := make([]*write.Signed, len(likes))
 	for index, newLike := range likes {
 		document, err := s.encodeLike(newLike)
 		if err != nil {
 			return nil, err
 		}
+		layout, err := write.NewLayout(collection, nil, document)
+		if err != nil {
+			return nil, err
+		}
 		writes[index], err = write.Sign(&write.Write{
 			Account: formatID(newLike.userID, userIDWidth), Expiry: timestamp + (10 * time.Second).Microseconds() + int64(index),
-			Operations: []write.Operation{{Kind: write.Put, Collection: document.Collection, Key: document.Key, Body: document.Body}},
+			Operations: []write.Operation{{Kind: write.Put, Collection: document.Collection, Key: document.Key, Body: document.Body, Layout: layout}},
 		}, make([]byte, sha256.Size), s.key)
 		if err != nil {
 			return nil, err

@@ -33,8 +33,7 @@ type writer struct {
 	arrivals *workload.Arrivals
 	writes   *workload.Writes
 	keys     *keyCache
-	// schema and encoder are set by prepare.
-	schema  *schema.Schema
+	// encoder is set by prepare.
 	encoder *workload.Encoder
 	// resolvers holds the calls of resolveGroup, and resolverSlots one element for each that is asking.
 	resolvers     sync.WaitGroup
@@ -57,10 +56,11 @@ func (w *writer) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if w.schema, err = schema.Parse(schemaJSON); err != nil {
+	target, err := schema.Parse(schemaJSON)
+	if err != nil {
 		return err
 	}
-	if w.encoder, err = w.Dataset.NewEncoder(w.schema); err != nil {
+	if w.encoder, err = w.Dataset.NewEncoder(target); err != nil {
 		return err
 	}
 	if !w.Start.IsZero() {
@@ -102,18 +102,6 @@ func (w *writer) send(ctx, stop context.Context) {
 	w.resolvers.Wait()
 }
 
-// submitWrite submits operation as an app would: with its layout, and in its own session like the write of an unrelated user.
-func (w *writer) submitWrite(ctx context.Context, key *proofjoin.Key, operation write.Operation) (*proofjoin.PendingWrite, error) {
-	collection, err := w.schema.FindCollection(operation.Collection)
-	if err != nil {
-		return nil, err
-	}
-	if operation.Layout, err = write.NewLayout(collection, nil, schema.Document{Key: operation.Key, Body: operation.Body}); err != nil {
-		return nil, err
-	}
-	return w.client.NewSession().Submit(ctx, key, proofjoin.NewEncodedOperation(operation))
-}
-
 // sendGroup submits every write of group and then waits for each in turn. A write that finishes before its
 // predecessor is timed when the predecessor finishes, which can only overstate its latency.
 func (w *writer) sendGroup(ctx context.Context, group []scheduledWrite) {
@@ -125,7 +113,8 @@ func (w *writer) sendGroup(ctx context.Context, group []scheduledWrite) {
 	for _, s := range group {
 		err := errNotSent
 		if s.minHeight = w.newestHeight.Load() + 1; callContext.Err() == nil {
-			s.pending, err = w.submitWrite(callContext, w.keys.getKey(s.write), s.operation)
+			// Each write has its own session, like the write of an unrelated user.
+			s.pending, err = w.client.NewSession().Submit(callContext, w.keys.getKey(s.write), proofjoin.NewEncodedOperation(s.operation))
 		}
 		if err != nil {
 			w.window.Load().recordWrite(w.finishCall(s.scheduled, err))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -144,7 +145,8 @@ func (i *intake) decodeChunk(encoded [][]byte, start int, decode func([]byte) er
 }
 
 func refuseMalformedWrite(index int, data []byte, cause error) error {
-	if len(data) > 0 && data[0] != write.Version && data[0] != write.LayoutVersion {
+	hasUnknownVersion := len(data) > 0 && data[0] != write.Version && data[0] != write.LayoutVersion
+	if hasUnknownVersion || errors.Is(cause, write.ErrMissingLayout) {
 		return api.Refusef(api.UpgradeRequired, "write %d: %v", index, cause)
 	}
 	return api.Refusef(api.BadRequest, "write %d: %v", index, cause)

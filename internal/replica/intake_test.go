@@ -25,12 +25,37 @@ import (
 func signWrite(t *testing.T, key *manifest.Key) *write.Signed {
 	t.Helper()
 	signed, err := write.Sign(&write.Write{
-		Account: key.Account, Expiry: 1, Operations: []write.Operation{{Kind: write.Delete, Collection: "profiles", Key: []byte("a\x00")}},
+		Account: key.Account, Expiry: 1, Operations: []write.Operation{{Kind: write.Delete, Collection: "profiles", Key: []byte("a\x00"), Layout: make(write.Layout, 9)}},
 	}, make([]byte, 32), key.PrivateKey)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return signed
+}
+
+func TestIntakeRequiresALayoutOnlyInDocumentOperations(t *testing.T) {
+	ann := manifest.GenerateKey("ann")
+	withLayout := signWrite(t, ann).Operations[0]
+	withoutLayout := write.Operation{Kind: write.Delete, Collection: "profiles", Key: withLayout.Key}
+	for name, test := range map[string]struct {
+		operations []write.Operation
+		isRefused  bool
+	}{
+		"version 1":      {[]write.Operation{withoutLayout}, true},
+		"empty layout":   {[]write.Operation{withLayout, withoutLayout}, true},
+		"account":        {[]write.Operation{{Kind: write.DeleteAccount, Account: &write.Account{Owner: "ann"}}}, false},
+		"set_membership": {[]write.Operation{{Kind: write.SetMembership}}, false},
+	} {
+		signed, err := write.Sign(&write.Write{Account: ann.Account, Expiry: 1, Operations: test.operations}, make([]byte, 32), ann.PrivateKey)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _, err = startIntake(t).hold(newAccountsRoot(t, ann), [][]byte{signed.Bytes})
+		refusal, isRefused := errors.AsType[*api.Refusal](err)
+		if isRefused != test.isRefused || err != nil && refusal.Code != api.UpgradeRequired {
+			t.Errorf("%s: error is %v, expected upgrade_required: %t", name, err, test.isRefused)
+		}
+	}
 }
 
 // newAccountsRoot returns a root with the accounts of keys, of which "sue" is suspended.
@@ -122,8 +147,9 @@ func TestOnlyUnauthorizedWritesAreRateLimited(t *testing.T) {
 
 func TestSignedWriteWithMalformedOperationsIsRefused(t *testing.T) {
 	ann := manifest.GenerateKey("ann")
-	data := signWrite(t, ann).Bytes
-	data[len(data)-ed25519.SignatureSize-1] = 0xff // The kind of the condition.
+	signed := signWrite(t, ann)
+	data := signed.Bytes
+	data[len(data)-ed25519.SignatureSize-len(signed.Operations[0].Layout)-2] = 0xff // The kind of the condition.
 	header, err := write.ParseHeader(data)
 	if err != nil {
 		t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,7 +89,28 @@ func (f *fixture) restartMachine(options state.Options) {
 	}
 }
 
+// addLayouts returns a copy of operations in which each that lacks a layout has that of the current schema.
+func (f *fixture) addLayouts(operations []write.Operation) []write.Operation {
+	operations = slices.Clone(operations)
+	for index := range operations {
+		operation := &operations[index]
+		collection, err := f.machine.GetSchema().FindCollection(operation.Collection)
+		if err != nil || !operation.LacksLayout() {
+			continue
+		}
+		if operation.Layout, err = write.NewLayout(collection, operation.Removed, schema.Document{Key: operation.Key, Body: operation.Body}); err != nil {
+			// A malformed document must be rejected for its encoding, and not for its layout.
+			operation.Layout = write.NewFieldLayout(collection, nil)
+		}
+	}
+	return operations
+}
+
+// newWrite adds layouts to operations if the fixture's rules version requires them.
 func (f *fixture) newWrite(account string, operations ...write.Operation) *write.Write {
+	if cmp.Or(f.rules, state.CurrentRulesVersion) >= state.RulesVersion4 {
+		operations = f.addLayouts(operations)
+	}
 	unsigned := &write.Write{Account: account, Expiry: f.timestamp + writeLifetime.Microseconds(), Operations: operations}
 	f.writeCount++
 	binary.BigEndian.PutUint64(unsigned.ID[:], f.writeCount)

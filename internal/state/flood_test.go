@@ -164,7 +164,7 @@ func TestKnownIssueExpensiveWritesOfManyAccountsCauseRefusalsForOthers(t *testin
 func TestKnownIssueLargeWriteTimesOutBehindExpensiveWrites(t *testing.T) {
 	t.Parallel()
 	const callTimeout = 10 * time.Second
-	result := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64, duration: 90 * time.Second, hasLargeWrites: true})
+	result := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64, duration: 180 * time.Second, hasLargeWrites: true})
 	if result.maxLargeWriteTime <= callTimeout {
 		t.Errorf("the slowest large write took %v, expected the known issue", result.maxLargeWriteTime)
 	}

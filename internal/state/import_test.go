@@ -94,6 +94,7 @@ func TestImportCannotChangeTheSignersRecoveryKey(t *testing.T) {
 
 func TestRulesVersion1KeepsItsImportsAndIgnoresAnUpdate(t *testing.T) {
 	f := newDefaultFixture(t)
+	f.rules = state.RulesVersion1
 	writes := []*write.Signed{
 		f.signWrite("admin", f.newDatedImport("p", f.timestamp+time.Hour.Microseconds()), f.newTombstoneImport("p", true), f.newAdminImport("first"), f.newAdminImport("second")),
 		f.signWrite("admin", f.newUpdate("posts", fields{"id": "p", "score": 1})),

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -31,7 +33,10 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 		_, err := e.schema.FindCollection(operation.Collection)
 		return &rejection{write.UnknownCollection, err}
 	}
-	if !operation.Layout.Matches(c.Collection) {
+	if e.rules >= RulesVersion4 && operation.LacksLayout() {
+		return &rejection{write.InvalidDocument, write.ErrMissingLayout}
+	}
+	if !c.matchesLayout(operation.Layout) {
 		return rejectf(write.InvalidDocument, "the operation was encoded by a schema with other field numbers in %q", c.Name)
 	}
 	values, err := e.splitOperation(c, operation)
@@ -59,6 +64,18 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 		e.takeDownDocument(d)
 	}
 	return nil
+}
+
+// matchesLayout is Layout.Matches, without its hash for a repeated layout.
+func (c *collection) matchesLayout(layout write.Layout) bool {
+	if bytes.Equal(layout, c.matchedLayout) {
+		return true
+	}
+	if !layout.Matches(c.Collection) {
+		return false
+	}
+	c.matchedLayout = append(c.matchedLayout[:0], layout...)
+	return true
 }
 
 func (e *execution) deleteDocument(d *document) {

@@ -112,5 +112,9 @@ func TestBlockLimitsTheClaimsOfUpdatesUnderACompoundIndex(t *testing.T) {
 	}
 	f = newFixture(t, s, state.Options{MaxBlockWork: maxBlockWork}, documents...)
 	f.rules = state.RulesVersion2
-	f.expectBlockStatuses(writes[:1], write.Applied)
+	operations := slices.Clone(writes[0].Operations)
+	for index := range operations {
+		operations[index].Layout = nil
+	}
+	f.expectStatus(write.Applied, writes[0].Account, operations...)
 }

@@ -41,10 +41,14 @@ func TestBadRequestsGetTypedRefusals(t *testing.T) {
 	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{SnapshotRetention: config.Duration(time.Millisecond)}})
 	f.waitForStatus(0, "has dropped height 1", func(status api.Status) bool { return status.OldestHeight > 1 })
 	endpoint := f.getEndpoint(0)
-	foreign, err := write.Sign(&write.Write{
+	unsigned := &write.Write{
 		Account: f.key.Account, Expiry: time.Now().Add(time.Second).UnixMicro(),
-		Operations: []write.Operation{{Kind: write.Delete, Collection: "profiles", Key: []byte("a\x00")}},
-	}, make([]byte, 32), f.key.PrivateKey)
+		Operations: []write.Operation{f.encodeProfileOperation(write.Delete, "a")},
+	}
+	foreign, err := write.Sign(unsigned, make([]byte, 32), f.key.PrivateKey)
+	requireNoError(t, err)
+	unsigned.Operations[0].Layout = nil
+	withoutLayout, err := write.Sign(unsigned, f.loadManifest().ClusterID[:], f.key.PrivateKey)
 	requireNoError(t, err)
 	encodeSelector := func(selector api.RootSelector) []byte { return (&api.QueryRequest{Root: selector}).Append(nil) }
 	encodeWrite := func(data []byte) []byte { return (&api.WriteRequest{Writes: [][]byte{data}}).Append(nil) }
@@ -61,6 +65,7 @@ func TestBadRequestsGetTypedRefusals(t *testing.T) {
 		"malformed write":           {api.WritePath, encodeWrite([]byte{write.Version, 0xff}), api.BadRequest},
 		"empty write":               {api.WritePath, encodeWrite(nil), api.BadRequest},
 		"unknown write version":     {api.WritePath, encodeWrite([]byte{write.LayoutVersion + 1}), api.UpgradeRequired},
+		"write without a layout":    {api.WritePath, encodeWrite(withoutLayout.Bytes), api.UpgradeRequired},
 		"write for another cluster": {api.WritePath, encodeWrite(foreign.Bytes), api.BadRequest},
 		"short result key":          {api.ResultsPath, (&api.ResultsRequest{Keys: [][]byte{{1}}}).Append(nil), api.BadRequest},
 	} {

@@ -17,6 +17,19 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
+// encodeProfileOperation returns an operation, with its layout, on the profile of owner in the social schema.
+func (f *fixture) encodeProfileOperation(kind write.Kind, owner string) write.Operation {
+	s, err := schema.Parse([]byte(socialschema.JSON))
+	requireNoError(f.t, err)
+	profiles, err := s.FindCollection("profiles")
+	requireNoError(f.t, err)
+	profile, err := profiles.Encode(map[string]any{"id": owner, "owner": owner, "name": "", "bio": ""})
+	requireNoError(f.t, err)
+	layout, err := write.NewLayout(profiles, nil, profile)
+	requireNoError(f.t, err)
+	return write.Operation{Kind: kind, Collection: profiles.Name, Key: profile.Key, Body: profile.Body, Layout: layout}
+}
+
 // proposeForgedWrite has the leader add a write of the admin with a damaged signature to its blocks, until one is certified.
 func (f *fixture) proposeForgedWrite(operation write.Operation) {
 	clusterID := f.loadManifest().ClusterID
@@ -25,7 +38,7 @@ func (f *fixture) proposeForgedWrite(operation write.Operation) {
 	requireNoError(f.t, err)
 	forged.GetSignature()[0] ^= 1
 	// A valid write beside it shows that a block held both.
-	unsigned.Operations = []write.Operation{{Kind: write.Check, Collection: "profiles", Key: []byte("absent\x00")}}
+	unsigned.Operations = []write.Operation{f.encodeProfileOperation(write.Check, "absent")}
 	unsigned.ID[0] = byte(operation.Kind)
 	valid, err := write.Sign(unsigned, clusterID[:], f.key.PrivateKey)
 	requireNoError(f.t, err)
@@ -59,11 +72,7 @@ func TestNonVotingReplicaRecoversFromAForgedWrite(t *testing.T) {
 		t.Errorf("a forged account caused %d replays, expected its signature to be checked at once", count)
 	}
 
-	s, err := schema.Parse([]byte(socialschema.JSON))
-	requireNoError(t, err)
-	profile, err := s.Encode(schema.Record{Collection: "profiles", Fields: map[string]any{"id": "forged", "owner": "forged", "name": "", "bio": ""}})
-	requireNoError(t, err)
-	f.proposeForgedWrite(write.Operation{Kind: write.Import, Collection: profile.Collection, Key: profile.Key, Body: profile.Body})
+	f.proposeForgedWrite(f.encodeProfileOperation(write.Import, "forged"))
 	f.requireAcknowledged(promoted, nonVoting)
 	if voterCount, nonVotingCount := f.countSignatureReplays(promoted), f.countSignatureReplays(nonVoting); voterCount != 0 || nonVotingCount != 1 {
 		t.Errorf("the promoted and the non-voting replica replayed %d and %d times, expected 0 and 1", voterCount, nonVotingCount)

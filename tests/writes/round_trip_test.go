@@ -88,7 +88,9 @@ func generateNotes(notes *schema.Collection, seed uint64, count int) (operations
 	extremes := []map[string]string{{"text": strings.Repeat("\x00", 131000)}, {"extra": strings.Repeat("[", 10000) + strings.Repeat("]", 10000)}}
 	for len(operations) < count {
 		values := make([]schema.Value, len(notes.Fields))
+		var allFields write.FieldSet
 		for _, field := range notes.Fields {
+			allFields.Add(field.Number)
 			if index := len(operations); field.Optional && index < len(extremes) {
 				if text, found := extremes[index][field.Name]; found {
 					values[field.Number] = schema.Value(text)
@@ -100,6 +102,7 @@ func generateNotes(notes *schema.Collection, seed uint64, count int) (operations
 		if values[notes.OwnerField.Number] = schema.Value("ann"); notes.CheckValues(values) == nil {
 			operations = append(operations, proofjoin.NewEncodedOperation(write.Operation{
 				Kind: write.Put, Collection: notes.Name, Key: notes.AppendKey(nil, values), Body: notes.AppendBody(nil, values),
+				Layout: write.NewFieldLayout(notes, allFields),
 			}))
 		}
 	}

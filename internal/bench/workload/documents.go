@@ -38,7 +38,7 @@ func (d *Dataset) Shards(target *schema.Schema, adminKey ed25519.PrivateKey, sha
 	for shard := range shards {
 		shards[shard] = func(yield func(schema.Document, error) bool) {
 			e, generator, isStopped := *template, d.NewLikerGenerator(), false
-			emit := func(target *layout, values ...schema.Value) {
+			emit := func(target *fieldMapping, values ...schema.Value) {
 				isStopped = isStopped || !yield(e.encodeDocument(target, values...), nil)
 			}
 			for user := d.UserCount * shard / shardCount; user < d.UserCount*(shard+1)/shardCount && !isStopped; user++ {

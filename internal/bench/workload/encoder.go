@@ -12,8 +12,8 @@ import (
 // arenaBytes is the size of the allocations that encoded documents share.
 const arenaBytes = 64 << 10
 
-// layout maps the generator's values for one collection to that collection's field numbers.
-type layout struct {
+// fieldMapping maps the generator's values for one collection to that collection's field numbers.
+type fieldMapping struct {
 	collection   *schema.Collection
 	fieldNumbers []int
 }
@@ -22,30 +22,40 @@ type layout struct {
 // so earlier results stay valid.
 type Encoder struct {
 	dataset                                      *Dataset
-	accounts, profiles, posts, likes, moderation *layout
+	accounts, profiles, posts, likes, moderation *fieldMapping
 	arena                                        []byte
 	values                                       []schema.Value
+	layouts                                      map[writeShape]write.Layout
+}
+
+// writeShape determines the collection of a generated write and the fields that have a value, and so its layout.
+type writeShape struct {
+	kind     WriteKind
+	hasQuote bool
 }
 
 // NewEncoder returns an encoder for target, which must have the collections and fields of the social schema.
 func (d *Dataset) NewEncoder(target *schema.Schema) (*Encoder, error) {
-	accounts, accountsErr := findLayout(target, schema.AccountsName, "owner", "keys")
-	profiles, profilesErr := findLayout(target, "profiles", "id", "owner", "name", "bio")
-	posts, postsErr := findLayout(target, "posts", "id", "owner", "topic", "text", "quote", "created_at")
-	likes, likesErr := findLayout(target, "likes", "owner", "post", "created_at")
-	moderation, moderationErr := findLayout(target, "moderation", "post", "label")
+	accounts, accountsErr := findMapping(target, schema.AccountsName, "owner", "keys")
+	profiles, profilesErr := findMapping(target, "profiles", "id", "owner", "name", "bio")
+	posts, postsErr := findMapping(target, "posts", "id", "owner", "topic", "text", "quote", "created_at")
+	likes, likesErr := findMapping(target, "likes", "owner", "post", "created_at")
+	moderation, moderationErr := findMapping(target, "moderation", "post", "label")
 	if err := errors.Join(accountsErr, profilesErr, postsErr, likesErr, moderationErr); err != nil {
 		return nil, fmt.Errorf("the schema cannot hold a workload's dataset: %w", err)
 	}
-	return &Encoder{dataset: d, accounts: accounts, profiles: profiles, posts: posts, likes: likes, moderation: moderation}, nil
+	return &Encoder{
+		dataset: d, accounts: accounts, profiles: profiles, posts: posts, likes: likes, moderation: moderation,
+		layouts: map[writeShape]write.Layout{},
+	}, nil
 }
 
-func findLayout(target *schema.Schema, collectionName string, fieldNames ...string) (*layout, error) {
+func findMapping(target *schema.Schema, collectionName string, fieldNames ...string) (*fieldMapping, error) {
 	collection, err := target.FindCollection(collectionName)
 	if err != nil {
 		return nil, err
 	}
-	found := &layout{collection: collection}
+	found := &fieldMapping{collection: collection}
 	for _, name := range fieldNames {
 		field, err := collection.FindField(name)
 		if err != nil {
@@ -64,24 +74,41 @@ func findLayout(target *schema.Schema, collectionName string, fieldNames ...stri
 // EncodeWrite returns the put or the delete of a generated write. [Dataset.ApplyWrite] is its effect on the model.
 func (e *Encoder) EncodeWrite(generated Write) write.Operation {
 	owner, post := e.addString(UserID(generated.User)), e.addPostID(generated.Post)
-	var document schema.Document
+	var target *fieldMapping
+	values := make([]schema.Value, 0, 5)
 	switch generated.Kind {
 	case Like, Unlike:
-		document = e.encodeDocument(e.likes, owner, post)
+		target, values = e.likes, append(values, owner, post)
 	case CreatePost:
-		document = e.encodeDocument(e.posts, post, owner, e.addString(TopicID(generated.Topic)), e.addString(e.dataset.WriteText(generated)), e.addPostID(generated.Quote))
+		target, values = e.posts, append(values, post, owner, e.addString(TopicID(generated.Topic)), e.addString(e.dataset.WriteText(generated)), e.addPostID(generated.Quote))
 	case DeletePost:
-		document = e.encodeDocument(e.posts, post)
+		target, values = e.posts, append(values, post)
 	case UpdateProfile:
 		name, bio := e.dataset.WriteProfile(generated)
-		document = e.encodeDocument(e.profiles, owner, owner, e.addString(name), e.addString(bio))
+		target, values = e.profiles, append(values, owner, owner, e.addString(name), e.addString(bio))
 	case Moderate:
-		document = e.encodeDocument(e.moderation, post, e.addInt(int64(generated.Label)))
+		target, values = e.moderation, append(values, post, e.addInt(int64(generated.Label)))
+	}
+	document := e.encodeDocument(target, values...)
+	shape := writeShape{generated.Kind, generated.Quote != 0}
+	if e.layouts[shape] == nil {
+		e.layouts[shape] = target.newLayout(values)
 	}
 	if generated.Kind == Unlike || generated.Kind == DeletePost {
-		return write.Operation{Kind: write.Delete, Collection: document.Collection, Key: document.Key}
+		return write.Operation{Kind: write.Delete, Collection: document.Collection, Key: document.Key, Layout: e.layouts[shape]}
 	}
-	return write.Operation{Kind: write.Put, Collection: document.Collection, Key: document.Key, Body: document.Body}
+	return write.Operation{Kind: write.Put, Collection: document.Collection, Key: document.Key, Body: document.Body, Layout: e.layouts[shape]}
+}
+
+// newLayout returns the layout of a document with values, which are in the order of m.fieldNumbers.
+func (m *fieldMapping) newLayout(values []schema.Value) write.Layout {
+	var fields write.FieldSet
+	for index, value := range values {
+		if value != nil {
+			fields.Add(m.fieldNumbers[index])
+		}
+	}
+	return write.NewFieldLayout(m.collection, fields)
 }
 
 // takeAppended returns the bytes that were appended to arena to give extended.
@@ -109,7 +136,7 @@ func (e *Encoder) addPostID(post PostNumber) schema.Value {
 }
 
 // encodeDocument takes values in the order of target.fieldNumbers. The fields after the last one are absent.
-func (e *Encoder) encodeDocument(target *layout, values ...schema.Value) schema.Document {
+func (e *Encoder) encodeDocument(target *fieldMapping, values ...schema.Value) schema.Document {
 	collection := target.collection
 	e.values = append(e.values[:0], make([]schema.Value, len(collection.Fields))...)
 	for index, value := range values {

@@ -3,6 +3,7 @@ package write
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
@@ -16,16 +17,20 @@ const (
 
 // Layout states which field each number in a document operation stands for, because keys and bodies are positional and
 // a restore can give a number to another field. It is a hash of the fields' definitions, followed by their FieldSet.
-// The empty Layout matches every collection.
+// The empty Layout matches every collection, so rules version 4 rejects a document operation that has it.
 type Layout []byte
+
+// ErrMissingLayout is the error for a document operation with the empty Layout, as the SDKs of the first two releases
+// sign it. Their apps show this text.
+var ErrMissingLayout = errors.New("a document operation has no layout, so its field numbers are ambiguous: upgrade the app's proofjoin SDK or the proofjoin command")
+
+// LacksLayout reports whether o is a document operation that does not say which fields its numbers stand for.
+func (o *Operation) LacksLayout() bool { return len(o.Layout) == 0 && o.Kind.IsDocumentOperation() }
 
 // NewLayout returns the layout of the primary key, of the removed fields, and of each field with a value in one of
 // documents. Other fields are left out, so that no later schema change invalidates a layout whose fields remain.
 func NewLayout(collection *schema.Collection, removed FieldSet, documents ...schema.Document) (Layout, error) {
 	fields := slices.Clone(removed)
-	for _, field := range collection.PrimaryKey {
-		fields.Add(field.Number)
-	}
 	for _, document := range documents {
 		if len(document.Body) == 0 {
 			continue
@@ -40,8 +45,17 @@ func NewLayout(collection *schema.Collection, removed FieldSet, documents ...sch
 			}
 		}
 	}
+	return NewFieldLayout(collection, fields), nil
+}
+
+// NewFieldLayout returns the layout of the primary key and of bodyFields.
+func NewFieldLayout(collection *schema.Collection, bodyFields FieldSet) Layout {
+	fields := slices.Clone(bodyFields)
+	for _, field := range collection.PrimaryKey {
+		fields.Add(field.Number)
+	}
 	hash := hashFields(collection, fields)
-	return slices.Concat(hash[:layoutHashBytes], []byte(fields)), nil
+	return slices.Concat(hash[:layoutHashBytes], []byte(fields))
 }
 
 // Matches reports whether the numbers in l stand for the same fields in collection. l is empty or of a parsed write.

@@ -14,7 +14,7 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-func findCollection(t *testing.T, schemaJSON, name string) *schema.Collection {
+func findCollection(t testing.TB, schemaJSON, name string) *schema.Collection {
 	t.Helper()
 	collection, err := schematest.Parse(t, schemaJSON).FindCollection(name)
 	if err != nil {

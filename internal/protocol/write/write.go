@@ -5,6 +5,7 @@
 package write
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -115,12 +116,18 @@ func ParseHeader(data []byte) (*Signed, error) {
 	return finishParsing(&reader, signed)
 }
 
-// Validate returns the error of Parse for data, and retains no decoded operation.
+// Validate returns the error of Parse for data, or else ErrMissingLayout if an operation lacks its layout.
+// It retains no decoded operation.
 func Validate(data []byte) error {
 	reader := codec.NewReader(data)
 	readHeader(&reader, data)
-	readOperations(&reader, data, func(Operation) {})
-	return readSignature(&reader)
+	var layoutErr error
+	readOperations(&reader, data, func(operation Operation) {
+		if operation.LacksLayout() {
+			layoutErr = ErrMissingLayout
+		}
+	})
+	return cmp.Or(readSignature(&reader), layoutErr)
 }
 
 // readHeader reads what precedes the operations in data.

@@ -193,9 +193,17 @@ func proposeUnsignedWrite(r *round) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
+	posts, err := r.schema.FindCollection(document.Collection)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := write.NewLayout(posts, nil, document)
+	if err != nil {
+		return nil, err
+	}
 	unsigned := &write.Write{
 		Account: r.adminKey.Account, Expiry: time.Now().Add(proofjoin.DefaultWriteLifetime).UnixMicro(),
-		Operations: []write.Operation{{Kind: write.Import, Collection: "posts", Key: document.Key, Body: document.Body}},
+		Operations: []write.Operation{{Kind: write.Import, Collection: "posts", Key: document.Key, Body: document.Body, Layout: layout}},
 	}
 	byAdmin, adminErr := write.Sign(unsigned, r.manifest.ClusterID[:], r.adminKey.PrivateKey)
 	byOther, otherErr := write.Sign(unsigned, r.manifest.ClusterID[:], proofjoin.GenerateKey("other").PrivateKey)
