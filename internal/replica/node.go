@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"time"
 
@@ -29,31 +28,6 @@ const retireTimeout = time.Second
 // The leader's blocks take at most this share of its memory setting. The execution of a write, and the pages that it
 // replaces, take about 200 times its size until its block is certified, and several blocks are in progress at once.
 const blockMemoryDivisor = 4096
-
-// openedStore is a store with the metadata of the checkpoint at which it was opened.
-type openedStore struct {
-	*store.Store
-	metadata *checkpoint.Metadata
-}
-
-// openStore returns nil if the replica has no state, or if isStateUnreadable is set.
-func (r *Replica) openStore() (*openedStore, error) {
-	if _, err := os.Stat(r.paths.State); errors.Is(err, fs.ErrNotExist) || r.isStateUnreadable {
-		return nil, nil
-	}
-	opened, err := store.Open(r.paths.State, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger})
-	if err != nil {
-		return nil, fmt.Errorf("open the state: %w", err)
-	}
-	metadata, err := checkpoint.DecodeMetadata(opened.Metadata())
-	if err != nil {
-		if !isUnknownFormat(err) {
-			err = fmt.Errorf("%w: %w", store.ErrCorrupt, err)
-		}
-		return nil, errors.Join(err, opened.Close())
-	}
-	return &openedStore{opened, metadata}, nil
-}
 
 // openStoreOfLastRestore is openStore for a data directory that follows the roster's last restore, and marks it so.
 func (r *Replica) openStoreOfLastRestore() (*openedStore, error) {
@@ -91,8 +65,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 	if err := membership.UpgradeRoster(r.directory); err != nil {
 		return err
 	}
-	// An interrupted state sync is not resumed, and its files may be what fills the disk.
-	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), checkpoint.SyncDirectory(r.directory), os.RemoveAll(r.paths.Incoming)); err != nil {
+	if err := errors.Join(os.MkdirAll(r.paths.Data, 0o700), checkpoint.SyncDirectory(r.directory), r.paths.DeleteRenamedIncoming()); err != nil {
 		return err
 	}
 	var committed consensus.CommittedEntry
@@ -150,9 +123,10 @@ func (r *Replica) Retire() {
 func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *openedStore) error {
 	var renewLog func(context.Context)
 	for {
-		isOptional := false
+		isOptional, ownHeight := false, uint64(0)
 		if store != nil {
 			err := r.runPipeline(ctx, node, store, renewLog)
+			ownHeight = store.getCheckpointHeight()
 			isOptional = errors.Is(err, errReplayIsSlower)
 			if err = errors.Join(err, store.Close()); !isOptional && !errors.Is(err, consensus.ErrStateSyncRequired) {
 				return err
@@ -163,7 +137,7 @@ func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *op
 			fetcher.Roster = r.roster.Load()
 		}
 		r.hasTriedSync = true
-		result, err := r.syncState(ctx, fetcher, isOptional)
+		result, err := r.syncState(ctx, node, fetcher, ownHeight, isOptional)
 		if err != nil {
 			return fmt.Errorf("state sync: %w", err)
 		}
@@ -189,71 +163,45 @@ func (r *Replica) newFetcher() *statesync.Fetcher {
 	}
 }
 
-// syncState replaces the closed store with a recent certified state. It waits for a peer that has one.
-// An optional sync makes one attempt, and keeps the store and returns an empty result if that fails.
-func (r *Replica) syncState(ctx context.Context, fetcher *statesync.Fetcher, isOptional bool) (statesync.Result, error) {
+// syncState gives the closed store, which has ownHeight if it is usable, a recent certified state as its replacement. It
+// waits for a peer that has one. An optional sync makes one attempt, and keeps the store and returns an empty result if that fails.
+func (r *Replica) syncState(ctx context.Context, node *consensus.Node, fetcher *statesync.Fetcher, ownHeight uint64, isOptional bool) (statesync.Result, error) {
 	r.setCondition(api.Syncing, "looking for peers")
+	directory := r.paths.GetStateDirectory()
+	fetcher.CheckPosition = func(position consensus.Position) error { return checkOffer(node, position, ownHeight) }
 	// The attempts alternate, because a non-voter may have the only state.
 	for listSources, listNextSources := r.listSyncSources, r.listPeerIndexes; ; listSources, listNextSources = listNextSources, listSources {
-		if err := os.RemoveAll(r.paths.Incoming); err != nil {
+		before, err := directory.Recover()
+		if err != nil {
 			return statesync.Result{}, err
 		}
-		start := time.Now()
-		if r.isStateUnreadable {
-			fetcher.CheckPosition = func(position consensus.Position) error { return r.checkReplacement(position, start) }
+		if !r.isStateUnreadable && !node.GetStatus().HasLeader {
+			if err := r.checkOriginal(ownHeight); err != nil {
+				return statesync.Result{}, err
+			}
 		}
-		result, err := fetcher.Fetch(ctx, r.paths.Incoming, listSources())
+		start := time.Now()
+		result, err := fetcher.Fetch(ctx, directory.GetIncomingPath(), listSources())
+		// checkOffer has compared the offer with an original that is in use. A leader has every acknowledged write.
+		isRedundant := ownHeight > 0 && !before.HasReplacement || node.GetStatus().HasLeader
 		switch {
 		case err == nil:
 			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))
 			r.metrics.stateSyncs.Inc()
 			r.isStateUnreadable = false
-			return result, r.installIncomingStore()
+			r.isOriginalRedundant = isRedundant
+			return result, directory.Commit(directory.GetIncomingPath())
 		case isOptional && ctx.Err() == nil:
 			r.logger.Warn("state sync failed, so the replay continues", "error", err)
-			return statesync.Result{}, os.RemoveAll(r.paths.Incoming)
-		case errors.Is(err, store.ErrDiskFull):
-			// Peers have offered a newer certified state, so the old ones are not needed.
-			return result, errors.Join(err, os.RemoveAll(r.paths.Incoming), r.removeOldStores())
+			return statesync.Result{}, nil
+		case errors.Is(err, store.ErrDiskFull) && isRedundant:
+			return result, errors.Join(err, os.RemoveAll(directory.GetIncomingPath()), r.deleteStates())
 		case !errors.Is(err, statesync.ErrNoSource) || r.isStateUnreadable:
-			return result, err
+			return result, errors.Join(err, os.RemoveAll(directory.GetIncomingPath()))
 		}
 		r.setCondition(api.Syncing, err.Error())
 		if !sleep(ctx, syncRetryDelay) {
 			return result, ctx.Err()
 		}
 	}
-}
-
-// checkReplacement returns an error unless a peer's state at position, which it offered at offerTime, makes an
-// unreadable state unnecessary. It does unless the local log starts after it. Without a readable log, the retention
-// bounds that start.
-func (r *Replica) checkReplacement(position consensus.Position, offerTime time.Time) error {
-	node := r.node.Load()
-	if status := node.GetStatus(); status.CommitIndex > 0 && position.Height >= status.Height ||
-		status.CommitIndex == 0 && offerTime.Sub(time.UnixMicro(position.Timestamp)) < cmp.Or(time.Duration(r.settings.LogRetention), consensus.DefaultRetention) {
-		return nil
-	}
-	if _, err := node.FindPosition(position.Height); err != nil {
-		return fmt.Errorf("the state of the peers may be older than the unreadable one: %w", err)
-	}
-	return nil
-}
-
-// removeOldStores renames the store first, so that a crash never leaves a part of it in use.
-func (r *Replica) removeOldStores() error {
-	if err := r.setAsideCorruptStore(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return os.RemoveAll(r.paths.Corrupt)
-}
-
-func (r *Replica) installIncomingStore() error {
-	if err := r.removeOldStores(); err != nil {
-		return err
-	}
-	if err := os.Rename(r.paths.Incoming, r.paths.State); err != nil {
-		return err
-	}
-	return checkpoint.SyncDirectory(r.paths.Data)
 }

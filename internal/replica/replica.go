@@ -15,10 +15,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -92,6 +92,8 @@ type Replica struct {
 	// isStateUnreadable makes the next node try a state sync in place of opening the state. The state stays where it
 	// is, and is opened again if that fails: it may be intact, and the disks of all peers may have failed too.
 	isStateUnreadable bool
+	// isOriginalRedundant means that other replicas had all writes of the state that the last state sync replaced.
+	isOriginalRedundant bool
 
 	// hasDivergedWithoutChecks makes the next pipelines check all signatures. It changes only between two.
 	hasDivergedWithoutChecks bool
@@ -220,10 +222,14 @@ func (r *Replica) Run(ctx context.Context) error {
 			r.setCondition(api.Stopped, err.Error())
 			<-ctx.Done()
 			return nil
+		case errors.Is(err, errOriginalIsNewer):
+			err = errors.Join(err, r.returnToOriginal())
+		case isDiskFull(err) && r.isOriginalRedundant:
+			err = errors.Join(err, r.deleteOriginal())
 		case errors.Is(err, store.ErrCorrupt) && errors.Is(err, diskread.ErrUnreadable):
 			r.isStateUnreadable = true
 		case errors.Is(err, store.ErrCorrupt):
-			err = errors.Join(err, r.setAsideCorruptStore())
+			err = errors.Join(err, r.markStateCorrupt())
 		}
 		r.logger.Error("replica restarts after an error", "error", err)
 		r.metrics.recoveries.Inc()
@@ -239,15 +245,8 @@ func isUnknownFormat(err error) bool {
 		errors.Is(err, slotfile.ErrUnknownVersion)
 }
 
-// setAsideCorruptStore keeps the files until a state sync succeeds: they may be the only copy.
-func (r *Replica) setAsideCorruptStore() error {
-	if _, err := os.Stat(r.paths.State); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(r.paths.Corrupt); err != nil {
-		return err
-	}
-	return os.Rename(r.paths.State, r.paths.Corrupt)
+func isDiskFull(err error) bool {
+	return errors.Is(err, store.ErrDiskFull) || errors.Is(err, syscall.ENOSPC)
 }
 
 func (r *Replica) setCondition(state api.State, reason string) {

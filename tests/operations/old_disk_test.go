@@ -65,15 +65,27 @@ func TestUnknownVersionOfTheSignedRecordEndsTheReplica(t *testing.T) {
 	}
 }
 
-// startWithUnreadableState starts a stopped replica whose checkpoint returns EIO until repair is called.
-func (f *fixture) startWithUnreadableState(index int) (repair func()) {
+// makeUnreadable makes the reads of the file at path return EIO until repair is called.
+func makeUnreadable(t testing.TB, path string) (repair func()) {
 	if runtime.GOOS != "linux" {
-		f.t.Skip("needs /proc/self/mem")
+		t.Skip("needs /proc/self/mem")
 	}
 	// A process gets EIO when it reads its own memory at address 0.
-	path, savedPath := filepath.Join(checkpoint.GetPaths(f.Replicas[index].Directory).State, "checkpoint"), filepath.Join(f.t.TempDir(), "checkpoint")
-	requireNoError(f.t, errors.Join(os.Rename(path, savedPath), os.Symlink("/proc/self/mem", path), f.Replicas[index].Start()))
-	return func() { requireNoError(f.t, os.Rename(savedPath, path)) }
+	savedPath := filepath.Join(t.TempDir(), "saved")
+	requireNoError(t, errors.Join(os.Rename(path, savedPath), os.Symlink("/proc/self/mem", path)))
+	return func() {
+		if _, err := os.Readlink(path); err != nil {
+			t.Fatalf("the unreadable file was deleted: %v", err)
+		}
+		requireNoError(t, os.Rename(savedPath, path))
+	}
+}
+
+// startWithUnreadableState starts a stopped replica whose checkpoint returns EIO until repair is called.
+func (f *fixture) startWithUnreadableState(index int) (repair func()) {
+	repair = makeUnreadable(f.t, filepath.Join(checkpoint.GetPaths(f.Replicas[index].Directory).State, "checkpoint"))
+	requireNoError(f.t, f.Replicas[index].Start())
+	return repair
 }
 
 func (f *fixture) waitUntilLogContains(index int, text string) {
@@ -112,13 +124,50 @@ func TestUnreadableStateIsNotReplacedByOneBeforeItsLog(t *testing.T) {
 	repairs := []func(){f.startWithUnreadableState(0), f.startWithUnreadableState(1)}
 	requireNoError(t, f.Replicas[2].Start())
 	for index := range repairs {
-		f.waitUntilLogContains(index, "may be older than the unreadable one")
+		f.waitUntilLogContains(index, "the log does not continue from the state of the peers")
 	}
 	for _, repair := range repairs {
 		repair()
 	}
 	f.waitUntilVoting(0)
 	f.requireAcknowledged(0)
+}
+
+// Replicas 0 and 1 have logs that start at their state syncs, so the old state of replica 2 lacks blocks that no log has.
+func TestUnreadableStateReturnsInsteadOfAnOlderReplacement(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 3, Quorum: 2})
+	f.mustWriteProfiles(10)
+	f.waitUntilWritesAreCommitted(2)
+	requireNoError(t, f.Replicas[2].Stop())
+	oldData := filepath.Join(t.TempDir(), "data")
+	requireNoError(t, os.CopyFS(oldData, os.DirFS(f.Replicas[2].DataDirectory())))
+	clustertest.StartAll(t, f.Cluster)
+	f.mustWriteProfiles(10)
+	for index := range 2 {
+		f.waitUntilWritesAreCommitted(2)
+		requireNoError(t, f.Replicas[index].Stop())
+		f.removeData(index)
+		clustertest.StartAll(t, f.Cluster)
+		f.waitUntilVoting(index)
+	}
+	requireNoError(t, f.Stop())
+	f.removeData(2)
+	requireNoError(t, errors.Join(os.CopyFS(f.Replicas[2].DataDirectory(), os.DirFS(oldData)), f.Replicas[2].Start()))
+	var repairs []func()
+	for index := range 2 {
+		segments, err := filepath.Glob(filepath.Join(checkpoint.GetPaths(f.Replicas[index].Directory).Log, "*.raft"))
+		requireNoError(t, err)
+		repairs = append(repairs, makeUnreadable(t, segments[len(segments)-1]), f.startWithUnreadableState(index))
+	}
+	for index := range 2 {
+		f.waitForStatus(index, "has opened the old state", func(status api.Status) bool { return status.ExecutedHeight > 0 })
+	}
+	for _, repair := range repairs {
+		repair()
+	}
+	f.waitUntilVoting(0)
+	f.requireAcknowledged(0, 1)
 }
 
 func TestUnreadableStateWithoutALogIsReplaced(t *testing.T) {

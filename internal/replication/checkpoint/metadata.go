@@ -7,10 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
-	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
@@ -22,31 +20,6 @@ const Version = 1
 
 // ErrUnknownVersion is wrapped by the error for metadata whose first byte is not Version.
 var ErrUnknownVersion = errors.New("unknown checkpoint format version")
-
-// Paths locates the entries of a replica's data directory.
-type Paths struct {
-	Data string
-	// State holds the store, Log the Raft log, and Signed the record of signed headers.
-	State, Log, Signed string
-	// Certificates holds the CertificateFile.
-	Certificates string
-	// Incoming holds the store that a state sync is building.
-	Incoming string
-	// Corrupt holds a store that failed verification, until a state sync has replaced it.
-	Corrupt string
-	// Purged holds the height up to which taken-down documents have been erased from State.
-	Purged string
-}
-
-// GetPaths returns the paths under a replica's directory.
-func GetPaths(replicaDirectory string) Paths {
-	data := filepath.Join(replicaDirectory, config.DataDirectoryName)
-	return Paths{
-		Data: data, State: filepath.Join(data, "state"), Log: filepath.Join(data, "log"), Signed: filepath.Join(data, "signed"),
-		Incoming: filepath.Join(data, "state.incoming"), Corrupt: filepath.Join(data, "state.corrupt"), Purged: filepath.Join(data, "purged.json"),
-		Certificates: filepath.Join(data, "certificates"),
-	}
-}
 
 // Metadata is what a replica needs, beside the state, to execute the next block.
 type Metadata struct {

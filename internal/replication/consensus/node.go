@@ -146,7 +146,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.runWriter(ctx) })
 	group.Go(func() error { return n.runFetchServer(ctx) })
 	group.Go(func() error { return n.resumeRetention(ctx) })
-	group.Go(func() error { return n.watchUnreadableLog(ctx) })
+	group.Go(func() error { return n.watchDamagedLog(ctx) })
 	return errors.Join(group.Wait(), n.log.Close())
 }
 
@@ -397,9 +397,6 @@ func (n *Node) publishState(fetches []Fetch) error {
 		"has_leader", status.HasLeader, "leader", status.Leader, "term", status.Term, "height", status.Height)
 	if n.config.OnStatus != nil {
 		n.config.OnStatus(status)
-	}
-	if status.Phase == PhaseActive && previous.Phase != PhaseActive {
-		return n.config.FileSystem.RemoveAll(n.config.Directory + corruptSuffix)
 	}
 	return nil
 }

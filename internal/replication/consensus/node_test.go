@@ -281,9 +281,9 @@ func TestCorruptLogRejoinsFromItsCheckpoint(t *testing.T) {
 		c.startNode(3, blocks[4].Position)
 		c.requireBlocks(3, blocks[5:])
 		c.requireIncarnation(3, 2)
-		if _, err := replica.files.Stat(testDirectory + corruptSuffix); err == nil {
-			t.Error("the corrupt log remains after the replica has rejoined")
-		}
+		time.Sleep(damagedLogProbeInterval)
+		synctest.Wait()
+		requireNoDamagedLog(t, replica.files)
 	})
 }
 
@@ -332,10 +332,15 @@ func TestUnreadableLogIsDeletedOnceTheReplicaHasANewID(t *testing.T) {
 		c.requireBlocks(3, blocks[5:])
 		c.requireIncarnation(3, 2)
 		time.Sleep(20 * time.Second)
-		if exists, err := hasUnreadableLog(replica.files, testDirectory); exists || err != nil {
-			t.Errorf("the unreadable log exists: %t, with error %v", exists, err)
-		}
+		requireNoDamagedLog(t, replica.files)
 	})
+}
+
+func requireNoDamagedLog(t *testing.T, files vfs.FS) {
+	t.Helper()
+	if versions, err := GetLogDirectory(files, testDirectory).ListVersions(); err != nil || versions.HasOriginal || !versions.HasReplacement {
+		t.Errorf("the log has the versions %+v with error %v, expected only the replacement", versions, err)
+	}
 }
 
 func TestOldDiskRejoinsUnderNewID(t *testing.T) {

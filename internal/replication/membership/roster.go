@@ -18,7 +18,7 @@ const RosterFileName = "members.json"
 // RosterVersion is the version of a saved Roster. Every release reads members.json before it opens the data
 // directory, so this version rises with each format or rule in that directory that an older release lacks.
 // The file has the fields of Version, genesis_digest and has_run.
-const RosterVersion = 3
+const RosterVersion = 4
 
 // Roster is the content of members.json, which is public. It lets a replica with an empty disk find
 // and authenticate its peers.
@@ -61,7 +61,7 @@ func (r *Roster) GetPastAndPresentVoters() map[uint32]bool {
 // LoadRoster reads the members.json at path.
 func LoadRoster(path string) (*Roster, error) {
 	roster := &Roster{}
-	if err := loadFile(path, roster, RosterVersion, Version); err != nil {
+	if err := loadFile(path, roster, RosterVersion, 3, Version); err != nil {
 		return nil, err
 	}
 	for index, member := range roster.Genesis.Members {

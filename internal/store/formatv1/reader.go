@@ -26,12 +26,15 @@ import (
 // ListFiles returns the names in directory that belong to a store of format 1.
 func ListFiles(fileSystem vfs.FS, directory string) ([]string, error) {
 	names, err := fileSystem.List(directory)
-	return slices.DeleteFunc(names, func(name string) bool {
-		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
-		hasSuffix := func(suffix string) bool { return strings.HasSuffix(name, suffix) }
-		return !slices.ContainsFunc([]string{"MANIFEST-", "OPTIONS-", "marker.", "LOCK", "staging"}, hasPrefix) &&
-			!slices.ContainsFunc([]string{".sst", ".log", ".dbtmp"}, hasSuffix)
-	}), err
+	return slices.DeleteFunc(names, func(name string) bool { return !IsFileName(name) }), err
+}
+
+// IsFileName reports whether name is that of an entry of a store of format 1.
+func IsFileName(name string) bool {
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+	hasSuffix := func(suffix string) bool { return strings.HasSuffix(name, suffix) }
+	return slices.ContainsFunc([]string{"MANIFEST-", "OPTIONS-", "marker.", "LOCK", "staging"}, hasPrefix) ||
+		slices.ContainsFunc([]string{".sst", ".log", ".dbtmp"}, hasSuffix)
 }
 
 // CheckUnlocked returns an error if a process has a store of format 1 open in directory, which need not exist.

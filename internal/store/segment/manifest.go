@@ -31,6 +31,11 @@ type manifestEntry struct {
 func getSegmentName(number uint32) string { return fmt.Sprintf("%06d%s", number, segmentSuffix) }
 func isSegmentName(name string) bool      { return strings.HasSuffix(name, segmentSuffix) }
 
+// IsFileName reports whether name is that of a file that a Set creates.
+func IsFileName(name string) bool {
+	return isSegmentName(name) || name == manifestName || name == manifestName+".new" || name == lockName
+}
+
 func (s *Set) getPath(number uint32) string {
 	return s.fs.PathJoin(s.directory, getSegmentName(number))
 }

@@ -5,15 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/replication/replaceable"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -65,11 +63,17 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 		return err
 	}
 	paths := checkpoint.GetPaths(replicaDirectory)
-	if _, err := os.Stat(paths.State); err != nil {
-		return fmt.Errorf("the replica has no state: %w", err)
+	statePath, err := findCurrentVersion(paths.GetStateDirectory())
+	switch {
+	case err != nil:
+		return err
+	case statePath == "":
+		return fmt.Errorf("the replica has no state in %s", paths.State)
+	case checkpoint.IsMarkedCorrupt(statePath):
+		return fmt.Errorf("the replica has found the state in %s corrupt, and needs a state sync", statePath)
 	}
 	// An earlier release must refuse the directory before its state is migrated.
-	store, err := store.Open(paths.State, store.Options{OnLock: func() error { return membership.UpgradeRoster(replicaDirectory) }})
+	store, err := store.Open(statePath, store.Options{OnLock: func() error { return membership.UpgradeRoster(replicaDirectory) }})
 	if err != nil {
 		return fmt.Errorf("open the state, which requires that the replica is stopped: %w", err)
 	}
@@ -117,15 +121,32 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	for _, owner := range deletedOwners {
 		fmt.Fprintf(output, "accounts:     %s %q, as after a change of owner_field; `account delete` deletes them\n", DeletedOwnerText, owner)
 	}
-	return checkLog(paths.Log, output)
+	return checkLog(paths.GetLogDirectory(), output)
 }
 
-func checkLog(directory string, output io.Writer) error {
-	if entries, err := os.ReadDir(directory); errors.Is(err, os.ErrNotExist) || err == nil && len(entries) == 0 {
+// findCurrentVersion returns the path of the current version in directory, or "" if there is none. It writes only
+// to finish an operation that a crash has interrupted, so it leaves the state sync of a running replica alone.
+func findCurrentVersion(directory replaceable.Directory) (string, error) {
+	versions, err := directory.ListVersions()
+	if err == nil && versions.NeedsRecovery() {
+		versions, err = directory.Recover()
+	}
+	if err != nil || versions.IsEmpty() {
+		return "", err
+	}
+	return versions.CurrentPath, nil
+}
+
+func checkLog(directory replaceable.Directory, output io.Writer) error {
+	path, err := findCurrentVersion(directory)
+	if err != nil {
+		return err
+	}
+	if path == "" {
 		fmt.Fprintln(output, "log:          none is stored, so the replica needs that of its peers")
 		return nil
 	}
-	if err := raftlog.Verify(vfs.Default, directory); err != nil {
+	if err := raftlog.Verify(directory.FS, path); err != nil {
 		return err
 	}
 	fmt.Fprintln(output, "log:          every synced record is present and matches its checksum")

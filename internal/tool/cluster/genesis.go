@@ -83,7 +83,7 @@ func createGenesisState(ctx context.Context, directories []string, options InitO
 	if options.IsSchemaInUse {
 		loadOptions.OnViolation = func(violation error) { printViolation(progress, violation) }
 	}
-	result, err = bulkload.Load(ctx, checkpoint.GetPaths(directories[0]).Incoming, dataSchema, shards, loadOptions)
+	result, err = bulkload.Load(ctx, getIncomingState(directories[0]), dataSchema, shards, loadOptions)
 	finishProgress()
 	if err != nil {
 		return result, err
@@ -103,22 +103,26 @@ func newGenesisPosition(configuration membership.Configuration, genesis consensu
 // installGenesis makes the incoming store of the first replica the state of every replica, and
 // starts their logs at position.
 func installGenesis(replicaDirectories []string, position consensus.Position, shouldLink bool) error {
-	source := checkpoint.GetPaths(replicaDirectories[0]).Incoming
+	source := getIncomingState(replicaDirectories[0])
 	err := runForEach(len(replicaDirectories)-1, func(index int) error {
-		return copyStore(source, checkpoint.GetPaths(replicaDirectories[index+1]).Incoming, shouldLink)
+		return copyStore(source, getIncomingState(replicaDirectories[index+1]), shouldLink)
 	})
 	if err != nil {
 		return err
 	}
 	return runForEach(len(replicaDirectories), func(index int) error {
-		return installState(checkpoint.GetPaths(replicaDirectories[index]).Incoming, replicaDirectories[index], position)
+		return installState(getIncomingState(replicaDirectories[index]), replicaDirectories[index], position)
 	})
+}
+
+func getIncomingState(replicaDirectory string) string {
+	return checkpoint.GetPaths(replicaDirectory).GetStateDirectory().GetIncomingPath()
 }
 
 // installState moves the store at source into the data directory of a replica, and starts its log at position.
 func installState(source, replicaDirectory string, position consensus.Position) error {
 	paths := checkpoint.GetPaths(replicaDirectory)
-	if err := os.Rename(source, paths.State); err != nil {
+	if err := paths.GetStateDirectory().Commit(source); err != nil {
 		return err
 	}
 	if err := consensus.Bootstrap(paths.Log, position); err != nil {

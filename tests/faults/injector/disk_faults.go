@@ -12,20 +12,23 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/replaceable"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/tests/faults/traffic"
 )
 
 func getDiskFaults() map[string]injectFunc {
 	return map[string]injectFunc{
-		"empty-disk":         applyToMinority(emptyDisk),
-		"interrupted-sync":   applyToMinority(interruptSync),
-		"old-disk":           applyToMinority(rollBackDisk),
-		"corrupt-state":      applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.State })),
-		"corrupt-checkpoint": applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return filepath.Join(paths.State, "checkpoint") })),
-		"corrupt-log":        applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.Log })),
-		"corrupt-signed":     applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.Signed })),
-		"full-disk":          fillDisk,
+		"empty-disk":       applyToMinority(emptyDisk),
+		"interrupted-sync": applyToMinority(interruptSync),
+		"old-disk":         applyToMinority(rollBackDisk),
+		"corrupt-state":    applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return getCurrentPath(paths.GetStateDirectory()) })),
+		"corrupt-checkpoint": applyToMinority(corruptFile(func(paths checkpoint.Paths) string {
+			return filepath.Join(getCurrentPath(paths.GetStateDirectory()), "checkpoint")
+		})),
+		"corrupt-log":    applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return getCurrentPath(paths.GetLogDirectory()) })),
+		"corrupt-signed": applyToMinority(corruptFile(func(paths checkpoint.Paths) string { return paths.Signed })),
+		"full-disk":      fillDisk,
 		// A write that only a minority had stored when it was acknowledged would be lost here.
 		"kill-all-empty-disk": func(r *round) (func() error, error) {
 			heal, err := killAll(r)
@@ -84,6 +87,12 @@ func rollBackDisk(r *round, replica int) (func() error, error) {
 		process.Kill()
 		return errors.Join(os.RemoveAll(process.DataDirectory()), os.Rename(copyDirectory, process.DataDirectory()), process.Start())
 	}, err
+}
+
+// getCurrentPath returns "" after an error, which corruptFile reports.
+func getCurrentPath(directory replaceable.Directory) string {
+	versions, _ := directory.ListVersions()
+	return versions.CurrentPath
 }
 
 // corruptFile damages one random file at or below the path that getPath selects.

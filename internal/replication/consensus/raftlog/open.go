@@ -44,6 +44,11 @@ func Verify(fileSystem vfs.FS, directory string) error {
 	return errors.Join(log.loadSegments(), log.Close())
 }
 
+// IsFileName reports whether name is that of a file that a Log creates.
+func IsFileName(name string) bool {
+	return strings.HasSuffix(name, segmentSuffix) || name == endFileName || name == endFileName+".tmp"
+}
+
 // listSegments returns the segment numbers in ascending order.
 func (l *Log) listSegments() ([]uint64, error) {
 	names, err := l.fileSystem.List(l.directory)

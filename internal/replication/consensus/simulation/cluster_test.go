@@ -19,7 +19,6 @@ import (
 
 const (
 	logDirectory = "/data/raft"
-	logEndPath   = logDirectory + "/end"
 	// messageBudgetBytes, times the number of replicas, bounds the messages of one replica in one second.
 	messageBudgetBytes = 64 << 10
 	// originMicroseconds is the true wall clock at simulated time 0.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin/internal/replication/certifier"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
 )
 
@@ -30,12 +31,16 @@ func (c *cluster) copyDisk(original disk) disk {
 
 // listLogFiles returns the paths of the log's segments, oldest first, and then that of its end file.
 func (c *cluster) listLogFiles(m *machine) []string {
-	paths, err := m.disk.files.List(logDirectory)
+	directory := consensus.GetLogDirectory(m.disk.files, logDirectory)
+	versions, err := directory.ListVersions()
+	c.check(err)
+	names, err := m.disk.files.List(versions.CurrentPath)
 	if !errors.Is(err, fs.ErrNotExist) {
 		c.check(err)
 	}
-	for index, name := range paths {
-		paths[index] = logDirectory + "/" + name
+	var paths []string
+	for _, name := range names {
+		paths = append(paths, versions.CurrentPath+"/"+name)
 	}
 	slices.Sort(paths)
 	return paths
@@ -104,6 +109,7 @@ func (c *cluster) crashProcess(m *machine) {
 		p.commitWrite()
 	default:
 		// The end file is written only after the record is durable.
+		logEndPath := slices.Max(c.listLogFiles(m))
 		previousEnd := c.readFile(m, logEndPath)
 		c.check(p.log.Write(*p.activeWrite))
 		paths := c.listLogFiles(m)

@@ -1,0 +1,79 @@
+package checkpoint
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/replaceable"
+	"github.com/proofjoin/proofjoin/internal/store"
+)
+
+// corruptMarkName names an empty file among those of a store that has failed verification.
+const corruptMarkName = "corrupt"
+
+// Paths locates the entries of a replica's data directory. Data, State and Log may each be a symbolic link or a
+// mount point, so nothing renames or removes them.
+type Paths struct {
+	Data string
+	// State holds the store, Log the Raft log, and Signed the record of signed headers.
+	State, Log, Signed string
+	// Certificates holds the CertificateFile.
+	Certificates string
+	// Purged holds the height up to which taken-down documents have been erased from State.
+	Purged string
+}
+
+// GetPaths returns the paths under a replica's directory.
+func GetPaths(replicaDirectory string) Paths {
+	data := filepath.Join(replicaDirectory, config.DataDirectoryName)
+	return Paths{
+		Data: data, State: filepath.Join(data, "state"), Log: filepath.Join(data, "log"), Signed: filepath.Join(data, "signed"),
+		Purged: filepath.Join(data, "purged.json"), Certificates: filepath.Join(data, "certificates"),
+	}
+}
+
+// GetStateDirectory returns the versions of the store.
+func (p Paths) GetStateDirectory() replaceable.Directory { return getStateDirectory(p.State) }
+
+// GetLogDirectory returns the versions of the Raft log.
+func (p Paths) GetLogDirectory() replaceable.Directory {
+	return consensus.GetLogDirectory(vfs.Default, p.Log)
+}
+
+func getStateDirectory(path string) replaceable.Directory {
+	return replaceable.Directory{FS: vfs.Default, Path: path, IsContent: func(name string) bool { return name == corruptMarkName || store.IsFileName(name) }}
+}
+
+// MarkCorrupt records that the store in directory has failed verification. Its files stay, because they may be the only copy.
+func MarkCorrupt(directory string) error {
+	return replaceable.CreateEmptyFile(vfs.Default, filepath.Join(directory, corruptMarkName))
+}
+
+// IsMarkedCorrupt reports whether MarkCorrupt was called for the store in directory.
+func IsMarkedCorrupt(directory string) bool {
+	_, err := os.Lstat(filepath.Join(directory, corruptMarkName))
+	return err == nil
+}
+
+// DeleteRenamedIncoming deletes the unfinished state sync of an earlier release, which was beside State.
+func (p Paths) DeleteRenamedIncoming() error { return os.RemoveAll(p.State + ".incoming") }
+
+// DeleteRenamedCopies deletes the corrupt state and log that an earlier release has renamed. If it renamed a symbolic
+// link, the files in the target are deleted too.
+func (p Paths) DeleteRenamedCopies() error {
+	for _, directory := range []replaceable.Directory{getStateDirectory(p.State + ".corrupt"), consensus.GetLogDirectory(vfs.Default, p.Log+".corrupt")} {
+		if err := directory.DeleteOriginal(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := os.RemoveAll(directory.Path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+# Replacing a state or a log from inside its directory
+
+## Problem
+
+Three bugs had one cause: a replica replaced `data/state` and `data/log` by renaming those directories, and deleted the old one in the same step.
+
+- **A lost write.** Two of three voters synced, and within a minute could read neither their states nor their logs. The third had an old disk. Without a log, each accepted
+  any state younger than `log_retention`, on the assumption that its log reached back that far, which is false after a sync. Both deleted the only states with an
+  acknowledged write, and the cluster never served again. That age test was itself the second patch on this path ([first](bugs/read-outage-discarded-every-disk.md), [second](bugs/unreadable-state-replaced-by-a-stale-one.md)).
+- **Links and mounts.** A rename moves a symbolic link and not its target, which kept the old state and its taken-down documents. A mount point cannot be renamed at all.
+- **An interrupted restore** left some of its renames done.
+
+The rule is now that a state is deleted only once its replacement serves. Reading every deletion for that rule found three more paths, none reproduced on processes:
+
+| Path | Now |
+|---|---|
+| A corrupt state was deleted when the copy ended, and a second corruption deleted the first | Kept until the replica serves |
+| A replica with an intact state accepted an older one, if that was the median of its peers | The offer is refused |
+| A disk that filled up during a sync deleted a corrupt or unreadable state for any offer | Only for a state that was compared with the offer, or while a leader exists |
+
+## Options
+
+| Option | Result |
+|---|---|
+| A better age test | Rejected. Without the log, nothing on the replica says what the unreadable state holds |
+| Resolve the link, and rename beside its target | Rejected. It fails for a mount point, and writes outside what the operator gave the replica |
+| Numbered generations and a pointer file | The simplest protocol. Rejected because the files of every replica would move, so each script, test and manual repair that names `data/state/checkpoint` would break, and released directories would stay a second layout forever |
+| Move the old files into a subdirectory | Rejected. It renames each file of a disk that is failing, and again to go back |
+| **The original stays at the top level, and the replacement is a subdirectory** | Chosen. Installing and going back are one rename each, and a released directory is an original without a replacement |
+
+`replaceable.Directory` implements it. Its cost is that an open store cannot move: after a sync, a replica runs in `data/state/state.replacement` until its next start or sync.
+No time was measured, because the mechanism adds a few directory syncs to a start and nothing to a request.
+
+It deletes only names that the store or the log creates. Deleting everything except `lost+found` would have been shorter, but would delete a log that the operator has put on the same
+volume. The subdirectories start with the directory's own name for the same reason.
+
+Corrupt and unreadable logs had two mechanisms, and now have one: a log that verifies is intact, whatever made it fail before. A corrupt state still needs a mark, because opening a store does not read its records.
+
+A replica tries the original only while it has no leader and nothing left to execute. An earlier draft compared the heights at each start, which would have alternated forever between a
+state with one bad sector and a slightly older replacement that only needed to replay.
+
+`members.json` has version 4, because 57db603 would open an original whose replacement has voted.
+
+## Tests
+
+`TestEachVersionIsCompleteOrAbsentAfterACrashAtAnyOperation` crashes before each file operation, as a kill and as five power losses. Its first failure was the model's: Pebble's `CrashClone` can keep both names of a
+renamed directory. `TestUnreadableStateReturnsInsteadOfAnOlderReplacement` is the lost write on real processes.
