@@ -36,26 +36,29 @@ type logTailCache struct {
 	mutex       sync.Mutex
 	readTime    time.Time
 	writeHeight uint64
+	isComplete  bool
 }
 
 // findLoggedWriteHeight returns the height of the last block with writes that p has executed, or that the log holds
 // above the commit index. Only the first counts while committed blocks await execution, because they are unbounded.
-func (p *pipeline) findLoggedWriteHeight() uint64 {
+// isComplete is false then, and after a read error.
+func (p *pipeline) findLoggedWriteHeight() (height uint64, isComplete bool) {
 	root := cmp.Or(p.latest.Load(), p.checkpointer.getNewestCertified())
 	if root == nil || root.Header.Height < p.node.GetStatus().Height {
-		return p.lastWriteHeight.Load()
+		return p.lastWriteHeight.Load(), false
 	}
 	cache := &p.logTail
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if time.Since(cache.readTime) > time.Second {
 		// The blocks before a read error still count.
-		blocks, _ := p.listBlocksWithWrites(root)
+		blocks, err := p.listBlocksWithWrites(root)
+		cache.isComplete = err == nil
 		if cache.readTime, cache.writeHeight = time.Now(), 0; len(blocks) > 0 {
 			cache.writeHeight = blocks[len(blocks)-1].height
 		}
 	}
-	return max(cache.writeHeight, p.lastWriteHeight.Load())
+	return max(cache.writeHeight, p.lastWriteHeight.Load()), cache.isComplete
 }
 
 // PrepareBackup leases the newest certified root, and returns the function that writes its backup. Unless

@@ -79,8 +79,11 @@ func (r *Replica) GetStatus() api.Status {
 	if lag := r.GetExecutionLag(); status.State == api.Serving && lag > api.MaxReadyRootAge {
 		status.State, status.Reason = api.CatchingUp, fmt.Sprintf("execution is %s behind the log", lag.Round(time.Millisecond))
 	}
+	status.HasUnexaminedLog = true
 	if node := r.node.Load(); node != nil {
-		r.addConsensusStatus(&status, node.GetStatus())
+		nodeStatus := node.GetStatus()
+		r.addConsensusStatus(&status, nodeStatus)
+		status.HasUnexaminedLog = nodeStatus.CommitIndex > 0
 	}
 	var highest, supplied certificate.Header
 	if certificates := r.certificates.Load(); certificates != nil {
@@ -96,9 +99,11 @@ func (r *Replica) GetStatus() api.Status {
 		if latest := p.latest.Load(); latest != nil {
 			status.ExecutedHeight = latest.Header.Height
 		}
-		if status.Leader == nil {
-			status.LoggedWriteHeight = p.findLoggedWriteHeight()
+		isExamined := status.Leader != nil
+		if !isExamined {
+			status.LoggedWriteHeight, isExamined = p.findLoggedWriteHeight()
 		}
+		status.HasUnexaminedLog = status.HasUnexaminedLog && !isExamined
 	}
 	if status.BackupHeight = supplied.Height; isLaterState(&highest, &supplied) {
 		status.MissingHeight, status.MissingRoot = highest.Height, hex.EncodeToString(highest.StateRoot[:])

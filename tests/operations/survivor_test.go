@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
-	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/social"
@@ -117,46 +115,16 @@ func TestEmptyDiskSyncsBeforeTheFirstCertificate(t *testing.T) {
 	f.requireAcknowledged(2)
 }
 
-// Earlier releases stored neither certificates nor genesis_digest. This test fails once the empty voter syncs without them.
-func TestKnownIssueUpgradeWithoutACertifiedCheckpointNeedsACopiedState(t *testing.T) {
-	t.Parallel()
-	f := startWithoutCheckpoints(t, cluster.InitOptions{Replicas: 3, Quorum: 3})
-	f.mustWriteProfiles(20)
-	f.Kill()
-	for _, process := range f.Replicas {
-		roster, err := membership.LoadRoster(filepath.Join(process.Directory, membership.RosterFileName))
-		requireNoError(t, err)
-		roster.GenesisDigest = nil
-		requireNoError(t, errors.Join(roster.Save(process.Directory), os.Remove(checkpoint.GetPaths(process.Directory).Certificates)))
-	}
-	f.removeData(2)
-	for _, process := range f.Replicas {
-		requireNoError(t, process.Start())
-	}
-	replayed := f.waitForStatus(0, "has replayed its log", func(status api.Status) bool { return status.ExecutedHeight >= f.session.Height() })
-	if status := f.waitForStatus(0, "has executed 40 more blocks", func(status api.Status) bool {
-		return status.ExecutedHeight > replayed.ExecutedHeight+40
-	}); status.CertifiedHeight != 0 {
-		t.Fatalf("the certified height is %d, expected the halt of the known issue", status.CertifiedHeight)
-	}
-
-	f.Kill()
-	f.removeData(2)
-	requireNoError(t, os.CopyFS(checkpoint.GetPaths(f.Replicas[2].Directory).State, os.DirFS(checkpoint.GetPaths(f.Replicas[0].Directory).State)))
-	clustertest.StartAll(t, f.Cluster)
-	f.requireAcknowledged(0, 1, 2)
-}
-
 func TestBackupIsRefusedBelowTheCertificateOfAnotherSurvivor(t *testing.T) {
 	t.Parallel()
-	checkStaleBackupIsRefused(t, func(f *fixture) {
+	checkStaleBackupIsRefused(t, "replica 0 has certified height", func(f *fixture) {
 		f.restartSurvivor(func(paths checkpoint.Paths) { requireNoError(t, os.RemoveAll(paths.Log)) })
 	})
 }
 
 func TestBackupIsRefusedBelowTheCertificateOfASurvivorWithoutAState(t *testing.T) {
 	t.Parallel()
-	checkStaleBackupIsRefused(t, func(f *fixture) {
+	checkStaleBackupIsRefused(t, "replica 0 has certified height", func(f *fixture) {
 		f.waitUntilWritesAreCommitted(0)
 		f.Kill()
 		paths := checkpoint.GetPaths(f.Replicas[0].Directory)
@@ -167,8 +135,21 @@ func TestBackupIsRefusedBelowTheCertificateOfASurvivorWithoutAState(t *testing.T
 	})
 }
 
+func TestBackupIsRefusedBesideTheLogOfASurvivorWithoutAStateOrCertificates(t *testing.T) {
+	t.Parallel()
+	checkStaleBackupIsRefused(t, "replica 0, which is syncing, cannot tell whether its log has later writes", func(f *fixture) {
+		f.waitUntilWritesAreCommitted(0)
+		f.Kill()
+		paths := checkpoint.GetPaths(f.Replicas[0].Directory)
+		requireNoError(t, os.Remove(paths.Certificates))
+		requireNoError(t, os.RemoveAll(paths.State))
+		requireNoError(t, f.Replicas[0].Start())
+		f.waitForStatus(0, "waits for a state", func(status api.Status) bool { return status.State == api.Syncing })
+	})
+}
+
 // checkStaleBackupIsRefused leaves replica 1 behind. restartSurvivor kills all replicas, and starts replica 0 with a damaged disk.
-func checkStaleBackupIsRefused(t *testing.T, restartSurvivor func(*fixture)) {
+func checkStaleBackupIsRefused(t *testing.T, expectedText string, restartSurvivor func(*fixture)) {
 	f := startWithoutCheckpoints(t, cluster.InitOptions{})
 	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
 	requireNoError(t, f.Replicas[1].Stop())
@@ -177,7 +158,7 @@ func checkStaleBackupIsRefused(t *testing.T, restartSurvivor func(*fixture)) {
 	requireNoError(t, f.Replicas[1].Start())
 	f.waitForStatus(1, "can supply a backup", func(status api.Status) bool { return status.BackupHeight > 0 })
 	path := filepath.Join(t.TempDir(), "backup")
-	requireCommandError(t, "replica 0 has certified height", "backup", "--dir", f.Directory, path)
+	requireCommandError(t, expectedText, "backup", "--dir", f.Directory, path)
 	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Directory, path)
 }
 

@@ -55,6 +55,8 @@ type Status struct {
 	// LoggedWriteHeight is that of the last block with writes in the log, committed or not. It is 0 with a leader,
 	// which replicates those writes, and may be 0 if the checkpoint has them.
 	LoggedWriteHeight uint64 `json:"logged_write_height,omitempty"`
+	// HasUnexaminedLog means that the log may hold writes that no other field accounts for, as when the replica has no state.
+	HasUnexaminedLog bool `json:"unexamined_log,omitempty"`
 	// OldestHeight is the lowest height that a request can still name.
 	OldestHeight uint64 `json:"oldest_height"`
 

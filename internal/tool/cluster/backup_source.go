@@ -24,14 +24,9 @@ type backupSource struct {
 	status    api.Status
 }
 
-// getBackupHeight also accepts the status of an earlier release, which has no BackupHeight.
-func getBackupHeight(status api.Status) uint64 {
-	return max(status.BackupHeight, status.CertifiedHeight)
-}
-
 // getKnownHeight returns the height that a backup needs in order to have every certified state of which the replica knows.
 func getKnownHeight(status api.Status) uint64 {
-	return max(getBackupHeight(status), status.MissingHeight)
+	return max(status.BackupHeight, status.MissingHeight)
 }
 
 // selectBackupSources returns the directories of the local replicas, the most advanced first, and the statuses
@@ -43,7 +38,7 @@ func selectBackupSources(ctx context.Context, local *localMembers) (directories 
 		requiredHeight = max(requiredHeight, getKnownHeight(status), status.LoggedWriteHeight)
 	}
 	isRunning := func(source backupSource) bool { return source.status.State != "" }
-	for deadline := time.Now().Add(backupCatchUpTimeout); getBackupHeight(sources[0].status) < requiredHeight &&
+	for deadline := time.Now().Add(backupCatchUpTimeout); sources[0].status.BackupHeight < requiredHeight &&
 		slices.ContainsFunc(sources, isRunning) && time.Now().Before(deadline); {
 		time.Sleep(heightPollInterval)
 		sources = fetchBackupSources(ctx, local.current)
@@ -84,7 +79,13 @@ func waitForReplays(ctx context.Context, local *localMembers) ([]backupSource, [
 	}
 }
 
-// checkBackupHeader returns an error if one of statuses shows a later certified state or a later write than header.
+// isServingWithLeader reports whether a replica follows the log of a majority, which has every acknowledged write.
+func isServingWithLeader(status api.Status) bool {
+	return status.State == api.Serving && status.Leader != nil
+}
+
+// checkBackupHeader returns an error if one of statuses shows a later certified state or a later write than header,
+// or cannot rule one out.
 func checkBackupHeader(header *certificate.Header, statuses []api.Status) error {
 	newest := slices.MaxFunc(statuses, func(a, b api.Status) int { return cmp.Compare(getKnownHeight(a), getKnownHeight(b)) })
 	if header.Height < getKnownHeight(newest) && hex.EncodeToString(header.StateRoot[:]) != newest.MissingRoot {
@@ -95,6 +96,15 @@ func checkBackupHeader(header *certificate.Header, statuses []api.Status) error 
 		if header.Height < status.LoggedWriteHeight {
 			return fmt.Errorf("its state has height %d, and the log of replica %d has writes at height %d that may have been acknowledged; pass --allow-loss to back it up anyway",
 				header.Height, status.Replica, status.LoggedWriteHeight)
+		}
+	}
+	if slices.ContainsFunc(statuses, isServingWithLeader) {
+		return nil
+	}
+	for _, status := range statuses {
+		if status.HasUnexaminedLog {
+			return fmt.Errorf("its state has height %d, and replica %d, which is %s, cannot tell whether its log has later writes that were acknowledged; pass --allow-loss to back it up anyway",
+				header.Height, status.Replica, status.State)
 		}
 	}
 	return nil
@@ -110,7 +120,7 @@ func fetchBackupSources(ctx context.Context, directories []string) []backupSourc
 		return nil
 	})
 	slices.SortStableFunc(sources, func(a, b backupSource) int {
-		return cmp.Or(cmp.Compare(getBackupHeight(b.status), getBackupHeight(a.status)), cmp.Compare(b.status.CommittedHeight, a.status.CommittedHeight))
+		return cmp.Or(cmp.Compare(b.status.BackupHeight, a.status.BackupHeight), cmp.Compare(b.status.CommittedHeight, a.status.CommittedHeight))
 	})
 	return sources
 }
