@@ -13,6 +13,7 @@ import {
   type ClientOptions,
   type ClusterManifest,
   type Fetch,
+  formatJson,
   formatKey,
   from,
   generateId,
@@ -25,7 +26,6 @@ import {
   Query,
   type Row,
   type Session,
-  toExactRow,
   UnknownOutcomeError,
 } from "../src/index.js";
 import type { Services } from "../src/client/writer.js";
@@ -409,7 +409,7 @@ test("a client that has cached the schema follows a schema change", async () => 
   const fields = Object.entries({ id: "int", data: "json", tags: "string_array", flag: "bool" }).map(([name, type]) => ({ name, type }));
   schema.collections.push({ name: "notes", fields, primary_key: ["id"], write: { roles: ["admin"] } });
   await adminSession.write(admin, [{ kind: "set_schema", schemaJson: JSON.stringify(schema) }]);
-  const note = { id: -(2n ** 63n), data: { list: [1, null] }, tags: ["", "é"], flag: false };
+  const note = { id: -(2n ** 63n), data: formatJson({ list: [1, null] }), tags: ["", "é"], flag: false };
   await adminSession.write(admin, [{ kind: "put", collection: "notes", fields: note }]);
   const session = client.restoreSession(adminSession.save());
   assert.deepEqual((await session.query(from("notes").build())).page, [note]);
@@ -442,7 +442,7 @@ test("a row that is written back keeps the text of its json fields, and an updat
   const text = String.raw`{"b":1.0,"1":"caf\u00e9","id":1234567890123456789}`;
   updateWithGo(`settings=${text}`);
   const row = await readRow();
-  assert.deepEqual(row.settings, { b: 1, 1: "café", id: 1234567890123456789n });
+  assert.deepEqual(row.settings, { $json: text });
   await adminSession.write(admin, [{ kind: "put", collection, fields: { ...row, name: "first" }, if: { unchanged: row } }]);
   await adminSession.write(admin, [putProfile(owner, "second", ""), update]);
   requireStoredText(text);
@@ -461,11 +461,11 @@ test("a write and a change stream use their arguments as they were at the call",
   const pages = session.followChanges({ after: session.height, collections });
   collections[0] = "posts";
   const key = generateKey(admin.account, admin.seed.slice());
-  const fields = { id: 0, data: { list: [0], custom: { toJSON: (): number => fields.id } }, tags: ["0"], time: new Date(0) };
+  const fields = { id: 0, data: { $json: "0" }, tags: ["0"], time: new Date(0) };
   const operations: Operation[] = [];
   const receipts = [0, 1, 2].map((id) => {
-    fields.id = fields.data.list[0] = id;
-    fields.tags[0] = String(id);
+    fields.id = id;
+    fields.data.$json = fields.tags[0] = String(id);
     fields.time.setTime(1000 * id);
     operations[0] = { kind: "put", collection: "copies", fields };
     return session.write(key, operations);
@@ -476,7 +476,7 @@ test("a write and a change stream use their arguments as they were at the call",
   account.roles[0] = "admin";
   key.seed.fill(0);
   await Promise.all([...receipts, (await prepared).send()]);
-  const rows = [0, 1, 2].map((id) => ({ id, data: { list: [id], custom: id }, tags: [String(id)], time: `1970-01-01T00:00:0${id}Z` }));
+  const rows = [0, 1, 2].map((id) => ({ id, data: formatJson(id), tags: [String(id)], time: `1970-01-01T00:00:0${id}Z` }));
   assert.deepEqual((await session.query(from("copies").build())).page, rows);
   const { page } = await session.query(from("$accounts").where("owner", "eq", "copied").build());
   assert.deepEqual(page, { owner: "copied", keys: [admin.publicKey], roles: ["moderator"] });
@@ -525,7 +525,7 @@ test("a stored field does not pass as a like of a feed, or as the flag of a join
       ?.fields.push({ name: "liked", type: "json", optional: true }, { name: "fans_truncated", type: "bool", optional: true }),
   );
   const posts = [false, true, { id: "forged" }].map((liked, index): Operation => {
-    const fields = { id: `named${index}`, owner: "named", topic: "named", text: "", liked, fans_truncated: true };
+    const fields = { id: `named${index}`, owner: "named", topic: "named", text: "", liked: formatJson(liked), fans_truncated: true };
     return { kind: "put", collection: "posts", fields };
   });
   const ids = ["named2", "named1", "named0"];
@@ -542,112 +542,6 @@ test("a stored field does not pass as a like of a feed, or as the flag of a join
     .exclude(from("profiles").where("owner", "eq", parent("owner")));
   const { page } = await adminSession.query(from("posts").where("id", "eq", "named0").join("fans", fans).build<Row>());
   assert.deepEqual([(page.fans as Row[]).length, page.fans_truncated], [1, undefined]);
-});
-
-test("the flag of a join neither removes nor overwrites the field that it hides", async () => {
-  await addCollection("flagged", { title: "string", items_truncated: "bool" });
-  const write = (kind: "put" | "update", fields: Row) => adminSession.write(admin, [{ kind, collection: "flagged", fields }]);
-  const selectRow = (id: number) => from("flagged").where("id", "eq", id);
-  const readJoinedRow = async (id: number, isTruncated: boolean) => {
-    const exclude = [{ collection: "flagged", where: [{ field: "id", parent: "id" }] }];
-    const join = [{ name: "items", collection: "flagged", limit: 1, exclude, scan_limit: isTruncated ? 1 : 8 }];
-    const query = Query.fromTemplate<Row>({ collection: "flagged", where: [{ field: "id", value: id }], join });
-    const { items, ...row } = (await adminSession.query(query)).page;
-    assert.deepEqual([items, row.items_truncated], [[], isTruncated || undefined]);
-    return row;
-  };
-  for (const id of [0, 1, 2]) await write("put", { id });
-  for (const [id, flag] of [{}, { items_truncated: false }, { items_truncated: true }].entries()) {
-    for (const isTruncated of [false, true]) {
-      await write("put", { id, ...flag });
-      const row = await readJoinedRow(id, isTruncated);
-      const isStoredValue = row.items_truncated === flag.items_truncated;
-      const checkOutcome = (writing: Promise<unknown>, isApplied: boolean) =>
-        isApplied ? writing : assert.rejects(writing, { code: "invalid_request", message: /flagged.items_truncated .* rename the join/ });
-      await checkOutcome(
-        adminSession.write(admin, [{ kind: "check", collection: "flagged", fields: { id }, if: { unchanged: row } }]),
-        isStoredValue,
-      );
-      for (const copy of [row, JSON.parse(JSON.stringify(row)) as Row, toExactRow(row)]) {
-        await checkOutcome(write("put", copy), isStoredValue);
-        await checkOutcome(write("update", { ...copy, title: null }), isStoredValue || !isTruncated);
-      }
-      assert.deepEqual((await adminSession.query(selectRow(id).build())).page, { id, ...flag });
-      await write("put", { ...row, items_truncated: false });
-      await write("put", { ...row, items_truncated: null });
-      assert.deepEqual((await adminSession.query(selectRow(id).build())).page, { id });
-    }
-  }
-});
-
-/** Returns a session whose cached schema lacks the field `approver` of the new `collection`, and the read that cached it. */
-async function addFieldAfterCaching(collection: string) {
-  await addCollection(collection, {});
-  const session = openClient().restoreSession(adminSession.save());
-  const { reader } = (session as unknown as { services: Services }).services;
-  const oldRead = await (session as unknown as { services: Services }).services.connection.runWithDeadline({}, (deadline) =>
-    reader.readSchema({ session: { height: adminSession.height }, maxAgeMs: HOUR_MS }, deadline),
-  );
-  await changeCollections((collections) =>
-    collections.find(({ name }) => name === collection)?.fields.push({ name: "approver", type: "string", optional: true }),
-  );
-  await session.write(admin, [{ kind: "put", collection, fields: { id: 0 } }]);
-  const checkUnchanged = (unchanged: Row) => session.write(admin, [{ kind: "check", collection, fields: { id: 0 }, if: { unchanged } }]);
-  return { reader, oldRead, checkUnchanged };
-}
-
-test("unchanged compares a field that the cached schema lacks, and ignores keys that are not fields", async (context) => {
-  const removed = await addFieldAfterCaching("approver_removed");
-  await assert.rejects(removed.checkUnchanged({ id: 0, approver: "ann" }), { reason: "condition_failed" });
-
-  const { reader, checkUnchanged } = await addFieldAfterCaching("approver_kept");
-  const row = { id: 0, approver: "ann" };
-  await adminSession.write(admin, [{ kind: "put", collection: "approver_kept", fields: row }]);
-  await checkUnchanged(row);
-  const { mock } = context.mock.method(reader, "readSchema");
-  await checkUnchanged({ ...row, emptyJoin: null });
-  assert.equal(mock.callCount(), 0);
-  await Promise.all(Array.from({ length: 20 }, () => checkUnchanged({ ...row, joined: [{ id: 1 }], isSelected: true })));
-  assert.equal(mock.callCount(), 1);
-});
-
-test("known issue: unchanged omits a new field if the schema comes from a replica that has not executed its addition", async (context) => {
-  const { reader, oldRead, checkUnchanged } = await addFieldAfterCaching("approver_lagging");
-  context.mock.method(reader, "readSchema", () => Promise.resolve(oldRead), { times: 1 });
-  await assert.doesNotReject(checkUnchanged({ id: 0, approver: "ann" }));
-  await assert.rejects(checkUnchanged({ id: 0, approver: "ann" }), { reason: "condition_failed" });
-});
-
-test("a join that has the name of a field is not written to that field", async () => {
-  await addCollection("shadowed", { link: "int", total: "int", data: "json" });
-  const stored = { id: 0, link: 404, total: 7, data: { kept: true } };
-  const write = (kind: "put" | "update" | "delete", fields: Row) => adminSession.write(admin, [{ kind, collection: "shadowed", fields }]);
-  const byId = from("shadowed").where("id", "eq", 0);
-  const joins = {
-    link: from("shadowed").where("id", "eq", parent("link")),
-    total: from("likes").where("post", "eq", "missing").count(),
-    data: from("shadowed").where("id", "eq", parent("id")),
-  };
-  for (const name of ["link", "total", "data"] as const) {
-    await write("put", stored);
-    const { page: row } = await adminSession.query(byId.join(name, joins[name]).build<Row>());
-    for (const kind of ["put", "update"] as const)
-      await assert.rejects(write(kind, { ...row }), { code: "invalid_request", message: new RegExp(`shadowed.${name} .* join`) });
-    await write("put", name === "data" ? stored : { ...row, [name]: stored[name] });
-    assert.deepEqual((await adminSession.query(byId.build())).page, stored);
-    await write("delete", row);
-  }
-});
-
-test("a copy of a join's result does not overwrite the json field of that name", async () => {
-  await addCollection("overwritten", { data: "json" });
-  const putRow = (fields: Row) => adminSession.write(admin, [{ kind: "put", collection: "overwritten", fields }]);
-  await putRow({ id: 0, data: { kept: true } });
-  const byId = from("overwritten").where("id", "eq", 0);
-  const { page: row } = await adminSession.query(byId.join("data", from("overwritten").where("id", "eq", parent("id"))).build<Row>());
-  for (const copy of [{ ...row, data: { ...(row.data as Row) } }, structuredClone(row)])
-    await assert.rejects(putRow(copy), { code: "invalid_request", message: /overwritten.data .* join/ });
-  assert.deepEqual((await adminSession.query(byId.build())).page, { id: 0, data: { kept: true } });
 });
 
 test("an operation whose keys do not match its kind is not sent", async () => {
@@ -780,7 +674,7 @@ test("a watch reports each stored json text, and each row can be written back", 
     const parameters = ["put", "--cluster", clusterPath, "--key", join(directory, "admin.key"), "texts", "id=0", `data=${text}`];
     execFileSync(EXECUTABLE, parameters, { stdio: "pipe" });
     const [row = {}] = (await answers.next()).value?.page ?? [];
-    assert.equal(typeof row.data, text === deepest ? "object" : "number");
+    assert.deepEqual(row.data, { $json: text });
     await adminSession.write(admin, [{ kind: "put", collection: "texts", fields: row, if: { unchanged: row } }]);
   }
 });
@@ -823,46 +717,6 @@ test("a watch reports a truncation, a further page and a dropped field", { timeo
   assert.notDeepEqual(await hashAnswer(height), before);
   assert.deepEqual((await first.next()).value?.page, [{ id: 0 }]);
   await adminSession.waitForSchemaChange();
-});
-
-test("a document that is joined to many rows gives rows of plain data that share no object", async () => {
-  await addCollection("repeats", { data: "json", tags: "string_array" });
-  const shared = { id: 0, data: { marker: [1] }, tags: ["a"] };
-  const documents = [shared, ...Array.from({ length: 50 }, (_, index) => ({ id: 1 + index }))];
-  await adminSession.write(
-    admin,
-    documents.map((fields) => ({ kind: "put", collection: "repeats", fields })),
-  );
-  const query = from("repeats")
-    .where("id", "gt", 0)
-    .join("shared", from("repeats").where("id", "eq", 0));
-  const { page } = await adminSession.query(query.build<{ shared: typeof shared }[]>());
-  for (const row of page) {
-    assert.ok(Object.values(Object.getOwnPropertyDescriptors(row.shared)).every((descriptor) => descriptor.writable));
-    assert.deepEqual(row.shared, shared);
-    row.shared.tags.push("b");
-    row.shared.data.marker.push(2);
-    row.shared.data = { marker: [...row.shared.data.marker, 3] };
-    assert.deepEqual({ ...row.shared }, { id: 0, data: { marker: [1, 2, 3] }, tags: ["a", "b"] });
-  }
-});
-
-test("an answer copies at most 8 MiB of the json values of a repeated document", async () => {
-  await addCollection("large_repeats", { data: "json" });
-  const shared = { id: 0, data: ["x".repeat(65536 - '[""]'.length)] };
-  const documents = [shared, ...Array.from({ length: 200 }, (_, index) => ({ id: 1 + index }))];
-  await adminSession.write(
-    admin,
-    documents.map((fields) => ({ kind: "put", collection: "large_repeats", fields })),
-  );
-  const query = from("large_repeats")
-    .where("id", "gt", 0)
-    .limit(200)
-    .join("shared", from("large_repeats").where("id", "eq", 0));
-  const { page } = await adminSession.query(query.build<{ shared: typeof shared }[]>());
-  for (const row of page) assert.deepEqual(row.shared, shared);
-  // The first value, 128 copies and the frozen value.
-  assert.deepEqual([page.length, new Set(page.map((row) => row.shared.data)).size], [200, 130]);
 });
 
 test("concurrent writes share a request, and those to one document keep their order", async () => {

@@ -1,5 +1,7 @@
 // The calls and outcomes of docs/spec/vectors.md.
 import { type Client, ProofjoinError, Query, WriteRejectedError } from "../src/index.js";
+import { isObject, parseJson } from "../src/verifier/json.js";
+import { isJsonText } from "../src/verifier/json_text.js";
 
 const MAX_LISTED_CHANGE_COUNT = 12;
 
@@ -22,7 +24,14 @@ export async function runCall(client: Client, call: Call): Promise<Outcome> {
     if (!(error instanceof ProofjoinError)) throw error;
     return { error: error.code, reason: error instanceof WriteRejectedError && error.reason, message: error.message };
   });
-  return Object.fromEntries(Object.entries(outcome).filter(([, value]) => value));
+  return inlineJsonFields(Object.fromEntries(Object.entries(outcome).filter(([, value]) => value))) as Outcome;
+}
+
+/** In the JSON form of a result, a `json` field is its value. */
+function inlineJsonFields(value: unknown): unknown {
+  if (isJsonText(value)) return parseJson(value.$json, "a json field");
+  if (Array.isArray(value)) return value.map(inlineJsonFields);
+  return isObject(value) ? Object.fromEntries(Object.entries(value).map(([key, member]) => [key, inlineJsonFields(member)])) : value;
 }
 
 async function executeCall(client: Client, call: Call): Promise<Outcome> {

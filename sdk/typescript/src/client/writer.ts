@@ -1,7 +1,7 @@
 import { ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
 import { formatTimestamp } from "../verifier/value.js";
 import { copyKey, type Key } from "../write/key.js";
-import { copyOperation, encodeOperations, hashTarget, hasUndeclaredCondition, type Operation } from "../write/operation.js";
+import { copyOperation, encodeOperations, hashTarget, type Operation } from "../write/operation.js";
 import { MAX_SUPERSEDED_COUNT, RESULT_RETENTION_MICROSECONDS, type SignedWrite, signWrite, type WriteResult } from "../write/write.js";
 import type { WriteBatcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
@@ -37,9 +37,6 @@ export class SessionWriter {
   readonly uniqueRequests = new UniqueRequests();
   /** Settles when every earlier call of `sign` has. */
   private queue: Promise<unknown> = Promise.resolve();
-  private callCount = 0;
-  /** The calls of `sign` that preceded the last read of the schema for a condition, and so share that read. */
-  private refreshedCallCount = 0;
 
   constructor(
     private readonly services: Services,
@@ -52,9 +49,8 @@ export class SessionWriter {
    */
   sign(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
     const [ownKey, ownOperations] = [copyKey(key), Array.from(operations, copyOperation)];
-    const callIndex = this.callCount++;
     const previous = this.queue;
-    const signing = deadline.race(previous).then(() => this.signNext(ownKey, ownOperations, callIndex, scope, deadline));
+    const signing = deadline.race(previous).then(() => this.signNext(ownKey, ownOperations, scope, deadline));
     this.queue = Promise.all([previous, signing.catch(() => undefined)]).then(() => undefined);
     return signing;
   }
@@ -83,30 +79,14 @@ export class SessionWriter {
     throw new ProofjoinError("unavailable", `write ${writeId} was still pending when the call timed out or was aborted`);
   }
 
-  private async signNext(
-    key: Key,
-    operations: readonly Operation[],
-    callIndex: number,
-    scope: FreshScope,
-    deadline: Deadline,
-  ): Promise<SignedWrite> {
+  private async signNext(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
     const { connection, reader } = this.services;
     const { crypto, trust, limits } = connection;
     // An idle client reads the schema to confirm the time, and must encode by that schema.
     if (reader.hasSchema) await this.confirmTime(deadline);
-    const encodeWrite = () =>
-      reader.useSchema({ ...scope, isForWrite: true }, deadline, (schema) => ({
-        ...encodeOperations(schema, operations, crypto.sha256),
-        schema,
-      }));
-    let encoded = await encodeWrite();
-    if (callIndex >= this.refreshedCallCount && hasUndeclaredCondition(encoded.schema, operations)) {
-      const { callCount } = this;
-      // With a copy of the height, the receipts of earlier writes cannot outdate this read.
-      await reader.readSchema({ ...scope, session: { height: scope.session.height }, isForWrite: true }, deadline);
-      this.refreshedCallCount = callCount;
-      encoded = await encodeWrite();
-    }
+    const encoded = await reader.useSchema({ ...scope, isForWrite: true }, deadline, (schema) =>
+      encodeOperations(schema, operations, crypto.sha256),
+    );
     const targets = encoded.targets.map((target) => hashTarget(target, crypto.sha256));
     const change = operations.find((operation) => operation.kind === "set_schema");
     const previous = change && (await reader.readCatalog({ ...scope, isForWrite: true }, deadline));

@@ -4,10 +4,7 @@ import type { HashFunction } from "../crypto.js";
 import type { Document } from "../verifier/document.js";
 import type { Answer, Group } from "./executor.js";
 
-/**
- * Returns a hash that is equal for two answers of one query exactly if their documents, joins, aggregates and flags are.
- * It covers the stored bytes, because different JSON texts can decode to equal values.
- */
+/** Returns a hash that is equal for two answers of one query exactly if their documents, joins, aggregates and flags are. */
 export function hashContent({ siblings, page }: Answer, sha256: HashFunction): Uint8Array {
   const writer = new Writer().writeByte(page.hasMore ? 1 : 0);
   // One document can be joined to every row.

@@ -1,19 +1,18 @@
 // The JSON form of an answer and its cursors, as in docs/spec/query.md, "Cursors" and "Result".
 import { encodeBase64Url } from "../bytes.js";
-import { type Document, hideField, markJoin } from "../verifier/document.js";
+import type { Document } from "../verifier/document.js";
+import type { Field } from "../verifier/schema.js";
 import { narrowInt } from "../verifier/value.js";
 import type { Binding } from "./binding.js";
 import { type Cursor, encodeCursor, takesCursor } from "./cursor.js";
 import type { Answer, Group, Match } from "./executor.js";
+import { listHiddenFields, moveHiddenFields } from "./hidden_fields.js";
 import type { PlanNode } from "./plan_node.js";
 
 /**
- * The bytes of `json` text that an answer parses again for its repeated documents. A document can be joined to every row, and any account
- * chooses its size. The limit is above a default page of 100 rows with the same 64 KiB each.
+ * The present fields of a document, and its joins by name, as plain data. A `json` field is a `JsonText`.
+ * A field that has the name of a join or of its flag is under `$fields`.
  */
-const MAX_COPIED_JSON_BYTES = 8 << 20;
-
-/** The present fields of a document, and its joins by name. */
 export type Row = Record<string, unknown>;
 
 export interface DecodedAnswer<Page> {
@@ -61,7 +60,7 @@ function deriveCursors(binding: Binding, { first, last, hasMore }: Group): [next
 class AnswerDecoder {
   documentBytes = 0;
   private readonly counted = new Set<Document>();
-  private readonly copyBudget = { remainingBytes: MAX_COPIED_JSON_BYTES };
+  private readonly hiddenFields = new Map<PlanNode, readonly Field[]>();
 
   decodeInto(holder: Row, node: PlanNode, group: Group): void {
     holder[node.name] = this.decodeGroup(node, group);
@@ -79,14 +78,12 @@ class AnswerDecoder {
     const { document, joins } = match;
     if (!this.counted.has(document)) this.documentBytes += document.key.length + document.body.length;
     this.counted.add(document);
-    const row = document.decode(this.copyBudget);
-    // A stored field must not pass as the flag of a join that can be truncated.
-    node.joins.forEach((join, index) => {
-      if (join.exclusions.length > 0) hideField(row, `${join.name}_truncated`, document, (joins[index] as Group).isTruncated);
-    });
+    const row = document.decode();
+    let hiddenFields = this.hiddenFields.get(node);
+    if (!hiddenFields) this.hiddenFields.set(node, (hiddenFields = listHiddenFields(node)));
+    if (hiddenFields.length > 0) moveHiddenFields(row, hiddenFields);
     node.joins.forEach((join, index) => {
       this.decodeInto(row, join, joins[index] as Group);
-      markJoin(row, join.name, document);
     });
     return row;
   }

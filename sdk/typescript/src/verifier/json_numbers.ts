@@ -1,7 +1,7 @@
 // Numbers of a JSON text that a double cannot hold.
 import { rejectRequest } from "../errors.js";
 
-/** A number of a `json` field that is written as exactly `text`. */
+/** A number that `formatJson` writes as exactly `text`. `parseJson` returns one where a double would round the stored number. */
 export class JsonNumber {
   constructor(readonly text: string) {
     if (typeof text !== "string" || !/^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/.test(text))
@@ -11,7 +11,7 @@ export class JsonNumber {
 
   /** An own property, so that a copy that loses the class fails instead of being stored as an object. */
   readonly toJSON = (): never => {
-    throw new TypeError(`the JsonNumber ${this.text} cannot be copied or serialized; copy the row before toExactRow`);
+    throw new TypeError(`the JsonNumber ${this.text} cannot be copied or serialized; copy the result of formatJson instead`);
   };
 
   valueOf(): number {
@@ -41,7 +41,7 @@ export function decodeExactNumber(token: string): number | bigint | JsonNumber {
 }
 
 /** Reports whether `value`, which was decoded from `token`, is a double that would be written as another decimal number. */
-export function isRounded(value: unknown, token: string): value is number {
+function isRounded(value: unknown, token: string): boolean {
   if (typeof value !== "number") return false;
   // A double in the normal range holds any 15 digits.
   if (token.length <= 15 && Number.isFinite(value) && Math.abs(value) >= 1e-307) return false;

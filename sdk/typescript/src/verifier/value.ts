@@ -1,7 +1,8 @@
 // Values and key components, as in docs/spec/schema.md.
 import { type Binary, binaryToBytes, bytesToBinary, decodeUtf8, encodeUtf8, Reader, Writer } from "../bytes.js";
-import { getMessage, rejectRequest } from "../errors.js";
-import { decodeJson, encodeJson, type JsonOrigin } from "./json.js";
+import { rejectRequest } from "../errors.js";
+import { isObject } from "./json.js";
+import { encodeJsonText, isJsonText, type JsonText } from "./json_text.js";
 
 export type FieldType = "string" | "int" | "timestamp" | "bool" | "json" | "string_array";
 
@@ -10,6 +11,10 @@ export const FIELD_TYPES: readonly string[] = ["string", "int", "timestamp", "bo
 /** An int64: a `number` if it is a safe integer, and otherwise a `bigint`. */
 export type Int = number | bigint;
 
+const EXPECTED_INPUTS: Partial<Record<FieldType, string>> = {
+  timestamp: "a Date or RFC 3339 with an offset and at most microseconds",
+  json: "{ $json: text }; read a json field with parseJson(row.field), and write formatJson(value)",
+};
 const INT_BIAS = 1n << 63n;
 const MIN_TIMESTAMP = -62135596800_000000n;
 const MAX_TIMESTAMP = 253402300799_999999n;
@@ -69,7 +74,7 @@ function parseInt64(input: unknown): bigint | undefined {
   return BigInt.asIntN(64, number) === number ? number : undefined;
 }
 
-function tryEncodeValue(type: FieldType, input: unknown, name: string, origin?: JsonOrigin): Uint8Array | undefined {
+function tryEncodeValue(type: FieldType, input: unknown, name: string): Uint8Array | undefined {
   switch (type) {
     case "string":
       return typeof input === "string" ? encodeUtf8(input) : undefined;
@@ -84,56 +89,35 @@ function tryEncodeValue(type: FieldType, input: unknown, name: string, origin?: 
     case "bool":
       return input === true || input === "true" ? Uint8Array.of(1) : input === false || input === "false" ? Uint8Array.of(0) : undefined;
     case "json":
-      return (input instanceof EncodedJson ? input : new EncodedJson(input, origin)).getBytes(name);
+      return isJsonText(input) ? encodeJsonText(input, name) : undefined;
     case "string_array":
       if (!isStringArray(input)) return undefined;
       return input.reduce((writer, element) => writer.writePrefixed(encodeUtf8(element)), new Writer()).finish();
   }
 }
 
-/** The result of `encodeJson` for a value at one time, which later changes to that value do not affect. */
-export class EncodedJson {
-  private readonly text: string | undefined;
-  private readonly errorMessage: string | undefined;
-
-  constructor(input: unknown, origin: JsonOrigin | undefined) {
-    try {
-      this.text = encodeJson(input, origin);
-    } catch (error) {
-      // An operation ignores some of its fields, so only a use of this one fails.
-      this.errorMessage = getMessage(error);
-    }
-  }
-
-  /** Returns undefined for a value that a field cannot hold. An error message starts with `name`. */
-  getBytes(name: string): Uint8Array | undefined {
-    if (this.errorMessage !== undefined) rejectRequest(`${name}: ${this.errorMessage}`);
-    return this.text === undefined || this.text === "null" ? undefined : encodeUtf8(this.text);
-  }
-
-  toString(): string {
-    return this.text ?? "[object Object]";
-  }
-}
-
-/** Returns an input that `encodeValue` converts to any type as it converts `input` now, and that shares no object with it. */
-export function copyValue(input: unknown, origin: JsonOrigin | undefined): unknown {
+/** Returns an input that `encodeValue` converts as it converts `input` now, whatever its owner changes later. */
+export function copyValue(input: unknown): unknown {
   if (typeof input !== "object" || input === null) return input;
   if (input instanceof Date) return new Date(input.getTime());
-  return isStringArray(input) ? [...input] : new EncodedJson(input, origin);
+  return Array.isArray(input) ? Array.from(input) : { ...input };
 }
 
 function isStringArray(input: unknown): input is string[] {
   return Array.isArray(input) && Array.from(input).every((element) => typeof element === "string");
 }
 
-/** Converts a present input to `type`. An error message starts with `name`. `encodeJson` describes `origin`. */
-export function encodeValue(type: FieldType, input: unknown, name: string, origin?: JsonOrigin): Uint8Array {
-  const expected = type === "timestamp" ? "a Date or RFC 3339 with an offset and at most microseconds" : type;
+/** Converts a present input to `type`. An error message starts with `name`. */
+export function encodeValue(type: FieldType, input: unknown, name: string): Uint8Array {
   return (
-    tryEncodeValue(type, input, name, origin) ??
-    rejectRequest(`${name} is the ${typeof input} ${JSON.stringify(String(input).slice(0, 64))}, expected ${expected}`)
+    tryEncodeValue(type, input, name) ?? rejectRequest(`${name} is ${describeInput(input)}, expected ${EXPECTED_INPUTS[type] ?? type}`)
   );
+}
+
+function describeInput(input: unknown): string {
+  if (Array.isArray(input)) return `an array of length ${input.length}`;
+  if (isObject(input) && !(input instanceof Date)) return `an object with the keys ${JSON.stringify(Object.keys(input)).slice(0, 64)}`;
+  return `the ${typeof input} ${JSON.stringify(String(input).slice(0, 64))}`;
 }
 
 export function decodeValue(type: FieldType, value: Uint8Array): unknown {
@@ -147,7 +131,7 @@ export function decodeValue(type: FieldType, value: Uint8Array): unknown {
     case "bool":
       return value[0] === 1;
     case "json":
-      return decodeJson(decodeUtf8(value));
+      return { $json: decodeUtf8(value) } satisfies JsonText;
     case "string_array":
       return splitElements(value).map(decodeUtf8);
   }

@@ -3,22 +3,15 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { binaryToBytes, encodeUtf8, Writer } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { rejectRequest } from "../errors.js";
+import { copyFields } from "../query/hidden_fields.js";
 import { checkCount } from "../query/template.js";
-import {
-  copyFields,
-  encodeBody,
-  encodeChanges,
-  encodePrimaryKey,
-  type Fields,
-  hasUndeclaredField,
-  listUsedFields,
-} from "../verifier/document.js";
+import { checkFieldNames, encodeBody, encodeChanges, encodePrimaryKey, type Fields, listUsedFields } from "../verifier/document.js";
 import { isObject } from "../verifier/json.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
 import { encodeLayout } from "./layout.js";
 
-/** `unchanged` holds the whole stored document, as a query without joins returned it. */
+/** `unchanged` holds the whole stored document. As in `fields`, a key that is not a field, such as a join, is an error. */
 export type WriteCondition = "absent" | "present" | { readonly unchanged: Fields };
 
 interface DocumentOperation {
@@ -130,16 +123,6 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
   return { version, bytes: writer.finish(), targets: [...targets] };
 }
 
-/** Reports whether an `unchanged` row has a key that `schema` lacks: a join, a key of the app, or a field of a later schema. */
-export function hasUndeclaredCondition(schema: Schema, operations: readonly Operation[]): boolean {
-  return operations.some(
-    (operation) =>
-      "collection" in operation &&
-      typeof operation.if === "object" &&
-      hasUndeclaredField(schema.getCollection(operation.collection), operation.if.unchanged),
-  );
-}
-
 /** Returns the 64-bit hash by which a saved session of either SDK names one of `EncodedOperations.targets`. */
 export function hashTarget(target: string, sha256: HashFunction): bigint {
   const separator = target.indexOf("/");
@@ -151,6 +134,7 @@ export function hashTarget(target: string, sha256: HashFunction): bigint {
 
 /** Returns the document's primary key. */
 function writeDocumentOperation(writer: Writer, collection: Collection, operation: DocumentOperation, sha256: HashFunction): string {
+  checkFieldNames(collection, operation.fields);
   const key = encodePrimaryKey(collection, operation.fields);
   checkCount(key.length, MAX_KEY_BYTES, "the byte length of the primary key");
   writer.writePrefixed(encodeUtf8(collection.name)).writePrefixed(binaryToBytes(key));
@@ -161,6 +145,7 @@ function writeDocumentOperation(writer: Writer, collection: Collection, operatio
   if (isUpdate) for (const bytes of encodeChanges(collection, operation.fields)) writer.writePrefixed(bytes);
   const condition = operation.if ?? (operation.kind === "update" ? "present" : undefined);
   if (typeof condition === "object") {
+    checkFieldNames(collection, condition.unchanged);
     writer.writeByte(3).writeBytes(sha256(encodeBody(collection, condition.unchanged)));
     usedFields.push(...listUsedFields(collection, condition.unchanged, false));
   } else {
