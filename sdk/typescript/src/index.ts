@@ -19,6 +19,7 @@ export {
   WriteRejectedError,
 } from "./errors.js";
 export { from, type OperandReference, parameter, parent, type QueryBuilder, sibling } from "./query/builder.js";
+export type { NoJoins, WithJoins } from "./query/page_type.js";
 export { Query } from "./query/query.js";
 export type { Row } from "./query/result.js";
 export type { Condition, Operator, QueryNode, Scalar, Template } from "./query/template.js";

@@ -23,7 +23,6 @@ import {
   type Operation,
   parent,
   parseKey,
-  Query,
   type Row,
   type Session,
   UnknownOutcomeError,

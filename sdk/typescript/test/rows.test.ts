@@ -61,7 +61,7 @@ function putRows(collection: string, ...rows: Row[]): Promise<unknown> {
 }
 
 async function readRows(collection: string, joins: QueryNode[] = []): Promise<Row[]> {
-  return (await session.query(Query.fromTemplate<Row[]>({ collection, limit: 10, join: joins }))).page;
+  return (await session.query(Query.fromTemplate({ collection, limit: 10, join: joins }))).page;
 }
 
 function omitKeys(row: Row, keys: readonly string[]): Row {

@@ -1,3 +1,4 @@
+import type { HasParsedJson, JoinsOf, NoJoins, WithJoins, WithJsonText } from "./page_type.js";
 import { Query } from "./query.js";
 import type { Row } from "./result.js";
 import type { Condition, Operator, Scalar, Template } from "./template.js";
@@ -23,7 +24,7 @@ export function sibling(name: string, field: string): OperandReference {
 }
 
 /** Starts a query, a join or an exclusion on `collection`. */
-export function from(collection: string): QueryBuilder {
+export function from(collection: string): QueryBuilder & WithJoins<NoJoins> {
   return new QueryBuilder({ collection });
 }
 
@@ -34,71 +35,77 @@ function copyLiteral(literal: Scalar | readonly Scalar[]): Scalar | readonly Sca
 
 /** An immutable builder of a template. docs/queries.md describes each key. */
 export class QueryBuilder {
+  declare readonly joinTypes?: object;
+
   constructor(readonly template: Template) {}
 
-  where(field: string, op: "absent" | "present"): QueryBuilder;
-  where(field: string, op: "in", operand: readonly Scalar[] | OperandReference): QueryBuilder;
-  where(field: string, op: Exclude<Operator, "absent" | "present" | "in">, operand: Scalar | OperandReference): QueryBuilder;
-  where(field: string, op: Operator, operand?: Scalar | readonly Scalar[] | OperandReference): QueryBuilder {
+  where(field: string, op: "absent" | "present"): this;
+  where(field: string, op: "in", operand: readonly Scalar[] | OperandReference): this;
+  where(field: string, op: Exclude<Operator, "absent" | "present" | "in">, operand: Scalar | OperandReference): this;
+  where(field: string, op: Operator, operand?: Scalar | readonly Scalar[] | OperandReference): this {
     const keys = operand instanceof OperandReference ? operand.keys : operand === undefined ? {} : { value: copyLiteral(operand) };
     return this.extend({ where: [...(this.template.where ?? []), { field, op, ...keys }] });
   }
 
-  useIndex(name: string): QueryBuilder {
+  useIndex(name: string): this {
     return this.extend({ index: name });
   }
 
-  orderBy(...fields: string[]): QueryBuilder {
+  orderBy(...fields: string[]): this {
     return this.extend({ order_by: fields });
   }
 
-  descending(): QueryBuilder {
+  descending(): this {
     return this.extend({ descending: true });
   }
 
-  limit(limit: number): QueryBuilder {
+  limit(limit: number): this {
     return this.extend({ limit });
   }
 
-  offset(offset: number): QueryBuilder {
+  offset(offset: number): this {
     return this.extend({ offset });
   }
 
   /** Makes the result the number of matching documents. */
-  count(): QueryBuilder {
+  count(): this {
     return this.extend({ count: true });
   }
 
   /** Makes the result `{count, sum}` of `field` over the matching documents. */
-  sum(field: string): QueryBuilder {
+  sum(field: string): this {
     return this.extend({ sum: field });
   }
 
   /** Adds the result of `node` to each row, under `name`. */
-  join(name: string, node: QueryBuilder): QueryBuilder {
+  join<Name extends string, Node extends QueryBuilder>(name: Name, node: Node): this & WithJoins<Partial<Record<Name, JoinsOf<Node>>>> {
     return this.extend({ join: [...(this.template.join ?? []), { ...node.template, name }] });
   }
 
   /** Drops each row for which `node` finds a document or, if `node` has joins, for which one of those does. */
-  exclude(node: QueryBuilder): QueryBuilder {
+  exclude(node: QueryBuilder): this {
     return this.extend({ exclude: [...(this.template.exclude ?? []), node.template] });
   }
 
   /** Limits the entries that are examined for `exclude`. */
-  scanLimit(limit: number): QueryBuilder {
+  scanLimit(limit: number): this {
     return this.extend({ scan_limit: limit });
   }
 
   /** Adds an independent query that the same proof answers, under `name`. */
-  sibling(name: string, node: QueryBuilder): QueryBuilder {
+  sibling(name: string, node: QueryBuilder): this {
     return this.extend({ siblings: [...(this.template.siblings ?? []), { ...node.template, name }] });
   }
 
-  build<Page = Row[]>(): Query<Page> {
+  /** `Page` declares an object that is not a join, and so is a `json` field. Pass that field of a row to `parseJson`. */
+  build<Page = Row[]>(this: true extends HasParsedJson<Page, JoinsOf<this>> ? unknown : never): Query<WithJsonText<Page, JoinsOf<this>>>;
+  /** `Page` is the caller's statement of the result's type. */
+  build<Page = Row[]>(): Query<Page>;
+  build(): Query<unknown> {
     return Query.fromTemplate(this.template);
   }
 
-  private extend(keys: Partial<Template>): QueryBuilder {
-    return new QueryBuilder({ ...this.template, ...keys });
+  private extend(keys: Partial<Template>): this {
+    return new QueryBuilder({ ...this.template, ...keys }) as this;
   }
 }
