@@ -88,12 +88,12 @@ func (r *Replica) listPeerIndexes() []uint32 {
 	return indexes
 }
 
-// listSyncSources is listPeerIndexes, without the non-voters if this replica is one of several voters. It accepts no
+// listSyncSources is listPeerIndexes, without the non-voters if it has a voter. A replica accepts no
 // blocks from those, so the log that they retain for it would be of no use.
 func (r *Replica) listSyncSources() []uint32 {
 	peers, hasVoted := r.listPeerIndexes(), r.roster.Load().GetPastAndPresentVoters()
 	voters := slices.DeleteFunc(slices.Clone(peers), func(peer uint32) bool { return !hasVoted[peer] })
-	if hasVoted[r.config.Index] && len(voters) > 0 {
+	if len(voters) > 0 {
 		return voters
 	}
 	return peers

@@ -176,7 +176,7 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 			},
 			relay.ChannelCertifier: func(message relay.Message) {
 				if message.IsFromNonVoter {
-					return // It neither signs nor relays between voters.
+					return // It neither signs nor relays.
 				}
 				if p := r.pipeline.Load(); p != nil {
 					p.certifier.Receive(message)

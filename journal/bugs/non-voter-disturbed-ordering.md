@@ -17,9 +17,9 @@ The roles come from `members.json` and not from the log's configuration. A repli
 
 **Rejected, by reasoning.** A signature or a MAC from end to end would also protect non-voters. But relays merge equal messages, which a tag for each sender or receiver prevents, and a non-voter could still drop the votes that it relays.
 
-**Tests.** `TestNonVoterCannotActAsALeader` on real processes, `TestNonVoterChangesNoTermAndNoLog`, `TestNonVoterCannotDelayItsRemoval`, `TestNonVoterCannotSendAsAVoter` and
-`TestVotersReachEachOtherWithoutNonVoters`. The random schedules run with the same routes.
+**Tests.** `TestNonVoterCannotActAsALeader` on real processes, `TestNonVoterChangesNoTermAndNoLog`, `TestNonVoterCannotDelayItsRemoval`, `TestNonVoterCannotSendAsAnotherReplica` and
+`TestAllMembersAreReachedThroughVotersAlone`. The random schedules run with the same routes.
 
 **Cost.** None without non-voters. With them, voters may open extra links to each other, and the first block on such a link can be late. A non-voter no longer connects voters that a partition separates.
 
-**Still open.** A malicious voter can halt the cluster, since Raft trusts its voters. A malicious non-voter can still send false blocks to other non-voters, which then differ from the certificates and stop.
+**Still open.** A malicious voter can halt the cluster, since Raft trusts its voters. [A later change](../non-voters-as-leaves.md) protects non-voters from each other.

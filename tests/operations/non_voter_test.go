@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -64,54 +63,30 @@ func (f *fixture) startMockMember(index uint32, receive func(relay.Message)) *re
 
 func TestNonVoterCannotActAsALeader(t *testing.T) {
 	t.Parallel()
-	const voterCount, falseTerm = 4, 1_000_000
-	f := startFixture(t, cluster.InitOptions{NonVoting: 1})
-	requireNoError(t, f.Replicas[voterCount].Stop())
+	const sender, falseTerm = 5, 1_000_000 // Replica 4 is a non-voter too.
+	f := startFixture(t, cluster.InitOptions{NonVoting: 2})
+	requireNoError(t, f.Replicas[sender].Stop())
 	var answered sync.Map
-	mock := f.startMockMember(voterCount, func(message relay.Message) {
+	mock := f.startMockMember(sender, func(message relay.Message) {
 		if message.Payload[1] == kindAnswer {
 			answered.Store(message.From, true)
 		}
 	})
-	for voter := range uint32(voterCount) {
-		// The answer to the query shows that the voter has decoded the heartbeat before it.
-		clustertest.WaitUntil(t, "a voter answers the mock member", func() error {
-			mock.Send(encodeConsensusMessage(voter, kindHeartbeat, falseTerm), encodeConsensusMessage(voter, kindQuery, 0))
-			if _, hasAnswered := answered.Load(voter); !hasAnswered {
+	for receiver := range uint32(sender) {
+		// The answer to the query shows that the receiver has decoded the heartbeat before it.
+		clustertest.WaitUntil(t, "a replica answers the mock member", func() error {
+			mock.Send(encodeConsensusMessage(receiver, kindHeartbeat, falseTerm), encodeConsensusMessage(receiver, kindQuery, 0))
+			if _, hasAnswered := answered.Load(receiver); !hasAnswered {
 				return errors.New("no answer")
 			}
 			return nil
 		})
 	}
-	f.requireAcknowledged(0, 1, 2, 3)
-	for _, voter := range f.Replicas[:voterCount] {
-		status, err := voter.FetchStatus(t.Context())
+	f.requireAcknowledged(0, 1, 2, 3, 4)
+	for _, receiver := range f.Replicas[:sender] {
+		status, err := receiver.FetchStatus(t.Context())
 		if requireNoError(t, err); status.Term >= falseTerm {
 			t.Errorf("replica %d has term %d, which the non-voter sent", status.Replica, status.Term)
-		}
-	}
-}
-
-// A non-voter accepts consensus messages from other non-voters, and through them. This test fails once it keeps its term.
-func TestKnownIssueNonVoterActsAsTheLeaderOfAnotherNonVoter(t *testing.T) {
-	t.Parallel()
-	const sender, receiver, falseTerm = 4, 5, 1_000_000
-	f := startFixture(t, cluster.InitOptions{NonVoting: 2})
-	requireNoError(t, f.Replicas[sender].Stop())
-	mock := f.startMockMember(sender, func(relay.Message) {})
-	clustertest.WaitUntil(t, "the other non-voter adopts the false term", func() error {
-		mock.Send(encodeConsensusMessage(receiver, kindHeartbeat, falseTerm))
-		status, err := f.Replicas[receiver].FetchStatus(t.Context())
-		if err == nil && status.Term != falseTerm {
-			return fmt.Errorf("the term is %d", status.Term)
-		}
-		return err
-	})
-	f.requireAcknowledged(0, 1, 2, 3)
-	for _, voter := range f.Replicas[:sender] {
-		status, err := voter.FetchStatus(t.Context())
-		if requireNoError(t, err); status.Term >= falseTerm {
-			t.Errorf("voter %d has term %d, which the non-voter sent", status.Replica, status.Term)
 		}
 	}
 }

@@ -156,9 +156,7 @@ func (c *Core) chooseSources() []uint32 {
 		peers = slices.DeleteFunc(c.config.ListFastPeers(), isExcluded)
 	}
 	if len(peers) == 0 {
-		// A voter accepts no entries from a non-voter.
-		role := max(c.position.Membership.GetMember(c.config.Self).Role, RoleNonVoter)
-		peers = slices.DeleteFunc(c.position.Membership.ListReplicas(role), isExcluded)
+		peers = slices.DeleteFunc(slices.Clone(c.voters), isExcluded) // No replica accepts entries from a non-voter.
 	}
 	c.config.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), 4)]

@@ -1,6 +1,6 @@
 package consensus
 
-// admitFromNonVoter reports whether a voter may handle m, whose sender is not assumed honest. Such a message may
+// admitFromNonVoter reports whether a replica may handle m, whose sender is not assumed honest. Such a message may
 // affect only what that sender receives, and its Raft id. See journal/bugs/non-voter-disturbed-ordering.md.
 func (c *Core) admitFromNonVoter(m *message) bool {
 	switch m.kind {

@@ -76,9 +76,9 @@ func (c *Core) startRecovery() {
 // Restore continues from a position that the application has reached without
 // this log, as by state sync. Sources are peers that retain the log after it.
 func (c *Core) Restore(position Position, sources ...uint32) {
-	// A voter accepts no entries from a non-voter.
+	// No replica accepts entries from a non-voter.
 	syncSources := slices.DeleteFunc(slices.Clone(sources), func(source uint32) bool {
-		return position.Membership.GetMember(source).Role < position.Membership.GetMember(c.config.Self).Role
+		return position.Membership.GetMember(source).Role != RoleVoter
 	})
 	c.catchUp = catchUp{target: c.catchUp.target, sources: slices.Clone(sources), syncSources: syncSources}
 	if position.Index > max(c.position.Index, c.recovery.requestedRestore.Index) {

@@ -107,6 +107,8 @@ type topology struct {
 	grid grid
 	// nonVoters and pendingVoters are in ascending order.
 	nonVoters, pendingVoters []uint32
+	// uplinks lists the voters to which a non-voter keeps links, whatever the grid.
+	uplinks []uint32
 	// links is in ascending order of peer.
 	links []*link
 	meter delayMeter
@@ -142,6 +144,7 @@ func (t *topology) setMembers(now time.Time, members []uint32) {
 	for _, l := range t.links {
 		l.inGrid = t.grid.areNeighbors(t.self, l.peer)
 	}
+	t.selectUplinks()
 	t.probes, t.firstProbeAt = make(map[int]*rowProbe), now.Add(statusInterval)
 	t.stale, t.announceAt, t.nextCheck = true, now, now
 }

@@ -41,7 +41,7 @@ const (
 type Message struct {
 	// From is set by Send. For a relayed message it is what the relay states.
 	From, To uint32
-	// IsFromNonVoter is set only on delivery to a voter. If it is false there, only voters have handled the message.
+	// IsFromNonVoter is set on delivery. If it is false, only voters have handled the message.
 	IsFromNonVoter bool
 	Channel        Channel
 	// Bulk selects the connection for large data, which other messages overtake. Messages with equal

@@ -148,16 +148,16 @@ func (r *Router) ReportDisconnect(now time.Time, peer uint32) {
 func (r *Router) FindNextHop(now time.Time, destination uint32) uint32 {
 	if destination != r.topology.self {
 		if route, _ := r.topology.findTreeRoute(now, destination); route != nil {
-			return r.topology.avoidNonVoter(now, route, r.topology.self, destination).peer
+			return r.topology.avoidNonVoter(now, route, destination).peer
 		}
 	}
 	return destination
 }
 
-// ListFastPeers returns the adjacent replicas whose links are fast, in ascending order. A voter lists only voters.
+// ListFastPeers returns the adjacent voters whose links are fast, in ascending order.
 func (r *Router) ListFastPeers() []uint32 {
 	t := &r.topology
-	return slices.DeleteFunc(slices.Clone(t.reach[tierFast].peers), func(peer uint32) bool { return !t.mayRelay(peer, t.self, t.self) })
+	return slices.DeleteFunc(slices.Clone(t.reach[tierFast].peers), t.isNonVoter)
 }
 
 // GetStats returns the router's link counts and counters.
@@ -170,6 +170,7 @@ func (r *Router) GetStats() RouterStats {
 
 // Flush applies the timeouts and returns everything that is due.
 func (r *Router) Flush(now time.Time) Output {
+	r.topology.maintainUplinks(now)
 	output := Output{Disconnect: r.topology.checkLinks(now), Deadline: now.Add(runInterval)}
 	r.releaseArrivals(now)
 	// Forwarding may have begun to use a link.
@@ -216,7 +217,7 @@ func (r *Router) routeArrival(now time.Time, a *arrival) {
 	}
 	for _, from := range a.from {
 		for _, to := range a.to {
-			if r.topology.mayRelay(a.peer, from, to) {
+			if r.topology.mayRelay(a.peer, from) {
 				r.routeMessage(now, from, to, &relayed, deadline)
 			} else {
 				r.counters.DroppedMessages++
@@ -241,12 +242,12 @@ func (r *Router) getWriteDelay(channel Channel) time.Duration {
 func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, deadline time.Time) {
 	if to == r.topology.self {
 		delivered := Message{From: from, To: to, Channel: message.channel, Bulk: message.bulk, RoundTrip: message.roundTrip, Payload: message.payload}
-		delivered.IsFromNonVoter = r.topology.isNonVoter(from) && !r.topology.isNonVoter(to)
+		delivered.IsFromNonVoter = r.topology.isNonVoter(from)
 		for _, b := range message.bodies {
 			delivered.Bodies = append(delivered.Bodies, b.data)
 		}
 		r.delivered = append(r.delivered, delivered)
-	} else if route := r.topology.avoidNonVoter(now, r.selectRoute(now, to, message), from, to); route != nil {
+	} else if route := r.selectRoute(now, to, message); route != nil {
 		r.queueMessage(now, route, from, to, message, deadline)
 	} else {
 		r.counters.DroppedMessages++
@@ -257,6 +258,8 @@ func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, 
 func (r *Router) selectRoute(now time.Time, to uint32, message *content) (route *link) {
 	switch {
 	case message.hopCount >= maxHops:
+	case r.topology.isNonVoter(to):
+		return r.topology.findRouteToNonVoter(now, to, message.hopCount > 0)
 	case message.urgent:
 		route, _ = r.topology.findRoute(now, to)
 	case message.hopCount == 0 && message.bulk:
@@ -264,7 +267,7 @@ func (r *Router) selectRoute(now time.Time, to uint32, message *content) (route 
 	default:
 		route, _ = r.topology.findTreeRoute(now, to)
 	}
-	return route
+	return r.topology.avoidNonVoter(now, route, to)
 }
 
 func (r *Router) queueMessage(now time.Time, route *link, from, to uint32, message *content, deadline time.Time) {

@@ -185,18 +185,23 @@ func (t *topology) computeRoute(links tier, destination uint32) *link {
 }
 
 // selectLink returns one of the links that match, or nil. The choice is by rendezvous hashing: it
-// spreads different rows over the links, and a row keeps its link when another one fails.
-func (t *topology) selectLink(row int, matches func(*link) bool) *link {
+// spreads different keys, such as rows, over the links, and a key keeps its link when another one fails.
+func (t *topology) selectLink(key int, matches func(*link) bool) *link {
 	var best *link
 	var bestScore uint64
 	for _, l := range t.links {
-		score := (uint64(row)<<32 | uint64(l.peer) + 1) * 0x9e3779b97f4a7c15
-		score = (score ^ score>>32) * 0x9e3779b97f4a7c15
+		score := computeScore(key, l.peer)
 		if (best == nil || score > bestScore) && matches(l) {
 			best, bestScore = l, score
 		}
 	}
 	return best
+}
+
+// computeScore is the hash function of rendezvous hashing.
+func computeScore(key int, peer uint32) uint64 {
+	score := (uint64(key)<<32 | uint64(peer) + 1) * 0x9e3779b97f4a7c15
+	return (score ^ score>>32) * 0x9e3779b97f4a7c15
 }
 
 // findTreeRoute is findRoute, except that in a wide grid a hop into another section of a row or
