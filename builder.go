@@ -125,7 +125,7 @@ func checkLiteral(field string, literal any) error {
 	return nil
 }
 
-// OrderBy sorts in ascending order by fields or embedded counts. An index must have that order.
+// OrderBy sorts in ascending order by fields or embedded counts. The primary key breaks ties. An index must have that order.
 func (b Builder) OrderBy(fields ...string) Builder {
 	b.template.OrderBy = slices.Clone(fields)
 	return b
@@ -143,7 +143,19 @@ func (b Builder) Limit(limit int) Builder {
 	return b
 }
 
-// UseIndex restricts the planner to one index.
+// One makes the result a row or null. It needs Equal on each field of the primary key, where it is the default, or of a unique index.
+func (b Builder) One() Builder {
+	b.template.One = new(true)
+	return b
+}
+
+// List makes the result a list, whether or not its index is unique. A lookup by a unique index needs One or List.
+func (b Builder) List() Builder {
+	b.template.One = new(false)
+	return b
+}
+
+// UseIndex restricts the planner to one index, whose remaining columns then break the ties of OrderBy.
 func (b Builder) UseIndex(name string) Builder {
 	b.template.Index = name
 	return b

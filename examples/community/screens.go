@@ -73,7 +73,7 @@ func buildTopic() pj.Query {
 
 // buildProfile finds a user by "handle", with counts, the sum of tips received, and the user's posts.
 func buildProfile() pj.Query {
-	user := pj.From("users").Where("handle", pj.Equal, pj.Parameter("handle")).
+	user := pj.From("users").Where("handle", pj.Equal, pj.Parameter("handle")).One().
 		Join("follower_count", pj.From("follows").Where("target", pj.Equal, pj.Parent("id")).Count()).
 		Join("following_count", pj.From("follows").Where("owner", pj.Equal, pj.Parent("id")).Count()).
 		Join("tips", pj.From("tips").Where("recipient", pj.Equal, pj.Parent("id")).Sum("cents")).

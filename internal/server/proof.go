@@ -198,6 +198,9 @@ func (s *server) appendQueryProof(destination []byte, e *exchange, proven *read,
 	if err == nil {
 		err = e.executor.Bind(plan, proven.Arguments, proven.Cursor)
 	}
+	if query.RequiresUpgrade(err, proven.Arguments) {
+		return nil, api.Refusef(api.UpgradeRequired, "%v", err)
+	}
 	if err != nil {
 		return nil, err
 	}

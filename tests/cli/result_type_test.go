@@ -7,17 +7,24 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
-func TestKnownIssueUniqueChangesTheTypeOfAResult(t *testing.T) {
+func TestUniqueDoesNotChangeTheTypeOfAResult(t *testing.T) {
 	t.Parallel()
 	s := startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: []byte(uniqueHandleSchema)})
 	s.run("put $A users id=a handle=first --session s")
-	isList := func() bool {
-		_, isList := s.runJSON("query $C --json --session s", `{"collection": "users", "where": [{"field": "handle", "value": "first"}]}`)["page"].([]any)
-		return isList
+	const command, members = "query $C --json --session s", `{"collection": "users", "where": [{"field": "handle", "value": "first"}]`
+	requireList := func() {
+		t.Helper()
+		if page, _ := s.runJSON(command, members+`, "one": false}`)["page"].([]any); len(page) != 1 {
+			t.Errorf("the page is %v, expected a list of one row", page)
+		}
 	}
-	wasList := isList()
+	requireList()
+	if page, _ := s.runJSON(command, members+`, "one": true}`)["page"].(map[string]any); page["id"] != "a" {
+		t.Errorf("the page is %v, expected the row with id a", page)
+	}
+	s.requireFailure(`set "one": true`, command, members+"}")
+
 	s.run("schema set $A --wait --session s", s.writeFile("schema", strings.Replace(uniqueHandleSchema, `, "unique": true`, "", 1)))
-	if isList() == wasList {
-		t.Error("the page has kept its type, so the known issue is fixed; make this a regression test and remove the issue from the README")
-	}
+	requireList()
+	s.requireFailure("is not unique", command, members+`, "one": true}`)
 }

@@ -159,6 +159,7 @@ func generateRequestVectors(t *testing.T) *vectorFile {
 	s := newSocialState(t)
 	schemaOnly := encodeResponse(s.certify(), must(s.prove(call{}, 0)))
 	const topic = `"where":[{"field":"topic","value":"go"}]`
+	const order = `,"order_by":["created_at"]`
 	const author = `{"name":"a","collection":"profiles","where":[{"field":"owner","parent":"owner"}]}`
 	for _, invalid := range [][2]string{
 		{"unknown key", `"limt":3`},
@@ -167,27 +168,27 @@ func generateRequestVectors(t *testing.T) *vectorFile {
 		{"sibling with limit 10,001", `"siblings":[{"name":"s","collection":"posts","limit":10001}]`},
 		{"join of an exclusion that may find several rows", `"exclude":[{"collection":"posts",` + topic + `,"join":[` + author + `]}]`},
 		{"unknown field", `"where":[{"field":"title","value":"x"}]`},
-		{"unknown op", `"where":[{"field":"topic","op":"ne","value":"x"}]`},
+		{"unknown op", `"where":[{"field":"topic","op":"ne","value":"x"}]` + order},
 		{"no index", `"where":[{"field":"text","value":"x"}]`},
-		{"number for a string", `"where":[{"field":"topic","value":1}]`},
-		{"two operands", `"where":[{"field":"topic","value":"go","parameter":"p"}]`},
-		{"operand of 513 bytes", `"where":[{"field":"topic","value":"` + strings.Repeat("x", 513) + `"}]`},
+		{"number for a string", `"where":[{"field":"topic","value":1}]` + order},
+		{"two operands", `"where":[{"field":"topic","value":"go","parameter":"p"}]` + order},
+		{"operand of 513 bytes", `"where":[{"field":"topic","value":"` + strings.Repeat("x", 513) + `"}]` + order},
 		{"timestamp without an offset", `"where":[{"field":"topic","value":"go"},{"field":"created_at","op":"lt","value":"2027-01-01T00:00:00"}]`},
 		{"day that the month lacks", `"where":[{"field":"topic","value":"go"},{"field":"created_at","op":"lt","value":"2027-02-30T00:00:00Z"}]`},
-		{"absent on a required field", `"where":[{"field":"topic","op":"absent"}]`},
+		{"absent on a required field", `"where":[{"field":"topic","op":"absent"}]` + order},
 		{"parent without a parent", `"where":[{"field":"id","parent":"id"}]`},
-		{"unbound parameter", `"where":[{"field":"topic","parameter":"p"}]`},
+		{"unbound parameter", `"where":[{"field":"topic","parameter":"p"}]` + order},
 		{"equality in order_by", topic + `,"order_by":["topic"]`},
 		{"count without a countable index", topic + `,"count":true`},
-		{"offset without a countable index", topic + `,"offset":1`},
-		{"scan_limit without exclude", topic + `,"scan_limit":5`},
+		{"offset without a countable index", topic + order + `,"offset":1`},
+		{"scan_limit without exclude", topic + order + `,"scan_limit":5`},
 		{"limit on a list of keys", `"where":[{"field":"id","op":"in","value":["p01"]}],"limit":1`},
 		{"joins with one name", `"join":[` + author + `,` + author + `]`},
 		{"cost above 50,000", `"limit":1000,"join":[{"name":"l","collection":"likes","where":[{"field":"post","parent":"id"}]}]`},
 	} {
 		s.addQuery(invalid[0], call{Template: `{"collection":"posts",` + invalid[1] + `}`}, schemaOnly, invalidRequest)
 	}
-	posts := call{Template: `{"collection":"posts",` + topic + `}`}
+	posts := call{Template: `{"collection":"posts",` + topic + order + `}`}
 	s.addQuery("unknown collection", call{Template: `{"collection":"pages"}`}, schemaOnly, invalidRequest)
 	s.addQuery("undeclared parameter", call{Template: posts.Template, Parameters: map[string][]string{"p": {"x"}}}, schemaOnly, invalidRequest)
 	s.addQuery("truncated cursor", posts.withCursor("AQGAAA"), schemaOnly, invalidRequest)
@@ -237,7 +238,7 @@ func generateCursorVectors(t *testing.T) *vectorFile {
 		s.addQuery(cursor.name, input.withCursor(base64.RawURLEncoding.EncodeToString([]byte(cursor.data))), reply, cursor.class)
 	}
 	// The index has the implicit columns created_at and id. One without created_at gave this cursor.
-	notes := call{Template: `{"collection":"flags","where":[{"field":"topic","value":"go"}]}`}
+	notes := call{Template: `{"collection":"flags","index":"by_topic","where":[{"field":"topic","value":"go"}]}`}
 	reply = encodeResponse(s.certify(), must(s.prove(notes, 0)))
 	s.addHonestQuery("cursors that name their columns", notes)
 	s.addQuery("key of an index with fewer columns", notes.withCursor(base64.RawURLEncoding.EncodeToString([]byte("\x01\x01note-000002\x00"))), reply, invalidRequest)

@@ -34,7 +34,7 @@ func generateFeedVectors(t *testing.T) *vectorFile {
 	s.addHonestQuery("exclusion through a join, of the quotes of existing posts with a profile", call{Template: `{"collection":"posts","exclude":[` +
 		`{"collection":"posts","where":[{"field":"id","parent":"quote"}],"join":[{"name":"a","collection":"profiles","where":[{"field":"owner","parent":"owner"}]}]}]}`})
 	s.addHonestQuery("sibling with limit 10,000", call{Template: `{"collection":"profiles","siblings":[{"name":"s","collection":"likes","limit":10000}]}`})
-	skipping := call{Template: `{"collection":"likes","offset":2,"limit":2}`}
+	skipping := call{Template: `{"collection":"likes","order_by":["post"],"offset":2,"limit":2}`}
 	skipped := s.addHonestQuery("rows before an offset", skipping.withCursor(s.addHonestQuery("rows at an offset", skipping).PreviousCursor))
 	emptyPage := s.addHonestQuery("no rows before those", skipping.withCursor(skipped.PreviousCursor))
 	s.addHonestQuery("cursor that ignores the offset", skipping.withCursor(emptyPage.NextCursor))

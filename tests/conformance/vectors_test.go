@@ -122,7 +122,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 		"feeds": generateFeedVectors, "operators": generateOperatorVectors, "proofs": generateProofVectors,
 		"certificates": generateCertificateVectors, "requests": generateRequestVectors, "receipts": generateReceiptVectors,
 		"sequences": generateSequenceVectors, "cursors": generateCursorVectors, "deltas": generateDeltaVectors,
-		"changes": generateChangeVectors, "compact": generateCompactVectors,
+		"changes": generateChangeVectors, "compact": generateCompactVectors, "planning": generatePlanningVectors,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -13,6 +14,18 @@ import (
 )
 
 const maxParameterCount = 256
+
+// The first byte of the arguments is the query version, which tells a replica by which rules the client plans.
+const (
+	// queryVersion1 takes the order and the result type from the first index that covers a node.
+	queryVersion1 = 1
+	queryVersion2 = 2
+)
+
+// RequiresUpgrade reports whether err, of NewPlan or Bind, refuses a query that the sender of arguments considers valid.
+func RequiresUpgrade(err error, arguments []byte) bool {
+	return errors.Is(err, ErrAmbiguous) && len(arguments) > 0 && arguments[0] == queryVersion1
+}
 
 // Arguments is what varies between the requests of one template.
 type Arguments struct {
@@ -35,7 +48,7 @@ func (a Arguments) Append(destination []byte) ([]byte, error) {
 	if a.Limit < 0 || a.Limit > MaxLimit {
 		return nil, fmt.Errorf("%w: limit is %d, expected 1 to %d", ErrInvalidQuery, a.Limit, MaxLimit)
 	}
-	destination = binary.AppendUvarint(append(destination, Version), uint64(a.Limit))
+	destination = binary.AppendUvarint(append(destination, queryVersion2), uint64(a.Limit))
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, a.Offset), uint64(len(a.Parameters)))
 	for _, parameter := range a.Parameters {
 		if isByteSlice(parameter.Value) {
@@ -120,8 +133,11 @@ func (e *Executor) Bind(plan *Plan, arguments, cursor []byte) error {
 
 func (e *Executor) decodeArguments(arguments []byte) error {
 	reader, page := codec.NewReader(arguments), e.plan.getPage()
-	if version := reader.ReadUint8(); version != Version {
-		reader.Failf("version is %d, expected %d", version, Version)
+	switch version := reader.ReadUint8(); {
+	case version == queryVersion1 && e.plan.version1Error != nil:
+		return e.plan.version1Error
+	case version != queryVersion1 && version != queryVersion2:
+		reader.Failf("version is %d, expected %d or %d", version, queryVersion1, queryVersion2)
 	}
 	e.pageLimit = cmp.Or(reader.ReadCount("limit", MaxLimit), page.limit)
 	e.pageOffset = cmp.Or(reader.ReadUvarint(), page.offset)

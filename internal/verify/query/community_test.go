@@ -112,7 +112,7 @@ func (c community) listOperators() []namedRequest {
 	}
 	return []namedRequest{
 		newRequest("key", `"collection":"posts","where":[{"field":"id","parameter":"id"}]`, fields{"id": ids[7]}),
-		newRequest("unique", `"collection":"users","where":[{"field":"handle","value":"handle5"}]`, nil),
+		newRequest("unique", `"collection":"users","where":[{"field":"handle","value":"handle5"}],"one":true`, nil),
 		newRequest("key_list", `"collection":"posts","where":[{"field":"id","op":"in","parameter":"ids"}]`, fields{"ids": ids}),
 		newRequest("equality", inTopic+","+newest, nil),
 		newRequest("range", `"collection":"posts","where":[{"field":"topic","value":"topic0"},`+inRange+`],"limit":20`, period),

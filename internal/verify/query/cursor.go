@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
@@ -49,8 +48,6 @@ func (p position) compare(other position) int {
 type cursor struct {
 	flags byte
 	position
-	// lacksLayout means that the position is of a query without the default layout, and does not say so.
-	lacksLayout bool
 }
 
 func (c cursor) isBackward() bool { return c.flags&backwardFlag != 0 }
@@ -95,6 +92,12 @@ func (n *node) getLayoutFlags() (flags byte) {
 		flags |= hasNullableFlag
 	}
 	return flags
+}
+
+// lacksLayout reports whether a cursor with flags has a position, but not all layoutFlags that n needs.
+// Its bytes can then equally be a position in another index.
+func (n *node) lacksLayout(flags byte) bool {
+	return flags&hasPositionFlag != 0 && n.getLayoutFlags()&^flags != 0
 }
 
 // describeLayout returns what the layoutFlags among flags put before a position.
@@ -152,40 +155,22 @@ func (n *node) decodeCursor(data []byte) (cursor, error) {
 		return cursor{}, fmt.Errorf("cursor version is %d, expected %d", data[0], Version)
 	case len(data) < 2 || data[1] > ignoresOffsetFlag:
 		return cursor{}, errors.New("cursor has no valid flags")
+	case n.lacksLayout(data[1]):
+		return cursor{}, fmt.Errorf("%w: cursor does not state the columns of index %q; it is from an earlier SDK, belongs to another query or predates a schema change",
+			ErrAmbiguous, n.index.Tree)
 	}
 	result := cursor{flags: data[1] &^ layoutFlags}
 	rest, isValid := bytes.CutPrefix(data[2:], n.describeLayout(data[1]))
 	if isValid && result.flags&hasPositionFlag != 0 {
-		result.lacksLayout = n.getLayoutFlags()&^data[1] != 0
 		result.suffix, rest, isValid = cutColumns(rest, n.getPositionColumns()...)
 		if isValid && n.hasTieBreaker() {
 			result.element, rest, isValid = cutColumns(rest, schema.Column{Field: n.list.target})
 		}
 	}
-	if !isValid || len(rest) > 0 || result.lacksLayout && n.hasTextForNumber(result.suffix) {
-		return cursor{}, n.newCursorError()
+	if !isValid || len(rest) > 0 {
+		return cursor{}, fmt.Errorf("cursor is not a position in index %q; it is damaged, belongs to another query or predates a schema change", n.index.Tree)
 	}
 	return result, nil
-}
-
-func (n *node) newCursorError() error {
-	return fmt.Errorf("cursor is not a position in index %q; it is damaged, belongs to another query or predates a schema change", n.index.Tree)
-}
-
-// hasTextForNumber reports whether the well-formed suffix is text from an implicit column of type int or timestamp
-// to its end, and so is the string key of an index that lacked that column. The component of a number below 2^48 in
-// magnitude, or of a time since 1970, is never UTF-8. It is all that a replica can tell about a cursor that lacksLayout.
-func (n *node) hasTextForNumber(suffix []byte) bool {
-	columns := n.getPositionColumns()
-	for index, column := range columns[:max(len(columns)-1, 0)] {
-		isNumber := !column.Nullable && (column.Field.Type == schema.Int || column.Field.Type == schema.Timestamp)
-		isAdded := index >= len(columns)-len(n.implicitColumns) && !slices.Contains(n.collection.PrimaryKey, column.Field)
-		if isNumber && isAdded && utf8.Valid(suffix) {
-			return true
-		}
-		suffix = column.Skip(suffix)
-	}
-	return false
 }
 
 // cutColumns splits untrusted data after one component for each column.

@@ -2,7 +2,6 @@ package query_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 
@@ -27,7 +26,7 @@ func newNotesFixture(t *testing.T, index, optional string) *fixture {
 	return newFixture(t, notes, records)
 }
 
-const notesByTopic = `{"collection":"notes","where":[{"field":"topic","value":"go"}]`
+const notesByTopic = `{"collection":"notes","index":"index","where":[{"field":"topic","value":"go"}]`
 
 func TestCursorOfAnotherLayoutIsRefused(t *testing.T) {
 	const dueRange = `{"collection":"notes","where":[{"field":"due","op":"ge","value":"2029-01-01T00:00:00Z"}]}`
@@ -52,41 +51,36 @@ func TestCursorOfAnotherLayoutIsRefused(t *testing.T) {
 	}
 }
 
-// proveCursor returns the error of a replica, which also serves the SDKs whose cursors have no layout.
-func (f *fixture) proveCursor(template string, cursor []byte) error {
-	f.prover.Reset()
-	return new(query.Executor).Prove(must(query.NewPlan(f.schema, []byte(template))), must(request{}.encodeArguments()), cursor, f.prover)
-}
-
-func TestReplicaServesACursorWithoutALayoutUnlessANumberIsText(t *testing.T) {
-	r := request{template: notesByTopic + `}`, limit: 2}
-	before, after := newNotesFixture(t, `"fields":["topic"]`, ""), newNotesFixture(t, `"fields":["topic","due"]`, "")
-	if err := after.proveCursor(r.template, before.read(r).NextCursor()); !errors.Is(err, query.ErrInvalidQuery) {
-		t.Errorf("the error for a cursor of the dropped index is %v, expected ErrInvalidQuery", err)
-	}
-	_, position, _ := bytes.Cut(after.read(r).NextCursor(), []byte("id\x00\x00"))
-	if err := after.proveCursor(r.template, query.NewCursor(position)); err != nil {
-		t.Errorf("the error for a cursor of the present index is %v, expected none", err)
-	}
-}
-
-// A cursor of the first release's SDKs is the position alone, so it is also a position of an index with the same types.
-func TestKnownIssueReplicaServesAnOldSDKsCursorUnderAnotherIndex(t *testing.T) {
+// A cursor of the first release's SDKs is the position alone, so it is also a position of any index with the same types.
+func TestCursorWithoutItsLayoutRequiresAnUpgrade(t *testing.T) {
 	r := request{template: notesByTopic + `}`, limit: 2}
 	before, after := newNotesFixture(t, `"fields":["topic","score"]`, ""), newNotesFixture(t, `"fields":["topic","due"]`, "")
 	_, position, _ := bytes.Cut(before.read(r).NextCursor(), []byte("id\x00\x00"))
-	if err := after.proveCursor(r.template, query.NewCursor(position)); err != nil {
-		t.Errorf("the replica refuses the cursor with %v; the known issue is fixed, so remove it and this test", err)
+	for _, f := range []*fixture{before, after} {
+		if requiresUpgrade, err := f.bindAsVersion1(r.withCursor(query.NewCursor(position))); !requiresUpgrade {
+			t.Errorf("the error for a cursor without names is %v, expected one that requires an upgrade", err)
+		}
+		if _, err := f.bindAsVersion1(r.withCursor(f.read(r).NextCursor())); err != nil {
+			t.Errorf("the error for a cursor with names is %v, expected none", err)
+		}
+	}
+	nullable := newNotesFixture(t, `"fields":["topic","score"]`, "score")
+	r = request{template: notesByTopic + `,"order_by":["score"]}`, cursor: query.NewCursor(append([]byte{1}, position...))}
+	if requiresUpgrade, err := nullable.bindAsVersion1(r); !requiresUpgrade {
+		t.Errorf("the error for a cursor without marks is %v, expected one that requires an upgrade", err)
 	}
 }
 
-// The component of a number below -2^48 can be UTF-8, so the cursor is also a string key of an index without that column.
-func TestKnownIssueReplicaRefusesAnOldSDKsCursorAtALargeNegativeNumber(t *testing.T) {
+// The component of a number below -2^48 can be UTF-8, like a string key.
+func TestValueOfAPositionDoesNotDecideWhetherItIsServed(t *testing.T) {
 	f := newNotesFixture(t, `"fields":["topic","score"]`, "")
-	for score, isRefused := range map[int64]bool{-1: false, -1 << 48: false, 1 << 62: false, -1 << 62: true} {
-		position := schema.String.AppendComponent(schema.AppendInt(nil, score), schema.NewString("note-000001"))
-		if err := f.proveCursor(notesByTopic+`}`, query.NewCursor(position)); errors.Is(err, query.ErrInvalidQuery) != isRefused {
-			t.Errorf("the error for score %d is %v, expected a refusal: %t", score, err, isRefused)
+	for _, score := range []int64{-1, -1 << 48, 1 << 62, -1 << 62} {
+		cursor := query.NewCursor(schema.String.AppendComponent(schema.AppendInt(nil, score), schema.NewString("note-000001")))
+		if _, err := f.bindAsVersion1(request{template: notesByTopic + `,"order_by":["score"]}`, cursor: cursor}); err != nil {
+			t.Errorf("the error for score %d with order_by is %v, expected none", score, err)
+		}
+		if requiresUpgrade, err := f.bindAsVersion1(request{template: notesByTopic + `}`, cursor: cursor}); !requiresUpgrade {
+			t.Errorf("the error for score %d without order_by is %v, expected one that requires an upgrade", score, err)
 		}
 	}
 }

@@ -135,10 +135,6 @@ func (e *Executor) runQuery(plan *Plan, arguments, cursor []byte, reader trie.Re
 	if err := e.Bind(plan, arguments, cursor); err != nil {
 		return err
 	}
-	// A replica serves such a cursor, because earlier SDKs send it also without a schema change.
-	if e.cursor.lacksLayout && !e.isProving {
-		return fmt.Errorf("%w: %w", ErrInvalidQuery, plan.getPage().newCursorError())
-	}
 	e.reader = reader
 	// A top-level node runs once, for a parent row that exists and is never read.
 	parents := []row{{parts: [][]byte{}}}

@@ -160,7 +160,7 @@ func TestOverlappingJoinsGiveOneAnswerInEveryOrder(t *testing.T) {
 	}
 	f := newFixture(t, loadSocialSchema(1, "by_topic"), records)
 	newRequest := func(joins ...string) request {
-		return request{template: `{"collection":"posts","where":[{"field":"topic","value":"t"}],"join":[` + strings.Join(joins, ",") + `]}`}
+		return request{template: `{"collection":"posts","where":[{"field":"topic","value":"t"}],"order_by":["created_at"],"join":[` + strings.Join(joins, ",") + `]}`}
 	}
 	expected := f.read(newRequest(joins...)).Page().Decode().([]any)
 	first, last := expected[0].(fields), expected[2].(fields)
@@ -174,7 +174,7 @@ func TestOverlappingJoinsGiveOneAnswerInEveryOrder(t *testing.T) {
 
 func TestOmittedFieldsGiveTheProofOfTheirDefaults(t *testing.T) {
 	f := newFixture(t, loadSocialSchema(2, "by_topic"), generateSocialRecords(rand.New(rand.NewPCG(5, 8)), 400))
-	omitted := request{template: `{"collection":"posts","where":[{"field":"topic","value":"t0"}]}`}
+	omitted := request{template: `{"collection":"posts","where":[{"field":"topic","value":"t0"}],"order_by":["created_at"]}`}
 	explicit := request{limit: query.DefaultLimit, template: fmt.Sprintf(`{"collection":"posts","index":"by_topic","where":[{"field":"topic","op":"eq","value":"t0"}],`+
 		`"order_by":["created_at"],"descending":false,"limit":%d,"bypass_join_index":false}`, query.DefaultLimit)}
 	checkEqual(t, "proof", f.prove(omitted), f.prove(explicit))

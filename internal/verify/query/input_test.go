@@ -33,7 +33,7 @@ func TestInvalidTemplatesAreExplained(t *testing.T) {
 	f := newFixture(t, loadCommunitySchema(), nil)
 	const byOwner = `"collection":"posts","where":[{"field":"owner","value":"u"}]`
 	where := func(conditions string) string { return `{"collection":"posts","where":[` + conditions + `]}` }
-	join := func(members string) string { return `{` + byOwner + `,"join":[{"name":"j",` + members + `}]}` }
+	join := func(members string) string { return `{"collection":"posts","join":[{"name":"j",` + members + `}]}` }
 	for template, expected := range map[string]string{
 		``:                                         "line 1: unexpected end",
 		`[]`:                                       "expected an object",
@@ -53,8 +53,8 @@ func TestInvalidTemplatesAreExplained(t *testing.T) {
 		`{"collection":"posts","order_by":["topic"]}`:                                                             "no index serves",
 		`{"collection":"posts","count":true,"where":[{"field":"hashtags","op":"in","value":[]}]}`:                 "once for each matching element",
 		`{"collection":"posts","limit":1,"where":[{"field":"id","op":"in","value":["a"]}]}`:                       "returned whole",
-		`{` + byOwner + `,"exclude":[{"collection":"blocks","limit":2}]}`:                                         `field "exclude[0]": an exclusion and its joins take only`,
-		`{` + byOwner + `,"exclude":[{"collection":"blocks","join":[{"name":"j","collection":"users"}]}]}`:        "an exclusion with a join needs an equality",
+		`{"collection":"posts","exclude":[{"collection":"blocks","limit":2}]}`:                                    `field "exclude[0]": an exclusion and its joins take only`,
+		`{"collection":"posts","exclude":[{"collection":"blocks","join":[{"name":"j","collection":"users"}]}]}`:   "an exclusion with a join needs an equality",
 		`{` + byOwner + `,"siblings":[{"name":"s","collection":"users","limit":10001}]}`:                          "limit is 10001, expected 1 to 10000",
 		where(`{"field":"topic","op":"absent"}`):                                                                  "no index serves",
 		where(`{"field":"owner","op":"absent"}`):                                                                  "takes an optional field",
@@ -132,9 +132,9 @@ func TestExtremeLimitsAndOffsets(t *testing.T) {
 func TestCostIsTheWorstCaseOfSeeksAndEntries(t *testing.T) {
 	f := newFixture(t, loadCommunitySchema(), nil)
 	for template, expected := range map[string]int{
-		`{"collection":"users","join":[{"name":"j","collection":"users"}]}`:                                1 + 100*(1+1+100),
-		`{"collection":"posts","limit":10,"where":[{"field":"hashtags","op":"in","value":["a","b","c"]}]}`: 3 + 10*3,
-		`{"collection":"users","limit":1,"exclude":[{"collection":"blocks"}]}`:                             4 + 30*(1+1+1),
+		`{"collection":"users","join":[{"name":"j","collection":"users"}]}`:                                                          1 + 100*(1+1+100),
+		`{"collection":"posts","limit":10,"order_by":["created_at"],"where":[{"field":"hashtags","op":"in","value":["a","b","c"]}]}`: 3 + 10*3,
+		`{"collection":"users","limit":1,"exclude":[{"collection":"blocks"}]}`:                                                       4 + 30*(1+1+1),
 	} {
 		checkEqual(t, template, f.read(request{template: template}).Cost(), expected)
 	}
@@ -150,7 +150,7 @@ func TestQueryFileAsUsersSaveIt(t *testing.T) {
 func TestListOverItsLimitIsAProvenErrorAndNeverAShorterTimeline(t *testing.T) {
 	f, _ := newCommunityFixture(t)
 	const template = `{"siblings":[{"name":"follows","collection":"follows","limit":%d}],
-		"collection":"posts","where":[{"field":"owner","op":"in","sibling":"follows","select":"target"}]}`
+		"collection":"posts","where":[{"field":"owner","op":"in","sibling":"follows","select":"target"}],"order_by":["created_at"]}`
 	checkEqual(t, "follow count", f.read(request{template: fmt.Sprintf(template, 20)}).Sibling("follows").Len(), 20)
 	r := request{template: fmt.Sprintf(template, 19)}
 	if _, err := f.verify(r, f.prove(r)); !errors.Is(err, query.ErrCostLimit) {
@@ -158,8 +158,8 @@ func TestListOverItsLimitIsAProvenErrorAndNeverAShorterTimeline(t *testing.T) {
 	}
 }
 
-func TestCursorOfADroppedIndexIsRefused(t *testing.T) {
-	r := request{template: `{"collection":"posts","where":[{"field":"topic","value":"sailing"}]}`, limit: 1}
+func TestCursorOfARebuiltIndexIsRefused(t *testing.T) {
+	r := request{template: `{"collection":"posts","index":"by_topic","where":[{"field":"topic","value":"sailing"}]}`, limit: 1}
 	records := []schema.Record{}
 	for _, id := range []string{"a", "b"} {
 		records = append(records, schema.Record{Collection: "posts", Fields: fields{"id": id, "owner": "u", "topic": "sailing", "created_at": "2020-01-01T00:00:00Z", "text": ""}})
@@ -167,10 +167,9 @@ func TestCursorOfADroppedIndexIsRefused(t *testing.T) {
 	before := newFixture(t, loadCommunitySchema(), records)
 	cursor := before.read(r).NextCursor()
 	checkEqual(t, "second page", listIDs(before.read(r.withCursor(cursor)).Page()), []string{"b"})
-	// The next index that serves the query has columns of the same types: topic, like_count and id.
+	// The new index of that name has columns of the same types: topic, like_count and id.
 	definition := before.schema.CopyDefinition()
-	posts := &definition.Collections[1]
-	posts.Indexes, posts.Pins = slices.DeleteFunc(posts.Indexes, func(index schema.IndexDefinition) bool { return index.Name == "by_topic" }), nil
+	definition.Collections[1].Indexes[1].Fields = []string{"topic", "like_count"}
 	checkInvalid(t, newFixture(t, must(schema.Compile(definition)), records), r.withCursor(cursor), "predates a schema change")
 }
 

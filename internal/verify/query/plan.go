@@ -21,6 +21,8 @@ type Plan struct {
 	parameters []*parameter
 	// joinSteps is nil unless a joinProver can prove the plan.
 	joinSteps []*joinStep
+	// version1Error is nil if a client of query version 1, which takes the first index that covers a node, makes the same plan.
+	version1Error error
 }
 
 // operator is the way in which a node reads its index.
@@ -54,7 +56,9 @@ type node struct {
 	limit, scanLimit int
 	offset           uint64
 	hasSum           bool
-	// isSingle means that the conditions match at most one document.
+	// skippedIndexError tells why the first finished index that covers the node does not serve it. It is nil if that index does.
+	skippedIndexError error
+	// isSingle means that the result is a row or null. The conditions then match at most one document.
 	isSingle bool
 	// isExclusion means that the node is one of its parent's excludes, or a join of an exclusion.
 	isExclusion bool
@@ -105,6 +109,9 @@ func NewPlan(s *schema.Schema, template []byte) (*Plan, error) {
 }
 
 func (p *Plan) getPage() *node { return p.roots[len(p.roots)-1] }
+
+// returnsRows reports whether the order and the type of the rows of n are part of the result.
+func (n *node) returnsRows() bool { return n.operator != aggregateOperator && !n.isExclusion }
 
 func findNode(nodes []*node, name string) *node {
 	for _, n := range nodes {
@@ -170,6 +177,9 @@ func (p planner) planNode(n *node, definition *Node, path string) error {
 	if err := p.planAccess(n, definition, conditions); err != nil {
 		return p.file.Errorf(path, "%w", err)
 	}
+	if n.skippedIndexError != nil && p.version1Error == nil {
+		p.version1Error = p.file.Errorf(path, "%w", n.skippedIndexError)
+	}
 	for index := range definition.Exclude {
 		exclusion := &node{name: strictjson.JoinIndex("", "exclude", index), parent: n, isExclusion: true}
 		if err := p.planNode(exclusion, &definition.Exclude[index], strictjson.JoinPath(path, exclusion.name)); err != nil {
@@ -199,15 +209,19 @@ func (p planner) planAccess(n *node, definition *Node, conditions []*condition) 
 		return fmt.Errorf("limit is %d, expected 1 to %d", n.limit, maxLimit)
 	case n.scanLimit < 0 || n.scanLimit > MaxCost || n.scanLimit != 0 && !hasExcludes:
 		return fmt.Errorf("scan_limit is %d, expected 1 to %d in a node with exclude", n.scanLimit, MaxCost)
-	case isAggregate && (hasPaging || hasChildren):
-		return errors.New("count and sum take no order_by, descending, limit, offset, exclude or join")
-	case n.isExclusion && (hasPaging || hasExcludes || isAggregate):
+	case isAggregate && (hasPaging || hasChildren || definition.One != nil):
+		return errors.New("count and sum take no one, order_by, descending, limit, offset, exclude or join")
+	case n.isExclusion && (hasPaging || hasExcludes || isAggregate || definition.One != nil):
 		return errors.New("an exclusion and its joins take only name, collection, index, where and join")
 	}
 	if n.operator = scanOperator; isAggregate {
 		n.operator = aggregateOperator
 	}
-	err := n.selectIndex(definition, conditions)
+	d, err := newDemand(n, definition, conditions)
+	if err != nil {
+		return err
+	}
+	err = n.selectIndex(definition, d)
 	// A count that has no index is read from the embedded value even if the join index is bypassed.
 	if embedded := n.findEmbedded(conditions); embedded != nil && (!p.bypass || err != nil) && definition.Index == "" && !hasPaging && !hasExcludes {
 		n.embedded, err = embedded, nil

@@ -12,10 +12,13 @@ var (
 	ErrInvalidQuery = errors.New("invalid query")
 	// ErrCostLimit is wrapped, with ErrInvalidQuery, if a query may read too many entries.
 	ErrCostLimit = errors.New("cost limit exceeded")
+	// ErrAmbiguous is wrapped, with ErrInvalidQuery, if the choice of an index would decide the order, the result type or
+	// the meaning of the cursor. A client of query version 1 considers such a query valid.
+	ErrAmbiguous = errors.New("ambiguous")
 )
 
 const (
-	// Version is the version of templates, arguments and cursors.
+	// Version is the version of templates and cursors.
 	Version = 1
 	// MaxTemplateBytes is the size of the largest template.
 	MaxTemplateBytes = 64 << 10
@@ -45,10 +48,13 @@ type Node struct {
 	// Name identifies a join or a sibling in the result.
 	Name       string `json:"name,omitempty"`
 	Collection string `json:"collection"`
-	// Index restricts the planner to one index. By default it takes the first that serves the node.
+	// Index restricts the planner to one index, whose remaining columns then break the ties of OrderBy.
 	Index string      `json:"index,omitempty"`
 	Where []Condition `json:"where,omitempty"`
-	// OrderBy names fields and embedded counts. The index's remaining columns break ties.
+	// One states whether the result is a row or null, which needs a unique index, or a list. If it is nil, the result is a
+	// row by primary key, an error by a unique index, and otherwise a list.
+	One *bool `json:"one,omitempty"`
+	// OrderBy names fields and embedded counts. The primary key breaks ties.
 	OrderBy    []string `json:"order_by,omitempty"`
 	Descending bool     `json:"descending,omitempty"`
 	// Limit is the largest number of rows for each parent row. 0 means DefaultLimit.

@@ -113,8 +113,8 @@ func (d *accountDeletion) newAccountQuery() proofjoin.Query {
 	likeCount := proofjoin.From("likes").Where("post", proofjoin.Equal, proofjoin.Parent("id")).Count()
 	return from(schema.AccountsName, "owner", d.Account).
 		Sibling("profile", from("profiles", "owner", d.Account)).
-		Sibling("posts_by_owner", from("posts", "owner", d.Account)).
-		Sibling("posts_by_topic", from("posts", "topic", d.Account)).
+		Sibling("posts_by_owner", from("posts", "owner", d.Account).OrderBy("created_at")).
+		Sibling("posts_by_topic", from("posts", "topic", d.Account).OrderBy("created_at")).
 		Sibling("likes", from("likes", "owner", d.Account)).
 		Sibling("quoting", from("posts", "id", d.quotingID).Join("quoted", quoted).Join("like_count", likeCount)).Build()
 }

@@ -51,6 +51,17 @@ export class QueryBuilder {
     return this.extend({ index: name });
   }
 
+  /** Makes the result a row or null. It needs `eq` on each field of the primary key, where it is the default, or of a unique index. */
+  one(): this {
+    return this.extend({ one: true });
+  }
+
+  /** Makes the result a list, whether or not its index is unique. A lookup by a unique index needs `one` or `list`. */
+  list(): this {
+    return this.extend({ one: false });
+  }
+
+  /** The primary key breaks ties, or the remaining columns of the index of `useIndex`. */
   orderBy(...fields: string[]): this {
     return this.extend({ order_by: fields });
   }

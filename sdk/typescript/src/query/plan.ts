@@ -4,6 +4,7 @@ import type { Collection, Embedded, Field, Index, Pin, Schema } from "../verifie
 import type { PartMask } from "../verifier/tree.js";
 import { checkName, compileCondition, isScalar, type OperandScope, type ParameterType } from "./condition.js";
 import type { PlanNode, Predicate } from "./plan_node.js";
+import { bindsPrimaryKey, type Demand, findServingIndex, isCounted, isSingle, rejectMissingIndex } from "./select_index.js";
 import type { QueryNode, Template } from "./template.js";
 
 const DEFAULT_LIMIT = 100;
@@ -64,17 +65,21 @@ class Planner {
     const list = equalities.find(({ op }) => op === "in");
     const isAggregate = Boolean(source.count ?? source.sum);
     checkConditions(equalities, bounds, order, path);
-    if (isAggregate) forbidKeys(source, [...PAGING_KEYS, "join"], `${path} is an aggregate`);
-    if (isExclusion) forbidKeys(source, PAGING_KEYS, `${path} is an exclusion`);
+    if (isAggregate) forbidKeys(source, [...PAGING_KEYS, "one", "join"], `${path} is an aggregate`);
+    if (isExclusion) forbidKeys(source, [...PAGING_KEYS, "one"], `${path} is an exclusion`);
     if (isAggregate && (isExclusion || list?.field.type === "string_array"))
       rejectRequest(`${path}: an aggregate is no exclusion and has no in on an array`);
     if (source.scan_limit && !source.exclude) rejectRequest(`${path} has scan_limit without exclude`);
 
-    const servingIndex = collection.indexes.find((index) => servesNode(index, source, equalities, bounds, order));
+    const demand: Demand = { source, collection, equalities, bounds, order, list, returnsRows: !isAggregate && !isExclusion };
+    if (source.one && list) rejectRequest(`${path}: "one" is true, but op "in" can match several documents`);
+    if (source.one === false && bindsPrimaryKey(demand)) {
+      rejectRequest(`${path}: "one" is false, but an equality on the whole primary key gives a row or null; use op "in" for a list`);
+    }
+    const servingIndex = findServingIndex(demand);
     const embedded = this.bypassesJoinIndex && servingIndex ? undefined : findEmbedded(source, collection, predicates, parent);
-    const index = embedded ? collection.indexes[0] : (servingIndex ?? rejectMissingIndex(source, equalities, order, path));
-    const covers = (names: readonly string[]) => names.every((name) => equalities.some(({ field }) => field.name === name));
-    const coversKey = covers(collection.indexes[0].fields);
+    const index = embedded ? collection.indexes[0] : (servingIndex ?? rejectMissingIndex(demand, path));
+    const coversKey = collection.primaryKey.every((keyField) => equalities.some(({ field }) => field === keyField));
     const isKeyAccess = index.isPrimary && coversKey && !isAggregate;
     if (isKeyAccess && list) forbidKeys(source, ["descending", "limit", "offset", "exclude"], `${path} is a lookup of a list of keys`);
     const operator = embedded ? "embedded" : isAggregate ? "aggregate" : isKeyAccess && !source.exclude ? "lookup" : "scan";
@@ -96,7 +101,7 @@ class Planner {
       mayReadCopies: !this.bypassesJoinIndex,
       limit: isExclusion ? 1 : (source.limit ?? DEFAULT_LIMIT),
       isAggregate,
-      isSingle: !list && (coversKey || Boolean(index.unique && covers(index.fields))),
+      isSingle: isSingle(demand, index, path),
       isExclusion,
       isListSource: false,
       boundingCount: undefined,
@@ -131,31 +136,6 @@ export function checkOffset({ operator, index, list, source }: PlanNode, path: s
   if (operator !== "scan" || !isCounted(index) || list || source.exclude) {
     rejectRequest(`${path}: an offset needs a scan of a countable index, without in and exclude`);
   }
-}
-
-function isCounted(index: Index): boolean {
-  return Boolean(index.countable) || Boolean(index.sum);
-}
-
-function servesNode(index: Index, source: QueryNode, equalities: Predicate[], bounds: Predicate[], order: Field[]): boolean {
-  const leading = index.columns.slice(0, equalities.length);
-  const trailing = index.columns.slice(equalities.length);
-  return (
-    (source.index ?? index.name) === index.name &&
-    equalities.every(({ field, op }) => leading.some((column) => column.field === field && (op !== "absent" || column.isNullable))) &&
-    order.every((field, position) => trailing[position]?.field === field) &&
-    !trailing.slice(bounds.length > 0 ? 1 : 0).some(({ isOmitting }) => isOmitting) &&
-    (isCounted(index) || !(source.count ?? source.sum ?? source.offset)) &&
-    (source.sum ?? index.sum) === index.sum &&
-    index.backfill !== "running"
-  );
-}
-
-function rejectMissingIndex(source: QueryNode, equalities: Predicate[], order: Field[], path: string): never {
-  const fields = [...equalities.map(({ field }) => field), ...order].map(({ name }) => name);
-  const needed = { fields, countable: (source.count ?? source.offset) ? true : undefined, sum: source.sum };
-  const candidates = source.index ? `no index named ${source.index}` : "no index";
-  return rejectRequest(`${path}: ${candidates} of ${source.collection} serves it; it needs the index ${JSON.stringify(needed)}`);
 }
 
 function findEmbedded(

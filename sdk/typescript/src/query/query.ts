@@ -9,6 +9,8 @@ import type { Row } from "./result.js";
 import { checkCount, MAX_LIMIT, MAX_TEMPLATE_BYTES, normalizeScalar, normalizeTemplate, type Scalar, type Template } from "./template.js";
 
 const MAX_PARAMETER_COUNT = 256;
+/** Tells a replica by which rules this client plans. */
+const QUERY_VERSION = 2;
 
 /** A template with its plan for the last schema, which all queries bound from it share. */
 class CompiledTemplate {
@@ -94,7 +96,7 @@ export class Query<Page = Row[]> {
   /** @internal Returns the query's fields of a request. */
   encode(): EncodedQuery {
     const { limit, offset = 0, parameters, cursor } = this.getArguments();
-    const writer = new Writer().writeByte(1).writeUvarint(limit).writeUvarint(offset).writeUvarint(parameters.size);
+    const writer = new Writer().writeByte(QUERY_VERSION).writeUvarint(limit).writeUvarint(offset).writeUvarint(parameters.size);
     for (const [name, texts] of parameters) writer.writePrefixed(encodeUtf8(name)).writeList(texts.map(encodeUtf8));
     const { siblings, where } = this.compiled.template;
     const sharesProofAcrossPages = siblings !== undefined || (where ?? []).some(({ op }) => op === "in");

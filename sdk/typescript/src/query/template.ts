@@ -22,6 +22,8 @@ export interface QueryNode {
   readonly collection: string;
   readonly index?: string;
   readonly where?: readonly Condition[];
+  /** `true` gives a row or null, and `false` a list. A lookup by a unique index needs one of them. */
+  readonly one?: boolean;
   readonly order_by?: readonly string[];
   readonly descending?: boolean;
   readonly limit?: number;
@@ -64,6 +66,7 @@ export function normalizeTemplate(input: unknown): Template {
     collection: text,
     index: text,
     where: expectList((value, path) => normalizeObject(conditionKeys, value, path)),
+    one: flag,
     order_by: expectList(text),
     descending: flag,
     limit: expectCount(MAX_LIMIT),
@@ -90,7 +93,7 @@ function normalizeObject(keys: Record<string, Normalizer>, input: unknown, path:
     if (!normalize) rejectRequest(`${path} has the unknown key ${JSON.stringify(key)}, expected one of ${Object.keys(keys).join(", ")}`);
     if (value === undefined || value === null) continue;
     const child = normalize(value, `${path}.${key}`);
-    if (key === "value" || (Array.isArray(child) ? child.length > 0 : child)) normalized[key] = child;
+    if (key === "value" || key === "one" || (Array.isArray(child) ? child.length > 0 : child)) normalized[key] = child;
   }
   return normalized;
 }

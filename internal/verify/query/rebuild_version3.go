@@ -6,13 +6,15 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
-// ChangesResults reports whether fallback serves a query for which selectIndex takes index, with another order or
-// result type. fallback belongs to a later version of index.Collection.
+// ChangesResults reports whether fallback covers a query of which index is the first to do so, with another order or
+// result type in query version 1. fallback belongs to a later version of index.Collection.
+//
+// Only rules version 3 calls it, to replay the schema changes in its logs, so its results must not change.
 func ChangesResults(index, fallback *schema.Index) bool {
 	fallback = rebindIndex(fallback, index.Collection)
 	return slices.ContainsFunc(listDemands(index), func(d *demand) bool {
-		return d.isServedBy(fallback) && slices.IndexFunc(index.Collection.Indexes, d.isServedBy) == index.Number &&
-			(d.isSingleIn(index) != d.isSingleIn(fallback) || !slices.Equal(d.listSortFields(index), d.listSortFields(fallback)))
+		return d.isCoveredBy(fallback) && slices.IndexFunc(index.Collection.Indexes, d.isCoveredBy) == index.Number &&
+			(d.matchesOneIn(index) != d.matchesOneIn(fallback) || !slices.Equal(d.listSortFields(index), d.listSortFields(fallback)))
 	})
 }
 
@@ -33,7 +35,7 @@ func listDemands(index *schema.Index) (demands []*demand) {
 		for end := range len(columns) + 1 {
 			for start := range end + 1 {
 				for _, needsCounts := range []bool{false, true} {
-					d := demand{equalities: equalities[:start], order: fields[start:end], needsCounts: needsCounts}
+					d := demand{collection: index.Collection, equalities: equalities[:start], order: fields[start:end], needsCounts: needsCounts}
 					if demands = append(demands, new(d)); start < end {
 						d.bounds = []*condition{{target: fields[start]}}
 						demands = append(demands, &d)
@@ -61,7 +63,7 @@ func rebindIndex(index *schema.Index, collection *schema.Collection) *schema.Ind
 func (d *demand) listSortFields(index *schema.Index) (fields []*schema.Field) {
 	isUnbound := func(field *schema.Field) bool { return d.findEquality(field) == nil && !slices.Contains(fields, field) }
 	for _, column := range getSortColumns(index)[len(d.equalities):] {
-		if !d.isSingleIn(index) && slices.ContainsFunc(index.Collection.PrimaryKey, isUnbound) {
+		if !d.matchesOneIn(index) && slices.ContainsFunc(index.Collection.PrimaryKey, isUnbound) {
 			fields = append(fields, column.Field)
 		}
 	}
