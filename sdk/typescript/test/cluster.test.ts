@@ -1052,7 +1052,7 @@ test("a schema change builds an index, reports duplicates and hides a dropped fi
   const { height } = await setCards({ fields: [id, rank], indexes: [{ name: "by_rank", fields: ["rank"], unique: true }] }, [
     "cards.secret",
   ]);
-  const byRank = from("cards").where("rank", "eq", 0).build();
+  const byRank = from("cards").where("rank", "eq", 0).list().build();
   const [atChange, first] = [openClient().getSnapshot(height), { id: 0, rank: 0 }];
   const failure = await atChange.query(byRank).catch((error: unknown) => error);
   assert.ok(failure instanceof IndexNotReadyError && failure.code === "unavailable", String(failure));
