@@ -10,15 +10,15 @@ import (
 
 const scoreField, dropScore = `,{"name":"score","type":"int","optional":true}`, `"drop":["notes.score"],`
 
-func declareNotes(drop, fields string) proofjoin.Operation {
+func (c *fakeCluster) declareNotes(drop, fields string) proofjoin.Operation {
 	notes := drop + `"collections": [{"name":"notes","primary_key":["id"],"fields":[{"name":"id","type":"string","max_bytes":8}` + fields + `]},`
-	return proofjoin.SetSchema([]byte(strings.Replace(socialschema.JSON, `"collections": [`, notes, 1)))
+	return c.newSetSchema(strings.Replace(socialschema.JSON, `"collections": [`, notes, 1))
 }
 
 func TestWriteMayLeaveADroppedFieldAbsent(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.apply(declareNotes("", scoreField))
-		cluster.apply(declareNotes(dropScore, ""))
+		cluster.apply(cluster.declareNotes("", scoreField))
+		cluster.apply(cluster.declareNotes(dropScore, ""))
 		type note struct {
 			ID    string
 			Score *int
@@ -36,13 +36,13 @@ func TestWriteMayLeaveADroppedFieldAbsent(t *testing.T) {
 
 func TestUpdateUnderACachedDropDoesNotSkipARedeclaredField(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.apply(declareNotes("", scoreField))
-		cluster.apply(declareNotes(dropScore, ""))
+		cluster.apply(cluster.declareNotes("", scoreField))
+		cluster.apply(cluster.declareNotes(dropScore, ""))
 		session := cluster.openSession(proofjoin.Options{})
 		removal := proofjoin.Upsert("notes", proofjoin.Fields{"id": "a", "score": nil})
 		_, err := session.Write(t.Context(), cluster.admin, removal)
 		requireSuccess(t, err)
-		cluster.apply(declareNotes("", scoreField))
+		cluster.apply(cluster.declareNotes("", scoreField))
 		cluster.apply(proofjoin.Put("notes", proofjoin.Fields{"id": "a", "score": 7}))
 		_, err = session.Write(t.Context(), cluster.admin, removal)
 		requireClass(t, err, proofjoin.ErrWriteRejected)
@@ -57,10 +57,10 @@ func TestUpdateUnderACachedDropDoesNotSkipARedeclaredField(t *testing.T) {
 func TestKnownIssueRaisedMaxBytesInvalidatesJoins(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		query := proofjoin.From("notes").Join("author", proofjoin.From("profiles").Where("owner", proofjoin.Equal, proofjoin.Parent("owner"))).Build()
-		cluster.apply(declareNotes("", `,{"name":"owner","type":"string","max_bytes":512}`))
+		cluster.apply(cluster.declareNotes("", `,{"name":"owner","type":"string","max_bytes":512}`))
 		_, err := cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
 		requireSuccess(t, err)
-		cluster.apply(declareNotes("", `,{"name":"owner","type":"string","max_bytes":513}`))
+		cluster.apply(cluster.declareNotes("", `,{"name":"owner","type":"string","max_bytes":513}`))
 		_, err = cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
 		requireClass(t, err, proofjoin.ErrInvalidRequest)
 	})

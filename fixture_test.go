@@ -118,7 +118,7 @@ func (c *fakeCluster) restoreGenesis() {
 	genesis.Tree(social.Accounts.Primary().Tree, social.Accounts.Primary().Kind).Put(account.Key, trie.NewValue(account.Body))
 	_, err = genesis.Commit()
 	requireSuccess(t, err)
-	c.machine, err = state.NewMachine(store, state.Options{})
+	c.machine, err = state.NewMachine(store, state.Options{ClusterID: c.manifest.ClusterID})
 	requireSuccess(t, err)
 	c.stores = append(c.stores, store)
 }

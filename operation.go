@@ -137,7 +137,8 @@ func DeleteAccount(owner string) Operation {
 }
 
 // SetSchema starts a schema change, which docs/schema-changes.md describes; see also Session.WaitForSchemaChange.
-// It needs the role "admin", and must be the only operation of its write.
+// It needs the role "admin", and must be the only operation of its write. Unless it changes nothing, schemaJSON must have the
+// current "revision", which Session.FetchSchema includes and WithRevision adds.
 func SetSchema(schemaJSON []byte) Operation {
 	return Operation{encoded: write.Operation{Kind: write.SetSchema, Body: schemaJSON, CanRemovePrivateKeys: true}}
 }

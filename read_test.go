@@ -121,7 +121,7 @@ func TestClientFollowsASchemaChange(t *testing.T) {
 		requireName(t, reader, "")
 		requireName(t, writer, "")
 		const notes = `,{"name":"notes","fields":[{"name":"id","type":"string","max_bytes":8}],"primary_key":["id"]}]}`
-		cluster.apply(proofjoin.SetSchema([]byte(socialschema.JSON[:strings.LastIndex(socialschema.JSON, "]")] + notes)))
+		cluster.apply(cluster.newSetSchema(socialschema.JSON[:strings.LastIndex(socialschema.JSON, "]")] + notes))
 		_, err := writer.Write(t.Context(), cluster.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "n"}))
 		requireSuccess(t, err)
 		result, err := reader.Query(t.Context(), proofjoin.From("notes").Build())

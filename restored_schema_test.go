@@ -13,13 +13,13 @@ const cityField, bioField = `,{"name":"city","type":"string","optional":true}`, 
 
 // openBeforeRestore returns a session whose cached schema has city before bio. The cluster's has bio before city.
 func openBeforeRestore(t *testing.T, cluster *fakeCluster) *proofjoin.Session {
-	cluster.apply(declareNotes("", cityField+bioField))
+	cluster.apply(cluster.declareNotes("", cityField+bioField))
 	session := cluster.openSession(proofjoin.Options{})
 	_, err := session.Write(t.Context(), cluster.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "a", "city": "Oslo"}))
 	requireSuccess(t, err)
 	cluster.restoreGenesis()
 	cluster.produceBlock()
-	cluster.apply(declareNotes("", bioField+cityField))
+	cluster.apply(cluster.declareNotes("", bioField+cityField))
 	cluster.apply(proofjoin.Put("notes", proofjoin.Fields{"id": "a", "bio": "Sailor"}))
 	return session
 }
@@ -63,12 +63,12 @@ func TestWriteEncodedByADiscardedSchemaIsRejected(t *testing.T) {
 
 func TestCachedSchemaOutlastsChangesToUnusedFields(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.apply(declareNotes("", scoreField+cityField))
+		cluster.apply(cluster.declareNotes("", scoreField+cityField))
 		session := cluster.openSession(proofjoin.Options{})
-		for _, change := range []proofjoin.Operation{declareNotes(dropScore, cityField), declareNotes("", bioField+scoreField+cityField)} {
+		for _, change := range []struct{ drop, fields string }{{dropScore, cityField}, {"", bioField + scoreField + cityField}} {
 			_, err := session.FetchSchema(t.Context())
 			requireSuccess(t, err)
-			cluster.apply(change)
+			cluster.apply(cluster.declareNotes(change.drop, change.fields))
 			_, err = session.Write(t.Context(), cluster.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "a", "score": nil, "city": "Oslo"}))
 			requireSuccess(t, err)
 		}
@@ -79,14 +79,14 @@ func TestCachedSchemaOutlastsChangesToUnusedFields(t *testing.T) {
 // The SDKs of cc41a0b and bbfbd88 send operations without a layout. The fake cluster forwards them to execution.
 func TestWriteWithoutALayoutCannotSetAnotherField(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.apply(declareNotes("", cityField+bioField))
+		cluster.apply(cluster.declareNotes("", cityField+bioField))
 		notes, err := cluster.getBlock(0).schema.FindCollection("notes")
 		requireSuccess(t, err)
 		document, err := notes.Encode(proofjoin.Fields{"id": "a", "city": "Bergen"})
 		requireSuccess(t, err)
 		cluster.restoreGenesis()
 		cluster.produceBlock()
-		cluster.apply(declareNotes("", bioField+cityField))
+		cluster.apply(cluster.declareNotes("", bioField+cityField))
 		put := proofjoin.NewEncodedOperation(write.Operation{Kind: write.Put, Collection: "notes", Key: document.Key, Body: document.Body})
 		_, err = cluster.openSession(proofjoin.Options{}).Write(t.Context(), cluster.admin, put)
 		if rejected, _ := errors.AsType[*proofjoin.RejectedError](err); rejected == nil || rejected.Reason != "invalid_document" {

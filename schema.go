@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/internal/verify/trust"
@@ -102,7 +103,8 @@ func (c *Client) refreshIf(ctx context.Context, scope readScope, isNeeded func()
 	return err
 }
 
-// FetchSchema returns the cluster's verified schema as JSON, as the last SetSchema declared it.
+// FetchSchema returns the cluster's verified schema as JSON, as the last SetSchema declared it, with the "revision"
+// that the next one must name.
 func (s *Session) FetchSchema(ctx context.Context) ([]byte, error) {
 	return s.client.fetchSchema(ctx, s.newReadScope())
 }
@@ -112,5 +114,5 @@ func (c *Client) fetchSchema(ctx context.Context, scope readScope) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return bytes.Clone(current.Declared.JSON), nil
+	return catalog.FormatFile(current.Declared, current.GetRevision(c.trust.ClusterID)), nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -28,10 +27,15 @@ var (
 	// ErrNotUnique means that a schema change has finished, but left an index without "unique", because
 	// two documents have the same values.
 	ErrNotUnique = errors.New("uniqueness check failed")
+	// ErrOutdatedRevision is wrapped, beside ErrInvalidRequest, if a schema was edited from another revision than the
+	// current one. If that changes after the check, the write is rejected as "condition_failed".
+	ErrOutdatedRevision = catalog.ErrOutdatedRevision
 )
 
 // SchemaChange is the verified state of the last schema change.
 type SchemaChange struct {
+	// Revision is the current one, which the next change must name.
+	Revision string
 	// Tasks lists the scans that remain, such as "build_index posts/by_time", the running ones first.
 	// It is empty once the change is finished.
 	Tasks []string
@@ -39,84 +43,100 @@ type SchemaChange struct {
 	Violations []string
 }
 
-func newSchemaChange(current *catalog.Catalog) SchemaChange {
-	return SchemaChange{catalog.DescribeTasks(current.ListTasks()), current.DescribeViolations()}
+func newSchemaChange(revision string, current *catalog.Catalog) SchemaChange {
+	return SchemaChange{revision, catalog.DescribeTasks(current.ListTasks()), current.DescribeViolations()}
+}
+
+// WithRevision returns schemaJSON with this "revision", for a file that has none, such as one from version control.
+// The caller states that the file has every change up to that revision.
+func WithRevision(schemaJSON []byte, revision string) ([]byte, error) {
+	parsed, err := schema.Parse(schemaJSON)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return catalog.FormatFile(parsed, revision), nil
 }
 
 // FetchSchemaChange returns the state of the last schema change.
 func (s *Session) FetchSchemaChange(ctx context.Context) (SchemaChange, error) {
-	requests, reported := s.copyUniqueRequests(), map[string]WriteID{}
-	current, err := s.readNewestCatalog(ctx)
+	current, err := s.readNewestCatalog(ctx, 0)
 	if err != nil {
 		return SchemaChange{}, err
 	}
-	for _, violation := range current.Violations {
-		name := violation.Collection + "/" + violation.Index
-		reported[name] = requests[name]
-	}
-	s.removeUniqueRequests(reported)
-	return newSchemaChange(current), nil
+	return newSchemaChange(current.GetRevision(s.client.trust.ClusterID), current), nil
 }
 
-func (s *Session) readNewestCatalog(ctx context.Context) (*catalog.Catalog, error) {
+// readNewestCatalog reads a root that has reached revisionHeight, because a revision may come from another session.
+func (s *Session) readNewestCatalog(ctx context.Context, revisionHeight uint64) (*catalog.Catalog, error) {
 	scope := s.newReadScope()
 	scope.prefersNewest = true
-	return s.client.readCatalog(ctx, scope)
+	current, err := s.client.readCatalog(ctx, scope)
+	if err != nil || current.RevisionHeight >= revisionHeight {
+		return current, err
+	}
+	// The height is unverified, so it must not become the minimum of s.
+	scope.session = s.client.NewSession()
+	scope.session.raiseHeight(max(revisionHeight, s.Height()))
+	if current, err = s.client.readCatalog(ctx, scope); err != nil {
+		return nil, fmt.Errorf("read the schema at the revision's height %d: %w", revisionHeight, err)
+	}
+	s.raiseHeight(scope.session.Height())
+	return current, nil
 }
 
 // PlanSchemaChange returns the state that SetSchema(schemaJSON) would start from, and changes nothing.
 func (s *Session) PlanSchemaChange(ctx context.Context, schemaJSON []byte) (SchemaChange, error) {
-	_, next, err := s.planCatalog(ctx, schemaJSON)
+	proposed, err := schema.Parse(schemaJSON)
+	if err != nil {
+		return SchemaChange{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	clusterID := s.client.trust.ClusterID
+	revisionHeight, _ := catalog.ParseRevisionHeight(proposed.Revision, clusterID) // Revise reports an invalid revision.
+	current, err := s.readNewestCatalog(ctx, revisionHeight)
 	if err != nil {
 		return SchemaChange{}, err
 	}
-	return newSchemaChange(next), nil
-}
-
-// planCatalog returns the catalogs before and after SetSchema(schemaJSON).
-func (s *Session) planCatalog(ctx context.Context, schemaJSON []byte) (current, next *catalog.Catalog, err error) {
-	if current, err = s.client.readCatalog(ctx, s.newReadScope()); err != nil {
-		return nil, nil, err
-	}
-	proposed, err := schema.Parse(schemaJSON)
-	if err == nil {
-		next, err = current.Change(proposed)
-	}
+	next, err := current.Revise(proposed, clusterID, current.RevisionHeight+1)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return SchemaChange{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	return current, next, nil
+	return newSchemaChange(current.GetRevision(clusterID), next), nil
 }
 
-// WaitForSchemaChange returns once no task of a schema change remains, with ErrNotUnique if the change has
-// violations, or a uniqueness check that it has seen leaves no unique index. The first wait after a SetSchema of this
-// Session also requires the unique indexes which that declared, whatever other changes have followed.
-// It first resolves such a write whose outcome is unknown. Only ctx limits the wait, and an error does not stop the change.
+// WaitForSchemaChange returns once no task of a schema change remains. It returns ErrNotUnique if the uniqueness check of any index
+// has failed or was canceled, until that index is dropped or checked again. It first resolves each SetSchema of the session whose
+// outcome is unknown. Only ctx limits the wait, and an error does not stop the change.
 func (s *Session) WaitForSchemaChange(ctx context.Context) error {
+	return s.waitForTasks(ctx, 0, 0)
+}
+
+// WaitForSchemaChangeSince is WaitForSchemaChange that reports only the checks of the changes after revision, and those of the last
+// change in any case. Pass the revision that the schema was edited from.
+func (s *Session) WaitForSchemaChangeSince(ctx context.Context, revision string) error {
+	height, err := catalog.ParseRevisionHeight(revision, s.client.trust.ClusterID)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return s.waitForTasks(ctx, height, height+1)
+}
+
+// waitForTasks reads roots from revisionHeight on, and reports the checks of the revisions from minReportedHeight on.
+func (s *Session) waitForTasks(ctx context.Context, revisionHeight, minReportedHeight uint64) error {
 	if err := s.resolveSchemaWrites(ctx); err != nil {
 		return err
 	}
-	// A later change clears the violations, so only the final schema shows the outcome of these checks.
-	checkedIndexes, requests := map[string]bool{}, s.copyUniqueRequests()
-	for name := range requests {
-		checkedIndexes[name] = true
-	}
 	for interval := minSchemaPollInterval; ; interval = min(2*interval, maxSchemaPollInterval) {
-		current, err := s.readNewestCatalog(ctx)
+		current, err := s.readNewestCatalog(ctx, revisionHeight)
 		if err != nil {
 			return err
 		}
-		for _, violation := range current.Violations {
-			checkedIndexes[violation.Collection+"/"+violation.Index] = true
-		}
-		for _, task := range current.ListTasks() {
-			if task.Kind == catalog.CheckUnique {
-				checkedIndexes[task.Collection+"/"+task.Name] = true
-			}
-		}
+		// A file that changed nothing started no revision, and its checks are those of the last one.
+		minReportedHeight = min(minReportedHeight, current.RevisionHeight)
 		if len(current.ListTasks()) == 0 {
-			s.removeUniqueRequests(requests)
-			return checkUniqueIndexes(current, checkedIndexes)
+			if violations := current.DescribeViolationsFrom(minReportedHeight); len(violations) > 0 {
+				return fmt.Errorf("%w: %s", ErrNotUnique, strings.Join(violations, "; "))
+			}
+			return nil
 		}
 		select {
 		case <-time.After(interval):
@@ -126,30 +146,31 @@ func (s *Session) WaitForSchemaChange(ctx context.Context) error {
 	}
 }
 
-// checkUniqueIndexes requires that finished has no violation, and a unique index for each key of names, which it consumes.
-func checkUniqueIndexes(finished *catalog.Catalog, names map[string]bool) error {
-	if len(finished.Violations) > 0 {
-		return fmt.Errorf("%w: %s", ErrNotUnique, strings.Join(finished.DescribeViolations(), "; "))
-	}
-	isUnique := getIndexUniqueness(finished.Declared)
-	maps.DeleteFunc(names, func(name string, _ bool) bool { return isUnique[name] })
-	if len(names) > 0 {
-		return fmt.Errorf("%w: the indexes %q are not unique; a later change has canceled their check or cleared its report", ErrNotUnique, slices.Sorted(maps.Keys(names)))
+// resolveSchemaWrites waits until each SetSchema of the session has a result or has expired.
+func (s *Session) resolveSchemaWrites(ctx context.Context) error {
+	s.mutex.Lock()
+	records := s.unresolved.list()
+	s.mutex.Unlock()
+	schemaTargets := hashTargets([]write.Operation{{Kind: write.SetSchema}})
+	for _, record := range records {
+		if !slices.Equal(record.Targets, schemaTargets) {
+			continue
+		}
+		_, err := s.Resolve(ctx, record.getID())
+		if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown && !errors.Is(err, ErrNotRetained) {
+			return unknown.Cause
+		}
 	}
 	return nil
 }
 
 // checkSchemaChange says why a SetSchema among operations is invalid. Its receipt would say only that it is.
-// The result is nil for other operations.
-func (s *Session) checkSchemaChange(ctx context.Context, operations []Operation) (*schemaWrite, error) {
+func (s *Session) checkSchemaChange(ctx context.Context, operations []Operation) error {
 	if len(operations) != 1 || operations[0].encoded.Kind != write.SetSchema {
-		return nil, nil
+		return nil
 	}
-	current, next, err := s.planCatalog(ctx, operations[0].encoded.Body)
-	if err != nil {
-		return nil, err
-	}
-	return &schemaWrite{previous: getIndexUniqueness(current.Declared), proposed: getIndexUniqueness(next.Declared)}, nil
+	_, err := s.PlanSchemaChange(ctx, operations[0].encoded.Body)
+	return err
 }
 
 // parsePublicSchema returns the schema that proofs hold while text is declared and no change is running.
@@ -203,7 +224,7 @@ func (c *Client) checkQuery(ctx context.Context, scope readScope, validate func(
 	case err == nil:
 		return nil
 	case validate(current.Declared) == nil:
-		return fmt.Errorf("%w: %w: the query needs one of the tasks %q of a schema change", ErrUnavailable, ErrIndexNotReady, newSchemaChange(current).Tasks)
+		return fmt.Errorf("%w: %w: the query needs one of the tasks %q of a schema change", ErrUnavailable, ErrIndexNotReady, catalog.DescribeTasks(current.ListTasks()))
 	default:
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}

@@ -1,40 +1,59 @@
 package proofjoin_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-func newLikeIndexChange(t *testing.T, isUnique bool) proofjoin.Operation {
+// newSetSchema returns the change to schemaJSON from the current revision.
+func (c *fakeCluster) newSetSchema(schemaJSON string) proofjoin.Operation {
+	c.t.Helper()
+	text, err := proofjoin.WithRevision([]byte(schemaJSON), c.fetchRevision())
+	requireSuccess(c.t, err)
+	return proofjoin.SetSchema(text)
+}
+
+func (c *fakeCluster) fetchRevision() string {
+	c.t.Helper()
+	change, err := c.openSession(proofjoin.Options{}).FetchSchemaChange(c.t.Context())
+	requireSuccess(c.t, err)
+	return change.Revision
+}
+
+// newLikeIndexChange declares the index "only_like". Each retentionSeconds makes another schema.
+func newLikeIndexChange(t *testing.T, cluster *fakeCluster, isUnique bool, retentionSeconds int64) proofjoin.Operation {
 	t.Helper()
 	var definition schema.Definition
 	requireSuccess(t, json.Unmarshal([]byte(socialschema.JSON), &definition))
 	likes := &definition.Collections[2]
 	likes.Indexes = append(likes.Indexes, schema.IndexDefinition{Name: "only_like", Fields: []string{"post"}, Unique: isUnique})
+	definition.ChangeStream.RetentionSeconds = retentionSeconds
 	text, err := json.Marshal(definition)
 	requireSuccess(t, err)
-	return proofjoin.SetSchema(text)
+	return cluster.newSetSchema(string(text))
 }
 
-// addUniqueLikeIndex returns the session that made the change, and its height, once the check has ended.
-func addUniqueLikeIndex(t *testing.T, cluster *fakeCluster, hasDuplicates bool) (*proofjoin.Session, uint64) {
+// addUniqueLikeIndex returns the session that made the change, once the check has ended.
+func addUniqueLikeIndex(t *testing.T, cluster *fakeCluster, hasDuplicates bool) *proofjoin.Session {
 	t.Helper()
 	if cluster.apply(social.Like("ada", "post")); hasDuplicates {
 		cluster.apply(social.Like("bob", "post"))
 	}
 	admin := cluster.openSession(proofjoin.Options{})
-	first, err := admin.Write(t.Context(), cluster.admin, newLikeIndexChange(t, true))
+	_, err := admin.Write(t.Context(), cluster.admin, newLikeIndexChange(t, cluster, true, 0))
 	requireSuccess(t, err)
 	time.Sleep(2 * time.Second)
-	return admin, first.Height
+	return admin
 }
 
 func resendDeclaredSchema(t *testing.T, cluster *fakeCluster, session *proofjoin.Session) {
@@ -45,104 +64,86 @@ func resendDeclaredSchema(t *testing.T, cluster *fakeCluster, session *proofjoin
 	requireSuccess(t, err)
 }
 
-// addUniqueIndexAndSetSchemaAgain returns the session that made both changes, and the height of the first.
-func addUniqueIndexAndSetSchemaAgain(t *testing.T, cluster *fakeCluster, hasDuplicates bool) (*proofjoin.Session, uint64) {
+func requireCheckResult(t *testing.T, err error, hasDuplicates bool) {
 	t.Helper()
-	admin, firstHeight := addUniqueLikeIndex(t, cluster, hasDuplicates)
-	resendDeclaredSchema(t, cluster, admin)
-	return admin, firstHeight
+	if hasDuplicates {
+		requireClass(t, err, proofjoin.ErrNotUnique)
+	} else {
+		requireSuccess(t, err)
+	}
 }
 
-func TestWaitForSchemaChangeReportsAUniqueCheckAcrossALaterChange(t *testing.T) {
+func restoreSession(t *testing.T, cluster *fakeCluster, session *proofjoin.Session) *proofjoin.Session {
+	t.Helper()
+	saved, err := session.Save()
+	requireSuccess(t, err)
+	restored, err := cluster.openClient(proofjoin.Options{}).RestoreSession(saved)
+	requireSuccess(t, err)
+	return restored
+}
+
+func TestSchemaWaitOfAnySessionReportsACheckBeforeALaterChange(t *testing.T) {
 	for _, hasDuplicates := range []bool{false, true} {
 		t.Run(fmt.Sprint(hasDuplicates), func(t *testing.T) {
 			simulate(t, func(t *testing.T, cluster *fakeCluster) {
-				_, firstHeight := addUniqueIndexAndSetSchemaAgain(t, cluster, hasDuplicates)
-				// The first poll sees the start of the first change, and the next one the end of the second.
-				cluster.intercept(cluster.serveAt(firstHeight))
-				session := cluster.openSession(proofjoin.Options{MaxAge: time.Minute})
-				requireName(t, session, "")
-				time.AfterFunc(time.Millisecond, func() { cluster.intercept(nil) })
-				if err := session.WaitForSchemaChange(t.Context()); hasDuplicates {
-					requireClass(t, err, proofjoin.ErrNotUnique)
-				} else {
-					requireSuccess(t, err)
+				base := cluster.fetchRevision()
+				admin := addUniqueLikeIndex(t, cluster, hasDuplicates)
+				checked := cluster.fetchRevision()
+				cluster.apply(newLikeIndexChange(t, cluster, !hasDuplicates, 7200))
+				for _, session := range []*proofjoin.Session{admin, restoreSession(t, cluster, admin), cluster.openSession(proofjoin.Options{})} {
+					requireCheckResult(t, session.WaitForSchemaChange(t.Context()), hasDuplicates)
+					requireCheckResult(t, session.WaitForSchemaChangeSince(t.Context(), base), hasDuplicates)
+					requireSuccess(t, session.WaitForSchemaChangeSince(t.Context(), checked))
 				}
 			})
 		})
 	}
 }
 
-func TestLateSchemaWaitReportsAUniqueCheckOnce(t *testing.T) {
-	for _, hasDuplicates := range []bool{false, true} {
-		t.Run(fmt.Sprint(hasDuplicates), func(t *testing.T) {
-			simulate(t, func(t *testing.T, cluster *fakeCluster) {
-				admin, _ := addUniqueIndexAndSetSchemaAgain(t, cluster, hasDuplicates)
-				if hasDuplicates {
-					requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
-				}
-				requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
-			})
-		})
-	}
-}
-
-func TestLateSchemaWaitFailsAfterAnotherSessionClearsTheReport(t *testing.T) {
+func TestSchemaWaitReportsTheLastChangeSinceItsOwnRevision(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		admin, _ := addUniqueLikeIndex(t, cluster, true)
-		other := cluster.openSession(proofjoin.Options{})
-		resendDeclaredSchema(t, cluster, other)
-		requireSuccess(t, other.WaitForSchemaChange(t.Context()))
-		requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
+		admin := addUniqueLikeIndex(t, cluster, true)
+		checked := cluster.fetchRevision()
+		requireClass(t, admin.WaitForSchemaChangeSince(t.Context(), checked), proofjoin.ErrNotUnique)
+		resendDeclaredSchema(t, cluster, admin)
+		requireSuccess(t, admin.WaitForSchemaChangeSince(t.Context(), checked))
+		requireClass(t, admin.WaitForSchemaChangeSince(t.Context(), "0000000000000000.5"), proofjoin.ErrInvalidRequest)
 	})
 }
 
-func TestSchemaWaitOmitsAFailedCheckThatTheSessionHasFetched(t *testing.T) {
+func TestSchemaWaitOmitsAViolationWhoseIndexWasCheckedAgain(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		admin, _ := addUniqueLikeIndex(t, cluster, true)
-		if change, err := admin.FetchSchemaChange(t.Context()); err != nil || len(change.Violations) != 1 {
-			t.Fatalf("FetchSchemaChange returned %+v and %v, expected one violation", change, err)
-		}
+		admin := addUniqueLikeIndex(t, cluster, true)
 		resendDeclaredSchema(t, cluster, admin)
+		cluster.apply(social.Unlike("bob", "post"))
+		cluster.apply(newLikeIndexChange(t, cluster, true, 0))
 		requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
 	})
 }
 
-func TestSchemaWaitOmitsAConstraintThatTheSessionHasRemoved(t *testing.T) {
+func TestSchemaWaitOmitsARemovedConstraint(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		admin, _ := addUniqueLikeIndex(t, cluster, false)
-		_, err := admin.Write(t.Context(), cluster.admin, newLikeIndexChange(t, false))
-		requireSuccess(t, err)
+		admin := addUniqueLikeIndex(t, cluster, false)
+		cluster.apply(newLikeIndexChange(t, cluster, false, 0))
 		requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
 	})
 }
 
 func TestSchemaWaitResolvesAChangeWithoutAReceipt(t *testing.T) {
-	for name, test := range map[string]struct {
-		usesSameSession bool
-		delay           time.Duration
-	}{
-		"cleared by another session": {},
-		"cleared by the session":     {usesSameSession: true},
-		"result not retained":        {delay: 2 * write.ResultRetention},
-	} {
+	for _, delay := range []time.Duration{0, 2 * write.ResultRetention} {
 		for _, hasDuplicates := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, " ", hasDuplicates), func(t *testing.T) {
+			t.Run(fmt.Sprint(delay, " ", hasDuplicates), func(t *testing.T) {
 				simulate(t, func(t *testing.T, cluster *fakeCluster) {
 					if cluster.apply(social.Like("ada", "post")); hasDuplicates {
 						cluster.apply(social.Like("bob", "post"))
 					}
-					admin, clearing := cluster.openSession(proofjoin.Options{}), cluster.openSession(proofjoin.Options{})
-					_, withheld := withholdWrite(t, cluster, admin, newLikeIndexChange(t, true))
+					admin := cluster.openSession(proofjoin.Options{})
+					_, withheld := withholdWrite(t, cluster, admin, newLikeIndexChange(t, cluster, true, 0))
 					cluster.propose(withheld)
-					if time.Sleep(2 * time.Second); test.usesSameSession {
-						clearing = admin
-					}
-					resendDeclaredSchema(t, cluster, clearing)
-					if time.Sleep(test.delay); hasDuplicates {
-						requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
-					}
-					requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
+					time.Sleep(2 * time.Second)
+					resendDeclaredSchema(t, cluster, cluster.openSession(proofjoin.Options{}))
+					time.Sleep(delay)
+					requireCheckResult(t, admin.WaitForSchemaChange(t.Context()), hasDuplicates)
 				})
 			})
 		}
@@ -153,35 +154,37 @@ func TestSchemaWaitLastsUntilAWithheldChangeExecutesOrExpires(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.apply(social.Like("ada", "post"), social.Like("bob", "post"))
 		admin := cluster.openSession(proofjoin.Options{})
-		withholdWrite(t, cluster, admin, newLikeIndexChange(t, true))
+		withholdWrite(t, cluster, admin, newLikeIndexChange(t, cluster, true, 0))
 		requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
-		_, withheld := withholdWrite(t, cluster, admin, newLikeIndexChange(t, true))
+		_, withheld := withholdWrite(t, cluster, admin, newLikeIndexChange(t, cluster, true, 0))
 		time.AfterFunc(time.Second, func() { cluster.propose(withheld) })
-		requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
+		requireClass(t, restoreSession(t, cluster, admin).WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
 	})
 }
 
 func TestSchemaWaitIgnoresASupersededChange(t *testing.T) {
-	for _, isResolved := range []bool{false, true} {
-		for _, hasEarlierFailure := range []bool{false, true} {
-			t.Run(fmt.Sprint(isResolved, " ", hasEarlierFailure), func(t *testing.T) {
-				simulate(t, func(t *testing.T, cluster *fakeCluster) {
-					cluster.apply(social.Like("ada", "post"), social.Like("bob", "post"))
-					admin := cluster.openSession(proofjoin.Options{})
-					_, applied := withholdWrite(t, cluster, admin, newLikeIndexChange(t, hasEarlierFailure))
-					cluster.propose(applied)
-					time.Sleep(2 * time.Second)
-					lostID, _ := withholdWrite(t, cluster, admin, newLikeIndexChange(t, true))
-					if resendDeclaredSchema(t, cluster, admin); isResolved {
-						_, err := admin.Resolve(t.Context(), lostID)
-						requireClass(t, err, proofjoin.ErrWriteRejected)
-					}
-					if hasEarlierFailure {
-						requireClass(t, admin.WaitForSchemaChange(t.Context()), proofjoin.ErrNotUnique)
-					}
-					requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
-				})
-			})
-		}
-	}
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(social.Like("ada", "post"), social.Like("bob", "post"))
+		admin := cluster.openSession(proofjoin.Options{})
+		withholdWrite(t, cluster, admin, newLikeIndexChange(t, cluster, true, 0))
+		resendDeclaredSchema(t, cluster, admin)
+		requireSuccess(t, admin.WaitForSchemaChange(t.Context()))
+	})
+}
+
+func TestRevisionFromAnotherSessionIsNotComparedWithAnOlderRoot(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		oldHeight := cluster.apply(social.Like("ada", "post")).Height
+		text, err := addUniqueLikeIndex(t, cluster, false).FetchSchema(t.Context())
+		requireSuccess(t, err)
+		serveOldRoot, requestCount := cluster.serveAt(oldHeight), 0
+		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+			if requestCount++; requestCount == 1 {
+				return serveOldRoot(request)
+			}
+			return cluster.serve(request)
+		})
+		_, err = cluster.openSession(proofjoin.Options{MaxAge: time.Minute}).PlanSchemaChange(t.Context(), bytes.ReplaceAll(text, []byte(`,"unique":true`), nil))
+		requireSuccess(t, err)
+	})
 }

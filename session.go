@@ -21,10 +21,9 @@ type Session struct {
 	client *Client
 	maxAge atomic.Int64
 	height trust.SessionHeight
-	// mutex orders the signing of writes, and guards unresolved and uniqueRequests.
-	mutex          sync.Mutex
-	unresolved     unresolvedWrites
-	uniqueRequests uniqueRequests
+	// mutex orders the signing of writes, and guards unresolved.
+	mutex      sync.Mutex
+	unresolved unresolvedWrites
 	// shared is nil unless other processes have the same session. mutex guards its content.
 	shared *sharedSession
 }

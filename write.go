@@ -109,8 +109,7 @@ func (s *Session) SubmitWithCallback(ctx context.Context, key *Key, onSign func(
 	if err := s.client.refreshIf(ctx, s.newReadScope(), func() bool { return !s.client.isSchemaUsable() }); err != nil {
 		return nil, err
 	}
-	change, err := s.checkSchemaChange(ctx, operations)
-	if err != nil {
+	if err := s.checkSchemaChange(ctx, operations); err != nil {
 		return nil, err
 	}
 	// An idle client reads the schema to confirm the time, and must encode by that schema.
@@ -119,7 +118,7 @@ func (s *Session) SubmitWithCallback(ctx context.Context, key *Key, onSign func(
 	}
 	unsigned := write.Write{Account: key.Account}
 	_, _ = rand.Read(unsigned.ID[:]) // It never returns an error.
-	err = s.client.useSchema(ctx, s.newReadScope(), func(current *schema.Schema) (err error) {
+	err := s.client.useSchema(ctx, s.newReadScope(), func(current *schema.Schema) (err error) {
 		unsigned.Operations, err = encodeOperations(current, operations)
 		return err
 	})
@@ -134,7 +133,7 @@ func (s *Session) SubmitWithCallback(ctx context.Context, key *Key, onSign func(
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("%w (%w)", ErrUnavailable, err)
 		}
-		pending, blocker, err := s.signWrite(&unsigned, key, targets, change, onSign)
+		pending, blocker, err := s.signWrite(&unsigned, key, targets, onSign)
 		if blocker == nil {
 			return pending, err
 		}
@@ -161,8 +160,8 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 	return now + c.options.WriteLifetime.Microseconds(), nil
 }
 
-// signWrite enqueues the write, or returns the earlier write that it has to wait for. change is nil unless it is a SetSchema.
-func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, change *schemaWrite, onSign func(WriteID)) (*PendingWrite, *writeRecord, error) {
+// signWrite enqueues the write, or returns the earlier write that it has to wait for.
+func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, onSign func(WriteID)) (*PendingWrite, *writeRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.syncSharedLocked(); err != nil {
@@ -184,10 +183,6 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, c
 	if err := s.syncSharedLocked(); err != nil {
 		s.unresolved.remove(pending.id)
 		return nil, nil, err
-	}
-	if change != nil {
-		change.id = pending.id
-		s.uniqueRequests.pending = append(s.uniqueRequests.pending, *change)
 	}
 	pending.submission = s.client.batcher.enqueue(pending)
 	return pending, nil, nil
@@ -251,7 +246,6 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 	s.raiseHeight(height)
 	s.mutex.Lock()
 	s.unresolved.remove(id)
-	s.uniqueRequests.finishWrite(id, result.Status)
 	err := s.syncSharedLocked()
 	s.mutex.Unlock()
 	if cached := s.client.schema.Load(); cached != nil && (result.Status == write.InvalidDocument || result.Status == write.UnknownCollection) {

@@ -2,10 +2,13 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
@@ -18,7 +21,7 @@ func newSchemaShowCommand() *cobra.Command {
 	var client clientFlags
 	command := &cobra.Command{
 		Use:   "show --cluster FILE",
-		Short: "Print the verified schema",
+		Short: "Print the verified schema, with its revision",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return client.runSession(func(_ *proofjoin.Client, session *proofjoin.Session) error {
@@ -37,13 +40,18 @@ func newSchemaShowCommand() *cobra.Command {
 func newSchemaSetCommand() *cobra.Command {
 	var write writeFlags
 	var isDryRun, shouldWait bool
+	var revision string
 	command := &cobra.Command{
 		Use:   "set --cluster FILE --key FILE SCHEMA_FILE",
 		Short: "Change the schema of a running cluster",
-		Long:  "Change the schema of a running cluster. Backfills continue in the background; `proofjoin status` shows their progress.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Change the schema of a running cluster. The file must have the current revision, as `proofjoin schema show` prints it, " +
+			"unless it changes nothing. Backfills continue in the background; `proofjoin status` shows their progress.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			schemaJSON, err := readInput(command, arguments[0])
+			if err == nil && command.Flags().Changed("revision") {
+				schemaJSON, err = proofjoin.WithRevision(schemaJSON, revision)
+			}
 			if err != nil {
 				return err
 			}
@@ -52,44 +60,48 @@ func newSchemaSetCommand() *cobra.Command {
 				return err
 			}
 			return write.runSession(func(_ *proofjoin.Client, session *proofjoin.Session) error {
-				if err := printSchemaPlan(command, session, schemaJSON); err != nil || isDryRun {
+				plan, err := planSchemaChange(command, session, schemaJSON)
+				if err != nil {
 					return err
+				}
+				for _, task := range plan.Tasks {
+					command.PrintErrln("task:", task)
+				}
+				if isDryRun {
+					return nil
 				}
 				if err := write.sendWrite(command, session, key, proofjoin.SetSchema(schemaJSON)); err != nil || !shouldWait {
 					return err
 				}
-				return session.WaitForSchemaChange(command.Context())
+				return session.WaitForSchemaChangeSince(command.Context(), plan.Revision)
 			})
 		},
 	}
 	write.register(command)
+	command.Flags().StringVar(&revision, "revision", "", "the `revision` that the file was edited from (default: the file's key \"revision\")")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "check the change and list its tasks, without applying it")
 	command.Flags().BoolVar(&shouldWait, "wait", false, "return when all tasks are finished, and fail if an index did not become unique")
 	command.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	return command
 }
 
-// printSchemaPlan lists the tasks of a change on standard error, or returns why the cluster would reject it.
-func printSchemaPlan(command *cobra.Command, session *proofjoin.Session, schemaJSON []byte) error {
+// planSchemaChange returns the plan of a change, or why the cluster would reject it.
+func planSchemaChange(command *cobra.Command, session *proofjoin.Session, schemaJSON []byte) (proofjoin.SchemaChange, error) {
 	plan, err := session.PlanSchemaChange(command.Context(), schemaJSON)
-	if err != nil {
-		return err
+	if errors.Is(err, catalog.ErrMissingRevision) || errors.Is(err, catalog.ErrOutdatedRevision) {
+		return plan, fmt.Errorf("%w; if the file has every change that `proofjoin schema show` prints, pass that revision as --revision", err)
+	} else if err != nil {
+		return plan, err
 	}
 	current, err := fetchSchema(command, session)
 	if err != nil {
-		return err
+		return plan, err
 	}
 	proposed, err := schema.Parse(schemaJSON)
-	if err == nil {
-		err = state.CheckDeletionWork(current, proposed)
-	}
 	if err != nil {
-		return err
+		return plan, err
 	}
-	for _, task := range plan.Tasks {
-		command.PrintErrln("task:", task)
-	}
-	return nil
+	return plan, state.CheckDeletionWork(current, proposed)
 }
 
 func fetchSchema(command *cobra.Command, session *proofjoin.Session) (*schema.Schema, error) {

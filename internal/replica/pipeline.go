@@ -130,7 +130,7 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore, certifi
 	r.jobPacer.cancelStep()
 	p.updateSignatureChecks()
 	p.checkpointer.setStored(opened.metadata.Certificate, p.position, p.chain)
-	if p.machine, err = state.NewMachine(p.store, state.Options{ChangeMembership: roster.Genesis.AppendChange}); err != nil {
+	if p.machine, err = state.NewMachine(p.store, state.Options{ClusterID: roster.ClusterID, ChangeMembership: roster.Genesis.AppendChange}); err != nil {
 		return nil, err
 	}
 	document, err := state.LoadMembership(p.store.Latest())

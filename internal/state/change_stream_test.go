@@ -139,7 +139,7 @@ func TestChangeStreamReportsAccountsAndSchemas(t *testing.T) {
 	t.Parallel()
 	f := newNotesFixture(t, "", state.Options{})
 	f.expectStatus(write.Applied, "admin", f.newNotePut("a", ""), write.Operation{Kind: write.SetSuspended, Account: &write.Account{Owner: "ann", Suspended: true}})
-	f.expectStatus(write.Applied, "admin", write.Operation{Kind: write.SetSchema, Body: fmt.Appendf(nil, notesSchemaFormat, `"max_changes": 9`)})
+	f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(notesSchemaFormat, `"max_changes": 9`)))
 	f.expectChanges(changes.Request{}, `put notes "a\x00"`, `put $accounts "ann\x00"`, `schema $schema ""`)
 	f.expectChanges(changes.Request{Collections: []string{schema.AccountsName}}, `put $accounts "ann\x00"`, `schema $schema ""`)
 }
@@ -149,7 +149,7 @@ func TestChangeStreamReportsADroppedCollection(t *testing.T) {
 	f := newNotesFixture(t, "", state.Options{})
 	f.expectStatus(write.Applied, "admin", f.newNotePut("a", "text"))
 	replacement := strings.Replace(fmt.Sprintf(notesSchemaFormat, ""), `"collections": [{"name": "notes"`, `"drop": ["notes"], "collections": [{"name": "drafts"`, 1)
-	f.expectStatus(write.Applied, "admin", write.Operation{Kind: write.SetSchema, Body: []byte(replacement)})
+	f.expectStatus(write.Applied, "admin", f.newSetSchemaText(replacement))
 	// The stored document outlives the drop until a later block removes it.
 	f.expectChanges(changes.Request{}, `put notes "a\x00"`, `drop notes ""`, `schema $schema ""`)
 	if put := f.listChanges(changes.Request{})[0]; put.Body != nil || put.DecodeKey()["id"] != "a" {

@@ -86,7 +86,7 @@ func TestSchemaThatAllowsAHugeDeletionIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f.expectStatus(write.InvalidSchema, "admin", write.Operation{Kind: write.SetSchema, Body: proposed.JSON})
+	f.expectStatus(write.InvalidSchema, "admin", f.newSetSchema(proposed.CopyDefinition()))
 }
 
 // The documents are near their largest size, so that the entries of many cross MaxArrayPinBytes in both directions.

@@ -13,12 +13,15 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // Options configures a Machine. All replicas of a cluster must have equal options.
 type Options struct {
+	// ClusterID is part of a schema's revision.
+	ClusterID certificate.ClusterID
 	// ChangeMembership returns the membership document that results from the body of an admin's
 	// SetMembership operation, or an error to reject it. stored is nil before the first change.
 	// keepsSoleVoter is set from RulesVersion4 on, and forbids a change of the voters while there is only one.

@@ -368,6 +368,9 @@ func TestWorkDoesNotDependOnNumberOfReferrers(t *testing.T) {
 
 func (f *fixture) newSetSchema(definition schema.Definition) write.Operation {
 	f.Helper()
+	if definition.Revision == "" && cmp.Or(f.rules, state.CurrentRulesVersion) >= state.RulesVersion4 {
+		definition.Revision = f.getRevision()
+	}
 	text, err := json.Marshal(definition)
 	if err != nil {
 		f.Fatal(err)
@@ -380,7 +383,7 @@ func TestSchemaChange(t *testing.T) {
 	oldPut := f.newPut("settings", fields{"owner": "ann", "theme": 1})
 	f.expectStatus(write.Applied, "ann", f.newPut("posts", newPost("p", "ann")))
 	f.expectStatus(write.InvalidSchema, "admin", write.Operation{Kind: write.SetSchema, Body: []byte("{")})
-	f.expectStatus(write.InvalidSchema, "admin", write.Operation{Kind: write.SetSchema, Body: []byte(strings.Replace(testSchemaJSON, "theme", "color", 1))})
+	f.expectStatus(write.InvalidSchema, "admin", f.newSetSchemaText(strings.Replace(testSchemaJSON, "theme", "color", 1)))
 
 	definition := f.machine.GetSchema().CopyDefinition()
 	settings := &definition.Collections[1]

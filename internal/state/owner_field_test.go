@@ -32,13 +32,8 @@ func newReviewsFixture(t *testing.T, ownerField string, isIndexed bool, reviewCo
 func (f *fixture) setOwnerField(name string) {
 	f.Helper()
 	definition := f.machine.GetSchema().CopyDefinition()
-	definition.Drop = []string{definition.Collections[0].Name + "@" + definition.Collections[0].Write.OwnerField}
-	current, err := state.LoadCatalog(f.store.Latest())
-	if err != nil {
-		f.Fatal(err)
-	}
-	if slices.Contains(current.UsedDropEntries, definition.Drop[0]) {
-		definition.Drop[0] += "#1"
+	if f.rules == state.RulesVersion3 {
+		definition.Drop = []string{definition.Collections[0].Name + "@" + definition.Collections[0].Write.OwnerField}
 	}
 	definition.Collections[0].Write.OwnerField = name
 	f.expectStatus(write.Applied, "admin", f.newSetSchema(definition))

@@ -18,7 +18,8 @@ func TestVersion1WriteCannotRemoveAllPrivateKeys(t *testing.T) {
 		"change_stream":  "",
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newRulesFixture(t, "", state.Options{})
+			f := newFixture(t, schematest.Parse(t, fmt.Sprintf(rulesSchemaFormat, "")), state.Options{})
+			f.rules = state.RulesVersion3
 			removal := f.newSetSchema(f.machine.GetSchema().CopyDefinition())
 			private := schematest.Parse(t, fmt.Sprintf(rulesSchemaFormat, writeKeys)).CopyDefinition()
 			if writeKeys == "" {
@@ -37,7 +38,8 @@ func TestVersion1WriteCannotRemoveAllPrivateKeys(t *testing.T) {
 }
 
 func TestVersion1WriteCannotCancelAHiddenTask(t *testing.T) {
-	f := newRulesFixture(t, "", state.Options{})
+	f := newFixture(t, schematest.Parse(t, fmt.Sprintf(rulesSchemaFormat, "")), state.Options{})
+	f.rules = state.RulesVersion3
 	definition := f.machine.GetSchema().CopyDefinition()
 	definition.Collections[0].Indexes = []schema.IndexDefinition{{Name: "by_owner", Fields: []string{"owner"}}}
 	cancellation := f.newSetSchema(definition)

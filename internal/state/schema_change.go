@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
@@ -25,25 +26,20 @@ func LoadCatalog(snapshot *store.Snapshot) (*catalog.Catalog, error) {
 	return catalog.Decode(public, value.GetPart(catalog.StatePart).Data)
 }
 
-// prepareSchemaChange returns the catalog that a SetSchema with schemaJSON turns current into, or the reason to reject it.
-func prepareSchemaChange(rules RulesVersion, current *catalog.Catalog, schemaJSON []byte) (*catalog.Catalog, error) {
-	parse, change := schema.Parse, current.Change
-	switch rules {
-	case RulesVersion1:
-		return prepareVersion1Change(current, schemaJSON)
-	case RulesVersion2:
-		parse, change = schema.ParseWithReplacement, current.ChangeUnderVersion2
-	default:
+// prepareSchemaChange returns the catalog that a SetSchema turns nextCatalog into, or the reason to reject it.
+func (e *execution) prepareSchemaChange(operation *write.Operation) (*catalog.Catalog, error) {
+	if e.rules < RulesVersion4 {
+		return prepareChangeWithoutRevision(e.rules, e.nextCatalog, operation)
 	}
-	proposed, err := parse(schemaJSON)
+	proposed, err := schema.Parse(operation.Body)
 	if err != nil {
 		return nil, err
 	}
-	next, err := change(proposed)
+	next, err := e.nextCatalog.Revise(proposed, e.options.ClusterID, e.height)
 	if err != nil {
 		return nil, err
 	}
-	return next, CheckDeletionWork(current.Declared, next.Declared)
+	return next, CheckDeletionWork(e.nextCatalog.Declared, next.Declared)
 }
 
 // changeSchema applies an admin's SetSchema, which takes effect after the block. It is its write's
@@ -52,15 +48,13 @@ func (e *execution) changeSchema(operation *write.Operation) *rejection {
 	if !operation.Condition.Holds(e.nextCatalog.Declared.JSON) {
 		return rejectf(write.ConditionFailed, "the condition on the schema does not hold")
 	}
-	next, err := prepareSchemaChange(e.rules, e.nextCatalog, operation.Body)
-	if err != nil {
+	next, err := e.prepareSchemaChange(operation)
+	if errors.Is(err, catalog.ErrOutdatedRevision) {
+		return &rejection{write.ConditionFailed, err}
+	} else if err != nil {
 		return &rejection{write.InvalidSchema, err}
 	}
 	if e.rules >= RulesVersion3 {
-		// A client of the first release reads only the public schema, and would remove the rest without knowing it.
-		if !operation.CanRemovePrivateKeys && catalog.IsFirstReleaseText(operation.Body) && e.nextCatalog.RemovesHiddenDeclarations(next) {
-			return rejectf(write.InvalidSchema, "a write of version %d without a private key cannot remove what the public schema omits", write.Version)
-		}
 		e.recordRemovedOwnerFields(next.Active)
 	}
 	e.setCatalog(next)

@@ -16,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -84,13 +85,25 @@ func (h *changeHistory) executeRandomBlock(changeCount int) {
 		writes = append(writes, drawn[len(drawn)-1].signed)
 	}
 	var proposals []*schema.Schema
+	predicted := h.current
 	for position, base := 0, h.current.Declared; len(proposals) < changeCount; position++ {
 		proposed := g.editSchema(base, 1+g.IntN(4))
-		if h.rules != state.RulesVersion2 { // Its recorded roots depend on the bytes of each write.
+		body := proposed.JSON
+		switch h.rules {
+		case state.RulesVersion2: // Its recorded roots depend on the bytes of each write.
+		case state.RulesVersion3:
 			proposed = h.confirmFieldDrops(h.current.Declared, proposed)
+			body = proposed.JSON
+		default:
+			// A later change of the block names the revision that the earlier ones leave.
+			proposed.Revision = predicted.GetRevision(certificate.ClusterID{})
+			body = catalog.FormatFile(proposed, proposed.Revision)
+			if next, err := predicted.Revise(proposed, certificate.ClusterID{}, h.height+1); err == nil {
+				predicted = next
+			}
 		}
 		position += g.IntN(len(writes) - position + 1)
-		writes = slices.Insert(writes, position, h.signWrite("admin", write.Operation{Kind: write.SetSchema, Body: proposed.JSON}))
+		writes = slices.Insert(writes, position, h.signWrite("admin", write.Operation{Kind: write.SetSchema, Body: body}))
 		drawn, proposals, base = slices.Insert(drawn, position, drawnWrite{}), append(proposals, proposed), proposed
 	}
 	var applied []*schema.Schema

@@ -104,7 +104,7 @@ func TestPatternAppliesToChangedValuesFromItsSchemaChange(t *testing.T) {
 	t.Parallel()
 	f := newRulesFixture(t, "", state.Options{})
 	f.expectStatus(write.Applied, "ann", f.newPostUpdate(fields{"id": "root", "text": "Old"}))
-	f.expectStatus(write.Applied, "admin", write.Operation{Kind: write.SetSchema, Body: fmt.Appendf(nil, rulesSchemaFormat, replyRules)})
+	f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(rulesSchemaFormat, replyRules)))
 	f.restartMachine(state.Options{})
 	f.expectStatus(write.Applied, "ann", f.newPostUpdate(fields{"id": "root", "tags": []string{"#a", "#b"}}))
 	for _, invalid := range []fields{{"text": "New"}, {"text": ""}, {"tags": []string{"#a", "b"}}} {

@@ -24,7 +24,7 @@ func TestUniqueDoesNotChangeTheTypeOfAResult(t *testing.T) {
 	}
 	s.requireFailure(`set "one": true`, command, members+"}")
 
-	s.run("schema set $A --wait --session s", s.writeFile("schema", strings.Replace(uniqueHandleSchema, `, "unique": true`, "", 1)))
+	s.run("schema set $A --wait --session s --revision", s.fetchRevision(), s.writeFile("schema", strings.Replace(uniqueHandleSchema, `, "unique": true`, "", 1)))
 	requireList()
 	s.requireFailure("is not unique", command, members+`, "one": true}`)
 }

@@ -27,6 +27,6 @@ func TestImportsEnforcePatternsAndNoOtherRule(t *testing.T) {
 
 	withoutRules, _, _ := strings.Cut(schemaJSON, `"rules"`)
 	s.writeFile("schema.json", withoutRules+"}}]}")
-	s.run("schema set $A schema.json")
+	s.run("schema set $A schema.json --revision", s.fetchRevision())
 	s.run("put $A notes id=b parent=gone")
 }

@@ -100,14 +100,14 @@ func TestBothImportsFinishTheDeletionThatAnExportInterrupted(t *testing.T) {
 func TestExportWithADocumentOfADeletedAccountImports(t *testing.T) {
 	t.Parallel()
 	const schemaJSON = `{"version": 1, "drop": [%s], "collections": [{"name": "notes", "primary_key": ["id"], "write": {%s}, "fields": [{"name": "id", "type": "string", "max_bytes": 64}]}]}`
-	owned := fmt.Appendf(nil, schemaJSON, `"notes@"`, `"owner_field": "id"`)
+	owned := fmt.Appendf(nil, schemaJSON, "", `"owner_field": "id"`)
 	source := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, schemaJSON, "", "")})
 	source.createAccount(source.admin, "ann")
 	_, err := source.session.Write(t.Context(), source.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "ann"}), proofjoin.DeleteAccount("ann"))
 	requireNoError(t, err)
 	_, err = source.session.WaitForAccountDeletion(t.Context(), "ann")
 	requireNoError(t, err)
-	receipt, err := source.session.Write(t.Context(), source.admin, proofjoin.SetSchema(owned))
+	receipt, err := source.session.Write(t.Context(), source.admin, source.newSetSchema(owned))
 	requireNoError(t, err)
 	var exported bytes.Buffer
 	requireNoError(t, transfer.Export(t.Context(), source.client.AtHeight(receipt.Height), &exported, func(int) {}))

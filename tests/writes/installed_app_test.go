@@ -20,7 +20,7 @@ const (
 func putUserAfterRename(t *testing.T, drops, fields string) (*fixture, error) {
 	f := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, usersSchemaFormat, "", oldNameField)})
 	for _, text := range [][]byte{fmt.Appendf(nil, usersSchemaFormat, "", oldNameField+newNameField), fmt.Appendf(nil, usersSchemaFormat, drops, fields)} {
-		_, err := f.session.Write(t.Context(), f.admin, proofjoin.SetSchema(text))
+		_, err := f.session.Write(t.Context(), f.admin, f.newSetSchema(text))
 		requireNoError(t, err)
 	}
 	_, err := f.session.Write(t.Context(), f.admin, proofjoin.Put("users", struct {

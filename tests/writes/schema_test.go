@@ -16,6 +16,16 @@ import (
 	"github.com/proofjoin/proofjoin/social"
 )
 
+// newSetSchema returns the change to schemaJSON from the current revision.
+func (f *fixture) newSetSchema(schemaJSON []byte) proofjoin.Operation {
+	f.t.Helper()
+	change, err := f.session.FetchSchemaChange(f.t.Context())
+	requireNoError(f.t, err)
+	schemaJSON, err = proofjoin.WithRevision(schemaJSON, change.Revision)
+	requireNoError(f.t, err)
+	return proofjoin.SetSchema(schemaJSON)
+}
+
 // changeCollection changes the definition of one collection of the running cluster.
 func (f *fixture) changeCollection(name string, change func(*schema.CollectionDefinition)) {
 	f.t.Helper()

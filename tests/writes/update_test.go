@@ -27,7 +27,7 @@ func TestWriterKeepsTheFieldsThatItDoesNotKnow(t *testing.T) {
 	definition.Collections[0].Fields = append(definition.Collections[0].Fields, schema.FieldDefinition{Name: "avatar", Type: "string", Optional: true})
 	extended, err := schema.Compile(definition)
 	requireNoError(t, err)
-	f.mustWrite(f.admin, proofjoin.SetSchema(extended.JSON))
+	f.mustWrite(f.admin, f.newSetSchema(extended.JSON))
 	author := f.createAccount(f.admin, "ann")
 	requireProfile := func(expected proofjoin.Fields) {
 		t.Helper()

@@ -41,8 +41,15 @@ type State struct {
 	Violations []Violation `json:"violations,omitempty"`
 	// DroppedCollections cannot be declared again, because a client may still encode documents by their fields.
 	DroppedCollections []string `json:"dropped_collections,omitempty"`
-	// UsedDropEntries lists the entries in "drop" of the accepted files, the oldest first. None can erase data again.
-	UsedDropEntries []string `json:"used_drop_entries,omitempty"`
+	version3State
+	// RevisionHeight is that of the block of the last change, or 0 if none has had rules version 4.
+	RevisionHeight uint64 `json:"revision_height,omitempty"`
+	// FailedChecks lists each index that did not become unique and is not in Violations, until it is dropped or checked again.
+	FailedChecks []FailedCheck `json:"failed_checks,omitempty"`
+}
+
+func (s *State) isEmpty() bool {
+	return s.RevisionHeight == 0 && len(s.Running)+len(s.Pending)+len(s.Violations)+len(s.DroppedCollections)+len(s.UsedDropEntries)+len(s.FailedChecks) == 0
 }
 
 // storedState is the JSON form of StatePart.
@@ -63,7 +70,7 @@ func New(s *schema.Schema) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalog{Declared: declared, State: State{UsedDropEntries: addUsedDropEntries(nil, s)}}
+	c := &Catalog{Declared: declared}
 	return c, c.compileSchemas()
 }
 
@@ -151,7 +158,7 @@ func (c *Catalog) compileSchemas() (err error) {
 	if c.Public, err = compileUnlessEqual(c.getPublicDefinition(), c.Active); err != nil {
 		return err
 	}
-	if c.Public.Hash != c.Declared.Hash || len(c.Running)+len(c.Pending)+len(c.Violations)+len(c.DroppedCollections)+len(c.UsedDropEntries) > 0 {
+	if c.Public.Hash != c.Declared.Hash || !c.State.isEmpty() {
 		c.encodedState, err = json.Marshal(storedState{string(c.Declared.JSON), c.State})
 	}
 	return err

@@ -13,37 +13,39 @@ import (
 const maxStateBytes = trie.MaxPartBytes / 2
 
 // Change returns the catalog in which proposed is declared. What both schemas have in common is retained,
-// finished or not, so a change may amend or revert one that is running.
+// finished or not, so a change may amend or revert one that is running. Revise adds the check of the revision.
 func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
-	if err := checkDropMarkers(c, proposed); err != nil {
-		return nil, err
-	}
-	next, err := c.planChange(proposed, true)
+	next, err := c.planCheckedChange(proposed, State{RevisionHeight: c.RevisionHeight, FailedChecks: c.listRetainedFailures(proposed)})
 	if err != nil {
 		return nil, err
 	}
-	drops := proposed.CopyDefinition().Drop
+	return next, checkQueryResultsRemain(c, next, proposed.CopyDefinition().Drop)
+}
+
+// planCheckedChange is planChange with the checks that rules version 3 introduced.
+func (c *Catalog) planCheckedChange(proposed *schema.Schema, initial State) (*Catalog, error) {
+	if err := checkDropMarkers(c, proposed); err != nil {
+		return nil, err
+	}
+	next, err := c.planChange(proposed, initial, true)
+	if err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(checkLargestSchema(next.Declared, clearPrivateKeys), checkUniquenessContinues(c, next), checkOwnerIndexRemains(c, next),
-		checkFieldNamesRemain(c, next), checkConfirmations(c, next, drops), checkQueryResultsRemain(c, next, drops)); err != nil {
+		checkFieldNamesRemain(c, next)); err != nil {
 		return nil, err
 	}
 	return next, nil
 }
 
-// ChangeUnderVersion2 is Change as rules version 2 defines it. It replays the logs of that version, so it must not change.
-func (c *Catalog) ChangeUnderVersion2(proposed *schema.Schema) (*Catalog, error) {
-	return c.planChange(proposed, false)
-}
-
-func (c *Catalog) planChange(proposed *schema.Schema, isVersion3 bool) (*Catalog, error) {
+// planChange returns the catalog that has the schema proposed, and initial with the tasks and the dropped collections added.
+func (c *Catalog) planChange(proposed *schema.Schema, initial State, finishesDeletions bool) (*Catalog, error) {
 	definition, err := c.alignDefinition(proposed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", schema.ErrInvalidSchema, err)
 	}
-	next := &Catalog{State: State{DroppedCollections: slices.Clone(c.DroppedCollections)}}
-	if isVersion3 {
-		next.UsedDropEntries = addUsedDropEntries(c.UsedDropEntries, proposed)
-	}
+	next := &Catalog{State: initial}
+	next.DroppedCollections = slices.Clone(c.DroppedCollections)
 	if next.Declared, err = schema.Compile(definition); err != nil {
 		return nil, err
 	}
@@ -54,7 +56,7 @@ func (c *Catalog) planChange(proposed *schema.Schema, isVersion3 bool) (*Catalog
 	p.planCleanup()
 	for _, collection := range next.Declared.Collections {
 		active := findCollection(c.Active, collection.Name)
-		if p.planCollection(active, collection); isVersion3 && active != nil && collection.OwnerField != nil {
+		if p.planCollection(active, collection); finishesDeletions && active != nil && collection.OwnerField != nil {
 			p.planBuild(Task{Kind: FinishDeletions, Collection: collection.Name}, haveSameOwnerField(active, collection))
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
-	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
 
 // clearTransientKeys removes the keys that describe a change, and not its result.
@@ -36,35 +35,6 @@ func IsPublic(s *schema.Schema) bool {
 	definition := s.CopyDefinition()
 	clearPrivateKeys(&definition)
 	return hasDefinition(s, definition)
-}
-
-// IsFirstReleaseText reports whether the first release can decode schemaJSON. It refuses a private key even if that is empty or null.
-func IsFirstReleaseText(schemaJSON []byte) bool {
-	var definition schema.Definition
-	file, err := strictjson.DecodeWithReplacement(schemaJSON, schema.MaxSchemaBytes, &definition)
-	if err != nil {
-		return false
-	}
-	paths := []string{"drop", "change_stream"}
-	for number, collection := range definition.Collections {
-		path := strictjson.JoinIndex("", "collections", number)
-		paths = append(paths, path+".write.deleter_fields", path+".write.rules")
-		for position := range collection.Fields {
-			paths = append(paths, strictjson.JoinIndex(path, "fields", position)+".dropped")
-		}
-	}
-	return !slices.ContainsFunc(paths, file.HasKey)
-}
-
-// RemovesHiddenDeclarations reports whether next, whose proposal had no private key, lacks anything that c declares and c.Public omits.
-func (c *Catalog) RemovesHiddenDeclarations(next *Catalog) bool {
-	definition := c.Declared.CopyDefinition()
-	hasRules := slices.ContainsFunc(definition.Collections, func(collection schema.CollectionDefinition) bool {
-		return len(collection.Write.DeleterFields) > 0 || len(collection.Write.Rules) > 0
-	})
-	return hasRules || definition.ChangeStream != schema.ChangeStreamDefinition{} || c.containsTask(func(task Task) bool {
-		return (task.Kind == BuildEmbedded || task.Kind == CheckUnique || task.Kind == BuildPins) && !next.hasTask(task.Kind, task.Collection, task.Name)
-	})
 }
 
 // HasHiddenParts reports whether an entry of the collection with this name may have more parts than Public describes.

@@ -203,7 +203,12 @@ func (c *Catalog) continueFrom(previous *Catalog) error {
 }
 
 func (c *Catalog) clone() *Catalog {
-	return &Catalog{Declared: c.Declared, State: State{slices.Clone(c.Running), slices.Clone(c.Pending), slices.Clone(c.Violations), c.DroppedCollections, c.UsedDropEntries}}
+	next := &Catalog{Declared: c.Declared, State: c.State}
+	next.Running = slices.Clone(c.Running)
+	next.Pending = slices.Clone(c.Pending)
+	next.Violations = slices.Clone(c.Violations)
+	next.FailedChecks = slices.Clone(c.FailedChecks)
+	return next
 }
 
 // FinishScan returns the catalog after the Running tasks have passed their last item. It fails only for a change that

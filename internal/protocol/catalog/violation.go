@@ -18,6 +18,38 @@ type Violation struct {
 	PrimaryKeys [2][]byte `json:"primary_keys"`
 }
 
+// FailedCheck is an index whose check found duplicates or was canceled. It has no primary keys, so there can be one for
+// each index. It is apart from Violations because released clients fail every wait while that list has an element.
+type FailedCheck struct {
+	Collection string `json:"collection"`
+	Index      string `json:"index"`
+	// RevisionHeight is that of the last revision in which the check was unfinished.
+	RevisionHeight uint64 `json:"revision_height"`
+}
+
+// listRetainedFailures returns the FailedChecks after a change to proposed, which ends the unfinished checks that it does not repeat.
+func (c *Catalog) listRetainedFailures(proposed *schema.Schema) []FailedCheck {
+	failures := slices.Clone(c.FailedChecks)
+	for _, violation := range c.Violations {
+		failures = append(failures, FailedCheck{violation.Collection, violation.Index, c.RevisionHeight})
+	}
+	for _, task := range c.ListTasks() {
+		if task.Kind == CheckUnique {
+			failures = append(failures, FailedCheck{task.Collection, task.Name, c.RevisionHeight})
+		}
+	}
+	return slices.DeleteFunc(failures, func(failure FailedCheck) bool { return !hasNonUniqueIndex(proposed, failure.Collection, failure.Index) })
+}
+
+func hasNonUniqueIndex(s *schema.Schema, collectionName, indexName string) bool {
+	collection := findCollection(s, collectionName)
+	if collection == nil {
+		return false
+	}
+	index, err := collection.FindIndex(indexName)
+	return err == nil && !index.Unique
+}
+
 // AreKeysErased reports whether v is a result of EraseViolationKeys. Two documents never have equal keys.
 func (v Violation) AreKeysErased() bool { return bytes.Equal(v.PrimaryKeys[0], v.PrimaryKeys[1]) }
 
@@ -31,6 +63,8 @@ func (c *Catalog) RecordViolation(violation Violation) (_ *Catalog, err error) {
 	}
 	if len(next.Violations) < maxViolationCount {
 		next.Violations = append(next.Violations, violation)
+	} else if c.RevisionHeight > 0 { // Earlier rules, which record no revision, omit it.
+		next.FailedChecks = append(next.FailedChecks, FailedCheck{violation.Collection, violation.Index, c.RevisionHeight})
 	}
 	failed := Task{Kind: CheckUnique, Collection: violation.Collection, Name: violation.Index}
 	next.Running = slices.DeleteFunc(next.Running, func(task Task) bool { return task == failed })
@@ -50,8 +84,11 @@ func (c *Catalog) EraseViolationKeys(index int) (*Catalog, error) {
 	return next, next.compileSchemas()
 }
 
-// DescribeViolations returns one sentence for each of c.Violations.
-func (c *Catalog) DescribeViolations() (descriptions []string) {
+// DescribeViolations returns one sentence for each index that the last change could not make unique.
+func (c *Catalog) DescribeViolations() []string { return c.DescribeViolationsFrom(c.RevisionHeight) }
+
+// DescribeViolationsFrom is DescribeViolations that includes each earlier revision whose height is at least minHeight.
+func (c *Catalog) DescribeViolationsFrom(minHeight uint64) (descriptions []string) {
 	for _, violation := range c.Violations {
 		if violation.AreKeysErased() {
 			descriptions = append(descriptions, fmt.Sprintf("index %s/%s is not unique: two documents had the same values, and one has since been removed",
@@ -67,6 +104,12 @@ func (c *Catalog) DescribeViolations() (descriptions []string) {
 		}
 		descriptions = append(descriptions, fmt.Sprintf("index %s/%s is not unique: the documents with the primary keys %q and %q have the same values",
 			violation.Collection, violation.Index, keys[0], keys[1]))
+	}
+	for _, failure := range c.FailedChecks {
+		if failure.RevisionHeight >= minHeight {
+			descriptions = append(descriptions, fmt.Sprintf("index %s/%s is not unique: its check found duplicates or was canceled, in the revision of height %d",
+				failure.Collection, failure.Index, failure.RevisionHeight))
+		}
 	}
 	return descriptions
 }

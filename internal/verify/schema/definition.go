@@ -2,6 +2,8 @@ package schema
 
 // Definition is the JSON form of a schema. docs/spec/schema.md defines each key.
 type Definition struct {
+	// Revision names the schema of a cluster that this one was edited from. Parse moves it to Schema.Revision.
+	Revision     string                 `json:"revision,omitempty"`
 	Version      int                    `json:"version"`
 	Collections  []CollectionDefinition `json:"collections"`
 	ChangeStream ChangeStreamDefinition `json:"change_stream,omitzero"`

@@ -21,6 +21,8 @@ const (
 	maxArrayItems      = 256
 	defaultMaxBytes    = 64 << 10
 	defaultMaxItems    = 32
+
+	maxRevisionMemberBytes = 64
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_]{0,63}$`)
@@ -43,7 +45,12 @@ func ParseWithReplacement(data []byte) (*Schema, error) {
 
 func parseSchema(data []byte, decode func(data []byte, maxBytes int, destination any) (*strictjson.File, error)) (*Schema, error) {
 	parsed := &Schema{}
-	file, err := decode(data, MaxSchemaBytes, &parsed.definition)
+	file, err := decode(data, MaxSchemaBytes+maxRevisionMemberBytes, &parsed.definition)
+	parsed.Revision = parsed.definition.Revision
+	parsed.definition.Revision = ""
+	if len(data) > MaxSchemaBytes+getRevisionMemberBytes(parsed.Revision) {
+		err = fmt.Errorf("input has %d bytes, expected at most %d", len(data), MaxSchemaBytes)
+	}
 	if err == nil {
 		err = compiler{parsed, file}.compileSchema()
 	}
@@ -55,6 +62,14 @@ func parseSchema(data []byte, decode func(data []byte, maxBytes int, destination
 	}
 	parsed.Hash = trie.HashPart(parsed.JSON)
 	return parsed, nil
+}
+
+// getRevisionMemberBytes returns the size that revision adds to a canonical text.
+func getRevisionMemberBytes(revision string) int {
+	if revision == "" {
+		return 0
+	}
+	return min(len(`"revision":"",`)+len(revision), maxRevisionMemberBytes)
 }
 
 // Compile validates a definition that was built or edited in Go.

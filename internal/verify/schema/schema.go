@@ -32,7 +32,7 @@ const (
 	BodyPart = 0
 	// AbsentPin is the part of a pin whose target does not exist. No body starts with this byte.
 	AbsentPin = "\x00"
-	// MaxSchemaBytes is the size of the largest schema file.
+	// MaxSchemaBytes is the size of the largest schema file, without its revision.
 	MaxSchemaBytes = 256 << 10
 	// MaxBodyBytes is the size of the largest document body.
 	MaxBodyBytes = 128 << 10
@@ -50,6 +50,8 @@ type Schema struct {
 	// JSON is the canonical text, and Hash is trie.HashPart(JSON).
 	JSON []byte
 	Hash trie.Hash
+	// Revision is Definition.Revision of the parsed file. It is not part of JSON.
+	Revision string
 	// Collections lists Accounts and Tombstones, then the declared collections.
 	Collections          []*Collection
 	Accounts, Tombstones *Collection

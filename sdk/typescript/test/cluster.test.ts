@@ -24,8 +24,8 @@ import {
   parent,
   parseKey,
   type Row,
-  type Session,
   UnknownOutcomeError,
+  withRevision,
 } from "../src/index.js";
 import type { Services } from "../src/client/writer.js";
 import { hashContent } from "../src/query/content.js";
@@ -90,6 +90,10 @@ async function changeCollections(change: (collections: CollectionDefinition[]) =
   const schema = JSON.parse(await adminSession.fetchSchema()) as { collections: CollectionDefinition[] };
   change(schema.collections);
   await adminSession.write(admin, [{ kind: "set_schema", schemaJson: JSON.stringify(schema) }]);
+}
+
+async function fetchRevision(): Promise<string> {
+  return (await adminSession.fetchSchemaChange()).revision;
 }
 
 /** Adds a collection with the primary key `id`, and an optional field for each entry of `types`. */
@@ -332,7 +336,7 @@ test("a write may leave a dropped field absent, and does not skip one that is de
     session.write(admin, [{ kind, collection: "scores", fields: { id: 1, score } }]);
   for (const kind of ["put", "update"] as const) for (const score of [null, undefined]) await writeScore(kind, score);
   await assert.rejects(writeScore("put", 0), { code: "invalid_request" });
-  await adminSession.write(admin, [{ kind: "set_schema", schemaJson: declared }]);
+  await adminSession.write(admin, [{ kind: "set_schema", schemaJson: withRevision(declared, await fetchRevision()) }]);
   await assert.rejects(writeScore("update", null), { reason: "invalid_document" });
 });
 
@@ -552,60 +556,42 @@ test("an operation whose keys do not match its kind is not sent", async () => {
     await assert.rejects(adminSession.write(admin, [operation as Operation]), { code: "invalid_request", message: /collection/ });
 });
 
-test("a wait for a schema change fails if a later change has cleared the report of its duplicates", async (context) => {
-  await addCollection("duplicates", { rank: "int" });
-  await adminSession.write(
-    admin,
-    [0, 1].map((id) => ({ kind: "put", collection: "duplicates", fields: { id, rank: 1 } })),
-  );
-  const indexes = [{ name: "by_rank", fields: ["rank"], unique: true, sparse: true }];
-  await changeCollections((collections) => Object.assign(collections.find(({ name }) => name === "duplicates") ?? {}, { indexes }));
-  const readCatalog = context.mock.method((adminSession as unknown as { services: Services }).services.reader, "readCatalog");
-  await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique" });
-  const reported = await readCatalog.mock.calls.pop()?.result;
-  assert.ok(reported);
-  await changeCollections(() => undefined);
-  // The first poll sees the report while another task of that change remains.
-  readCatalog.mock.mockImplementationOnce(() => Promise.resolve({ ...reported, tasks: ["build_index posts/by_text"] }));
-  await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /duplicates\/by_rank/ });
-  await adminSession.waitForSchemaChange();
+test("a schema change needs the current revision unless it changes nothing", async () => {
+  const setSchema = (schemaJson: string) => adminSession.write(admin, [{ kind: "set_schema", schemaJson }]);
+  await addCollection("revised", {});
+  const outdated = await adminSession.fetchSchema();
+  await changeCollections((collections) => Object.assign(collections.at(-1) ?? {}, { write: { roles: ["editor"] } }));
+  await assert.rejects(setSchema(outdated), { reason: "condition_failed" });
+  const withoutRevision = `\uFEFF${JSON.stringify({ ...(JSON.parse(outdated) as object), revision: undefined }, null, 2)}`;
+  await assert.rejects(setSchema(withoutRevision), { reason: "invalid_schema" });
+  const { height } = await setSchema(withRevision(withoutRevision, await fetchRevision()));
+  await setSchema(withoutRevision);
+  await setSchema(outdated);
+  assert.equal((await fetchRevision()).split(".")[1], String(height));
 });
 
-test("a late wait for a schema change reports the session's failed uniqueness check once", async () => {
+test("a wait of any session reports a failed uniqueness check until the index is checked again", async () => {
   await addCollection("late_waits", { rank: "int" });
   await adminSession.write(
     admin,
     [0, 1].map((id) => ({ kind: "put", collection: "late_waits", fields: { id, rank: 1 } })),
   );
-  const declareIndex = async (session: Session, unique: boolean) => {
-    const schema = JSON.parse(await session.fetchSchema()) as { collections: CollectionDefinition[] };
-    const indexes = [{ name: "by_rank", fields: ["rank"], unique, sparse: true }];
-    Object.assign(schema.collections.find(({ name }) => name === "late_waits") ?? {}, { indexes });
-    const { writeId } = await session.write(admin, [{ kind: "set_schema", schemaJson: `\uFEFF${JSON.stringify(schema)}` }]);
-    await adminSession.resolve(writeId); // It raises that session to the change's height.
-  };
-  const copySession = () => openClient().restoreSession(adminSession.save());
-  const failCheck = async () => {
-    await declareIndex(adminSession, true);
-    await assert.rejects(copySession().waitForSchemaChange(), { code: "not_unique" });
-    await adminSession.write(admin, [{ kind: "put", collection: "late_waits", fields: { id: 2 } }]);
-  };
-  for (const getClearingSession of [copySession, () => adminSession]) {
-    await failCheck();
-    await declareIndex(getClearingSession(), false);
-    await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /late_waits\/by_rank/ });
-    await adminSession.waitForSchemaChange();
+  const indexes = [{ name: "by_rank", fields: ["rank"], unique: true, sparse: true }];
+  const declareIndex = () => changeCollections((collections) => Object.assign(collections.at(-1) ?? {}, { indexes }));
+  const base = await fetchRevision();
+  await declareIndex();
+  const checked = await fetchRevision();
+  await assert.rejects(adminSession.waitForSchemaChange({ since: checked }), { code: "not_unique", message: /\{"id":0\} and \{"id":1\}/ });
+  await changeCollections(() => undefined);
+  assert.deepEqual((await adminSession.fetchSchemaChange()).violations, []);
+  for (const session of [adminSession, openClient().restoreSession(adminSession.save())]) {
+    for (const since of [undefined, base])
+      await assert.rejects(session.waitForSchemaChange({ since }), { code: "not_unique", message: /late_waits\/by_rank/ });
+    await session.waitForSchemaChange({ since: checked });
   }
-
-  await failCheck();
-  assert.equal((await adminSession.fetchSchemaChange()).violations.length, 1);
-  await declareIndex(adminSession, false);
-  await adminSession.waitForSchemaChange();
-
-  // The session removes a constraint that has not failed.
+  await assert.rejects(adminSession.waitForSchemaChange({ since: "0000000000000000.5" }), { code: "invalid_request" });
   await adminSession.write(admin, [{ kind: "delete", collection: "late_waits", fields: { id: 1 } }]);
-  await declareIndex(adminSession, true);
-  await declareIndex(adminSession, false);
+  await declareIndex();
   await adminSession.waitForSchemaChange();
 });
 
@@ -616,10 +602,10 @@ test("a wait for a schema change resolves a change whose receipt was lost", asyn
     [0, 1].map((id) => ({ kind: "put", collection: "lost_receipts", fields: { id, rank: 1 } })),
   );
   const schema = JSON.parse(await adminSession.fetchSchema()) as { collections: CollectionDefinition[] };
-  const declareIndex = (unique: boolean): Operation[] => {
+  const declareIndex = async (unique: boolean): Promise<Operation[]> => {
     const indexes = [{ name: "by_rank", fields: ["rank"], unique, sparse: true }];
     Object.assign(schema.collections.find(({ name }) => name === "lost_receipts") ?? {}, { indexes });
-    return [{ kind: "set_schema", schemaJson: JSON.stringify(schema) }];
+    return [{ kind: "set_schema", schemaJson: withRevision(JSON.stringify(schema), await fetchRevision()) }];
   };
   // The replica executes the write, and the client gets the refusal of an empty request.
   let losesReceipts = false;
@@ -638,30 +624,35 @@ test("a wait for a schema change resolves a change whose receipt was lost", asyn
     losesReceipts = false;
     return adminSession.resolve(prepared.writeId);
   };
-  for (const clearingSession of [adminSession, session]) {
-    await writeWithoutReceipt(declareIndex(true));
-    await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique" });
-    await assert.rejects(writeWithoutReceipt([{ kind: "set_schema", schemaJson: "{" }]), { reason: "invalid_schema" });
-    await clearingSession.write(admin, declareIndex(false));
-    await assert.rejects(session.waitForSchemaChange(), { code: "not_unique", message: /lost_receipts\/by_rank/ });
-    await session.waitForSchemaChange();
-  }
+  const base = await fetchRevision();
+  await writeWithoutReceipt(await declareIndex(true));
+  await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique" });
+  await assert.rejects(writeWithoutReceipt([{ kind: "set_schema", schemaJson: "{" }]), { reason: "invalid_schema" });
+  await adminSession.write(admin, await declareIndex(false));
+  const restored = openClient().restoreSession(session.save());
+  await assert.rejects(restored.waitForSchemaChange({ since: base }), { code: "not_unique", message: /lost_receipts\/by_rank/ });
+  assert.deepEqual(restored.listUnresolved(), []);
+  const since = await fetchRevision();
 
   // The replica never gets the first change, and the second supersedes it.
   for (const isResolved of [false, true]) {
-    const lost = await session.prepareWrite(admin, declareIndex(true));
+    const lost = await session.prepareWrite(admin, await declareIndex(true));
     losesRequests = losesReceipts = true;
     await assert.rejects(lost.send(), UnknownOutcomeError);
     losesRequests = losesReceipts = false;
-    await session.write(admin, declareIndex(false));
+    await session.write(admin, await declareIndex(false));
     if (isResolved) await assert.rejects(session.resolve(lost.writeId), { reason: "superseded" });
-    await session.waitForSchemaChange();
+    await session.waitForSchemaChange({ since });
   }
 
   // A wait does not let a prepared write expire.
-  const prepared = await session.prepareWrite(admin, declareIndex(false));
-  await session.waitForSchemaChange();
+  const prepared = await session.prepareWrite(admin, await declareIndex(false));
+  await session.waitForSchemaChange({ since });
   await prepared.send();
+  // A later wait without `since` must not find the failed check.
+  await adminSession.write(admin, [{ kind: "delete", collection: "lost_receipts", fields: { id: 1 } }]);
+  await adminSession.write(admin, await declareIndex(true));
+  await adminSession.waitForSchemaChange();
 });
 
 test("a watch reports each stored json text, and each row can be written back", { timeout: 120_000 }, async () => {
@@ -1036,9 +1027,15 @@ test("the change stream has each change in order, and a watch reads only after a
 test("a schema change builds an index, reports duplicates and hides a dropped field", async () => {
   const definition = JSON.parse(await adminSession.fetchSchema()) as { collections: unknown[]; drop?: string[] };
   const [id, rank] = ["id", "rank"].map((name) => ({ name, type: "int" }));
-  const setCards = (cards: object, drop: string[] = []) => {
+  const setCards = async (cards: object, drop: string[] = []) => {
     const collections = [...definition.collections, { name: "cards", primary_key: ["id"], ...cards }];
-    const schemaJson = JSON.stringify({ ...definition, collections, drop, change_stream: { max_changes: 1_000_000 } });
+    const schemaJson = JSON.stringify({
+      ...definition,
+      revision: await fetchRevision(),
+      collections,
+      drop,
+      change_stream: { max_changes: 1_000_000 },
+    });
     return adminSession.write(admin, [{ kind: "set_schema", schemaJson }]);
   };
   const putCard = (fields: Row): Operation => ({ kind: "put", collection: "cards", fields });

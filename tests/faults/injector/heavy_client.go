@@ -128,7 +128,7 @@ func (w writer) tryWrite(ctx context.Context, operations ...proofjoin.Operation)
 		rejection, isRejected := errors.AsType[*proofjoin.RejectedError](err)
 		if isRejected && rejection.Reason == "expired" {
 			pending = nil
-		} else if err == nil || isRejected || !traffic.Sleep(ctx, heavyRetryDelay) {
+		} else if err == nil || isRejected || errors.Is(err, proofjoin.ErrOutdatedRevision) || !traffic.Sleep(ctx, heavyRetryDelay) {
 			return receipt, err
 		}
 	}

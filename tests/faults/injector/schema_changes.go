@@ -44,7 +44,7 @@ func (h *heavyClient) startSchemaChanges(ctx context.Context) (finish func() err
 	if err != nil {
 		return nil, err
 	}
-	if _, err := h.admin.tryWrite(ctx, proofjoin.SetSchema(variant.JSON)); err != nil {
+	if _, err := h.setSchema(ctx, variant.CopyDefinition()); err != nil {
 		return nil, err
 	}
 	running, stop := context.WithCancel(ctx)
@@ -78,6 +78,29 @@ func (h *heavyClient) startSchemaChanges(ctx context.Context) (finish func() err
 	}, nil
 }
 
+// setSchema sends definition with the current revision. A replica that lags can report an earlier one.
+func (h *heavyClient) setSchema(ctx context.Context, definition schema.Definition) (proofjoin.Receipt, error) {
+	for {
+		if err := waitUntil(ctx, func() error {
+			change, err := h.NewSession().FetchSchemaChange(ctx)
+			definition.Revision = change.Revision
+			return err
+		}); err != nil {
+			return proofjoin.Receipt{}, err
+		}
+		text, err := json.Marshal(definition)
+		if err != nil {
+			return proofjoin.Receipt{}, err
+		}
+		receipt, err := h.admin.tryWrite(ctx, proofjoin.SetSchema(text))
+		rejection, isRejected := errors.AsType[*proofjoin.RejectedError](err)
+		isOutdated := errors.Is(err, proofjoin.ErrOutdatedRevision) || isRejected && rejection.Reason == "condition_failed"
+		if !isOutdated || !traffic.Sleep(ctx, heavyRetryDelay) {
+			return receipt, err
+		}
+	}
+}
+
 // changeSchema returns once the change to next is finished.
 func (h *heavyClient) changeSchema(ctx context.Context, next *schema.Schema) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(h.schemaChangeTimeout, defaultSchemaChangeTimeout))
@@ -86,11 +109,7 @@ func (h *heavyClient) changeSchema(ctx context.Context, next *schema.Schema) err
 	if next == h.schema {
 		definition.Drop = []string{"posts/" + builtIndexName, "posts/" + uniqueIndexName}
 	}
-	text, err := json.Marshal(definition)
-	if err != nil {
-		return err
-	}
-	receipt, err := h.admin.tryWrite(ctx, proofjoin.SetSchema(text))
+	receipt, err := h.setSchema(ctx, definition)
 	if err != nil {
 		return fmt.Errorf("change the schema: %w", err)
 	}

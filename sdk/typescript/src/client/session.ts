@@ -5,7 +5,14 @@ import { from } from "../query/builder.js";
 import { hashContent } from "../query/content.js";
 import type { Query } from "../query/query.js";
 import type { Row } from "../query/result.js";
-import { type Catalog, getIndexUniqueness, type SchemaChange } from "../verifier/catalog.js";
+import {
+  type Catalog,
+  describeViolations,
+  getRevision,
+  parseRevisionHeight,
+  type SchemaChange,
+  withRevision,
+} from "../verifier/catalog.js";
 import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
@@ -20,6 +27,11 @@ import { createReceipt, type Receipt, type Services, SessionWriter } from "./wri
 const DELETION_POLL_INTERVAL_MS = 250;
 const MIN_SCHEMA_POLL_INTERVAL_MS = 100;
 const MAX_SCHEMA_POLL_INTERVAL_MS = 2000;
+
+export interface SchemaWaitOptions extends CallOptions {
+  /** The revision that the schema was edited from. The wait then reports only the checks of later changes, and of the last one. */
+  readonly since?: string | undefined;
+}
 
 /** A source of verified answers: a `Session` or a `Snapshot`. */
 export interface Querier {
@@ -81,48 +93,40 @@ export class Session implements Querier {
     return this.generatePages(copyChangeQuery(query), { signal });
   }
 
-  /** Returns the cluster's verified schema as JSON, as the last `set_schema` declared it. */
+  /** Returns the cluster's verified schema as JSON, as the last `set_schema` declared it, with the `revision` that the next must name. */
   async fetchSchema(options: CallOptions = {}): Promise<string> {
-    return (await this.readCatalog(options)).declaredJson;
+    const catalog = await this.readCatalog(options);
+    return withRevision(catalog.declaredJson, this.getRevision(catalog));
   }
 
   /** Returns the state of the last schema change. */
   async fetchSchemaChange(options: CallOptions = {}): Promise<SchemaChange> {
-    const requests = this.writer.uniqueRequests.copyRequests();
-    const { tasks, violations, violatedIndexes } = await this.readCatalog(options);
-    this.writer.uniqueRequests.removeRequests([...requests].filter(([name]) => violatedIndexes.includes(name)));
-    return { tasks, violations };
+    const catalog = await this.readCatalog(options);
+    return { revision: this.getRevision(catalog), tasks: catalog.tasks, violations: describeViolations(catalog) };
   }
 
   /**
-   * Returns once no task of a schema change remains. Throws `not_unique` if it has violations, or a uniqueness check that
-   * it has seen leaves no unique index. The first wait after a `set_schema` of this `Session` also requires the unique
-   * indexes which that declared, whatever other changes have followed. It first resolves such a write whose outcome is
+   * Returns once no task of a schema change remains. Throws `not_unique` if the uniqueness check of any index has failed or was
+   * canceled, until that index is dropped or checked again. It first resolves each `set_schema` of the session whose outcome is
    * unknown. Only each of its reads has a timeout.
    */
-  async waitForSchemaChange({ signal }: CallOptions = {}): Promise<void> {
+  async waitForSchemaChange({ signal, since }: SchemaWaitOptions = {}): Promise<void> {
+    const { connection } = this.services;
     const options = { signal };
-    for (const writeId of this.writer.uniqueRequests.listUnresolved())
-      await this.services.connection.runWithDeadline(options, (deadline) => this.writer.waitForResult(writeId, deadline), false);
-    const requests = this.writer.uniqueRequests.copyRequests();
-    // A later change clears the violations, so only the final schema shows the outcome of these checks.
-    const checkedIndexes = new Set(requests.keys());
+    const sinceHeight = since === undefined ? -1 : parseRevisionHeight(since, connection.trust.manifest.cluster_id);
+    for (const writeId of this.writer.listUnresolvedSchemaWrites())
+      await connection.runWithDeadline(options, (deadline) => this.writer.waitForResult(writeId, deadline), false);
+    let minReportedHeight = sinceHeight + 1;
     for (let intervalMs = MIN_SCHEMA_POLL_INTERVAL_MS; ; intervalMs = Math.min(2 * intervalMs, MAX_SCHEMA_POLL_INTERVAL_MS)) {
-      const catalog = await this.readCatalog(options);
-      const { tasks, violations } = catalog;
-      for (const name of catalog.checkedIndexes) checkedIndexes.add(name);
-      if (tasks.length === 0) {
-        this.writer.uniqueRequests.removeRequests(requests);
+      const catalog = await this.readCatalog(options, sinceHeight);
+      // A file that changed nothing started no revision, and its checks are those of the last one.
+      minReportedHeight = Math.min(minReportedHeight, catalog.revisionHeight);
+      if (catalog.tasks.length === 0) {
+        const violations = describeViolations(catalog, minReportedHeight);
         if (violations.length > 0) throw new ProofjoinError("not_unique", violations.join("; "));
-        for (const [name, isUnique] of getIndexUniqueness(catalog.declaredJson)) if (isUnique) checkedIndexes.delete(name);
-        if (checkedIndexes.size === 0) return;
-        const names = [...checkedIndexes].join(", ");
-        throw new ProofjoinError(
-          "not_unique",
-          `the indexes ${names} are not unique; a later change has canceled their check or cleared its report`,
-        );
+        return;
       }
-      await this.services.connection.runWithDeadline(options, (deadline) => deadline.race(undefined, intervalMs));
+      await connection.runWithDeadline(options, (deadline) => deadline.race(undefined, intervalMs));
     }
   }
 
@@ -238,9 +242,20 @@ export class Session implements Querier {
     return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.proveAnswer(scope, query, deadline));
   }
 
-  private readCatalog(options: CallOptions): Promise<Catalog> {
-    const scope = { ...this.createScope(), prefersNewest: true };
-    return this.services.connection.runWithDeadline(options, (deadline) => this.services.reader.readCatalog(scope, deadline));
+  /** Reads a root that has reached `revisionHeight`, because a revision may come from another session. */
+  private async readCatalog(options: CallOptions, revisionHeight = 0): Promise<Catalog> {
+    const { connection, reader } = this.services;
+    // The height is unverified, so it must not become the minimum of this session.
+    const session = revisionHeight > this.state.height ? { height: revisionHeight } : this.state;
+    const scope = { ...this.createScope(), session, prefersNewest: true };
+    const catalog = await connection.runWithDeadline(options, (deadline) => reader.readCatalog(scope, deadline));
+    this.state.height = Math.max(this.state.height, session.height);
+    return catalog;
+  }
+
+  private getRevision(catalog: Catalog): string {
+    const { trust, crypto } = this.services.connection;
+    return getRevision(catalog, trust.manifest.cluster_id, crypto.sha256);
   }
 
   private createScope(): FreshScope {

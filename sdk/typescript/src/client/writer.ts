@@ -9,7 +9,6 @@ import type { Deadline } from "./deadline.js";
 import { DEFAULT_MAX_AGE_MS } from "./options.js";
 import type { FreshScope, QueryReader } from "./reader.js";
 import type { SessionState, WriteRecord } from "./saved_session.js";
-import { UniqueRequests } from "./unique_requests.js";
 
 /** How far the estimate of cluster time may be ahead of the newest certified timestamp when a write is dated. */
 const CONFIRMATION_AGE_MICROSECONDS = 10_000_000;
@@ -34,9 +33,10 @@ export interface Services {
 
 /** Signs the writes of one session in the order of the calls, and tracks their outcomes. */
 export class SessionWriter {
-  readonly uniqueRequests = new UniqueRequests();
   /** Settles when every earlier call of `sign` has. */
   private queue: Promise<unknown> = Promise.resolve();
+  /** The ids of the `set_schema` writes that are prepared, and may never be sent. */
+  private readonly unsentSchemaWrites = new Set<string>();
 
   constructor(
     private readonly services: Services,
@@ -57,7 +57,7 @@ export class SessionWriter {
 
   /** Sends `write`, and records its result even if no caller waits for it any more. */
   async send(write: SignedWrite): Promise<Receipt> {
-    this.uniqueRequests.markSent(write.writeId);
+    this.unsentSchemaWrites.delete(write.writeId);
     const result = await this.services.batcher.send(write).catch((error: unknown) => {
       throw new UnknownOutcomeError(write.writeId, error);
     });
@@ -79,6 +79,14 @@ export class SessionWriter {
     throw new ProofjoinError("unavailable", `write ${writeId} was still pending when the call timed out or was aborted`);
   }
 
+  /** Returns the ids of the session's sent `set_schema` writes without a known result. */
+  listUnresolvedSchemaWrites(): string[] {
+    // An app that parses a saved session and encodes it again rounds the hashes to doubles.
+    const schemaTarget = Number(hashTarget("$schema", this.services.connection.crypto.sha256));
+    const records = [...this.state.unresolved.values()].filter(({ writeId }) => !this.unsentSchemaWrites.has(writeId));
+    return records.filter(({ targets }) => targets.map(Number).includes(schemaTarget)).map(({ writeId }) => writeId);
+  }
+
   private async signNext(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
     const { connection, reader } = this.services;
     const { crypto, trust, limits } = connection;
@@ -88,8 +96,6 @@ export class SessionWriter {
       encodeOperations(schema, operations, crypto.sha256),
     );
     const targets = encoded.targets.map((target) => hashTarget(target, crypto.sha256));
-    const change = operations.find((operation) => operation.kind === "set_schema");
-    const previous = change && (await reader.readCatalog({ ...scope, isForWrite: true }, deadline));
     for (;;) {
       const now = await this.confirmTime(deadline);
       const superseded = this.findPredecessors(targets);
@@ -104,7 +110,7 @@ export class SessionWriter {
       checkUnexpired(deadline);
       const { writeId, contentHash } = signed;
       this.state.unresolved.set(writeId, { writeId, account: key.account, expiry, contentHash, targets });
-      if (previous) this.uniqueRequests.addWrite({ writeId, previousJson: previous.declaredJson, proposedJson: change.schemaJson });
+      if (operations[0]?.kind === "set_schema") this.unsentSchemaWrites.add(writeId);
       return signed;
     }
   }
@@ -137,7 +143,6 @@ export class SessionWriter {
   private recordResult(writeId: string, result: WriteResult): WriteResult {
     this.state.height = Math.max(this.state.height, result.height);
     this.state.unresolved.delete(writeId);
-    this.uniqueRequests.finishWrite(writeId, result.status);
     if (result.status === "invalid_document" || result.status === "unknown_collection") this.services.reader.suspectSchema();
     return result;
   }

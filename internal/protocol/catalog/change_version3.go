@@ -1,12 +1,75 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
+
+// Before rules version 4, a file named no revision. This file replays the logs of those versions, so its results must not change.
+
+// version3State is the part of State that only ChangeUnderVersion3 sets. The first later change removes it.
+type version3State struct {
+	// UsedDropEntries lists the entries in "drop" of the accepted files, the oldest first. None can erase data again.
+	UsedDropEntries []string `json:"used_drop_entries,omitempty"`
+}
+
+// ChangeUnderVersion2 is Change as rules version 2 defines it.
+func (c *Catalog) ChangeUnderVersion2(proposed *schema.Schema) (*Catalog, error) {
+	return c.planChange(proposed, State{}, false)
+}
+
+// ChangeUnderVersion3 is Change as rules version 3 defines it.
+func (c *Catalog) ChangeUnderVersion3(proposed *schema.Schema) (*Catalog, error) {
+	next, err := c.planCheckedChange(proposed, State{version3State: version3State{addUsedDropEntries(c.UsedDropEntries, proposed)}})
+	if err != nil {
+		return nil, err
+	}
+	drops := proposed.CopyDefinition().Drop
+	if err := cmp.Or(checkConfirmations(c, next, drops), checkQueryResultsRemain(c, next, drops)); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// HasRevisionKey reports whether schemaJSON has the key "revision", which the earlier rules refuse even if it is empty or null.
+func HasRevisionKey(schemaJSON []byte) bool {
+	file, err := strictjson.DecodeWithReplacement(schemaJSON, len(schemaJSON), new(schema.Definition))
+	return err == nil && file.HasKey("revision")
+}
+
+// IsFirstReleaseText reports whether the first release can decode schemaJSON. It refuses a private key even if that is empty or null.
+func IsFirstReleaseText(schemaJSON []byte) bool {
+	var definition schema.Definition
+	file, err := strictjson.DecodeWithReplacement(schemaJSON, schema.MaxSchemaBytes, &definition)
+	if err != nil {
+		return false
+	}
+	paths := []string{"drop", "change_stream"}
+	for number, collection := range definition.Collections {
+		path := strictjson.JoinIndex("", "collections", number)
+		paths = append(paths, path+".write.deleter_fields", path+".write.rules")
+		for position := range collection.Fields {
+			paths = append(paths, strictjson.JoinIndex(path, "fields", position)+".dropped")
+		}
+	}
+	return !slices.ContainsFunc(paths, file.HasKey)
+}
+
+// RemovesHiddenDeclarations reports whether next, whose proposal had no private key, lacks anything that c declares and c.Public omits.
+func (c *Catalog) RemovesHiddenDeclarations(next *Catalog) bool {
+	definition := c.Declared.CopyDefinition()
+	hasRules := slices.ContainsFunc(definition.Collections, func(collection schema.CollectionDefinition) bool {
+		return len(collection.Write.DeleterFields) > 0 || len(collection.Write.Rules) > 0
+	})
+	return hasRules || definition.ChangeStream != schema.ChangeStreamDefinition{} || c.containsTask(func(task Task) bool {
+		return (task.Kind == BuildEmbedded || task.Kind == CheckUnique || task.Kind == BuildPins) && !next.hasTask(task.Kind, task.Collection, task.Name)
+	})
+}
 
 // maxUsedDropEntryCount bounds the size of a catalog.
 const maxUsedDropEntryCount = 1024
