@@ -15,6 +15,9 @@ import (
 // "type T json.RawMessage" is a []byte, which encoding/json writes as base64. An absent field is
 // omitted or nil.
 //
+// The map that Row.Decode returns has the key "$fields" if a join hides a field. An operation takes
+// such a field from there, and ignores the join's result.
+//
 // Each operation also takes a struct, or a pointer to one, in place of Fields; see DecodeRow.
 type Fields = map[string]any
 

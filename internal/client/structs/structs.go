@@ -122,18 +122,23 @@ func replaceNilArrays(collection *schema.Collection, fields map[string]any) map[
 	return fields
 }
 
+func getMapFields(collection *schema.Collection, row map[string]any) (map[string]any, error) {
+	fields, err := RestoreHiddenFields(row)
+	return replaceNilArrays(collection, fields), err
+}
+
 // GetFields returns the fields of document by name. document is nil, a map with string keys, a struct, or a
 // pointer to a struct.
 func GetFields(collection *schema.Collection, document any) (map[string]any, error) {
 	if fields, isMap := document.(map[string]any); isMap || document == nil {
-		return replaceNilArrays(collection, fields), nil
+		return getMapFields(collection, fields)
 	}
 	value, fields := reflect.Indirect(reflect.ValueOf(document)), map[string]any{}
 	if value.Kind() == reflect.Map && value.Type().Key().Kind() == reflect.String {
 		for key, element := range value.Seq2() {
 			fields[key.String()] = element.Interface()
 		}
-		return replaceNilArrays(collection, fields), nil
+		return getMapFields(collection, fields)
 	}
 	if value.Kind() != reflect.Struct {
 		return nil, fmt.Errorf("the document is %s, expected Fields, a struct or a pointer to one", schema.DescribeInput(document))

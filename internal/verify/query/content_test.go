@@ -62,5 +62,7 @@ func TestContentChangesExactlyWithTheAnswer(t *testing.T) {
 }
 
 func TestStoredFieldDoesNotPassAsTheFlagOfAJoin(t *testing.T) {
-	checkEqual(t, "row", newListFixture(t, 1, true, "").read(request{template: listWithItems}).Page().At(0).Decode(), fields{"id": "l", "items": []any{}, "note": 7})
+	checkEqual(t, "row", newListFixture(t, 1, true, "").read(request{template: listWithItems}).Page().At(0).Decode(), fields{
+		"id": "l", "items": []any{}, "note": 7, "$fields": fields{"items_truncated": true},
+	})
 }

@@ -3,12 +3,19 @@ package query
 import (
 	"encoding/json"
 	"iter"
+	"slices"
+	"strings"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // truncatedSuffix follows the name of a truncated result, in the key of its flag.
 const truncatedSuffix = "_truncated"
+
+// HiddenFieldsKey is the key of a decoded row under which it has each field whose name is that of a join or of a
+// join's flag. An absent field is nil there; no stored value decodes to nil. The key is not a valid name, and only
+// a row whose node hides a field has it.
+const HiddenFieldsKey = "$fields"
 
 // Decode returns a copy of the whole result that encoding/json can print. The key "page" holds
 // Rows.Decode of the page, and "siblings", if there are any, that of each sibling by name.
@@ -61,7 +68,8 @@ func (r Rows) decodeInto(object map[string]any, name string, decodeRow func(Row)
 }
 
 // Decode returns nil if the document does not exist. Otherwise it returns a map[string]any of Fields
-// and of Rows.Decode of each join, which replaces a field of the same name.
+// and of Rows.Decode of each join. A field that has the name of a join or of its flag is under
+// the key "$fields", from which a write takes it.
 func (r Row) Decode() any { return r.decode(Row.Decode) }
 
 // DecodeLazily is Decode with each joined Row left in place of its copy.
@@ -72,16 +80,33 @@ func (r Row) decode(decodeRow func(Row) any) any {
 		return nil
 	}
 	object := r.Fields()
-	// A stored field must not pass as the flag of a join.
-	for _, n := range r.node.joins {
-		if len(n.excludes) > 0 {
-			delete(object, n.name+truncatedSuffix)
-		}
-	}
+	r.node.moveHiddenFields(object)
 	for _, n := range r.node.joins {
 		Rows{r.executor, n, r.index}.decodeInto(object, n.name, decodeRow)
 	}
 	return object
+}
+
+// moveHiddenFields moves the fields that the joins of n hide to object[HiddenFieldsKey].
+func (n *node) moveHiddenFields(object map[string]any) {
+	var hidden map[string]any
+	for _, field := range n.collection.VisibleFields {
+		if !slices.ContainsFunc(n.joins, func(join *node) bool { return join.hasResultKey(field.Name) }) {
+			continue
+		}
+		if hidden == nil {
+			hidden = map[string]any{}
+			object[HiddenFieldsKey] = hidden
+		}
+		hidden[field.Name] = object[field.Name]
+		delete(object, field.Name)
+	}
+}
+
+// hasResultKey reports whether decodeInto can set key for n. Only a node with an exclusion can be truncated.
+func (n *node) hasResultKey(key string) bool {
+	suffix, hasPrefix := strings.CutPrefix(key, n.name)
+	return hasPrefix && (suffix == "" || suffix == truncatedSuffix && len(n.excludes) > 0)
 }
 
 // IsAggregate reports whether the node has Count in place of rows.
