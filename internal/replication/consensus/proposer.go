@@ -21,6 +21,7 @@ type proposer struct {
 	nextHeartbeat, nextBlock, lastBlock time.Duration
 	window                              flow.Window
 	sampler                             acknowledgementSampler
+	quorumCheck                         quorumCheck
 	// estimate is the last that this replica has sent as a leader, or received from one.
 	estimate flow.Estimate
 	// isBacklogged means that the window limited the last payload.
@@ -56,6 +57,7 @@ func (c *Core) setLeading(isLeader bool) {
 		c.election.StepDown(c.now.Monotonic)
 		return
 	}
+	c.proposer.quorumCheck = newQuorumCheck(c.raft.id)
 	c.skipProbes()
 	status := c.raft.node.BasicStatus()
 	c.recovery.leaderEnd = entryID{Term: status.GetTerm(), Index: c.disk.last.Index}
@@ -75,6 +77,11 @@ func (c *Core) tickLeader() {
 	p, now := &c.proposer, c.now.Monotonic
 	if now >= p.nextHeartbeat {
 		p.nextHeartbeat = advanceDeadline(p.nextHeartbeat, c.getHeartbeatInterval(), now)
+		if !c.checkQuorum() {
+			c.config.Logger.Warn("resigning because no majority has answered", "timeout", quorumTimeout)
+			c.stopRaft()
+			return
+		}
 		c.raft.node.Tick()
 	}
 	c.processReady()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -22,6 +23,9 @@ const (
 	windowBytes   = 32 << 20
 	// maxMessageBytes bounds an append of more than one entry.
 	maxMessageBytes = 1 << 20
+	// unreachableElectionTick disables the library's timers, which election.Machine, quorumCheck and handover replace.
+	// The library adds up to as much again. Its CheckQuorum stays set, because that makes a leader ignore requests for votes.
+	unreachableElectionTick = math.MaxInt / 2
 )
 
 // raftInstance is the library's state.
@@ -101,6 +105,26 @@ func (c *Core) stopRaft() {
 	c.disk.dropResponses()
 }
 
+// newLibraryConfig returns the settings of the library. library_contract_test.go has what Core assumes beyond its documentation.
+func newLibraryConfig(id uint64, storage raft.Storage, appliedIndex uint64, logger raft.Logger) *raft.Config {
+	return &raft.Config{
+		ID:                        id,
+		Storage:                   storage,
+		Applied:                   appliedIndex,
+		HeartbeatTick:             1,
+		ElectionTick:              unreachableElectionTick,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxPendingBytes,
+		MaxInflightMsgs:           maxUncommittedEntries,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    logger,
+	}
+}
+
 // startRaft creates the library's state from the durable state.
 func (c *Core) startRaft() {
 	state := c.disk.state
@@ -116,22 +140,8 @@ func (c *Core) startRaft() {
 	if state.Incarnation == 0 {
 		c.raft.id = MaxReplicas // No member has this id.
 	}
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        c.raft.id,
-		Storage:                   c.raft.storage,
-		Applied:                   c.position.Index,
-		HeartbeatTick:             1,
-		ElectionTick:              int(quorumTimeout / c.getHeartbeatInterval()),
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
-		MaxCommittedSizePerReady:  maxPendingBytes,
-		MaxInflightMsgs:           maxUncommittedEntries,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{DefaultLogger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, logger: c.config.Logger},
-	})
+	logger := raftLogger{DefaultLogger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, logger: c.config.Logger}
+	node, err := raft.NewRawNode(newLibraryConfig(c.raft.id, c.raft.storage, c.position.Index, logger))
 	if err != nil {
 		c.fail(fmt.Errorf("start raft: %w", err))
 		return
@@ -169,6 +179,9 @@ func (c *Core) reconfigure(previous Membership) {
 // step passes a message to the library, which refuses only responses from ids
 // outside its configuration.
 func (c *Core) step(m *raftpb.Message) {
+	if c.raft.isLeader {
+		c.recordAnswer(m)
+	}
 	if err := c.raft.node.Step(m); err != nil && !errors.Is(err, raft.ErrStepPeerNotFound) {
 		c.fail(fmt.Errorf("step raft message %s: %w", m.GetType(), err))
 	}

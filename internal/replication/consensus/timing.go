@@ -23,7 +23,7 @@ const (
 	// MaxClockLag is how far it may be behind. It is also the greatest age at which
 	// a block with nonces may reach a voter that signs it.
 	MaxClockLag = election.MaxClockLag
-	// quorumTimeout is the period of the leader's CheckQuorum. It exceeds the
+	// quorumTimeout is the period of the leader's quorumCheck. It exceeds the
 	// time that the relay tree needs to bypass a failed relay.
 	quorumTimeout = 1500 * time.Millisecond
 
