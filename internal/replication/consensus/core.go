@@ -93,17 +93,18 @@ type Core struct {
 	// silentLostVoters holds those of CoreConfig.LostVoters that have sent no message.
 	silentLostVoters []uint32
 
-	raft      raftInstance
-	disk      writeQueue
-	election  *election.Machine
-	proposer  proposer
-	handover  handover
-	recovery  recovery
-	gate      quorumGate
-	catchUp   catchUp
-	filter    responseFilter
-	blockTime blockTime
-	clockStep clockStep
+	raft        raftInstance
+	disk        writeQueue
+	election    *election.Machine
+	proposer    proposer
+	handover    handover
+	recovery    recovery
+	gate        quorumGate
+	catchUp     catchUp
+	filter      responseFilter
+	blockTime   blockTime
+	clockStep   clockStep
+	leaderClock leaderClock
 }
 
 // NewCore returns the Core for the content of log, which it does not retain.
@@ -226,6 +227,7 @@ func (c *Core) handleLeaderMessage(m *message) {
 	if m.term == c.election.GetLeader().Term {
 		c.leaderID, c.catchUp.target = makeRaftID(m.peer, m.fromIncarnation), max(c.catchUp.target, m.senderCommit)
 		if m.kind == kindHeartbeat {
+			c.leaderClock.addHeartbeat(m.term, clockSample{rawOffset: c.now.getClockOffset(m.clock), pathRoundTrip: m.pathRoundTrip})
 			c.proposer.estimate = m.estimate
 			c.proposer.estimate.Time = c.now.Monotonic
 		}

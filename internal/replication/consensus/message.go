@@ -80,8 +80,8 @@ type message struct {
 	token uint64
 	// estimate is that of the leader's window, in a heartbeat. Its Time is not sent.
 	estimate flow.Estimate
-	// roundTrip is that of an incoming relay.Message.
-	roundTrip time.Duration
+	// roundTrip and pathRoundTrip are those of an incoming relay.Message.
+	roundTrip, pathRoundTrip time.Duration
 	// entries follow entry.
 	entries []*raftpb.Entry
 }
@@ -110,7 +110,7 @@ func decodeMessage(input relay.Message) (message, error) {
 		reader.Failf("version is %d, expected %d", version, messageVersion)
 	}
 	m := message{
-		kind: messageKind(reader.ReadCount("kind", int(kindNomination))), peer: input.From, roundTrip: input.RoundTrip,
+		kind: messageKind(reader.ReadCount("kind", int(kindNomination))), peer: input.From, roundTrip: input.RoundTrip, pathRoundTrip: input.PathRoundTrip,
 		fromIncarnation: readIncarnation(&reader), toIncarnation: readIncarnation(&reader),
 		term: reader.ReadUvarint(), entry: entryID{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()},
 		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),

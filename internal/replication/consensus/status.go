@@ -1,7 +1,5 @@
 package consensus
 
-import "time"
-
 // Phase is a replica's progress in recovery.
 type Phase string
 
@@ -45,9 +43,8 @@ type Status struct {
 	CommitIndex uint64
 	Height      uint64
 	Timestamp   int64
-	// LeaderClockOffset is the leader's clock minus the local clock, less the
-	// delay of the leader's last message.
-	LeaderClockOffset time.Duration
+	// LeaderClockOffset is the leader's clock minus the local clock. It is zero unless another replica leads.
+	LeaderClockOffset ClockOffset
 }
 
 // GetStatus returns the status as of the last TakeOutput.
@@ -71,7 +68,7 @@ func (c *Core) GetStatus() Status {
 		status.HasLeader, status.Leader = true, c.config.Self
 	} else if c.hasLeader() {
 		leader := c.election.GetLeader()
-		status.HasLeader, status.Leader, status.LeaderClockOffset = true, leader.Peer, leader.ClockOffset
+		status.HasLeader, status.Leader, status.LeaderClockOffset = true, leader.Peer, c.leaderClock.getOffset(leader.Term)
 	}
 	return status
 }

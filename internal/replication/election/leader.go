@@ -20,10 +20,9 @@ const (
 
 // LeaderInfo describes the last message of the leader with the highest term. Its Term is 0 before the first.
 type LeaderInfo struct {
-	Peer        uint32
-	Term        uint64
-	HeardAt     time.Duration
-	ClockOffset time.Duration
+	Peer    uint32
+	Term    uint64
+	HeardAt time.Duration
 }
 
 type leaderState struct {
@@ -60,7 +59,7 @@ func (e *Machine) receiveFromLeader(view *View, message *Message) bool {
 	if message.Term > leader.Term || message.Commit > leader.commit {
 		leader.commit, e.lastProgress = message.Commit, view.Now
 	}
-	leader.LeaderInfo = LeaderInfo{Peer: message.Peer, Term: message.Term, HeardAt: view.Now, ClockOffset: message.ClockOffset}
+	leader.LeaderInfo = LeaderInfo{Peer: message.Peer, Term: message.Term, HeardAt: view.Now}
 	isValid, limit, delay := message.HasValidClock() && !message.HasFalseStamps, getDelayLimit(view), time.Duration(0)
 	if isValid {
 		delay = leader.baseline.addMessage(view.Now, message, limit)

@@ -52,6 +52,9 @@ type Message struct {
 	// RoundTrip is set on delivery. It is the longest round trip of any link that the message has crossed,
 	// which also shows a delay of the opposite direction, or the pause from which the sender had just resumed.
 	RoundTrip time.Duration
+	// PathRoundTrip is set on delivery. It sums the round trips of those links, and twice the time for which a relay
+	// may hold the message. So it bounds the delay, and is twice that on a symmetric path without queues.
+	PathRoundTrip time.Duration
 	// Payload crosses a link once for all the messages that are queued together, have equal content,
 	// and share a sender or a receiver.
 	Payload []byte

@@ -12,14 +12,15 @@ const targetPacketBytes = 1 << 20
 
 // content is the part of a message that is the same for all its senders and receivers.
 type content struct {
-	channel   Channel
-	bulk      bool
-	urgent    bool
-	hopCount  uint8
-	roundTrip time.Duration
-	payload   []byte
-	bodies    []*body
-	checksum  uint32
+	channel       Channel
+	bulk          bool
+	urgent        bool
+	hopCount      uint8
+	roundTrip     time.Duration
+	pathRoundTrip time.Duration
+	payload       []byte
+	bodies        []*body
+	checksum      uint32
 }
 
 func (c *content) computeChecksum() {
@@ -92,6 +93,7 @@ func (g *group) merge(from, to uint32, message *content) bool {
 		return false
 	}
 	g.hopCount, g.roundTrip = max(g.hopCount, message.hopCount), max(g.roundTrip, message.roundTrip)
+	g.pathRoundTrip = max(g.pathRoundTrip, message.pathRoundTrip)
 	return true
 }
 
@@ -120,7 +122,10 @@ func (o *outbox) emitPackets(hasSections bool, emit func(*wirePacket)) {
 		splitIfFull()
 		slices.Sort(g.from)
 		slices.Sort(g.to)
-		encoded := envelope{channel: g.channel, urgent: g.urgent, hopCount: g.hopCount, roundTrip: g.roundTrip, from: g.from, to: g.to, payload: g.payload}
+		encoded := envelope{
+			channel: g.channel, urgent: g.urgent, hopCount: g.hopCount, roundTrip: g.roundTrip, pathRoundTrip: min(g.pathRoundTrip, maxRoundTrip),
+			from: g.from, to: g.to, payload: g.payload,
+		}
 		omitsBodies := hasSections && g.urgent && g.hopCount == 0
 		for _, b := range g.bodies {
 			encoded.hashes = append(encoded.hashes, b.hash)

@@ -125,6 +125,7 @@ func (r *Router) Receive(now time.Time, peer uint32, bulk bool, data []byte) err
 	for _, received := range packet.envelopes {
 		if l != nil {
 			received.roundTrip = max(received.roundTrip, min(l.estimateRoundTrip(now), maxRoundTrip))
+			received.pathRoundTrip += l.estimateRoundTrip(now) + time.Millisecond // That is the resolution of a timestamp.
 		}
 		a := &arrival{envelope: received, peer: peer, bulk: bulk || len(received.hashes) > 0, bodies: make([]*body, len(received.hashes))}
 		if a.bulk {
@@ -208,12 +209,13 @@ func (r *Router) Flush(now time.Time) Output {
 func (r *Router) routeArrival(now time.Time, a *arrival) {
 	relayed := content{
 		channel: a.channel, bulk: a.bulk, urgent: a.urgent, hopCount: min(a.hopCount, maxHops) + 1, roundTrip: a.roundTrip,
-		payload: a.payload, bodies: a.bodies,
+		pathRoundTrip: a.pathRoundTrip, payload: a.payload, bodies: a.bodies,
 	}
 	relayed.computeChecksum()
 	deadline := now
-	if len(a.to) == 1 && len(a.bodies) == 0 {
+	if len(a.to) == 1 && a.to[0] != r.topology.self && len(a.bodies) == 0 {
 		deadline = now.Add(bundleDelayPerColumn*time.Duration(r.topology.grid.width) + r.getWriteDelay(a.channel))
+		relayed.pathRoundTrip += 2 * deadline.Sub(now)
 	}
 	for _, from := range a.from {
 		for _, to := range a.to {
@@ -242,6 +244,7 @@ func (r *Router) getWriteDelay(channel Channel) time.Duration {
 func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, deadline time.Time) {
 	if to == r.topology.self {
 		delivered := Message{From: from, To: to, Channel: message.channel, Bulk: message.bulk, RoundTrip: message.roundTrip, Payload: message.payload}
+		delivered.PathRoundTrip = message.pathRoundTrip
 		delivered.IsFromNonVoter = r.topology.isNonVoter(from)
 		for _, b := range message.bodies {
 			delivered.Bodies = append(delivered.Bodies, b.data)

@@ -13,7 +13,7 @@ import (
 //	packet   = flags [status] count hash* count envelope* count length* body*
 //	status   = width timestamp echoed held replicas(slowed) reach(fast) reach(up)
 //	reach    = replicas length distance*
-//	envelope = channel urgent hops milliseconds replicas(from) replicas(to) length payload count hash*
+//	envelope = channel urgent hops milliseconds milliseconds(path) replicas(from) replicas(to) length payload count hash*
 //	replicas = count (gap, length - 1)*      ascending runs of consecutive indexes
 const (
 	flagStatus = 1 << iota
@@ -61,11 +61,11 @@ type envelope struct {
 	channel  Channel
 	urgent   bool
 	hopCount uint8
-	// roundTrip is the longest of the links so far, up to maxRoundTrip.
-	roundTrip time.Duration
-	from, to  []uint32
-	payload   []byte
-	hashes    []bodyHash
+	// roundTrip and pathRoundTrip are those of a Message, for the links so far and up to maxRoundTrip.
+	roundTrip, pathRoundTrip time.Duration
+	from, to                 []uint32
+	payload                  []byte
+	hashes                   []bodyHash
 }
 
 // estimateHeadBytes returns a size that the packet without its bodies rarely exceeds.
@@ -110,6 +110,7 @@ func (p *wirePacket) encode() [][]byte {
 		}
 		head = append(head, byte(envelope.channel), urgent, envelope.hopCount)
 		head = binary.AppendUvarint(head, uint64(envelope.roundTrip.Milliseconds()))
+		head = binary.AppendUvarint(head, uint64(envelope.pathRoundTrip.Milliseconds()))
 		head = appendReplicas(appendReplicas(head, envelope.from), envelope.to)
 		head = appendHashes(codec.AppendPrefixed(head, envelope.payload), envelope.hashes)
 	}
@@ -190,16 +191,21 @@ func decodePacket(data []byte) (*wirePacket, error) {
 	return packet, reader.Finish()
 }
 
+func (r *packetReader) readRoundTrip() time.Duration {
+	return time.Duration(r.ReadCount("round trip", int(maxRoundTrip.Milliseconds()))) * time.Millisecond
+}
+
 func (r *packetReader) readEnvelope() envelope {
 	result := envelope{
-		channel:   Channel(r.ReadUint8()),
-		urgent:    r.ReadCount("urgent flag", 1) == 1,
-		hopCount:  r.ReadUint8(),
-		roundTrip: time.Duration(r.ReadCount("round trip", int(maxRoundTrip.Milliseconds()))) * time.Millisecond,
-		from:      r.readReplicas(),
-		to:        r.readReplicas(),
-		payload:   r.ReadPrefixed("payload", MaxMessageBytes),
-		hashes:    r.readHashes(),
+		channel:       Channel(r.ReadUint8()),
+		urgent:        r.ReadCount("urgent flag", 1) == 1,
+		hopCount:      r.ReadUint8(),
+		roundTrip:     r.readRoundTrip(),
+		pathRoundTrip: r.readRoundTrip(),
+		from:          r.readReplicas(),
+		to:            r.readReplicas(),
+		payload:       r.ReadPrefixed("payload", MaxMessageBytes),
+		hashes:        r.readHashes(),
 	}
 	if min(len(result.from), len(result.to)) != 1 {
 		r.Failf("envelope has %d senders and %d receivers, expected the smaller count to be 1", len(result.from), len(result.to))
