@@ -70,6 +70,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"checkpoint_height", "Height of the last checkpoint.", gauge, float64(status.CheckpointHeight)},
 		{"root_age_seconds", "Age of the newest served root.", gauge, status.RootAgeSeconds},
 		{"clock_offset_seconds", "Difference between this clock and the leader's.", gauge, status.ClockOffsetSeconds},
+		{"clock_uncertainty_seconds", "Greatest error of clock_offset_seconds: half the round trip to the leader.", gauge, status.ClockUncertaintySeconds},
 		{"missing_signers", "Voters in no recent certificate.", gauge, float64(len(status.MissingSigners))},
 		{"schema_change_tasks", "Unfinished tasks of a schema change.", gauge, float64(len(change.Running) + len(change.Pending))},
 		{"schema_change_scanned_items", "Documents or entries that its current scan has passed.", gauge, float64(change.ScannedItems)},

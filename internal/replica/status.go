@@ -120,7 +120,9 @@ func (r *Replica) GetStatus() api.Status {
 }
 
 func (r *Replica) addConsensusStatus(status *api.Status, node consensus.Status) {
-	status.Term, status.CommittedHeight, status.ClockOffsetSeconds = node.Term, node.Height, (-node.LeaderClockOffset).Seconds()
+	status.Term, status.CommittedHeight = node.Term, node.Height
+	status.ClockOffsetSeconds = (-node.LeaderClockOffset.Estimate).Seconds()
+	status.ClockUncertaintySeconds = node.LeaderClockOffset.Uncertainty.Seconds()
 	if node.HasLeader {
 		status.Leader = &node.Leader
 	}

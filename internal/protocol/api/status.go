@@ -64,8 +64,10 @@ type Status struct {
 	// by the monotonic one or the newest certificate if that gives more.
 	Time           time.Time `json:"time"`
 	RootAgeSeconds float64   `json:"root_age_seconds"`
-	// ClockOffsetSeconds is the replica's clock minus the leader's, plus the network delay between them.
-	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
+	// ClockOffsetSeconds is the replica's clock minus the leader's, corrected for the network delay. Its error is
+	// at most ClockUncertaintySeconds, which is half the round trip between them.
+	ClockOffsetSeconds      float64 `json:"clock_offset_seconds"`
+	ClockUncertaintySeconds float64 `json:"clock_uncertainty_seconds"`
 
 	Epoch      uint64 `json:"epoch"`
 	VoterCount int    `json:"voter_count"`

@@ -85,8 +85,8 @@ func PrintStatuses(output io.Writer, statuses []EndpointStatus) error {
 		if status.CertifiedHeight > 0 {
 			rootAge = fmt.Sprintf("%.2fs", status.RootAgeSeconds)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%+.3fs\n", status.Replica, endpoint, terminal.Escape(status.Role), terminal.Escape(string(status.State)),
-			status.CommittedHeight, status.ExecutedHeight, status.CertifiedHeight, rootAge, status.ClockOffsetSeconds)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%+.3fs ±%.3fs\n", status.Replica, endpoint, terminal.Escape(status.Role), terminal.Escape(string(status.State)),
+			status.CommittedHeight, status.ExecutedHeight, status.CertifiedHeight, rootAge, status.ClockOffsetSeconds, status.ClockUncertaintySeconds)
 		if status.Reason != "" {
 			notes = append(notes, fmt.Sprintf("replica %d: %s", status.Replica, terminal.Escape(status.Reason)))
 		}
