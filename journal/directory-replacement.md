@@ -41,7 +41,26 @@ state with one bad sector and a slightly older replacement that only needed to r
 
 `members.json` has version 4, because 57db603 would open an original whose replacement has voted.
 
+## Restore
+
+A restore replaces three things that may be on three file systems, so no rename can commit it. It stages all three, each on its destination's file system, and then renames `restore.json` into place. `serve` and
+`restore` finish that intent with `replaceable.Directory.Commit`.
+
+- The automatic revert is deleted. With several replicas, one may already have finished and started, and old data beside it would be a second chain.
+- The revert had been what kept `members.json` unchanged on a full disk. So the log, the roster, its copy and the intent are now written before the commit too, and the test that fails each allocation passes unchanged.
+- Every replica gets its intent before any is finished. A repeated command therefore finds either an intent, from which it takes the height and the roster, or a cluster that is wholly unrestored or restored.
+- A staged version beside a destination that is not empty means that the operator has moved data back. That is an error, and nothing is deleted.
+
+The test on volumes found a fault in the first draft. Deleting all files of a replica left an empty `state.replacement`, which passed the check for data before the intent and failed the one after it.
+
+With the log on its own volume, replacing `data/` no longer implies replacing the log, and a log names neither its cluster nor its restore. So `data/log` has its own restore mark. That also stops `check` and a sole voter
+from accepting another cluster's log, except one that no binary with this mark has opened.
+
+`cluster init`, `cluster load` and `restore` take a tree without files as empty, and clean up only what they added. `init` links one `members.json` into all replicas, and writes a copy where that crosses file systems.
+
 ## Tests
 
 `TestEachVersionIsCompleteOrAbsentAfterACrashAtAnyOperation` crashes before each file operation, as a kill and as five power losses. Its first failure was the model's: Pebble's `CrashClone` can keep both names of a
 renamed directory. `TestUnreadableStateReturnsInsteadOfAnOlderReplacement` is the lost write on real processes.
+`TestRestoreThatStopsAtAnyOperationIsFinishedAtTheSameHeight` stops a restore before each visible change from its first intent on. It models a kill: the order of its syncs
+was only read. `TestEveryDirectoryMayBeAVolume` runs the commands on links, on mounts and on both.

@@ -32,7 +32,7 @@ const blockMemoryDivisor = 4096
 // openStoreOfLastRestore is openStore for a data directory that follows the roster's last restore, and marks it so.
 func (r *Replica) openStoreOfLastRestore() (*openedStore, error) {
 	roster := r.roster.Load()
-	if err := roster.CheckRestoreMark(r.paths.Data); err != nil {
+	if err := r.paths.CheckRestoreMarks(roster); err != nil {
 		return nil, err
 	}
 	opened, err := r.openStore()
@@ -43,7 +43,7 @@ func (r *Replica) openStoreOfLastRestore() (*openedStore, error) {
 		}
 	}
 	if err == nil {
-		err = roster.CreateRestoreMark(r.paths.Data)
+		err = r.paths.CreateRestoreMarks(roster)
 	}
 	if err != nil && opened != nil {
 		return nil, errors.Join(err, opened.Close())

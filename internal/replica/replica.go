@@ -21,6 +21,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -126,8 +127,11 @@ type condition struct {
 	reason string
 }
 
-// New reads the replica's keys and roster. It does not touch the data directory.
+// New finishes an interrupted restore, and reads the replica's keys and roster.
 func New(options Options) (*Replica, error) {
+	if err := checkpoint.FinishRestore(vfs.Default, options.Directory); err != nil {
+		return nil, err
+	}
 	roster, err := membership.LoadRoster(filepath.Join(options.Directory, membership.RosterFileName))
 	if err != nil {
 		return nil, err

@@ -112,9 +112,24 @@ func TestDataOfAnotherClusterIsRefused(t *testing.T) {
 	}
 }
 
-func removeRestoreMark(paths checkpoint.Paths) error {
-	marks, err := filepath.Glob(filepath.Join(paths.Data, "restore-*"))
-	return errors.Join(err, os.Remove(marks[0]))
+func TestLogOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	f, other := startFixture(t, cluster.InitOptions{Replicas: 1}), startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.Kill()
+	other.Kill()
+	directory := f.Replicas[0].Directory
+	log := checkpoint.GetPaths(directory).Log
+	requireNoError(t, errors.Join(os.RemoveAll(log), os.Rename(checkpoint.GetPaths(other.Replicas[0].Directory).Log, log)))
+	requireCommandError(t, "different clusters", "check", "--dir", directory)
+	requireCommandError(t, "different clusters", "serve", "--dir", directory)
+}
+
+func removeRestoreMark(paths checkpoint.Paths) (err error) {
+	for _, directory := range []string{paths.Data, paths.Log} {
+		marks, globErr := filepath.Glob(filepath.Join(directory, "restore-*"))
+		err = errors.Join(err, globErr, os.Remove(marks[0]))
+	}
+	return err
 }
 
 func replaceData(f *fixture, sourceDirectory string) error {

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/replaceable"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
@@ -48,6 +50,30 @@ func (p Paths) GetLogDirectory() replaceable.Directory {
 
 func getStateDirectory(path string) replaceable.Directory {
 	return replaceable.Directory{FS: vfs.Default, Path: path, IsContent: func(name string) bool { return name == corruptMarkName || store.IsFileName(name) }}
+}
+
+// CheckRestoreMarks refuses data of another cluster or restore than that of roster. The log has a mark of its own,
+// because it names neither, and may be on a volume that was not replaced with the rest.
+func (p Paths) CheckRestoreMarks(roster *membership.Roster) error {
+	for _, directory := range []string{p.Data, p.Log} {
+		if err := roster.CheckRestoreMark(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s: %w", directory, err)
+		}
+	}
+	return nil
+}
+
+// CreateRestoreMarks creates Data and Log if necessary, and marks them as those of roster.
+func (p Paths) CreateRestoreMarks(roster *membership.Roster) error {
+	for _, directory := range []string{p.Data, p.Log} {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return err
+		}
+		if err := errors.Join(roster.CreateRestoreMark(directory), SyncDirectory(directory), SyncDirectory(filepath.Dir(directory))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // MarkCorrupt records that the store in directory has failed verification. Its files stay, because they may be the only copy.

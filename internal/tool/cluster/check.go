@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -58,11 +59,23 @@ func Check(ctx context.Context, directory string, output, progress io.Writer) er
 }
 
 func checkReplica(ctx context.Context, replicaDirectory string, output, progress io.Writer) error {
-	genesis, err := loadGenesisChain(replicaDirectory)
+	if intent, err := checkpoint.LoadRestoreIntent(replicaDirectory); err != nil {
+		return err
+	} else if intent != nil {
+		return fmt.Errorf("the restore at height %d is unfinished; repeat it, or start the replica", intent.Height)
+	}
+	roster, err := membership.LoadRoster(filepath.Join(replicaDirectory, membership.RosterFileName))
+	if err != nil {
+		return err
+	}
+	genesis, err := checkpoint.NewChain(roster)
 	if err != nil {
 		return err
 	}
 	paths := checkpoint.GetPaths(replicaDirectory)
+	if err := paths.CheckRestoreMarks(roster); err != nil {
+		return err
+	}
 	statePath, err := findCurrentVersion(paths.GetStateDirectory())
 	switch {
 	case err != nil:
@@ -100,7 +113,7 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	onProgress, finishProgress := newLoadProgress(progress, "checking")
 	var deletedOwners []string
 	hasViolations := false
-	documentCount, err := bulkload.Check(ctx, paths.Data, current, view, bulkload.Options{
+	documentCount, err := bulkload.Check(ctx, paths.State, current, view, bulkload.Options{
 		Now: time.Now(), OnProgress: onProgress, OnDeletedOwner: func(owner string) { deletedOwners = append(deletedOwners, owner) },
 		OnViolation: func(violation error) {
 			hasViolations = true

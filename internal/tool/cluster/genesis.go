@@ -36,13 +36,13 @@ func LoadState(ctx context.Context, replicaDirectory string, adminKey *manifest.
 	if roster.HasRun || roster.RestoreHeight != 0 || len(roster.Changes) > 0 {
 		return fmt.Errorf("%s shows that the cluster has run, and it would sign its heights again; start the replica without data so that its peers supply the state, restore a backup, or create a new cluster", membership.RosterFileName)
 	}
-	dataDirectory := checkpoint.GetPaths(replicaDirectory).Data
-	if err := createEmptyDirectory(dataDirectory); err != nil {
+	tree, err := createEmptyTree(checkpoint.GetPaths(replicaDirectory).Data)
+	if err != nil {
 		return err
 	}
 	result, err := createGenesisState(ctx, []string{replicaDirectory}, options, roster, dataSchema, adminKey)
 	if err != nil {
-		return errors.Join(err, removeContent(dataDirectory))
+		return errors.Join(err, tree.removeAdditions())
 	}
 	fmt.Fprintf(cmp.Or(options.Summary, io.Discard), "%s has %d documents. Every replica must have this state root: %x\n", replicaDirectory, result.DocumentCount, result.Root)
 	return nil

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,7 @@ import (
 
 // InitOptions describes a new cluster.
 type InitOptions struct {
-	// Directory must not exist or be empty.
+	// Directory must not exist or hold no file. It may hold directories, mount points and links to directories.
 	Directory string
 	// Replicas is the number of voters. NonVoting further replicas get the indexes after theirs.
 	Replicas, NonVoting int
@@ -60,7 +61,7 @@ type InitOptions struct {
 	Progress, Summary io.Writer
 }
 
-// Init creates a cluster directory. After an error it leaves the directory empty.
+// Init creates a cluster directory. After an error it leaves the directory as it was.
 func Init(ctx context.Context, options InitOptions) (err error) {
 	dataSchema, err := options.parseSchema()
 	if err != nil {
@@ -69,12 +70,13 @@ func Init(ctx context.Context, options InitOptions) (err error) {
 	if err := options.validate(); err != nil {
 		return err
 	}
-	if err := createEmptyDirectory(options.Directory); err != nil {
+	tree, err := createEmptyTree(options.Directory)
+	if err != nil {
 		return err
 	}
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, removeContent(options.Directory))
+			err = errors.Join(err, tree.removeAdditions())
 		}
 	}()
 	roster, err := createReplicaDirectories(options)
@@ -136,25 +138,6 @@ func (o *InitOptions) validate() (err error) {
 	return errors.Join(certificate.CheckQuorum(o.Replicas, o.Quorum), o.Settings.Validate())
 }
 
-func createEmptyDirectory(directory string) error {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(directory)
-	if err == nil && len(entries) > 0 {
-		return fmt.Errorf("%s is not empty: it contains %s", directory, entries[0].Name())
-	}
-	return err
-}
-
-func removeContent(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-	}
-	return err
-}
-
 // createReplicaDirectories writes each replica's keys, replica.json and members.json.
 func createReplicaDirectories(options InitOptions) (*membership.Roster, error) {
 	placements, err := placeReplicas(options.Replicas+options.NonVoting, options.Hosts, options.BasePort)
@@ -172,7 +155,7 @@ func createReplicaDirectories(options InitOptions) (*membership.Roster, error) {
 	err = runForEach(len(members), func(index int) (err error) {
 		directory := ReplicaDirectory(options.Directory, index)
 		if len(options.Identities) > 0 {
-			members[index].Identity, err = options.Identities[index], os.Mkdir(directory, 0o755)
+			members[index].Identity, err = options.Identities[index], os.MkdirAll(directory, 0o755)
 		} else {
 			members[index].Identity, err = membership.CreateKeys(directory)
 		}
@@ -194,7 +177,12 @@ func createReplicaDirectories(options InitOptions) (*membership.Roster, error) {
 	}
 	// A replica replaces the file and never writes into it, so links are safe.
 	return roster, runForEach(len(members)-1, func(index int) error {
-		return os.Link(filepath.Join(first, membership.RosterFileName), filepath.Join(ReplicaDirectory(options.Directory, index+1), membership.RosterFileName))
+		directory := ReplicaDirectory(options.Directory, index+1)
+		err := os.Link(filepath.Join(first, membership.RosterFileName), filepath.Join(directory, membership.RosterFileName))
+		if errors.Is(err, syscall.EXDEV) {
+			return roster.Save(directory)
+		}
+		return err
 	})
 }
 

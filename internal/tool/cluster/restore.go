@@ -3,13 +3,13 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/schollz/progressbar/v3"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -39,15 +39,25 @@ type RestoreOptions struct {
 
 // Restore verifies a backup and makes it the state of the replicas in options.Directory. It returns
 // the backup's header and the height at which they resume. It installs the state only once all earlier writes have expired.
+// It continues a restore that was interrupted after its first intent.
 func Restore(ctx context.Context, options RestoreOptions) (header certificate.Header, height uint64, err error) {
+	return restoreBackup(ctx, options, vfs.Default)
+}
+
+// restoreBackup uses fileSystem from the first intent on, so that a test can interrupt each operation.
+func restoreBackup(ctx context.Context, options RestoreOptions, fileSystem vfs.FS) (header certificate.Header, height uint64, err error) {
 	local, err := findLocalMembers(options.Directory)
 	if err != nil {
 		return header, 0, err
 	}
 	progress := cmp.Or(options.Progress, io.Discard)
 	local.reportAbsent(progress, "restored")
-	roster, targets := local.roster, &restoreTargets{}
-	defer targets.removeStagingDirectories()
+	pending, err := findPendingRestore(options.Directory)
+	if err != nil {
+		return header, 0, err
+	}
+	roster, targets := local.roster, &restoreTargets{pending: pending}
+	defer targets.releaseStagingDirectories()
 	if err := targets.addDirectories(local.current); err != nil {
 		return header, 0, err
 	}
@@ -71,37 +81,47 @@ func Restore(ctx context.Context, options RestoreOptions) (header certificate.He
 		return header, 0, err
 	}
 	header = reader.GetMetadata().Certificate.Header
-	if height, err = chooseRestoreHeight(options.Height, roster.RestoreHeight, header, time.Now()); err != nil {
+	intent := checkpoint.RestoreIntent{Version: checkpoint.RestoreIntentVersion, BackupHeaderHash: fmt.Sprintf("%x", header.Hash())}
+	addOutgoingVoters := func() error {
+		outgoing, err := findOutgoingVoters(roster, options, progress)
+		return errors.Join(err, targets.addDirectories(outgoing))
+	}
+	if pending == nil {
+		height, err = chooseRestoreHeight(options.Height, roster.RestoreHeight, header, time.Now())
+	} else if err = pending.checkRequest(intent.BackupHeaderHash, options.Height); err == nil {
+		height, roster = pending.intent.Height, new(*pending.roster)
+		options.Height = height
+		err = addOutgoingVoters()
+	}
+	if err != nil {
 		return header, 0, err
 	}
-	roster.RestoreHeight = height
+	roster.RestoreHeight, intent.Height = height, height
 	expiryTime := getWriteExpiryTime(height, time.Now())
-	position, err := importBackup(ctx, reader, roster, genesis, targets.replicas[0].getStagedState())
-	if err != nil {
-		return header, 0, err
+	if len(targets.replicas) > 0 {
+		position, err := importBackup(ctx, reader, roster, genesis, targets.replicas[0].getStagedState())
+		if err == nil && pending == nil {
+			err = addOutgoingVoters() // Only now does roster have the changes and the epoch certificates of the backup.
+		}
+		if err != nil {
+			return header, 0, err
+		}
+		if err := targets.stageReplicas(roster, position, intent); err != nil {
+			return header, 0, err
+		}
 	}
-	// Only now does roster have the changes and the epoch certificates of the backup.
-	outgoing, err := findOutgoingVoters(roster, options, progress)
-	if err != nil {
-		return header, 0, err
-	}
-	if err := targets.addDirectories(outgoing); err != nil {
-		return header, 0, err
-	}
-	if err := targets.copyStagedState(); err != nil {
-		return header, 0, err
-	}
-	if !options.SkipsExpiryWait {
+	// The first intent follows the wait.
+	if !options.SkipsExpiryWait && pending == nil {
 		if err := waitForWriteExpiry(ctx, expiryTime, progress); err != nil {
 			return header, 0, err
 		}
 	}
-	// The operator may have moved the old data back meanwhile, which revertInstallation would delete.
+	// The operator may have moved the old data back meanwhile.
 	if err := errors.Join(ctx.Err(), targets.checkNoData()); err != nil {
 		return header, 0, err
 	}
-	if err := targets.installStagedStates(roster, position); err != nil {
-		return header, 0, errors.Join(err, targets.revertInstallation())
+	if err := targets.commit(fileSystem, height); err != nil {
+		return header, 0, fmt.Errorf("the restore at height %d is unfinished, and the same command continues it: %w", height, err)
 	}
 	return header, height, nil
 }
@@ -147,9 +167,7 @@ func writeRestoredCheckpoint(store *store.Store, backup *checkpoint.Metadata, ro
 	if err != nil {
 		return position, err
 	}
-	root := snapshot.Root()
-	digest := sha256.Sum256(append(position.Encode(), root[:]...))
-	roster.RestoreDigest = digest[:]
+	roster.RestoreDigest = checkpoint.HashInitialState(position, snapshot.Root())
 	return position, store.Checkpoint(snapshot, (&checkpoint.Metadata{Position: position, Transitions: transitions}).Encode())
 }
 

@@ -1,112 +1,177 @@
 package cluster
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/replication/replaceable"
 )
 
-// restoreTargets lists the replicas that a restore writes. Before installStagedStates, it writes only to their staging directories.
+// restoreTargets lists the replicas that a restore writes. Before commit, it writes only to temporary directories. All
+// that needs disk space happens there, so a restore that fails on a full disk changes nothing.
 type restoreTargets struct {
-	replicas []restoreTarget
+	replicas []*restoreTarget
+	// pending, unless nil, is the restore that this one continues. Its committed replicas are not in replicas.
+	pending *pendingRestore
 }
 
 type restoreTarget struct {
-	directory, dataDirectory string
-	originalRoster           []byte
-	// staging is in dataDirectory if hadDataDirectory, since that may be on another file system. Otherwise it is
-	// beside it, because `mv data.old data` would move the old data into one that a killed restore had created.
-	staging          *temporaryDirectory
-	hadDataDirectory bool
+	directory string
+	// Each temporary directory is on the file system of its content's destination.
+	rosterStaging, stateStaging, logStaging *temporaryDirectory
+	// mayHaveIntent means that the temporary directories must stay until checkpoint.FinishRestore removes them.
+	mayHaveIntent bool
 }
 
-func (r restoreTarget) getStagedState() string { return filepath.Join(r.staging.getPath(), "state") }
+func (r *restoreTarget) getStagedState() string {
+	return filepath.Join(r.stateStaging.getPath(), "state")
+}
+
+func (r *restoreTarget) listStagingDirectories() []*temporaryDirectory {
+	return slices.DeleteFunc([]*temporaryDirectory{r.rosterStaging, r.stateStaging, r.logStaging}, func(d *temporaryDirectory) bool { return d == nil })
+}
+
+// createStagingDirectories creates no other directory, because `mv data.old data` would move the old data into one
+// that a killed restore had created.
+func (r *restoreTarget) createStagingDirectories() (err error) {
+	paths := checkpoint.GetPaths(r.directory)
+	findParent := func(destination string) string {
+		for _, candidate := range []string{destination, paths.Data} {
+			if _, err := os.Lstat(candidate); err == nil {
+				return candidate
+			}
+		}
+		return r.directory
+	}
+	removeAbandonedDirectories(paths.Data)
+	if r.rosterStaging, err = createTemporaryDirectory(r.directory); err != nil {
+		return err
+	}
+	if r.stateStaging, err = createTemporaryDirectory(findParent(paths.State)); err != nil {
+		return err
+	}
+	r.logStaging, err = createTemporaryDirectory(findParent(paths.Log))
+	return err
+}
 
 // addDirectories adds those of directories that t lacks. It refuses one that has data.
-func (t *restoreTargets) addDirectories(directories []string) (err error) {
+func (t *restoreTargets) addDirectories(directories []string) error {
 	for _, directory := range directories {
-		if slices.ContainsFunc(t.replicas, func(r restoreTarget) bool { return r.directory == directory }) {
+		if t.pending.isCommitted(directory) || slices.ContainsFunc(t.replicas, func(r *restoreTarget) bool { return r.directory == directory }) {
 			continue
 		}
-		added, stagingParent := restoreTarget{directory: directory, dataDirectory: checkpoint.GetPaths(directory).Data}, directory
-		if _, err := os.Lstat(added.dataDirectory); err == nil {
-			added.hadDataDirectory, stagingParent = true, added.dataDirectory
-		}
-		if added.originalRoster, err = os.ReadFile(filepath.Join(directory, membership.RosterFileName)); err != nil {
-			return err
-		}
-		removeAbandonedDirectories(directory)
-		if added.staging, err = createTemporaryDirectory(stagingParent); err != nil {
-			return err
-		}
+		added := &restoreTarget{directory: directory}
 		t.replicas = append(t.replicas, added)
+		if err := added.createStagingDirectories(); err != nil {
+			return err
+		}
 	}
 	return t.checkNoData()
 }
 
 func (t *restoreTargets) checkNoData() error {
 	for _, r := range t.replicas {
-		entries, err := os.ReadDir(r.dataDirectory)
-		hasData := slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != filepath.Base(r.staging.root) })
-		if hasData || err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return errors.Join(fmt.Errorf("%s is not empty; stop every replica of the cluster and move its data directory away", r.dataDirectory), err)
+		if err := r.checkNoData(); err != nil {
+			return fmt.Errorf("%w; stop every replica of the cluster and move its data away", err)
 		}
 	}
 	return nil
 }
 
-// copyStagedState copies the staged state of the first replica to the others.
-func (t *restoreTargets) copyStagedState() error {
-	return runForEach(len(t.replicas)-1, func(index int) error {
-		return copyStore(t.replicas[0].getStagedState(), t.replicas[index+1].getStagedState(), false)
-	})
-}
-
-// installStagedStates gives each replica roster, its staged state, and a new log at position.
-func (t *restoreTargets) installStagedStates(roster *membership.Roster, position consensus.Position) error {
-	// The rosters come first: a crash must not leave a restored state beside the roster of the old cluster.
-	for _, r := range t.replicas {
-		if err := roster.Save(r.directory); err != nil {
-			return err
+func (r *restoreTarget) checkNoData() error {
+	paths := checkpoint.GetPaths(r.directory)
+	if _, err := readEmptyTree(paths.Data, filepath.Base(r.stateStaging.root), filepath.Base(r.logStaging.root)); err != nil {
+		return err
+	}
+	// A replacement whose files were deleted is still a version, until Recover removes its directory.
+	for _, directory := range []replaceable.Directory{paths.GetStateDirectory(), paths.GetLogDirectory()} {
+		versions, err := directory.ListVersions()
+		if err == nil && !versions.IsEmpty() {
+			versions, err = directory.Recover()
+		}
+		if err != nil || !versions.IsEmpty() {
+			return errors.Join(fmt.Errorf("%s is not empty", directory.Path), err)
 		}
 	}
+	return nil
+}
+
+// stageReplicas gives each replica a copy of the first one's staged state, a log at position, roster and intent.
+func (t *restoreTargets) stageReplicas(roster *membership.Roster, position consensus.Position, intent checkpoint.RestoreIntent) error {
 	return runForEach(len(t.replicas), func(index int) error {
 		r := t.replicas[index]
-		if err := errors.Join(os.MkdirAll(r.dataDirectory, 0o700), roster.CreateRestoreMark(r.dataDirectory)); err != nil {
-			return err
+		if index > 0 {
+			if err := copyStore(t.replicas[0].getStagedState(), r.getStagedState(), false); err != nil {
+				return err
+			}
 		}
-		return installState(r.getStagedState(), r.directory, position)
+		return r.stage(roster, position, intent)
 	})
 }
 
-// revertInstallation deletes the states before it writes any roster, because they may have filled the disk.
-func (t *restoreTargets) revertInstallation() (err error) {
-	for _, r := range t.replicas {
-		_ = errors.Join(os.RemoveAll(r.getStagedState()), removeContent(r.dataDirectory)) // It was empty or absent before.
-		if !r.hadDataDirectory {
-			_ = os.Remove(r.dataDirectory) // It may not have been created.
-		}
+func (r *restoreTarget) stage(roster *membership.Roster, position consensus.Position, intent checkpoint.RestoreIntent) error {
+	staging, stagedLog := r.rosterStaging.getPath(), filepath.Join(r.logStaging.getPath(), "log")
+	getRelativePath := func(path string) string {
+		relativePath, _ := filepath.Rel(r.directory, path) // path is under r.directory.
+		return relativePath
 	}
-	for _, r := range t.replicas {
-		path := filepath.Join(r.directory, membership.RosterFileName)
-		if current, _ := os.ReadFile(path); !slices.Equal(current, r.originalRoster) {
-			err = errors.Join(err, atomicfile.Write(path, r.originalRoster, 0o644), configfile.SyncDirectory(r.directory))
-		}
+	intent.StagedRoster = getRelativePath(filepath.Join(staging, membership.RosterFileName))
+	intent.StagedState = getRelativePath(r.getStagedState())
+	intent.StagedLog = getRelativePath(stagedLog)
+	for _, directory := range r.listStagingDirectories() {
+		intent.TemporaryDirectories = append(intent.TemporaryDirectories, getRelativePath(directory.root))
+	}
+	content, err := json.MarshalIndent(intent, "", "  ")
+	if err != nil {
+		return err
+	}
+	err = errors.Join(consensus.Bootstrap(stagedLog, position), roster.Save(staging),
+		copyFile(filepath.Join(r.directory, membership.RosterFileName), filepath.Join(staging, checkpoint.GetPreviousRosterName(intent.Height))),
+		atomicfile.Write(filepath.Join(staging, checkpoint.RestoreIntentName), append(content, '\n'), 0o644))
+	for _, directory := range r.listStagingDirectories() {
+		err = errors.Join(err, configfile.SyncDirectory(directory.getPath()), configfile.SyncDirectory(directory.root), configfile.SyncDirectory(filepath.Dir(directory.root)))
 	}
 	return err
 }
 
-func (t *restoreTargets) removeStagingDirectories() {
+// commit gives every replica its intent before it finishes any. So after a crash, either an intent remains, from which
+// the next restore continues, or no replica or every replica is restored.
+func (t *restoreTargets) commit(fileSystem vfs.FS, height uint64) error {
+	directories := t.pending.listUnfinished()
 	for _, r := range t.replicas {
-		_ = r.staging.remove() // The next restore removes what remains.
+		r.mayHaveIntent, directories = true, append(directories, r.directory)
+		for _, name := range []string{checkpoint.GetPreviousRosterName(height), checkpoint.RestoreIntentName} {
+			if err := fileSystem.Rename(filepath.Join(r.rosterStaging.getPath(), name), filepath.Join(r.directory, name)); err != nil {
+				return err
+			}
+			if err := configfile.SyncDirectory(r.directory); err != nil {
+				return err
+			}
+		}
+	}
+	return runForEach(len(directories), func(index int) error { return checkpoint.FinishRestore(fileSystem, directories[index]) })
+}
+
+func (t *restoreTargets) releaseStagingDirectories() {
+	for _, r := range t.replicas {
+		for _, directory := range r.listStagingDirectories() {
+			// The next restore removes what remains.
+			if r.mayHaveIntent {
+				_ = directory.lock.Close()
+			} else {
+				_ = directory.remove()
+			}
+		}
 	}
 }
