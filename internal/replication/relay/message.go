@@ -54,6 +54,7 @@ type Message struct {
 	RoundTrip time.Duration
 	// PathRoundTrip is set on delivery. It sums the round trips of those links, and twice the time for which a relay
 	// may hold the message. So it bounds the delay, and is twice that on a symmetric path without queues.
+	// It is 0 for a Bulk message, whose delay depends on the bandwidth.
 	PathRoundTrip time.Duration
 	// Payload crosses a link once for all the messages that are queued together, have equal content,
 	// and share a sender or a receiver.

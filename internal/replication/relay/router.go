@@ -209,13 +209,15 @@ func (r *Router) Flush(now time.Time) Output {
 func (r *Router) routeArrival(now time.Time, a *arrival) {
 	relayed := content{
 		channel: a.channel, bulk: a.bulk, urgent: a.urgent, hopCount: min(a.hopCount, maxHops) + 1, roundTrip: a.roundTrip,
-		pathRoundTrip: a.pathRoundTrip, payload: a.payload, bodies: a.bodies,
+		payload: a.payload, bodies: a.bodies,
 	}
 	relayed.computeChecksum()
 	deadline := now
 	if len(a.to) == 1 && a.to[0] != r.topology.self && len(a.bodies) == 0 {
 		deadline = now.Add(bundleDelayPerColumn*time.Duration(r.topology.grid.width) + r.getWriteDelay(a.channel))
-		relayed.pathRoundTrip += 2 * deadline.Sub(now)
+	}
+	if !a.bulk {
+		relayed.pathRoundTrip = a.pathRoundTrip + 2*deadline.Sub(now)
 	}
 	for _, from := range a.from {
 		for _, to := range a.to {

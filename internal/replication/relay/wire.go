@@ -13,13 +13,19 @@ import (
 //	packet   = flags [status] count hash* count envelope* count length* body*
 //	status   = width timestamp echoed held replicas(slowed) reach(fast) reach(up)
 //	reach    = replicas length distance*
-//	envelope = channel urgent hops milliseconds milliseconds(path) replicas(from) replicas(to) length payload count hash*
+//	envelope = channel flags hops milliseconds [milliseconds(path)] replicas(from) replicas(to) length payload count hash*
 //	replicas = count (gap, length - 1)*      ascending runs of consecutive indexes
 const (
 	flagStatus = 1 << iota
 	flagHearsReceiver
 	flagNeedsLink
 	flagIsMonitored
+)
+
+// The flags of an envelope.
+const (
+	flagUrgent = 1 << iota
+	flagHasPathRoundTrip
 )
 
 // maxPacketReplicas bounds the replica indexes in one packet, because a short run encodes many.
@@ -104,13 +110,18 @@ func (p *wirePacket) encode() [][]byte {
 	head = appendHashes(head, p.fetches)
 	head = binary.AppendUvarint(head, uint64(len(p.envelopes)))
 	for _, envelope := range p.envelopes {
-		var urgent byte
+		var flags byte
 		if envelope.urgent {
-			urgent = 1
+			flags |= flagUrgent
 		}
-		head = append(head, byte(envelope.channel), urgent, envelope.hopCount)
+		if envelope.pathRoundTrip > 0 {
+			flags |= flagHasPathRoundTrip
+		}
+		head = append(head, byte(envelope.channel), flags, envelope.hopCount)
 		head = binary.AppendUvarint(head, uint64(envelope.roundTrip.Milliseconds()))
-		head = binary.AppendUvarint(head, uint64(envelope.pathRoundTrip.Milliseconds()))
+		if flags&flagHasPathRoundTrip != 0 {
+			head = binary.AppendUvarint(head, uint64(envelope.pathRoundTrip.Milliseconds()))
+		}
 		head = appendReplicas(appendReplicas(head, envelope.from), envelope.to)
 		head = appendHashes(codec.AppendPrefixed(head, envelope.payload), envelope.hashes)
 	}
@@ -196,17 +207,18 @@ func (r *packetReader) readRoundTrip() time.Duration {
 }
 
 func (r *packetReader) readEnvelope() envelope {
-	result := envelope{
-		channel:       Channel(r.ReadUint8()),
-		urgent:        r.ReadCount("urgent flag", 1) == 1,
-		hopCount:      r.ReadUint8(),
-		roundTrip:     r.readRoundTrip(),
-		pathRoundTrip: r.readRoundTrip(),
-		from:          r.readReplicas(),
-		to:            r.readReplicas(),
-		payload:       r.ReadPrefixed("payload", MaxMessageBytes),
-		hashes:        r.readHashes(),
+	result := envelope{channel: Channel(r.ReadUint8())}
+	flags := r.ReadCount("envelope flags", flagUrgent|flagHasPathRoundTrip)
+	result.urgent = flags&flagUrgent != 0
+	result.hopCount = r.ReadUint8()
+	result.roundTrip = r.readRoundTrip()
+	if flags&flagHasPathRoundTrip != 0 {
+		result.pathRoundTrip = r.readRoundTrip()
 	}
+	result.from = r.readReplicas()
+	result.to = r.readReplicas()
+	result.payload = r.ReadPrefixed("payload", MaxMessageBytes)
+	result.hashes = r.readHashes()
 	if min(len(result.from), len(result.to)) != 1 {
 		r.Failf("envelope has %d senders and %d receivers, expected the smaller count to be 1", len(result.from), len(result.to))
 	}
