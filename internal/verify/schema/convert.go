@@ -174,7 +174,7 @@ func encodeJSON(input any) (Value, error) {
 	if err := encoder.Encode(pointer.Interface()); err != nil || buffer.String() == "null\n" {
 		return nil, err
 	}
-	if err := (marshalerChecker{}).checkValue(pointer); err != nil {
+	if err := checkMarshaled(pointer, buffer.Bytes()); err != nil {
 		return nil, err
 	}
 	return bytes.TrimSpace(buffer.Bytes()), nil

@@ -9,10 +9,20 @@ import (
 	"strings"
 )
 
-// marshalerChecker finds the values whose marshaler encoding/json skips: those that have it only on their pointer and
-// are not addressable, because a map or an interface holds them. A big.Int would be stored as {}. The keys are the
-// containers that have been visited, since a field that encoding/json treats as hidden can be part of a cycle.
-type marshalerChecker map[reflect.Value]bool
+// marshalerChecker finds what encoding/json changes without an error. It skips the marshaler of a value that has it
+// only on its pointer and is not addressable, because a map or an interface holds it, so a big.Int would be stored
+// as {}. It also replaces invalid UTF-8, which can make two map keys equal.
+type marshalerChecker struct {
+	// visited holds containers, since a field that encoding/json treats as hidden can be part of a cycle.
+	visited map[reflect.Value]bool
+	// shouldCheckUTF8 is false if the encoding shows that nothing was replaced. The check calls each marshaler again.
+	shouldCheckUTF8 bool
+}
+
+// checkMarshaled returns an error if text, which encoding/json has produced from value, has lost a part of it.
+func checkMarshaled(value reflect.Value, text []byte) error {
+	return marshalerChecker{map[reflect.Value]bool{}, mayHaveReplacement(text)}.checkValue(value)
+}
 
 // HasMarshaler reports whether valueType has a method by which encoding/json encodes it.
 func HasMarshaler(valueType reflect.Type) bool {
@@ -20,28 +30,40 @@ func HasMarshaler(valueType reflect.Type) bool {
 }
 
 func (c marshalerChecker) checkValue(value reflect.Value) (err error) {
-	if !value.IsValid() || HasMarshaler(value.Type()) || c[value] {
+	if !value.IsValid() || c.visited[value] {
+		return nil
+	}
+	if value.CanAddr() && HasMarshaler(reflect.PointerTo(value.Type())) {
+		value = value.Addr()
+	}
+	if HasMarshaler(value.Type()) {
+		if c.shouldCheckUTF8 {
+			return checkMarshalerText(value)
+		}
 		return nil
 	}
 	if HasMarshaler(reflect.PointerTo(value.Type())) {
-		if value.CanAddr() {
-			return nil
-		}
 		return fmt.Errorf("value has a %[1]v inside a map or an interface, where encoding/json skips its marshaler; expected a *%[1]v", value.Type())
 	}
 	switch value.Kind() {
+	case reflect.String:
+		if c.shouldCheckUTF8 {
+			return checkUTF8(value.String())
+		}
 	case reflect.Pointer:
-		c[value] = true
+		c.visited[value] = true
 		return c.checkValue(value.Elem())
 	case reflect.Interface:
 		return c.checkValue(value.Elem())
 	case reflect.Map:
-		c[value] = true
+		c.visited[value] = true
 		for entries := value.MapRange(); err == nil && entries.Next(); {
-			err = c.checkValue(entries.Value())
+			if err = c.checkValue(entries.Value()); err == nil && c.shouldCheckUTF8 {
+				err = checkMapKey(entries.Key())
+			}
 		}
 	case reflect.Slice, reflect.Array:
-		c[value] = true
+		c.visited[value] = true
 		for index := 0; err == nil && index < value.Len(); index++ {
 			err = c.checkValue(value.Index(index))
 		}
