@@ -25,10 +25,10 @@ const (
 	// of the cluster would otherwise take all that the replicas allow.
 	normalRequestAge = 500 * time.Millisecond
 	excessAgeDivisor = 4
-	// A batch is sent as soon as it reaches one of these sizes. With one more write of
-	// write.MaxBytesWithLayouts, it is still within the limits of package api.
+	// A batch has at most maxBatchCount writes and, unless it has only one, at most maxBatchBytes of them. With the
+	// header and the length of each write, its request is within 1 MiB, which is nginx's default client_max_body_size.
 	maxBatchCount = 1024
-	maxBatchBytes = 1 << 20
+	maxBatchBytes = 1<<20 - 4<<10
 )
 
 // errPending is the failure of an attempt whose response proves that a write has not executed yet.
@@ -68,6 +68,9 @@ func (b *writeBatcher) enqueue(pending *PendingWrite) *submission {
 	added := &submission{write: pending, done: make(chan struct{})}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.batchBytes+len(pending.data) > maxBatchBytes {
+		b.flush()
+	}
 	b.batch, b.batchBytes = append(b.batch, added), b.batchBytes+len(pending.data)
 	if len(b.batch) >= maxBatchCount || b.batchBytes >= maxBatchBytes {
 		b.flush()
@@ -115,15 +118,48 @@ func (b *writeBatcher) flush() {
 	b.batch, b.batchBytes = make([]*submission, 0, len(b.batch)), 0
 }
 
-// sendBatch finishes every submission. Each attempt sends the writes that still lack a result.
+// sendBatch finishes every submission within Options.Timeout.
 func (c *Client) sendBatch(batch []*submission) {
 	ctx, cancel := context.WithTimeout(c.background, c.options.Timeout)
 	defer cancel()
+	c.sendOrSplitBatch(ctx, batch)
+}
+
+// sendOrSplitBatch finishes every submission. It halves a batch that is refused as too large, because a proxy may have any limit.
+// It sends the halves one after the other, so that the writes keep their order.
+func (c *Client) sendOrSplitBatch(ctx context.Context, batch []*submission) {
+	err := c.requestResults(ctx, batch)
+	unfinished := listUnfinished(batch)
+	if len(batch) > 1 && isTooLarge(err) {
+		for half := range slices.Chunk(unfinished, len(batch)-len(batch)/2) {
+			c.sendOrSplitBatch(ctx, half)
+		}
+		return
+	}
+	for _, failed := range unfinished {
+		failed.finish(Receipt{}, &UnknownOutcomeError{failed.write.id, err})
+	}
+}
+
+func listUnfinished(batch []*submission) []*submission {
+	return slices.DeleteFunc(slices.Clone(batch), func(s *submission) bool { return s.isFinished })
+}
+
+func isTooLarge(err error) bool {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	return isRefusal && refusal.Code == api.TooLarge
+}
+
+// requestResults finishes the submissions whose results it gets. Each attempt sends the writes that still lack one.
+func (c *Client) requestResults(ctx context.Context, batch []*submission) error {
 	call := failover.Request{Path: api.WritePath, OnFailure: func(_, worst *failover.Failure) {
 		for _, delayed := range batch {
 			delayed.failure.Store(worst)
 		}
 	}}
+	if len(batch) > 1 {
+		call.HasFallback = isTooLarge
+	}
 	for _, submitted := range batch {
 		call.LargestWriteBytes = max(call.LargestWriteBytes, len(submitted.write.data))
 	}
@@ -137,7 +173,7 @@ func (c *Client) sendBatch(batch []*submission) {
 	}
 	call.Prepare = func() ([]byte, failover.Verifier) {
 		isRepeated = true
-		sent := slices.DeleteFunc(slices.Clone(batch), func(s *submission) bool { return s.isFinished })
+		sent := listUnfinished(batch)
 		known := c.trust.GetNewest()
 		request := api.WriteRequest{KnownHeight: getHeight(known), Writes: make([][]byte, len(sent))}
 		keys := make([]write.ResultKey, len(sent))
@@ -163,11 +199,7 @@ func (c *Client) sendBatch(batch []*submission) {
 	if err == nil {
 		response.Release()
 	}
-	for _, unfinished := range batch {
-		if !unfinished.isFinished {
-			unfinished.finish(Receipt{}, &UnknownOutcomeError{unfinished.write.id, err})
-		}
-	}
+	return err
 }
 
 // finishSubmissions needs no fresh root: a result, or an expiry, is final under any certified one.

@@ -129,6 +129,9 @@ func (a *attempt) exchange(transport http.RoundTripper, request *http.Request) (
 		return nil, &Failure{Kind: classifyRefusal(refusal.Code), Err: &refusal}
 	case reply.StatusCode == http.StatusNotFound:
 		return nil, &Failure{Kind: Unreachable, Err: ErrUnknownPath}
+	case reply.StatusCode == http.StatusRequestEntityTooLarge:
+		return nil, &Failure{Kind: Refused, Err: api.Refusef(api.TooLarge,
+			"HTTP status 413: the request has %d bytes, which exceeds the body limit of a proxy, such as nginx's client_max_body_size", request.ContentLength)}
 	case reply.StatusCode == http.StatusTooManyRequests:
 		return nil, &Failure{Kind: Overloaded, Err: fmt.Errorf("HTTP status %d", reply.StatusCode)}
 	default:

@@ -1,9 +1,10 @@
-// The number of write requests, in simulated time.
+// The number and the size of write requests.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { WriteBatcher } from "../src/client/batcher.js";
 import type { Connection } from "../src/client/connection.js";
+import type { PoolRequest } from "../src/client/failover.js";
 import type { SignedWrite } from "../src/write/write.js";
 
 test("writes during a stall share few requests, and later ones wait 5 ms again", async (context) => {
@@ -29,4 +30,25 @@ test("writes during a stall share few requests, and later ones wait 5 ms again",
   await setImmediate();
   sendAndWait(5);
   assert.equal(finishers.length, 1);
+});
+
+test("joined writes stay within 1 MiB, the default limit of nginx", async () => {
+  for (const [byteCount, writeCount] of [
+    [60_000, 48],
+    [1020, 1100],
+  ] as const) {
+    const requestLengths: number[] = [];
+    const call = (request: PoolRequest<void>): Promise<void> => {
+      requestLengths.push(request.prepare().body.length);
+      return Promise.reject(new Error("the test has no cluster"));
+    };
+    const batcher = new WriteBatcher({
+      runWithDeadline: (_: unknown, run: () => Promise<void>) => run(),
+      trust: { newest: { height: 2 ** 52 } },
+      writePool: { call },
+    } as unknown as Connection);
+    await Promise.allSettled(Array.from({ length: writeCount }, () => batcher.send({ bytes: new Uint8Array(byteCount) } as SignedWrite)));
+    const maxLength = Math.max(...requestLengths);
+    assert.ok(maxLength > 1_000_000 && maxLength <= 1 << 20, `the largest request has ${maxLength} bytes, expected nearly 1 MiB`);
+  }
 });

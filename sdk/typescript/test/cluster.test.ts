@@ -722,6 +722,21 @@ test("concurrent writes share a request, and those to one document keep their or
   assert.ok(writeRequests.length < 20, `${writeRequests.length} requests for 20 writes`);
 });
 
+test("behind a proxy with a small body limit, only a write above that limit fails", async () => {
+  const key = await createUser("limited");
+  const limitingFetch: Fetch = (url, init) =>
+    init.body.length > 1024 ? Promise.resolve(new Response("<html>Request Entity Too Large</html>", { status: 413 })) : fetch(url, init);
+  const session = openClient({ fetch: limitingFetch }).createSession();
+  const createLikes = (prefix: string, count: number) =>
+    Array.from({ length: count }, (_, index) => likePost("limited", `${prefix}${index}`));
+  const large = await session.prepareWrite(key, createLikes("large", 50));
+  const small = await Promise.all(createLikes("small", 40).map((like) => session.prepareWrite(key, [like])));
+  await Promise.all([
+    assert.rejects(large.send(), { code: "unknown_outcome", message: /invalid request: HTTP status 413.*body limit of a proxy/ }),
+    ...small.map((write) => write.send()),
+  ]);
+});
+
 test("a delayed write does not override a later one of a restored session", async () => {
   const key = await createUser("dee");
   const session = openClient().createSession();

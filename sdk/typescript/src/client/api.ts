@@ -8,6 +8,7 @@ import { decodeProof, verifyProof } from "../verifier/proof.js";
 
 const MAX_MESSAGE_BYTES = 1024;
 const MAX_TRANSITION_COUNT = 64;
+const TOO_LARGE_CODE = 2;
 const OVERLOADED_CODE = 6;
 const REFUSAL_CLASSES: Readonly<Record<number, ErrorCode>> = {
   1: "invalid_request",
@@ -117,6 +118,10 @@ export function verifyNonce(response: NonceResponse, nonce: Uint8Array, nonceRoo
 export function decodeRefusal(status: number, body: Uint8Array): ProofjoinError {
   let code = status === 429 ? OVERLOADED_CODE : 0;
   let message = `HTTP status ${status}`;
+  if (status === 413) {
+    code = TOO_LARGE_CODE;
+    message += ": the request exceeds the body limit of a proxy, such as nginx's client_max_body_size";
+  }
   try {
     const reader = new Reader(body, "refusal");
     const [, refusalCode, text] = [reader.readByte(), reader.readByte(), reader.readBytes(reader.readUvarint(MAX_MESSAGE_BYTES))];

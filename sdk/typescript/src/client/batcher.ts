@@ -1,5 +1,5 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { ProofjoinError } from "../errors.js";
+import { hasErrorCode, ProofjoinError } from "../errors.js";
 import { getExpiry, readWriteResult, type SignedWrite, type WriteResult } from "../write/write.js";
 import { startRequest, startRootRequest } from "./api.js";
 import type { Connection } from "./connection.js";
@@ -20,7 +20,11 @@ const NORMAL_REQUEST_AGE_MS = 500;
 const EXCESS_AGE_DIVISOR = 4;
 const MAX_BATCH_DELAY_MS = 200;
 const MAX_BATCH_COUNT = 1024;
-const MAX_BATCH_BYTES = 1 << 20;
+/**
+ * Limits the writes of a batch that has more than one. With the header and the length of each write, its request is within 1 MiB,
+ * which is nginx's default `client_max_body_size`.
+ */
+const MAX_BATCH_BYTES = (1 << 20) - (4 << 10);
 
 interface Submission {
   readonly write: SignedWrite;
@@ -41,6 +45,7 @@ export class WriteBatcher {
   /** Resolves to a result that is not pending. If it rejects, the outcome is unknown. */
   send(write: SignedWrite): Promise<WriteResult> {
     return new Promise((resolve, reject) => {
+      if (this.batch.length > 0 && this.batchBytes + write.bytes.length > MAX_BATCH_BYTES) this.flush();
       this.batch.push({ write, resolve, reject });
       this.batchBytes += write.bytes.length;
       if (this.batch.length >= MAX_BATCH_COUNT || this.batchBytes >= MAX_BATCH_BYTES) this.flush();
@@ -76,19 +81,35 @@ export class WriteBatcher {
   }
 
   private flush(): void {
-    const unfinished = new Set(this.batch);
+    const { batch } = this;
     clearTimeout(this.timer);
     this.batch = [];
     this.batchBytes = 0;
     this.timer = undefined;
-    const request = { path: "/v1/write", prepare: () => this.prepareAttempt(unfinished) };
-    this.requestStarts.set(request, performance.now());
-    this.connection
-      .runWithDeadline({}, (deadline) => this.connection.writePool.call(request, deadline))
-      .catch((error: unknown) => {
+    this.requestStarts.set(batch, performance.now());
+    void this.connection.runWithDeadline({}, (deadline) => this.sendBatch(batch, deadline)).finally(() => this.requestStarts.delete(batch));
+  }
+
+  /**
+   * Settles every submission. It halves a batch that is refused, because a proxy may have any limit of the size.
+   * It sends the halves one after the other, so that the writes keep their order.
+   */
+  private async sendBatch(batch: readonly Submission[], deadline: Deadline): Promise<void> {
+    const unfinished = new Set(batch);
+    const hasFallback = batch.length > 1;
+    try {
+      await this.connection.writePool.call({ path: "/v1/write", prepare: () => this.prepareAttempt(unfinished), hasFallback }, deadline);
+    } catch (error) {
+      if (hasFallback && hasErrorCode(error, "invalid_request")) {
+        const remaining = [...unfinished];
+        const middle = Math.ceil(remaining.length / 2);
+        for (const half of [remaining.slice(0, middle), remaining.slice(middle)]) {
+          if (half.length > 0) await this.sendBatch(half, deadline);
+        }
+      } else {
         for (const { reject } of unfinished) reject(error);
-      })
-      .finally(() => this.requestStarts.delete(request));
+      }
+    }
   }
 
   /** A result or an expiry is final under any certified header, so there is no freshness check. */
