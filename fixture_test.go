@@ -261,6 +261,8 @@ func (c *fakeCluster) serve(request exchange) ([]byte, error) {
 		return c.serveWrites(request.ctx, decode[api.WriteRequest](c.t, request.body))
 	case api.ResultsPath:
 		return proveLookup(c.getBlock(0), decode[api.ResultsRequest](c.t, request.body))
+	case api.PositionsPath:
+		return provePositions(c.getBlock(0), decode[api.PositionsRequest](c.t, request.body))
 	case api.NoncePath:
 		return c.serveNonce(request.ctx, decode[api.NonceRequest](c.t, request.body).Nonce)
 	case api.EndpointsPath:
@@ -356,6 +358,16 @@ func proveLookup(block *fakeBlock, request *api.ResultsRequest) ([]byte, error) 
 func proveResults(block *fakeBlock, knownHeight uint64, keys ...write.ResultKey) ([]byte, error) {
 	return prove(block, knownHeight, new(api.Fingerprints), func(prover trie.Reader) error {
 		_, err := write.ReadResults(prover, keys, block.header.Timestamp)
+		return err
+	})
+}
+
+func provePositions(block *fakeBlock, request *api.PositionsRequest) ([]byte, error) {
+	return prove(block, request.Root.KnownHeight, new(api.Fingerprints), func(prover trie.Reader) error {
+		if err := prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, trie.AllParts); err != nil {
+			return err
+		}
+		_, err := write.ReadPositions(prover, request.Account)
 		return err
 	})
 }

@@ -23,7 +23,7 @@ func (s *Session) FetchPositions(ctx context.Context, account string) (map[strin
 	scope.positionsAccount = account
 	result, err := s.client.read(ctx, scope, &api.QueryRequest{})
 	if errors.Is(err, failover.ErrUnknownPath) {
-		return nil, fmt.Errorf("%w; replicas of an earlier version have no positions, so upgrade the replicas first", err)
+		return nil, fmt.Errorf("%w: %w; replicas of an earlier version have no positions, so upgrade the replicas first", ErrUpgradeRequired, err)
 	} else if err != nil {
 		return nil, err
 	}

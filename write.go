@@ -97,12 +97,6 @@ func (s *Session) Write(ctx context.Context, key *Key, operations ...Operation) 
 func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation) (*PendingWrite, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.client.options.Timeout)
 	defer cancel()
-	return s.SubmitWithCallback(ctx, key, func(WriteID) {}, operations...)
-}
-
-// SubmitWithCallback is Submit, but calls onSign before a shared session saves the write, and so before it is sent.
-// It is for this module's tools. onSign must not use the session. Only ctx limits its wait for an earlier write.
-func (s *Session) SubmitWithCallback(ctx context.Context, key *Key, onSign func(WriteID), operations ...Operation) (*PendingWrite, error) {
 	if err := validateKey(key); err != nil {
 		return nil, err
 	}
@@ -133,7 +127,7 @@ func (s *Session) SubmitWithCallback(ctx context.Context, key *Key, onSign func(
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("%w (%w)", ErrUnavailable, err)
 		}
-		pending, blocker, err := s.signWrite(&unsigned, key, targets, onSign)
+		pending, blocker, err := s.signWrite(&unsigned, key, targets)
 		if blocker == nil {
 			return pending, err
 		}
@@ -161,7 +155,7 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 }
 
 // signWrite enqueues the write, or returns the earlier write that it has to wait for.
-func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, onSign func(WriteID)) (*PendingWrite, *writeRecord, error) {
+func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.syncSharedLocked(); err != nil {
@@ -178,7 +172,6 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64, o
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
-	onSign(pending.id)
 	s.unresolved.add(pending.id, &writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})
 	if err := s.syncSharedLocked(); err != nil {
 		s.unresolved.remove(pending.id)

@@ -225,11 +225,13 @@ func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Ro
 		schemaParts = trie.AllParts
 	}
 	err := e.prover.Include(schema.Tree, schemaKeys, schemaParts)
-	if err == nil && plan != nil {
+	switch {
+	case err != nil:
+	case plan != nil:
 		err = e.executor.Prove(plan, proven.Arguments, proven.Cursor, &e.prover)
-	} else if err == nil && proven.changes != nil {
+	case proven.changes != nil:
 		_, err = changes.Read(&e.prover, root.Schema, root.Header.Height, proven.changes)
-	} else if err == nil && proven.positionsAccount != "" {
+	case proven.positionsAccount != "":
 		_, err = write.ReadPositions(&e.prover, proven.positionsAccount)
 	}
 	if err != nil {

@@ -42,7 +42,7 @@ func TestImportResumesAfterItDeletesAnAccountThatItCreated(t *testing.T) {
 	t.Parallel()
 	s := startUsersShell(t)
 	s.writeFile("input", formatAccount("ann", 1)+formatDeletedAccount("ann")+formatAccount("bob", 7))
-	s.killImportAfterLine(`"deletion"`)
+	s.killImportBeforeReceipt(`"deletion"`)
 	s.run("import $A input")
 	requireContains(t, s.run("export $C"), `"deletion":"done"`, `"write_limit":7`)
 }

@@ -6,15 +6,12 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
@@ -50,27 +47,13 @@ func formatUsers(assignments string) string {
 	return lines.String()
 }
 
-// fillBatch appends users with ids that start with prefix, up to the 1,000 lines of a batch.
+// fillBatch appends users with ids that start with prefix, up to the 999 lines of a batch.
 func fillBatch(lines, prefix string) string {
 	var filler strings.Builder
-	for index := range 1000 - strings.Count(lines, "\n") {
+	for index := range 999 - strings.Count(lines, "\n") {
 		filler.WriteString(formatUser(fmt.Sprint(prefix, index), fmt.Sprint(prefix, index)))
 	}
 	return lines + filler.String()
-}
-
-// killImportAfterLine is killImportBeforeReceipt for a run that resumes after write.ResultRetention. To spare that wait,
-// it replaces the checkpoint's write ids by one that expired in 1970.
-func (s *shell) killImportAfterLine(line string) {
-	s.killImportBeforeReceipt(line)
-	paths, err := filepath.Glob(filepath.Join(s.directory, "proofjoin", "import-*.json"))
-	if err != nil || len(paths) != 1 {
-		s.t.Fatalf("checkpoints are %q with error %v, expected one", paths, err)
-	}
-	content, err := os.ReadFile(paths[0])
-	requireSuccess(s.t, err)
-	content = regexp.MustCompile(`"write_id":"\w+"`).ReplaceAll(content, fmt.Appendf(nil, `"write_id":"%s"`, proofjoin.WriteID{}))
-	requireSuccess(s.t, os.WriteFile(paths[0], content, 0o600))
 }
 
 // killImportBeforeReceipt kills an import of the file "input" between the execution of the write that has line and its receipt.
@@ -98,12 +81,11 @@ func TestImportResumesAfterAKillWithinASplitBatch(t *testing.T) {
 	s := startUsersShell(t)
 	s.writeFile("input", formatUsers("a=1 a=2 b=1")+formatExpensiveNote("1")+formatExpensiveNote("2")+
 		formatUsers("a=3 c=2 a=4 d=5")+formatExpensiveNote("3"))
-	s.killImportAfterLine(formatUser("b", "1"))
+	s.killImportBeforeReceipt(formatUser("b", "1"))
 	s.run("import $A input")
 	requireContains(t, s.run("export $C"), formatUsers("a=4 b=1 c=2 d=5"))
-	// These lines repeat no key, so only their work splits them.
 	s.writeFile("input", formatUsers("a=6 b=4")+formatExpensiveNote("4")+formatExpensiveNote("5")+formatUsers("c=1")+formatExpensiveNote("6"))
-	s.killImportAfterLine(formatUser("b", "4"))
+	s.killImportBeforeReceipt(formatUser("b", "4"))
 	s.run("import $A input")
 	requireContains(t, s.run("export $C"), formatUsers("a=6 b=4 c=1 d=5"))
 }
@@ -112,25 +94,29 @@ func TestResumedImportKeepsAnEditOfTheWrittenPartOfABatch(t *testing.T) {
 	t.Parallel()
 	s := startUsersShell(t)
 	s.writeFile("input", formatUsers("a=1")+formatExpensiveNote("1")+formatExpensiveNote("2")+formatUsers("b=2")+formatExpensiveNote("3"))
-	s.killImportAfterLine(formatUser("b", "2"))
+	s.killImportBeforeReceipt(formatUser("b", "2"))
 	s.run("update $A users id=a handle=edited")
 	s.run("import $A input")
 	requireContains(t, s.run("export $C"), formatUsers("a=edited b=2"))
 }
 
-func TestResumedImportKeepsAnEditOfABatchAfterARejectedOne(t *testing.T) {
+func TestImportWritesNoBatchAfterARejectedOne(t *testing.T) {
 	t.Parallel()
 	s := startShell(t, cluster.InitOptions{Replicas: 1})
 	const rejectedLine = `{"collection":"posts","id":"future","owner":"a","topic":"go","text":"","created_at":"2999-01-01T00:00:00Z"}` + "\n"
-	lines := listPosts(2500, "text")
-	input := strings.Join(lines, "")
-	s.requireFailure("(lines 1001-2502)", "import $A", s.writeFile("input", rejectedLine+rejectedLine+input))
-	lines[999], lines[2400] = formatPost(999, "edited"), formatPost(2400, "edited")
-	s.run("import $A", s.writeFile("edits", lines[999]+lines[2400]))
-	s.requireFailure("line 1:", "import $A", s.writeFile("input", rejectedLine+input))
-	// The corrected line has the key of a written one, which must still win.
-	s.run("import $A", s.writeFile("input", formatPost(2450, "replaced")+input))
-	s.requirePosts(lines)
+	lines := listPosts(6000, "text")
+	output := s.requireFailure("line 3001: write rejected (future_timestamp", "import $A", s.writeFile("input", strings.Join(lines[:3000], "")+rejectedLine+strings.Join(lines[3000:], "")))
+	var writtenCount int
+	_, report, _ := strings.Cut(output, "this run wrote ")
+	if _, err := fmt.Sscan(report, &writtenCount); err != nil || writtenCount < 2001 || writtenCount > 3000 {
+		t.Fatalf("the output is %q, expected 2,001 to 3,000 written documents", output)
+	}
+	s.requirePosts(lines[:writtenCount])
+	edited := slices.Clone(lines)
+	edited[2000] = formatPost(2000, "edited")
+	s.run("import $A", s.writeFile("edits", edited[2000]+formatPost(5000, "replaced")))
+	s.run("import $A", s.writeFile("input", strings.Join(lines, "")))
+	s.requirePosts(edited)
 }
 
 func TestResumedImportKeepsAnEditOfAnUnacknowledgedLine(t *testing.T) {
@@ -147,24 +133,17 @@ func TestResumedImportKeepsAnEditOfAnUnacknowledgedLine(t *testing.T) {
 	}
 }
 
-func TestResumedImportWritesAChangedLineOfAnUnacknowledgedBatch(t *testing.T) {
+func TestImportRefusesToResumeAfterAChangeOfAWrittenLine(t *testing.T) {
 	t.Parallel()
 	s := startUsersShell(t)
-	s.writeFile("input", formatUsers("a=1 b=2"))
-	s.killImportBeforeReceipt(formatUsers("a=1"))
-	s.run("import $A", s.writeFile("input", formatUsers("a=3 b=2")))
+	s.writeFile("input", formatUsers("a=1 b=2 a=3"))
+	s.killImportBeforeReceipt(formatUsers("a=3"))
+	for _, changed := range []string{"a=1 b=2", "a=1 b=2 a=4"} {
+		s.requireFailure("pass --restart", "import $A", s.writeFile("input", formatUsers(changed)))
+	}
 	requireContains(t, s.run("export $C"), formatUsers("a=3 b=2"))
-}
-
-func TestKnownIssueResumedImportOverwritesAnEditOfAnUnacknowledgedLine(t *testing.T) {
-	t.Parallel()
-	s := startUsersShell(t)
-	s.writeFile("input", formatUser("a", "1"))
-	s.killImportAfterLine(formatUser("a", "1"))
-	s.run("update $A users id=a handle=edited")
-	s.run("import $A input")
-	// Once the edit survives, make this a regression test and remove the issue from the README.
-	requireContains(t, s.run("export $C"), formatUser("a", "1"))
+	s.run("import $A --restart input")
+	requireContains(t, s.run("export $C"), formatUsers("a=4 b=2"))
 }
 
 func startNotesShell(t *testing.T, hasTombstones bool) *shell {
@@ -184,8 +163,8 @@ func formatDeletedAccount(owner string) string {
 	return fmt.Sprintf(`{"collection":"$accounts","owner":%q,"keys":[],"deletion":"done"}`+"\n", owner)
 }
 
-// A kill between a batch's execution and the next checkpoint leaves the checkpoint before that batch.
-func TestImportRepeatsABatchThatWasWritten(t *testing.T) {
+// A repetition of the written lines would be rejected.
+func TestImportResumesAfterLinesThatCannotBeRepeated(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ input, killTrigger, expected string }{
 		"moved unique value": {formatUsers("a=1 b=2 b=3 a=2 b=4 c=3"), formatUser("c", "3"), formatUsers("a=2 b=4 c=3")},
@@ -195,7 +174,7 @@ func TestImportRepeatsABatchThatWasWritten(t *testing.T) {
 			t.Parallel()
 			s := startNotesShell(t, true)
 			s.writeFile("input", test.input)
-			s.killImportAfterLine(test.killTrigger)
+			s.killImportBeforeReceipt(test.killTrigger)
 			s.run("import $A input")
 			if export := s.run("export $C"); !strings.Contains(export, test.expected) || strings.Contains(export, `{"collection":"notes"`) {
 				t.Errorf("the export is %s, expected %s and no note", export, test.expected)
@@ -244,8 +223,7 @@ func TestImportNamesTheFirstRejectedLineAlthoughALaterOneReplacesIt(t *testing.T
 	t.Parallel()
 	s := startUsersShell(t)
 	output := s.requireFailure("line 3: write rejected (unique_violation", "import $A", s.writeFile("input", formatUsers("a=1 b=2 b=1 b=3")))
-	requireContains(t, output, "wrote 2 documents (lines 1-2)")
-	requireContains(t, s.run("export $C"), formatUsers("a=1 b=2"))
+	requireContains(t, output, "wrote no document")
 }
 
 func TestImportReusesTheUniqueValueOfAnAccountThatItDeletes(t *testing.T) {
@@ -261,7 +239,7 @@ func TestResumedImportKeepsAnEditOfARepeatedKeyThatItReportedAsWritten(t *testin
 	laterLines := formatNote(0, "ann") + formatNote(0, "bob")
 	requireContains(t, s.requireFailure("line 2:", "import $A", s.writeFile("input", fillBatch(formatUsers("a=1 b=1"), "filler")+laterLines)), "wrote no document")
 	corrected := fillBatch(formatUsers("a=1 b=2"), "filler") + laterLines
-	s.requireFailure("(lines 1-1002)", "import $A", s.writeFile("input", corrected+"{bad\n"))
+	s.requireFailure("(lines 1-1001)", "import $A", s.writeFile("input", corrected+"{bad\n"))
 	s.run("put $A notes id=0 owner=carol")
 	s.run("import $A", s.writeFile("input", corrected))
 	requireContains(t, s.run("export $C"), formatNote(0, "carol"))
@@ -277,14 +255,20 @@ func (s *shell) startProxy(handle func(writer http.ResponseWriter, request *http
 	return server.URL
 }
 
-func TestImportWithoutAChangeStreamAsksForAnUpgrade(t *testing.T) {
+func TestImportIntoReplicasWithoutPositionsAsksForAnUpgrade(t *testing.T) {
 	t.Parallel()
 	s := startShell(t, cluster.InitOptions{Replicas: 1})
 	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
-		if request.URL.Path == api.ChangesPath {
-			replica = http.NotFoundHandler()
+		switch request.URL.Path {
+		case api.PositionsPath:
+			http.NotFound(writer, request)
+		case api.WritePath:
+			writer.Header().Set("Content-Type", api.ContentType)
+			writer.WriteHeader(http.StatusBadRequest)
+			_, _ = writer.Write(api.Refusef(api.BadRequest, "operation kind is 18, expected 1 to 17").Append(nil))
+		default:
+			replica.ServeHTTP(writer, request)
 		}
-		replica.ServeHTTP(writer, request)
 	})
 	s.requireFailure("upgrade the replicas first", "import $A --timeout 3s --endpoints", endpoint, s.writeFile("input", formatPost(0, "text")))
 	s.requirePosts(nil)

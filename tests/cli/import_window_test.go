@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,18 +17,37 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
-func (s *shell) waitForCheckpoint(lineCount int) {
+// waitForPosts waits for the last of listPosts(postCount).
+func (s *shell) waitForPosts(postCount int) {
 	s.t.Helper()
-	clustertest.WaitUntil(s.t, fmt.Sprintf("the checkpoint has %d lines", lineCount), func() error {
-		if progress, _ := os.ReadFile(filepath.Join(s.directory, "progress")); !strings.Contains(string(progress), fmt.Sprintf(`"line_count":%d,`, lineCount)) {
-			return fmt.Errorf("the checkpoint is %.100q", progress)
+	clustertest.WaitUntil(s.t, fmt.Sprintf("the cluster has %d posts", postCount), func() error {
+		if actual := strings.Count(s.run("query $C --json", fmt.Sprintf(`{"collection": "posts", "where": [{"field": "id", "value": "p%06d"}]}`, postCount-1)), `"created_at"`); actual == 0 && postCount > 0 {
+			return errors.New("the last is absent")
 		}
 		return nil
 	})
+}
+
+// peekBody returns the body of request, and leaves it readable.
+func peekBody(request *http.Request) []byte {
+	body, _ := io.ReadAll(request.Body) // The replica refuses a truncated body.
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	return body
+}
+
+// isBatchRequest reports whether request writes documents, and not only the position of an import.
+func isBatchRequest(request *http.Request) bool {
+	var decoded api.WriteRequest
+	if request.URL.Path != api.WritePath || decoded.Decode(peekBody(request)) != nil {
+		return false
+	}
+	signed, err := write.Parse(decoded.Writes[0])
+	return err == nil && len(signed.Operations) > 1
 }
 
 func interruptCommand(t *testing.T, command *exec.Cmd) {
@@ -39,7 +59,7 @@ func interruptCommand(t *testing.T, command *exec.Cmd) {
 	}
 }
 
-func TestImportOfAStalledPipeRecordsItsReceiptsAndEndsAtAnInterrupt(t *testing.T) {
+func TestImportOfAStalledPipeWritesItsLinesAndEndsAtAnInterrupt(t *testing.T) {
 	t.Parallel()
 	s := startShell(t, cluster.InitOptions{Replicas: 1})
 	command, output := s.newCommand("import $A --checkpoint progress -"), &strings.Builder{}
@@ -49,7 +69,7 @@ func TestImportOfAStalledPipeRecordsItsReceiptsAndEndsAtAnInterrupt(t *testing.T
 	requireSuccess(t, command.Start())
 	_, err = io.WriteString(input, strings.Join(listPosts(3000, "text"), "")+`{"collection":`)
 	requireSuccess(t, err)
-	s.waitForCheckpoint(3000)
+	s.waitForPosts(3000)
 	interruptCommand(t, command)
 	requireContains(t, output.String(), "interrupt", "(lines 1-3000)")
 }
@@ -60,12 +80,11 @@ func TestImportSendsNoSecondLargeBatchBeforeItsFirstReceipt(t *testing.T) {
 	s := startUsersShell(t)
 	var hasForwardedWrite atomic.Bool
 	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
-		if request.URL.Path == api.WritePath && !hasForwardedWrite.Load() {
-			body, _ := io.ReadAll(request.Body) // The replica refuses a truncated body.
+		if isBatchRequest(request) && !hasForwardedWrite.Load() {
+			body := peekBody(request)
 			if bytes.Contains(body, []byte("note-1")) {
 				t.Error("the second batch was sent before the receipt of the first")
 			}
-			request.Body = io.NopCloser(bytes.NewReader(body))
 			time.Sleep(500 * time.Millisecond)
 			hasForwardedWrite.Store(true)
 		}
@@ -78,8 +97,8 @@ func TestImportSendsNoSecondLargeBatchBeforeItsFirstReceipt(t *testing.T) {
 	requireContains(t, s.run("import $A --endpoints", endpoint, s.writeFile("input", input.String())), "wrote 12 documents")
 }
 
-// No single read blocks for long, and the second batch never fills.
-func TestImportOfASlowPipeRecordsItsReceipts(t *testing.T) {
+// No single read blocks for long, and the last request never fills.
+func TestImportOfASlowPipeWritesItsLines(t *testing.T) {
 	t.Parallel()
 	s := startShell(t, cluster.InitOptions{Replicas: 1})
 	command := s.newCommand("import $A --checkpoint progress -")
@@ -91,13 +110,13 @@ func TestImportOfASlowPipeRecordsItsReceipts(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}()
-	s.waitForCheckpoint(1000)
+	s.waitForPosts(1000)
 	requireSuccess(t, input.Close())
 	requireSuccess(t, command.Wait())
 }
 
 // SIGPIPE kills the import as it prints its report.
-func TestImportKeepsItsCheckpointUntilItHasPrintedItsReport(t *testing.T) {
+func TestImportKeepsItsPositionUntilItHasPrintedItsReport(t *testing.T) {
 	t.Parallel()
 	s := startUsersShell(t)
 	reader, writer, err := os.Pipe()
@@ -122,7 +141,7 @@ func TestFirstBatchOfAnImportPassesASlowUplinkBeforeItsHedge(t *testing.T) {
 	s := startShell(t, cluster.InitOptions{Replicas: 1})
 	var firstRequestBytes atomic.Int64
 	endpoint := s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
-		if request.URL.Path == api.WritePath {
+		if isBatchRequest(request) {
 			firstRequestBytes.CompareAndSwap(0, request.ContentLength)
 		}
 		replica.ServeHTTP(writer, request)
@@ -189,11 +208,10 @@ func TestImportDoesNotHedgeLargeDocumentsWhileASlowUplinkWouldSendThem(t *testin
 		switch {
 		case request.URL.Path == api.QueryPath && requestCount.Load() == 0:
 			lastReadTime.Store(new(time.Now()))
-		case request.URL.Path == api.WritePath && requestCount.Add(1) == 1:
-			_, _ = io.Copy(io.Discard, request.Body) // The server detects a closed connection only after the body.
+		case isBatchRequest(request) && requestCount.Add(1) == 1:
 			<-request.Context().Done()
 			return
-		case request.URL.Path == api.WritePath && time.Since(*lastReadTime.Load()) < uploadTime:
+		case isBatchRequest(request) && time.Since(*lastReadTime.Load()) < uploadTime:
 			t.Errorf("a hedge started %v after the read that precedes the batch, expected at least %v", time.Since(*lastReadTime.Load()), uploadTime)
 		}
 		replica.ServeHTTP(writer, request)

@@ -5,9 +5,7 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +15,6 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
-	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 // formatPost returns a line as export prints it.
@@ -59,16 +56,17 @@ func TestImportStopsAtABadRecordAndResumesThere(t *testing.T) {
 	requireContains(t, s.run("import $A input"), "wrote 500 documents (lines 2501-3000)")
 	s.requirePosts(lines)
 
-	// A change before the checkpoint must not be skipped, and the later of two lines with one key wins.
+	// A change before the position must not be skipped, and the later of two lines with one key wins.
 	s.writeFile("input", strings.Join(broken, ""))
 	s.requireFailure("line 2501", "import $A input")
 	lines[0] = formatPost(0, "last")
 	s.writeFile("input", formatPost(0, "first")+strings.Join(lines[1:], "")+lines[0])
-	requireContains(t, s.run("import $A input"), "wrote 3001 documents")
+	s.requireFailure("pass --restart", "import $A input")
+	requireContains(t, s.run("import $A --restart input"), "wrote 3001 documents")
 	s.requirePosts(lines)
 
 	s.run("delete $A posts id=p000001")
-	requireContains(t, s.requireFailure("line 2: write rejected (key_deleted", "import $A input"), "wrote 1000 documents (lines 1001-2000)")
+	requireContains(t, s.requireFailure("line 2: write rejected (key_deleted", "import $A input"), "wrote no document")
 }
 
 func TestKilledImportResumes(t *testing.T) {
@@ -82,12 +80,7 @@ func TestKilledImportResumes(t *testing.T) {
 	requireSuccess(t, command.Start())
 	_, err = io.WriteString(input, strings.Join(lines[:20_000], ""))
 	requireSuccess(t, err)
-	for deadline := time.Now().Add(clustertest.ReadyTimeout); ; time.Sleep(10 * time.Millisecond) {
-		progress, _ := os.ReadFile(filepath.Join(s.directory, "progress"))
-		if regexp.MustCompile(`"line_count":[1-9]`).Match(progress) || time.Now().After(deadline) {
-			break
-		}
-	}
+	s.waitForPosts(1)
 	requireSuccess(t, command.Process.Kill())
 	_ = command.Wait() // It reports the signal.
 	stdout, stderr, err := runCommand(s.newCommand("import $A --checkpoint progress", s.writeFile("input", strings.Join(lines, ""))))

@@ -12,11 +12,8 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
-	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/tool/transfer"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social"
-	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 const likeInterval = 700 * time.Millisecond
@@ -37,15 +34,7 @@ func (a *socialApp) importSampleData(ctx context.Context) error {
 			return err
 		}
 	}
-	dataSchema, err := schema.Parse([]byte(socialschema.JSON))
-	if err != nil {
-		return err
-	}
-	reader, err := jsonl.NewReader(&lines, dataSchema, nil)
-	if err != nil {
-		return err
-	}
-	_, err = (&transfer.Importer{Session: a.session, Key: a.admin, Reader: reader}).Run(ctx)
+	_, err := transfer.Import{Session: a.session, Key: a.admin, Input: &lines}.Run(ctx)
 	return err
 }
 
