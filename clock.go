@@ -250,7 +250,7 @@ func (c *Client) startNonceExchange() *taskRun {
 	return c.clockTask.start(c.background, clockTaskInterval, c.options.Timeout, c.exchangeNonce)
 }
 
-// synchronizeClock waits for a nonce exchange. Its error has the class ErrClockSkew and no other.
+// synchronizeClock waits for a nonce exchange. Its error is a conflict, or has the class ErrClockSkew and no other.
 func (c *Client) synchronizeClock(ctx context.Context) error {
 	for {
 		run := c.startNonceExchange()
@@ -261,6 +261,9 @@ func (c *Client) synchronizeClock(ctx context.Context) error {
 		}
 		if run.err == nil && c.getEvidence().IsSynchronized {
 			return nil
+		}
+		if errors.Is(run.err, ErrConflict) {
+			return run.err
 		}
 		// The run may have begun long before this call, so neither its timeout nor its epoch ends the call.
 		if run.err != nil && !errors.Is(run.err, context.DeadlineExceeded) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/verify/freshness"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
 // The classes of error, for errors.Is. After several failed attempts, the error of a call wraps
@@ -19,6 +20,8 @@ var (
 	// ErrClockSkew means that a nonce exchange failed: the one that checks the client's clock before
 	// its first answer, or one that a root from the future made necessary.
 	ErrClockSkew = errors.New("clock skew")
+	// ErrConflict is matched by every *ConflictError.
+	ErrConflict = trust.ErrConflict
 	// ErrUnavailable means that no replica answered in time.
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOverloaded is wrapped, beside ErrUnavailable, if the replicas shed the request.
@@ -35,3 +38,7 @@ var (
 	// ErrUnknownOutcome is matched by every *UnknownOutcomeError.
 	ErrUnknownOutcome = errors.New("unknown write outcome")
 )
+
+// ConflictError means that the voters have certified two histories, and holds the two certificates that prove it.
+// Neither history is preferable, so the client then delivers no answer and signs no write until the voters change.
+type ConflictError = trust.ConflictError

@@ -159,6 +159,7 @@ func (c *fakeCluster) produceBlock() {
 	}}
 	if len(c.blocks) > 0 {
 		block.header.Timestamp = max(block.header.Timestamp, c.blocks[len(c.blocks)-1].header.Timestamp+1)
+		block.header.PreviousHash = c.blocks[len(c.blocks)-1].header.Hash()
 	}
 	snapshot, _, err := c.machine.Execute(block.header.Height, block.header.Timestamp, state.VerifyWrites(c.writes, write.NewVerifier(c.manifest.ClusterID[:], 0)))
 	if err != nil {

@@ -52,13 +52,16 @@ type savedSession struct {
 	Height    uint64                `json:"height"`
 	// Signers is present only if the client has followed epochs beyond its cluster.json.
 	Signers *manifest.Manifest `json:"signers,omitempty"`
-	Writes  []*writeRecord     `json:"unresolved_writes,omitempty"`
+	// Certificates is the result of trust.Store.SaveCertificates.
+	Certificates []string       `json:"certificates,omitempty"`
+	Writes       []*writeRecord `json:"unresolved_writes,omitempty"`
 	// UnsupportedWrites holds the unresolved writes of an earlier TypeScript SDK, which have another format.
 	UnsupportedWrites []json.RawMessage `json:"writes,omitempty"`
 }
 
 // Save returns the state that Client.RestoreSession needs: the height, the writes whose outcome is
-// unknown, and the newest signer set. It holds no secret, but is trusted like cluster.json.
+// unknown, the newest signer set, and the client's highest certificate or both of a conflict.
+// It holds no secret, but is trusted like cluster.json.
 func (s *Session) Save() ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -69,6 +72,7 @@ func (s *Session) Save() ([]byte, error) {
 func (s *Session) captureState() savedSession {
 	store := s.client.trust
 	saved := savedSession{Version: savedSessionVersion, ClusterID: store.ClusterID, Writes: s.unresolved.list(), Height: s.Height()}
+	saved.Certificates = store.SaveCertificates()
 	if signers := store.GetSigners(); signers.Epoch() > store.FirstEpoch {
 		saved.Signers = manifest.New(store.ClusterID, signers, nil)
 	}
@@ -89,7 +93,7 @@ func (c *Client) RestoreSession(data []byte) (*Session, error) {
 	return session, nil
 }
 
-// loadSession decodes the result of Session.Save, and adopts its signer set if that is of a later epoch.
+// loadSession decodes the result of Session.Save, adopts its signer set if that is of a later epoch, and loads its certificates.
 func (c *Client) loadSession(data []byte) (*savedSession, error) {
 	var saved savedSession
 	if err := json.Unmarshal(data, &saved); err != nil {
@@ -113,6 +117,9 @@ func (c *Client) loadSession(data []byte) (*savedSession, error) {
 			return nil, fmt.Errorf("saved session: %w", err)
 		}
 		c.trust.AdoptSigners(signers)
+	}
+	if err := c.trust.LoadCertificates(saved.Certificates); err != nil {
+		return nil, fmt.Errorf("saved session: %w", err)
 	}
 	return &saved, nil
 }

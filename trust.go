@@ -61,18 +61,21 @@ func (c *Client) verifyResponse(body []byte, known *certificate.Header, proof *t
 // header is known, its signers may have retired.
 func (c *Client) openResponse(body []byte, known *certificate.Header) (*certificate.Header, []byte, error) {
 	var response api.ProofResponse
-	if err := response.Decode(body); err != nil || len(response.Certificate) == 0 && known != nil {
-		return known, response.Proof, err
+	if err := response.Decode(body); err != nil {
+		return nil, nil, err
+	}
+	if len(response.Certificate) == 0 && known != nil {
+		return known, response.Proof, c.trust.CheckConflict()
 	}
 	header, err := c.verifyCertificate(response.Certificate)
 	return header, response.Proof, err
 }
 
-// rejectResponse turns an error of verification into the failure of an attempt. It keeps nil.
+// rejectResponse turns an error of verification into the failure of an attempt. It keeps nil, and a conflict, which ends the call.
 func rejectResponse(err error) error {
 	switch {
-	case err == nil:
-		return nil
+	case err == nil, errors.Is(err, ErrConflict):
+		return err
 	case errors.Is(err, api.ErrUnknownVersion), errors.Is(err, certificate.ErrUnsupportedVersion), errors.Is(err, trie.ErrUnknownVersion):
 		return failover.Fail(failover.Incompatible, err)
 	case errors.Is(err, trust.ErrLaterEpoch), errors.Is(err, ErrStaleRoot):

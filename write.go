@@ -158,7 +158,7 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.syncSharedLocked(); err != nil {
+	if err := cmp.Or(s.syncSharedLocked(), s.client.trust.CheckConflict()); err != nil {
 		return nil, nil, err
 	}
 	certifiedTimestamp := s.client.time.GetNewestTimestamp()

@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 		newSchemaCommand(),
 		newServeCommand(),
 		newStatusCommand(),
+		newVerifyConflictCommand(),
 	)
 	return root
 }

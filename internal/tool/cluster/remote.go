@@ -47,6 +47,11 @@ func openURL(ctx context.Context, client *http.Client, url string) (io.ReadClose
 	if err != nil {
 		return nil, err
 	}
+	return sendRequest(client, request)
+}
+
+// sendRequest is openURL for any request.
+func sendRequest(client *http.Client, request *http.Request) (io.ReadCloser, error) {
 	request.Close = true
 	response, err := client.Do(request)
 	if err != nil {
@@ -57,5 +62,5 @@ func openURL(ctx context.Context, client *http.Client, url string) (io.ReadClose
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, api.MaxMessageBytes)) // A part is better than nothing.
-	return nil, fmt.Errorf("%s answered with status %d: %q", url, response.StatusCode, strings.TrimSpace(string(text)))
+	return nil, fmt.Errorf("%s answered with status %d: %q", request.URL, response.StatusCode, strings.TrimSpace(string(text)))
 }

@@ -1,8 +1,10 @@
 // Package trust decides which headers a client accepts: those that a quorum of the newest known signer
-// set has certified, at or above a session's height. It does no I/O. Package freshness checks their age.
+// set has certified, at or above a session's height, while no two of them conflict. It does no I/O.
+// Package freshness checks their age.
 package trust
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -12,9 +14,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/freshness"
 )
-
-// headerCacheSize covers the heights within the default freshness bound several times over.
-const headerCacheSize = 256
 
 // ErrLaterEpoch means that a certificate cannot be checked until the store has followed the epochs.
 var ErrLaterEpoch = errors.New("certificate of a later epoch")
@@ -34,11 +33,10 @@ type Store struct {
 }
 
 // epoch is a signer set with the headers that it has certified. The next set replaces the whole
-// value, so that nothing that retired keys have signed stays cached.
+// value, so that nothing that retired keys have signed stays cached, a conflict included.
 type epoch struct {
 	signers *certificate.SignerSet
-	// headers is indexed by height modulo its length.
-	headers [headerCacheSize]atomic.Pointer[certificate.Header]
+	history history
 	newest  atomic.Pointer[certificate.Header]
 }
 
@@ -56,7 +54,7 @@ func (s *Store) GetSigners() *certificate.SignerSet { return s.current.Load().si
 func (s *Store) GetNewest() *certificate.Header { return s.current.Load().newest.Load() }
 
 // VerifyCertificate returns the authenticated header of an encoded certificate of the newest signer
-// set. Concurrent calls share one pairing.
+// set. Concurrent calls share one pairing. Once two certificates of that set conflict, it fails with their *ConflictError.
 func (s *Store) VerifyCertificate(data []byte) (*certificate.Header, error) {
 	decoded, err := certificate.Decode(data)
 	if err != nil {
@@ -66,18 +64,20 @@ func (s *Store) VerifyCertificate(data []byte) (*certificate.Header, error) {
 	if err := current.checkHeader(&decoded.Header); err != nil {
 		return nil, err
 	}
-	slot := &current.headers[decoded.Header.Height%headerCacheSize]
-	if cached := slot.Load(); cached != nil && *cached == decoded.Header {
-		return cached, nil
+	history := &current.history
+	if cached := history.verified.find(&decoded.Header); cached != nil {
+		return &cached.Header, nil
 	}
 	_, err, _ = s.verification.Do(string(data), func() (any, error) {
-		if cached := slot.Load(); cached != nil && *cached == decoded.Header {
+		if history.verified.find(&decoded.Header) != nil {
 			return nil, nil
 		}
-		if err := current.signers.Verify(s.ClusterID, decoded); err != nil {
+		if err := history.verify(decoded); err != nil {
 			return nil, err
 		}
-		slot.Store(&decoded.Header)
+		if err := cmp.Or(history.add(&history.verified, decoded), history.getConflict()); err != nil {
+			return nil, err
+		}
 		StoreIfNewer(&current.newest, &decoded.Header, func(header *certificate.Header) uint64 { return header.Height })
 		return nil, nil
 	})
@@ -87,7 +87,42 @@ func (s *Store) VerifyCertificate(data []byte) (*certificate.Header, error) {
 	return &decoded.Header, nil
 }
 
-// CheckEpoch fails if the signers of header have retired since it was verified.
+// CheckConflict returns the *ConflictError of the newest signer set, or nil.
+func (s *Store) CheckConflict() error { return s.current.Load().history.getConflict() }
+
+// SaveCertificates returns what LoadCertificates needs to continue the comparisons in another process: both
+// certificates of a conflict, or else the highest one, if any.
+func (s *Store) SaveCertificates() []string {
+	history := &s.current.Load().history
+	if conflict := history.conflict.Load(); conflict != nil {
+		return conflict.Certificates[:]
+	}
+	if highest := history.findHighest(); highest != nil {
+		return []string{EncodeCertificate(highest)}
+	}
+	return nil
+}
+
+// LoadCertificates compares a result of SaveCertificates with the known certificates, and keeps it for later ones.
+// It ignores those of another epoch. CheckConflict has the outcome.
+func (s *Store) LoadCertificates(certificates []string) error {
+	if len(certificates) > 2 {
+		return fmt.Errorf("there are %d certificates, expected at most 2", len(certificates))
+	}
+	current := s.current.Load()
+	for _, text := range certificates {
+		decoded, err := DecodeCertificate(text)
+		if err == nil && decoded.Header.Epoch == current.signers.Epoch() {
+			err = current.history.add(&current.history.saved, decoded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckEpoch fails if the signers of header have retired, or have certified a conflict, since it was verified.
 func (s *Store) CheckEpoch(header *certificate.Header) error {
 	return s.current.Load().checkHeader(header)
 }
@@ -99,12 +134,14 @@ func (e *epoch) checkHeader(header *certificate.Header) error {
 	case header.Epoch < known:
 		return fmt.Errorf("%w: its epoch is %d, expected %d", ErrEarlierEpoch, header.Epoch, known)
 	}
-	return nil
+	return e.history.getConflict()
 }
 
 // AdoptSigners trusts signers from now on, unless the store knows a set of the same or a later epoch.
 func (s *Store) AdoptSigners(signers *certificate.SignerSet) {
-	StoreIfNewer(&s.current, &epoch{signers: signers}, func(e *epoch) uint64 { return e.signers.Epoch() })
+	next := &epoch{signers: signers}
+	next.history.verify = func(received *certificate.Certificate) error { return signers.Verify(s.ClusterID, received) }
+	StoreIfNewer(&s.current, next, func(e *epoch) uint64 { return e.signers.Epoch() })
 }
 
 // FollowTransitions advances from signers, a result of GetSigners, along encoded transitions. After an

@@ -4,6 +4,7 @@ export type ErrorCode =
   | "invalid_proof"
   | "stale_root"
   | "clock_skew"
+  | "conflict"
   | "unavailable"
   | "not_retained"
   | "not_unique"
@@ -39,6 +40,23 @@ export class IndexNotReadyError extends ProofjoinError {
 
   constructor(tasks: readonly string[]) {
     super("unavailable", `index not ready: the query needs one of the tasks ${JSON.stringify(tasks)} of a schema change`);
+  }
+}
+
+/**
+ * The voters have certified two histories. Neither is preferable, so the client then delivers no answer and signs no write
+ * until the voters change.
+ */
+export class ConflictError extends ProofjoinError {
+  override name = "ConflictError";
+
+  constructor(
+    /** The evidence, in hexadecimal. The height of the first certificate is at most that of the second. */
+    readonly certificates: readonly [string, string],
+    /** Why no single history has both headers. */
+    readonly reason: string,
+  ) {
+    super("conflict", `${reason}; the certificates are ${certificates.join(" ")}`);
   }
 }
 

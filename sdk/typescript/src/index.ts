@@ -10,6 +10,7 @@ export type { ClusterManifest } from "./verifier/trust.js";
 export type { Receipt } from "./client/writer.js";
 export type { CryptoProvider } from "./crypto.js";
 export {
+  ConflictError,
   type ErrorCode,
   hasErrorCode,
   IndexNotReadyError,

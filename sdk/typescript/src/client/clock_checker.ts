@@ -1,6 +1,6 @@
 // The checks of the client's clock of docs/spec/http.md, "Freshness".
 import type { CryptoProvider } from "../crypto.js";
-import { getMessage, hasErrorCode, ProofjoinError } from "../errors.js";
+import { ConflictError, getMessage, hasErrorCode, ProofjoinError } from "../errors.js";
 import type { Evidence, TimeEstimator } from "../verifier/freshness.js";
 import type { CertifiedHeader, TrustStore } from "../verifier/trust.js";
 import { decodeNonceResponse, startRequest, verifyNonce } from "./api.js";
@@ -185,13 +185,15 @@ export class ClockChecker {
     };
   }
 
-  /** Waits for a nonce exchange, and returns its error, if any. */
+  /** Waits for a nonce exchange, and returns its error, if any. It throws a conflict. */
   private async synchronize(deadline: Deadline): Promise<ProofjoinError | undefined> {
     const { time, writePool } = this.connection;
     let error: unknown;
     // A run may have begun long before this call, so neither its epoch nor, without a limit on attempts, its end ends the call.
-    do error = await deadline.race(this.startExchange());
-    while (!deadline.isExpired && (error ? writePool.options.maxAttempts === Infinity : !time.getEvidence().exchange));
+    do {
+      error = await deadline.race(this.startExchange());
+      if (error instanceof ConflictError) throw error;
+    } while (!deadline.isExpired && (error ? writePool.options.maxAttempts === Infinity : !time.getEvidence().exchange));
     return error || deadline.isExpired ? createExchangeError(error) : undefined;
   }
 

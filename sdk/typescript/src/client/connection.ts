@@ -103,6 +103,7 @@ export class Connection {
     const reader = startResponse(body);
     const certificate = reader.readPrefixed();
     const header = certificate.length === 0 && known ? known : await this.trust.verifyCertificate(certificate);
+    await this.trust.checkConflict();
     this.follower?.refreshIfDue();
     return { header, encodedProof: reader.readRest() };
   }

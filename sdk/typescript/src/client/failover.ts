@@ -255,7 +255,7 @@ class Call<T> {
         return this.recordSuccess(reply.attempt, await verify(reply.body, endpoint.url));
       } catch (error) {
         if (error instanceof FinalError) throw error.error;
-        if (!(error instanceof ProofjoinError)) throw error;
+        if (!(error instanceof ProofjoinError) || error.code === "conflict") throw error;
         const isRefusal = "error" in reply ? FINAL_REFUSALS.includes(error.code) : error instanceof ImpliedRefusalError;
         if (isUnreachable(error) || error.code === "stale_root") this.failedStartTimes.set(endpoint, reply.attempt.startTime);
         nextAttemptTime = performance.now() + this.recordFailure(endpoint, error, isRefusal);

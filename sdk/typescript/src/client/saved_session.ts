@@ -1,8 +1,9 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { binaryToBytes, bytesToBinary } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
-import { checkVersion, rejectRequest } from "../errors.js";
+import { checkVersion, getMessage, rejectRequest } from "../errors.js";
 import { checkCount } from "../query/template.js";
+import { decodeCertificate, type EncodedCertificate } from "../verifier/conflict.js";
 import { encodeJson, isObject, parseJson } from "../verifier/json.js";
 import type { TrustStore } from "../verifier/trust.js";
 import { decodeHex } from "../write/key.js";
@@ -25,20 +26,28 @@ export interface SessionState {
 }
 
 /** The format is that of the Go SDK and of a `--session` file. */
-export function encodeSession({ height, unresolved }: SessionState, { manifest, signers }: TrustStore): string {
+export function encodeSession({ height, unresolved }: SessionState, trust: TrustStore): string {
+  const { manifest, signers } = trust;
   const { epoch, quorum, voters } = signers;
   const identity = { version: 1, cluster_id: manifest.cluster_id };
   const laterSigners = epoch > manifest.epoch ? { ...identity, epoch, quorum, voters } : undefined;
+  const certificates = trust.saveCertificates();
   const writes = [...unresolved.values()].map(({ account, expiry, contentHash, targets }) => ({
     account,
     expiry,
     content_hash: btoa(bytesToBinary(hexToBytes(contentHash))),
     targets,
   }));
-  return encodeJson({ ...identity, height, signers: laterSigners, unresolved_writes: writes }) as string;
+  return encodeJson({
+    ...identity,
+    height,
+    signers: laterSigners,
+    certificates: certificates.length > 0 ? certificates : undefined,
+    unresolved_writes: writes,
+  }) as string;
 }
 
-/** Also makes `trust` adopt the saved signer set, if that is of a later epoch. */
+/** Also makes `trust` adopt the saved signer set, if that is of a later epoch, and load the saved certificates. */
 export function decodeSession(text: string, trust: TrustStore, sha256: HashFunction): SessionState {
   const saved = parseJson(text, "the saved session");
   if (!isObject(saved)) rejectRequest("the saved session is not a JSON object");
@@ -51,8 +60,21 @@ export function decodeSession(text: string, trust: TrustStore, sha256: HashFunct
   if (!Array.isArray(writes)) rejectRequest("writes of the saved session is not a list");
   const records = writes.map((record, index) => decodeRecord(record, `write ${index} of the saved session`, sha256));
   const height = checkCount(saved.height, Number.MAX_SAFE_INTEGER, "height of the saved session");
+  const certificates = decodeCertificates(saved.certificates ?? []);
   if (saved.signers) trust.adoptSigners(normalizeManifest(saved.signers, "signers of the saved session"));
+  trust.loadCertificates(certificates);
   return { height, unresolved: new Map(records.map((record) => [record.writeId, record])) };
+}
+
+function decodeCertificates(list: unknown): EncodedCertificate[] {
+  if (!Array.isArray(list) || list.length > 2) rejectRequest("certificates of the saved session is not a list of at most 2");
+  return list.map((text: unknown, index) => {
+    try {
+      return decodeCertificate(String(text));
+    } catch (error) {
+      return rejectRequest(`certificate ${index} of the saved session is malformed: ${getMessage(error)}`);
+    }
+  });
 }
 
 /** A record of `writes` has its `contentHash` in hexadecimal, and the names of its targets. */

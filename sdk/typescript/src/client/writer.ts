@@ -98,6 +98,7 @@ export class SessionWriter {
     const targets = encoded.targets.map((target) => hashTarget(target, crypto.sha256));
     for (;;) {
       const now = await this.confirmTime(deadline);
+      await trust.checkConflict();
       const superseded = this.findPredecessors(targets);
       const blocker = superseded.find(({ account }) => account !== key.account) ?? superseded[MAX_SUPERSEDED_COUNT];
       if (blocker) {

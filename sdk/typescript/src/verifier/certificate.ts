@@ -1,7 +1,7 @@
 // Headers, certificates and epoch transitions, as in docs/spec/certificate.md.
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { areBytesEqual, encodeUtf8, Reader, Writer } from "../bytes.js";
-import type { CryptoProvider } from "../crypto.js";
+import type { CryptoProvider, HashFunction } from "../crypto.js";
 import { checkVersion, rejectProof } from "../errors.js";
 
 const HEADER_BYTES = 185;
@@ -19,6 +19,7 @@ export interface Header {
   readonly timestamp: number;
   readonly stateRoot: Uint8Array;
   readonly nonceRoot: Uint8Array;
+  readonly previousHash: Uint8Array;
   readonly nextSignerSetHash: Uint8Array;
 }
 
@@ -62,8 +63,23 @@ function decodeHeader(bytes: Uint8Array): Header {
   const clusterId = bytesToHex(reader.readBytes(HASH_BYTES));
   const [epoch, height, timestamp] = [reader.readUint(8), reader.readUint(8), reader.readUint(8)];
   const [stateRoot, nonceRoot] = [reader.readBytes(HASH_BYTES), reader.readBytes(HASH_BYTES)];
-  reader.readBytes(HASH_BYTES);
-  return { bytes, clusterId, epoch, height, timestamp, stateRoot, nonceRoot, nextSignerSetHash: reader.readBytes(HASH_BYTES) };
+  const previousHash = reader.readBytes(HASH_BYTES);
+  return {
+    bytes,
+    clusterId,
+    epoch,
+    height,
+    timestamp,
+    stateRoot,
+    nonceRoot,
+    previousHash,
+    nextSignerSetHash: reader.readBytes(HASH_BYTES),
+  };
+}
+
+/** Returns the digest that voters sign and that the next header refers to. */
+export function hashHeader({ bytes }: Header, sha256: HashFunction): Uint8Array {
+  return sha256(concatBytes(encodeUtf8("proofjoin/header\0"), bytes));
 }
 
 /** Throws `invalid_proof` unless a quorum of `signers` signed the certificate's header for `clusterId`. */
@@ -82,8 +98,7 @@ export async function verifyCertificate(
     (position) =>
       signers.voters[position]?.public_key ?? rejectProof(`a signer has position ${position}, expected less than ${signers.voters.length}`),
   );
-  const headerHash = crypto.sha256(concatBytes(encodeUtf8("proofjoin/header\0"), header.bytes));
-  if (!(await crypto.verifyBls(publicKeys, headerHash, signature)))
+  if (!(await crypto.verifyBls(publicKeys, hashHeader(header, crypto.sha256), signature)))
     rejectProof(`the signature of the header at height ${header.height} is invalid`);
 }
 

@@ -1,7 +1,9 @@
-import { areBytesEqual, bytesToBinary, Reader } from "../bytes.js";
+import { areBytesEqual } from "../bytes.js";
 import type { CryptoProvider } from "../crypto.js";
 import { ProofjoinError } from "../errors.js";
-import { advanceEpoch, type Header, readCertificate, type SignerSet, verifyCertificate } from "./certificate.js";
+import { advanceEpoch, type Header, type SignerSet, verifyCertificate } from "./certificate.js";
+import { decodeCertificate, type EncodedCertificate } from "./conflict.js";
+import { History } from "./history.js";
 
 /** The content of `cluster.json`, the one input that a client trusts. */
 export interface ClusterManifest extends SignerSet {
@@ -31,10 +33,11 @@ export class LaterEpochError extends ProofjoinError {
 
 const HEADER_CACHE_SIZE = 64;
 
-/** The newest signer set and the headers that have been verified. */
+/** The newest signer set and the headers that have been verified. Once two of its certificates conflict, it accepts no header of that set. */
 export class TrustStore {
   signers: SignerSet;
   newest: CertifiedHeader | undefined;
+  private history: History;
   /** By height, in the order of verification. */
   private readonly headers = new Map<number, CertifiedHeader>();
   /** By certificate, so that concurrent calls share an asynchronous signature check. */
@@ -46,24 +49,32 @@ export class TrustStore {
     private readonly onLaterEpoch: (epoch: number) => void,
   ) {
     this.signers = manifest;
+    this.history = this.createHistory(manifest);
+  }
+
+  private createHistory(signers: SignerSet): History {
+    return new History((certificate) => verifyCertificate(certificate, this.manifest.cluster_id, signers, this.crypto), this.crypto.sha256);
   }
 
   async verifyCertificate(data: Uint8Array): Promise<CertifiedHeader> {
-    const reader = new Reader(data, "certificate");
-    const certificate = readCertificate(reader);
-    reader.finish();
+    const certificate = decodeCertificate(data);
     const { height, epoch, bytes } = certificate.header;
     const cached = this.headers.get(height);
-    if (cached && areBytesEqual(cached.bytes, bytes)) return cached;
-    const { signers } = this;
+    if (cached && areBytesEqual(cached.bytes, bytes)) {
+      this.history.checkConflict();
+      return cached;
+    }
+    const { signers, history } = this;
     // The later epoch is an unverified claim, so the call retries instead of waiting for transitions.
     if (epoch > signers.epoch) this.onLaterEpoch(epoch);
     this.checkEpoch(certificate.header);
-    const key = bytesToBinary(data);
+    const key = certificate.hex;
     const verification = this.verifications.get(key) ?? verifyCertificate(certificate, this.manifest.cluster_id, signers, this.crypto);
     this.verifications.set(key, verification);
     await verification.finally(() => this.verifications.delete(key));
-    // The signers may have retired during the signature check.
+    history.add(certificate);
+    await history.waitForComparisons();
+    // The signers may have retired during the signature checks.
     this.checkEpoch(certificate.header);
     const header = { ...certificate.header, signerCount: certificate.positions.length, voterCount: signers.voters.length };
     this.headers.set(height, header);
@@ -72,9 +83,28 @@ export class TrustStore {
     return header;
   }
 
-  /** Throws `stale_root` unless `header` is of the newest known epoch. */
+  /** Throws the `ConflictError` of the newest signer set, if it has one once the comparisons in progress have ended. */
+  async checkConflict(): Promise<void> {
+    await this.history.waitForComparisons();
+    this.history.checkConflict();
+  }
+
+  /** Returns what `loadCertificates` needs to continue the comparisons in another process, in hexadecimal. */
+  saveCertificates(): readonly string[] {
+    return this.history.save();
+  }
+
+  /** Compares saved certificates with the known ones, and keeps them for later ones. It ignores those of another epoch. */
+  loadCertificates(certificates: readonly EncodedCertificate[]): void {
+    for (const certificate of certificates) if (certificate.header.epoch === this.signers.epoch) this.history.add(certificate);
+  }
+
+  /** Throws `stale_root` unless `header` is of the newest known epoch, and `conflict` if that epoch has one. */
   checkEpoch({ epoch }: Header): void {
-    if (epoch === this.signers.epoch) return;
+    if (epoch === this.signers.epoch) {
+      this.history.checkConflict();
+      return;
+    }
     const message = `the header is of epoch ${epoch}, and the client of epoch ${this.signers.epoch}`;
     if (epoch < this.signers.epoch) throw new RetiredEpochError("stale_root", message);
     throw new LaterEpochError(message, () => this.signers.epoch >= epoch);
@@ -88,11 +118,12 @@ export class TrustStore {
     }
   }
 
-  /** Forgets the headers of earlier epochs, so that no later request names one as known. */
+  /** Forgets the headers and any conflict of earlier epochs, so that no later request names one as known. */
   adoptSigners(signers: SignerSet): void {
     if (signers.epoch <= this.signers.epoch) return;
     this.signers = signers;
     this.newest = undefined;
     this.headers.clear();
+    this.history = this.createHistory(signers);
   }
 }
