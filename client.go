@@ -16,6 +16,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/client/failover"
 	"github.com/proofjoin/proofjoin/internal/client/proofcache"
+	"github.com/proofjoin/proofjoin/internal/client/suspend"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
@@ -80,6 +81,11 @@ type Options struct {
 	// Turn it on for a host with a synchronized clock, if a new client must read while there is no quorum or
 	// the process is short-lived. See journal/client-clock.md.
 	TrustWallClock bool
+	// NoncePerRead makes each read of a session wait for a nonce exchange of its own, and accept no root before that
+	// nonce's block. The answer is then newer than the call, even if both of the client's clocks have stopped meanwhile. It is
+	// off because each read takes one to two blocks longer, and needs a quorum. Turn it on in a virtual machine that is
+	// paused or restored from a snapshot, if an old answer would do harm. See journal/suspended-time.md.
+	NoncePerRead bool
 	// PreferVerifiedRoot asks for the newest root that the client has verified for as long as it
 	// is within the freshness bound, which saves the pairing of each new block, about 1 ms. It is off
 	// because answers get seconds older. Turn it on for a slow device. See journal/client-clock.md.
@@ -123,6 +129,10 @@ type Client struct {
 	readTransit atomic.Int64
 	clockTask   backgroundTask
 	epochTask   backgroundTask
+	// nonceHeight is that of the highest block that held a nonce of the client.
+	nonceHeight trust.SessionHeight
+	// suspension complements the system's monotonic clock. It is nil with Options.Clock.
+	suspension *suspend.Meter
 	// follower is nil if the app has chosen the endpoints.
 	follower *endpointFollower
 	// refreshLock is a mutex of capacity 1 whose wait can time out; see refreshIf.
@@ -153,6 +163,10 @@ func NewClient(clusterJSON []byte, options Options) (*Client, error) {
 
 func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	followsMembers := len(options.Endpoints) == 0
+	var suspension *suspend.Meter
+	if options.Clock == nil {
+		suspension = suspend.NewSystemMeter()
+	}
 	if err := options.applyDefaults(cluster); err != nil {
 		return nil, err
 	}
@@ -160,7 +174,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster.json: %w", err)
 	}
-	client := &Client{options: options, trust: trust.NewStore(cluster.ClusterID, signers)}
+	client := &Client{options: options, trust: trust.NewStore(cluster.ClusterID, signers), suspension: suspension}
 	client.batcher.client, client.refreshLock = client, make(chan struct{}, 1)
 	client.time.TrustsWallClock, client.clockTask.skipsIntervalAfterSuccess = options.TrustWallClock, true
 	client.proofs = proofcache.New(options.ProofCacheBytes)
@@ -224,6 +238,9 @@ func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
 	}
 	if o.TrustWallClock && o.DistrustWallClock {
 		return errors.New("TrustWallClock and DistrustWallClock are both set, expected at most one")
+	}
+	if o.TrustWallClock && o.NoncePerRead {
+		return errors.New("TrustWallClock and NoncePerRead are both set, expected at most one")
 	}
 	if len(o.Endpoints) == 0 {
 		o.Endpoints = cluster.Endpoints

@@ -34,7 +34,7 @@ const (
 type Clock interface {
 	// Now returns the wall-clock time, which may be wrong and may jump.
 	Now() time.Time
-	// Elapsed returns the monotonic time since an arbitrary origin.
+	// Elapsed returns the monotonic time since an arbitrary origin. It should include the time of a suspension.
 	Elapsed() time.Duration
 }
 
@@ -44,14 +44,28 @@ func (systemClock) Now() time.Time           { return time.Now() }
 func (c systemClock) Elapsed() time.Duration { return time.Since(c.origin) }
 
 func (c *Client) readClock() freshness.Reading {
-	return freshness.Reading{Wall: c.options.Clock.Now().UnixMicro(), Monotonic: c.options.Clock.Elapsed().Microseconds()}
+	c.suspension.Update()
+	return c.readClockWithoutSystemCall()
+}
+
+// readClockWithoutSystemCall misses a suspension since the last readClock. It serves the steps of a read before the last
+// check, which calls readClock and repeats the read if that finds one.
+func (c *Client) readClockWithoutSystemCall() freshness.Reading {
+	suspended := c.suspension.GetSuspendedTime()
+	return freshness.Reading{
+		Wall:      c.options.Clock.Now().UnixMicro(),
+		Monotonic: (c.options.Clock.Elapsed() + suspended).Microseconds(),
+		Suspended: suspended.Microseconds(),
+	}
 }
 
 // EstimateTime returns the client's estimate of the cluster's current time, from which it computes
 // the age of a root.
 func (c *Client) EstimateTime() time.Time { return time.UnixMicro(c.time.Estimate(c.readClock())) }
 
-func (c *Client) getEvidence() freshness.Evidence { return c.time.GetEvidence(c.readClock()) }
+func (c *Client) getEvidence() freshness.Evidence {
+	return c.time.GetEvidence(c.readClockWithoutSystemCall())
+}
 
 // needsExchange reports whether the wall clock is still to be checked by a nonce exchange.
 func (c *Client) needsExchange(evidence freshness.Evidence) bool {
@@ -159,7 +173,7 @@ func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Heade
 			return err
 		}
 		evidence := c.getEvidence()
-		ageErr := c.time.CheckAge(header, c.readClock(), maxAge)
+		ageErr := c.time.CheckAge(header, c.readClockWithoutSystemCall(), maxAge)
 		switch isAsRequested := header.Timestamp >= request.minTimestamp; {
 		case c.isProvenFresh(header, evidence, maxAge):
 			c.recordFreshRead(header, evidence, maxAge, transit)
@@ -217,7 +231,7 @@ func (c *Client) checkFreshness(ctx context.Context, header *certificate.Header,
 // checkLeadAndEpoch fails the attempt if the signers of header have retired. A certified header from the future shows
 // that the client's clock is wrong, so it waits for a nonce exchange.
 func (c *Client) checkLeadAndEpoch(ctx context.Context, header *certificate.Header) error {
-	now := c.readClock()
+	now := c.readClockWithoutSystemCall()
 	c.time.Observe(header, now)
 	if lead := c.time.GetLead(header.Timestamp, now); lead > 0 {
 		if err := c.synchronizeClock(ctx); err != nil {
@@ -272,6 +286,19 @@ func (c *Client) synchronizeClock(ctx context.Context) error {
 	}
 }
 
+// exchangeNewNonce returns the height of a block that was created after the call began, or a greater one. Concurrent
+// calls share the exchange that follows the one in progress, whose nonce may be older than they are.
+func (c *Client) exchangeNewNonce(ctx context.Context) (uint64, error) {
+	if earlier := c.clockTask.getCurrent(); earlier != nil {
+		select {
+		case <-earlier.done:
+		case <-ctx.Done():
+		}
+	}
+	err := c.synchronizeClock(ctx)
+	return c.nonceHeight.Load(), err
+}
+
 func (c *Client) exchangeNonce(ctx context.Context) error {
 	_, err := c.call(ctx, c.clockPool, failover.Request{Path: api.NoncePath, Suggest: c.listResponders, Prepare: func() ([]byte, failover.Verifier) {
 		var request api.NonceRequest
@@ -288,6 +315,7 @@ func (c *Client) exchangeNonce(ctx context.Context) error {
 			}
 			if err == nil {
 				c.time.Synchronize(header, sent, c.readClock())
+				c.nonceHeight.Raise(header.Height)
 			}
 			return rejectResponse(err)
 		}

@@ -40,6 +40,8 @@ type readScope struct {
 	session  *Session
 	maxAge   time.Duration
 	lease    bool
+	// nonceHeight is the least height that Options.NoncePerRead allows, or 0.
+	nonceHeight uint64
 	// isForWrite means that the answer only prepares a write, and so waits for no nonce exchange. An old
 	// root can make the write expire or fail, which its receipt proves.
 	isForWrite bool
@@ -103,7 +105,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	} else if scope.positionsAccount != "" {
 		call.Path = api.PositionsPath
 	}
-	if err := cmp.Or(scope.session.SyncShared(), c.prepareScope(ctx, scope, &call)); err != nil {
+	if err := cmp.Or(scope.session.SyncShared(), c.prepareScope(ctx, &scope, &call)); err != nil {
 		return nil, err
 	}
 	// A snapshot is for bulk reads, whose pages are not read again.
@@ -154,7 +156,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	}
 }
 
-func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failover.Request) error {
+func (c *Client) prepareScope(ctx context.Context, scope *readScope, call *failover.Request) (err error) {
 	switch {
 	case scope.snapshot != nil && scope.snapshot.height == 0:
 		return fmt.Errorf("%w: the height of a snapshot is 0, expected at least 1", ErrInvalidRequest)
@@ -165,9 +167,15 @@ func (c *Client) prepareScope(ctx context.Context, scope readScope, call *failov
 		return fmt.Errorf("%w: the freshness bound is %v, expected more than 0", ErrInvalidRequest, scope.maxAge)
 	}
 	call.OnFailure = c.newClockWatcher()
-	if !scope.isForWrite {
-		c.prepareClock(ctx, scope.maxAge)
+	if scope.isForWrite {
+		return nil
 	}
+	if c.options.NoncePerRead {
+		if scope.nonceHeight, err = c.exchangeNewNonce(ctx); err != nil {
+			return err
+		}
+	}
+	c.prepareClock(ctx, scope.maxAge)
 	return nil
 }
 
@@ -211,8 +219,9 @@ func (a *readAttempt) encodeRequest() []byte {
 	} else {
 		a.selectFreshRoot()
 	}
+	root.MinHeight = a.scope.nonceHeight
 	if a.scope.session != nil {
-		root.MinHeight = a.scope.session.Height()
+		root.MinHeight = max(root.MinHeight, a.scope.session.Height())
 	}
 	root.KnownHeight = getHeight(a.known)
 	switch expected := a.client.expectedSchema; {

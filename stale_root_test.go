@@ -202,20 +202,3 @@ func (s slowResponses) RoundTrip(request *http.Request) (*http.Response, error) 
 	response.Body = reader
 	return response, err
 }
-
-// Neither clock shows the time that has passed, so only an exchange for each read could refuse the root.
-func TestKnownIssueSleepAndStepOfEqualLengthHideTime(t *testing.T) {
-	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		const sleepTime = 20 * time.Second
-		clock := newSkewedClock(0)
-		session := cluster.openSession(proofjoin.Options{Clock: clock})
-		requireName(t, session, "")
-		cluster.replayNewest()
-		time.Sleep(sleepTime)
-		clock.monotonicOffset.Store(-int64(sleepTime))
-		clock.wallOffset.Store(-int64(sleepTime))
-		if _, _, err := readName(t.Context(), session); err != nil {
-			t.Errorf("the old root is refused with %v; the known issue is fixed, so remove it and this test", err)
-		}
-	})
-}

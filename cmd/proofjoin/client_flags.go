@@ -59,6 +59,9 @@ func (f *clientFlags) register(command *cobra.Command) {
 	flags.StringSliceVar(&f.options.Endpoints, "endpoints", nil, "base URLs to use in place of those in cluster.json")
 	flags.DurationVar(&f.options.MaxAge, "max-age", proofjoin.DefaultMaxAge, "refuse a root that is older than this")
 	flags.BoolVar(&f.options.TrustWallClock, "trust-clock", false, "skip the nonce exchange that checks this machine's clock, which takes about one block")
+	// See Options.NoncePerRead for why this is off, and when to turn it on.
+	flags.BoolVar(&f.options.NoncePerRead, "nonce-per-read", false, "accept only a root that is newer than the read, even if this machine's clocks stop; each read takes one to two blocks longer")
+	command.MarkFlagsMutuallyExclusive("trust-clock", "nonce-per-read")
 	flags.DurationVar(&f.options.Timeout, "timeout", cmp.Or(f.options.Timeout, proofjoin.DefaultTimeout), "time limit of each request, retries included")
 }
 

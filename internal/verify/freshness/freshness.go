@@ -25,12 +25,14 @@ const MaxTimestampError = 2500 * time.Millisecond
 // driftDivisor bounds the difference between the rates of the client's clocks and of cluster time, at 0.1%.
 const driftDivisor = 1000
 
-// Reading is the value of both of the client's clocks at one instant.
+// Reading is the value of the client's clocks at one instant.
 type Reading struct {
 	// Wall may be wrong and may jump.
 	Wall int64
 	// Monotonic has an arbitrary origin and never decreases, but may stop while a device sleeps.
 	Monotonic int64
+	// Suspended is the part of Monotonic that the system reports as a suspension.
+	Suspended int64
 }
 
 // Estimator keeps two estimates of cluster time and uses the later one, so that either clock can
@@ -85,10 +87,13 @@ type exchange struct {
 }
 
 // getAge returns the time since the nonce was sent. An exchange says nothing about now once the two clocks disagree
-// on that time, because a sleep and a step of the wall clock can each hide a part of it.
+// on that time, because a sleep and a step of the wall clock can each hide a part of it. Nor does it after a
+// suspension, whose length the system may take from a clock that counts whole seconds.
 func (x exchange) getAge(now Reading) (age int64, isValid bool) {
 	wall, monotonic := now.Wall-x.start.Wall, now.Monotonic-x.start.Monotonic
-	if x.timestamp == 0 || max(wall-monotonic, monotonic-wall) > Tolerance.Microseconds() {
+	doClocksDisagree := max(wall-monotonic, monotonic-wall) > Tolerance.Microseconds()
+	hasBeenSuspended := now.Suspended-x.start.Suspended > Tolerance.Microseconds()
+	if x.timestamp == 0 || doClocksDisagree || hasBeenSuspended {
 		return 0, false
 	}
 	return max(wall, monotonic), true

@@ -861,6 +861,18 @@ test("a replayed nonce response does not set the clock", async () => {
   await assert.rejects(openClient(options).createSession().fetchSchema(), { code: "clock_skew", message: /does not include the nonce/ });
 });
 
+test("with noncePerRead, an answer is newer than its call although both clocks have stopped", async () => {
+  const startTime = Date.now();
+  const clock = { getWallTime: () => startTime + HOUR_MS, getMonotonicTime: () => 0 };
+  const session = openClient({ noncePerRead: true, clock }).createSession();
+  assert.equal((await session.query(selectProfile("paused"))).page, null);
+  for (const name of ["First", "Second"]) {
+    await adminSession.write(admin, [putProfile("paused", name, "")]);
+    assert.equal((await session.query(selectProfile("paused"))).page?.name, name);
+  }
+  assert.throws(() => openClient({ noncePerRead: true, trustWallClock: true }), { code: "invalid_request" });
+});
+
 test("a refresh and a next page leave out what the client holds, within the limit of its cache", async () => {
   const text = "text ".repeat(40);
   const posts = Array.from({ length: 60 }, (_, index) =>

@@ -8,7 +8,7 @@ const ORIGIN = 1e9;
 const MAX_AGE = 5 * SECOND;
 
 /** Returns an estimator whose clocks have the errors in `clock` at the true time `clock.now`. */
-function createEstimator(wallError: number, trustsWallClock = false) {
+function createEstimator(wallError: number, trustsWallClock = false, hasUptime = false) {
   const clock = { now: ORIGIN, wallError, monotonicError: 0 };
   const time = new TimeEstimator(
     {
@@ -16,6 +16,7 @@ function createEstimator(wallError: number, trustsWallClock = false) {
       getMonotonicTime: () => (clock.now + clock.monotonicError) / 1000,
     },
     trustsWallClock,
+    hasUptime ? () => clock.now / 1000 + 123 : undefined,
   );
   const exchangeNonce = (timestampOffset: number, duration: number, epoch = 0) => {
     const [sent, timestamp] = [time.readClock(), clock.now + timestampOffset];
@@ -68,6 +69,18 @@ test("a clock that is set back during a sleep, and a new epoch, each end the syn
   time.observeHeader({ epoch: 1, timestamp: clock.now });
   exchangeNonce(-60 * SECOND, SECOND, 0);
   assert.deepEqual([time.estimateTime(), time.getEvidence().exchange], [clock.now, undefined]);
+});
+
+test("the uptime shows a suspension that the wall clock hides, and the client then needs a new exchange", () => {
+  for (const hiddenByWallClock of [0, 20 * SECOND]) {
+    const { clock, time, exchangeNonce } = createEstimator(0, false, true);
+    exchangeNonce(0, SECOND);
+    Object.assign(clock, { now: clock.now + 20 * SECOND, wallError: -hiddenByWallClock, monotonicError: -20 * SECOND });
+    assert.equal(time.getEvidence().exchange, undefined);
+    assert.ok(time.estimateTime() >= clock.now - SECOND / 10);
+    exchangeNonce(0, SECOND);
+    assert.ok(time.getEvidence().exchange);
+  }
 });
 
 test("an exchange still proves its block after the next one has ended", () => {

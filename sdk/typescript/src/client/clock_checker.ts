@@ -42,6 +42,8 @@ export class ClockChecker {
   private readonly exchangeTask: SharedTask;
   /** The microseconds that the last response took, if only an exchange could prove it fresh, or 0. */
   private readTransit = 0;
+  /** The height of the highest block that held a nonce of the client. */
+  private nonceHeight = 0;
 
   constructor(private readonly connection: ClockServices) {
     this.exchangeTask = connection.createTask(EXCHANGE_INTERVAL_MS, 0);
@@ -185,6 +187,17 @@ export class ClockChecker {
     };
   }
 
+  /**
+   * Returns the height of a block that was created after the call began, or a greater one. Concurrent calls share the
+   * exchange that follows the one in progress, whose nonce may be older than they are.
+   */
+  async exchangeNewNonce(deadline: Deadline): Promise<number> {
+    if (this.exchangeTask.current) await deadline.race(this.exchangeTask.current);
+    const error = await this.synchronize(deadline);
+    if (error) throw error;
+    return this.nonceHeight;
+  }
+
   /** Waits for a nonce exchange, and returns its error, if any. It throws a conflict. */
   private async synchronize(deadline: Deadline): Promise<ProofjoinError | undefined> {
     const { time, writePool } = this.connection;
@@ -207,6 +220,7 @@ export class ClockChecker {
         const header = await trust.verifyCertificate(response.certificate);
         verifyNonce(response, nonce, header.nonceRoot, crypto.sha256);
         time.synchronize(header, sent);
+        this.nonceHeight = Math.max(this.nonceHeight, header.height);
       };
       return { body: startRequest().writeBytes(nonce).finish(), verify };
     };

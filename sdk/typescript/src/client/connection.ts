@@ -48,7 +48,7 @@ export class Connection {
       });
     });
     this.clock = options.clock ?? SYSTEM_CLOCK;
-    this.time = new TimeEstimator(this.clock, options.trustWallClock);
+    this.time = new TimeEstimator(this.clock, options.trustWallClock, options.getUptimeMs);
     const poolOptions = {
       endpoints: resolveEndpoints(options.endpoints ?? manifest.endpoints ?? [], options.endpointOrder),
       fetch: options.fetch ?? selectFetch(),

@@ -31,6 +31,18 @@ export interface ClientOptions {
    */
   readonly trustWallClock?: boolean;
   /**
+   * Makes each read of a session wait for a nonce exchange of its own, and accept no root before that nonce's block. The
+   * answer is then newer than the call, even if both clocks have stopped meanwhile. It is off because each read takes one to
+   * two blocks and a pairing longer, and needs a quorum. Turn it on where clocks can stop unnoticed, as in a paused virtual
+   * machine, if an old answer would do harm. See journal/suspended-time.md.
+   */
+  readonly noncePerRead?: boolean;
+  /**
+   * Returns the milliseconds of a clock that counts a suspension and that nobody can set, such as `1000 * os.uptime()` on Linux.
+   * The client then notices a suspension during which the wall clock is set back. JavaScript has no such clock of its own.
+   */
+  readonly getUptimeMs?: () => number;
+  /**
    * Asks for the newest verified root for as long as it is within the freshness bound. It is on by default,
    * because each new root costs a pairing. See journal/typescript-verifier.md.
    */
@@ -62,6 +74,7 @@ const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 export function resolveLimits(options: ClientOptions) {
   if (options.trustWallClock && options.distrustWallClock)
     rejectRequest("trustWallClock and distrustWallClock are both set, expected at most one");
+  if (options.trustWallClock && options.noncePerRead) rejectRequest("trustWallClock and noncePerRead are both set, expected at most one");
   return {
     maxAgeMs: checkPositive("maxAgeMs", options.maxAgeMs ?? DEFAULT_MAX_AGE_MS),
     timeoutMs: checkPositive("timeoutMs", options.timeoutMs ?? 10_000, MAX_TIMEOUT_MS),

@@ -201,6 +201,9 @@ export class QueryReader {
     const [query, changes] = subject instanceof Query ? [subject] : [undefined, subject];
     const { connection } = this;
     const isFresh = "session" in scope;
+    const needsNewNonce = isFresh && !scope.isForWrite && connection.options.noncePerRead;
+    const nonceHeight = needsNewNonce ? await connection.clockChecker.exchangeNewNonce(deadline) : 0;
+    const minHeight = Math.max(nonceHeight, getMinHeight(changes?.after));
     if (isFresh && !scope.isForWrite) await connection.clockChecker.prepareRead(scope.maxAgeMs, deadline);
     const encoded = query?.encode();
     // A snapshot is for bulk reads, whose pages are not read again.
@@ -213,7 +216,7 @@ export class QueryReader {
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = namesSchema ? (this.cached?.schema ?? this.expected) : undefined;
       // A request for the schema alone is there to learn something new, so it takes the newest root.
-      const { selector, freshness } = this.selectRoot(scope, known, query !== undefined, getMinHeight(changes?.after));
+      const { selector, freshness } = this.selectRoot(scope, known, query !== undefined, minHeight);
       const root = { ...selector, acceptsCompact };
       const request = changes
         ? encodeChangesRequest(root, named?.hash, changes)

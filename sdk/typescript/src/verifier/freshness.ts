@@ -21,6 +21,8 @@ const MAX_TIMESTAMP_ERROR = 2_500_000;
 export interface ClockReading {
   readonly wall: number;
   readonly monotonic: number;
+  /** The part of `monotonic` that only the uptime has counted. */
+  readonly suspended: number;
 }
 
 type DatedHeader = Pick<Header, "epoch" | "timestamp">;
@@ -96,14 +98,29 @@ export class TimeEstimator {
   private certifiedAnchor: Anchor | undefined;
   /** Whether the block of the last exchange was over `TOLERANCE` ahead of the wall clock, which ends the trust in it. */
   private isWallClockSlow = false;
+  /** The uptime minus the monotonic time at the start, and the greatest growth of that difference since. */
+  private readonly uptimeOffsetMs: number;
+  private suspendedMs = 0;
 
   constructor(
     private readonly clock: Clock,
     private readonly trustsWallClock = false,
-  ) {}
+    private readonly getUptimeMs?: () => number,
+  ) {
+    this.uptimeOffsetMs = this.measureUptimeOffsetMs();
+  }
+
+  private measureUptimeOffsetMs(): number {
+    return this.getUptimeMs ? this.getUptimeMs() - this.clock.getMonotonicTime() : 0;
+  }
 
   readClock(): ClockReading {
-    return { wall: Math.round(this.clock.getWallTime() * 1000), monotonic: Math.round(this.clock.getMonotonicTime() * 1000) };
+    this.suspendedMs = Math.max(this.suspendedMs, this.measureUptimeOffsetMs() - this.uptimeOffsetMs);
+    return {
+      wall: Math.round(this.clock.getWallTime() * 1000),
+      monotonic: Math.round((this.clock.getMonotonicTime() + this.suspendedMs) * 1000),
+      suspended: Math.round(this.suspendedMs * 1000),
+    };
   }
 
   estimateTime(): number {
@@ -120,13 +137,16 @@ export class TimeEstimator {
 
   /**
    * An exchange says nothing about `now` once the two clocks disagree on the time since, because a sleep and a step of
-   * the wall clock can each hide a part of it.
+   * the wall clock can each hide a part of it. Nor does it after a suspension, whose length the system may take from a
+   * clock that counts whole seconds.
    */
   private applyExchanges(now: ClockReading) {
     const [last, previous] = this.exchanges.map(({ timestamp, sent, duration }) => {
       const [wallAge, monotonicAge] = [now.wall - sent.wall, now.monotonic - sent.monotonic];
       const age = Math.max(wallAge, monotonicAge);
-      return Math.abs(wallAge - monotonicAge) <= TOLERANCE ? { timestamp, age, duration, wall: sent.wall + age } : undefined;
+      const doClocksDisagree = Math.abs(wallAge - monotonicAge) > TOLERANCE;
+      const hasBeenSuspended = now.suspended - sent.suspended > TOLERANCE;
+      return doClocksDisagree || hasBeenSuspended ? undefined : { timestamp, age, duration, wall: sent.wall + age };
     });
     return {
       estimate: Math.max((last ?? now).wall + this.wallOffset, getAnchorEstimate(this.anchor, now)),
