@@ -126,9 +126,10 @@ type Client struct {
 	proofs         *proofcache.Cache
 	batcher        writeBatcher
 	// readTransit is the time.Duration of the last response that only a nonce exchange could prove fresh, or 0.
-	readTransit atomic.Int64
-	clockTask   backgroundTask
-	epochTask   backgroundTask
+	readTransit     atomic.Int64
+	clockTask       backgroundTask
+	epochTask       backgroundTask
+	certificateTask backgroundTask
 	// nonceHeight is that of the highest block that held a nonce of the client.
 	nonceHeight trust.SessionHeight
 	// suspension complements the system's monotonic clock. It is nil with Options.Clock.

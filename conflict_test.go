@@ -91,3 +91,23 @@ func TestSavedSessionWithMalformedCertificatesIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// A replica omits the certificate of the height that a request names as known, so the other history shows only as a wrong proof.
+func TestWrongProofUnderAKnownHeightFetchesItsCertificate(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		block := *cluster.getBlock(0)
+		cluster.apply(putProfile("ada", "Ada"))
+		session := cluster.openSession(proofjoin.Options{TrustWallClock: true})
+		stateRoot := block.header.StateRoot
+		block.header = cluster.getBlock(requireName(t, session, "Ada").Height).header
+		block.header.StateRoot = stateRoot
+		block.certify = func() []byte { return cluster.voters.Certify(block.header).Append(nil) }
+		cluster.intercept(func(request exchange) ([]byte, error) {
+			if request.path == api.ResultsPath {
+				return proveLookup(&block, decode[api.ResultsRequest](t, request.body))
+			}
+			return proveQuery(&block, decode[api.QueryRequest](t, request.body))
+		})
+		requireReadError(t, session, proofjoin.ErrConflict)
+	})
+}

@@ -281,6 +281,9 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 		return nil, rejectResponse(err)
 	}
 	isDelta, err := a.verifyProof(encoded, header.StateRoot, &workspace.proof)
+	if err != nil && header == a.known {
+		a.client.fetchOmittedCertificate(response.Endpoint, header.Height)
+	}
 	if err != nil && isDelta {
 		return nil, failover.Fail(failover.Unmatched, err)
 	} else if err != nil {

@@ -71,6 +71,25 @@ func (c *Client) openResponse(body []byte, known *certificate.Header) (*certific
 	return header, response.Proof, err
 }
 
+// fetchOmittedCertificate starts to ask endpoint for its certificate at height, after its proof has failed under the
+// client's own header of that height. If the endpoint has another history, only that certificate proves it.
+func (c *Client) fetchOmittedCertificate(endpoint string, height uint64) {
+	// A lookup of no result has the smallest response.
+	request := api.ResultsRequest{Root: api.RootSelector{Height: height}}
+	verify := func(response *failover.Response) error {
+		_, _, err := c.openResponse(response.Body(), nil)
+		return rejectResponse(err)
+	}
+	prepare := func() ([]byte, failover.Verifier) { return request.Append(nil), verify }
+	c.certificateTask.start(c.background, epochTaskInterval, epochTaskTimeout, func(ctx context.Context) error {
+		response, err := c.call(ctx, c.epochPool, failover.Request{Path: api.ResultsPath, Preferred: endpoint, Prepare: prepare})
+		if err == nil {
+			response.Release()
+		}
+		return err
+	})
+}
+
 // rejectResponse turns an error of verification into the failure of an attempt. It keeps nil, and a conflict, which ends the call.
 func rejectResponse(err error) error {
 	switch {

@@ -60,7 +60,7 @@ func (r *Remote) runProbes(ctx context.Context, store *trust.Store, probes []cer
 		probe := &probes[index]
 		group.Go(func() error {
 			var response api.ProofResponse
-			err := r.postMessage(ctx, probe.endpoint, api.QueryPath, (&api.QueryRequest{Root: probe.selector}).Append(nil), response.Decode)
+			err := r.postMessage(ctx, probe.endpoint, api.ResultsPath, (&api.ResultsRequest{Root: probe.selector}).Append(nil), response.Decode)
 			if err == nil {
 				probe.certificate = bytes.Clone(response.Certificate)
 			}

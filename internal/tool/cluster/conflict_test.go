@@ -37,12 +37,12 @@ func TestFindConflictComparesReplicasAtDifferentHeightsOfALaterEpoch(t *testing.
 	startReplica := func(history mockHistory) string {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body)
-			var query api.QueryRequest
+			var lookup api.ResultsRequest
 			if request.URL.Path == api.EpochsPath {
 				_, _ = writer.Write((&api.EpochsResponse{Transitions: [][]byte{transition.Append(nil)}}).Append(nil))
-			} else if err := query.Decode(body); err != nil {
+			} else if err := lookup.Decode(body); err != nil {
 				t.Error(err)
-			} else if header, isFound := history.selectHeader(query.Root); isFound {
+			} else if header, isFound := history.selectHeader(lookup.Root); isFound {
 				_, _ = writer.Write((&api.ProofResponse{Certificate: voters.Certify(header).Append(nil)}).Append(nil))
 			} else {
 				writer.WriteHeader(api.Lagging.HTTPStatus())

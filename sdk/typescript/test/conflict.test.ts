@@ -5,8 +5,10 @@ import { cpSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createCryptoProvider } from "../src/crypto.js";
-import { Client, type ClusterManifest, ConflictError, parseKey } from "../src/index.js";
+import { Client, type ClusterManifest, ConflictError, type Fetch, parseKey } from "../src/index.js";
+import { readFeed } from "../src/social.js";
 import { hashHeader } from "../src/verifier/certificate.js";
 import { decodeCertificate } from "../src/verifier/conflict.js";
 import { TrustStore } from "../src/verifier/trust.js";
@@ -79,7 +81,7 @@ test("concurrent certificates are compared, and a later epoch ends their conflic
   assert.equal((await store.verifyCertificate(encodeCertificate(11, 1002, { epoch: 1, previousHash: OTHER_HASH }))).height, 11);
 });
 
-test("a session that alternates between two copies of a voter ends with evidence", async (context) => {
+test("a session that moves between two copies of a voter ends with evidence", async (context) => {
   const directory = mkdtempSync(join(tmpdir(), "proofjoin-conflict-"));
   const run = (...parameters: string[]) => execFileSync(EXECUTABLE, parameters, { cwd: directory, encoding: "utf8", stdio: "pipe" });
   const readManifest = (name: string) => JSON.parse(readFileSync(join(directory, name, "cluster.json"), "utf8")) as ClusterManifest;
@@ -92,16 +94,18 @@ test("a session that alternates between two copies of a voter ends with evidence
   const replicas = await Promise.all(["original", "copy"].map(startReplica));
   const manifest = readManifest("original");
   const endpoints = ["original", "copy"].map((name) => readManifest(name).endpoints?.[0] ?? "");
+  const signing = ["--cluster", "original/cluster.json", "--key", "original/admin.key"];
+  for (const url of endpoints) run("put", ...signing, "--endpoints", url, "posts", "id=p1", "owner=admin", "topic=go", `text=${url}`);
   const paths: string[] = [];
-  const openClient = () =>
-    new Client(manifest, {
-      preferVerifiedRoot: false,
-      fetch: (url, request) => {
-        const { pathname } = new URL(url);
-        return fetch(`${endpoints[paths.push(pathname) % 2] ?? ""}${pathname}`, request);
-      },
-    });
-  const clients = [openClient(), openClient()] as const;
+  let endpoint = endpoints[0];
+  // The endpoint of these clients is a load balancer that moves them from one copy to the other.
+  const fetchFromEndpoint: Fetch = (url, request) => {
+    const { pathname } = new URL(url);
+    paths.push(pathname);
+    return fetch(`${endpoint ?? ""}${pathname}`, request);
+  };
+  const openClient = () => new Client(manifest, { maxAgeMs: 60_000, fetch: fetchFromEndpoint });
+  const clients = [openClient(), openClient(), openClient()] as const;
   context.after(async () => {
     for (const client of clients) client.close();
     await Promise.all(replicas.map((replica) => replica.stop()));
@@ -109,8 +113,13 @@ test("a session that alternates between two copies of a voter ends with evidence
   });
 
   const session = clients[0].createSession();
-  let error: unknown;
-  for (let count = 0; count < 50 && !error; count++) await session.fetchSchema().catch((cause: unknown) => (error = cause));
+  await readFeed(session, { topic: "go" });
+  const { height } = await readFeed(session, { topic: "go" });
+  endpoint = endpoints[1];
+  // The client prefers its verified height, at which the copy omits its certificate, so it first sees only a wrong proof.
+  const observer = clients[2].createSession();
+  while (observer.height < height) await Promise.all([observer.fetchSchema(), sleep(50)]);
+  const error = await readFeed(session, { topic: "go" }).catch((cause: unknown) => cause);
   assert.ok(error instanceof ConflictError, String(error));
   assert.match(run("verify-conflict", "--cluster", "original/cluster.json", ...error.certificates), /have certified two histories/);
   const admin = parseKey(readFileSync(join(directory, "original", "admin.key"), "utf8"));

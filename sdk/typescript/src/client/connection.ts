@@ -1,7 +1,7 @@
 import { createCryptoProvider, type CryptoProvider } from "../crypto.js";
 import { ProofjoinError } from "../errors.js";
 import { type Proof, verifyProof } from "../verifier/proof.js";
-import { decodeEpochsResponse, startRequest, startResponse } from "./api.js";
+import { decodeEpochsResponse, startRequest, startResponse, startRootRequest } from "./api.js";
 import { ClockChecker } from "./clock_checker.js";
 import { Deadline, SharedTask } from "./deadline.js";
 import { EndpointFollower } from "./endpoints.js";
@@ -37,6 +37,7 @@ export class Connection {
   private readonly deadlines = new Set<Deadline>();
   private isClosed = false;
   private readonly epochTask = this.createTask(EPOCH_TASK_INTERVAL_MS);
+  private readonly certificateTask = this.createTask(EPOCH_TASK_INTERVAL_MS);
 
   constructor(manifest: ClusterManifest, options: ClientOptions) {
     this.options = { ...options };
@@ -106,6 +107,21 @@ export class Connection {
     await this.trust.checkConflict();
     this.follower?.refreshIfDue();
     return { header, encodedProof: reader.readRest() };
+  }
+
+  /**
+   * Starts to ask `endpoint` for its certificate at `height`, after its proof has failed under the client's own header of that
+   * height. If the endpoint has another history, only that certificate proves it.
+   */
+  fetchOmittedCertificate(endpoint: string, height: number): void {
+    // A lookup of no result has the smallest response.
+    const prepare = () => ({
+      body: startRootRequest({ knownHeight: 0, height }).writeList([]).finish(),
+      verify: (body: Uint8Array) => this.openResponse(body, undefined),
+    });
+    void this.certificateTask.start(async (deadline) => {
+      await this.epochPool.call({ path: "/v1/results", prepare, preferredEndpoint: endpoint }, deadline);
+    });
   }
 
   createTask(intervalMs: number, successIntervalMs = intervalMs): SharedTask {

@@ -228,7 +228,13 @@ export class QueryReader {
           throw new ImpliedRefusalError("not_retained", `the voters that certified height ${scope.height} have retired`, { cause: error });
         });
         const usedBase = isDelta(encodedProof) ? base : undefined;
-        const proof = this.verifyEncodedProof(encodedProof, header, usedBase);
+        let proof: Proof;
+        try {
+          proof = this.verifyEncodedProof(encodedProof, header, usedBase);
+        } catch (error) {
+          if (header === known) connection.fetchOmittedCertificate(endpoint, header.height);
+          throw error;
+        }
         let value: T;
         try {
           value = execute(this.resolveSchema(proof, named, header.height), proof, header.height);
