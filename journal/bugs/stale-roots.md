@@ -60,7 +60,7 @@ or after. The longest time from a proposal to a read was 2.23 to 2.48 s with the
 run took 0.2 to 0.8 s before and 0.3 to 4.2 s after. The two series did not alternate, and their replicas were of different commits.
 
 No message changed. One case remains, which no client can detect without an exchange for each read: a wall clock that is set back during a
-sleep by the length of that sleep, to within 1 s. `TestKnownIssueSleepAndStepOfEqualLengthHideTime` shows it.
+sleep by the length of that sleep, to within 1 s. [suspended-time.md](../suspended-time.md) continues from there.
 
 ## The fault check
 
