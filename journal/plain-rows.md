@@ -82,3 +82,6 @@ The warm feed has no `json` field: the median of 7 processes was 6.4 ms before (
 
 rows.test.ts runs against a replica. Its property test draws 12 schemas with their values and joins, copies each row by a spread, `structuredClone`, a worker and JSON, and writes it back
 under `unchanged`. Each of the four bugs has a test of the right behaviour there. They replace write_back.test.ts, which tested the metadata.
+
+One earlier reproduction, of [a field named `liked`](bugs/typescript-field-names.md), writes a bare `true` to a `json` field in its set-up, which is now an error.
+Its port is "a stored field does not pass as a like of a feed" in cluster.test.ts.

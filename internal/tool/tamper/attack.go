@@ -65,22 +65,28 @@ func Omit(collection string) Attack {
 func Inject(collection string) Attack {
 	return EditProof(func(proof *Proof) {
 		_, rows := proof.FindRows(collection)
-		for _, row := range rows {
-			// This is the last bit before the terminator of a key that ends with a string.
-			bit := 8*(len(row.Key)-1) - 1
-			if bit < row.knownBits {
-				continue
+		// A key that ends with a string has a terminator of 8 bits. The bit before it gives a well-formed
+		// key, unless the tree has that key already.
+		for _, distanceFromEnd := range []int{9, 1} {
+			for _, row := range rows {
+				if bit := 8*len(row.Key) - distanceFromEnd; bit >= row.knownBits {
+					row.addCopy(bit)
+					return
+				}
 			}
-			original, forged := *row, *row
-			forged.Key = bytes.Clone(row.Key)
-			forged.Key[bit/8] ^= 1
-			*row = Node{Type: trie.InnerNode, Key: row.Key, Bit: bit, Left: &original, Right: &forged}
-			if trie.GetBit(original.Key, bit) == 1 {
-				row.Left, row.Right = &forged, &original
-			}
-			return
 		}
 	})
+}
+
+// addCopy replaces the leaf n with the parent of n and of a copy whose key differs in bit.
+func (n *Node) addCopy(bit int) {
+	original, forged := *n, *n
+	forged.Key = bytes.Clone(n.Key)
+	forged.Key[bit/8] ^= 0x80 >> (bit % 8)
+	*n = Node{Type: trie.InnerNode, Key: n.Key, Bit: bit, Left: &original, Right: &forged}
+	if trie.GetBit(original.Key, bit) == 1 {
+		n.Left, n.Right = &forged, &original
+	}
 }
 
 // Swap exchanges the bodies of two documents of collection.

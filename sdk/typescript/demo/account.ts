@@ -7,15 +7,36 @@ import { callWorker } from "./worker_client.js";
  */
 export async function signIn(clusterId: string, errors: ErrorList): Promise<string> {
   const storageKey = `key:${clusterId}`;
-  for (let savedKey = localStorage.getItem(storageKey); ; savedKey = null) {
+  const loadAccount = async () => {
+    const savedKey = accessStorage(errors, (storage) => storage.getItem(storageKey));
+    const savedAccount = savedKey && (await callWorker("loadKey", savedKey).catch(() => undefined));
+    if (savedAccount) return savedAccount;
+    const keyText = await callWorker("signUp");
+    accessStorage(errors, (storage) => {
+      storage.setItem(storageKey, keyText);
+    });
+    return callWorker("loadKey", keyText);
+  };
+  for (;;) {
     try {
-      const keyText = savedKey ?? (await callWorker("signUp"));
-      localStorage.setItem(storageKey, keyText);
-      return await callWorker("loadKey", keyText);
+      // The lock makes a second tab wait for the key of the first. A page from another host over HTTP has no locks.
+      return await (isSecureContext ? navigator.locks.request(storageKey, loadAccount) : loadAccount());
     } catch (error) {
       await new Promise<void>((resolve) => {
         errors.show("sign-up", "Sign-up failed.", error, { Retry: resolve });
       });
     }
+  }
+}
+
+/** Returns undefined, and tells the visitor, if the browser blocks `localStorage` or it is full. */
+function accessStorage<Result>(errors: ErrorList, access: (storage: Storage) => Result): Result | undefined {
+  try {
+    return access(localStorage);
+  } catch (error) {
+    errors.show("storage", "This browser cannot store your key, so a reload gives you another account.", error, {
+      Dismiss: () => undefined,
+    });
+    return undefined;
   }
 }

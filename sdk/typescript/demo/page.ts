@@ -8,6 +8,7 @@ import { ErrorList } from "./error_list.js";
 import type { Attack } from "./protocol.js";
 import { formatRoute, getRouteLabel, parseRoute, type Route } from "./route.js";
 import { PRELOAD_PIXELS, Timeline } from "./timeline.js";
+import { TimelineHistory } from "./timeline_history.js";
 import { callWorker } from "./worker_client.js";
 
 const PAGE_SIZE = 20;
@@ -30,12 +31,13 @@ const { clusterId, topics } = await callWorker("describeApp").catch((error: unkn
 const [defaultTopic] = topics;
 const signedIn = signIn(clusterId, errors);
 let account: string | undefined;
+let isClusterReplaced = false;
+const timelines = new TimelineHistory(pageList, createTimeline);
 let timeline = openTimeline();
 
-/** Replaces the pages with those of the feed that the URL selects. */
-function openTimeline(): Timeline {
+function createTimeline(): Timeline {
   const route = parseRoute(location.hash, defaultTopic);
-  const opened = new Timeline({
+  return new Timeline({
     endMarker,
     setLike,
     async readPage(cursor) {
@@ -48,11 +50,30 @@ function openTimeline(): Timeline {
       attackResult.replaceChildren(...renderAttackResult(page));
     },
     onError(error) {
-      errors.show("read", "The feed could not be verified. Retrying…", error);
+      showReadError(error);
       attackResult.replaceChildren();
     },
   });
-  pageList.replaceChildren(opened.element);
+}
+
+/** The page trusts only the cluster that it was loaded with, so it leaves the change to another one to the visitor. */
+function showReadError(error: unknown): void {
+  if (isClusterReplaced) return;
+  errors.show("read", "The feed could not be verified. Retrying…", error);
+  void callWorker("fetchClusterId").then(
+    (servedId) => {
+      if (servedId === clusterId) return;
+      isClusterReplaced = true;
+      errors.show("read", "The demo has restarted with another cluster.", error, { Reload: location.reload.bind(location) });
+    },
+    // The error of the read already shows that the server is down.
+    () => undefined,
+  );
+}
+
+/** Replaces the pages with those of the feed that the URL selects. */
+function openTimeline(): Timeline {
+  const opened = timelines.showTimeline();
   attackResult.replaceChildren();
   updateControls();
   opened.updateStatus();
@@ -100,7 +121,6 @@ void signedIn.then((name) => {
   updateControls();
 });
 addEventListener("hashchange", () => {
-  scrollTo(0, 0);
   timeline = openTimeline();
 });
 attackSwitch.addEventListener("change", () => void timeline.refresh());

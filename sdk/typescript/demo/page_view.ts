@@ -30,8 +30,11 @@ export class PageView {
     }
     const elements = [...this.posts.values()].map(({ element }) => element);
     if (elements.length === 0) elements.push(createElement("p", { className: "empty" }, "It is proven that there are no posts here."));
-    const { children } = this.postList;
-    if (elements.length !== children.length || elements.some((element, index) => element !== children[index]))
-      this.postList.replaceChildren(...elements);
+    // An element that is removed or moved loses the focus, so those that stay in order are not touched.
+    for (const child of [...this.postList.children]) if (!elements.includes(child as HTMLElement)) child.remove();
+    for (const [index, element] of elements.entries()) {
+      const current = this.postList.children.item(index);
+      if (current !== element) this.postList.insertBefore(element, current);
+    }
   }
 }

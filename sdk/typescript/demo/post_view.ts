@@ -20,8 +20,10 @@ export class PostView {
 
   constructor(postId: string, setLike: LikeHandler) {
     this.likeButton.addEventListener("click", () => {
-      this.likeButton.disabled = true;
-      void setLike(postId, this.likeButton.ariaPressed !== "true").finally(() => (this.likeButton.disabled = false));
+      // A button that is `disabled` loses the focus.
+      if (this.likeButton.ariaDisabled) return;
+      this.likeButton.ariaDisabled = "true";
+      void setLike(postId, this.likeButton.ariaPressed !== "true").finally(() => (this.likeButton.ariaDisabled = null));
     });
   }
 

@@ -14,6 +14,7 @@ export class ProofView {
   private readonly attackResult = createElement("div", { className: "attack-result" });
   private readonly metrics = createElement("dl", { className: "metrics" });
   private readonly trees = createElement("div", { className: "trees" });
+  private readonly glossary = createElement("dl", {});
   readonly element = createElement(
     "aside",
     { className: "proof card" },
@@ -26,7 +27,7 @@ export class ProofView {
       createElement("summary", {}, "The response, by index"),
       this.trees,
     ),
-    renderGlossary(),
+    createElement("details", { className: "glossary" }, createElement("summary", {}, "What these terms mean"), this.glossary),
   );
 
   /** Shows the root's present age, and withdraws the verdict once that exceeds the freshness bound. Reports whether it does not. */
@@ -65,6 +66,7 @@ export class ProofView {
     );
     const legend = createElement("p", { className: "legend" }, createElement("b", {}, "●"), " revealed entry \u2003 ■ pruned subtree");
     this.trees.replaceChildren(...renderResponseParts(page), legend);
+    this.glossary.replaceChildren(...renderGlossary(page.trees.map(({ name }) => name)));
   }
 }
 

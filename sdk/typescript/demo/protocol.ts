@@ -29,6 +29,8 @@ export interface VerifiedPage extends Omit<Feed, "describeProof"> {
 
 export interface WorkerApi {
   describeApp(): Promise<{ clusterId: string; topics: Topics }>;
+  /** Returns the id of the cluster that the server has now, which changes at each restart of the demo. */
+  fetchClusterId(): Promise<string>;
   /** Creates an account with a profile, and returns the text of its key file. */
   signUp(): Promise<string>;
   /** Makes later calls read and sign as the account of a key file, and returns its name. */

@@ -16,6 +16,14 @@ export interface TimelineOptions {
   readonly onError: (error: unknown) => void;
 }
 
+interface ReadPage {
+  readonly index: number;
+  readonly cursor: string | null;
+  readonly page: VerifiedPage;
+  /** The result of `performance.now` at its arrival. */
+  readonly readTime: number;
+}
+
 /** The pages of one feed. Each page starts at the cursor that the page before it returned last. */
 export class Timeline {
   private readonly pages: PageView[] = [];
@@ -43,15 +51,26 @@ export class Timeline {
     this.options.endMarker.textContent = isEndProven ? "The end of this feed is proven too." : "Verifying…";
   }
 
-  /** Reads each page that is in view or whose cursor has moved, and further ones until the viewport is full. */
+  /**
+   * Reads each page that is in view or whose cursor has moved, and further ones until the viewport is full. A page that moves the cursor
+   * of the next one is shown only together with that one, because the list would lack or repeat a post in between.
+   */
   private async readPages(): Promise<void> {
+    const pending: ReadPage[] = [];
     let cursor: string | null = null;
     for (let index = 0; this.element.isConnected; index++) {
       const view = this.pages[index];
       const { top, bottom } = (view?.element ?? this.options.endMarker).getBoundingClientRect();
       if (!view && top > innerHeight + PRELOAD_PIXELS) return;
-      if (view?.cursor !== cursor || (bottom > 0 && top < innerHeight)) this.showPage(index, cursor, await this.options.readPage(cursor));
-      cursor = this.pages[index]?.nextCursor ?? null;
+      if (view && view.cursor === cursor && !(bottom > 0 && top < innerHeight)) {
+        cursor = view.nextCursor;
+      } else {
+        const page: VerifiedPage = await this.options.readPage(cursor);
+        pending.push({ index, cursor, page, readTime: performance.now() });
+        cursor = page.nextCursor;
+      }
+      const next = this.pages[index + 1];
+      if (!cursor || !next || next.cursor === cursor) for (const readPage of pending.splice(0)) this.showPage(readPage);
       if (!cursor) {
         for (const removed of this.pages.splice(index + 1)) removed.element.remove();
         return;
@@ -59,12 +78,12 @@ export class Timeline {
     }
   }
 
-  private showPage(index: number, cursor: string | null, page: VerifiedPage): void {
+  private showPage({ index, cursor, page, readTime }: ReadPage): void {
     if (!this.element.isConnected) return;
     const view = (this.pages[index] ??= new PageView(cursor, this.options.setLike));
     if (!view.element.isConnected) this.element.append(view.element);
     view.cursor = cursor;
-    view.update(page, index + 1);
+    view.update({ ...page, rootAgeMs: page.rootAgeMs + performance.now() - readTime }, index + 1);
     this.options.onPage(page);
   }
 }

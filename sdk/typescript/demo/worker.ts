@@ -50,6 +50,10 @@ class SocialApp implements WorkerApi {
     return Promise.resolve({ clusterId: this.config.cluster.cluster_id, topics: this.config.topics });
   }
 
+  async fetchClusterId() {
+    return (await fetchConfig()).cluster.cluster_id;
+  }
+
   async signUp() {
     const { seed, publicKey } = generateKey("");
     const response = await fetch("/sign-up", {
@@ -95,7 +99,11 @@ class SocialApp implements WorkerApi {
   }
 }
 
-const app = fetch("/config.json").then(async (response) => new SocialApp((await response.json()) as Config));
+async function fetchConfig(): Promise<Config> {
+  return (await (await fetch("/config.json")).json()) as Config;
+}
+
+const app = fetchConfig().then((config) => new SocialApp(config));
 
 async function handleRequest({ method, parameters }: WorkerRequest): Promise<WorkerReply> {
   try {

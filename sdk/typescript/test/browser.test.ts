@@ -282,6 +282,132 @@ test("the URL holds the topic or the author, and the page says what is simulated
     await page.getByPlaceholder("in #cooking").waitFor();
   }));
 
+test("an injection is refused on a page whose only post has an adjacent id", () =>
+  usePage(DESKTOP, async (page) => {
+    await page.locator(".post", { hasText: "stay text" }).locator(".like").click();
+    await page.getByRole("button", { pressed: true }).waitFor();
+    await openFeed(page, "Liked");
+    await page.getByText("Inject", { exact: true }).click();
+    await page.locator(".refusal:visible", { hasText: "invalid proof" }).waitFor();
+  }));
+
+test("two tabs that open at once share one account", async (testContext) => {
+  const context = await browser.newContext();
+  testContext.after(() => context.close());
+  let signUpCount = 0;
+  await context.route("**/sign-up", async (route) => {
+    signUpCount++;
+    // The other tab starts while this request is in flight.
+    await Promise.all(tabs.map((tab) => tab.locator(".verdict").waitFor()));
+    await route.continue();
+  });
+  const tabs = [await context.newPage(), await context.newPage()];
+  await Promise.all(tabs.map((tab) => tab.goto(demo.match)));
+  const [first, second] = await Promise.all(tabs.map(waitForAccount));
+  assert.deepEqual([second, signUpCount], [first, 1]);
+});
+
+test("without localStorage, the page says so and the account works", () =>
+  useBlankPage(PHONE, async (page) => {
+    await page.addInitScript(
+      `Object.defineProperty(window, "localStorage", { get() { throw new DOMException("denied", "SecurityError"); } })`,
+    );
+    await page.goto(demo.match);
+    await waitForAccount(page);
+    await page.getByRole("alert").filter({ hasText: "cannot store your key" }).getByRole("button", { name: "Dismiss" }).click();
+    await writePost(page, "Written without storage");
+  }));
+
+test("a new post never leaves a gap between the loaded pages", () =>
+  usePage(DESKTOP, async (page) => {
+    await openFeed(page, "#travel");
+    for (const pageNumber of [2, 3, 4]) {
+      await page.locator("#end").scrollIntoViewIfNeeded();
+      await page.getByText(`Page ${pageNumber} verified`).waitFor();
+    }
+    const recording = await page.evaluateHandle(() => {
+      scrollTo(0, 0);
+      const listTimes = () =>
+        Array.from(document.querySelectorAll<HTMLTimeElement>(".post > div > div > .byline time"), (time) => time.dateTime);
+      const lists = [listTimes()];
+      new MutationObserver(() => lists.push(listTimes())).observe(document.body, { childList: true, subtree: true });
+      return lists;
+    });
+    await writePost(page, "Moves every page by one post");
+    await waitForRefresh(page);
+    const [before = [], ...lists] = await recording.jsonValue();
+    assert.ok(before.length > 60, `the four pages have ${before.length} posts`);
+    for (const list of lists) assert.deepEqual(list.filter((time) => before.includes(time)).slice(0, 61), before.slice(0, 61));
+  }));
+
+test("the proof card fits a width of 320 px and of 360 px", () =>
+  usePage(PHONE, async (page) => {
+    await page.evaluate(() => {
+      for (const details of document.querySelectorAll("details")) details.open = true;
+    });
+    for (const width of [320, 360]) {
+      await page.setViewportSize({ width, height: PHONE.height });
+      const overflowing = await page
+        .locator("html, .proof, .metrics div")
+        .evaluateAll((all) =>
+          all.filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.outerHTML.slice(0, 60)),
+        );
+      assert.deepEqual(overflowing, []);
+    }
+    await page.screenshot({ path: "build/screenshots/phone-narrow.png" });
+  }));
+
+test("the glossary explains exactly the trees that the proof view shows", () =>
+  usePage(DESKTOP, async (page) => {
+    await page.locator(".like").first().click();
+    await page.getByRole("button", { pressed: true }).waitFor();
+    for (const label of ["#cooking", "Liked", "Mine"]) {
+      await openFeed(page, label);
+      const [shown, explained] = await page
+        .locator(".proof")
+        .first()
+        .evaluate((proof) =>
+          ["figcaption code", "dt code"].map((selector) => Array.from(proof.querySelectorAll(selector), (code) => code.textContent).sort()),
+        );
+      assert.deepEqual(explained, shown);
+    }
+  }));
+
+test("a like keeps the focus, and Back restores the position and the focus", () =>
+  usePage(DESKTOP, async (page) => {
+    await openFeed(page, "#cooking");
+    await page.locator("#end").scrollIntoViewIfNeeded();
+    const post = page.locator(".post").nth(25);
+    const hasFocus = (element: Locator) => element.evaluate((element) => element === document.activeElement);
+    await post.locator(".like").press("Enter");
+    await post.getByRole("button", { pressed: true, disabled: false }).waitFor();
+    assert.ok(await hasFocus(post.locator(".like")));
+
+    const author = post.locator(".name").first();
+    await author.focus();
+    const position = await page.evaluate(() => scrollY);
+    await author.press("Enter");
+    await page.locator("[aria-current]", { hasText: "@" }).waitFor();
+    await page.goBack();
+    await page.locator("[aria-current]", { hasText: "#cooking" }).waitFor();
+    assert.deepEqual([await page.evaluate(() => scrollY), await hasFocus(author)], [position, true]);
+  }));
+
+test("after a restart of the demo, the page offers to reload", async (context) => {
+  const first = await startProofjoin(["demo", "--serve"], /(?<=Open )http:\S+/);
+  context.after(first.stop);
+  await useBlankPage(DESKTOP, async (page) => {
+    await page.goto(first.match);
+    await waitForAccount(page);
+    await first.stop();
+    const second = await startProofjoin(["demo", "--serve", "--listen", new URL(first.match).host], /(?<=Open )http:\S+/);
+    context.after(second.stop);
+    await page.getByRole("alert").filter({ hasText: "another cluster" }).getByRole("button", { name: "Reload" }).click();
+    await waitForAccount(page);
+    await page.locator(".verdict").waitFor();
+  });
+});
+
 test("without a server, the page ages its root, withdraws its verdict and proves no feed's end", async () => {
   const page = await browser.newPage({ viewport: DESKTOP });
   page.setDefaultTimeout(15_000);
