@@ -59,6 +59,12 @@ A wrong guess was that only queries without `order_by` would be affected. `{"col
 | An implicit order; a lookup by a unique index | Upgrade | Upgrade | Upgrade |
 
 - Feeds have the same plans. The proofs in their vectors did not change by a byte, and the new rules run only when a plan is made.
+  `BenchmarkFeed/bundled` at `-scale 0.02` has a mean proof of 3,537 bytes before and after. Its times in µs, from five alternating runs on one core of a busy machine, differ by less than their spread:
+
+| | Prove | Verify |
+|---|---|---|
+| 57db603 | 48.2, 45.8, 49.5, 46.1, 46.9 | 128, 122, 121, 122, 123 |
+| This change | 55.1, 51.0, 50.1, 45.8, 46.2 | 131, 128, 126, 121, 126 |
 
 The script that showed a cursor being read under another index now stops at the refusal of its query, which does not mention a cursor. `TestCursorOfADroppedIndexIsNotReadInAnotherOrder` is its port.
 
@@ -67,4 +73,4 @@ The script that showed a cursor being read under another index now stops at the 
 - Old SDKs plan for themselves, so a dishonest replica can still prove their ambiguous query.
 - The SDKs before 57db603 do not mark a nullable column, and cc41a0b names no column. A replica refuses such a cursor while its page needs the mark. If a schema change then gives the page
   the default layout, the cursor's bytes can equal a valid position, which nothing can tell from a feed's cursor. The app could not page that query before the change, so this needs a cursor that it kept across the change.
-- Rules version 3 replays its logs with the refusal of rebuilds, so `rebuild_version3.go` stays.
+- Rules version 3 replays its logs with the refusal of rebuilds, so the two files `rebuild_version3.go` stay. The current rules accept every such rebuild.

@@ -26,3 +26,5 @@ can be UTF-8, and the same bytes can be the string keys of another index. Servin
 requests, after which the app starts at the first page.
 
 **Tests.** `TestCursorOfAnotherLayoutIsRefused`, `TestReplicaServesACursorWithoutALayoutUnlessANumberIsText`, and the vectors of `cursors.json` in both SDKs.
+
+**Later.** [A query now determines its order and result type](../query-order-and-type.md), which replaced what this report leaves open.

@@ -21,3 +21,5 @@ Of those that were accepted before, 0 of 41 of the social schema need an entry, 
 Giving a replacement the position of the dropped index would move the queries that only the replacement serves, such as those with an `offset`.
 
 **Tests.** `TestRebuildThatChangesTheOrderOfAQueryIsRefused`, `TestRebuildNeedsAnEntryExactlyIfItChangesResults`. The schemas of `TestChangeIsRefusedExactlyIfItSuspendsAFinishedConstraint` have the entries, so that it still sees only the refusals for uniqueness.
+
+**Later.** [A query now determines its order and result type](../query-order-and-type.md), which replaced what this report leaves open.

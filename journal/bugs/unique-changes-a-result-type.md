@@ -10,3 +10,5 @@
 a template key that fixes the type is a new one, which would not help installed apps either. docs/schema-changes.md has the safe way, a second index.
 
 **Test.** `TestKnownIssueUniqueChangesTheTypeOfAResult`.
+
+**Later.** [A query now determines its order and result type](../query-order-and-type.md), which replaced what this report leaves open.

@@ -68,6 +68,10 @@ func TestReplacingAnIndexKeepsTheOrderOfAQuery(t *testing.T) {
 	requireNoteIDs(t, f.session, ranked, 2, 1)
 
 	byTopic := schema.IndexDefinition{Name: "by_topic", Fields: []string{"topic"}}
+	duringRebuild := setNoteIndexes(t, f, nil, schema.IndexDefinition{Name: "by_rank", Fields: []string{"topic", "rank"}, Countable: true}, byTopic)
+	requireNoteIDs(t, duringRebuild, unordered, 1, 2)
+	requireQueryError(t, duringRebuild, ranked, proofjoin.ErrIndexNotReady, "")
+
 	countedByRank := schema.IndexDefinition{Name: "counted_by_rank", Fields: []string{"topic", "rank"}, Countable: true}
 	duringChange := setNoteIndexes(t, f, []string{"notes/by_rank"}, byTopic, countedByRank)
 	requireNoteIDs(t, duringChange, unordered, 1, 2)

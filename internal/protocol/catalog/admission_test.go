@@ -45,7 +45,7 @@ func listIndexPairs(stages ...indexStage) (pairs []indexPair) {
 
 func (p indexPair) buildSchema() *schema.Schema {
 	var indexes []string
-	drops := []string{`"c/i0@i1"`, `"c/i1@i0"`}
+	var drops []string
 	for number, model := range p {
 		if model.fields == "" {
 			drops = append(drops, fmt.Sprintf(`"c/i%d"`, number))
@@ -145,7 +145,7 @@ func buildIndexSchema(indexes, dropEntry string) *schema.Schema {
 		dropEntry, strings.Join(definitions, ","))))
 }
 
-func TestRebuildNeedsAnEntryExactlyIfItChangesResults(t *testing.T) {
+func TestVersion3RebuildNeedsAnEntryExactlyIfItChangesResults(t *testing.T) {
 	for _, test := range []struct{ name, current, proposed, expectedEntry string }{
 		{"another order", "ab ac", "ab# ac", "c/i0@i1"},
 		{"another order of ties", "ab abc", "ab# abc", "c/i0@i1"},
@@ -161,15 +161,18 @@ func TestRebuildNeedsAnEntryExactlyIfItChangesResults(t *testing.T) {
 		{"new index in the same scan", "ab", "ab# ac", ""},
 	} {
 		current := must(catalog.New(buildIndexSchema(test.current, "c/i9")))
-		next, err := current.Change(buildIndexSchema(test.proposed, "c/i9"))
+		if _, err := current.Change(buildIndexSchema(test.proposed, "c/i9")); err != nil {
+			t.Errorf("%s: the current rules have error %v, expected none", test.name, err)
+		}
+		next, err := current.ChangeUnderVersion3(buildIndexSchema(test.proposed, "c/i9"))
 		if test.expectedEntry != "" {
 			if !errors.Is(err, schema.ErrInvalidSchema) || !strings.Contains(err.Error(), test.expectedEntry) {
 				t.Errorf("%s: error is %v, expected one that names %s", test.name, err, test.expectedEntry)
 			}
-			next, err = current.Change(buildIndexSchema(test.proposed, test.expectedEntry))
+			next, err = current.ChangeUnderVersion3(buildIndexSchema(test.proposed, test.expectedEntry))
 		}
 		if err == nil {
-			_, err = next.Change(buildIndexSchema(test.current, fmt.Sprint("c/i", len(strings.Fields(test.current)))))
+			_, err = next.ChangeUnderVersion3(buildIndexSchema(test.current, fmt.Sprint("c/i", len(strings.Fields(test.current)))))
 		}
 		if err != nil {
 			t.Errorf("%s: the change or its cancellation has error %v", test.name, err)

@@ -15,11 +15,7 @@ const maxStateBytes = trie.MaxPartBytes / 2
 // Change returns the catalog in which proposed is declared. What both schemas have in common is retained,
 // finished or not, so a change may amend or revert one that is running. Revise adds the check of the revision.
 func (c *Catalog) Change(proposed *schema.Schema) (*Catalog, error) {
-	next, err := c.planCheckedChange(proposed, State{RevisionHeight: c.RevisionHeight, FailedChecks: c.listRetainedFailures(proposed)})
-	if err != nil {
-		return nil, err
-	}
-	return next, checkQueryResultsRemain(c, next, proposed.CopyDefinition().Drop)
+	return c.planCheckedChange(proposed, State{RevisionHeight: c.RevisionHeight, FailedChecks: c.listRetainedFailures(proposed)})
 }
 
 // planCheckedChange is planChange with the checks that rules version 3 introduced.
