@@ -1,10 +1,12 @@
 package statesync
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"runtime"
 
@@ -15,13 +17,16 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
-// A backup is backupMagic, the byte backupVersion, and then frames: the offer, and each chunk in
-// order. A frame is its length as 4 big-endian bytes, and its content.
+// A backup is backupMagic, the byte backupVersion, and then frames: the offer, the CRC-32 of the offer, and each chunk in
+// order. A frame is its length as 4 big-endian bytes, and its content. The checksum is for the fields that no certificate
+// covers. A restore uses none of them, but their damage shows that the medium is failing.
 const (
 	backupMagic = "proofjoin backup\n"
-	// backupVersion increases with each rules version of the state, although the frames are the same. An earlier
+	// backupVersion increases with each rules version of the state, because an earlier
 	// binary would restore trees that it does not maintain.
 	backupVersion = 4
+	// firstChecksumVersion is the first version with a checksum.
+	firstChecksumVersion = 4
 )
 
 // WriteBackup writes the backup of retained to output. It calls renew before each chunk.
@@ -44,6 +49,9 @@ func WriteBackup(output io.Writer, retained Checkpoint, renew func() error) erro
 	if err := writeFrame(output, encodedOffer); err != nil {
 		return err
 	}
+	if err := writeFrame(output, computeChecksum(encodedOffer)); err != nil {
+		return err
+	}
 	var chunk []byte
 	for _, request := range requests {
 		if err := renew(); err != nil {
@@ -57,6 +65,23 @@ func WriteBackup(output io.Writer, retained Checkpoint, renew func() error) erro
 		}
 	}
 	return nil
+}
+
+func computeChecksum(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data))
+}
+
+// readOffer reads the frames before the first chunk.
+func readOffer(input io.Reader, version byte) ([]byte, error) {
+	encodedOffer, err := readFrame(input)
+	if err != nil || version < firstChecksumVersion {
+		return encodedOffer, err
+	}
+	stored, err := readFrame(input)
+	if actual := computeChecksum(encodedOffer); err == nil && !bytes.Equal(actual, stored) {
+		return nil, fmt.Errorf("the checksum is %x, expected %.4x", actual, stored)
+	}
+	return encodedOffer, err
 }
 
 func writeFrame(output io.Writer, content []byte) error {
@@ -92,10 +117,11 @@ func NewBackupReader(input io.Reader, genesis *checkpoint.Chain) (*BackupReader,
 	if _, err := io.ReadFull(input, prefix[:]); err != nil || string(prefix[:len(backupMagic)]) != backupMagic {
 		return nil, errors.Join(errors.New("the input is not a proofjoin backup"), err)
 	}
-	if version := prefix[len(backupMagic)]; version == 0 || version > backupVersion {
+	version := prefix[len(backupMagic)]
+	if version == 0 || version > backupVersion {
 		return nil, fmt.Errorf("backup format version is %d, but this binary reads versions 1 to %d", version, backupVersion)
 	}
-	encodedOffer, err := readFrame(input)
+	encodedOffer, err := readOffer(input, version)
 	if err != nil {
 		return nil, fmt.Errorf("backup header: %w", err)
 	}
