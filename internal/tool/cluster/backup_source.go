@@ -87,10 +87,16 @@ func isServingWithLeader(status api.Status) bool {
 // checkBackupHeader returns an error if one of statuses shows a later certified state or a later write than header,
 // or cannot rule one out.
 func checkBackupHeader(header *certificate.Header, statuses []api.Status) error {
-	newest := slices.MaxFunc(statuses, func(a, b api.Status) int { return cmp.Compare(getKnownHeight(a), getKnownHeight(b)) })
+	newest := slices.MaxFunc(statuses, func(a, b api.Status) int {
+		return cmp.Or(cmp.Compare(getKnownHeight(a), getKnownHeight(b)), cmp.Compare(a.BackupHeight, b.BackupHeight))
+	})
 	if header.Height < getKnownHeight(newest) && hex.EncodeToString(header.StateRoot[:]) != newest.MissingRoot {
-		return fmt.Errorf("its state has height %d and would lack the writes after %s, because replica %d has certified height %d; back up that replica, or pass --allow-loss",
-			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, getKnownHeight(newest))
+		advice := "back up that replica"
+		if newest.BackupHeight < getKnownHeight(newest) {
+			advice = "it has only the certificate, so start a replica that has that state and back it up"
+		}
+		return fmt.Errorf("its state has height %d and would lack the writes after %s, because replica %d has certified height %d; %s, or pass --allow-loss",
+			header.Height, header.Time().UTC().Format(time.RFC3339), newest.Replica, getKnownHeight(newest), advice)
 	}
 	for _, status := range statuses {
 		if header.Height < status.LoggedWriteHeight {
