@@ -36,8 +36,11 @@ volume. The subdirectories start with the directory's own name for the same reas
 
 Corrupt and unreadable logs had two mechanisms, and now have one: a log that verifies is intact, whatever made it fail before. A corrupt state still needs a mark, because opening a store does not read its records.
 
-A replica tries the original only while it has no leader and nothing left to execute. An earlier draft compared the heights at each start, which would have alternated forever between a
-state with one bad sector and a slightly older replacement that only needed to replay.
+A replica tries the original after each failed sync, and while it has no leader and nothing left to execute. Comparing the heights at each start was rejected: it could alternate between a
+state with one bad sector and a slightly older replacement that only needed to replay. The first version wrongly skipped the original whenever there was a leader. But logs that
+return before the states elect one, which has no state to offer. The statuses of a mutation test showed that, and the test now ends the read errors in both orders.
+
+The names that 57db603 renamed are converted or deleted. A draft also emptied the target of such a renamed link, which would have deleted the live state of an operator who had created the link again.
 
 `members.json` has version 4, because 57db603 would open an original whose replacement has voted.
 

@@ -175,11 +175,6 @@ func (r *Replica) syncState(ctx context.Context, node *consensus.Node, fetcher *
 		if err != nil {
 			return statesync.Result{}, err
 		}
-		if !r.isStateUnreadable && !node.GetStatus().HasLeader {
-			if err := r.checkOriginal(ownHeight); err != nil {
-				return statesync.Result{}, err
-			}
-		}
 		start := time.Now()
 		result, err := fetcher.Fetch(ctx, directory.GetIncomingPath(), listSources())
 		// checkOffer has compared the offer with an original that is in use. A leader has every acknowledged write.
@@ -200,6 +195,9 @@ func (r *Replica) syncState(ctx context.Context, node *consensus.Node, fetcher *
 			return result, errors.Join(err, os.RemoveAll(directory.GetIncomingPath()))
 		}
 		r.setCondition(api.Syncing, err.Error())
+		if err := r.checkOriginal(ownHeight); err != nil {
+			return result, err
+		}
 		if !sleep(ctx, syncRetryDelay) {
 			return result, ctx.Err()
 		}

@@ -133,10 +133,35 @@ func TestUnreadableStateIsNotReplacedByOneBeforeItsLog(t *testing.T) {
 	f.requireAcknowledged(0)
 }
 
-// Replicas 0 and 1 have logs that start at their state syncs, so the old state of replica 2 lacks blocks that no log has.
 func TestUnreadableStateReturnsInsteadOfAnOlderReplacement(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 3, Quorum: 2})
+	t.Run("after the log", func(t *testing.T) {
+		t.Parallel()
+		f, repairLogs, repairStates := startWithOlderReplacements(t)
+		repairLogs()
+		for index := range 2 {
+			f.waitForStatus(index, "has a leader and no usable state", func(status api.Status) bool { return status.Leader != nil && status.State == api.Syncing })
+		}
+		time.Sleep(7 * time.Second) // A read that started before the election is repeated for 6.3 s.
+		repairStates()
+		f.waitUntilVoting(0)
+		f.requireAcknowledged(0, 1)
+	})
+	t.Run("before the log", func(t *testing.T) {
+		t.Parallel()
+		f, repairLogs, repairStates := startWithOlderReplacements(t)
+		repairStates()
+		f.waitForStatus(0, "can supply the writes", func(status api.Status) bool { return status.BackupHeight >= f.session.Height() })
+		repairLogs()
+		f.waitUntilVoting(0)
+		f.requireAcknowledged(0, 1)
+	})
+}
+
+// startWithOlderReplacements returns once replicas 0 and 1, whose logs and states are unreadable, have copied the state of replica 2.
+// Their logs start at earlier state syncs, so no log continues from that old state.
+func startWithOlderReplacements(t *testing.T) (f *fixture, repairLogs, repairStates func()) {
+	f = startFixture(t, cluster.InitOptions{Replicas: 3, Quorum: 2})
 	f.mustWriteProfiles(10)
 	f.waitUntilWritesAreCommitted(2)
 	requireNoError(t, f.Replicas[2].Stop())
@@ -154,20 +179,17 @@ func TestUnreadableStateReturnsInsteadOfAnOlderReplacement(t *testing.T) {
 	requireNoError(t, f.Stop())
 	f.removeData(2)
 	requireNoError(t, errors.Join(os.CopyFS(f.Replicas[2].DataDirectory(), os.DirFS(oldData)), f.Replicas[2].Start()))
-	var repairs []func()
+	var logRepairs, stateRepairs [2]func()
 	for index := range 2 {
 		segments, err := filepath.Glob(filepath.Join(checkpoint.GetPaths(f.Replicas[index].Directory).Log, "*.raft"))
 		requireNoError(t, err)
-		repairs = append(repairs, makeUnreadable(t, segments[len(segments)-1]), f.startWithUnreadableState(index))
+		logRepairs[index] = makeUnreadable(t, segments[len(segments)-1])
+		stateRepairs[index] = f.startWithUnreadableState(index)
 	}
 	for index := range 2 {
 		f.waitForStatus(index, "has opened the old state", func(status api.Status) bool { return status.ExecutedHeight > 0 })
 	}
-	for _, repair := range repairs {
-		repair()
-	}
-	f.waitUntilVoting(0)
-	f.requireAcknowledged(0, 1)
+	return f, func() { logRepairs[0](); logRepairs[1]() }, func() { stateRepairs[0](); stateRepairs[1]() }
 }
 
 func TestUnreadableStateWithoutALogIsReplaced(t *testing.T) {

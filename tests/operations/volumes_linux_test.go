@@ -165,22 +165,24 @@ func TestReleasedDirectoryMigratesOnVolumes(t *testing.T) {
 	})
 }
 
-// Release 57db603 renamed a state or a log to set it aside, and so a link to it.
+// Release 57db603 renamed a state or a log to set it aside. An operator may have created a renamed link again.
 func TestCopiesThatAnEarlierReleaseRenamedAreUsedOrDeleted(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 1})
 	f.mustWriteProfiles(10)
 	f.Kill()
-	paths, volume := checkpoint.GetPaths(f.Replicas[0].Directory), t.TempDir()
+	paths := checkpoint.GetPaths(f.Replicas[0].Directory)
 	requireNoError(t, errors.Join(os.Rename(paths.Log, paths.Log+".unreadable"), os.Mkdir(paths.Log, 0o700),
-		os.CopyFS(volume, os.DirFS(paths.State)), os.Symlink(volume, paths.State+".corrupt"), os.Mkdir(paths.State+".incoming", 0o700)))
+		os.Symlink(paths.State, paths.State+".corrupt"), os.Mkdir(paths.Log+".corrupt", 0o700), os.Mkdir(paths.State+".incoming", 0o700)))
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0)
 	clustertest.WaitUntil(t, "the renamed copies are deleted", func() error {
 		renamed, err := filepath.Glob(paths.Data + "/[sl][to]*.*")
-		if remaining := slices.Concat(renamed, listFiles(t, volume)); len(remaining) > 0 {
-			return fmt.Errorf("%v remain", remaining)
+		if len(renamed) > 0 {
+			return fmt.Errorf("%v remain", renamed)
 		}
 		return err
 	})
+	f.Kill()
+	mustRunCommand(t, "check", "--dir", f.Directory)
 }

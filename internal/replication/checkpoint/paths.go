@@ -41,15 +41,13 @@ func GetPaths(replicaDirectory string) Paths {
 }
 
 // GetStateDirectory returns the versions of the store.
-func (p Paths) GetStateDirectory() replaceable.Directory { return getStateDirectory(p.State) }
+func (p Paths) GetStateDirectory() replaceable.Directory {
+	return replaceable.Directory{FS: vfs.Default, Path: p.State, IsContent: func(name string) bool { return name == corruptMarkName || store.IsFileName(name) }}
+}
 
 // GetLogDirectory returns the versions of the Raft log.
 func (p Paths) GetLogDirectory() replaceable.Directory {
 	return consensus.GetLogDirectory(vfs.Default, p.Log)
-}
-
-func getStateDirectory(path string) replaceable.Directory {
-	return replaceable.Directory{FS: vfs.Default, Path: path, IsContent: func(name string) bool { return name == corruptMarkName || store.IsFileName(name) }}
 }
 
 // CheckRestoreMarks refuses data of another cluster or restore than that of roster. The log has a mark of its own,
@@ -90,16 +88,8 @@ func IsMarkedCorrupt(directory string) bool {
 // DeleteRenamedIncoming deletes the unfinished state sync of an earlier release, which was beside State.
 func (p Paths) DeleteRenamedIncoming() error { return os.RemoveAll(p.State + ".incoming") }
 
-// DeleteRenamedCopies deletes the corrupt state and log that an earlier release has renamed. If it renamed a symbolic
-// link, the files in the target are deleted too.
+// DeleteRenamedCopies deletes the corrupt state and log that an earlier release has renamed. It follows no link,
+// whose target may be in use again.
 func (p Paths) DeleteRenamedCopies() error {
-	for _, directory := range []replaceable.Directory{getStateDirectory(p.State + ".corrupt"), consensus.GetLogDirectory(vfs.Default, p.Log+".corrupt")} {
-		if err := directory.DeleteOriginal(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := os.RemoveAll(directory.Path); err != nil {
-			return err
-		}
-	}
-	return nil
+	return errors.Join(os.RemoveAll(p.State+".corrupt"), os.RemoveAll(p.Log+".corrupt"))
 }

@@ -83,7 +83,7 @@ func adoptRenamedLog(directory replaceable.Directory) error {
 			return err
 		}
 		if hasID {
-			return errors.Join(GetLogDirectory(fileSystem, renamedPath).DeleteOriginal(), fileSystem.RemoveAll(renamedPath))
+			return fileSystem.RemoveAll(renamedPath)
 		}
 	} else if !errors.Is(err, raftlog.ErrCorrupt) {
 		return err
