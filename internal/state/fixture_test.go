@@ -47,6 +47,8 @@ type fixture struct {
 	rules state.RulesVersion
 	// jobRandom, unless nil, makes half of the blocks skip the jobs.
 	jobRandom *rand.Rand
+	// skipsJobs makes all blocks skip them.
+	skipsJobs bool
 	// onBlock, if not nil, receives each executed block.
 	onBlock func(state.Input, *state.Effects)
 }
@@ -136,7 +138,7 @@ func (f *fixture) executeBlock(writes ...*write.Signed) *state.Effects {
 	f.height++
 	f.timestamp += blockInterval.Microseconds()
 	input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes}
-	input.SkipsJobs = f.jobRandom != nil && f.jobRandom.IntN(2) == 0
+	input.SkipsJobs = f.skipsJobs || f.jobRandom != nil && f.jobRandom.IntN(2) == 0
 	if f.jobRandom != nil && input.Rules >= state.RulesVersion3 {
 		input.StepDivisor = uint8(f.height % 3)
 	}

@@ -19,6 +19,9 @@ func (e *execution) checkOwnerHasNoDocuments(author *author, owner string) *reje
 		if e.hasDocumentOfOwner(c, owner) {
 			return rejectf(write.PermissionDenied, "%q owns a document of %q, so only an admin may create its account", owner, c.Name)
 		}
+		if e.rules >= RulesVersion4 && e.hasUnlistedOwners(c) {
+			return rejectf(write.OwnerScanRunning, "the scan for the owners of %q has not ended", c.Name)
+		}
 	}
 	return nil
 }

@@ -48,6 +48,17 @@ func (e *execution) startOwnerListJobs(previousRules RulesVersion) {
 	}
 }
 
+// hasUnlistedOwners reports whether c may have a document whose owner ownersTree does not list yet. In the first block
+// of a cluster or of its upgrade, the job has not even started.
+func (e *execution) hasUnlistedOwners(c *collection) bool {
+	if !hasUnindexedOwners(c.Collection) {
+		return false
+	}
+	precedesFirstJob := schema.DecodeCount(e.readLeaf(rulesTree, []byte(rulesKey))) < uint64(RulesVersion3)
+	hasJob := e.readLeaf(JobsTree, getJobKey(ownerListJob, []byte(c.Name))) != nil
+	return (precedesFirstJob || hasJob) && e.hasKeyIn(c.Primary().Tree, trie.Range{})
+}
+
 func (e *execution) continueOwnerListJob(j *job) {
 	c, keys := e.collectionsByName[string(j.name)], trie.Range{Start: j.state[1:]}
 	if j.state = nil; c == nil || !hasUnindexedOwners(c.Collection) {

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -41,7 +42,7 @@ func TestScanFindsTheOwnersOfEarlierDocuments(t *testing.T) {
 			if f.importLastReview(); f.countLeaves("$owners")+f.countLeaves(state.JobsTree) > 0 {
 				t.Error("rules version 2 has recorded an owner or started a job, expected neither")
 			}
-			f.rules = state.RulesVersion3
+			f.rules = state.RulesVersion4
 			return f, "dan", "eve"
 		},
 		"first owner field": func(t *testing.T) (*fixture, string, string) {
@@ -66,7 +67,10 @@ func TestScanFindsTheOwnersOfEarlierDocuments(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, owner, unusedName := prepare(t)
-			f.expectSignUp(write.Applied, "fay")
+			f.skipsJobs = true
+			f.expectSignUp(write.OwnerScanRunning, "fay")
+			f.expectStatus(write.Applied, "admin", newKeysOperation(write.CreateAccount, "gil", "gil"))
+			f.skipsJobs = false
 			f.restartMachine(state.Options{MaxBlockWork: 2 << 10})
 			f.finishJobs()
 			f.expectSignUp(write.PermissionDenied, owner)
@@ -98,11 +102,31 @@ func TestRegistrarGainsNoDocumentWhileTheIndexByOwnerIsReplaced(t *testing.T) {
 	setIndexes(write.Applied, renamed)
 }
 
-func TestKnownIssueRegistrarGainsDocumentsThatTheScanForOwnersHasNotReached(t *testing.T) {
+func TestRegistrarGainsNoDocumentInAnyBlockOfTheScanForOwners(t *testing.T) {
 	f := newReviewsFixture(t, "", false, 900)
 	f.importLastReview()
 	f.setOwnerField("author")
-	if status := f.executeBlock(f.signWrite("registrar", newKeysOperation(write.CreateAccount, "dan", "dan"))).Outcomes[0].Result.Status; status != write.Applied {
-		t.Errorf("status is %v, so the known issue is fixed; make this a regression test and remove the issue from the README", status)
+	var statuses []write.Status
+	for f.countLeaves(state.JobsTree) > 0 {
+		statuses = append(statuses, f.executeBlock(f.signWrite("registrar", newKeysOperation(write.CreateAccount, "dan", "dan"))).Outcomes[0].Result.Status)
 	}
+	if expected := []write.Status{write.OwnerScanRunning, write.PermissionDenied}; !slices.Equal(slices.Compact(statuses), expected) {
+		t.Errorf("the distinct statuses are %v, expected %v", statuses, expected)
+	}
+}
+
+func TestRulesVersion3SignsUpDuringTheScanForOwners(t *testing.T) {
+	f := newReviewsFixture(t, "creator", false, 900)
+	f.rules = state.RulesVersion3
+	f.expectSignUp(write.Applied, "nobody")
+	f.rules = state.RulesVersion4
+	f.expectSignUp(write.OwnerScanRunning, "fay")
+}
+
+func TestEmptyCollectionDelaysNoSignUp(t *testing.T) {
+	f := newReviewsFixture(t, "author", false, 0)
+	f.expectSignUp(write.Applied, "dan")
+	f.setOwnerField("creator")
+	f.skipsJobs = true
+	f.expectSignUp(write.Applied, "eve")
 }

@@ -74,6 +74,7 @@ const (
 	PatternRuleFailed
 	ExistsRuleFailed
 	AbsentRuleFailed
+	OwnerScanRunning
 )
 
 // statusText is the stable identifier of a status, and its explanation.
@@ -107,6 +108,7 @@ func (s Status) getText() statusText {
 		PatternRuleFailed:  {"pattern_rule_failed", "a field does not match the pattern in the collection's write rules"},
 		ExistsRuleFailed:   {"exists_rule_failed", "a document that the collection's write rules require is absent"},
 		AbsentRuleFailed:   {"absent_rule_failed", "a document that the collection's write rules forbid exists"},
+		OwnerScanRunning:   {"owner_scan_running", "sign-ups pause until the cluster has found the owners of its documents; send a new write later"},
 	}
 	if int(s) < len(texts) && texts[s].name != "" {
 		return texts[s]

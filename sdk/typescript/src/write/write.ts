@@ -40,6 +40,7 @@ const STATUS_NAMES = [
   "pattern_rule_failed",
   "exists_rule_failed",
   "absent_rule_failed",
+  "owner_scan_running",
 ];
 
 /** How a later write names one that it supersedes. */
