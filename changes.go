@@ -63,6 +63,9 @@ const (
 	ChangeSchema ChangeKind = "schema"
 )
 
+// DroppedField names a field that a schema change has removed from every document of its collection.
+type DroppedField = changes.DroppedField
+
 // Change is one event of the change stream.
 type Change struct {
 	// Position follows this change.
@@ -77,6 +80,8 @@ type Change struct {
 	// Document, for a put, is the document at the height of the page, which may be newer than the put. It is
 	// nil if the document has been removed since, which a later change reports.
 	Document Fields `json:"document,omitempty"`
+	// DroppedFields, for a ChangeSchema, lists the fields that a copy must remove from its documents. Those get no put.
+	DroppedFields []DroppedField `json:"dropped_fields,omitempty"`
 }
 
 // ChangeQuery selects changes.
@@ -180,7 +185,7 @@ func (c *Client) newChangePage(result *Result) (*ChangePage, error) {
 	for _, proven := range result.changes.Changes {
 		change := Change{
 			Position: c.formatPosition(proven.Position), Height: proven.Position.Height, Time: time.UnixMicro(proven.Timestamp).UTC(),
-			Kind: ChangeKind(proven.Kind.String()), Collection: proven.Collection.Name, Key: proven.DecodeKey(),
+			Kind: ChangeKind(proven.Kind.String()), Collection: proven.Collection.Name, Key: proven.DecodeKey(), DroppedFields: proven.ListDroppedFields(),
 		}
 		if proven.Body != nil {
 			record, err := result.schema.Decode(schema.Document{Collection: change.Collection, Key: proven.Key, Body: proven.Body})

@@ -15,9 +15,6 @@ import (
 // that it adds. It bounds the block that follows an outage or a shorter retention.
 const minPrunedLeafCount = 256
 
-// schemaCollection is the collection of a changes.SchemaChange.
-var schemaCollection = &schema.Collection{Name: schema.Tree}
-
 // recordChange adds to the change stream. Its work is part of that of the operation or of the entry.
 func (e *execution) recordChange(kind changes.Kind, c *schema.Collection, key []byte) {
 	if e.rules >= RulesVersion2 && c != e.schema.Tombstones {
@@ -33,13 +30,33 @@ func (e *execution) recordBodyChange(d *document) {
 	}
 }
 
+// recordSchemaChange adds one changes.SchemaChange for each collection that loses fields, which bounds its size, and at least one.
 func (e *execution) recordSchemaChange() {
+	var schemaRecords []changes.Record
 	for _, c := range e.schema.Collections {
-		if _, err := e.nextCatalog.Active.FindCollection(c.Name); err != nil {
+		next, err := e.nextCatalog.Active.FindCollection(c.Name)
+		if err != nil {
 			e.recordChange(changes.Drop, c, nil)
+		} else if dropped := listDroppedFields(c, next); e.rules >= RulesVersion4 && len(dropped) > 0 {
+			schemaRecords = append(schemaRecords, changes.NewSchemaRecord(dropped...))
 		}
 	}
-	e.recordChange(changes.SchemaChange, schemaCollection, nil)
+	if len(schemaRecords) == 0 {
+		schemaRecords = append(schemaRecords, changes.NewSchemaRecord())
+	}
+	for _, record := range schemaRecords {
+		e.recordChange(record.Kind, record.Collection, nil)
+	}
+}
+
+// listDroppedFields compares field numbers, because next may already use a dropped name for a new field.
+func listDroppedFields(previous, next *schema.Collection) (dropped []changes.DroppedField) {
+	for _, field := range previous.VisibleFields {
+		if next.Fields[field.Number].IsDropped {
+			dropped = append(dropped, changes.DroppedField{Collection: previous.Name, Field: field.Name})
+		}
+	}
+	return dropped
 }
 
 // loadChangeStatus returns the status of the change stream in snapshot, which is the state at height.

@@ -48,3 +48,11 @@ func TestCopyOfAClusterHasItsOwnRevisions(t *testing.T) {
 	s.run("schema set $A --wait", s.writeFile("same.json", shown))
 	s.requireFailure("outdated schema revision", "schema set $A", s.writeFile("next.json", strings.Replace(shown, `"max_bytes": 32`, `"max_bytes": 48`, 1)))
 }
+
+func TestChangesNameADroppedField(t *testing.T) {
+	t.Parallel()
+	const phone = `{"name": "phone", "type": "string", "optional": true}, `
+	s := startShell(t, cluster.InitOptions{Replicas: 1, SchemaJSON: []byte(strings.Replace(revisionSchema, `{"name": "id"`, phone+`{"name": "id"`, 1))})
+	s.run("schema set $A --revision", s.fetchRevision(), s.writeFile("next.json", `{"drop": ["users.phone"], `+revisionSchema[1:]))
+	requireContains(t, s.run("changes $C --collection users"), `"kind":"schema","collection":"$schema","dropped_fields":[{"collection":"users","field":"phone"}]}`)
+}

@@ -69,7 +69,7 @@ func newChangesState(t *testing.T) *certifiedState {
 		{newNote(changes.Put, "a\x00"), newNote(changes.Put, "b"), newRecord(changes.Put, current, "votes", kept[2].Fields), newNote(changes.Put, "c")},
 		{newNote(changes.Put, "a\x00"), newNote(changes.Delete, "b"), draft},
 		{newNote(changes.Takedown, "c"), newRecord(changes.Put, current, schema.AccountsName, fields{"owner": "ann"})},
-		{{Kind: changes.Drop, Collection: draft.Collection}, {Kind: changes.SchemaChange, Collection: &schema.Collection{Name: schema.Tree}}},
+		{{Kind: changes.Drop, Collection: draft.Collection}, changes.NewSchemaRecord(changes.DroppedField{Collection: "notes", Field: "title"}, changes.DroppedField{Collection: "notes", Field: "tags"})},
 		slices.Repeat([]changes.Record{newNote(changes.Put, "large")}, 260),
 	} {
 		status.LastSequence += uint64(len(records))

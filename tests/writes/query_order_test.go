@@ -33,7 +33,7 @@ func setNoteIndexes(t *testing.T, f *fixture, drops []string, indexes ...schema.
 	definition.Drop, definition.Collections[0].Indexes = drops, indexes
 	text, err = json.Marshal(definition)
 	requireNoError(t, err)
-	receipt, err := f.session.Write(t.Context(), f.admin, f.newSetSchema(text))
+	receipt, err := f.session.Write(t.Context(), f.admin, proofjoin.SetSchema(text))
 	requireNoError(t, err)
 	requireNoError(t, f.session.WaitForSchemaChange(t.Context()))
 	return f.client.AtHeight(receipt.Height)

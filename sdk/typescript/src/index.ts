@@ -1,5 +1,5 @@
 export { type Change, type ChangePage, type ChangeQuery, PrunedError } from "./client/changes.js";
-export type { ChangeKind } from "./verifier/changes.js";
+export type { ChangeKind, DroppedField } from "./verifier/changes.js";
 export { Client } from "./client/client.js";
 export type { Fetch } from "./client/failover.js";
 export type { Clock } from "./verifier/freshness.js";

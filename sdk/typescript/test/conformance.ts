@@ -39,7 +39,10 @@ async function executeCall(client: Client, call: Call): Promise<Outcome> {
   if (call.changes) {
     const page = await session.readChanges({ ...call.changes, omitDocuments: call.changes.omit_documents ?? false });
     const listed = page.changes.slice(0, MAX_LISTED_CHANGE_COUNT);
-    const result = listed.map((change) => Object.fromEntries(Object.entries(change).filter(([, value]) => value !== null)));
+    const result = listed.map(({ droppedFields, ...change }) => ({
+      ...Object.fromEntries(Object.entries(change).filter(([, value]) => value !== null)),
+      ...(droppedFields.length > 0 && { dropped_fields: droppedFields }),
+    }));
     return { result, has_more: page.hasMore, next_cursor: page.position };
   }
   if (call.write_id) {

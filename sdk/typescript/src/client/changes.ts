@@ -6,6 +6,8 @@ import {
   type ChangeRecord,
   comparePositions,
   decodeKey,
+  type DroppedField,
+  listDroppedFields,
   type Position,
   readChanges,
   readStart,
@@ -46,6 +48,8 @@ export interface Change {
    * has been removed since, which a later change reports.
    */
   readonly document: Row | null;
+  /** For `schema`, the fields that a copy must remove from its documents. Those get no put. */
+  readonly droppedFields: readonly DroppedField[];
 }
 
 /** All changes of a query up to `position`, in the order in which they took effect. */
@@ -96,6 +100,7 @@ function convertRecord(record: ChangeRecord, clusterId: string): Change {
     collection: collection.name,
     key: decodeKey(record),
     document: document?.decode() ?? null,
+    droppedFields: listDroppedFields(record),
   };
 }
 

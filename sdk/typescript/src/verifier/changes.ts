@@ -146,3 +146,18 @@ export function decodeKey({ collection, key }: ChangeRecord): Record<string, unk
   }
   return fields;
 }
+
+/** A field that a schema change has removed from every document of its collection. */
+export interface DroppedField {
+  readonly collection: string;
+  readonly field: string;
+}
+
+/** A `schema` record has no key, and lists `collection.field` as the name of each key field. */
+export function listDroppedFields(record: ChangeRecord): DroppedField[] {
+  if (record.kind !== "schema") return [];
+  return record.collection.fields.map(({ name }) => {
+    const [collection = "", field = ""] = name.split(".");
+    return { collection, field };
+  });
+}
