@@ -1,0 +1,45 @@
+package node
+
+import (
+	"sort"
+
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// SizeLimit bounds a leaf or a fragment. A single entry always fits, because it cannot be split.
+type SizeLimit struct {
+	EntryCount int
+	// ByteCount bounds the total length of the keys and values.
+	ByteCount int
+}
+
+// CanHold reports whether entries are within l.
+func (l SizeLimit) CanHold(entries []trie.Leaf) bool {
+	return len(entries) == 1 || len(entries) <= l.EntryCount && CountBytes(entries) <= l.ByteCount
+}
+
+// Limits says where a tree is cut. No hash depends on it, so tests choose small values to get deep trees from few entries.
+type Limits struct {
+	// Leaf trades the size of the index against that of a read. Fragment trades the copy that a change costs against the
+	// cache misses of a read, and is at most the default.
+	Leaf, Fragment SizeLimit
+}
+
+// GetDefaultLimits returns the limits of a replica.
+func GetDefaultLimits() Limits {
+	return Limits{Leaf: SizeLimit{EntryCount: 256, ByteCount: 16 << 10}, Fragment: SizeLimit{EntryCount: 64, ByteCount: 4 << 10}}
+}
+
+// CountBytes returns the total length of the keys and values of entries.
+func CountBytes(entries []trie.Leaf) (byteCount int) {
+	for index := range entries {
+		byteCount += len(entries[index].Key) + len(entries[index].Value)
+	}
+	return byteCount
+}
+
+// FindSplit returns the crit bit of at least two sorted entries, and the index of the first entry of the right child.
+func FindSplit(entries []trie.Leaf) (bit, split int) {
+	bit = trie.FindCritBit(entries[0].Key, entries[len(entries)-1].Key)
+	return bit, sort.Search(len(entries), func(index int) bool { return trie.GetBit(entries[index].Key, bit) == 1 })
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const stubFixedBytes = int(unsafe.Sizeof(Stub{}))
+
+// Stub is the entry of a leaf in the index. Its label and its delta follow it in memory. It has the leaf's digest and label, so
+// that a proof can prune the leaf, and a search can rule it out, without a read.
+//
+// Invariant: the leaf's entries are in Subtree, or are the record at the location with the delta applied, or both.
+// A stub without a location is unsaved: it has no delta, and its Subtree must stay until a checkpoint or an eviction
+// has written the record. So a commit writes nothing, and a leaf that every block changes is written once a checkpoint.
+type Stub struct {
+	Header
+	// Subtree is the cached leaf, or 0. It has no stub below it.
+	Subtree  Link
+	location atomic.Uint64
+	// ByteCount is the total length of the leaf's keys and values.
+	ByteCount uint32
+	// Version is that of the snapshot whose commit made the stub, which tells a checkpoint whether the previous one has it.
+	Version    uint32
+	deltaBytes uint16
+}
+
+// StubContent is the argument of NewStub, which copies Label and Delta.
+type StubContent struct {
+	Digest trie.Digest
+	// Label is the longest prefix that the leaf's keys share, which is the whole key of a single entry.
+	Label     trie.Label
+	Subtree   Reference
+	Location  segment.Location
+	Delta     []byte
+	ByteCount uint32
+	Version   uint32
+}
+
+// NewStub returns the stub with content.
+func NewStub(allocator Allocator, content *StubContent) *Stub {
+	stub := (*Stub)(allocator.Allocate(stubFixedBytes + countLabelBytes(content.Label.Bits) + len(content.Delta)))
+	*stub = Stub{ByteCount: content.ByteCount, Version: content.Version, deltaBytes: uint16(len(content.Delta))}
+	stub.SetDigest(&content.Digest)
+	stub.Bit = uint16(content.Label.Bits)
+	stub.Subtree.Initialize(content.Subtree)
+	*(*segment.Location)(unsafe.Pointer(&stub.location)) = content.Location // As in Link.Initialize.
+	content.Label.AppendMinimum(stub.GetLabel().Key[:0])
+	copy(stub.GetDelta(), content.Delta)
+	return stub
+}
+
+// GetSharedLabel returns the label of a leaf with this first and last key. It aliases first.
+func GetSharedLabel(first, last []byte) trie.Label {
+	if bit := trie.FindCritBit(first, last); bit >= 0 {
+		return trie.Label{Key: first, Bits: bit}
+	}
+	return trie.Label{Key: first, Bits: 8 * len(first)}
+}
+
+func countLabelBytes(bitCount int) int { return (bitCount + 7) / 8 }
+
+// GetReference returns the reference to s.
+func (s *Stub) GetReference() Reference { return NewReference(&s.Header, StubType) }
+
+// GetAllocatedBytes returns the size that NewStub allocated for s.
+func (s *Stub) GetAllocatedBytes() int {
+	return stubFixedBytes + countLabelBytes(int(s.Bit)) + int(s.deltaBytes)
+}
+
+// getTail returns the label's bytes, then the delta.
+func (s *Stub) getTail() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(s)), s.GetAllocatedBytes())[stubFixedBytes:]
+}
+
+// GetLabel returns the longest prefix that the leaf's keys share, padded with zero bits. It aliases s.
+func (s *Stub) GetLabel() trie.Label {
+	return trie.Label{Key: s.getTail()[:countLabelBytes(int(s.Bit))], Bits: int(s.Bit)}
+}
+
+// GetDelta returns the leaf's changes since its record. It aliases s.
+func (s *Stub) GetDelta() []byte { return s.getTail()[countLabelBytes(int(s.Bit)):] }
+
+// GetLocation returns the location of the leaf's record, or 0 if s is unsaved.
+func (s *Stub) GetLocation() segment.Location { return segment.Location(s.location.Load()) }
+
+// SetLocation gives an unsaved stub the record of its entries. A concurrent commit that has read 0 derives another
+// unsaved stub, which is only written once more.
+func (s *Stub) SetLocation(location segment.Location) { s.location.Store(uint64(location)) }
+
+// Source loads the leaves that are not cached. It takes many at once, so that their disk reads overlap.
+type Source interface {
+	// LoadSubtrees sets each of subtrees to the leaf of the stub with the same index, after checking it against that stub.
+	// A reader's source keeps the results alive for as long as the reader may use them, and need not cache them.
+	// The writer's source stores each in its stub's Subtree, so that a commit can share and retire its fragments.
+	LoadSubtrees(stubs []*Stub, subtrees []Reference) error
+}
