@@ -45,7 +45,7 @@ The 2 s wait and the membership queries of a sole voter stay, since clusters tha
 ## The way out
 
 `backup` needs a running replica, so "back up, then stop" loses the writes between the two. The documented steps first restart the voter on a client port that nobody knows, with the non-voters stopped, since they forward writes.
-`TestSoleVoterMovesToANewClusterWithEveryAcknowledgedWrite` follows them under a writer.
+`TestSoleVoterMovesToANewClusterWithEveryAcknowledgedWrite` follows them under a writer. A directory of 57db603 with 28,869 documents, moved by these steps, gave the same export apart from the key of `admin`.
 
 ## The other cases without a general fix
 
@@ -62,5 +62,5 @@ The tests of grown clusters still grow from one voter, under rules version 3, by
 
 Two reproduction scripts grew or replaced a sole voter with the commands, and are ported:
 
-- The old disk that forks a grown cluster is `TestOldDataOfTheFirstVoterDoesNotForkAGrownCluster` and `TestOldDirectoryOfTheFirstVoterLearnsOfTheRunningVoters`.
+- The old disk that forks a grown cluster is `TestOldDataOfTheFirstVoterDoesNotForkAGrownCluster` and `TestOldDirectoryOfTheFirstVoterLearnsOfTheRunningVoters`, which grow to two voters where the script grew to four.
 - The deadlock at the end of an epoch is `TestNewVoterFetchesTheEndOfTheEpochFromTheReplacedVoter`, now with one voter and with two.

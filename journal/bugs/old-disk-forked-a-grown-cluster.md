@@ -17,6 +17,6 @@ Its key is the whole quorum of epoch 0, and a client that knows only epoch 0 has
 A longer wait only moves the limit. A client that has followed an epoch change rejects the second chain.
 
 **Tests.** `TestOldDataOfTheFirstVoterDoesNotForkAGrownCluster` and `TestOldDirectoryOfTheFirstVoterLearnsOfTheRunningVoters` in tests/operations, and `TestSoleVoterLeadsUnlessItLearnsOfALaterEpoch`.
-`TestKnownIssueOldDirectoryOfTheFirstVoterForksWhileTheOthersAreDown` shows the remaining case.
+`TestOldDirectoryOfTheFirstVoterForksWhileTheOthersAreDown` shows the remaining case. [Such growth is now refused](../sole-voter-growth.md).
 
 **Cost.** A cluster of one voter starts 2 s later.

@@ -82,6 +82,7 @@ func TestSoleVoterMovesToANewClusterWithEveryAcknowledgedWrite(t *testing.T) {
 	go func() {
 		defer close(writerDone)
 		for session := f.client.NewSession(); f.writeProfiles(session, 1) == nil; {
+			continue
 		}
 	}()
 	f.waitForStatus(0, "has certified later blocks", func(status api.Status) bool { return status.CertifiedHeight > f.session.Height()+5 })
