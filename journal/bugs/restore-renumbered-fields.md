@@ -23,8 +23,8 @@ It needs rules version 3. A new leader states that version in every payload, so 
 
 With four replica processes, the same updates are now rejected and change nothing. Repeated, they set `city`.
 
-**Still open** for the released SDKs, which send version 1. Nothing in their writes tells a replica which schema encoded them, and refusing all of them after a restore would
-stop every installed app. `TestKnownIssueWriteWithoutLayoutUsesRestoredFieldNumbers` shows that.
+**Left open** for the released SDKs, which send version 1. Nothing in their writes tells a replica which schema encoded them, and refusing all of them after a restore would
+stop every installed app. Rules version 4 [refuses them always](../ambiguous-writes.md).
 
 **Tests.** `TestWriteEncodedByADiscardedSchemaIsRejected`, `TestCachedSchemaOutlastsChangesToUnusedFields`, `TestImportAcrossARestoreWritesNoOtherField`,
 `TestLargestWriteFitsABlockWithTheLargestLayouts`, and `restore.test.ts`.

@@ -10,7 +10,7 @@ an `invalid_request`, also from a deep copy. An `update` without the key, an exp
 the record would have to carry every type through a JSON copy, and a `true` would still be ambiguous.
 
 **Twins.** Go's `Row.Fields`, getters and structs have the stored field. `Row.Decode` and `proofjoin query` give the specified JSON form, which has no place for a
-record, so a put of that form without its join still changes the field: `TestKnownIssuePutOfARowsJSONFormRemovesAHiddenField`. Refusing such a query would break installed apps.
+record, so a put of that form without its join still changed the field, until that form got [`$fields`](../hidden-fields.md).
 
 **Test.** "the flag of a join neither removes nor overwrites the field that it hides". The original script now has four refusals and no changed field.
 

@@ -1,0 +1,35 @@
+# Fields that a join hides, in Go and in the commands
+
+## The problem
+
+`Row.Decode` and `proofjoin query` put fields and joins in one object. A join `quote` replaced the field `quote`. Writing the row back was a type error if the join had a row. If it had none, the
+`null` removed the field. A count was stored in an `int` field, any result in a `json` field, and a field `NAME_truncated` was removed or set. Only TypeScript had a guard.
+
+## Options
+
+| Option | Result |
+|---|---|
+| All joins under `$joins` | Every script changes how it reads |
+| The field keeps its key, and only the colliding join moves | Any write-back is safe, but a reader of the join silently gets the field. An admin's new field would do that to installed apps |
+| Refuse the query | An admin's new field stops installed apps |
+| A map type with hidden state | It does not survive JSON, which is the commands' only form |
+| **The field moves to `$fields`** | Chosen, as in [TypeScript](plain-rows.md#joins-with-the-name-of-a-field) |
+
+`null` marks an absent field. `Field.CheckValue` refuses `null` as a whole `json` value, and no other type has it, so no second key is needed. Whether a row has `$fields` depends only on the query and
+the schema, never on the data, so an app sees it on its first row.
+
+One function, `structs.RestoreHiddenFields`, serves the operations, `IfUnchanged` and `jsonl.DecodeFields`, which the commands and `import` share. The last must not decode the join's value by the field's type:
+for a `json` field that gives a `json.RawMessage`, which counts as an edit. Structs, `Row.Fields` and `export` never had the problem.
+
+## What remains
+
+- An app that drops `$fields` and keeps the join's `null` still removes the field. That write equals a deliberate removal, so no writer can refuse it. The script that found the bug does so: it copies
+  a fixed list of field names. It passes once that list has `$fields`, which is the upgrade step in the changelog. `TestHiddenFieldIsEditedUnderItsOwnKey` and the property test are its port.
+- A count or `null` that the app puts under the join's key is ignored, because it cannot be told from a result. Any value that no join can have is an error.
+- The commands compact a `json` value, so a row that passes through them keeps its tokens and loses its whitespace. `export` has the key `NAME:text` for that. In `query`, it would break the scripts that read `NAME`.
+
+## Tests
+
+`TestWritingARowBackChangesOnlyTheEditedField` draws 18 collections, whose fields and joins take their names from one list, with each field type and five kinds of join. It writes each row back by one of six methods:
+a map with `Put` and `IfUnchanged`, a map with `Update`, a struct, and the commands `put`, `update` and `import`. A writer that was changed to take a join's `null` failed it for 7 of the collections.
+`hidden_fields.json` has 8 vectors that Go generates and TypeScript checks. The SDKs, written apart, agreed on the first run.
