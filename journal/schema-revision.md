@@ -27,13 +27,15 @@ command printed before the upgrade, followed by a change under the old rules, or
 | For a state without a height | Verdict |
 |---|---|
 | The first block of rules version 4 records its own | Not built. Every new cluster would change its schema leaf in its first block, with a record in the change stream, and a revision read just before would be outdated |
-| **Append the hash of the declared schema** | Chosen. It can recur only among changes under the old rules, which refuse every file with a revision. So no file that was applied can apply again |
+| **Append the hash of the declared schema** | Chosen. It can recur only among changes under the old rules, which refuse every file with a revision. So an applied file applies again only after a restore has undone it |
 
 The revision travels in the text, and not in the operation's condition. So a program that fetches, edits and sends a schema needs no change, and the replica has
 one input to check. The old rules must refuse the key, even if it is empty or null, because their parser did: `TestEarlierRulesRejectTheRevisionKey` also passes in 57db603.
 The key does not count toward the 256 KiB of a schema. Otherwise `FetchSchema` of the largest schema would not parse.
 
 The height is in part 1 of the schema's leaf, where released SDKs ignore unknown keys. Part 0, which they parse strictly, is unchanged.
+The cost is that part 1 is never empty after a change, so a full proof has its hash: one lookup went from 697 to 730 bytes. A cluster with write rules, a retention or a dropped field paid that already.
+A leaf of its own would avoid it, but needs a new request to read it under the schema's root.
 
 A file may come from a replica that is ahead of the one that checks it. The Go SDK's own check therefore reads a root at or above the revision's height, without
 raising the session's minimum to an unverified number.
@@ -57,6 +59,20 @@ A wait without a revision reports every entry. Reporting only the last change, a
 `change_version3.go` for replay. A genesis no longer records its file's entries.
 
 ## Checks
+
+In the source of 57db603, a new and a restored session both returned no error from a wait after a failed check and a second change.
+
+With real processes, a cluster of each release made schema changes, was killed, and replayed its log under this binary. Each refused a file that was printed before those changes, and passed `check`.
+After a revision, a failed check and a dropped field, the commands and TypeScript SDKs of all three releases still read the schema and a query, and those with a change stream read that.
+A restore returned to the backup's revision and refused a file of the lost one. `cluster init --backup` had a revision of its own.
+
+The reproductions of these earlier bugs sent files without a revision, so their set-up now fails or is refused. Each passes once it names the revision, and these tests have their cases:
+
+| Bug | Test |
+|---|---|
+| An owner field after a deletion, or during one | `TestNewOwnerFieldDeletesTheDocumentsOfDeletedAccounts`, `TestDeletionIsNotDoneBeforeItCoversANewOwnerField`, `TestExportWithADocumentOfADeletedAccountImports` |
+| An update removes a dropped field | `TestUpdateUnderACachedDropDoesNotSkipARedeclaredField` |
+| `unique` lapses during a rebuild | `TestChangeThatSuspendsAUniqueConstraintIsRefused` |
 
 `TestSchemaChangesOfRulesVersion3GiveTheRootsOfItsRelease` has roots that the source of 57db603 computed, for 8 histories of 90 random changes each.
 The tests of the revision are in `schema_revision_test.go` of `internal/state` and `tests/cli`, and those of waits in `schema_wait_test.go` and `violation_test.go`.

@@ -10,6 +10,8 @@ first block, so that block checks the stored rules version instead.
 | Defer the write to a later block | Not built. The leader would propose it again for the whole scan, and it would expire without a reason |
 | Reuse `permission_denied` or `write_limit_exceeded` | Not built. A sign-up service would tell the user that the name is taken, or that it is itself limited |
 
-**Cost.** Sign-ups through a registrar pause for the scan. An admin's do not, and neither do those of a schema whose collections all have an index by owner, such as the bundled one.
+**Cost.** Sign-ups through a registrar pause for the scan: 2.9 s for 200,000 documents, in one run of one replica on a shared machine. An admin's do not, and neither do those of a schema whose collections all have an index by owner, such as the bundled one.
+
+**Released clients.** The command and the TypeScript SDK of 57db603 report a final rejection with the reason `status_39`, and a later write of theirs succeeds.
 
 **Tests.** `TestRegistrarGainsNoDocumentInAnyBlockOfTheScanForOwners` and `TestScanFindsTheOwnersOfEarlierDocuments`.

@@ -48,7 +48,7 @@ type State struct {
 	FailedChecks []FailedCheck `json:"failed_checks,omitempty"`
 }
 
-func (s *State) isEmpty() bool {
+func (s *State) hasEmptyState() bool {
 	return s.RevisionHeight == 0 && len(s.Running)+len(s.Pending)+len(s.Violations)+len(s.DroppedCollections)+len(s.UsedDropEntries)+len(s.FailedChecks) == 0
 }
 
@@ -158,7 +158,7 @@ func (c *Catalog) compileSchemas() (err error) {
 	if c.Public, err = compileUnlessEqual(c.getPublicDefinition(), c.Active); err != nil {
 		return err
 	}
-	if c.Public.Hash != c.Declared.Hash || !c.State.isEmpty() {
+	if c.Public.Hash != c.Declared.Hash || !c.hasEmptyState() {
 		c.encodedState, err = json.Marshal(storedState{string(c.Declared.JSON), c.State})
 	}
 	return err
