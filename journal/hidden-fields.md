@@ -24,7 +24,8 @@ for a `json` field that gives a `json.RawMessage`, which counts as an edit. Stru
 ## What remains
 
 - An app that drops `$fields` and keeps the join's `null` still removes the field. That write equals a deliberate removal, so no writer can refuse it. The script that found the bug does so: it copies
-  a fixed list of field names. It passes once that list has `$fields`, which is the upgrade step in the changelog. `TestHiddenFieldIsEditedUnderItsOwnKey` and the property test are its port.
+  a fixed list of field names, and still lost the field with `$fields` alone. So `proofjoin query` refuses such a query unless it has `--hide-fields`. A script's author can add a flag after a clear error.
+  The SDKs do not refuse it, because an admin's new field would stop installed apps, which know no such field and so cannot copy it by name.
 - A count or `null` that the app puts under the join's key is ignored, because it cannot be told from a result. Any value that no join can have is an error.
 - The commands compact a `json` value, so a row that passes through them keeps its tokens and loses its whitespace. `export` has the key `NAME:text` for that. In `query`, it would break the scripts that read `NAME`.
 

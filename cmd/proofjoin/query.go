@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/verify/query"
 )
 
 type queryFlags struct {
@@ -16,6 +17,7 @@ type queryFlags struct {
 	offset                          uint64
 	cursor                          string
 	isBypassed, isExplained, isJSON bool
+	allowsHiddenFields              bool
 }
 
 func newQueryCommand() *cobra.Command {
@@ -33,6 +35,9 @@ func newQueryCommand() *cobra.Command {
 				return err
 			}
 			return f.printAnswers(command.Context(), query, func(result *proofjoin.Result) error {
+				if err := f.checkHiddenFields(result); err != nil {
+					return err
+				}
 				return printJSON(command, describeResult(result, f.isExplained), f.isJSON)
 			})
 		},
@@ -44,9 +49,22 @@ func newQueryCommand() *cobra.Command {
 	flags.Uint64Var(&f.offset, "offset", 0, "rows to skip in a countable index, in place of the query's")
 	flags.StringVar(&f.cursor, "cursor", "", "continue at the cursor of an earlier page")
 	flags.BoolVar(&f.isBypassed, "bypass-join-index", false, "prove each join from its own tree")
+	flags.BoolVar(&f.allowsHiddenFields, "hide-fields", false, "let a join have the name of a field, which is then printed under $fields")
 	flags.BoolVar(&f.isExplained, "explain", false, "add the plan and the bytes of each part of the proof")
 	flags.BoolVar(&f.isJSON, "json", false, "print one line, without indentation")
 	return command
+}
+
+// checkHiddenFields refuses a join that has the name of a field, unless --hide-fields is set. That flag is off by default
+// because a script that copies fields by name would copy the join, and a put of its null removes the field. Set it for a
+// script that only reads, or that keeps $fields. See journal/hidden-fields.md.
+func (f *queryFlags) checkHiddenFields(result *proofjoin.Result) error {
+	collection, field := query.FindHiddenField(result.Page())
+	if field == nil || f.allowsHiddenFields {
+		return nil
+	}
+	return fmt.Errorf("a join hides the field %q of %q, expected another name; rename the join, or pass --hide-fields to print that field under %s",
+		field.Name, collection.Name, query.HiddenFieldsKey)
 }
 
 func (f *queryFlags) loadQuery(command *cobra.Command, source string) (query proofjoin.Query, err error) {

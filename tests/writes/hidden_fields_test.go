@@ -125,7 +125,7 @@ func (c rowCase) decodeStruct(t *testing.T, row proofjoin.Row) reflect.Value {
 
 // printRows returns the rows that `proofjoin query` prints, without the keys that hide no field.
 func (c rowCase) printRows(f *fixture) []map[string]json.RawMessage {
-	output, err := runCommand(f.t, "query", "--cluster", f.ManifestPath(), string(c.template))
+	output, err := runCommand(f.t, "query", "--cluster", f.ManifestPath(), "--hide-fields", string(c.template))
 	requireNoError(f.t, err)
 	var result struct{ Page []map[string]json.RawMessage }
 	requireNoError(f.t, json.Unmarshal(output, &result))
@@ -248,5 +248,21 @@ func TestHiddenFieldIsEditedUnderItsOwnKey(t *testing.T) {
 		if _, err := runCommand(t, "put", "--cluster", f.ManifestPath(), "--key", f.AdminKeyPath(), "posts", string(text)); err == nil || !strings.Contains(err.Error(), "$fields") {
 			t.Errorf("the command's error for the key %q is %v, expected one that names $fields", key, err)
 		}
+	}
+}
+
+func TestQueryCommandRefusesAJoinThatHidesAField(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	const join = `"collection": "posts", "where": [{"field": "id", "parent": "quote"}]`
+	for _, template := range []string{
+		`{"collection": "posts", "join": [{"name": "quote", ` + join + `}]}`,
+		`{"collection": "posts", "join": [{"name": "quoted", ` + join + `, "join": [{"name": "quote", ` + join + `}]}]}`,
+	} {
+		if _, err := runCommand(t, "query", "--cluster", f.ManifestPath(), template); err == nil || !strings.Contains(err.Error(), `hides the field "quote" of "posts"`) {
+			t.Errorf("the error for %s is %v, expected one that names the field", template, err)
+		}
+		_, err := runCommand(t, "query", "--cluster", f.ManifestPath(), "--hide-fields", template)
+		requireNoError(t, err)
 	}
 }

@@ -91,7 +91,7 @@ func (r Row) decode(decodeRow func(Row) any) any {
 func (n *node) moveHiddenFields(object map[string]any) {
 	var hidden map[string]any
 	for _, field := range n.collection.VisibleFields {
-		if !slices.ContainsFunc(n.joins, func(join *node) bool { return join.hasResultKey(field.Name) }) {
+		if !n.hidesField(field) {
 			continue
 		}
 		if hidden == nil {
@@ -101,6 +101,20 @@ func (n *node) moveHiddenFields(object map[string]any) {
 		hidden[field.Name] = object[field.Name]
 		delete(object, field.Name)
 	}
+}
+
+func (n *node) hidesField(field *schema.Field) bool {
+	return slices.ContainsFunc(n.joins, func(join *node) bool { return join.hasResultKey(field.Name) })
+}
+
+// FindHiddenField returns a field that a join hides anywhere in the query that rows belong to, with its collection, or nil.
+func FindHiddenField(rows Rows) (*schema.Collection, *schema.Field) {
+	for nodes := slices.Clone(rows.executor.plan.roots); len(nodes) > 0; nodes = append(nodes[1:], nodes[0].joins...) {
+		if index := slices.IndexFunc(nodes[0].collection.VisibleFields, nodes[0].hidesField); index >= 0 {
+			return nodes[0].collection, nodes[0].collection.VisibleFields[index]
+		}
+	}
+	return nil, nil
 }
 
 // hasResultKey reports whether decodeInto can set key for n. Only a node with an exclusion can be truncated.
