@@ -44,7 +44,7 @@ func init() {
 		os.Exit(0)
 	}()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	logger.Error("the replica ended", "error", server.Run(context.Background(), os.Args[index], logger))
+	logger.Error("the replica ended", "error", server.Run(context.Background(), server.Options{Directory: os.Args[index], Logger: logger}))
 	os.Exit(1)
 }
 

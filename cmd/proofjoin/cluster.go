@@ -172,19 +172,6 @@ func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOption
 	return nil
 }
 
-func newClusterUpCommand() *cobra.Command {
-	var directory string
-	command := &cobra.Command{
-		Use: "up", Short: "Run one process for each replica of a cluster directory, until SIGTERM", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return cluster.RunUntilCanceled(command.Context(), directory, command.OutOrStdout(), command.ErrOrStderr())
-		},
-	}
-	command.Flags().StringVar(&directory, "dir", "", "cluster `directory`")
-	requireFlags(command, "dir")
-	return command
-}
-
 func newClusterKeygenCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{

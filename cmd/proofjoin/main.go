@@ -3,7 +3,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -17,10 +19,14 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "proofjoin:", err)
+		if !errors.Is(err, errReported) {
+			printError(os.Stderr, err)
+		}
 		os.Exit(1)
 	}
 }
+
+func printError(output io.Writer, err error) { fmt.Fprintln(output, "proofjoin:", err) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{

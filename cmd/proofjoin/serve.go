@@ -17,7 +17,7 @@ func newServeCommand() *cobra.Command {
 	var lostVoterArguments []string
 	var isJSON, shouldWatchInput bool
 	command := &cobra.Command{
-		Use: "serve", Short: "Run one replica, until SIGTERM", Args: cobra.NoArgs,
+		Use: "serve", Short: "Run one replica, until SIGTERM; SIGHUP reloads its TLS certificate", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			lostVoters := make([]uint32, len(lostVoterArguments))
 			for position, argument := range lostVoterArguments {
@@ -25,11 +25,6 @@ func newServeCommand() *cobra.Command {
 				if lostVoters[position], err = parseReplicaIndex(argument); err != nil {
 					return fmt.Errorf("--lost-voters: %w", err)
 				}
-			}
-			options := &slog.HandlerOptions{Level: level}
-			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
-			if isJSON {
-				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
@@ -39,7 +34,18 @@ func newServeCommand() *cobra.Command {
 					cancel()
 				}()
 			}
-			return server.Run(ctx, directory, slog.New(handler), lostVoters...)
+			return runDaemon(command, func(environment daemon) error {
+				options := &slog.HandlerOptions{Level: level}
+				var handler slog.Handler = slog.NewTextHandler(environment.log, options)
+				if isJSON {
+					handler = slog.NewJSONHandler(environment.log, options)
+				}
+				slog.SetDefault(slog.New(handler)) // Libraries that use package log would otherwise bypass the queue.
+				return server.Run(ctx, server.Options{
+					Directory: directory, Logger: slog.Default(), LostVoters: lostVoters,
+					Reloads: environment.hangups, GetDroppedLogLineCount: environment.log.GetDroppedCount,
+				})
+			})
 		},
 	}
 	flags := command.Flags()

@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
 func listenWithLimit(t *testing.T, isFull func() bool) (_ *limitedListener, address string) {
@@ -19,7 +17,7 @@ func listenWithLimit(t *testing.T, isFull func() bool) (_ *limitedListener, addr
 	}
 	address = reserved.Addr().String()
 	closeErr := reserved.Close()
-	clients, listenErr := listenForClients("", &config.Replica{ClientListen: address})
+	clients, listenErr := listenForClients(address, nil)
 	if err := errors.Join(closeErr, listenErr); err != nil {
 		t.Fatal(err)
 	}

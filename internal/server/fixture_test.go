@@ -53,7 +53,7 @@ func startReplica(t testing.TB, settings config.Settings) (address string, dataS
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		if err := Run(t.Context(), directory, slog.New(slog.DiscardHandler)); err != nil {
+		if err := Run(t.Context(), Options{Directory: directory, Logger: slog.New(slog.DiscardHandler)}); err != nil {
 			t.Error(err)
 		}
 	})

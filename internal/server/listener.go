@@ -4,17 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"math"
 	"net"
-	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
 const (
@@ -32,15 +28,15 @@ type clientListener struct {
 	tlsConfig *tls.Config
 }
 
-func listenForClients(directory string, replicaConfig *config.Replica) (clientListener, error) {
+func listenForClients(address string, tlsConfig *tls.Config) (clientListener, error) {
 	// The idle timeout finds dead clients, so TCP keep-alive would only add system calls.
 	listenConfig := net.ListenConfig{KeepAlive: -1}
 	listenConfig.SetMultipathTCP(false)
-	plain, err := listenConfig.Listen(context.Background(), "tcp", replicaConfig.ClientListen)
+	plain, err := listenConfig.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return clientListener{}, err
 	}
-	listener := clientListener{Listener: plain}
+	listener := clientListener{Listener: plain, tlsConfig: tlsConfig}
 	if listener.socket, err = plain.(*net.TCPListener).SyscallConn(); err != nil {
 		return listener, err
 	}
@@ -48,22 +44,7 @@ func listenForClients(directory string, replicaConfig *config.Replica) (clientLi
 	err = listener.controlSocket(func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*transferChunkBytes)
 	})
-	if err != nil || replicaConfig.TLSCertificateFile == "" {
-		return listener, err
-	}
-	resolve := func(path string) string {
-		if filepath.IsAbs(path) {
-			return path
-		}
-		return filepath.Join(directory, path)
-	}
-	keyPair, err := tls.LoadX509KeyPair(resolve(replicaConfig.TLSCertificateFile), resolve(replicaConfig.TLSKeyFile))
-	if err != nil {
-		return listener, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
-	}
-	// A client needs the whole response to verify it, so small records would only add overhead.
-	listener.tlsConfig = &tls.Config{Certificates: []tls.Certificate{keyPair}, DynamicRecordSizingDisabled: true}
-	return listener, nil
+	return listener, err
 }
 
 // limitedListener has the kernel refuse connections while isFull. Accepting and refusing one costs as

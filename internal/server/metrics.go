@@ -42,6 +42,10 @@ func (m *metrics) registerGauge(name, help string, getValue func() int64) {
 	promauto.With(m.registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 }
 
+func (m *metrics) registerCounter(name, help string, getValue func() uint64) {
+	promauto.With(m.registerer).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+}
+
 // routeMetrics holds the series of one path, so that an answer needs no lookup by label.
 type routeMetrics struct {
 	answerCount    atomic.Uint64

@@ -32,19 +32,39 @@ const (
 // unmanagedBytes is for the executable and the kernel's memory for the process, or a sixteenth of a smaller setting.
 const unmanagedBytes = 48 << 20
 
-// Run serves the replica in directory until ctx ends, and then drains and stops it. It changes the
-// settings of the garbage collector, so a process calls it once. See config.Replica for lostVoters.
-func Run(ctx context.Context, directory string, logger *slog.Logger, lostVoters ...uint32) error {
+// Options configures Run.
+type Options struct {
+	// Directory is the replica's directory.
+	Directory string
+	Logger    *slog.Logger
+	// LostVoters is that of config.Replica.
+	LostVoters []uint32
+	// Each signal on Reloads reloads the TLS certificate. It may be nil.
+	Reloads <-chan os.Signal
+	// GetDroppedLogLineCount, unless nil, supplies a metric.
+	GetDroppedLogLineCount func() uint64
+}
+
+// Run serves a replica until ctx ends, and then drains and stops it. It changes the
+// settings of the garbage collector, so a process calls it once.
+func Run(ctx context.Context, options Options) error {
+	directory := options.Directory
 	replicaConfig, err := config.Load(directory)
 	if err != nil {
 		return err
 	}
-	replicaConfig.Settings, replicaConfig.LostVoters = replicaConfig.WithDefaults(), lostVoters
-	logger = logger.With("replica", replicaConfig.Index)
+	replicaConfig.Settings = replicaConfig.WithDefaults()
+	replicaConfig.LostVoters = options.LostVoters
+	logger := options.Logger.With("replica", replicaConfig.Index)
 	configureScheduler()
 	configureGarbageCollector(ctx, replicaConfig.Settings)
 
-	clients, clientErr := listenForClients(directory, replicaConfig)
+	certificate, err := loadTLSCertificate(directory, replicaConfig.Settings)
+	if err != nil {
+		return err
+	}
+	go certificate.reloadOnSignals(ctx, options.Reloads, logger)
+	clients, clientErr := listenForClients(replicaConfig.ClientListen, certificate.newConfig())
 	peerListener, peerErr := net.Listen("tcp", replicaConfig.PeerListen)
 	adminListener, adminErr := net.Listen("tcp", replicaConfig.AdminListen)
 	for _, listener := range []net.Listener{clients.Listener, peerListener, adminListener} {
@@ -61,6 +81,9 @@ func Run(ctx context.Context, directory string, logger *slog.Logger, lostVoters 
 	}
 	defer polled.close()
 	metrics := newMetrics()
+	if options.GetDroppedLogLineCount != nil {
+		metrics.registerCounter("log_dropped_lines_total", "Log lines that standard error did not accept.", options.GetDroppedLogLineCount)
+	}
 	served, err := replica.New(replica.Options{Directory: directory, Config: replicaConfig, PeerListener: peerListener, Logger: logger, Metrics: metrics.registerer})
 	if err != nil {
 		return err

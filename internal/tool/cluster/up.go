@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -15,8 +16,9 @@ const startupReportInterval = 5 * time.Second
 
 // RunUntilCanceled runs the replicas of a cluster directory until ctx ends. It
 // prints the line "ready" to output once all serve, and everything else to progress. It does not
-// restart a replica that exits, so that one can be stopped and run by hand.
-func RunUntilCanceled(ctx context.Context, directory string, output, progress io.Writer) error {
+// restart a replica that exits, so that one can be stopped and run by hand. From then on it forwards signals
+// to the replicas. An earlier one stays in the channel, because it could arrive before their handlers exist.
+func RunUntilCanceled(ctx context.Context, directory string, signals <-chan os.Signal, output, progress io.Writer) error {
 	local, err := findLocalMembers(directory)
 	if err != nil {
 		return err
@@ -57,6 +59,10 @@ func RunUntilCanceled(ctx context.Context, directory string, output, progress io
 	fmt.Fprintln(output, "ready")
 	for {
 		select {
+		case signal := <-signals:
+			for _, process := range cluster.Replicas {
+				process.sendSignal(signal)
+			}
 		case process := <-exits:
 			fmt.Fprintf(progress, "the replica in %s has exited\n", process.Directory)
 		case <-ctx.Done():
