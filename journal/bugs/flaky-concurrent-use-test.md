@@ -9,4 +9,4 @@ record that a concurrent checkpoint, eviction or commit was about to link.
 
 **Fix.** The helper calls `waitForLinks` after it has listed the segments, as the purge does. The workload and the checks are the same.
 
-**Test.** `go test ./internal/store -run ConcurrentUse` then passed in all of 857 runs on the same cores.
+**Test.** `go test ./internal/store/pagestore -run ConcurrentUse` then passed in all of 857 runs on the same cores.
