@@ -63,7 +63,7 @@ profile_replica() {
 	until grep -qE 'warming up|sending' "$directory/log"; do sleep 0.2; done
 	sleep "$PROFILE_DELAY"
 	curl --silent --output "$prefix.before.txt" "$admin_address/metrics"
-	curl --silent --output "$prefix.replica.pprof" "$admin_address/debug/pprof/profile?seconds=10"
+	"$proofjoin" profile --dir "$cluster/replica-0" 'profile?seconds=10' >"$prefix.replica.pprof"
 	curl --silent --output "$prefix.after.txt" "$admin_address/metrics"
 }
 

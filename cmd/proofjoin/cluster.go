@@ -33,6 +33,7 @@ func addSettingsFlags(command *cobra.Command, settings *config.Settings) {
 	flags.Lookup("memory").DefValue = "0"
 	flags.StringVar(&settings.TLSCertificateFile, "tls-certificate", "", "PEM `file` for HTTPS, as a path on each host, absolute or within the replica's directory")
 	flags.StringVar(&settings.TLSKeyFile, "tls-key", "", "PEM `file` of that certificate's key")
+	flags.StringSliceVar(&settings.TrustedProxies, "trusted-proxies", nil, "`addresses` or networks of the load balancers whose X-Forwarded-For names the client")
 }
 
 // genesisFlags name the files from which a new cluster is made.

@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newFeedCommand(),
 		newImportCommand(),
 		newMemberCommand(),
+		newProfileCommand(),
 		newPutCommand(),
 		newUpdateCommand(),
 		newQueryCommand(),

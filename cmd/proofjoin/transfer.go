@@ -2,23 +2,32 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/signedrequest"
 	"github.com/proofjoin/proofjoin/internal/tool/terminal"
 	"github.com/proofjoin/proofjoin/internal/tool/transfer"
 )
 
 func newExportCommand() *cobra.Command {
 	var client clientFlags
+	var keyPath string
 	command := &cobra.Command{
 		Use:     "export --cluster FILE",
 		Short:   "Print every document and account as verified JSON Lines, all at one height",
 		Example: "  proofjoin export --cluster c/cluster.json | gzip > documents.jsonl.gz",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if keyPath != "" {
+				var err error
+				if client.options.Transport, err = newSigningTransport(&client.clusterFlags, keyPath); err != nil {
+					return err
+				}
+			}
 			return client.runSession(func(_ *proofjoin.Client, session *proofjoin.Session) error {
 				snapshot, err := session.LeaseSnapshot(command.Context())
 				if err != nil {
@@ -39,5 +48,20 @@ func newExportCommand() *cobra.Command {
 		},
 	}
 	client.registerWithSession(command)
+	command.Flags().StringVar(&keyPath, "key", "", "key file of an admin, for one of the leases that anonymous clients cannot take")
 	return command
+}
+
+func newSigningTransport(flags *clusterFlags, keyPath string) (http.RoundTripper, error) {
+	key, err := proofjoin.LoadKey(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := flags.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	base := http.DefaultTransport.(*http.Transport).Clone()
+	base.TLSClientConfig = tlsConfig
+	return &signedrequest.Transport{Account: key.Account, Key: key.PrivateKey, Base: base}, nil
 }

@@ -12,8 +12,13 @@ func GetPrefix(address netip.Addr) netip.Prefix {
 	return prefix
 }
 
-// GetRemotePrefix is GetPrefix for the other end of connection. It is the zero value unless that uses TCP.
-func GetRemotePrefix(connection net.Conn) netip.Prefix {
+// GetRemoteAddress returns the address of the other end of connection. It is the zero value unless that uses TCP.
+func GetRemoteAddress(connection net.Conn) netip.Addr {
 	address, _ := connection.RemoteAddr().(*net.TCPAddr) // AddrPort accepts nil.
-	return GetPrefix(address.AddrPort().Addr())
+	return address.AddrPort().Addr()
+}
+
+// GetRemotePrefix is GetPrefix of GetRemoteAddress.
+func GetRemotePrefix(connection net.Conn) netip.Prefix {
+	return GetPrefix(GetRemoteAddress(connection))
 }

@@ -28,21 +28,35 @@ const (
 	// A finished export keeps its lease for leaseTimeout. At the default bound of 5 s, any number of them
 	// therefore hold at most 12 more than sharedLeaseCount, and maxLeasesPerClient leaves 4 for long ones.
 	maxLeasesPerClient = 24
-	// One client cannot take all of the clients' leases, and clients cannot prevent a state sync or a backup.
+	// One client cannot take all of the clients' leases. Clients cannot prevent an admin's export, and neither can
+	// prevent a state sync or a backup.
 	maxClientLeaseCount = 32
-	maxLeaseCount       = 56
+	maxAdminLeaseCount  = maxLeasesPerClient
+	maxCopyLeaseCount   = 24
+	maxLeaseCount       = maxClientLeaseCount + maxAdminLeaseCount + maxCopyLeaseCount
 )
 
-// The holder of a lease is a clientHolder, a peerHolder or a *backupHolder.
+// Client is the origin of a request.
+type Client struct {
+	Address netip.Addr
+	// IsAdmin means that an admin has signed the request.
+	IsAdmin bool
+}
+
+// The holder of a lease is a clientHolder, the adminHolder, a peerHolder or a *backupHolder.
 type (
 	clientHolder netip.Prefix
+	adminHolder  struct{}
 	peerHolder   uint32
 	// A backupHolder has a size, so that each one has its own address.
 	backupHolder struct{ _ byte }
 )
 
-func newClientHolder(address netip.Addr) clientHolder {
-	return clientHolder(clientaddress.GetPrefix(address))
+func (c Client) getHolder() any {
+	if c.IsAdmin {
+		return adminHolder{}
+	}
+	return clientHolder(clientaddress.GetPrefix(c.Address))
 }
 
 // lease keeps one certified root readable from disk, at no cost in memory however long it is held.
@@ -84,9 +98,12 @@ func (t *leaseTable) renewAtHeight(holder any, height uint64) *lease {
 	return t.find(holder, func(root *Root) bool { return root.Header.Height == height })
 }
 
-// checkClientLimitsLocked returns a refusal if holder is a client that may not also hold added, which is nil for a new lease.
+// checkClientLimitsLocked returns a refusal if holder is a client or the admins, and may not also hold added, which is nil for
+// a new lease. A lease that they share counts for both, so a client cannot prolong an admin's beyond the clients' limits.
 func (t *leaseTable) checkClientLimitsLocked(holder any, added *lease) error {
-	if _, isClient := holder.(clientHolder); !isClient {
+	_, isClient := holder.(clientHolder)
+	_, isAdmin := holder.(adminHolder)
+	if !isClient && !isAdmin {
 		return nil
 	}
 	var ownCount, clientCount int
@@ -99,10 +116,14 @@ func (t *leaseTable) checkClientLimitsLocked(holder any, added *lease) error {
 		}
 	}
 	switch {
+	case isAdmin && ownCount >= maxAdminLeaseCount:
+		return api.Refusef(api.Overloaded, "admins hold %d leases, which is their limit", maxAdminLeaseCount)
+	case isAdmin:
+		return nil
 	case ownCount >= maxLeasesPerClient:
-		return api.Refusef(api.Overloaded, "the client's address holds %d leases, which is its limit", maxLeasesPerClient)
+		return api.Refusef(api.Overloaded, "the client's address holds %d leases, which is its limit; an admin has others, with export --key", maxLeasesPerClient)
 	case clientCount >= maxClientLeaseCount:
-		return api.Refusef(api.Overloaded, "clients hold %d leases, which is their limit", maxClientLeaseCount)
+		return api.Refusef(api.Overloaded, "clients hold %d leases, which is their limit; an admin has others, with export --key", maxClientLeaseCount)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func TestFinishedExportsLeaveRoomForTheNext(t *testing.T) {
 	for height := uint64(1); height <= api.LeaseSeconds*heightsPerSecond; height++ {
 		publishRoot(height)
 		selector := api.RootSelector{Lease: true, MinTimestamp: int64(height)*blockMicroseconds - boundSeconds*1e6}
-		if _, err := p.replica.SelectRoot(&selector, netip.MustParseAddr("192.0.2.1")); err != nil {
+		if _, err := p.replica.SelectRoot(&selector, Client{Address: netip.MustParseAddr("192.0.2.1")}); err != nil {
 			t.Fatalf("export at height %d: %v", height, err)
 		}
 	}
@@ -68,7 +68,7 @@ func TestOneClientCannotHoldAllLeases(t *testing.T) {
 		for ; ; count++ {
 			height++
 			publishRoot(height)
-			if _, err := p.replica.SelectRoot(&api.RootSelector{Lease: true, MinHeight: height}, netip.MustParseAddr(address)); err != nil {
+			if _, err := p.replica.SelectRoot(&api.RootSelector{Lease: true, MinHeight: height}, Client{Address: netip.MustParseAddr(address)}); err != nil {
 				return count
 			}
 		}
@@ -79,25 +79,39 @@ func TestOneClientCannotHoldAllLeases(t *testing.T) {
 	if count := takeLeases("192.0.2.1"); count != maxClientLeaseCount-maxLeasesPerClient {
 		t.Errorf("another client got %d leases, expected %d", count, maxClientLeaseCount-maxLeasesPerClient)
 	}
-	if p.checkpointer.leases.renewAtHeight(newClientHolder(netip.MustParseAddr("2001:db8::1")), height-1) != nil {
+	if p.checkpointer.leases.renewAtHeight(Client{Address: netip.MustParseAddr("2001:db8::1")}.getHolder(), height-1) != nil {
 		t.Error("a client at its limit renewed the lease of another")
 	}
 	_, err := syncSource{p.replica, 1}.RetainCheckpoint(t.Context(), height)
 	requireNoError(t, err)
 }
 
-// Reads are anonymous, so only its address identifies a client. This test fails once a third address gets a lease.
-func TestKnownIssueTwoAddressesHoldAllLeases(t *testing.T) {
+func TestClientsCannotTakeTheLeasesOfAdmins(t *testing.T) {
 	p, publishRoot := newLeasingPipeline(t)
-	takeLease := func(height uint64, host byte) error {
+	var height uint64
+	takeLease := func(host byte, isAdmin bool) error {
+		height++
 		publishRoot(height)
-		_, err := p.replica.SelectRoot(&api.RootSelector{Lease: true, MinHeight: height}, netip.AddrFrom4([4]byte{192, 0, 2, host}))
+		_, err := p.replica.SelectRoot(&api.RootSelector{Lease: true, MinHeight: height}, Client{netip.AddrFrom4([4]byte{192, 0, 2, host}), isAdmin})
 		return err
 	}
-	for height := uint64(1); height <= maxClientLeaseCount; height++ {
-		requireNoError(t, takeLease(height, byte(1+height%2)))
+	requireRefusal := func(err error, expectedText string) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("the error is %v, expected %q", err, expectedText)
+		}
 	}
-	if err := takeLease(maxClientLeaseCount+1, 3); err == nil || !strings.Contains(err.Error(), "which is their limit") {
-		t.Errorf("error is %v, expected the refusal of the known issue", err)
+	for index := range byte(maxClientLeaseCount) {
+		requireNoError(t, takeLease(1+index%2, false))
 	}
+	requireRefusal(takeLease(3, false), "export --key")
+	for range maxAdminLeaseCount {
+		requireNoError(t, takeLease(1, true))
+	}
+	if p.checkpointer.leases.renewAtHeight(Client{Address: netip.MustParseAddr("192.0.2.3")}.getHolder(), height) != nil {
+		t.Error("a client renewed an admin's lease beyond the limit of the clients")
+	}
+	requireRefusal(takeLease(1, true), "admins hold")
+	_, err := syncSource{p.replica, 1}.RetainCheckpoint(t.Context(), height)
+	requireNoError(t, err)
 }

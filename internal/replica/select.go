@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -32,7 +31,7 @@ func (r *Replica) GetWaiters() *watch.Registry { return r.waiters }
 // it waits briefly. An error is an *api.Refusal, or a storage error. A lease counts against the limit of client.
 //
 // A request that the window can answer takes no lock and allocates nothing.
-func (r *Replica) SelectRoot(selector *api.RootSelector, client netip.Addr) (*Root, error) {
+func (r *Replica) SelectRoot(selector *api.RootSelector, client Client) (*Root, error) {
 	if !selector.Lease && selector.Height == 0 {
 		return r.waitForRoot(selector)
 	}
@@ -41,7 +40,7 @@ func (r *Replica) SelectRoot(selector *api.RootSelector, client netip.Addr) (*Ro
 		return nil, r.refuseAsUnavailable()
 	}
 	if selector.Lease {
-		held, err := p.checkpointer.acquireLease(newClientHolder(client), selector)
+		held, err := p.checkpointer.acquireLease(client.getHolder(), selector)
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +48,7 @@ func (r *Replica) SelectRoot(selector *api.RootSelector, client netip.Addr) (*Ro
 	}
 	root, err := r.waitForRoot(selector)
 	if err != nil {
-		if held := p.checkpointer.leases.renewAtHeight(newClientHolder(client), selector.Height); held != nil {
+		if held := p.checkpointer.leases.renewAtHeight(client.getHolder(), selector.Height); held != nil {
 			return held.root, nil
 		}
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,7 +61,7 @@ func TestSelectRoot(t *testing.T) {
 				defer time.AfterFunc(maxRootWait/2, func() { r.window.publish(newTestRoot(14, &store.Snapshot{})) }).Stop()
 				var height uint64
 				var code api.Code
-				root, err := r.SelectRoot(&test.selector, netip.Addr{})
+				root, err := r.SelectRoot(&test.selector, Client{})
 				if refusal, isRefusal := errors.AsType[*api.Refusal](err); isRefusal {
 					code = refusal.Code
 				} else {
@@ -79,7 +78,7 @@ func TestSelectRoot(t *testing.T) {
 
 func TestSelectRootAllocatesNothing(t *testing.T) {
 	r := newServingReplica(10, 11)
-	if count := testing.AllocsPerRun(100, func() { _, _ = r.SelectRoot(&api.RootSelector{MinHeight: 11}, netip.Addr{}) }); count != 0 {
+	if count := testing.AllocsPerRun(100, func() { _, _ = r.SelectRoot(&api.RootSelector{MinHeight: 11}, Client{}) }); count != 0 {
 		t.Errorf("SelectRoot makes %v allocations, expected 0", count)
 	}
 }

@@ -17,7 +17,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replica"
 )
 
-// newAdminServer returns the server of the endpoints that are not for the public.
+// newAdminServer returns the server of the endpoints that are not for the public. Those that are costly, or
+// show more than the client address does, need a credential.
 func (s *server) newAdminServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
@@ -25,16 +26,17 @@ func (s *server) newAdminServer() *http.Server {
 		response.Header().Set("Content-Type", "application/json")
 		_ = s.writeStatus(response) // Only the client that has gone would learn of an error.
 	})
-	mux.HandleFunc("GET "+api.ReadyPath, func(response http.ResponseWriter, _ *http.Request) {
-		statusCode, text := s.getReadiness()
+	mux.HandleFunc("GET "+api.ReadyPath, func(response http.ResponseWriter, request *http.Request) {
+		statusCode, text := s.getReadiness(request.URL.Query().Has(api.AllowStaleParameter))
 		response.WriteHeader(statusCode)
 		fmt.Fprintln(response, text)
 	})
-	mux.HandleFunc("GET "+api.BackupPath, s.handleBackup)
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return &http.Server{Handler: mux, ReadHeaderTimeout: readTimeout}
+	for path, handler := range map[string]http.HandlerFunc{
+		api.BackupPath: s.handleBackup, api.ProfilePath: pprof.Index, api.ProfilePath + "profile": pprof.Profile, api.ProfilePath + "trace": pprof.Trace,
+	} {
+		mux.HandleFunc("GET "+path, s.requireOperator(handler))
+	}
+	return &http.Server{Handler: mux, ReadHeaderTimeout: readTimeout, IdleTimeout: idleTimeout}
 }
 
 func (s *server) handleBackup(response http.ResponseWriter, request *http.Request) {

@@ -16,10 +16,14 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
+var proxiedSettings = config.Settings{TrustedProxies: []string{"127.0.0.1"}}
+
+const forwardedHeader = "X-Forwarded-For: 192.0.2.9, 2001:db8::1\r\n"
+
 // newSender returns a function that sends request over TCP and reads the response without
 // allocating. The state does not change, so every response has the same length.
-func newSender(t testing.TB, address string, request *api.QueryRequest) (send func(), responseBytes int) {
-	encoded := []byte(encodeQuery(request, ""))
+func newSender(t testing.TB, address string, request *api.QueryRequest, headers string) (send func(), responseBytes int) {
+	encoded := []byte(encodeQuery(request, headers))
 	connection, err := net.Dial("tcp", address)
 	requireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
@@ -42,8 +46,13 @@ func newSender(t testing.TB, address string, request *api.QueryRequest) (send fu
 
 // The race detector makes sync.Pool drop values, so this file is not built with it.
 func TestServingAFeedAllocatesNothing(t *testing.T) {
-	address, dataSchema := startReplica(t, config.Settings{})
-	send, responseBytes := newSender(t, address, newFeedRequest(t, dataSchema))
+	t.Run("direct", func(t *testing.T) { requireNoAllocations(t, config.Settings{}, "") })
+	t.Run("proxied", func(t *testing.T) { requireNoAllocations(t, proxiedSettings, forwardedHeader) })
+}
+
+func requireNoAllocations(t *testing.T, settings config.Settings, headers string) {
+	address, dataSchema := startReplica(t, settings)
+	send, responseBytes := newSender(t, address, newFeedRequest(t, dataSchema), headers)
 	if responseBytes < 10_000 {
 		t.Fatalf("the response has %d bytes, expected a page of posts", responseBytes)
 	}
@@ -65,7 +74,7 @@ func BenchmarkRequest(b *testing.B) {
 	address, dataSchema := startReplica(b, config.Settings{})
 	for name, request := range map[string]*api.QueryRequest{"empty": {SchemaHash: dataSchema.Hash}, "feed": newFeedRequest(b, dataSchema)} {
 		b.Run(name, func(b *testing.B) {
-			send, responseBytes := newSender(b, address, request)
+			send, responseBytes := newSender(b, address, request, "")
 			b.ReportAllocs()
 			for b.Loop() {
 				send()

@@ -35,7 +35,9 @@ type connection struct {
 	waitStart atomic.Int64
 	// hasResponded means that a response has been sent.
 	hasResponded atomic.Bool
-	client       netip.Prefix
+	// peer is the address of the other end, which may be a proxy, and client its prefix.
+	peer   netip.Addr
+	client netip.Prefix
 	// isEvicted belongs to the connectionSet.
 	isEvicted bool
 }
@@ -57,7 +59,8 @@ func (b *recordBuffer) Write(record []byte) (int, error) {
 
 // newConnection takes over accepted. It returns a plain connection if tlsConfig is nil.
 func newConnection(accepted *net.TCPConn, polled *poller, tlsConfig *tls.Config) (c *connection, err error) {
-	c = &connection{client: clientaddress.GetRemotePrefix(accepted)}
+	peer := clientaddress.GetRemoteAddress(accepted)
+	c = &connection{peer: peer, client: clientaddress.GetPrefix(peer)}
 	c.beforeWait = c.leaveLoop
 	if c.socket, err = polled.newSocket(accepted, c); err != nil {
 		return nil, err
@@ -90,11 +93,6 @@ func (c *connection) beginClientWait() {
 }
 
 func (c *connection) endClientWait() { c.waitStart.Store(0) }
-
-func (c *connection) getRemoteAddress() netip.Addr {
-	address, _ := c.socket.RemoteAddr().(*net.TCPAddr) // AddrPort accepts nil.
-	return address.AddrPort().Addr()
-}
 
 // leaveLoop must precede any wait or long computation for the connection.
 func (c *connection) leaveLoop() {

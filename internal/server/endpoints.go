@@ -11,7 +11,7 @@ func (s *server) handleEndpoints(r *request) error {
 	if err := decoded.Decode(r.body); err != nil {
 		return refuseMalformed(err)
 	}
-	root, err := s.replica.SelectRoot(&decoded.Root, r.connection.getRemoteAddress())
+	root, err := s.replica.SelectRoot(&decoded.Root, r.client)
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,11 @@ func (s *server) admitRead(r *request) error {
 	if err := s.replica.CheckReadLimit(); err != nil {
 		return err
 	}
+	if r.read.Root.Lease {
+		if err := s.authenticateLease(r); err != nil {
+			return err
+		}
+	}
 	root, err := s.selectRoot(r)
 	if err != nil {
 		return err
@@ -75,7 +80,7 @@ func (s *server) selectRoot(r *request) (*replica.Root, error) {
 		return root, nil
 	}
 	r.connection.leaveLoop()
-	return s.replica.SelectRoot(&r.read.Root, r.connection.getRemoteAddress())
+	return s.replica.SelectRoot(&r.read.Root, r.client)
 }
 
 // answerRead implements loopHandler.

@@ -161,6 +161,36 @@ func testHTTP(t *testing.T, settings config.Settings, tlsConfig *tls.Config) {
 			c.send("hello\r\n\r\n" + request)
 			c.requireResponse(http.MethodGet, http.StatusBadRequest)
 		},
+		"malformed input is not quoted": func(c *testClient) {
+			const secret = "Proxy-Secret: swordfish\r\n"
+			for _, input := range []string{
+				encodeQuery(feed, secret+"Content-Length: x\r\n"), "GET /ready HTTP/1.1\r\n" + secret + "\r\n", "GET /ready HTTP/x\r\n" + secret + "\r\n",
+				"POST /v1/query HTTP/1.1\r\nHost: test\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n" + secret + "Content-Length: 1\r\n\r\n",
+			} {
+				c.send(input)
+				if refusal := c.requireResponse(http.MethodPost, http.StatusBadRequest); bytes.Contains(refusal, []byte("swordfish")) {
+					c.t.Errorf("the refusal is %q, expected no part of the request", refusal)
+				}
+				c = connect(c.t, address, tlsConfig)
+			}
+		},
+		"line ends after a request": func(c *testClient) {
+			c.send(request + "\r\n")
+			c.requireSameProof(expected)
+			c.send(strings.Repeat("\r\n", 20) + request + "\r\n")
+			c.requireSameProof(expected)
+			requireNoError(c.t, c.Conn.(interface{ CloseWrite() error }).CloseWrite())
+			c.requireEnd()
+		},
+		"a preflight for headers that a page adds": func(c *testClient) {
+			c.send("OPTIONS /v1/query HTTP/1.1\r\nHost: test\r\nOrigin: https://app.example\r\nAccess-Control-Request-Headers: authorization,traceparent\r\n\r\n")
+			response, err := http.ReadResponse(c.reader, nil)
+			requireNoError(c.t, err)
+			defer response.Body.Close()
+			if allowed := response.Header.Get("Access-Control-Allow-Headers"); allowed != "*, Authorization" {
+				c.t.Errorf("the allowed headers are %q, expected the wildcard and Authorization", allowed)
+			}
+		},
 		"two lengths": func(c *testClient) {
 			c.send(encodeQuery(feed, "Content-Length: 1\r\n"))
 			c.requireResponse(http.MethodPost, http.StatusBadRequest)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -114,11 +115,11 @@ func (s *server) proveLarge(r *request) error {
 func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Time) (err error) {
 	c, response := r.connection, &r.response
 	response.releaseBody()
-	flow := flowKey{client: c.client, costClass: bits.Len(uint(r.read.cost))}
+	flow := flowKey{client: clientaddress.GetPrefix(r.client.Address), costClass: bits.Len(uint(r.read.cost))}
 	if response.reservation, err = s.transfers.reserveBuild(c.ctx, deadline, limitBytes, flow, c.abort); err != nil {
 		return err
 	}
-	root, err := s.replica.SelectRoot(&r.read.Root, c.getRemoteAddress())
+	root, err := s.replica.SelectRoot(&r.read.Root, r.client)
 	if err != nil {
 		return err
 	}

@@ -12,11 +12,17 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica"
 )
 
 // smallBodyBytes limits the headers of a request. A body of up to that size needs no reservation.
 const smallBodyBytes = 8 << 10
+
+// errMalformedHTTP replaces the errors of fasthttp. They quote the input, with the headers that a proxy has added,
+// and possibly the request of the proxy's next client.
+var errMalformedHTTP = api.Refusef(api.BadRequest, "the request line, the headers or the trailers are not valid HTTP/1.1, which needs one Host and at most one length")
 
 // request is the state of a connection from the first byte of a request until it is idle again.
 type request struct {
@@ -26,6 +32,7 @@ type request struct {
 	arrival, enqueueTime time.Time
 	header               fasthttp.RequestHeader
 	uri                  fasthttp.URI
+	client               replica.Client
 	// route is nil unless the request is a POST to the binary API.
 	route *route
 	// body may alias the reader's buffer if bodyReservation is nil.
@@ -79,9 +86,41 @@ func (r *request) readHeader() error {
 		err = r.uri.Parse(nil, r.header.RequestURI())
 	}
 	if err != nil {
-		return api.Refusef(api.BadRequest, "%v", err)
+		return errMalformedHTTP
 	}
 	return nil
+}
+
+// identifyClient must precede readBody, after which the header also has the trailers, which no proxy has checked.
+func (r *request) identifyClient(proxies clientaddress.TrustedProxies) {
+	r.client = replica.Client{Address: r.connection.peer}
+	if proxies.Contains(r.client.Address) {
+		r.client.Address = proxies.FindClient(r.client.Address, r.header.PeekAll(clientaddress.ForwardedHeader))
+	}
+}
+
+// readTrailer returns an *api.Refusal.
+func (r *request) readTrailer() error {
+	switch err := r.header.ReadTrailer(r.reader); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return api.Refusef(api.Unavailable, "the trailers did not arrive within %s", readTimeout)
+	case err != nil:
+		return errMalformedHTTP
+	}
+	return nil
+}
+
+// awaitStart returns nil once the first byte of a request is buffered. Some clients follow a body with a CRLF, which
+// starts none (RFC 9112, section 2.2). A longer run of line ends counts as a start, and so has the limits of a header.
+func (r *request) awaitStart() error {
+	const maxSkippedBytes = 8
+	for skippedBytes := 0; ; skippedBytes++ {
+		next, err := r.reader.Peek(1)
+		if err != nil || next[0] != '\r' && next[0] != '\n' || skippedBytes == maxSkippedBytes {
+			return err
+		}
+		_, _ = r.reader.Discard(1) // A buffered byte cannot fail.
+	}
 }
 
 // readBody reserves a large body in transfers as it arrives. An error is an *api.Refusal.
@@ -99,7 +138,7 @@ func (r *request) readBody(transfers *budget) (err error) {
 		if err = r.readUpload(transfers, httputil.NewChunkedReader(r.reader), api.MaxRequestBytes+1, false); err == nil {
 			return api.Refusef(api.TooLarge, "the body has more than %d bytes", api.MaxRequestBytes)
 		} else if errors.Is(err, io.EOF) {
-			err = r.header.ReadTrailer(r.reader)
+			err = r.readTrailer()
 		}
 		if err == nil && r.bodyReservation != nil {
 			r.bodyReservation.shrink(cap(r.body), transferUsage)

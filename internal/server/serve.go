@@ -37,7 +37,7 @@ func (s *server) serveConnection(c *connection) {
 func (s *server) checkInput(r *request) bool {
 	for c := r.connection; ; {
 		c.socket.isIdle = true
-		_, err := r.reader.Peek(1)
+		err := r.awaitStart()
 		if c.socket.isIdle = false; err == nil {
 			return true
 		}
@@ -61,6 +61,7 @@ func (s *server) startRequest(r *request) {
 	r.arrival, r.response.statusCode, r.response.contentType = time.Now(), http.StatusOK, api.ContentType
 	err := errors.Join(c.socket.SetDeadline(r.arrival.Add(readTimeout)), r.readHeader())
 	if err == nil {
+		r.identifyClient(s.trustedProxies)
 		if origin := r.header.Peek("Origin"); len(origin) > 0 {
 			s.allowOrigin(r, string(origin))
 		}

@@ -13,7 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/signedrequest"
 	"github.com/proofjoin/proofjoin/internal/replica"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -38,15 +40,17 @@ var (
 
 // server answers the client API.
 type server struct {
-	replica      *replica.Replica
-	settings     config.Settings
-	logger       *slog.Logger
-	metrics      *metrics
-	routes       map[string]*route
-	connections  *connectionSet
-	loop         *eventLoop
-	plans        query.Cache
-	sharedProofs sharedProofCache
+	replica        *replica.Replica
+	settings       config.Settings
+	logger         *slog.Logger
+	metrics        *metrics
+	routes         map[string]*route
+	connections    *connectionSet
+	loop           *eventLoop
+	plans          query.Cache
+	sharedProofs   sharedProofCache
+	credentials    signedrequest.Verifier
+	trustedProxies clientaddress.TrustedProxies
 	// transfers covers large request bodies and large responses, and unsentResponses the part of each
 	// small response that the kernel has not taken.
 	transfers, unsentResponses *budget
@@ -66,7 +70,7 @@ type route struct {
 func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics, polled *poller) *server {
 	s := &server{
 		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, startTime: time.Now().UTC(),
-		connections: newConnectionSet(),
+		connections: newConnectionSet(), trustedProxies: settings.GetTrustedProxies(),
 		// Large reads get at most half of the processors.
 		transfers: newBudget(settings.GetTransferBytes(), max(1, runtime.GOMAXPROCS(0)/2)), unsentResponses: newBudget(settings.GetSmallReadBytes(), 0),
 	}
@@ -108,7 +112,7 @@ func (s *server) handleOther(r *request) {
 		_ = json.NewEncoder(&body).Encode(s.replica.GetRoster())
 		r.response.contentType, r.response.body = "application/json", body.Bytes()
 	case path == api.ReadyPath:
-		r.response.setText(s.getReadiness())
+		r.response.setText(s.getReadiness(r.uri.QueryArgs().Has(api.AllowStaleParameter)))
 	default:
 		r.response.setText(http.StatusNotFound, "unknown path; this is a proofjoin replica, see "+api.StatusPath)
 	}
@@ -127,7 +131,8 @@ func (s *server) allowOrigin(r *request, origin string) {
 	}
 	if r.header.IsOptions() {
 		r.response.addHeader("Access-Control-Allow-Methods", "GET, POST")
-		r.response.addHeader("Access-Control-Allow-Headers", "Content-Type")
+		// A page may add headers for tracing or for a gateway. The wildcard covers all but Authorization.
+		r.response.addHeader("Access-Control-Allow-Headers", "*, Authorization")
 		r.response.addHeader("Access-Control-Max-Age", "86400")
 	}
 }
@@ -176,9 +181,12 @@ func (s *server) toRefusal(err error) *api.Refusal {
 }
 
 // getReadiness returns the status code and the text at api.ReadyPath.
-func (s *server) getReadiness() (int, string) {
+func (s *server) getReadiness(allowsStale bool) (int, string) {
 	if s.isDraining.Load() {
 		return http.StatusServiceUnavailable, string(api.Draining)
+	}
+	if allowsStale && s.replica.GetNewestRoot() != nil {
+		return http.StatusOK, "serving"
 	}
 	if err := s.replica.CheckReady(); err != nil {
 		return http.StatusServiceUnavailable, err.Error()

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
 	"github.com/proofjoin/proofjoin/internal/replica"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
@@ -17,9 +18,11 @@ import (
 
 const floodReadCount, expensiveBuildTime = 50, 150 * time.Millisecond
 
-// largeRead is a scan of limit rows by the client at prefix.
+const proxyAddress = "10.0.0.1"
+
+// largeRead is a scan of limit rows that arrives from peer, with forwarded in clientaddress.ForwardedHeader.
 type largeRead struct {
-	prefix           string
+	peer, forwarded  string
 	limit, bodyBytes int
 }
 
@@ -43,7 +46,9 @@ func countBuildsBefore(t *testing.T, flood, other largeRead) (buildCount int) {
 		s, root := &server{transfers: newBudget(64<<20, 0)}, &replica.Root{Snapshot: opened.Latest(), Schema: dataSchema}
 		startRead := func(started largeRead) {
 			time.Sleep(time.Millisecond)
-			r := &request{connection: &connection{ctx: t.Context(), client: netip.MustParsePrefix(started.prefix)}, body: make([]byte, started.bodyBytes)}
+			r := &request{connection: &connection{ctx: t.Context(), peer: netip.MustParseAddr(started.peer)}, body: make([]byte, started.bodyBytes)}
+			r.header.Set(clientaddress.ForwardedHeader, started.forwarded)
+			r.identifyClient(clientaddress.TrustedProxies{netip.MustParsePrefix(proxyAddress + "/32")})
 			r.read.Template, r.read.Arguments = fmt.Appendf(nil, `{"version": 1, "collection": "posts", "limit": 1, "siblings": [{"name": "others", "collection": "posts", "limit": %d}]}`, started.limit), arguments
 			if err := s.proveSmall(r, root); !errors.Is(err, errLargeRead) {
 				t.Fatalf("the error of %+v is %v, expected %v", started, err, errLargeRead)
@@ -65,11 +70,11 @@ func countBuildsBefore(t *testing.T, flood, other largeRead) (buildCount int) {
 }
 
 func TestLargeReadTakesTurnsWithAFlood(t *testing.T) {
-	other := largeRead{prefix: "192.0.2.1/32", limit: 3000}
+	other := largeRead{peer: "192.0.2.1", limit: 3000}
 	for name, flood := range map[string]largeRead{
-		"another address": {prefix: "192.0.2.2/32", limit: other.limit},
-		"another cost":    {prefix: other.prefix, limit: 2 * other.limit},
-		"a large body":    {prefix: other.prefix, limit: other.limit, bodyBytes: smallBodyBytes + 1},
+		"another address": {peer: "192.0.2.2", limit: other.limit},
+		"another cost":    {peer: other.peer, limit: 2 * other.limit},
+		"a large body":    {peer: other.peer, limit: other.limit, bodyBytes: smallBodyBytes + 1},
 	} {
 		if buildCount := countBuildsBefore(t, flood, other); buildCount != 1 {
 			t.Errorf("a read waits for %d builds of a flood with %s, expected 1", buildCount, name)
@@ -77,10 +82,12 @@ func TestLargeReadTakesTurnsWithAFlood(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLargeReadWaitsForAFloodOfItsAddressAndCost(t *testing.T) {
-	flood, other := largeRead{prefix: "192.0.2.1/32", limit: 3100}, largeRead{prefix: "192.0.2.1/32", limit: 3000}
-	if buildCount := countBuildsBefore(t, flood, other); buildCount != floodReadCount {
-		t.Errorf("a read waits for %d of %d builds, expected the known issue", buildCount, floodReadCount)
+func TestLargeReadsTakeTurnsByTheAddressThatATrustedProxyForwards(t *testing.T) {
+	for peer, expected := range map[string]int{proxyAddress: 1, "10.0.0.2": floodReadCount} {
+		flood, other := largeRead{peer: peer, forwarded: "192.0.2.1", limit: 3100}, largeRead{peer: peer, forwarded: "192.0.2.2", limit: 3000}
+		if buildCount := countBuildsBefore(t, flood, other); buildCount != expected {
+			t.Errorf("a read through %s waits for %d builds, expected %d", peer, buildCount, expected)
+		}
 	}
 }
 

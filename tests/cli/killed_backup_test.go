@@ -47,7 +47,9 @@ func TestBackupRemovesTheFilesOfAKilledOneOnly(t *testing.T) {
 	requireSuccess(t, err)
 	replica.AdminListen = stalledServer.Listener.Addr().String()
 	requireSuccess(t, replica.Save(stalledDirectory))
-	requireSuccess(t, os.Symlink(filepath.Join(replicaDirectory, "members.json"), filepath.Join(stalledDirectory, "members.json")))
+	for _, name := range []string{"members.json", "replica.key"} {
+		requireSuccess(t, os.Symlink(filepath.Join(replicaDirectory, name), filepath.Join(stalledDirectory, name)))
+	}
 	listFilesAfterBackup := func(name string) []string {
 		s.run("backup --dir", replicaDirectory, filepath.Join(outputDirectory, name))
 		paths, err := filepath.Glob(filepath.Join(outputDirectory, "*"))

@@ -190,22 +190,6 @@ func TestClientsWithWrongClocksUseTheNonceExchange(t *testing.T) {
 	group.Wait()
 }
 
-func TestAdminEndpointsAreNotPublic(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{Replicas: 1})
-	f.mustWriteProfiles(1)
-	adminURL, err := f.Replicas[0].AdminURL()
-	requireNoError(t, err)
-	for _, path := range []string{"/metrics", "/debug/pprof/heap", api.BackupPath} {
-		public, private := sendRequest(t, http.MethodGet, f.getEndpoint(0)+path, nil), sendRequest(t, http.MethodGet, adminURL+path, nil)
-		if public.statusCode != http.StatusNotFound || private.statusCode != http.StatusOK {
-			t.Errorf("%s has status %d at the client address and %d at the admin address, expected 404 and 200", path, public.statusCode, private.statusCode)
-		}
-	}
-	requireContains(t, string(sendRequest(t, http.MethodGet, adminURL+"/metrics", nil).body),
-		"\nproofjoin_ready 1\n", "\nproofjoin_leader 1\n", "\nproofjoin_writes_executed_total 1\n", `proofjoin_request_seconds_count{path="/v1/write"} 1`)
-}
-
 func TestCrossOriginHeaders(t *testing.T) {
 	t.Parallel()
 	const allowed, other = "https://app.example", "https://other.example"

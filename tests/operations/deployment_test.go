@@ -8,7 +8,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -137,44 +136,6 @@ func TestDrainingReplicaAnswersWhileItIsNotReady(t *testing.T) {
 	}
 	f.mustWriteProfiles(1)
 	requireNoError(t, <-stopped)
-}
-
-func TestRollingRestartAndCrashBehindHAProxy(t *testing.T) {
-	t.Parallel()
-	executable, err := exec.LookPath("haproxy")
-	if err != nil {
-		t.Skip("haproxy is not installed")
-	}
-	running := clustertest.Start(t, cluster.InitOptions{Settings: config.Settings{DrainDelay: config.Duration(750 * time.Millisecond)}})
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
-	defer listener.Close()
-	socket, err := listener.File()
-	requireNoError(t, err)
-	defer socket.Close()
-	balancer := exec.Command(executable, "-db", "-f", "../../deploy/haproxy.cfg")
-	balancer.ExtraFiles, balancer.Env = []*os.File{socket}, []string{"LISTEN_ADDRESS=fd@3"}
-	for index, process := range running.Replicas {
-		balancer.Env = append(balancer.Env, fmt.Sprintf("REPLICA_%d=%s", index, loadConfig(t, process).ClientListen))
-	}
-	requireNoError(t, balancer.Start())
-	t.Cleanup(func() {
-		_ = balancer.Process.Kill()
-		_ = balancer.Wait() // It reports the signal.
-	})
-
-	f := newFixture(t, running, proofjoin.Options{Endpoints: []string{"http://" + listener.Addr().String()}})
-	stopLoad := f.startLoad()
-	for _, process := range f.Replicas {
-		requireNoError(t, process.Stop())
-		clustertest.StartAll(t, f.Cluster)
-		f.mustWriteProfiles(10)
-	}
-	leader := f.waitForStatus(0, "knows the leader", func(status api.Status) bool { return status.Leader != nil }).Leader
-	f.Replicas[*leader].Kill()
-	f.mustWriteProfiles(10)
-	stopLoad()
-	f.requireAcknowledged(int(*leader+1) % len(f.Replicas))
 }
 
 func TestUnknownFormatVersionsAreRefused(t *testing.T) {

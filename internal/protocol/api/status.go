@@ -114,7 +114,13 @@ const (
 	MembersPath = "/v1/members"
 )
 
-// BackupPath answers a GET with a backup of the newest root. Only the admin address serves it.
+// AllowStaleParameter in the query of ReadyPath also accepts a root that is not fresh.
+const AllowStaleParameter = "allow_stale"
+
+// ProfilePath is the prefix of the paths of net/http/pprof. Only the admin address serves them.
+const ProfilePath = "/debug/pprof/"
+
+// BackupPath answers a signed GET with a backup of the newest root. Only the admin address serves it.
 const BackupPath = "/backup"
 
 // AllowLossParameter is in the query of BackupPath. The value "true" accepts a backup that lacks acknowledged writes.

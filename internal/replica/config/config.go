@@ -41,8 +41,8 @@ type Replica struct {
 	ClientListen string `json:"client_listen"`
 	// PeerListen is the host:port on which other replicas connect.
 	PeerListen string `json:"peer_listen"`
-	// AdminListen is the host:port of metrics and profiles. It has no
-	// authentication, so it must not be reachable from outside.
+	// AdminListen is the host:port of metrics, profiles and backups. It has no
+	// encryption and no limits, so it must not be reachable from outside.
 	AdminListen string `json:"admin_listen"`
 	// Peers holds, by replica index, the host:port that this replica dials. For a
 	// missing or empty entry it dials the address in members.json.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
+
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
 )
 
 // MinMemory is the smallest accepted value of Settings.Memory.
@@ -50,6 +52,9 @@ type Settings struct {
 	// AllowedOrigins lists the web origins that may call the API. The default
 	// allows all: data is public, and writes carry signatures, not cookies.
 	AllowedOrigins []string `json:"allowed_origins,omitzero"`
+	// TrustedProxies lists the addresses and networks of the load balancers whose X-Forwarded-For names the client.
+	// By default no header is trusted, because any client can send one.
+	TrustedProxies []string `json:"trusted_proxies,omitzero"`
 }
 
 // WithDefaults returns the settings with zero fields replaced by their defaults.
@@ -60,6 +65,12 @@ func (s Settings) WithDefaults() Settings {
 	s.PurgeInterval = cmp.Or(s.PurgeInterval, Duration(6*time.Hour))
 	s.MaxConnections = cmp.Or(s.MaxConnections, int(s.Memory/16/connectionBytes))
 	return s
+}
+
+// GetTrustedProxies returns the parsed TrustedProxies of valid settings.
+func (s Settings) GetTrustedProxies() clientaddress.TrustedProxies {
+	proxies, _ := clientaddress.ParseTrustedProxies(s.TrustedProxies) // Validate reports the error.
+	return proxies
 }
 
 // GetTransferBytes returns the memory for large request bodies and large responses.
@@ -117,6 +128,9 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("max_connections is %d, expected a positive number", s.MaxConnections)
 	case (s.TLSCertificateFile == "") != (s.TLSKeyFile == ""):
 		return errors.New("tls_certificate_file and tls_key_file must be set together")
+	}
+	if _, err := clientaddress.ParseTrustedProxies(s.TrustedProxies); err != nil {
+		return fmt.Errorf("trusted_proxies: %w", err)
 	}
 	return nil
 }

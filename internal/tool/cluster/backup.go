@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 
@@ -70,10 +69,6 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 	if err != nil {
 		return header, err
 	}
-	adminURL, err := getAdminURL(replicaDirectory)
-	if err != nil {
-		return header, err
-	}
 	temporary, err := createTemporaryDirectory(filepath.Dir(path))
 	if err != nil {
 		return header, err
@@ -84,7 +79,7 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 		return header, err
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after an error.
-	body, err := openURL(ctx, http.DefaultClient, fmt.Sprintf("%s%s?%s=%t", adminURL, api.BackupPath, api.AllowLossParameter, options.AllowsLoss))
+	body, err := OpenAdminPath(ctx, replicaDirectory, fmt.Sprintf("%s?%s=%t", api.BackupPath, api.AllowLossParameter, options.AllowsLoss))
 	if err != nil {
 		return header, err
 	}

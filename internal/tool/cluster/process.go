@@ -169,8 +169,8 @@ func (p *Process) SetFaults(faults config.Faults) error {
 	return atomicfile.Write(filepath.Join(p.Directory, config.FaultsFileName), content, 0o644)
 }
 
-// AdminURL returns the base URL of the replica's admin endpoints: /ready,
-// /v1/status, /metrics and /debug/pprof/.
+// AdminURL returns the base URL of the replica's admin endpoints. Those other than /ready,
+// /v1/status and /metrics need OpenAdminPath.
 func (p *Process) AdminURL() (string, error) { return getAdminURL(p.Directory) }
 
 func getAdminURL(replicaDirectory string) (string, error) {

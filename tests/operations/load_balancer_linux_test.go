@@ -1,0 +1,152 @@
+package operations
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+)
+
+// startHAProxy runs deploy/haproxy.cfg before running, and returns its URL. A smaller cluster's replicas repeat.
+func startHAProxy(t *testing.T, running *cluster.Cluster, environment ...string) string {
+	executable, err := exec.LookPath("haproxy")
+	if err != nil {
+		t.Skip("haproxy is not installed")
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	defer listener.Close()
+	socket, err := listener.File()
+	requireNoError(t, err)
+	defer socket.Close()
+	balancer := exec.Command(executable, "-db", "-f", "../../deploy/haproxy.cfg")
+	balancer.ExtraFiles, balancer.Env = []*os.File{socket}, append(environment, "LISTEN_ADDRESS=fd@3")
+	for index := range 4 {
+		balancer.Env = append(balancer.Env, fmt.Sprintf("REPLICA_%d=%s", index, loadConfig(t, running.Replicas[index%len(running.Replicas)]).ClientListen))
+	}
+	requireNoError(t, balancer.Start())
+	t.Cleanup(func() {
+		_ = balancer.Process.Kill()
+		_ = balancer.Wait() // It reports the signal.
+	})
+	return "http://" + listener.Addr().String()
+}
+
+// newSourceClient returns a client whose connections come from 127.0.0.host.
+func newSourceClient(t *testing.T, host byte, usesHTTP2 bool) *http.Client {
+	transport := &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}).DialContext, Protocols: &http.Protocols{}}
+	transport.Protocols.SetHTTP1(!usesHTTP2)
+	transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+func TestRollingRestartAndCrashBehindHAProxy(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.InitOptions{Settings: config.Settings{DrainDelay: config.Duration(750 * time.Millisecond)}})
+	f := newFixture(t, running, proofjoin.Options{Endpoints: []string{startHAProxy(t, running)}})
+	stopLoad := f.startLoad()
+	for _, process := range f.Replicas {
+		requireNoError(t, process.Stop())
+		clustertest.StartAll(t, f.Cluster)
+		f.mustWriteProfiles(10)
+	}
+	leader := f.waitForStatus(0, "knows the leader", func(status api.Status) bool { return status.Leader != nil }).Leader
+	f.Replicas[*leader].Kill()
+	f.mustWriteProfiles(10)
+	stopLoad()
+	f.requireAcknowledged(int(*leader+1) % len(f.Replicas))
+}
+
+func TestHAProxyPassesReadsWithALongBoundWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	endpoint := startHAProxy(t, f.Cluster)
+	f.mustWriteProfiles(1)
+	f.Replicas[2].Kill()
+	f.Replicas[3].Kill()
+	for index := range 2 {
+		clustertest.WaitUntil(t, "the replica is not ready", func() error {
+			if sendRequest(t, http.MethodGet, f.getEndpoint(index)+api.ReadyPath, nil).statusCode == http.StatusOK {
+				return errors.New("it is")
+			}
+			return nil
+		})
+	}
+	// The default bound fails, which outlasts the health checks.
+	read := []string{"schema", "show", "--cluster", f.ManifestPath(), "--endpoints", endpoint, "--trust-clock"}
+	requireCommandError(t, "", append(read, "--max-age", "1s", "--timeout", "2s")...)
+	requireContains(t, mustRunCommand(t, append(read, "--max-age", "1h")...), "profiles")
+}
+
+func TestHAProxyNamesTheClientWhateverThatSends(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{TrustedProxies: []string{"127.0.0.1"}}})
+	endpoint := startHAProxy(t, f.Cluster)
+	_, refusal := f.takeLeases(newSourceClient(t, 2, false), endpoint, forwardDistinctAddresses)
+	requireContains(t, refusal.Message, "address holds 24 leases")
+	if count, _ := f.takeLeases(newSourceClient(t, 2, false), f.getEndpoint(0), forwardDistinctAddresses); count != 0 {
+		t.Errorf("the same client got %d more leases past the proxy, expected none", count)
+	}
+	_, refusal = f.takeLeases(newSourceClient(t, 3, false), endpoint, forwardDistinctAddresses)
+	requireContains(t, refusal.Message, "clients hold 32 leases")
+}
+
+func TestHAProxyKeepsConnectionsForOthersBesideABusyClient(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 32
+	for name, usesHTTP2 := range map[string]bool{"HTTP/1.1": false, "HTTP/2": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			running := clustertest.Start(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{MaxConnections: maxConnections}})
+			endpoint := startHAProxy(t, running, "MAX_CONNECTIONS_PER_SOURCE=4")
+			sendNonce := func(client *http.Client) error {
+				response, err := client.Post(endpoint+api.NoncePath, "", bytes.NewReader(new(api.NonceRequest).Append(nil)))
+				if err != nil {
+					return err
+				}
+				if _, err = io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK {
+					err = fmt.Errorf("the status is %d", response.StatusCode)
+				}
+				return errors.Join(err, response.Body.Close())
+			}
+			var senders sync.WaitGroup
+			var refusalCount atomic.Int64
+			t.Cleanup(senders.Wait)
+			busy := newSourceClient(t, 2, usesHTTP2)
+			for range 2 * maxConnections {
+				senders.Go(func() {
+					for t.Context().Err() == nil {
+						if sendNonce(busy) != nil {
+							refusalCount.Add(1)
+							time.Sleep(10 * time.Millisecond)
+						}
+					}
+				})
+			}
+			clustertest.WaitUntil(t, "the busy client has reached a limit", func() error {
+				if refusalCount.Load() < maxConnections {
+					return errors.New("it has few refusals")
+				}
+				return nil
+			})
+			for host := range byte(20) {
+				requireNoError(t, sendNonce(newSourceClient(t, 3+host, false)))
+			}
+		})
+	}
+}
