@@ -16,7 +16,7 @@ import (
 // omitted or nil.
 //
 // The map that Row.Decode returns has the key "$fields" if a join hides a field. An operation takes
-// such a field from there, and ignores the join's result.
+// such a field from there. Delete the keys of all joins from the map first.
 //
 // Each operation also takes a struct, or a pointer to one, in place of Fields; see DecodeRow.
 type Fields = map[string]any

@@ -18,15 +18,26 @@
 `null` marks an absent field. `Field.CheckValue` refuses `null` as a whole `json` value, and no other type has it, so no second key is needed. Whether a row has `$fields` depends only on the query and
 the schema, never on the data, so an app sees it on its first row.
 
-One function, `structs.RestoreHiddenFields`, serves the operations, `IfUnchanged` and `jsonl.DecodeFields`, which the commands and `import` share. The last must not decode the join's value by the field's type:
-for a `json` field that gives a `json.RawMessage`, which counts as an edit. Structs, `Row.Fields` and `export` never had the problem.
+One function, `structs.MergeHiddenFields`, serves the operations, `IfUnchanged` and `jsonl.DecodeFields`, which the commands and `import` share.
+Structs, `Row.Fields` and `export` never had the problem.
+
+## A value under the join's key
+
+The first writers ignored a value there if a join can have it, and refused any other. An independent test showed the lost edit: `row.quote = null` or `row.likes = 5` got a receipt and changed nothing.
+
+| Option | Result |
+|---|---|
+| Record the join's result in the row, and apply a value that differs | An edit that equals the result is still lost, such as `null` where the join has no row |
+| Ignore only what the field's type cannot hold | Whether a write succeeds depends on the data, so an app passes its tests and fails at the first absent row |
+| **Refuse the key, whatever its value** | Chosen. It deletes both lists of what a join can have |
+
+An app must remove every other join before a write anyway. So an admin's new field still stops no installed app: that app already removes the key.
 
 ## What remains
 
 - An app that drops `$fields` and keeps the join's `null` still removes the field. That write equals a deliberate removal, so no writer can refuse it. The script that found the bug does so: it copies
   a fixed list of field names, and still lost the field with `$fields` alone. So `proofjoin query` refuses such a query unless it has `--hide-fields`. A script's author can add a flag after a clear error.
   The SDKs do not refuse it, because an admin's new field would stop installed apps, which know no such field and so cannot copy it by name.
-- A count or `null` that the app puts under the join's key is ignored, because it cannot be told from a result. Any value that no join can have is an error.
 - The commands compact a `json` value, so a row that passes through them keeps its tokens and loses its whitespace. `export` has the key `NAME:text` for that. In `query`, it would break the scripts that read `NAME`.
 
 ## Tests

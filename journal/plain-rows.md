@@ -54,8 +54,8 @@ join that this query lacks. All of those programs still cannot write a wrong val
 | Refuse the query | An admin's new field stops installed apps |
 | **The field moves to `$fields`** | Chosen. Other rows are as before, and the key is data, so every copy keeps it. |
 
-No field can store `null`, so `null` marks an absent one. A write that 57db603 refused now succeeds and keeps the field. A value that no join can have, such as a string, under the join's key is an
-error, because it must be an edit. A number or `null` there cannot be told from a count or an absent row without recording the join's result, which would be metadata again, so it is ignored.
+No field can store `null`, so `null` marks an absent one. A write that 57db603 refused now succeeds and keeps the field, once the app has removed the join like any other.
+At first the key could stay, which [lost edits](hidden-fields.md#a-value-under-the-joins-key).
 
 The names in `$fields` are checked as all others are. So a row of a newer schema makes the writer read the schema, and is refused if that still lacks the field. A row of an older schema is refused if it has a value
 for a dropped field. A join whose name became a field after the read is not in `$fields`, but a program that leaves it in the row was refused on every earlier write.

@@ -22,8 +22,8 @@ type rowCase struct {
 	collection *schema.Collection
 	documents  []proofjoin.Fields
 	template   []byte
-	// plainKeys are the keys of the joins and flags that hide no field. An app removes them before a write.
-	plainKeys []string
+	// joinKeys are the keys of the joins and of their flags. An app removes them before a write.
+	joinKeys []string
 }
 
 const rowCount = 6
@@ -59,13 +59,14 @@ func (g valueGenerator) generateRowCase(collection *schema.Collection) rowCase {
 	generated := rowCase{collection: collection}
 	var joins []string
 	for _, name := range []string{"a", "b", "c", "id"} {
-		if g.IntN(4) > 0 {
-			joins = append(joins, fmt.Sprintf(pick(g, joinFormats...), name, collection.Name))
+		if g.IntN(4) == 0 {
+			continue
 		}
-		for _, key := range []string{name, name + "_truncated"} {
-			if _, err := collection.FindField(key); err != nil {
-				generated.plainKeys = append(generated.plainKeys, key)
-			}
+		format := pick(g, joinFormats...)
+		joins = append(joins, fmt.Sprintf(format, name, collection.Name))
+		generated.joinKeys = append(generated.joinKeys, name)
+		if strings.Contains(format, "exclude") {
+			generated.joinKeys = append(generated.joinKeys, name+"_truncated")
 		}
 	}
 	generated.template = fmt.Appendf(nil, `{"collection":%q,"limit":%d,"join":[%s]}`, collection.Name, rowCount, strings.Join(joins, ","))
@@ -102,10 +103,10 @@ func (c rowCase) readRows(f *fixture) proofjoin.Rows {
 	return result.Page()
 }
 
-// decodeMap returns Row.Decode without the keys that hide no field.
+// decodeMap returns Row.Decode without its joins.
 func (c rowCase) decodeMap(row proofjoin.Row) proofjoin.Fields {
 	object := row.Decode().(map[string]any)
-	for _, key := range c.plainKeys {
+	for _, key := range c.joinKeys {
 		delete(object, key)
 	}
 	return object
@@ -123,14 +124,14 @@ func (c rowCase) decodeStruct(t *testing.T, row proofjoin.Row) reflect.Value {
 	return decoded
 }
 
-// printRows returns the rows that `proofjoin query` prints, without the keys that hide no field.
+// printRows returns the rows that `proofjoin query` prints, without their joins.
 func (c rowCase) printRows(f *fixture) []map[string]json.RawMessage {
 	output, err := runCommand(f.t, "query", "--cluster", f.ManifestPath(), "--hide-fields", string(c.template))
 	requireNoError(f.t, err)
 	var result struct{ Page []map[string]json.RawMessage }
 	requireNoError(f.t, json.Unmarshal(output, &result))
 	for _, object := range result.Page {
-		for _, key := range c.plainKeys {
+		for _, key := range c.joinKeys {
 			delete(object, key)
 		}
 	}
@@ -227,7 +228,9 @@ func TestHiddenFieldIsEditedUnderItsOwnKey(t *testing.T) {
 	readRow := func() proofjoin.Fields {
 		result, err := f.session.Query(t.Context(), query)
 		requireNoError(t, err)
-		return result.Page().At(0).Decode().(map[string]any)
+		row := result.Page().At(0).Decode().(map[string]any)
+		delete(row, "quote")
+		return row
 	}
 	for _, quote := range []any{"p", nil, "absent"} {
 		row, expected := readRow(), proofjoin.Fields{"quote": quote}
@@ -237,16 +240,20 @@ func TestHiddenFieldIsEditedUnderItsOwnKey(t *testing.T) {
 			t.Errorf("$fields is %v, expected %v", actual, expected)
 		}
 	}
-	for key, input := range map[string]any{"quote": "edited under the key of the join", "$fields": "not an object"} {
+	// A join can have each value but the string, so a writer that ignored those would lose an edit.
+	for _, edit := range []struct {
+		key   string
+		input any
+	}{{"quote", "p"}, {"quote", nil}, {"quote", uint64(5)}, {"quote", true}, {"quote", []any{}}, {"quote", proofjoin.Fields{"id": "p"}}, {"$fields", "not an object"}} {
 		row := readRow()
-		row[key] = input
+		row[edit.key] = edit.input
 		if _, err := f.session.Write(t.Context(), f.admin, proofjoin.Put("posts", row)); !errors.Is(err, proofjoin.ErrInvalidRequest) || !strings.Contains(err.Error(), "$fields") {
-			t.Errorf("the error for the key %q is %v, expected an invalid request that names $fields", key, err)
+			t.Errorf("the error for %v is %v, expected an invalid request that names $fields", edit, err)
 		}
 		text, err := json.Marshal(row)
 		requireNoError(t, err)
 		if _, err := runCommand(t, "put", "--cluster", f.ManifestPath(), "--key", f.AdminKeyPath(), "posts", string(text)); err == nil || !strings.Contains(err.Error(), "$fields") {
-			t.Errorf("the command's error for the key %q is %v, expected one that names $fields", key, err)
+			t.Errorf("the command's error for %v is %v, expected one that names $fields", edit, err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -123,7 +124,15 @@ func replaceNilArrays(collection *schema.Collection, fields map[string]any) map[
 }
 
 func getMapFields(collection *schema.Collection, row map[string]any) (map[string]any, error) {
-	fields, err := RestoreHiddenFields(row)
+	input, hasHiddenFields := row[query.HiddenFieldsKey]
+	if !hasHiddenFields {
+		return replaceNilArrays(collection, row), nil
+	}
+	hidden, isObject := input.(map[string]any)
+	if !isObject {
+		return nil, fmt.Errorf("%s is %s, expected an object with the values of the hidden fields by name", query.HiddenFieldsKey, schema.DescribeInput(input))
+	}
+	fields, err := MergeHiddenFields(row, hidden)
 	return replaceNilArrays(collection, fields), err
 }
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"strings"
 	"unicode/utf8"
 
@@ -77,37 +76,15 @@ func checkText(value []byte) error {
 // DecodeFields converts the values of ParseObject for collection.Encode. It keeps the tokens of a
 // JSON field and the digits of a number. values may be a row that `proofjoin query` has printed with hidden fields.
 func DecodeFields(collection *schema.Collection, values map[string]json.RawMessage) (map[string]any, error) {
-	if values[query.HiddenFieldsKey] == nil {
-		return decodeValues(collection, values)
-	}
-	hiddenValues, err := ParseObject(values[query.HiddenFieldsKey])
-	if err != nil {
-		return nil, fmt.Errorf("key %q: %w", query.HiddenFieldsKey, err)
-	}
-	hidden, err := decodeValues(collection, hiddenValues)
-	if err != nil {
-		return nil, fmt.Errorf("key %q: %w", query.HiddenFieldsKey, err)
-	}
-	row, visibleValues := map[string]any{query.HiddenFieldsKey: hidden}, maps.Clone(values)
-	delete(visibleValues, query.HiddenFieldsKey)
-	for name := range hidden {
-		// The value is a join's result, whatever the type of the field.
-		if value := values[name]; value != nil {
-			if row[name], err = decodeAny(value); err != nil {
-				return nil, fmt.Errorf("field %.64q: %w", name, err)
-			}
-			delete(visibleValues, name)
+	if text := values[query.HiddenFieldsKey]; text != nil {
+		hidden, err := ParseObject(text)
+		if err != nil {
+			return nil, fmt.Errorf("key %q: %w", query.HiddenFieldsKey, err)
+		}
+		if values, err = structs.MergeHiddenFields(values, hidden); err != nil {
+			return nil, err
 		}
 	}
-	visible, err := decodeValues(collection, visibleValues)
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(row, visible)
-	return structs.RestoreHiddenFields(row)
-}
-
-func decodeValues(collection *schema.Collection, values map[string]json.RawMessage) (map[string]any, error) {
 	fields := make(map[string]any, len(values))
 	for key, value := range values {
 		name, isText := strings.CutSuffix(key, textSuffix)
@@ -129,17 +106,13 @@ func decodeValues(collection *schema.Collection, values map[string]json.RawMessa
 	return fields, nil
 }
 
-func decodeValue(value json.RawMessage) (any, error) {
+func decodeValue(value json.RawMessage) (decoded any, err error) {
 	if err := checkText(value); err != nil {
 		return nil, err
 	}
 	if value[0] == '"' && !bytes.Contains(value, []byte(`\`)) {
 		return string(value[1 : len(value)-1]), nil
 	}
-	return decodeAny(value)
-}
-
-func decodeAny(value json.RawMessage) (decoded any, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(value))
 	decoder.UseNumber()
 	err = decoder.Decode(&decoded)

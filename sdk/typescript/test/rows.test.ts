@@ -133,9 +133,7 @@ for (let seed = 1; seed <= 12; seed++) {
           ...(hiddenNames.length > 0 && { $fields: hidden }),
         });
         assert.deepEqual(Reflect.ownKeys(row), Object.keys(row));
-        // An app must remove a join that is not a field, and may remove the others.
-        const removedKeys = joinKeys.filter((key) => !hiddenNames.includes(key) || random(2) === 0);
-        const copy = omitKeys(await copyRow(row), removedKeys);
+        const copy = omitKeys(await copyRow(row), joinKeys);
         operations.push({ kind: random(2) ? "put" : "update", collection, fields: { ...copy, edits }, if: { unchanged: copy } });
       }
       await session.write(admin, operations);
@@ -212,7 +210,7 @@ test("the rows of a repeated document share no object", async () => {
   }
 });
 
-test("a hidden field is edited in $fields, and a field's value under the key of the join is an error", async () => {
+test("a hidden field is edited in $fields, and any value under the key of the join is an error", async () => {
   await addCollection("hidden", { link: "string", items_truncated: "bool" });
   await putRows("hidden", { id: 0, link: "kept", items_truncated: false }, { id: 1 });
   const { absent, truncated } = createJoins("hidden");
@@ -221,10 +219,10 @@ test("a hidden field is edited in $fields, and a field's value under the key of 
     { name: "items", ...truncated },
   ]);
   assert.deepEqual(joined, { id: 0, link: null, items: [], items_truncated: true, $fields: { link: "kept", items_truncated: false } });
-  await assert.rejects(putRows("hidden", joined), { code: "invalid_request", message: /has no field "items"/ });
-  const row = omitKeys(joined, ["items"]);
-  for (const link of ["edited", false, new Date(0), ["a"], formatJson(1)])
-    await assert.rejects(putRows("hidden", { ...row, link }), { code: "invalid_request", message: /expected that value in \$fields.link/ });
+  const row = omitKeys(joined, ["link", "items", "items_truncated"]);
+  await assert.rejects(putRows("hidden", { ...row, items: [] }), { code: "invalid_request", message: /has no field "items"/ });
+  for (const link of ["edited", false, new Date(0), ["a"], formatJson(1), null, undefined, 5, true, [], { id: 1 }])
+    await assert.rejects(putRows("hidden", { ...row, link }), { code: "invalid_request", message: /edit the field in \$fields.link/ });
   for (const $fields of [null, "link", [], { unknown: null }, { $fields: {} }])
     await assert.rejects(putRows("hidden", { id: 0, $fields }), { code: "invalid_request" });
 
@@ -254,7 +252,7 @@ test("unchanged refuses an undeclared key, and so never omits a field that the w
     writerSession.write(admin, [{ kind: "check", collection: "approvals", fields: { id: 0 }, if: { unchanged } }]);
   const newRows = [
     { id: 0, approver: "ann" },
-    { id: 0, approver: null, $fields: { approver: "ann" } },
+    { id: 0, $fields: { approver: "ann" } },
   ];
   await checkUnchanged({ id: 0 });
 
@@ -273,7 +271,8 @@ test("unchanged refuses an undeclared key, and so never omits a field that the w
 test("a row with a hidden field that has since been dropped is written only if that field was absent", async () => {
   await addCollection("dropped", { link: "int" });
   await putRows("dropped", { id: 0 }, { id: 1, link: 7 });
-  const [absent = {}, present = {}] = await readRows("dropped", [{ name: "link", ...createJoins("dropped").count }]);
+  const rows = await readRows("dropped", [{ name: "link", ...createJoins("dropped").count }]);
+  const [absent = {}, present = {}] = rows.map((row) => omitKeys(row, ["link"]));
   await changeSchema((schema) => {
     schema.collections.find(({ name }) => name === "dropped")?.fields.pop();
     schema.drop = ["dropped.link"];

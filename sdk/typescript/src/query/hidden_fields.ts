@@ -5,7 +5,6 @@
 import { rejectRequest } from "../errors.js";
 import type { Fields } from "../verifier/document.js";
 import { isObject } from "../verifier/json.js";
-import { isJsonText } from "../verifier/json_text.js";
 import type { Field } from "../verifier/schema.js";
 import { copyValue } from "../verifier/value.js";
 import type { PlanNode } from "./plan_node.js";
@@ -23,19 +22,18 @@ export function moveHiddenFields(row: Record<string, unknown>, hiddenFields: rea
   for (const { name } of hiddenFields) Reflect.deleteProperty(row, name);
 }
 
-/** Returns the fields that a write of `row` has, with those of `$fields` in place of the joins. They share no object with `row`. */
+/**
+ * Returns the fields that a write of `row` has, including those of `$fields`. They share no object with `row`.
+ *
+ * Throws if `row` still has the key of a hidden field. The value there is either the join's result or an edit, and a count or null can be
+ * both. So storing it could change the field, and ignoring it could lose the edit.
+ */
 export function copyFields(row: Fields): Fields {
   const { $fields: hidden = {}, ...visible } = row;
   if (!isObject(hidden)) rejectRequest("$fields is not an object, expected the values of the hidden fields by name");
-  for (const [name, input] of Object.entries(visible)) {
-    if (Object.keys(hidden).includes(name) && !mayBeJoinResult(input))
-      rejectRequest(`${name} is the key of a join in this row and has a field's value, expected that value in $fields.${name}`);
+  for (const name of Object.keys(hidden)) {
+    if (Object.keys(visible).includes(name))
+      rejectRequest(`${name} is the key of a join in this row; remove it, and edit the field in $fields.${name}`);
   }
   return Object.fromEntries(Object.entries({ ...visible, ...hidden }).map(([name, input]) => [name, copyValue(input)]));
-}
-
-/** Any other value under the key of a join is an edit of the app, which a write must not ignore. */
-function mayBeJoinResult(input: unknown): boolean {
-  if (Array.isArray(input)) return input.every((element) => typeof element === "object");
-  return typeof input !== "string" && input !== false && !(input instanceof Date) && !isJsonText(input);
 }
