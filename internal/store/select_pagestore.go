@@ -18,8 +18,7 @@ type (
 
 // The constructors of the default engine.
 var (
-	Open              = pagestore.Open
-	NewLoader         = pagestore.NewLoader
-	NewImporter       = pagestore.NewImporter
-	ListChunkRequests = pagestore.ListChunkRequests
+	Open        = pagestore.Open
+	NewLoader   = pagestore.NewLoader
+	NewImporter = pagestore.NewImporter
 )

@@ -95,6 +95,11 @@ func (l *Link) Load() Reference { return Reference(l.value.Load()) }
 // Store replaces the reference of a reachable link.
 func (l *Link) Store(reference Reference) { l.value.Store(uintptr(reference)) }
 
+// StoreIfEmpty stores reference and returns true, unless the link has a reference.
+func (l *Link) StoreIfEmpty(reference Reference) bool {
+	return l.value.CompareAndSwap(0, uintptr(reference))
+}
+
 // Initialize sets the reference of a link that no reader can reach yet, without the memory barrier of Store.
 func (l *Link) Initialize(reference Reference) { *(*Reference)(unsafe.Pointer(l)) = reference }
 

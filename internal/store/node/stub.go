@@ -16,6 +16,9 @@ const stubFixedBytes = int(unsafe.Sizeof(Stub{}))
 // Invariant: the leaf's entries are in Subtree, or are the record at the location with the delta applied, or both.
 // A stub without a location is unsaved: it has no delta, and its Subtree must stay until a checkpoint or an eviction
 // has written the record. So a commit writes nothing, and a leaf that every block changes is written once a checkpoint.
+//
+// Any goroutine may fill an empty Subtree, also during a commit. So a commit removes a stub only once its Subtree is set,
+// and leaves it set: a late load then finds the link taken, and cannot attach memory that nothing would retire.
 type Stub struct {
 	Header
 	// Subtree is the cached leaf, or 0. It has no stub below it.
@@ -26,6 +29,19 @@ type Stub struct {
 	// Version is that of the snapshot whose commit made the stub, which tells a checkpoint whether the previous one has it.
 	Version    uint32
 	deltaBytes uint16
+	// Usage belongs to the store's eviction policy, apart from UsedFlag. It is 0 in a new stub.
+	Usage atomic.Uint32
+}
+
+// UsedFlag is the bit of Stub.Usage that each read of the cached leaf sets.
+const UsedFlag = 1
+
+// UseSubtree returns the cached leaf, or 0, for a reader whose visit should postpone its eviction.
+func (s *Stub) UseSubtree() Reference {
+	if s.Usage.Load()&UsedFlag == 0 {
+		s.Usage.Or(UsedFlag)
+	}
+	return s.Subtree.Load()
 }
 
 // StubContent is the argument of NewStub, which copies Label and Delta.
@@ -87,8 +103,7 @@ func (s *Stub) GetDelta() []byte { return s.getTail()[countLabelBytes(int(s.Bit)
 // GetLocation returns the location of the leaf's record, or 0 if s is unsaved.
 func (s *Stub) GetLocation() segment.Location { return segment.Location(s.location.Load()) }
 
-// SetLocation gives an unsaved stub the record of its entries. A concurrent commit that has read 0 derives another
-// unsaved stub, which is only written once more.
+// SetLocation gives s another record to which its delta applies. The store calls it between commits.
 func (s *Stub) SetLocation(location segment.Location) { s.location.Store(uint64(location)) }
 
 // Source loads the leaves that are not cached. It takes many at once, so that their disk reads overlap.

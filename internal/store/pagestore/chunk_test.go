@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -26,7 +27,7 @@ func newTransferFixture(t testing.TB) transferFixture {
 	var err error
 	fixture.manifest, err = fixture.view.Manifest()
 	requireNoError(t, err)
-	fixture.requests, err = ListChunkRequests(fixture.view.Root(), fixture.manifest)
+	fixture.requests, err = transfer.ListChunkRequests(fixture.view.Root(), fixture.manifest)
 	requireNoError(t, err)
 	for _, request := range fixture.requests {
 		chunk, err := fixture.view.AppendChunk(nil, request)
@@ -85,7 +86,7 @@ func TestImportMemoryDoesNotGrowWithTheState(t *testing.T) {
 	view := openView(t, store)
 	manifest, err := view.Manifest()
 	requireNoError(t, err)
-	requests, err := ListChunkRequests(view.Root(), manifest)
+	requests, err := transfer.ListChunkRequests(view.Root(), manifest)
 	requireNoError(t, err)
 	chunks := make([][]byte, len(requests))
 	for index, request := range requests {
@@ -135,7 +136,7 @@ func FuzzTransfer(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if requests, err := ListChunkRequests(fixture.view.Root(), input); err == nil && len(requests) == 0 {
+		if requests, err := transfer.ListChunkRequests(fixture.view.Root(), input); err == nil && len(requests) == 0 {
 			t.Fatal("manifest without chunks was accepted")
 		}
 		if _, err := fixture.view.AppendChunk(nil, input); errors.Is(err, ErrCorrupt) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -16,7 +17,7 @@ const importHeight = minInnerHeight + 1
 type Importer struct {
 	loader *Loader
 	root   trie.Hash
-	plans  []chunkPlan
+	plans  []transfer.Plan
 
 	// mutex guards the fields below, and the trees of loader.
 	mutex sync.Mutex
@@ -32,7 +33,7 @@ type Importer struct {
 // The root does not cover the last bits of a manifest's ids, so a manifest whose chunk fails from
 // every source should be replaced by another store's.
 func NewImporter(directory string, options Options, root trie.Hash, manifest []byte) (*Importer, error) {
-	plans, err := planChunks(root, manifest)
+	plans, err := transfer.PlanChunks(root, manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (i *Importer) AddChunk(index int, chunk []byte) error {
 		return fmt.Errorf("chunk index is %d, expected it below %d", index, len(i.plans))
 	}
 	plan := i.plans[index]
-	builder := i.loader.newBuilder(plan.tree.name, plan.tree.kind, i.takeStream())
+	builder := i.loader.newBuilder(plan.TreeName, plan.Kind, i.takeStream())
 	builder.maxHeight = importHeight
 	items, err := buildChunk(builder, plan, chunk)
 	if err != nil && !builder.hasFailedWrite {
@@ -60,7 +61,7 @@ func (i *Importer) AddChunk(index int, chunk []byte) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.idleStreams = append(i.idleStreams, builder.leafStream); err != nil {
-		return fmt.Errorf("chunk %d of tree %q: %w", index, plan.tree.name, err)
+		return fmt.Errorf("chunk %d of tree %q: %w", index, plan.TreeName, err)
 	}
 	if _, isWaiting := i.waiting[index]; isWaiting || index < i.loadedCount {
 		return nil
@@ -91,7 +92,7 @@ func (i *Importer) loadWaitingLocked() error {
 		plan := i.plans[i.loadedCount]
 		delete(i.waiting, i.loadedCount)
 		i.loadedCount++
-		tree := i.loader.Tree(plan.tree.name, plan.tree.kind)
+		tree := i.loader.Tree(plan.TreeName, plan.Kind)
 		tree.minHeight = importHeight
 		for _, next := range items {
 			if tree.err == nil {
@@ -105,38 +106,17 @@ func (i *Importer) loadWaitingLocked() error {
 }
 
 // buildChunk writes the pages of each subtree of plan and checks its hash.
-func buildChunk(builder *treeBuilder, plan chunkPlan, chunk []byte) ([]item, error) {
-	var decoder itemDecoder
-	decoder.list.Reset(chunk)
-	readTransferVersion(&decoder.list.Reader)
+func buildChunk(builder *treeBuilder, plan transfer.Plan, chunk []byte) ([]item, error) {
 	var result []item
-	hasEntry := decoder.list.Next()
-	for _, subtree := range plan.subtrees {
-		for label := getIDLabel(subtree.getKey()); hasEntry && countSharedBits(decoder.list.Key, label.Key) >= label.Bits; hasEntry = decoder.list.Next() {
-			value, err := decoder.decodeEntryValue()
-			if err == nil {
-				err = builder.addEntry(decoder.list.Key, value)
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
+	err := plan.ReadChunk(chunk, builder.addEntry, func() (hash trie.Hash, err error) {
 		items, err := builder.finishSubtree(0)
-		if err != nil {
-			return nil, err
-		}
-		if err := decoder.list.Err(); err != nil {
-			return nil, err
-		}
-		if len(items) == 0 || hashItems(builder.kind, importHeight, items, nil).Hash != *subtree.hash {
-			return nil, fmt.Errorf("entries of subtree %x do not have the expected hash %x", subtree.getKey(), *subtree.hash)
+		if err != nil || len(items) == 0 {
+			return hash, err
 		}
 		result = append(result, items...)
-	}
-	if hasEntry {
-		return nil, fmt.Errorf("key %x lies outside the requested subtrees or is out of order", decoder.list.Key)
-	}
-	return result, nil
+		return hashItems(builder.kind, importHeight, items, nil).Hash, nil
+	})
+	return result, err
 }
 
 // Finish writes the checkpoint. It fails if a chunk is missing.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sort"
 
+	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -56,7 +57,7 @@ func (p *page) appendItems(items []item, start, end int, keptChanges uint32) []i
 // It fails unless the items are in order and disjoint.
 func findItemBit(height uint16, left, right []byte) (int16, error) {
 	bit := trie.FindCritBit(left, right)
-	if bit < 0 || trie.GetBit(left, bit) != 0 || height > 0 && bit >= min(getIDLabel(left).Bits, getIDLabel(right).Bits) {
+	if bit < 0 || trie.GetBit(left, bit) != 0 || height > 0 && bit >= min(record.GetIDLabel(left).Bits, record.GetIDLabel(right).Bits) {
 		return 0, fmt.Errorf("key %x follows key %x, expected increasing keys of which none is a prefix of another", right, left)
 	}
 	return int16(bit), nil

@@ -151,7 +151,7 @@ func (k *packer) newHashedGroup(entries []item, digest *trie.Digest) item {
 		total.byteCount, changes = total.byteCount+uint64(len(entry.data)), changes|min(entry.changes, 1)<<index
 	}
 	var buffer [128]byte
-	id := appendID(buffer[:0], last.getKey(), countSharedBits(entries[0].getKey(), last.getKey()))
+	id := record.AppendID(buffer[:0], last.getKey(), countSharedBits(entries[0].getKey(), last.getKey()))
 	group := k.scratch.newChildItem(k.kind, id, leafHeight, &digest.Hash, total, list)
 	group.changes, group.bit, k.packed = changes, last.bit, list
 	return group

@@ -3,10 +3,10 @@ package pagestore
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -293,27 +293,9 @@ func (p *page) getItemRange(position reference) (start, end int) {
 // subtrees sort like their keys.
 func (p *page) appendID(destination []byte) []byte {
 	if p.root.isItem() {
-		return appendID(destination, p.getKey(0), 8*len(p.getKey(0)))
+		return record.AppendID(destination, p.getKey(0), 8*len(p.getKey(0)))
 	}
-	return appendID(destination, p.getKey(0), int(p.getNode(int(p.root)).bit))
-}
-
-// appendID appends the id of the subtree whose keys share the first sharedBits of key.
-func appendID(destination, key []byte, sharedBits int) []byte {
-	lastByte := byte(0x80 >> (sharedBits & 7))
-	if sharedBits&7 != 0 {
-		lastByte |= key[sharedBits>>3] &^ (0xff >> (sharedBits & 7))
-	}
-	return append(append(destination, key[:sharedBits>>3]...), lastByte)
-}
-
-// getIDLabel returns the bits that the keys of the page with this id share.
-func getIDLabel(id []byte) trie.Label {
-	return trie.Label{Key: id, Bits: 8*len(id) - 1 - bits.TrailingZeros8(id[len(id)-1])}
-}
-
-func isValidID(id []byte) bool {
-	return len(id) > 0 && id[len(id)-1] != 0 && getIDLabel(id).Bits <= 8*trie.MaxKeyBytes
+	return record.AppendID(destination, p.getKey(0), int(p.getNode(int(p.root)).bit))
 }
 
 // summary describes the entries below a page. Hashes cover only what the tree's kind commits to.

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"unsafe"
 
+	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -89,7 +90,7 @@ func (p *page) locate(bound []byte) (index int, inside bool, path positionSet) {
 	key := p.getKey(index)
 	keyBits := 8 * len(key)
 	if p.height > 0 {
-		keyBits = getIDLabel(key).Bits
+		keyBits = record.GetIDLabel(key).Bits
 	}
 	sharedBits, maxLabelBits := countSharedBits(bound, key), getMaxLabelBits(bound)
 	if sharedBits < labelBits {

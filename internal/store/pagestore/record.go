@@ -167,7 +167,7 @@ func (d *itemDecoder) decodeItem(form itemForm) (item, error) {
 	height := uint16(payload.ReadCount("height", math.MaxUint16))
 	var total summary
 	total.Count, total.byteCount, total.Sum = payload.ReadUvarint(), uint64(payload.ReadCount("bytes", math.MaxInt)), payload.ReadVarint()
-	if !isValidID(id) {
+	if !record.IsValidID(id) {
 		payload.Failf("page id %x is invalid", id)
 	}
 	var packedEntries []byte

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
 )
 
@@ -130,7 +131,7 @@ func TestImport(t *testing.T) {
 
 		manifest, err := views[0].Manifest()
 		requireNoError(t, err)
-		requests, err := ListChunkRequests(views[0].Root(), manifest)
+		requests, err := transfer.ListChunkRequests(views[0].Root(), manifest)
 		requireNoError(t, err)
 		options := g.drawOptions()
 		importer, err := NewImporter("store", options, views[0].Root(), manifest)

@@ -56,7 +56,7 @@ func (t *Tree) findLeaf(p *page, key []byte) (_ *page, err error) {
 }
 
 func (p *page) canChildHold(index int, key []byte) bool {
-	label := getIDLabel(p.getKey(index))
+	label := record.GetIDLabel(p.getKey(index))
 	return countSharedBits(key, label.Key) >= label.Bits
 }
 
@@ -77,7 +77,7 @@ func (p *page) findSpan(r trie.Range) span {
 			result.first = r.Start
 		}
 	}
-	if inside && r.End != nil && countSharedBits(r.Start, r.End) >= getIDLabel(p.getKey(result.start)).Bits {
+	if inside && r.End != nil && countSharedBits(r.Start, r.End) >= record.GetIDLabel(p.getKey(result.start)).Bits {
 		result.end, result.last, result.endPath = result.start+1, r.End, result.startPath
 	} else if r.End != nil {
 		if result.end, inside, result.endPath = p.locate(r.End); inside {
@@ -184,15 +184,4 @@ func (t *Tree) listSubtrees(maxBytes uint64) ([]item, error) {
 	}
 	err := visit(t.top)
 	return subtrees, err
-}
-
-// getIDRange returns the range of the keys that the page with this id can hold.
-func getIDRange(id []byte) trie.Range {
-	label := getIDLabel(id)
-	start := label.AppendMinimum(nil)
-	last := bytes.Clone(start)
-	if partialBits := label.Bits & 7; partialBits != 0 {
-		last[len(last)-1] |= 0xff >> partialBits
-	}
-	return trie.Range{Start: start, End: trie.AppendPrefixEnd(nil, last)}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -62,7 +63,7 @@ func (w *walk) visitRange(p *page, r trie.Range) (rest []byte, err error) {
 	}
 	for index := items.start; index < items.end; index++ {
 		if w.budget <= 0 && index > items.start {
-			return getIDLabel(p.getKey(index)).AppendMinimum(nil), nil
+			return record.GetIDLabel(p.getKey(index)).AppendMinimum(nil), nil
 		}
 		if child := children[index]; child != nil && child.isInner() {
 			if rest, err = w.visitRange(child, items.getChildRange(index)); rest != nil || err != nil {
@@ -132,7 +133,7 @@ func visitSubtrees(ctx context.Context, group *errgroup.Group, subtrees []item, 
 			if ctx.Err() != nil {
 				return nil
 			}
-			return visit(getIDRange(subtree.getKey()))
+			return visit(record.GetIDRange(subtree.getKey()))
 		})
 	}
 }

@@ -13,10 +13,18 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
-// The manifest is one frame: formatVersion, the number of segments, each one's number, length and tags
+// Format is the version of a directory, which covers the caller's records and state.
+type Format uint8
+
+// The formats. Format 1 had no segments.
+const (
+	PageFormat Format = 2
+	NodeFormat Format = 3
+)
+
+// The manifest is one frame: the Format, the number of segments, each one's number, length and tags
 // in ascending order of number, and the caller's state.
 const (
-	formatVersion = 2
 	manifestName  = "checkpoint"
 	segmentSuffix = ".segment"
 	lockName      = "lock.pid"
@@ -56,13 +64,13 @@ func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
 	if data, err = parseFrame(data); err != nil {
 		return nil, nil, fmt.Errorf("manifest: %w", err)
 	}
-	return parseManifest(data)
+	return s.parseManifest(data)
 }
 
-func parseManifest(data []byte) ([]manifestEntry, []byte, error) {
+func (s *Set) parseManifest(data []byte) ([]manifestEntry, []byte, error) {
 	reader := codec.NewReader(data)
-	if version := reader.ReadUint8(); version != formatVersion {
-		return nil, nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, version, formatVersion)
+	if version := Format(reader.ReadUint8()); version != s.format {
+		return nil, nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, version, s.format)
 	}
 	entries := make([]manifestEntry, reader.ReadCount("segment count", reader.Remaining()))
 	for index := range entries {
@@ -106,7 +114,7 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 			}
 		}
 		s.mutex.Unlock()
-		manifest := binary.AppendUvarint([]byte{formatVersion}, uint64(len(listed)))
+		manifest := binary.AppendUvarint([]byte{byte(s.format)}, uint64(len(listed)))
 		for _, next := range listed {
 			if length := next.writtenBytes.Load(); length > next.syncedBytes {
 				if err := next.Sync(); err != nil {

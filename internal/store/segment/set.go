@@ -44,6 +44,7 @@ type file struct {
 type Set struct {
 	fs        vfs.FS
 	directory string
+	format    Format
 	lock      io.Closer
 	// fixedSegmentBytes, unless 0, replaces the length at which a stream starts another segment.
 	fixedSegmentBytes int64
@@ -71,9 +72,14 @@ type Set struct {
 	state     []byte
 }
 
-// Open locks directory and opens its segments as of the last commit, or creates an empty set.
-// segmentBytes is 0 outside tests.
+// Open is OpenFormat for PageFormat.
 func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Set, error) {
+	return OpenFormat(fileSystem, directory, PageFormat, segmentBytes)
+}
+
+// OpenFormat locks directory and opens its segments as of the last commit, or creates an empty set. It returns
+// ErrUnknownVersion for another format. segmentBytes is 0 outside tests.
+func OpenFormat(fileSystem vfs.FS, directory string, format Format, segmentBytes int64) (*Set, error) {
 	// Every segment stays open, and a growing set has about 6.5 × segmentsPerSet of them before their length
 	// reaches its maximum. Clients may take half of the limit, and a retained commit can double the set.
 	const maxSegmentsPerSet, openFilesDivisor = 512, 32
@@ -81,7 +87,7 @@ func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Set, error)
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
 		return nil, fmt.Errorf("read the limit of open files: %w", err)
 	}
-	s := &Set{fs: fileSystem, directory: directory, fixedSegmentBytes: segmentBytes, segmentsPerSet: int64(min(max(openFiles.Cur/openFilesDivisor, 1), maxSegmentsPerSet))}
+	s := &Set{fs: fileSystem, directory: directory, format: format, fixedSegmentBytes: segmentBytes, segmentsPerSet: int64(min(max(openFiles.Cur/openFilesDivisor, 1), maxSegmentsPerSet))}
 	s.files.Store(new([]*file))
 	s.getQueue = sync.OnceValues(func() (*readQueue, error) {
 		queue, err := newReadQueue()

@@ -87,7 +87,7 @@ func TestLaterFormatIsNotCorruption(t *testing.T) {
 	memory := vfs.NewMem()
 	set, err := Open(memory, "store", 0)
 	requireNoError(t, err)
-	requireNoError(t, errors.Join(set.replaceManifest(appendFrame(nil, []byte{formatVersion + 1})), set.Close()))
+	requireNoError(t, errors.Join(set.replaceManifest(appendFrame(nil, []byte{byte(PageFormat) + 1})), set.Close()))
 	if _, err := Open(memory, "store", 0); !errors.Is(err, ErrUnknownVersion) || errors.Is(err, ErrCorrupt) {
 		t.Errorf("error is %v, expected only %v", err, ErrUnknownVersion)
 	}
@@ -96,9 +96,9 @@ func TestLaterFormatIsNotCorruption(t *testing.T) {
 // FuzzSegment gives the input to the parsers as a manifest and as a segment. A scanned record must be readable.
 func FuzzSegment(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, []byte("first")), []byte("second")))
-	f.Add([]byte{formatVersion, 1, 0, 9, 0, 0, 0, 0, 0, 0, 0, 1, 's'})
+	f.Add([]byte{byte(PageFormat), 1, 0, 9, 0, 0, 0, 0, 0, 0, 0, 1, 's'})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		_, _, _ = parseManifest(input)
+		_, _, _ = (&Set{format: PageFormat}).parseManifest(input)
 		set, err := Open(vfs.NewMem(), "store", 0)
 		requireNoError(t, err)
 		defer set.Close()

@@ -1,0 +1,154 @@
+// Package transfer is the format in which a state travels, between replicas and in the backups of every release.
+//
+// A state is a manifest and chunks, each of which starts with formatVersion. The manifest cuts each tree into subtrees, and
+// lists their ids, digests and sizes, from which the receiver recomputes the root. A request names a tree and the first and
+// last of some adjacent subtrees. Its chunk is the record list of their entries, without hashes. So each chunk is verified by
+// itself, and any store with the same root can serve it, whatever its engine and layout.
+package transfer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/record"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const formatVersion = 1
+
+// Subtree is a node of a tree, with the total length of its keys and values.
+type Subtree struct {
+	// ID is that of record.AppendID.
+	ID []byte
+	trie.Digest
+	ByteCount uint64
+	// Height is that of the sender's page, or 0. No receiver depends on it.
+	Height uint16
+}
+
+// CombineDigests returns the digest of the tree that subtrees form. They are disjoint, in order, and at least one.
+func CombineDigests(kind trie.Kind, subtrees []Subtree) trie.Digest {
+	if len(subtrees) == 1 {
+		return subtrees[0].Digest
+	}
+	bit := trie.FindCritBit(subtrees[0].ID, subtrees[len(subtrees)-1].ID)
+	split := sort.Search(len(subtrees), func(index int) bool { return trie.GetBit(subtrees[index].ID, bit) == 1 })
+	left, right := CombineDigests(kind, subtrees[:split]), CombineDigests(kind, subtrees[split:])
+	return trie.HashInner(kind, subtrees[0].ID, bit, &left, &right)
+}
+
+// StartManifest returns the manifest of an empty state, whose chunks have about chunkBytes of keys and values.
+func StartManifest(chunkBytes uint64) []byte {
+	return binary.AppendUvarint([]byte{formatVersion}, chunkBytes)
+}
+
+// AppendTree appends to manifest a tree that subtrees cover. Trees follow each other in name order.
+func AppendTree(manifest []byte, name string, kind trie.Kind, subtrees []Subtree) []byte {
+	var list record.Writer
+	var payload []byte
+	for _, subtree := range subtrees {
+		payload = binary.AppendUvarint(append(payload[:0], subtree.Hash[:]...), uint64(subtree.Height))
+		payload = binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(payload, subtree.Count), subtree.ByteCount), subtree.Sum)
+		list.Append(subtree.ID, payload)
+	}
+	return TreeRecord{name, kind, list.Bytes}.Append(manifest)
+}
+
+func readSubtrees(data []byte) ([]Subtree, error) {
+	var subtrees []Subtree
+	var list record.Reader
+	for list.Reset(data); list.Next(); {
+		subtree, payload := Subtree{ID: bytes.Clone(list.Key)}, codec.NewReader(list.Payload)
+		payload.ReadInto(subtree.Hash[:])
+		subtree.Height = uint16(payload.ReadCount("height", math.MaxUint16))
+		subtree.Count = payload.ReadUvarint()
+		subtree.ByteCount = uint64(payload.ReadCount("bytes", math.MaxInt))
+		subtree.Sum = payload.ReadVarint()
+		if err := payload.Finish(); err != nil {
+			return nil, err
+		}
+		if !record.IsValidID(subtree.ID) {
+			return nil, fmt.Errorf("subtree id %x is invalid", subtree.ID)
+		}
+		if len(subtrees) > 0 {
+			previous := subtrees[len(subtrees)-1].ID
+			if _, areOrdered := record.AreOrderedIDs(previous, subtree.ID); !areOrdered {
+				return nil, fmt.Errorf("subtree %x follows subtree %x, expected disjoint subtrees in order", subtree.ID, previous)
+			}
+		}
+		subtrees = append(subtrees, subtree)
+	}
+	if len(subtrees) == 0 {
+		list.Failf("list has no item")
+	}
+	return subtrees, list.Finish()
+}
+
+func readVersion(reader *codec.Reader) {
+	if version := reader.ReadUint8(); version != formatVersion {
+		reader.Failf("format version is %d, expected %d", version, formatVersion)
+	}
+}
+
+// Plan describes one chunk: adjacent subtrees of one tree.
+type Plan struct {
+	TreeName string
+	Kind     trie.Kind
+	subtrees []Subtree
+}
+
+// PlanChunks verifies manifest against root and groups its subtrees into chunks. Its errors wrap engine.ErrInvalidChunk.
+func PlanChunks(root trie.Hash, manifest []byte) ([]Plan, error) {
+	reader := codec.NewReader(manifest)
+	readVersion(&reader)
+	chunkBytes := reader.ReadUvarint()
+	trees, err := ReadTreeRecords(&reader)
+	if err != nil {
+		return nil, fmt.Errorf("%w: manifest: %w", engine.ErrInvalidChunk, err)
+	}
+	var plans []Plan
+	var roots []trie.TreeRoot
+	for _, tree := range trees {
+		subtrees, err := readSubtrees(tree.List)
+		if err != nil {
+			return nil, fmt.Errorf("%w: manifest of tree %q: %w", engine.ErrInvalidChunk, tree.Name, err)
+		}
+		roots = append(roots, trie.TreeRoot{Name: tree.Name, Kind: tree.Kind, Digest: CombineDigests(tree.Kind, subtrees)})
+		for len(subtrees) > 0 {
+			count := countChunkSubtrees(subtrees, chunkBytes)
+			plans = append(plans, Plan{tree.Name, tree.Kind, subtrees[:count]})
+			subtrees = subtrees[count:]
+		}
+	}
+	if actual := trie.NewDirectory(roots).Root(); actual != root {
+		return nil, fmt.Errorf("%w: manifest has root %x, expected %x", engine.ErrInvalidChunk, actual, root)
+	}
+	return plans, nil
+}
+
+// countChunkSubtrees returns how many of the first subtrees fit in chunkBytes, and at least 1.
+func countChunkSubtrees(subtrees []Subtree, chunkBytes uint64) int {
+	byteCount := subtrees[0].ByteCount
+	for count := 1; count < len(subtrees); count++ {
+		if byteCount += subtrees[count].ByteCount; byteCount > chunkBytes {
+			return count
+		}
+	}
+	return len(subtrees)
+}
+
+// ListChunkRequests verifies manifest against root and returns the request of each chunk.
+func ListChunkRequests(root trie.Hash, manifest []byte) ([][]byte, error) {
+	plans, err := PlanChunks(root, manifest)
+	requests := make([][]byte, len(plans))
+	for index, plan := range plans {
+		request := codec.AppendPrefixed([]byte{formatVersion}, plan.TreeName)
+		requests[index] = codec.AppendPrefixed(codec.AppendPrefixed(request, plan.subtrees[0].ID), plan.subtrees[len(plan.subtrees)-1].ID)
+	}
+	return requests, err
+}
