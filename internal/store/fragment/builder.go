@@ -1,100 +1,110 @@
 package fragment
 
 import (
-	"math/bits"
-	"unsafe"
-
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/nodehash"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// A sparse fragment stores only the hashes of the branches whose parent has more than sparseGroupCount items. It suits
-// entries of up to maxShortEntryBytes on average, which would otherwise be no larger than their two hashes.
-const (
-	sparseGroupCount   = 8
-	maxShortEntryBytes = 96
-)
+// maxPendingJobCount keeps the blocks that wait for their hashes within the CPU cache.
+const maxPendingJobCount = 4096
 
-// Builder builds cached leaves from sorted entries with prefix-free keys. It is not safe for concurrent use.
+// Builder builds cached leaves, from sorted entries with prefix-free keys or from a fragment and its changes. It is not
+// safe for concurrent use.
 type Builder struct {
 	Allocator node.Allocator
 	Kind      trie.Kind
 	Limit     node.SizeLimit
 	// AllowsSparse makes fragments of short entries sparse. That halves them, and costs a proof a few hashes for each path.
 	AllowsSparse bool
+	// Scheduler has the pending hashes of each nodehash.Subtree that a method has returned.
+	Scheduler nodehash.Scheduler
 
-	entries   []trie.Leaf
-	isSparse  bool
-	branches  [MaxItemCount]Branch
-	hashes    [2][MaxItemCount]trie.Hash
-	hashMasks [2]uint64
+	insertions Changes
+	// old is the fragment that ApplyChanges replaces, and keepsOld says that the result refers to it.
+	old      *Fragment
+	keepsOld bool
+	plan     plan
 }
 
 // BuildSubtree returns inner nodes above fragments with a copy of entries, which is not empty.
 func (b *Builder) BuildSubtree(entries []trie.Leaf) node.Reference {
-	if b.Limit.CanHold(entries) {
-		return b.buildFragment(entries).GetReference()
-	}
-	bit, split := node.FindSplit(entries)
-	return node.NewInner(b.Allocator, b.Kind, entries[0].Key, bit, b.BuildSubtree(entries[:split]), b.BuildSubtree(entries[split:]))
+	subtree := b.InsertEntries(entries)
+	b.Scheduler.Flush(b.Kind)
+	return subtree.Reference
 }
 
-func (b *Builder) buildFragment(entries []trie.Leaf) *Fragment {
-	dataBytes := node.CountBytes(entries)
-	b.entries = entries
-	b.isSparse = b.AllowsSparse && dataBytes <= maxShortEntryBytes*len(entries)
-	b.hashMasks = [2]uint64{}
-	root, digest := b.hashItems(0, len(entries))
-	b.entries = nil
+// InsertEntries is BuildSubtree without the final flush of b.Scheduler. The keys must stay valid until then.
+func (b *Builder) InsertEntries(entries []trie.Leaf) nodehash.Subtree {
+	insertions := b.insertions[:0]
+	for _, entry := range entries {
+		insertions = append(insertions, Change{Key: entry.Key, Value: entry.Value, ByteGrowth: int32(len(entry.Key) + len(entry.Value))})
+	}
+	subtree, _ := b.ApplyChanges(nil, insertions)
+	clear(insertions)
+	b.insertions = insertions
+	return subtree
+}
 
-	offset := getHashesOffset(len(entries))
-	byteCount := offset + trie.HashBytes*(bits.OnesCount64(b.hashMasks[0])+bits.OnesCount64(b.hashMasks[1])) + dataBytes
+// ApplyChanges returns inner nodes above fragments with the entries of old after changes, and schedules only the hashes
+// that old lacks. old is nil for a new subtree. keepsOld reports whether old is a part of the result, as it is when all
+// changes are insertions beside it that do not fit.
+func (b *Builder) ApplyChanges(old *Fragment, changes Changes) (result nodehash.Subtree, keepsOld bool) {
+	var whole span
+	if old != nil {
+		whole = old.getRootSpan()
+	}
+	b.old = old
+	b.keepsOld = false
+	result = b.buildSpan(whole, changes)
+	b.old = nil
+	return result, b.keepsOld
+}
+
+func (b *Builder) buildSpan(old span, changes Changes) nodehash.Subtree {
+	if len(changes) == 0 && old.countItems() == b.old.CountItems() {
+		b.keepsOld = true
+		return nodehash.Subtree{Reference: b.old.GetReference()}
+	}
+	itemCount, dataBytes := changes.SumGrowth()
+	itemCount += old.countItems()
+	dataBytes += b.old.countBytes(old)
+	if itemCount == 0 {
+		return nodehash.Subtree{}
+	}
+	if b.Limit.IsWithin(itemCount, dataBytes) {
+		return b.buildFragment(old, changes, itemCount, dataBytes)
+	}
+	var top fork
+	b.old.findFork(&top, old, changes)
+	left, right := b.buildSpan(top.spans[0], top.changes[0]), b.buildSpan(top.spans[1], top.changes[1])
+	if left.Reference == 0 {
+		return right
+	}
+	if right.Reference == 0 {
+		return left
+	}
+	return b.Scheduler.InitializeInner((*node.Inner)(b.Allocator.Allocate(node.InnerBytes)), GetFirstKey(right.Reference), top.bit, left, right)
+}
+
+func (b *Builder) buildFragment(old span, changes Changes, itemCount, dataBytes int) nodehash.Subtree {
+	if b.Scheduler.CountJobs() > maxPendingJobCount {
+		b.Scheduler.Flush(b.Kind)
+	}
+	p := &b.plan
+	p.reset(b.old, b.AllowsSparse && dataBytes <= maxShortEntryBytes*itemCount)
+	p.finish(p.planSpan(old, changes))
+	byteCount := p.getDataOffset() + dataBytes
 	f := (*Fragment)(b.Allocator.Allocate(byteCount))
-	*f = Fragment{hashMasks: b.hashMasks, byteCount: uint32(byteCount), itemCount: uint8(len(entries)), root: root}
-	f.SetDigest(&digest)
-	copy(unsafe.Slice(f.GetBranch(0), len(entries)-1), b.branches[:])
-	block := unsafe.Slice((*byte)(unsafe.Pointer(f)), byteCount)
-	for maskIndex, mask := range b.hashMasks {
-		for ; mask != 0; mask &= mask - 1 {
-			offset += copy(block[offset:], b.hashes[maskIndex][bits.TrailingZeros64(mask)][:])
-		}
-	}
-	for index, entry := range entries {
-		*f.getSlot(index) = slot{offset: uint16(offset), keyBytes: uint16(len(entry.Key))}
-		offset += copy(block[offset:], entry.Key)
-		offset += copy(block[offset:], entry.Value)
-	}
-	return f
+	p.writeItems(f, byteCount)
+	return nodehash.Subtree{Reference: f.GetReference(), Level: p.writeNodes(f, b.Kind, &b.Scheduler)}
 }
 
-// hashItems fills the branches and hashes below the items from start to end, exclusive.
-func (b *Builder) hashItems(start, end int) (Position, trie.Digest) {
-	first := b.entries[start]
-	if end-start == 1 {
-		return itemFlag | Position(start), hashEntry(b.Kind, first.Key, first.Value)
+// GetFirstKey returns the least key of the cached leaf subtree. It aliases a fragment.
+func GetFirstKey(subtree node.Reference) []byte {
+	for subtree.GetType() == node.InnerType {
+		subtree = subtree.GetInner().Children[0].Load()
 	}
-	bit, leftCount := node.FindSplit(b.entries[start:end])
-	split := start + leftCount
-	left, leftDigest := b.hashItems(start, split)
-	right, rightDigest := b.hashItems(split, end)
-	b.keepHash(left, &leftDigest.Hash, end-start)
-	b.keepHash(right, &rightDigest.Hash, end-start)
-	b.branches[split-1] = Branch{Bit: uint16(bit), Children: [2]Position{b.markSmallItem(left, bit), b.markSmallItem(right, bit)}}
-	return Position(split - 1), trie.HashInner(b.Kind, first.Key, bit, &leftDigest, &rightDigest)
-}
-
-func (b *Builder) keepHash(position Position, hash *trie.Hash, parentItemCount int) {
-	if b.isSparse && (position.IsItem() || parentItemCount <= sparseGroupCount) {
-		return
-	}
-	maskIndex := position / itemFlag
-	b.hashes[maskIndex][position.GetIndex()] = *hash
-	b.hashMasks[maskIndex] |= 1 << position.GetIndex()
-}
-
-func (b *Builder) markSmallItem(position Position, parentBit int) Position {
-	if entry := b.entries[position.GetIndex()]; position.IsItem() && trie.IsSmallLeaf(parentBit+1, entry.Key, entry.Value) {
-		return position | smallFlag
-	}
-	return position
+	key, _ := Get(subtree).GetEntry(0)
+	return key
 }

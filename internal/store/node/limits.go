@@ -18,6 +18,11 @@ func (l SizeLimit) CanHold(entries []trie.Leaf) bool {
 	return len(entries) == 1 || len(entries) <= l.EntryCount && CountBytes(entries) <= l.ByteCount
 }
 
+// IsWithin reports whether entryCount entries, whose keys and values have byteCount bytes, are within l.
+func (l SizeLimit) IsWithin(entryCount, byteCount int) bool {
+	return entryCount <= 1 || entryCount <= l.EntryCount && byteCount <= l.ByteCount
+}
+
 // Limits says where a tree is cut. No hash depends on it, so tests choose small values to get deep trees from few entries.
 type Limits struct {
 	// Leaf trades the size of the index against that of a read. Fragment trades the copy that a change costs against the

@@ -10,6 +10,9 @@ import (
 // minHugePagesBytes is the limit of a pool from which huge pages are worth their granularity.
 const minHugePagesBytes = 256 << 20
 
+// hugePageBytes is the alignment of each region.
+const hugePageBytes = 2 << 20
+
 // mapping provides the memory of slabs from outside the Go heap. The garbage collector would pace itself
 // by their size, and zero each one again. The Pool's mutex guards it.
 type mapping struct {
@@ -60,11 +63,13 @@ func (m *mapping) takeSlab(slabBytes int) (memory []byte) {
 func (m *mapping) cutSlab(slabBytes int) (memory []byte) {
 	const slabsPerRegion = 256
 	if len(m.unused) == 0 {
-		region, err := unix.Mmap(-1, 0, slabsPerRegion*slabBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+		region, err := unix.Mmap(-1, 0, slabsPerRegion*slabBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 		if err != nil {
 			panic(fmt.Sprintf("map %d bytes for pages: %v", slabsPerRegion*slabBytes, err))
 		}
-		if m.regions, m.unused = append(m.regions, region), region; m.usesHugePages {
+		m.regions = append(m.regions, region)
+		m.unused = region[-GetAddress(&region[0])%hugePageBytes:][:slabsPerRegion*slabBytes]
+		if m.usesHugePages {
 			adviseHugePages(region)
 		}
 	}

@@ -1,0 +1,146 @@
+package nodetrie
+
+import (
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/nodehash"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// commit is the state and the buffers of one call of Writer.Commit.
+type commit struct {
+	limits    node.Limits
+	allocator slab.HeapCache
+	builder   fragment.Builder
+	sorter    changeSorter
+	router    router
+
+	version uint32
+	// result.Root is the tree after the batches so far. Its other lists are buffers.
+	result Result
+	// recentStubs has the removed stubs that this commit may have added.
+	recentStubs []*node.Stub
+	entries     []trie.Leaf
+}
+
+func newCommit(w *Writer) *commit {
+	c := &commit{limits: w.options.Limits}
+	c.allocator.Heap = w.memory
+	c.builder.Allocator = &c.allocator
+	c.builder.Limit = c.limits.Fragment
+	c.builder.AllowsSparse = w.options.AllowsSparse
+	c.router.leafLimit = c.limits.Leaf
+	return c
+}
+
+// run applies each of the sorted passes in turn.
+func (c *commit) run(root node.Root, version uint32, source node.Source, passes ...[]*Change) (Result, error) {
+	c.version = version
+	c.builder.Kind = root.Kind
+	c.result.Root = root
+	defer c.reset()
+	for _, changes := range passes {
+		for len(changes) > 0 {
+			batch, count, err := c.router.routeBatch(c.result.Root.Reference, changes, source)
+			if err != nil {
+				c.allocator.Heap.Free(c.allocator.Allocated)
+				return Result{}, err
+			}
+			c.applyBatch(batch)
+			changes = changes[count:]
+		}
+	}
+	c.dropIntermediateStubs()
+	return Result{
+		Root:         c.result.Root,
+		Retired:      BlockList{slices.Clone(c.result.Retired.Blocks), c.result.Retired.ByteCount},
+		AddedStubs:   slices.Clone(c.result.AddedStubs),
+		RemovedStubs: slices.Clone(c.result.RemovedStubs),
+		allocated:    slices.Clone(c.allocator.Allocated),
+	}, nil
+}
+
+func (c *commit) reset() {
+	c.allocator.ReturnSpareBlocks()
+	c.allocator.Allocated = c.allocator.Allocated[:0]
+	c.result.Retired = BlockList{Blocks: c.result.Retired.Blocks[:0]}
+	c.result.AddedStubs = c.result.AddedStubs[:0]
+	c.result.RemovedStubs = c.result.RemovedStubs[:0]
+	c.recentStubs = c.recentStubs[:0]
+}
+
+// applyBatch makes the next root, with all its hashes. It copies the path between two batches twice, which costs less
+// than an unfinished path would cost every other node.
+func (c *commit) applyBatch(batch fragment.Changes) {
+	if len(batch) == 0 {
+		return
+	}
+	root := &c.result.Root
+	_, byteGrowth := batch.SumGrowth()
+	root.ByteCount += uint64(byteGrowth)
+	root.Reference = c.updateSubtree(root.Reference, batch, indexLayer).Reference
+	c.builder.Scheduler.Flush(root.Kind)
+}
+
+// layer says on which side of the stubs a node is.
+type layer bool
+
+const (
+	indexLayer layer = false
+	leafLayer  layer = true
+)
+
+// updateSubtree returns old, which may be 0, after changes, and retires what it replaces.
+func (c *commit) updateSubtree(old node.Reference, changes fragment.Changes, oldLayer layer) nodehash.Subtree {
+	if len(changes) == 0 {
+		return nodehash.Subtree{Reference: old}
+	}
+	if old == 0 {
+		subtree, _ := c.builder.ApplyChanges(nil, changes)
+		if oldLayer == indexLayer {
+			return c.cutLeaves(subtree)
+		}
+		return subtree
+	}
+	if old.GetType() == node.FragmentType {
+		subtree, keepsOld := c.builder.ApplyChanges(fragment.Get(old), changes)
+		if !keepsOld {
+			c.result.Retired.Add(old)
+		}
+		return subtree
+	}
+	bit, side := changes.FindDivergence()
+	isOutside := bit < int(old.GetHeader().Bit)
+	var children [2]node.Reference
+	switch {
+	case old.GetType() == node.StubType && (!isOutside || c.canAbsorb(old.GetStub(), changes)):
+		return c.updateLeaf(old.GetStub(), changes)
+	case isOutside:
+		children[1-side] = old
+	default:
+		inner := old.GetInner()
+		bit = int(inner.Bit)
+		children = [2]node.Reference{inner.Children[0].Load(), inner.Children[1].Load()}
+		c.result.Retired.Add(old)
+	}
+	halves := changes.Split(bit)
+	left, right := c.updateSubtree(children[0], halves[0], oldLayer), c.updateSubtree(children[1], halves[1], oldLayer)
+	if left.Reference == 0 {
+		return right
+	}
+	if right.Reference == 0 {
+		return left
+	}
+	if left.GetType() == right.GetType() && left.GetType() != node.InnerType && hasShrinkage(changes) {
+		return c.mergeSiblings(changes[0].Key, bit, left, right)
+	}
+	return c.newInner(changes[0].Key, bit, left, right)
+}
+
+// newInner returns the node that splits at bit. key starts with its prefix.
+func (c *commit) newInner(key []byte, bit int, left, right nodehash.Subtree) nodehash.Subtree {
+	return c.builder.Scheduler.InitializeInner((*node.Inner)(c.allocator.Allocate(node.InnerBytes)), key, bit, left, right)
+}

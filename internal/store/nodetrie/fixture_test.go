@@ -1,0 +1,226 @@
+package nodetrie_test
+
+import (
+	"bytes"
+	"maps"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/nodetest"
+	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
+)
+
+type model map[string]trie.Value
+
+func applyToModel(old model, changes []nodetrie.Change) model {
+	result := maps.Clone(old)
+	for _, change := range changes {
+		switch {
+		case change.IsDeleted:
+			delete(result, string(change.Key))
+		case change.Parts != nil:
+			result[string(change.Key)] = trie.AppendValue(nil, change.Parts...)
+		default:
+			result[string(change.Key)] = change.Value
+		}
+	}
+	return result
+}
+
+// snapshot is a root with its expected entries, and the blocks that left the tree while it was the latest.
+type snapshot struct {
+	root    node.Root
+	model   model
+	retired nodetrie.BlockList
+}
+
+// fixture is one tree with poisoned memory, whose records are in a slice. It is the writer's node.Source.
+type fixture struct {
+	*testing.T
+	options   nodetrie.Options
+	memory    *nodetrie.Memory
+	writer    *nodetrie.Writer
+	version   uint32
+	snapshots []*snapshot
+	records   [][]trie.Leaf
+	// loadCounts has the number of leaves of each call of LoadSubtrees, which returns loadError.
+	loadCounts []int
+	loadError  error
+}
+
+func newFixture(t *testing.T, kind trie.Kind, options nodetrie.Options) *fixture {
+	memory := nodetrie.NewMemory(0)
+	memory.PoisonFreedBlocks()
+	return &fixture{
+		T: t, options: options, memory: memory, writer: nodetrie.NewWriter(memory, options),
+		snapshots: []*snapshot{{root: node.Root{Kind: kind}, model: model{}}},
+	}
+}
+
+func (f *fixture) getLatest() *snapshot { return f.snapshots[len(f.snapshots)-1] }
+
+func (f *fixture) readLeaf(stub *node.Stub, allocator node.Allocator) node.Reference {
+	builder := fragment.Builder{Allocator: allocator, Kind: f.getLatest().root.Kind, Limit: f.options.Limits.Fragment, AllowsSparse: len(f.records)%2 == 0}
+	return builder.BuildSubtree(f.records[stub.GetLocation()-1])
+}
+
+func (f *fixture) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) error {
+	f.loadCounts = append(f.loadCounts, len(stubs))
+	for index := 0; index < len(stubs) && f.loadError == nil; index++ {
+		subtrees[index] = f.readLeaf(stubs[index], f.memory)
+		stubs[index].Subtree.Store(subtrees[index])
+	}
+	return f.loadError
+}
+
+// readerSource loads leaves without caching them.
+type readerSource struct {
+	*fixture
+	allocator node.HeapAllocator
+}
+
+func (s *readerSource) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) error {
+	for index, stub := range stubs {
+		subtrees[index] = s.readLeaf(stub, &s.allocator)
+	}
+	return nil
+}
+
+func appendStubs(destination []*node.Stub, reference node.Reference) []*node.Stub {
+	if reference == 0 {
+		return destination
+	}
+	if reference.GetType() == node.StubType {
+		return append(destination, reference.GetStub())
+	}
+	children := &reference.GetInner().Children
+	return appendStubs(appendStubs(destination, children[0].Load()), children[1].Load())
+}
+
+func (f *fixture) listStubs() []*node.Stub { return appendStubs(nil, f.getLatest().root.Reference) }
+
+func (f *fixture) evictLeaves(isEvicted func() bool) {
+	for _, stub := range f.listStubs() {
+		subtree := stub.Subtree.Load()
+		if subtree == 0 || !isEvicted() {
+			continue
+		}
+		if stub.GetLocation() == 0 {
+			entries := fragment.AppendEntries(nil, subtree)
+			for index, entry := range entries {
+				entries[index] = trie.Leaf{Key: bytes.Clone(entry.Key), Value: bytes.Clone(entry.Value)}
+			}
+			f.records = append(f.records, entries)
+			stub.SetLocation(segment.Location(len(f.records)))
+		}
+		stub.Subtree.Store(0)
+		f.getLatest().retired.AddSubtree(subtree)
+	}
+}
+
+func (f *fixture) mustCommit(changes []nodetrie.Change) nodetrie.Result {
+	f.Helper()
+	result, err := f.writer.Commit(f.getLatest().root, changes, f.version+1, f)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return result
+}
+
+// commit makes the next snapshot, and checks it and the lists of its result.
+func (f *fixture) commit(changes ...nodetrie.Change) nodetrie.Result {
+	f.Helper()
+	old, oldStubs, result := f.getLatest(), f.listStubs(), f.mustCommit(changes)
+	f.version++
+	old.retired.Blocks = append(old.retired.Blocks, result.Retired.Blocks...)
+	old.retired.ByteCount += result.Retired.ByteCount
+	f.snapshots = append(f.snapshots, &snapshot{root: result.Root, model: applyToModel(old.model, changes)})
+	f.checkSnapshot(f.getLatest())
+	f.checkMemory()
+	f.checkDifference("added", result.AddedStubs, f.listStubs(), oldStubs)
+	f.checkDifference("removed", result.RemovedStubs, oldStubs, f.listStubs())
+	for _, stub := range result.AddedStubs {
+		if stub.Version != f.version || !f.options.Limits.Leaf.IsWithin(int(stub.GetCount()), int(stub.ByteCount)) {
+			f.Fatalf("a new stub has version %d, %d entries and %d bytes, expected version %d and the limit %+v", stub.Version, stub.GetCount(), stub.ByteCount, f.version, f.options.Limits.Leaf)
+		}
+	}
+	return result
+}
+
+func newSet[T comparable](elements []T) map[T]bool {
+	set := map[T]bool{}
+	for _, element := range elements {
+		set[element] = true
+	}
+	return set
+}
+
+func (f *fixture) checkDifference(name string, actual, all, excluded []*node.Stub) {
+	f.Helper()
+	expected := newSet(all)
+	for _, stub := range excluded {
+		delete(expected, stub)
+	}
+	if len(actual) != len(expected) || !maps.Equal(newSet(actual), expected) {
+		f.Fatalf("the %d %s stubs differ from the expected %d", len(actual), name, len(expected))
+	}
+}
+
+func (f *fixture) checkSnapshot(s *snapshot) {
+	f.Helper()
+	source := &readerSource{fixture: f}
+	defer runtime.KeepAlive(source)
+	actual, err := nodetest.CheckTree(s.root, source)
+	if err != nil {
+		f.Fatal(err)
+	}
+	var expected []trie.Leaf
+	for _, key := range slices.Sorted(maps.Keys(s.model)) {
+		expected = append(expected, trie.Leaf{Key: []byte(key), Value: s.model[key]})
+	}
+	if !slices.EqualFunc(actual, expected, areEntriesEqual) {
+		f.Fatalf("the tree's %d entries differ from the expected %d", len(actual), len(expected))
+	}
+	if len(expected) == 0 || s != f.getLatest() {
+		return
+	}
+	directory := trie.NewDirectory([]trie.TreeRoot{{Name: "t", Kind: s.root.Kind, Digest: s.root.GetHeader().GetDigest()}})
+	if expectedRoot := trietest.ComputeRoot(trie.TreeContent{Name: "t", Kind: s.root.Kind, Leaves: expected}); directory.Root() != expectedRoot {
+		f.Fatalf("root is %x, expected %x", directory.Root(), expectedRoot)
+	}
+}
+
+// checkMemory requires each allocated block to be in the latest tree or retired, once.
+func (f *fixture) checkMemory() {
+	f.Helper()
+	var all nodetrie.BlockList
+	all.AddSubtree(f.getLatest().root.Reference)
+	for _, s := range f.snapshots {
+		all.Blocks = append(all.Blocks, s.retired.Blocks...)
+		all.ByteCount += s.retired.ByteCount
+	}
+	if distinctCount := len(newSet(all.Blocks)); distinctCount != len(all.Blocks) || all.ByteCount != f.memory.GetUsedBytes() {
+		f.Fatalf("%d blocks, of which %d are distinct, have %d bytes, expected the %d bytes in use", len(all.Blocks), distinctCount, all.ByteCount, f.memory.GetUsedBytes())
+	}
+}
+
+// expire frees the snapshots before the latest, except for retainedCount.
+func (f *fixture) expire(retainedCount int) {
+	for len(f.snapshots) > retainedCount+1 {
+		f.memory.Free(f.snapshots[0].retired.Blocks)
+		f.snapshots = f.snapshots[1:]
+	}
+}
+
+func (f *fixture) expectNoEffect(action func()) {
+	f.Helper()
+	action()
+	f.checkSnapshot(f.getLatest())
+	f.checkMemory()
+}

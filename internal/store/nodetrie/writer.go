@@ -1,0 +1,102 @@
+// Package nodetrie changes trees that have the layout of package node.
+//
+// A commit copies the paths of its changes, so the old root stays readable until the retired blocks are freed. It sorts the
+// changes and applies them a batch at a time, so that each phase finds its memory in the CPU cache: route the keys to their
+// closest entries, link the new nodes, and hash them. See journal/node-commit.md.
+package nodetrie
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// ErrNotPrefixFree means that a commit would leave a tree with a key that is a prefix of another.
+var ErrNotPrefixFree = errors.New("keys are not prefix-free")
+
+// Change sets or deletes one entry. A key has 1 to trie.MaxKeyBytes bytes. The caller has checked the limits of the parts.
+type Change struct {
+	Key   []byte
+	Value trie.Value
+	// Parts, unless nil, replaces Value.
+	Parts     []trie.Part
+	IsDeleted bool
+}
+
+// Options configures a Writer.
+type Options struct {
+	// Limits is node.GetDefaultLimits if it is zero.
+	Limits node.Limits
+	// AllowsSparse is that of fragment.Builder.
+	AllowsSparse bool
+}
+
+// Writer commits changes. One Writer can serve all trees of a store, and concurrently. But the calls for one tree, and
+// the replacements of its links, must not overlap.
+type Writer struct {
+	memory  *Memory
+	options Options
+	// idleCommits holds each *commit whose buffers are free for the next.
+	idleCommits sync.Pool
+}
+
+// NewWriter returns a writer for trees whose blocks are all in memory.
+func NewWriter(memory *Memory, options Options) *Writer {
+	if options.Limits == (node.Limits{}) {
+		options.Limits = node.GetDefaultLimits()
+	}
+	limits := &options.Limits
+	limits.Fragment.EntryCount = min(limits.Fragment.EntryCount, limits.Leaf.EntryCount, fragment.MaxItemCount)
+	limits.Fragment.ByteCount = min(limits.Fragment.ByteCount, limits.Leaf.ByteCount)
+	return &Writer{memory: memory, options: options}
+}
+
+// Result is the outcome of a commit. The caller either makes Root the tree's latest, and frees Retired once no reader has
+// an older one, or passes the result to Discard.
+type Result struct {
+	Root node.Root
+	// Retired has the blocks that Root does not reach, of the old root and of the commit itself.
+	Retired BlockList
+	// AddedStubs has the stubs that only Root reaches, and RemovedStubs those that only the old root reaches, in any order.
+	AddedStubs, RemovedStubs []*node.Stub
+
+	allocated []Block
+}
+
+// Commit returns root after changes, which may have any order; the last for a key wins. It modifies none of its arguments.
+// New stubs get version. source loads the leaves that are not cached, and may be nil if all are. After an error, only
+// what source has loaded remains.
+func (w *Writer) Commit(root node.Root, changes []Change, version uint32, source node.Source) (Result, error) {
+	c, isReused := w.idleCommits.Get().(*commit)
+	if !isReused {
+		c = newCommit(w)
+	}
+	defer w.idleCommits.Put(c)
+	sorted, err := c.sorter.sortChanges(changes)
+	defer c.sorter.release()
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := c.run(root, version, source, sorted)
+	if errors.Is(err, ErrNotPrefixFree) {
+		// The other key may be one that this commit deletes.
+		deletions := slices.DeleteFunc(slices.Clone(sorted), func(change *Change) bool { return !change.IsDeleted })
+		return c.run(root, version, source, deletions, slices.DeleteFunc(sorted, func(change *Change) bool { return change.IsDeleted }))
+	}
+	return result, err
+}
+
+// Discard frees the blocks that the commit of result has made. The old root stays the latest, and keeps result.Retired.
+func (w *Writer) Discard(result Result) { w.memory.Free(result.allocated) }
+
+func newPrefixError(a, b []byte) error {
+	if len(a) > len(b) {
+		return newPrefixError(b, a)
+	}
+	return fmt.Errorf("%w: key %x is a prefix of key %x", ErrNotPrefixFree, a, b)
+}

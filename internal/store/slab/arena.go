@@ -1,0 +1,145 @@
+package slab
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	chunkBytes     = hugePageBytes
+	chunkLineCount = chunkBytes / lineBytes
+)
+
+// arena divides chunks into blocks by quick fit with deferred coalescing. A freed block goes on the stack of its size, which
+// touches no block and serves nearly every request while the sizes are steady. Otherwise a larger block is split. Only when
+// none is large enough does coalesce join the neighbors, all at once.
+type arena struct {
+	// stacks is indexed by the number of lines. runs has the longer free extents.
+	stacks     [maxLineCount + 1][]Address
+	runs       []Extent
+	chunkCount int
+	// freedLineCount counts the lines that were freed since the last coalesce.
+	freedLineCount int
+}
+
+func (a *arena) addChunk(chunk Address) {
+	a.chunkCount++
+	a.addFree(chunk, chunkLineCount)
+}
+
+func (a *arena) addFree(start Address, lineCount int) {
+	if lineCount > maxLineCount {
+		a.runs = append(a.runs, newExtent(start, lineCount))
+	} else if lineCount > 0 {
+		a.stacks[lineCount] = append(a.stacks[lineCount], start)
+	}
+}
+
+func (a *arena) free(start Address, lineCount int) {
+	a.freedLineCount += lineCount
+	a.stacks[lineCount] = append(a.stacks[lineCount], start)
+}
+
+// takeBlocks fills destination from its end with blocks of lineCount lines, and returns the part for which it has none.
+func (a *arena) takeBlocks(destination []Address, lineCount int) []Address {
+	stack := a.stacks[lineCount]
+	count := min(len(stack), len(destination))
+	copy(destination[len(destination)-count:], stack[len(stack)-count:])
+	a.stacks[lineCount] = stack[:len(stack)-count]
+	for destination = destination[:len(destination)-count]; len(destination) > 0; {
+		larger := a.takeLarger(lineCount)
+		if larger == 0 {
+			break
+		}
+		start, remainingCount := larger.GetStart(), larger.countLines()
+		for ; len(destination) > 0 && remainingCount >= lineCount; remainingCount -= lineCount {
+			destination[len(destination)-1] = start
+			destination = destination[:len(destination)-1]
+			start += Address(lineCount * lineBytes)
+		}
+		a.addFree(start, remainingCount)
+	}
+	return destination
+}
+
+// takeLarger returns the shortest free extent of more than lineCount lines, or 0.
+func (a *arena) takeLarger(lineCount int) Extent {
+	for size := lineCount + 1; size <= maxLineCount; size++ {
+		if last := len(a.stacks[size]) - 1; last >= 0 {
+			start := a.stacks[size][last]
+			a.stacks[size] = a.stacks[size][:last]
+			return newExtent(start, size)
+		}
+	}
+	last := len(a.runs) - 1
+	if last < 0 {
+		return 0
+	}
+	run := a.runs[last]
+	a.runs = a.runs[:last]
+	return run
+}
+
+// isCoalescingDue reports whether enough was freed to pay for coalesce, whose cost is in proportion to the arena.
+func (a *arena) isCoalescingDue() bool { return a.freedLineCount > a.chunkCount*chunkLineCount/16 }
+
+// lineSet has a bit for each line of a chunk.
+type lineSet [chunkLineCount / 64]uint64
+
+func (s *lineSet) addRange(start, end int) {
+	for ; start < end; start = start&^63 + 64 {
+		s[start/64] |= (1<<min(end-start, 64) - 1) << (start % 64)
+	}
+}
+
+// findNext returns the first line from start on whose bit differs from those of skipped, which is all zeros or all ones.
+func (s *lineSet) findNext(start int, skipped uint64) int {
+	for ; start < chunkLineCount; start = start&^63 + 64 {
+		if word := (s[start/64] ^ skipped) >> (start % 64); word != 0 {
+			return start + bits.TrailingZeros64(word)
+		}
+	}
+	return chunkLineCount
+}
+
+// coalesce joins adjacent free extents. It removes the chunks that are wholly free from a, and returns them.
+func (a *arena) coalesce() (freeChunks []Address) {
+	freeLines := map[Address]*lineSet{}
+	var chunks []Address
+	markFree := func(start Address, lineCount int) {
+		chunk, line := start&^(chunkBytes-1), int(start%chunkBytes/lineBytes)
+		lines := freeLines[chunk]
+		if lines == nil {
+			lines = new(lineSet)
+			freeLines[chunk] = lines
+			chunks = append(chunks, chunk)
+		}
+		lines.addRange(line, line+lineCount)
+	}
+	for lineCount, stack := range a.stacks {
+		for _, start := range stack {
+			markFree(start, lineCount)
+		}
+		a.stacks[lineCount] = stack[:0]
+	}
+	for _, run := range a.runs {
+		markFree(run.GetStart(), run.countLines())
+	}
+	a.runs = a.runs[:0]
+	a.freedLineCount = 0
+	slices.Sort(chunks) // Allocation then prefers one end of the arena, which lets the other drain.
+	for _, chunk := range chunks {
+		lines := freeLines[chunk]
+		for start := lines.findNext(0, 0); start < chunkLineCount; {
+			end := lines.findNext(start, ^uint64(0))
+			if end-start == chunkLineCount {
+				freeChunks = append(freeChunks, chunk)
+			} else {
+				a.addFree(chunk+Address(start*lineBytes), end-start)
+			}
+			start = lines.findNext(end, 0)
+		}
+	}
+	a.chunkCount -= len(freeChunks)
+	return freeChunks
+}
