@@ -14,8 +14,8 @@ const (
 	// maxWindowBatchCount is the maximum number of batches in flight. It bounds the import's memory, and what it adds
 	// to one block at 16,000 operations.
 	maxWindowBatchCount = 16
-	// windowRequestCount is the number of requests into which a full window is divided. Only batches of different
-	// requests can overtake each other, and with two requests, one is prepared while the other executes.
+	// windowRequestCount is the least number of requests into which a full window is divided. Only batches of different
+	// requests can overtake each other, and two requests let one travel while the other executes.
 	windowRequestCount = 2
 	// maxRequestBytes, plus the one document by which a request can exceed it, is below the 1 MiB that proxies accept by default.
 	maxRequestBytes = 768 << 10

@@ -1,0 +1,78 @@
+# An import's position is replicated state
+
+## The problem
+
+At 57db603 an import kept its progress in a local file, which cannot be atomic with the data. After a kill it had to find out which batches had applied. Their results are retained for 2.5 minutes, and after that
+it guessed from the change stream. Batches could also apply out of order, so the file held the written documents beyond the prefix, the batches in flight, a session and heights. Each patch caused the next bug. Three were reproduced on real processes:
+
+- A resumed import took another writer's block for its lost batch, skipped that, and exited 0.
+- A resumed import exited 0, and a document kept the content of a line that had been removed from the input.
+- A resumed import repeated a batch whose result had expired, and overwrote an edit.
+
+## The design
+
+`set_position` is a compare-and-set of a named value of at most 128 bytes. An import's value is a run id, a line count, a digest, and the first line of the account deletions that may still run.
+It is the first operation of each batch, on condition of the previous value. Everything else follows from that one invariant: exactly the first lines are written, each once.
+
+- **Unknown outcomes need no resolution.** After a timeout, an expiry, a failed condition or `too_expensive`, the run forgets its window, reads the position and forms new batches from there (go-back-N).
+  My first plan fenced the forgotten batches with a new run id. That is unnecessary: one that still applies writes exactly the lines by which it advances the position.
+- **Batches can change size.** So a steep fall of the uplink is fixed by setting the window back to 96 KiB after a timeout. Without that line, the test at 150 kbit/s fails.
+- **No batch waits for another**, except after an account deletion. A unique index or a repeated key used to cost a round trip for each batch.
+- **Pending deletions are a line number.** A list of names could take 128 KB. A resumed run parses the last batch's lines again, which it reads anyway for the digest.
+
+## Overtaking
+
+A batch that overtakes its predecessor fails, and so do all behind it. A block executes the writes of one request in order, so the import sends up to 8 batches and 768 KiB in one request.
+Requests are then tens of milliseconds apart, because each must be parsed first. 200,000 posts, 4 replicas, three alternating runs:
+
+| Option | Seconds | Go-backs |
+|---|---|---|
+| One batch in flight (an earlier trial, 100,000 lines) | 10 to 11, against 3 for 57db603 | None by construction |
+| One batch in each request, 16 in flight | 12.1, 8.9, 15.0 | 32, 7, 49 |
+| **Up to 8 batches in each request** | 9.4, 9.7, 8.6 | 0, 0, 0 |
+| Up to 16 batches in each request; 768 KiB limits both to about 5 here | 8.8, 8.9, 8.9 | 0, 0, 0 |
+
+The second is the code with `windowRequestCount` 16, and the last with 1. I kept 2, because with 1 an input of short lines would have only one request in flight.
+Not built: holding an early write at the leader, or sorting a block by position. Both put the meaning of an operation into flow control, for a case that no longer showed.
+
+## Speed
+
+Seconds of the whole command, in three alternating runs on fresh clusters. The replicas and the command shared 4 cores of a Xeon, on a machine with a load average of about 15.
+The gain with repeated keys and unique indexes is that of dropping the waits. I did not isolate the gain on plain posts; the new code also syncs no file and hashes no superseded targets.
+
+| Input | 57db603, 1 replica | New | 57db603, 4 replicas | New |
+|---|---|---|---|---|
+| 10 posts | 0.31, 0.31, 0.31 | **0.47, 0.50, 0.49** | 0.30, 0.31, 0.25 | **0.50, 0.55, 0.50** |
+| 200,000 posts, 49 MB | 6.3, 5.2, 6.4 | 4.0, 3.9, 4.1 | 9.7, 10.3, 10.5 | 8.6, 8.5, 9.0 |
+| 100,000 posts on 20,000 skewed keys | 11.2, 10.9, 11.0 | 2.3, 2.3, 2.1 | 11.0, 11.0, 10.9 | 4.1, 4.0, 3.8 |
+| 100,000 users with a unique index | 11.0, 10.9, 10.9 | 1.8, 1.7, 1.8 | 10.7, 10.7, 10.4 | 2.2, 2.3, 2.5 |
+| 30,000 such users, a repeated key every 300 lines | 9.6, 9.4, 9.7 | 1.1, 1.1, 1.2 | 10.4, 10.5, 10.3 | 1.2, 1.2, 1.2 |
+| 5,000 notes with 200 index entries each | 3.8, 3.6, 3.7 | 3.6, 3.6, 3.2 | 7.3, 6.0, 6.1 | 5.4, 5.7, 5.8 |
+
+Only the last input had go-backs, 6 or 7 in each run: its batches are `too_expensive` or deferred.
+
+A small import is 0.2 s slower, for the two blocks that store and delete the position. Sending the first batch with the run id would save one, and is wrong: if that request is delayed and its sender killed,
+it applies after a later run has finished and deleted the position, and overwrites that run's documents. For the same reason no write of a position is unconditional, and each attempt to store a run id draws a new one.
+
+## Decisions for users
+
+| Question | Choice | Rejected |
+|---|---|---|
+| The end of an import | The position is deleted after the report is printed, so the next run is a new import, as before. A kill between the report and the exit can therefore lead to a second import. | Keeping it. An import that refills deleted documents would then write nothing, and positions would accumulate. |
+| Its name | A hash of the absolute path, or of a pipe's first line. | The path itself, because anyone can read positions. A random name for a pipe, which would neither resume nor fence. |
+| A moved or copied file | A file that starts with the written lines of another unfinished import takes over that position, in one write. | An error that named the other import. An existing test, which corrects a rejected file in a copy, failed on it, and users do the same. |
+| Other content under the name | An error that names `--restart`, before any change, so a running import is not disturbed. | Starting over, which overwrites edits silently. |
+| The bound | 1,024 positions for each account, then an error; `--abandon` frees one. Account deletion removes them. | Eviction or expiry, after which a resumed import would silently start at line 1. |
+| The first read | A run first tries to create the position, and reads it only after that write has failed. | Reading first. A replica that is a block behind would show the position of an import that has just finished. |
+| An earlier release's checkpoint | An error, unless `--restart`. | Converting it, which needs the guesses that this design removes. |
+
+Importing a finished file again still stops at a line that conflicts with the effect of a later one. Positions do not help there: it would need all lines to be validated against the final state.
+
+## Tests
+
+`TestImportAppliesEachLineOnceUnderRandomFaults` kills runs, loses, delays and reorders single writes, drops responses, edits documents and corrects the input. From the cluster's results it checks that the applied lines equal the
+final input, once each and in order. It passed 600 seeds, and runs 24. It fails without the condition or without the digest check. It did not fail with a constant run id, because the chain of digests alone keeps the prefix,
+so `TestNewRunOfAnImportFencesTheBatchOfAnEarlierOne` covers the fence.
+
+The reproduction of a kill among moved unique values watched the checkpoint file, and is now `TestImportResumesAfterLinesThatCannotBeRepeated`. That of the lost batch withholds the first write, which is now the run id and not
+the batch, so `TestImportResumesAfterTheResultRetention` has its case.
