@@ -109,7 +109,14 @@ func TestHAProxyNamesTheClientWhateverThatSends(t *testing.T) {
 func TestHAProxyKeepsConnectionsForOthersBesideABusyClient(t *testing.T) {
 	t.Parallel()
 	const maxConnections = 32
-	for name, usesHTTP2 := range map[string]bool{"HTTP/1.1": false, "HTTP/2": true} {
+	for name, test := range map[string]struct {
+		usesHTTP2 bool
+		timeout   time.Duration
+	}{
+		"HTTP/1.1": {}, "HTTP/2": {usesHTTP2: true},
+		// The replica still works on a request that its client has abandoned.
+		"abandoned in HTTP/1.1": {timeout: 5 * time.Millisecond}, "abandoned in HTTP/2": {usesHTTP2: true, timeout: 5 * time.Millisecond},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			running := clustertest.Start(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{MaxConnections: maxConnections}})
@@ -127,7 +134,8 @@ func TestHAProxyKeepsConnectionsForOthersBesideABusyClient(t *testing.T) {
 			var senders sync.WaitGroup
 			var refusalCount atomic.Int64
 			t.Cleanup(senders.Wait)
-			busy := newSourceClient(t, 2, usesHTTP2)
+			busy := newSourceClient(t, 2, test.usesHTTP2)
+			busy.Timeout = test.timeout
 			for range 2 * maxConnections {
 				senders.Go(func() {
 					for t.Context().Err() == nil {
