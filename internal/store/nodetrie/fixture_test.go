@@ -105,23 +105,40 @@ func appendStubs(destination []*node.Stub, reference node.Reference) []*node.Stu
 
 func (f *fixture) listStubs() []*node.Stub { return appendStubs(nil, f.getLatest().root.Reference) }
 
+// writeRecord returns the location of a new record with the entries of the leaf subtree.
+func (f *fixture) writeRecord(subtree node.Reference) segment.Location {
+	entries := fragment.AppendEntries(nil, subtree)
+	for index, entry := range entries {
+		entries[index] = trie.Leaf{Key: bytes.Clone(entry.Key), Value: bytes.Clone(entry.Value)}
+	}
+	f.records = append(f.records, entries)
+	return segment.Location(len(f.records))
+}
+
+func (f *fixture) retire(blocks nodetrie.BlockList) {
+	retired := &f.getLatest().retired
+	retired.Blocks = append(retired.Blocks, blocks.Blocks...)
+	retired.ByteCount += blocks.ByteCount
+}
+
+// evictLeaves saves and evicts the cached leaves for which isEvicted holds.
 func (f *fixture) evictLeaves(isEvicted func() bool) {
+	var replacements nodetrie.Replacements
 	for _, stub := range f.listStubs() {
-		subtree := stub.Subtree.Load()
-		if subtree == 0 || !isEvicted() {
+		if stub.Subtree.Load() == 0 || !isEvicted() {
 			continue
 		}
 		if stub.GetLocation() == 0 {
-			entries := fragment.AppendEntries(nil, subtree)
-			for index, entry := range entries {
-				entries[index] = trie.Leaf{Key: bytes.Clone(entry.Key), Value: bytes.Clone(entry.Value)}
+			if replacements.EvictLeaf(stub) {
+				f.Fatal("an unsaved leaf was evicted, expected a refusal")
 			}
-			f.records = append(f.records, entries)
-			stub.SetLocation(segment.Location(len(f.records)))
+			stub.SetLocation(f.writeRecord(stub.Subtree.Load()))
 		}
-		stub.Subtree.Store(0)
-		f.getLatest().retired.AddSubtree(subtree)
+		if !replacements.EvictLeaf(stub) {
+			f.Fatal("a saved leaf stayed cached, expected its eviction")
+		}
 	}
+	f.retire(replacements.Retired)
 }
 
 func (f *fixture) mustCommit(changes []nodetrie.Change) nodetrie.Result {
@@ -138,8 +155,7 @@ func (f *fixture) commit(changes ...nodetrie.Change) nodetrie.Result {
 	f.Helper()
 	old, oldStubs, result := f.getLatest(), f.listStubs(), f.mustCommit(changes)
 	f.version++
-	old.retired.Blocks = append(old.retired.Blocks, result.Retired.Blocks...)
-	old.retired.ByteCount += result.Retired.ByteCount
+	f.retire(result.Retired)
 	f.snapshots = append(f.snapshots, &snapshot{root: result.Root, model: applyToModel(old.model, changes)})
 	f.checkSnapshot(f.getLatest())
 	f.checkMemory()
