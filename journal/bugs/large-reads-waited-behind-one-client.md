@@ -16,6 +16,6 @@ its turn, so those of one address form one more flow. The same four timelines th
 
 **Cost.** A map operation for each reservation, and a scan of the waiting flows when one empties. Under a flood, a load balancer's address gets the turns of one client.
 
-**Open.** A flood with the same address and cost class still delays a read: `TestKnownIssueLargeReadWaitsForAFloodOfItsAddressAndCost`.
+A flood with the same address and cost class still delayed a read. [trusted-proxies.md](../trusted-proxies.md) fixes that behind a load balancer.
 
 **Tests.** In `TestLargeReadTakesTurnsWithAFlood`, a read waits for 1 build, and for all 50 without the fix. `TestTimeoutKeepsTheTurnOfAFlow` covers the queue.

@@ -17,7 +17,7 @@ The new test then failed once: `abort` cancelled a request before it shut the so
 **Cost.** At the limit, idle keep-alive connections are closed, and the SDKs send again. An address that holds more than another can lose a running request to it.
 
 **Still open.** Busy connections from one address cannot be told apart, so 1,400 connections that repeat a nonce request kept another client of that address out
-(`TestKnownIssueBusyConnectionsKeepOutOtherClientsOfTheirAddress`). From another address they did not. A client that both overloads the reads and opens over 100 further connections a second has the kernel refuse others too.
+(since limited in the [load balancer](../trusted-proxies.md)). From another address they did not. A client that both overloads the reads and opens over 100 further connections a second has the kernel refuse others too.
 
 **Tests.** `TestConnectionAtTheLimitReplacesOneOfTheLargestOrAnIdleClient`, `TestKernelRefusesOnlyInAReadOverloadOrWhileEvictionsAreUnfinished` and
 `TestIdleAndStalledConnectionsAtTheLimitAreReplaced`. With `TestKernelRefusesConnectionsWhileTheListenerIsFull`, they replace

@@ -113,6 +113,7 @@ func TestClientTLS(t *testing.T) {
 	caPath := filepath.Join(directory, "tls.crt")
 	requireCommandError(t, "no replica answered", "status", "--cluster", f.ManifestPath())
 	requireContains(t, mustRunCommand(t, "status", "--cluster", f.ManifestPath(), "--ca-file", caPath), "serving")
+	requireContains(t, mustRunCommand(t, "export", "--cluster", f.ManifestPath(), "--key", f.AdminKeyPath(), "--ca-file", caPath), "profiles")
 	requireContains(t, mustRunCommand(t, "member", "add", "--dir", t.TempDir(), "--cluster", f.ManifestPath(), "--key", f.AdminKeyPath(), "--ca-file", caPath), "Added replica 1")
 }
 

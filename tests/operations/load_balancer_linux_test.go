@@ -34,7 +34,8 @@ func startHAProxy(t *testing.T, running *cluster.Cluster, environment ...string)
 	requireNoError(t, err)
 	defer socket.Close()
 	balancer := exec.Command(executable, "-db", "-f", "../../deploy/haproxy.cfg")
-	balancer.ExtraFiles, balancer.Env = []*os.File{socket}, append(environment, "LISTEN_ADDRESS=fd@3")
+	balancer.ExtraFiles = []*os.File{socket}
+	balancer.Env = append([]string{"LISTEN_ADDRESS=fd@3"}, environment...)
 	for index := range 4 {
 		balancer.Env = append(balancer.Env, fmt.Sprintf("REPLICA_%d=%s", index, loadConfig(t, running.Replicas[index%len(running.Replicas)]).ClientListen))
 	}
