@@ -15,6 +15,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The speed of the Go verifier](verifier-speed.md)
 - [A second verifier, in TypeScript](typescript-verifier.md)
 - [A review of what a client trusts](review.md)
+- [A query alone determines its order and its result type](query-order-and-type.md)
 
 ## Storage
 
@@ -25,6 +26,9 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The cost of a page that is not in memory](disk-reads.md)
 - [Bytes written for each write](write-amplification.md)
 - [When to checkpoint, and which root](checkpoint-schedule.md)
+- [Studies for the node store](store-studies.md)
+- [Sharding, rejected for now](sharding.md)
+- [A store of nodes above fragments](node-store.md)
 
 ## Execution and schemas
 
@@ -40,6 +44,9 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The change stream, and waiting for a change](change-stream.md)
 - [Keeping data unchanged through rewrites and imports](lossless-data.md)
 - [Parsing an initial import](initial-import.md)
+- [An import's position is replicated state](import-position.md)
+- [A schema file names the revision that it was edited from](schema-revision.md)
+- [A write without a layout is refused](ambiguous-writes.md)
 
 ## Replication
 
@@ -53,6 +60,9 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [State sync under load](state-sync.md)
 - [Changing members safely](membership.md)
 - [The height after a restore](restore-height.md)
+- [Replacing a state or a log from inside its directory](directory-replacement.md)
+- [An epoch of one voter never ends](sole-voter-growth.md)
+- [Non-voters are leaves of the relay tree](non-voters-as-leaves.md)
 
 ## Serving
 
@@ -60,12 +70,19 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The event loop](event-loop.md)
 - [Overload control](overload-control.md)
 - [Tuning the whole replica](performance.md)
+- [Signed requests: backups, profiles and the leases of admins](admin-requests.md)
+- [Clients behind a load balancer](trusted-proxies.md)
 
 ## Clients
 
 - [The client's estimate of cluster time](client-clock.md)
 - [Client retries and hedging](client-failover.md)
 - [The time of every command and SDK call](call-timing.md)
+- [Suspended time](suspended-time.md)
+- [Conflicting certificates](conflicting-certificates.md)
+- [TypeScript rows are plain data](plain-rows.md)
+- [Fields that a join hides, in Go and in the commands](hidden-fields.md)
+- [An app's screens, and phones](app-screens.md)
 
 ## Measurement and tests
 
