@@ -1,0 +1,185 @@
+package leaf
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/proofjoin/proofjoin/internal/store/batchsha"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// Decoder turns a record and a delta into a leaf. Whatever they hold, it allocates little more than maxListBytes and the
+// stub's ByteCount. The zero value is ready for use. It is not safe for concurrent use.
+type Decoder struct {
+	hasher batchsha.Hasher
+	parts  partList
+	// list is the decompressed list, and recordKey and deltaKey are the last keys that were read.
+	list, recordKey, deltaKey []byte
+	// data holds the keys and values of entries. It has its final capacity from the start, because hasher points into it.
+	data    []byte
+	entries []trie.Leaf
+	stub    *node.Stub
+}
+
+// DecodeLeaf returns the subtree of stub, whose record is given. It returns segment.ErrCorrupt, and allocates nothing from
+// builder, unless the record with the stub's delta has exactly the entries that the stub's hash commits to.
+func (d *Decoder) DecodeLeaf(stub *node.Stub, record []byte, builder *fragment.Builder) (node.Reference, error) {
+	entries, err := d.DecodeEntries(stub, record, builder)
+	if err != nil {
+		return 0, err
+	}
+	return builder.BuildSubtree(entries), nil
+}
+
+// DecodeEntries is DecodeLeaf for a caller that needs no subtree, such as the cleaner, a transfer or a check of the whole
+// store. The entries are valid until the next call. builder gives the kind of the tree, and needs no allocator.
+func (d *Decoder) DecodeEntries(stub *node.Stub, record []byte, builder *fragment.Builder) ([]trie.Leaf, error) {
+	d.stub = stub
+	d.data = resetBuffer(d.data, int(stub.ByteCount))
+	d.entries = d.entries[:0]
+	list, err := d.expandList(record)
+	if err == nil {
+		err = d.mergeEntries(list, stub.GetDelta())
+	}
+	d.hasher.Flush()
+	if err == nil {
+		err = d.checkEntries(builder)
+	}
+	if d.stub = nil; err != nil {
+		return nil, wrapCorruption(fmt.Errorf("label %x: %w", stub.GetLabel().Key, err))
+	}
+	return d.entries, nil
+}
+
+func (d *Decoder) expandList(record []byte) ([]byte, error) {
+	_, list, err := splitRecord(record)
+	if err != nil || record[0] == plainFormat {
+		return list, err
+	}
+	length, err := s2.DecodedLen(list)
+	if err != nil {
+		return nil, err
+	}
+	if length > maxListBytes {
+		return nil, fmt.Errorf("list has %d bytes, expected at most %d", length, maxListBytes)
+	}
+	d.list = resetBuffer(d.list, length)
+	return s2.Decode(d.list, list)
+}
+
+// mergeEntries fills d.entries. Their part hashes are pending in d.hasher.
+func (d *Decoder) mergeEntries(list, delta []byte) error {
+	record, operations := codec.NewReader(list), newDeltaReader(delta, d.deltaKey)
+	d.recordKey = d.recordKey[:0]
+	for record.Err() == nil && operations.readOperation() {
+		for ; operations.skipCount > 0 && record.Err() == nil; operations.skipCount-- {
+			d.readEntry(&record)
+			d.addEntry(&record, d.recordKey)
+		}
+		key := operations.key
+		if d.parts.mask = 0; operations.editType != Insertion {
+			d.readEntry(&record)
+			key = d.recordKey
+		}
+		if operations.editType != Deletion {
+			patch := codec.NewReader(operations.patch)
+			d.parts.applyPatch(&patch)
+			d.addEntry(&record, key)
+		}
+	}
+	if d.deltaKey = operations.key; operations.reader.Err() != nil {
+		return fmt.Errorf("delta: %w", operations.reader.Err())
+	}
+	for record.Remaining() > 0 {
+		d.readEntry(&record)
+		d.addEntry(&record, d.recordKey)
+	}
+	return record.Err()
+}
+
+// readEntry sets d.recordKey and d.parts to the record's next entry.
+func (d *Decoder) readEntry(record *codec.Reader) {
+	d.recordKey = readKey(record, d.recordKey)
+	d.parts.mask = 0
+	d.parts.applyPatch(record)
+}
+
+// addEntry appends the entry with key and d.parts, or makes record fail.
+func (d *Decoder) addEntry(record *codec.Reader, key []byte) {
+	if !d.isNextKey(key) {
+		record.Failf("entry %d has key %x, expected ascending keys of which none is a prefix of another", len(d.entries), key)
+		return
+	}
+	keyOffset, valueOffset := len(d.data), len(d.data)+len(key)
+	if valueOffset+d.parts.countValueBytes() > int(d.stub.ByteCount) || len(d.entries) == int(d.stub.GetCount()) {
+		record.Failf("entry %d exceeds the stub's %d entries of %d bytes", len(d.entries), d.stub.GetCount(), d.stub.ByteCount)
+		return
+	}
+	data := append(d.data, key...)
+	for mask, index := d.parts.mask, 0; mask != 0; mask, index = mask>>1, index+1 {
+		if mask&1 == 0 {
+			data = append(data, 0)
+			continue
+		}
+		part := d.parts.data[index]
+		if data = binary.AppendUvarint(data, uint64(len(part))); len(part) > trie.MaxInlinePartBytes {
+			data = data[:len(data)+trie.HashBytes]
+			d.hasher.Submit(part, (*trie.Hash)(data[len(data)-trie.HashBytes:]))
+		}
+		data = append(data, part...)
+	}
+	d.data = data
+	d.entries = append(d.entries, trie.Leaf{Key: data[keyOffset:valueOffset:valueOffset], Value: data[valueOffset:len(data):len(data)]})
+}
+
+// countValueBytes returns the length of p as a trie.Value.
+func (p *partList) countValueBytes() int {
+	byteCount := bits.Len32(uint32(p.mask))
+	for mask := uint32(p.mask); mask != 0; mask &= mask - 1 {
+		length := len(p.data[bits.TrailingZeros32(mask)])
+		if byteCount += length; length > trie.MaxInlinePartBytes {
+			byteCount += trie.HashBytes + (bits.Len(uint(length))-1)/7
+		}
+	}
+	return byteCount
+}
+
+// isNextKey reports whether key may follow d.entries in a tree.
+func (d *Decoder) isNextKey(key []byte) bool {
+	if len(d.entries) == 0 {
+		return len(key) > 0
+	}
+	bit := trie.FindCritBit(d.entries[len(d.entries)-1].Key, key)
+	return bit >= 0 && trie.GetBit(key, bit) == 1
+}
+
+func (d *Decoder) checkEntries(builder *fragment.Builder) error {
+	if len(d.entries) == 0 || len(d.data) != int(d.stub.ByteCount) {
+		return fmt.Errorf("the %d entries have %d bytes, expected %d", len(d.entries), len(d.data), d.stub.ByteCount)
+	}
+	if actual, expected := hashEntries(builder.Kind, d.entries), d.stub.GetDigest(); actual != expected {
+		return fmt.Errorf("the entries have hash %x and aggregate %v, expected %x and %v", actual.Hash, actual.Aggregate, expected.Hash, expected.Aggregate)
+	}
+	actual, expected := node.GetSharedLabel(d.entries[0].Key, d.entries[len(d.entries)-1].Key), d.stub.GetLabel()
+	if actual.Bits != expected.Bits || !bytes.Equal(actual.AppendMinimum(d.recordKey[:0]), expected.Key) {
+		return fmt.Errorf("the entries share %d bits of key %x, expected the stub's %d bits", actual.Bits, actual.Key, expected.Bits)
+	}
+	return nil
+}
+
+func hashEntries(kind trie.Kind, entries []trie.Leaf) trie.Digest {
+	key := entries[0].Key
+	if len(entries) == 1 {
+		return trie.Digest{Hash: trie.HashLeaf(key, entries[0].Value), Aggregate: trie.GetLeafAggregate(kind, key)}
+	}
+	bit, split := node.FindSplit(entries)
+	left, right := hashEntries(kind, entries[:split]), hashEntries(kind, entries[split:])
+	return trie.HashInner(kind, key, bit, &left, &right)
+}
