@@ -15,8 +15,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// Decoder turns a record and a delta into a leaf. Whatever they hold, it allocates little more than maxListBytes and the
-// stub's ByteCount. The zero value is ready for use. It is not safe for concurrent use.
+// Decoder turns a record and a delta into a leaf. Whatever they hold, it allocates little more than maxListBytes and twice
+// the stub's leaf. The zero value is ready for use. It is not safe for concurrent use.
 type Decoder struct {
 	hasher batchsha.Hasher
 	parts  partList
@@ -26,36 +26,53 @@ type Decoder struct {
 	data    []byte
 	entries []trie.Leaf
 	stub    *node.Stub
+	builder fragment.Builder
+	scratch scratchAllocator
 }
 
-// DecodeLeaf returns the subtree of stub, whose record is given. It returns segment.ErrCorrupt, and allocates nothing from
-// builder, unless the record with the stub's delta has exactly the entries that the stub's hash commits to.
+// DecodeLeaf returns the subtree of stub, whose record is given, as builder would build it. It returns segment.ErrCorrupt, and
+// allocates nothing from builder, unless the record with the stub's delta has exactly the entries that the stub commits to.
 func (d *Decoder) DecodeLeaf(stub *node.Stub, record []byte, builder *fragment.Builder) (node.Reference, error) {
-	entries, err := d.DecodeEntries(stub, record, builder)
+	d.builder.Kind = builder.Kind
+	d.builder.Limit = builder.Limit
+	d.builder.AllowsSparse = builder.AllowsSparse
+	subtree, err := d.decode(stub, record)
 	if err != nil {
 		return 0, err
 	}
-	return builder.BuildSubtree(entries), nil
+	return copySubtree(builder.Allocator, subtree), nil
 }
 
 // DecodeEntries is DecodeLeaf for a caller that needs no subtree, such as the cleaner, a transfer or a check of the whole
-// store. The entries are valid until the next call. builder gives the kind of the tree, and needs no allocator.
-func (d *Decoder) DecodeEntries(stub *node.Stub, record []byte, builder *fragment.Builder) ([]trie.Leaf, error) {
+// store. It hashes as much. The entries are valid until the next call.
+func (d *Decoder) DecodeEntries(stub *node.Stub, record []byte, kind trie.Kind) ([]trie.Leaf, error) {
+	d.builder.Kind = kind
+	d.builder.Limit = node.GetDefaultLimits().Fragment
+	if _, err := d.decode(stub, record); err != nil {
+		return nil, err
+	}
+	return d.entries, nil
+}
+
+// decode sets d.entries, and returns their subtree in d.scratch.
+func (d *Decoder) decode(stub *node.Stub, record []byte) (subtree node.Reference, err error) {
 	d.stub = stub
 	d.data = resetBuffer(d.data, int(stub.ByteCount))
 	d.entries = d.entries[:0]
+	d.scratch.reset()
+	d.builder.Allocator = &d.scratch
 	list, err := d.expandList(record)
 	if err == nil {
 		err = d.mergeEntries(list, stub.GetDelta())
 	}
 	d.hasher.Flush()
 	if err == nil {
-		err = d.checkEntries(builder)
+		subtree, err = d.buildCheckedSubtree()
 	}
 	if d.stub = nil; err != nil {
-		return nil, wrapCorruption(fmt.Errorf("label %x: %w", stub.GetLabel().Key, err))
+		return 0, wrapCorruption(fmt.Errorf("label %x: %w", stub.GetLabel().Key, err))
 	}
-	return d.entries, nil
+	return subtree, nil
 }
 
 func (d *Decoder) expandList(record []byte) ([]byte, error) {
@@ -160,26 +177,17 @@ func (d *Decoder) isNextKey(key []byte) bool {
 	return bit >= 0 && trie.GetBit(key, bit) == 1
 }
 
-func (d *Decoder) checkEntries(builder *fragment.Builder) error {
+func (d *Decoder) buildCheckedSubtree() (node.Reference, error) {
 	if len(d.entries) == 0 || len(d.data) != int(d.stub.ByteCount) {
-		return fmt.Errorf("the %d entries have %d bytes, expected %d", len(d.entries), len(d.data), d.stub.ByteCount)
+		return 0, fmt.Errorf("the %d entries have %d bytes, expected %d", len(d.entries), len(d.data), d.stub.ByteCount)
 	}
-	if actual, expected := hashEntries(builder.Kind, d.entries), d.stub.GetDigest(); actual != expected {
-		return fmt.Errorf("the entries have hash %x and aggregate %v, expected %x and %v", actual.Hash, actual.Aggregate, expected.Hash, expected.Aggregate)
+	label, stubLabel := node.GetSharedLabel(d.entries[0].Key, d.entries[len(d.entries)-1].Key), d.stub.GetLabel()
+	if label.Bits != stubLabel.Bits || !bytes.Equal(label.AppendMinimum(d.recordKey[:0]), stubLabel.Key) {
+		return 0, fmt.Errorf("the entries share %d bits of key %x, expected the stub's %d bits", label.Bits, label.Key, stubLabel.Bits)
 	}
-	actual, expected := node.GetSharedLabel(d.entries[0].Key, d.entries[len(d.entries)-1].Key), d.stub.GetLabel()
-	if actual.Bits != expected.Bits || !bytes.Equal(actual.AppendMinimum(d.recordKey[:0]), expected.Key) {
-		return fmt.Errorf("the entries share %d bits of key %x, expected the stub's %d bits", actual.Bits, actual.Key, expected.Bits)
+	subtree := d.builder.BuildSubtree(d.entries)
+	if actual, expected := subtree.GetHeader().GetDigest(), d.stub.GetDigest(); actual != expected {
+		return 0, fmt.Errorf("the entries have hash %x and aggregate %v, expected %x and %v", actual.Hash, actual.Aggregate, expected.Hash, expected.Aggregate)
 	}
-	return nil
-}
-
-func hashEntries(kind trie.Kind, entries []trie.Leaf) trie.Digest {
-	key := entries[0].Key
-	if len(entries) == 1 {
-		return trie.Digest{Hash: trie.HashLeaf(key, entries[0].Value), Aggregate: trie.GetLeafAggregate(kind, key)}
-	}
-	bit, split := node.FindSplit(entries)
-	left, right := hashEntries(kind, entries[:split]), hashEntries(kind, entries[split:])
-	return trie.HashInner(kind, key, bit, &left, &right)
+	return subtree, nil
 }

@@ -73,6 +73,9 @@ func (f *fixture) decode(t *testing.T, stub *node.Stub, record []byte) error {
 	if err != nil || !slices.EqualFunc(entries, f.entries, isSameEntry) {
 		t.Fatalf("the leaf has %d entries (%v), expected the %d of the model", len(entries), err, len(f.entries))
 	}
+	if entries, err = f.decoder.DecodeEntries(stub, record, f.kind); err != nil || !slices.EqualFunc(entries, f.entries, isSameEntry) {
+		t.Fatalf("DecodeEntries returned %d entries (%v), expected the %d of the model", len(entries), err, len(f.entries))
+	}
 	return nil
 }
 
