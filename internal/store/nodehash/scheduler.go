@@ -5,6 +5,8 @@
 package nodehash
 
 import (
+	"slices"
+
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -35,10 +37,11 @@ func (s Subtree) getOperand() Operand {
 }
 
 type innerJob struct {
-	output      *trie.Hash
-	key         []byte
-	bit         int
-	left, right Operand
+	output     *trie.Hash
+	hashes     [2]*trie.Hash
+	prefix     []byte
+	bit        int
+	aggregates [2]trie.Aggregate
 }
 
 // Scheduler collects the jobs of one tree at a time. The memory of each job must stay valid until Flush returns.
@@ -48,6 +51,7 @@ type Scheduler struct {
 	stubs    []*node.Stub
 	scratch  []trie.Hash
 	jobCount int
+	queues   messageQueues
 }
 
 // CountJobs returns the number of jobs since the last Flush.
@@ -62,7 +66,7 @@ func (s *Scheduler) TakeScratch() *trie.Hash {
 // AddEntry schedules the hash of an entry, and returns its level.
 func (s *Scheduler) AddEntry(output *trie.Hash, key []byte, value trie.Value) Level {
 	s.jobCount++
-	*output = trie.HashLeaf(key, value)
+	s.queues.addEntry(output, key, value)
 	return 1
 }
 
@@ -73,7 +77,16 @@ func (s *Scheduler) AddInner(output *trie.Hash, key []byte, bit int, left, right
 		s.levels = append(s.levels, nil)
 	}
 	s.jobCount++
-	s.levels[level] = append(s.levels[level], innerJob{output, key, bit, *left, *right})
+	jobs := &s.levels[level]
+	*jobs = slices.Grow(*jobs, 1)[:len(*jobs)+1]
+	job := &(*jobs)[len(*jobs)-1] // A composite literal would be built on the stack and then copied.
+	job.output = output
+	job.hashes[0] = left.Hash
+	job.hashes[1] = right.Hash
+	job.prefix = key[:(bit+7)>>3]
+	job.bit = bit
+	job.aggregates[0] = left.Aggregate
+	job.aggregates[1] = right.Aggregate
 	return level
 }
 
@@ -93,15 +106,18 @@ func (s *Scheduler) AddStub(stub *node.Stub) { s.stubs = append(s.stubs, stub) }
 
 // Flush runs all jobs, which belong to a tree of this kind.
 func (s *Scheduler) Flush(kind trie.Kind) {
+	s.queues.flush()
 	for level, jobs := range s.levels {
-		for _, job := range jobs {
-			left, right := trie.Digest{Hash: *job.left.Hash, Aggregate: job.left.Aggregate}, trie.Digest{Hash: *job.right.Hash, Aggregate: job.right.Aggregate}
-			*job.output = trie.HashInner(kind, job.key, job.bit, &left, &right).Hash
+		for index := range jobs {
+			s.queues.addInner(kind, &jobs[index])
+		}
+		if len(jobs) > 0 {
+			s.queues.flush()
 		}
 		s.levels[level] = jobs[:0]
 	}
 	for _, stub := range s.stubs {
-		stub.Hash = stub.Subtree.Load().GetHeader().Hash
+		CopyHash(&stub.Hash, &stub.Subtree.Load().GetHeader().Hash)
 	}
 	s.stubs = s.stubs[:0]
 	s.scratch = s.scratch[:0]
