@@ -121,6 +121,7 @@ func describeError(err error) outcome {
 		{"upgrade_required", proofjoin.ErrUpgradeRequired}, {"invalid_proof", proofjoin.ErrInvalidProof},
 		{"clock_skew", proofjoin.ErrClockSkew}, {"stale_root", proofjoin.ErrStaleRoot},
 		{"not_retained", proofjoin.ErrNotRetained}, {"unavailable", proofjoin.ErrUnavailable},
+		{"conflict", proofjoin.ErrConflict},
 	} {
 		if errors.Is(err, class.err) {
 			return outcome{Error: class.name, Message: err.Error()}

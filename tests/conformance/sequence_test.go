@@ -21,6 +21,7 @@ const (
 	maxSequenceEpoch   = 3
 	callsPerSequence   = 14
 	clockSkew          = "clock_skew"
+	conflict           = "conflict"
 	sequenceQueryInput = `{"collection":"profiles","where":[{"field":"owner","value":"bob"}]}`
 )
 
@@ -92,14 +93,21 @@ func generateSequenceVectors(t *testing.T) *vectorFile {
 	return c.file
 }
 
+// getConflictFreeHeight returns heights in the order of rank whose headers fit one history with any timestamps: they
+// differ for each callIndex, are never adjacent, and are those of a restored cluster.
+func getConflictFreeHeight(rank uint64, callIndex int) uint64 {
+	const minRestoreHeight = 1e12
+	return minRestoreHeight + 2*(rank*callsPerSequence+uint64(callIndex))
+}
+
 // addRandomSequence draws headers of past, present and unreachable epochs, fresh, old and post-dated,
-// and often repeats one.
-func (c *epochChain) addRandomSequence(name string, random *rand.Rand) {
+// and often repeats one. getHeight maps a small random number to a height.
+func (c *epochChain) addRandomSequence(name string, random *rand.Rand, getHeight func(rank uint64, callIndex int) uint64) {
 	var steps []*vector
 	epoch, now := uint64(1), int64(0)
 	for index := range callsPerSequence {
 		now += []int64{0, 0, 0, 1, 3, 6, -6}[random.IntN(7)]
-		height, timestamp := 5+random.Uint64N(8), now+[]int64{0, 0, 0, 1, -4, -6, 6}[random.IntN(7)]
+		height, timestamp := getHeight(5+random.Uint64N(8), index), now+[]int64{0, 0, 0, 1, -4, -6, 6}[random.IntN(7)]
 		step := c.newStep(fmt.Sprint(name, ", call ", index), now, epoch, height, timestamp)
 		switch choice := random.IntN(10); {
 		case choice == 0 && epoch < maxSequenceEpoch:
@@ -112,7 +120,7 @@ func (c *epochChain) addRandomSequence(name string, random *rand.Rand) {
 		case choice < 7 && index > 0:
 			step.Responses[api.QueryPath] = steps[random.IntN(index)].Responses[api.QueryPath]
 		}
-		step.SessionHeight = uint64(random.IntN(2) * random.IntN(12))
+		step.SessionHeight = random.Uint64N(2) * getHeight(random.Uint64N(12), index)
 		steps = append(steps, step)
 	}
 	c.addSequence(steps)
@@ -139,7 +147,17 @@ func TestSDKsAgreeOnSequencesOfHeaders(t *testing.T) {
 	skipWithoutNode(t)
 	c, random := newEpochChain(t), rand.New(rand.NewPCG(*firstSeed, 0))
 	for number := range *schemaCount * sequencesPerSeed {
-		c.addRandomSequence(fmt.Sprint("sequence ", number), random)
+		c.addRandomSequence(fmt.Sprint("sequence ", number), random, getConflictFreeHeight)
 	}
 	requireAgreement(t, c.file, "", staleRoot, clockSkew, invalidProof)
+}
+
+// A conflict is the outcome of every call until the next epoch, so it would hide the other outcomes of the test above.
+func TestSDKsAgreeOnSequencesOfConflictingHeaders(t *testing.T) {
+	skipWithoutNode(t)
+	c, random := newEpochChain(t), rand.New(rand.NewPCG(*firstSeed, 0))
+	for number := range *schemaCount * sequencesPerSeed / 2 {
+		c.addRandomSequence(fmt.Sprint("sequence ", number), random, func(rank uint64, _ int) uint64 { return rank })
+	}
+	requireAgreement(t, c.file, "", conflict)
 }
