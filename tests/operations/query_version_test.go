@@ -11,7 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
-func TestAmbiguousQueryOfAnEarlierSDKRequiresAnUpgrade(t *testing.T) {
+func TestAmbiguousQueryOrUnknownQueryVersionRequiresAnUpgrade(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 1})
 	url := f.getEndpoint(0) + api.QueryPath
@@ -20,6 +20,8 @@ func TestAmbiguousQueryOfAnEarlierSDKRequiresAnUpgrade(t *testing.T) {
 		template := `{"collection":"posts","where":[{"field":"topic","value":"go"}]` + members + `}`
 		return (&api.QueryRequest{Template: []byte(template), Arguments: []byte{queryVersion, 0, 0, 0}, Cursor: cursor}).Append(nil)
 	}
+	requireRefusal(t, url, encodeRequest(3, `,"order_by":["created_at"]`, nil), api.UpgradeRequired)
+	requireRefusal(t, url, encodeRequest(3, `,"key_of_a_later_version":true`, nil), api.UpgradeRequired)
 	for queryVersion, expected := range map[byte]api.Code{1: api.UpgradeRequired, 2: api.BadRequest} {
 		requireRefusal(t, url, encodeRequest(queryVersion, "", nil), expected)
 		requireRefusal(t, url, encodeRequest(queryVersion, `,"index":"by_topic"`, unmarkedCursor), expected)

@@ -22,9 +22,12 @@ const (
 	queryVersion2 = 2
 )
 
-// RequiresUpgrade reports whether err, of NewPlan or Bind, refuses a query that the sender of arguments considers valid.
+// RequiresUpgrade reports whether err, of NewPlan or Bind, refuses a query that the sender of arguments may consider valid.
 func RequiresUpgrade(err error, arguments []byte) bool {
-	return errors.Is(err, ErrAmbiguous) && len(arguments) > 0 && arguments[0] == queryVersion1
+	if err == nil || len(arguments) == 0 {
+		return false
+	}
+	return arguments[0] > queryVersion2 || arguments[0] == queryVersion1 && errors.Is(err, ErrAmbiguous)
 }
 
 // Arguments is what varies between the requests of one template.
@@ -120,6 +123,9 @@ func (e *Executor) Bind(plan *Plan, arguments, cursor []byte) error {
 	}
 	if err == nil {
 		e.cursor, err = page.decodeCursor(e.store(cursor))
+	}
+	if err == nil && arguments[0] == queryVersion1 && page.hasNullableReading(e.cursor) {
+		err = fmt.Errorf("%w: cursor may predate the change that made index %q sparse", ErrAmbiguous, page.index.Tree)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidQuery, err)

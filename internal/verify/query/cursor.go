@@ -100,6 +100,22 @@ func (n *node) lacksLayout(flags byte) bool {
 	return flags&hasPositionFlag != 0 && n.getLayoutFlags()&^flags != 0
 }
 
+// hasNullableReading reports whether the position of c is also one from before n.index became sparse, to which the SDKs
+// before 57db603 give no hasNullableFlag. A sparse index covers n only if no column of a position is optional but the
+// first, and that one has a range. So its earlier component was 0x01, for a present value, and then the current one.
+func (n *node) hasNullableReading(c cursor) bool {
+	if len(c.suffix) == 0 || c.suffix[0] != 1 {
+		return false
+	}
+	first := n.getPositionColumns()[0]
+	if !first.Field.Optional || first.Nullable || first.Field.Type == schema.StringArray {
+		return false
+	}
+	c.suffix = c.suffix[1:]
+	_, err := n.decodeCursor(n.encodeCursor(c))
+	return err == nil
+}
+
 // describeLayout returns what the layoutFlags among flags put before a position.
 func (n *node) describeLayout(flags byte) (description []byte) {
 	if flags&hasColumnsFlag != 0 {

@@ -71,6 +71,26 @@ func TestCursorWithoutItsLayoutRequiresAnUpgrade(t *testing.T) {
 	}
 }
 
+// The SDKs before 57db603 do not mark a nullable column. Once its index is sparse, the presence byte and most of the
+// number read as a number near -2^63, and the last byte as the start of the key.
+func TestUnmarkedCursorOfAColumnThatWasNullableRequiresAnUpgrade(t *testing.T) {
+	sparse := newNotesFixture(t, `"fields":["score"],"sparse":true`, "score")
+	r := request{template: `{"collection":"notes","where":[{"field":"score","op":"ge","value":0}]}`, limit: 4}
+	current := sparse.read(r).NextCursor()
+	if _, err := sparse.bindAsVersion1(r.withCursor(current)); err != nil {
+		t.Errorf("the error for a cursor of the sparse index is %v, expected none", err)
+	}
+	unmarked := query.NewCursor(append([]byte{1}, current[2:]...))
+	if requiresUpgrade, err := sparse.bindAsVersion1(r.withCursor(unmarked)); !requiresUpgrade {
+		t.Errorf("the error for a cursor of the nullable index is %v, expected one that requires an upgrade", err)
+	}
+	// These bytes have one reading if the client marks each nullable column, or if the field has never been optional.
+	sparse.read(r.withCursor(unmarked))
+	if _, err := newNotesFixture(t, `"fields":["score"]`, "").bindAsVersion1(r.withCursor(unmarked)); err != nil {
+		t.Errorf("the error for a position near -2^63 in a required field is %v, expected none", err)
+	}
+}
+
 // The component of a number below -2^48 can be UTF-8, like a string key.
 func TestValueOfAPositionDoesNotDecideWhetherItIsServed(t *testing.T) {
 	f := newNotesFixture(t, `"fields":["topic","score"]`, "")
