@@ -145,10 +145,7 @@ func listUnfinished(batch []*submission) []*submission {
 	return slices.DeleteFunc(slices.Clone(batch), func(s *submission) bool { return s.isFinished })
 }
 
-func isTooLarge(err error) bool {
-	refusal, isRefusal := errors.AsType[*api.Refusal](err)
-	return isRefusal && refusal.Code == api.TooLarge
-}
+func isTooLarge(err error) bool { return hasRefusalCode(err, api.TooLarge) }
 
 // requestResults finishes the submissions whose results it gets. Each attempt sends the writes that still lack one.
 func (c *Client) requestResults(ctx context.Context, batch []*submission) error {

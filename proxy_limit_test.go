@@ -86,3 +86,19 @@ func TestOnlyAWriteAboveTheLimitOfAProxyFails(t *testing.T) {
 		}
 	})
 }
+
+func TestRefreshAboveTheLimitOfAProxyOmitsItsFingerprints(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		feedQuery, proxy := cluster.applyLongPosts(), &limitingProxy{cluster: cluster, maxBodyBytes: 1 << 20}
+		client, err := proofjoin.NewClient(cluster.manifest.Marshal(), proofjoin.Options{Transport: proxy})
+		requireSuccess(t, err)
+		defer client.Close()
+		session := client.NewSession()
+		first, _ := cluster.readAndCompare(session, feedQuery)
+		const marginBytes = 32
+		proxy.maxBodyBytes = int64(first.RequestBytes + marginBytes)
+		if cluster.readAndCompare(session, feedQuery); proxy.refusalCount.Load() != 1 {
+			t.Errorf("the proxy refused %d requests, expected only the one with fingerprints", proxy.refusalCount.Load())
+		}
+	})
+}

@@ -83,11 +83,24 @@ func (c *Client) runEncodedQuery(ctx context.Context, scope readScope, query *Qu
 	if !errors.Is(err, ErrInvalidRequest) {
 		return result, err
 	}
-	if checkErr := c.checkQuery(ctx, scope, validate); checkErr != nil || c.schema.Load() == cached {
-		return nil, cmp.Or(checkErr, err)
+	if err := c.checkQuery(ctx, scope, validate); err != nil {
+		return nil, err
+	}
+	if c.schema.Load() == cached && !hasRefusalCode(err, api.BadRequest) {
+		return nil, err
 	}
 	// The replicas may have refused the query under the previous schema.
-	return c.read(ctx, scope, &request)
+	if result, err = c.read(ctx, scope, &request); hasRefusalCode(err, api.BadRequest) {
+		refusal, _ := errors.AsType[*api.Refusal](err)
+		return nil, fmt.Errorf("%w: the replicas refuse a query that is valid under their schema, as those of an earlier version do, so upgrade the replicas first: %w",
+			ErrUpgradeRequired, refusal)
+	}
+	return result, err
+}
+
+func hasRefusalCode(err error, code api.Code) bool {
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	return isRefusal && refusal.Code == code
 }
 
 // readSchema returns a result that has only the header and the schema.
@@ -117,8 +130,9 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		base = c.proofs.FindBase(page)
 		watchClock := call.OnFailure
 		call.OnFailure = func(failure, worst *failover.Failure) {
-			// Fingerprints can collide, and a replica that predates them or compact proofs refuses them.
-			if refusal, isRefusal := errors.AsType[*api.Refusal](failure); failure.Kind == failover.Unmatched || isRefusal && refusal.Code == api.BadRequest {
+			// Fingerprints can collide or exceed the body limit of a proxy, and a replica that predates them or compact proofs refuses them.
+			isOversized := base != nil && hasRefusalCode(failure, api.TooLarge)
+			if failure.Kind == failover.Unmatched || isOversized || hasRefusalCode(failure, api.BadRequest) {
 				base, request.Root.AcceptsCompact = nil, false
 				c.proofs.Remove(page)
 			}

@@ -68,9 +68,21 @@ A wrong guess was that only queries without `order_by` would be affected. `{"col
 
 The script that showed a cursor being read under another index now stops at the refusal of its query, which does not mention a cursor. `TestCursorOfADroppedIndexIsNotReadInAnotherOrder` is its port.
 
+## An independent test
+
+The TypeScript SDKs of all three releases ran 904 random queries, with all their pages, on 20 collections with 6 random indexes each. Each answer that they got equalled that of the new SDK, and none was an invalid proof.
+On a killed and upgraded cluster of 57db603, they paged feeds, and the later two also watched them and got deltas. The test found these:
+
+| Find | Change |
+|---|---|
+| bbfbd88 got the ranks 89, 90, 91, and the same again as page 2, after the index had become `sparse`. The presence byte had shifted the number | This had been taken for undetectable. But a sparse index serves a query only if its one optional column is the first and has a range, so the earlier position is 0x01 and a current one. Version 1 is refused if both readings are valid. A feed has no range, so it was never affected |
+| Against an earlier replica, a new SDK reported an invalid request, with "malformed input at byte 1" or "unknown key" | A `bad_request` for a query that is valid under the proven schema is now `upgrade_required`, which needs no match of those texts. A replica gives that code for a later version itself |
+| The upgrade step for a lookup by a unique index, op `in`, is invalid in a join, whose operand would have to be an array | A range from the parent's field to itself works in all four SDKs |
+| Behind nginx with a limit of 4 KB, Go read 1,000 rows once, and each later read failed with status 413 for its fingerprints | It repeats the read without them, as TypeScript did |
+
 ## What remains
 
 - Old SDKs plan for themselves, so a dishonest replica can still prove their ambiguous query.
-- The SDKs before 57db603 do not mark a nullable column, and cc41a0b names no column. A replica refuses such a cursor while its page needs the mark. If a schema change then gives the page
-  the default layout, the cursor's bytes can equal a valid position, which nothing can tell from a feed's cursor. The app could not page that query before the change, so this needs a cursor that it kept across the change.
+- The SDK of cc41a0b names no column. A replica refuses its cursor while the page needs the names. If a schema change then removes or reorders those columns, the cursor's bytes can equal
+  a valid position: with the key `[a, b]`, those of `(b, a)` read as `(a, b)`. That needs a cursor that the app kept across a change of its order. A feed's columns cannot change so.
 - Rules version 3 replays its logs with the refusal of rebuilds, so the two files `rebuild_version3.go` stay. The current rules accept every such rebuild.

@@ -737,6 +737,23 @@ test("behind a proxy with a small body limit, only a write above that limit fail
   ]);
 });
 
+test("a valid query that the replicas call invalid, as those of an earlier version do, requires an upgrade", async () => {
+  for (const [refusalCode, code] of [
+    [1, "upgrade_required"],
+    [2, "invalid_request"],
+  ] as const) {
+    const refuseTemplates: Fetch = (url, init) =>
+      Buffer.from(init.body).includes('"collection"')
+        ? Promise.resolve(new Response(Uint8Array.of(1, refusalCode, 0), { status: 400 }))
+        : fetch(url, init);
+    const session = openClient({ fetch: refuseTemplates }).createSession();
+    await assert.rejects(session.query(selectProfile("cy")), { code });
+    // The client now has a cached schema.
+    await assert.rejects(session.query(selectProfile("cy")), { code });
+    await assert.rejects(session.query(from("unknown").build()), { code: "invalid_request" });
+  }
+});
+
 test("a delayed write does not override a later one of a restored session", async () => {
   const key = await createUser("dee");
   const session = openClient().createSession();

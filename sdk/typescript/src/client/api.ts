@@ -8,6 +8,7 @@ import { decodeProof, verifyProof } from "../verifier/proof.js";
 
 const MAX_MESSAGE_BYTES = 1024;
 const MAX_TRANSITION_COUNT = 64;
+const BAD_REQUEST_CODE = 1;
 const TOO_LARGE_CODE = 2;
 const OVERLOADED_CODE = 6;
 const REFUSAL_CLASSES: Readonly<Record<number, ErrorCode>> = {
@@ -114,6 +115,13 @@ export function verifyNonce(response: NonceResponse, nonce: Uint8Array, nonceRoo
   }
 }
 
+/** The refusal `bad_request`, which says that the request is invalid and not only too large. */
+export class BadRequestError extends ProofjoinError {
+  constructor(readonly detail: string) {
+    super("invalid_request", detail);
+  }
+}
+
 /** Returns the error of a response whose status is not 200. Nothing in it is authenticated. */
 export function decodeRefusal(status: number, body: Uint8Array): ProofjoinError {
   let code = status === 429 ? OVERLOADED_CODE : 0;
@@ -131,5 +139,6 @@ export function decodeRefusal(status: number, body: Uint8Array): ProofjoinError 
   } catch {
     // The body is not a refusal, as from a load balancer, so the status alone gives the class.
   }
+  if (code === BAD_REQUEST_CODE) return new BadRequestError(message);
   return code === OVERLOADED_CODE ? new OverloadedError(message) : new ProofjoinError(REFUSAL_CLASSES[code] ?? "unavailable", message);
 }

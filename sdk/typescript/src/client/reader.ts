@@ -9,7 +9,7 @@ import { type ChangeRequest, getMinHeight } from "../verifier/changes.js";
 import { type Proof, verifyProof } from "../verifier/proof.js";
 import { Schema } from "../verifier/schema.js";
 import { getPart } from "../verifier/tree.js";
-import { encodeChangesRequest, encodeQueryRequest, type RootSelector } from "./api.js";
+import { BadRequestError, encodeChangesRequest, encodeQueryRequest, type RootSelector } from "./api.js";
 import type { FreshnessRequest } from "./clock_checker.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
@@ -139,10 +139,14 @@ export class QueryReader {
     } catch (error) {
       if (!hasErrorCode(error, "invalid_request")) throw error;
       await this.checkQuery(scope, query, deadline);
-      if (this.cached?.schema === previous) throw error;
-      // The replicas may have refused the query under the previous schema.
-      return run();
+      if (this.cached?.schema === previous && !(error instanceof BadRequestError)) throw error;
     }
+    // The replicas may have refused the query under the previous schema.
+    return run().catch((error: unknown) => {
+      if (!(error instanceof BadRequestError)) throw error;
+      const message = "the replicas refuse a query that is valid under their schema, as those of an earlier version do";
+      throw new ProofjoinError("upgrade_required", `${message}, so upgrade the replicas first: ${error.detail}`, { cause: error });
+    });
   }
 
   /** Throws if the schema of a root in `scope` refuses `query`. That error does not depend on a replica's word. */
