@@ -49,8 +49,8 @@ func selectKernels(cpu features) kernelSet {
 
 func (k kernelSet) isPortable() bool { return k.minAVX512Count == 0 }
 
-// compress runs blockCount blocks, at least 1, of each of the first count lanes. It overwrites the other lanes with copies of
-// the last one: a kernel reads all inputs before it writes an output, so these store the same result again.
+// compress runs blockCount blocks, at least 1, of each of the first count lanes. It may overwrite the other lanes with copies of
+// the last one: the AVX-512 kernel reads all inputs before it writes an output, so these store the same result again.
 func (k kernelSet) compress(lanes *[LaneCount]lane, count, blockCount int) {
 	if count >= k.minAVX512Count {
 		for index := count; index < LaneCount; index++ {
@@ -59,10 +59,10 @@ func (k kernelSet) compress(lanes *[LaneCount]lane, count, blockCount int) {
 		compressAVX512(lanes, blockCount)
 		return
 	}
-	if count%2 == 1 {
-		lanes[count] = lanes[count-1]
+	for index := 0; index+1 < count; index += 2 {
+		compressSHANIPair((*[2]lane)(lanes[index:]), blockCount)
 	}
-	for index := 0; index < count; index += 2 {
-		compressSHANI((*[2]lane)(lanes[index:]), blockCount)
+	if count%2 == 1 {
+		compressSHANISingle((*[1]lane)(lanes[count-1:]), blockCount)
 	}
 }

@@ -8,7 +8,10 @@ import "golang.org/x/sys/cpu"
 func compressAVX512(lanes *[LaneCount]lane, blockCount int)
 
 //go:noescape
-func compressSHANI(lanes *[2]lane, blockCount int)
+func compressSHANIPair(lanes *[2]lane, blockCount int)
+
+//go:noescape
+func compressSHANISingle(lanes *[1]lane, blockCount int)
 
 // readCPUID returns EAX and EBX for subleaf 0 of leaf. Package cpu reports neither SHA-NI nor the family.
 func readCPUID(leaf uint32) (eax, ebx uint32)
@@ -16,7 +19,7 @@ func readCPUID(leaf uint32) (eax, ebx uint32)
 // detectFeatures follows GODEBUG: cpu.avx512f=off leaves SHA-NI, and cpu.avx2=off leaves the portable version.
 func detectFeatures() features {
 	const versionLeaf, featureLeaf, shaFeatureBit, zen4Family = 1, 7, 29, 0x19
-	if !cpu.X86.HasAVX2 { // It implies featureLeaf, and the VEX encoding that both kernels use.
+	if !cpu.X86.HasAVX2 { // It implies featureLeaf, and the VEX encoding that all kernels use.
 		return features{}
 	}
 	version, _ := readCPUID(versionLeaf)

@@ -6,4 +6,5 @@ package batchsha
 
 func detectFeatures() features             { return features{} }
 func compressAVX512(*[LaneCount]lane, int) { panic("batchsha: the AVX-512 kernel needs amd64") }
-func compressSHANI(*[2]lane, int)          { panic("batchsha: the SHA-NI kernel needs amd64") }
+func compressSHANIPair(*[2]lane, int)      { panic("batchsha: the SHA-NI kernel needs amd64") }
+func compressSHANISingle(*[1]lane, int)    { panic("batchsha: the SHA-NI kernel needs amd64") }

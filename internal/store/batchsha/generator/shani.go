@@ -6,11 +6,12 @@ type stream struct {
 	schedule           []string
 }
 
-// emitSHANIKernel interleaves two messages, because SHA256RNDS2 has twice the latency that its throughput allows. X0 is
+// emitSHANIKernel interleaves one or two messages. A second one fills the latency of SHA256RNDS2. X0 is
 // the implicit operand of that instruction, X13 is temporary, and X14 is the byte swap. The frame has the states before the block.
-func (a *assembly) emitSHANIKernel() {
-	streams := []stream{{"SI", "X1", "X2", listRegisters("X", 3, 4)}, {"DX", "X7", "X8", listRegisters("X", 9, 4)}}
-	a.emitLine("\n// func compressSHANI(lanes *[2]lane, blockCount int)\nTEXT ·compressSHANI(SB), NOSPLIT, $64-16")
+func (a *assembly) emitSHANIKernel(name string, streamCount int) {
+	streams := []stream{{"SI", "X1", "X2", listRegisters("X", 3, 4)}, {"DX", "X7", "X8", listRegisters("X", 9, 4)}}[:streamCount]
+	a.emitLine("\n// func %s(lanes *[%d]lane, blockCount int)", name, streamCount)
+	a.emitLine("TEXT ·%s(SB), NOSPLIT, $%d-16", name, 32*streamCount)
 	a.emit("MOVQ lanes+0(FP), DI")
 	a.emit("MOVQ blockCount+8(FP), CX")
 	a.emit("LEAQ roundConstants<>(SB), R8")
