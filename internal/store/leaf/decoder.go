@@ -20,8 +20,9 @@ import (
 type Decoder struct {
 	hasher batchsha.Hasher
 	parts  partList
-	// list is the decompressed list, and recordKey and deltaKey are the last keys that were read.
-	list, recordKey, deltaKey []byte
+	// list is the decompressed list, and recordKey is the last key that was read from it.
+	list, recordKey []byte
+	operations      deltaReader
 	// data holds the keys and values of entries. It has its final capacity from the start, because hasher points into it.
 	data    []byte
 	entries []trie.Leaf
@@ -93,25 +94,27 @@ func (d *Decoder) expandList(record []byte) ([]byte, error) {
 
 // mergeEntries fills d.entries. Their part hashes are pending in d.hasher.
 func (d *Decoder) mergeEntries(list, delta []byte) error {
-	record, operations := codec.NewReader(list), newDeltaReader(delta, d.deltaKey)
+	record, operations := codec.NewReader(list), &d.operations
+	operations.reset(delta)
 	d.recordKey = d.recordKey[:0]
-	for record.Err() == nil && operations.readOperation() {
+	for record.Err() == nil && operations.readHead() {
 		for ; operations.skipCount > 0 && record.Err() == nil; operations.skipCount-- {
 			d.readEntry(&record)
 			d.addEntry(&record, d.recordKey)
 		}
-		key := operations.key
+		body, patchOffset := operations.readBody()
+		key := operations.getKey()
 		if d.parts.mask = 0; operations.editType != Insertion {
 			d.readEntry(&record)
 			key = d.recordKey
 		}
 		if operations.editType != Deletion {
-			patch := codec.NewReader(operations.patch)
+			patch := codec.NewReader(body[patchOffset:])
 			d.parts.applyPatch(&patch)
 			d.addEntry(&record, key)
 		}
 	}
-	if d.deltaKey = operations.key; operations.reader.Err() != nil {
+	if operations.reader.Err() != nil {
 		return fmt.Errorf("delta: %w", operations.reader.Err())
 	}
 	for record.Remaining() > 0 {

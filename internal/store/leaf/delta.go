@@ -2,6 +2,7 @@ package leaf
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -46,24 +47,28 @@ type Edit struct {
 	ChangedParts trie.PartMask
 }
 
-// operation is an element of a delta.
-type operation struct {
-	editType  EditType
-	skipCount int
-	// key is that of the last insertion so far. patch is empty in a deletion.
-	key, patch []byte
-	mask       trie.PartMask
-}
-
-// deltaReader decodes one operation after another.
+// deltaReader decodes each operation in two steps, so that ExtendDelta can put edits before the one that it has found.
 type deltaReader struct {
-	operation
 	reader codec.Reader
 	delta  []byte
+	// editType and skipCount are set by readHead.
+	editType  EditType
+	skipCount int
+	// keyBuffer[:keyBytes] is the key of the last insertion that readBody has read.
+	keyBytes  int
+	keyBuffer [trie.MaxKeyBytes]byte
 }
 
-// readOperation returns false at the end, and after an error of r.reader.
-func (r *deltaReader) readOperation() bool {
+func (r *deltaReader) reset(delta []byte) {
+	r.reader = codec.NewReader(delta)
+	r.delta = delta
+	r.keyBytes = 0
+}
+
+func (r *deltaReader) getKey() []byte { return r.keyBuffer[:r.keyBytes] }
+
+// readHead starts the next operation. It returns false at the end, and after an error of r.reader.
+func (r *deltaReader) readHead() bool {
 	if r.reader.Remaining() == 0 {
 		return false
 	}
@@ -73,92 +78,128 @@ func (r *deltaReader) readOperation() bool {
 	if r.editType > Update {
 		r.reader.Failf("operation has type %d, expected at most %d", r.editType, Update)
 	}
-	if r.editType == Insertion {
-		r.key = readKey(&r.reader, r.key)
-	}
-	patchOffset := len(r.delta) - r.reader.Remaining()
-	if r.editType != Deletion {
-		r.mask = skipPatch(&r.reader)
-	}
-	r.patch = r.delta[patchOffset : len(r.delta)-r.reader.Remaining()]
 	return r.reader.Err() == nil
 }
 
-func newDeltaReader(delta, keyBuffer []byte) deltaReader {
-	return deltaReader{operation: operation{key: keyBuffer[:0]}, reader: codec.NewReader(delta), delta: delta}
-}
-
-// deltaWriter encodes one operation after another.
-type deltaWriter struct {
-	delta, previousKey []byte
-	// skipCount is the number of unchanged entries since the last operation.
-	skipCount int
-}
-
-// startOperation appends all of an operation but its patch.
-func (w *deltaWriter) startOperation(editType EditType, key []byte) {
-	w.delta = binary.AppendUvarint(w.delta, uint64(w.skipCount)<<editTypeBitCount|uint64(editType))
-	w.skipCount = 0
-	if editType == Insertion {
-		w.delta = appendKey(w.delta, w.previousKey, key)
-		w.previousKey = append(w.previousKey[:0], key...)
+// readBody returns the rest of the operation, and the offset of the patch in it.
+func (r *deltaReader) readBody() (body []byte, patchOffset int) {
+	start := r.reader.Offset()
+	if r.editType == Insertion {
+		r.keyBytes = len(readKey(&r.reader, r.getKey()))
 	}
+	patchOffset = r.reader.Offset() - start
+	if r.editType != Deletion {
+		skipPatch(&r.reader)
+	}
+	return r.delta[start:r.reader.Offset()], patchOffset
 }
 
-func (w *deltaWriter) copyOperation(source *operation) {
-	w.startOperation(source.editType, source.key)
-	w.delta = append(w.delta, source.patch...)
+// deltaMerger writes the operations of source and new edits, in key order.
+type deltaMerger struct {
+	source deltaReader
+	output []byte
+	// skipCount is the number of unchanged entries since the last operation of output.
+	skipCount int
+	// While areKeysEqual, the last insertions of output and source have the same key, so the next one is copied as it is.
+	// Otherwise previousKey is that of output.
+	areKeysEqual bool
+	previousKey  []byte
 }
 
-func (w *deltaWriter) writeInsertion(key []byte, value trie.Value) {
-	w.startOperation(Insertion, key)
-	w.delta = appendPatch(w.delta, value, findPresentParts(value))
+func (m *deltaMerger) writeHead(editType EditType) {
+	m.output = binary.AppendUvarint(m.output, uint64(m.skipCount)<<editTypeBitCount|uint64(editType))
+	m.skipCount = 0
 }
 
-// writeRecordEdit appends the deletion or the update of the record's next entry, which already differed in earlierParts.
-func (w *deltaWriter) writeRecordEdit(edit *Edit, earlierParts trie.PartMask) {
-	if w.startOperation(edit.Type, nil); edit.Type == Update {
-		w.delta = appendPatch(w.delta, edit.Value, edit.ChangedParts|earlierParts)
+// copyOperation copies the operation whose head source has read, up to its patch, which it returns.
+func (m *deltaMerger) copyOperation() (patch []byte) {
+	m.skipCount += m.source.skipCount
+	m.writeHead(m.source.editType)
+	body, patchOffset := m.source.readBody()
+	if m.source.editType == Insertion && !m.areKeysEqual {
+		m.output = appendKey(m.output, m.previousKey, m.source.getKey())
+		m.areKeysEqual = true
+	} else {
+		m.output = append(m.output, body[:patchOffset]...)
+	}
+	return body[patchOffset:]
+}
+
+func (m *deltaMerger) writeInsertion(edit *Edit) {
+	m.writeHead(Insertion)
+	if m.areKeysEqual {
+		m.output = appendKey(m.output, m.source.getKey(), edit.Key)
+	} else {
+		m.output = appendKey(m.output, m.previousKey, edit.Key)
+	}
+	m.output = appendPatch(m.output, edit.Value, findPresentParts(edit.Value))
+	m.areKeysEqual = false
+	m.previousKey = edit.Key
+}
+
+// coalesce applies edit to the entry of the insertion or the update whose head source has read.
+func (m *deltaMerger) coalesce(edit *Edit) {
+	switch isInserted := m.source.editType == Insertion; {
+	case edit.Type == Update && isInserted:
+		m.copyOperation()
+		m.output = appendPatch(m.output, edit.Value, findPresentParts(edit.Value))
+	case edit.Type == Update:
+		earlierParts, _ := binary.Uvarint(m.copyOperation())
+		m.output = appendPatch(m.output, edit.Value, edit.ChangedParts|trie.PartMask(earlierParts))
+	case isInserted:
+		if m.areKeysEqual {
+			m.areKeysEqual = false
+			m.previousKey = slices.Clone(m.source.getKey())
+		}
+		m.source.readBody()
+	default:
+		m.source.readBody()
+		m.writeHead(Deletion)
 	}
 }
 
 // ExtendDelta appends to destination the delta that has the effect of delta followed by edits, which are in key order and
 // have distinct keys. delta is empty for a leaf that equals its record. The caller then tests the result with CanKeepDelta.
 func ExtendDelta(destination, delta []byte, edits []Edit) []byte {
-	source, target := newDeltaReader(delta, nil), deltaWriter{delta: destination}
-	hasOperation := source.readOperation()
+	var m deltaMerger
+	m.output = destination
+	m.areKeysEqual = true
+	source := &m.source
+	source.reset(delta)
+	hasOperation := source.readHead()
 	// ordinal is that of the next entry of the leaf before edits.
-	for ordinal := 0; hasOperation || len(edits) > 0; {
-		if len(edits) == 0 || hasOperation && ordinal+source.skipCount < edits[0].Ordinal+countDeleted(source.editType) {
+	ordinal := 0
+	for index := range edits {
+		edit := &edits[index]
+		for ; hasOperation && ordinal+source.skipCount < edit.Ordinal+countDeleted(source.editType); hasOperation = source.readHead() {
 			ordinal += source.skipCount + 1 - countDeleted(source.editType)
-			target.skipCount += source.skipCount
-			target.copyOperation(&source.operation)
-			hasOperation = source.readOperation()
-			continue
+			patch := m.copyOperation()
+			m.output = append(m.output, patch...)
 		}
-		edit := &edits[0]
-		edits = edits[1:]
-		target.skipCount += edit.Ordinal - ordinal
+		m.skipCount += edit.Ordinal - ordinal
 		source.skipCount -= edit.Ordinal - ordinal
 		ordinal = edit.Ordinal
 		if edit.Type == Insertion {
-			target.writeInsertion(edit.Key, edit.Value)
+			m.writeInsertion(edit)
 			continue
 		}
-		ordinal++
-		if !hasOperation || source.skipCount > 0 {
-			source.skipCount--
-			target.writeRecordEdit(edit, 0)
+		if ordinal++; hasOperation && source.skipCount == 0 {
+			m.coalesce(edit)
+			hasOperation = source.readHead()
 			continue
 		}
-		if source.editType == Update {
-			target.writeRecordEdit(edit, source.mask)
-		} else if edit.Type == Update {
-			target.writeInsertion(source.key, edit.Value)
+		source.skipCount--
+		if m.writeHead(edit.Type); edit.Type == Update {
+			m.output = appendPatch(m.output, edit.Value, edit.ChangedParts)
 		}
-		hasOperation = source.readOperation()
 	}
-	return target.delta
+	for ; hasOperation; hasOperation = source.readHead() {
+		patch := m.copyOperation()
+		if m.output = append(m.output, patch...); m.areKeysEqual {
+			break // The other operations keep their bytes.
+		}
+	}
+	return append(m.output, delta[source.reader.Offset():]...)
 }
 
 // countDeleted returns 1 for a deletion, which has no entry in the leaf and so precedes an edit at the same ordinal.
@@ -178,7 +219,8 @@ func CanKeepDelta(delta []byte, entryCount int) bool {
 	if len(delta) < minInsertionBytes*entryCount {
 		return true
 	}
-	for reader := newDeltaReader(delta, nil); reader.readOperation(); {
+	var reader deltaReader
+	for reader.reset(delta); reader.readHead(); reader.readBody() {
 		if reader.editType == Insertion {
 			entryCount--
 		}

@@ -86,11 +86,8 @@ func (p *partList) applyPatch(reader *codec.Reader) {
 	}
 }
 
-// skipPatch reads a patch, and returns its mask.
-func skipPatch(reader *codec.Reader) trie.PartMask {
-	mask := readPartMask(reader)
-	for range bits.OnesCount32(uint32(mask)) {
+func skipPatch(reader *codec.Reader) {
+	for range bits.OnesCount32(uint32(readPartMask(reader))) {
 		reader.ReadPrefixed("part", trie.MaxPartBytes)
 	}
-	return mask
 }
