@@ -17,6 +17,7 @@ type commit struct {
 	builder   fragment.Builder
 	sorter    changeSorter
 	router    router
+	deltas    deltaBuffers
 
 	version uint32
 	// result.Root is the tree after the batches so far. Its other lists are buffers.

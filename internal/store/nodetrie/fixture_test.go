@@ -1,13 +1,13 @@
 package nodetrie_test
 
 import (
-	"bytes"
 	"maps"
 	"runtime"
 	"slices"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/leaf"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodetest"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
@@ -48,7 +48,8 @@ type fixture struct {
 	writer    *nodetrie.Writer
 	version   uint32
 	snapshots []*snapshot
-	records   [][]trie.Leaf
+	records   [][]byte
+	decoder   leaf.Decoder
 	// loadCounts has the number of leaves of each call of LoadSubtrees, which returns loadError.
 	loadCounts []int
 	loadError  error
@@ -67,7 +68,11 @@ func (f *fixture) getLatest() *snapshot { return f.snapshots[len(f.snapshots)-1]
 
 func (f *fixture) readLeaf(stub *node.Stub, allocator node.Allocator) node.Reference {
 	builder := fragment.Builder{Allocator: allocator, Kind: f.getLatest().root.Kind, Limit: f.options.Limits.Fragment, AllowsSparse: len(f.records)%2 == 0}
-	return builder.BuildSubtree(f.records[stub.GetLocation()-1])
+	subtree, err := f.decoder.DecodeLeaf(stub, f.records[stub.GetLocation()-1], &builder)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return subtree
 }
 
 func (f *fixture) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) error {
@@ -107,11 +112,7 @@ func (f *fixture) listStubs() []*node.Stub { return appendStubs(nil, f.getLatest
 
 // writeRecord returns the location of a new record with the entries of the leaf subtree.
 func (f *fixture) writeRecord(subtree node.Reference) segment.Location {
-	entries := fragment.AppendEntries(nil, subtree)
-	for index, entry := range entries {
-		entries[index] = trie.Leaf{Key: bytes.Clone(entry.Key), Value: bytes.Clone(entry.Value)}
-	}
-	f.records = append(f.records, entries)
+	f.records = append(f.records, new(leaf.Encoder).EncodeRecord(nil, "t", fragment.AppendEntries(nil, subtree)))
 	return segment.Location(len(f.records))
 }
 
@@ -162,6 +163,9 @@ func (f *fixture) commit(changes ...nodetrie.Change) nodetrie.Result {
 	f.checkDifference("added", result.AddedStubs, f.listStubs(), oldStubs)
 	f.checkDifference("removed", result.RemovedStubs, oldStubs, f.listStubs())
 	for _, stub := range result.AddedStubs {
+		if stub.GetLocation() != 0 {
+			f.readLeaf(stub, new(node.HeapAllocator))
+		}
 		if stub.Version != f.version || !f.options.Limits.Leaf.IsWithin(int(stub.GetCount()), int(stub.ByteCount)) {
 			f.Fatalf("a new stub has version %d, %d entries and %d bytes, expected version %d and the limit %+v", stub.Version, stub.GetCount(), stub.ByteCount, f.version, f.options.Limits.Leaf)
 		}

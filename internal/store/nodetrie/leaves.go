@@ -6,6 +6,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodehash"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -33,7 +34,8 @@ func (c *commit) updateLeaf(old *node.Stub, changes fragment.Changes) nodehash.S
 	if changes[0].IsDeleted {
 		key = fragment.GetFirstKey(subtree.Reference)
 	}
-	return c.addStub(subtree, key, byteCount)
+	location, delta := c.deltas.extendDelta(old, changes, int(subtree.GetHeader().GetCount()))
+	return c.addStub(subtree, key, byteCount, location, delta)
 }
 
 func (c *commit) isOneLeaf(subtree node.Reference, byteCount int) bool {
@@ -44,7 +46,7 @@ func (c *commit) isOneLeaf(subtree node.Reference, byteCount int) bool {
 func (c *commit) cutLeaves(subtree nodehash.Subtree) nodehash.Subtree {
 	key := fragment.GetFirstKey(subtree.Reference)
 	if byteCount := countLeafBytes(subtree.Reference); c.isOneLeaf(subtree.Reference, byteCount) {
-		return c.addStub(subtree, key, byteCount)
+		return c.addStub(subtree, key, byteCount, 0, nil)
 	}
 	inner := subtree.GetInner()
 	c.result.Retired.Add(subtree.Reference)
@@ -75,11 +77,13 @@ func getLabel(subtree node.Reference, key []byte) trie.Label {
 }
 
 // addStub returns a new stub for the leaf subtree, which holds key.
-func (c *commit) addStub(subtree nodehash.Subtree, key []byte, byteCount int) nodehash.Subtree {
+func (c *commit) addStub(subtree nodehash.Subtree, key []byte, byteCount int, location segment.Location, delta []byte) nodehash.Subtree {
 	stub := node.NewStub(&c.allocator, &node.StubContent{
 		Digest:    subtree.GetHeader().GetDigest(),
 		Label:     getLabel(subtree.Reference, key),
 		Subtree:   subtree.Reference,
+		Location:  location,
+		Delta:     delta,
 		ByteCount: uint32(byteCount),
 		Version:   c.version,
 	})

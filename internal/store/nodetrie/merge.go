@@ -44,7 +44,7 @@ func (c *commit) mergeSiblings(key []byte, bit int, left, right nodehash.Subtree
 		join = c.mergeSiblings
 	}
 	merged := join(key, bit, leftLeaf, rightLeaf)
-	return c.addStub(merged, fragment.GetFirstKey(merged.Reference), byteCount)
+	return c.addStub(merged, fragment.GetFirstKey(merged.Reference), byteCount, 0, nil)
 }
 
 func (c *commit) mergeFragments(left, right node.Reference) nodehash.Subtree {
