@@ -1,0 +1,87 @@
+package prover
+
+import (
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// entryCollector is the visitor of Prover.Scan.
+type entryCollector struct {
+	prover  *Prover
+	entries []trie.Entry
+}
+
+// VisitEntry implements trie.EntryVisitor.
+func (c *entryCollector) VisitEntry(key []byte, value trie.Value) {
+	c.entries = append(c.entries, c.prover.newEntry(key, value))
+}
+
+// Scan implements trie.Reader.
+func (p *Prover) Scan(destination []trie.Entry, name string, r trie.Range, descending bool, limit int, parts trie.PartMask) ([]trie.Entry, error) {
+	p.collector = entryCollector{p, destination}
+	err := p.VisitScan(&p.collector, name, r, descending, limit, parts)
+	destination, p.collector = p.collector.entries, entryCollector{}
+	return destination, err
+}
+
+// openWindow opens the bounds that window depends on, and returns its fragments in key order.
+func (p *Prover) openWindow(name string, window engine.ScanWindow, descending bool) ([]run, error) {
+	if isEmptyWindow(&window) {
+		return nil, nil
+	}
+	root := p.selectTree(name)
+	if root == noNode {
+		return nil, nil
+	}
+	if err := p.locateWindows(root, []engine.ScanWindow{window}, descending, noByteLimit); err != nil {
+		return nil, err
+	}
+	first, last := &p.bounds.list[0], &p.bounds.list[1]
+	if descending {
+		first, last = last, first
+	}
+	if p.openSearch(&p.bounds, first); p.reachesLastBound {
+		p.openSearch(&p.bounds, last)
+	}
+	return p.runs, nil
+}
+
+// VisitScan implements trie.StreamingReader.
+func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range, descending bool, limit int, parts trie.PartMask) error {
+	runs, err := p.openWindow(name, engine.ScanWindow{Range: r, Limit: limit}, descending)
+	if descending {
+		slices.Reverse(runs)
+	}
+	for _, r := range runs {
+		p.prefetches.addSkeleton(fragment.Get(p.nodes[r.node].reference))
+	}
+	for runIndex, r := range runs {
+		f := fragment.Get(p.nodes[r.node].reference)
+		start, end := int(r.start), int(min(r.end, f.GetCount()))
+		var next []byte
+		if runIndex+1 < len(runs) {
+			nextRun := runs[runIndex+1]
+			nextFragment := fragment.Get(p.nodes[nextRun.node].reference)
+			next = getItemsData(nextFragment, int(nextRun.start), int(min(nextRun.end, nextFragment.GetCount())))
+		}
+		// Each entry prefetches a share of the next fragment. A burst would stall the processor until memory has answered most of it.
+		shareBytes := min(len(next)/(end-start)+1, maxPrefetchedShareBytes)
+		for step := range end - start {
+			if len(next) > 0 {
+				prefetchRange(getAddress(next)+uintptr(step*shareBytes), shareBytes)
+			}
+			index := start + step
+			if descending {
+				index = end - 1 - step
+			}
+			visitor.VisitEntry(f.GetEntry(index))
+		}
+		p.openItems(r.node, start, end, parts)
+	}
+	return err
+}
+
+const maxPrefetchedShareBytes = 4 << 10

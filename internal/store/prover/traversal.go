@@ -1,0 +1,172 @@
+package prover
+
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/store/node"
+)
+
+// nodeIndex is an index into traversal.nodes. A parent's index is below those of its children.
+type nodeIndex uint32
+
+const noNode nodeIndex = 0
+
+// visitedNode is an inner node, a stub or a fragment that a read has reached.
+type visitedNode struct {
+	// reference changes from a stub to that stub's subtree, which is the same node of the Merkle tree.
+	reference node.Reference
+	// opening is the strongest one of the reads that ended here. AppendProof raises it to that of the whole subtree.
+	opening opening
+	// children holds the visited children of an inner node. In a fragment, children[0] is an index into Prover.fragments.
+	children [2]nodeIndex
+	parent   nodeIndex
+	// labelBits is the length of the node's label: its parent's crit bit plus 1, or 0 for a root.
+	labelBits uint16
+	// isMissing means that the stub was found without its subtree, and isRequested that it is in traversal.requests.
+	isMissing, isRequested bool
+}
+
+// traversal remembers the paths that a group of reads has followed, in any number of trees. It reads each link once, so
+// the reads agree on one layout while the writer evicts and installs leaves, and no leaf is loaded twice.
+type traversal struct {
+	// nodes[noNode] is unused.
+	nodes []visitedNode
+	trees []visitedTree
+	// loadsNeighbors makes a search load each leaf whose label in a proof it starts with, because a proof opens that leaf's
+	// root. Otherwise it loads only a leaf that may hold its key.
+	loadsNeighbors bool
+	// requests holds the stubs that the next call of loadRequested replaces.
+	requests []nodeIndex
+	// beforeLoad, unless nil, is called before each round of loads, which its error cancels.
+	beforeLoad func(byteCount int) error
+
+	searches searchBatch
+	searchScratch
+	windowScratch
+	prefetches prefetchQueue
+}
+
+type visitedTree struct {
+	Tree
+	root nodeIndex
+	// The remaining fields describe the tree's share of a round of loads.
+	requests []nodeIndex
+	stubs    []*node.Stub
+	subtrees []node.Reference
+}
+
+func (v *traversal) reset() {
+	for index := range v.trees {
+		v.trees[index].Tree = Tree{}
+	}
+	v.nodes = append(v.nodes[:0], visitedNode{})
+	v.trees = v.trees[:0]
+	v.requests = v.requests[:0]
+	v.loadsNeighbors = false
+	v.searches.reset()
+	v.bounds.reset()
+}
+
+// addTree returns the root of t, or noNode if it is empty.
+func (v *traversal) addTree(t *Tree) nodeIndex {
+	v.trees = slices.Grow(v.trees, 1)[:len(v.trees)+1]
+	added := &v.trees[len(v.trees)-1]
+	added.Tree = *t
+	added.root = noNode
+	if t.Root.Reference != 0 {
+		added.root = nodeIndex(len(v.nodes))
+		v.nodes = append(v.nodes, visitedNode{reference: t.Root.Reference})
+	}
+	return added.root
+}
+
+// visitChild returns a child of the inner node parent. It invalidates pointers into v.nodes.
+func (v *traversal) visitChild(parent nodeIndex, side int) nodeIndex {
+	visited := &v.nodes[parent]
+	child := visited.children[side&1]
+	if child == noNode {
+		inner := visited.reference.GetInner()
+		child = nodeIndex(len(v.nodes))
+		visited.children[side&1] = child
+		v.nodes = append(v.nodes, visitedNode{})
+		added := &v.nodes[child]
+		added.reference = inner.Children[side&1].Load()
+		added.parent = parent
+		added.labelBits = inner.Bit + 1
+	}
+	return child
+}
+
+// enterStub replaces the stub at index by its subtree and reports true, if that is cached. It is the one place where a
+// traversal finds that it needs the disk.
+func (v *traversal) enterStub(index nodeIndex) bool {
+	visited := &v.nodes[index]
+	subtree := visited.reference.GetStub().Subtree.Load()
+	if subtree == 0 || visited.isMissing {
+		visited.isMissing = true
+		return false
+	}
+	visited.reference = subtree
+	return true
+}
+
+// requestLoad adds the missing stub at index to the next round of loads.
+func (v *traversal) requestLoad(index nodeIndex) {
+	if visited := &v.nodes[index]; !visited.isRequested {
+		visited.isRequested = true
+		v.requests = append(v.requests, index)
+	}
+}
+
+func (v *traversal) findTree(index nodeIndex) *visitedTree {
+	for v.nodes[index].parent != noNode {
+		index = v.nodes[index].parent
+	}
+	return &v.trees[slices.IndexFunc(v.trees, func(tree visitedTree) bool { return tree.root == index })]
+}
+
+// loadRequested replaces the requested stubs by their subtrees, in one round. It calls the sources of several trees concurrently.
+func (v *traversal) loadRequested() error {
+	if len(v.requests) == 0 {
+		return nil
+	}
+	var trees []*visitedTree
+	byteCount := 0
+	for _, index := range v.requests {
+		tree, stub := v.findTree(index), v.nodes[index].reference.GetStub()
+		if !slices.Contains(trees, tree) {
+			trees = append(trees, tree)
+			tree.requests, tree.stubs, tree.subtrees = tree.requests[:0], tree.stubs[:0], tree.subtrees[:0]
+		}
+		tree.requests = append(tree.requests, index)
+		tree.stubs = append(tree.stubs, stub)
+		tree.subtrees = append(tree.subtrees, 0)
+		v.nodes[index].isRequested = false
+		byteCount += int(stub.ByteCount)
+	}
+	if v.requests = v.requests[:0]; v.beforeLoad != nil {
+		if err := v.beforeLoad(byteCount); err != nil {
+			return err
+		}
+	}
+	var group errgroup.Group
+	for _, tree := range trees[1:] {
+		group.Go(func() error { return v.loadTree(tree) })
+	}
+	return cmp.Or(v.loadTree(trees[0]), group.Wait())
+}
+
+func (v *traversal) loadTree(tree *visitedTree) error {
+	defer clear(tree.stubs)
+	if err := tree.Source.LoadSubtrees(tree.stubs, tree.subtrees); err != nil {
+		return err
+	}
+	for position, index := range tree.requests {
+		v.nodes[index].reference = tree.subtrees[position]
+		v.nodes[index].isMissing = false
+	}
+	return nil
+}

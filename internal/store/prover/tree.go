@@ -1,0 +1,161 @@
+// Package prover reads and proves the trees of package node. Tree serves execution, and Prover serves clients.
+//
+// Every descent follows the crit bits of its key without a look at the prefixes that they skip, and compares the key
+// once, with the label of a stub or with an entry. So a leaf is loaded only after its label has shown that the read
+// needs it. See journal/node-prover.md.
+package prover
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// Tree reads one version of a tree. Keys and values that it returns are read-only, and valid as long as Root and the
+// results of Source are. It is safe for concurrent use if Source is.
+type Tree struct {
+	Root node.Root
+	// Source may return a subtree that has further stubs. It may be nil if every leaf stays cached.
+	Source node.Source
+	// IsView means that Source caches nothing and that scans are long. Scans then read ahead, and prefetches do nothing.
+	IsView bool
+	// MaxPrefetchBytes, unless 0, lowers the maxBytes of PrefetchWindows to what the cache can keep.
+	MaxPrefetchBytes int
+}
+
+// Get returns the value of key.
+func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
+	for reference := t.Root.Reference; reference != 0 && len(key) > 0; {
+		for reference.GetType() == node.InnerType {
+			inner := reference.GetInner()
+			reference = inner.Children[getSide(key, int(inner.Bit))].Load()
+		}
+		if reference.GetType() == node.FragmentType {
+			f := fragment.Get(reference)
+			if foundKey, value := f.GetEntry(f.FindItem(key)); bytes.Equal(foundKey, key) {
+				return value, true, nil
+			}
+			break
+		}
+		stub := reference.GetStub()
+		if label := stub.GetLabel(); countSharedBits(key, label.Key) < label.Bits {
+			break
+		}
+		if reference, err = t.getSubtree(stub); err != nil {
+			break
+		}
+	}
+	return nil, false, err
+}
+
+// getSubtree returns the leaf of stub, and waits for it if it is not cached.
+func (t *Tree) getSubtree(stub *node.Stub) (node.Reference, error) {
+	if subtree := stub.Subtree.Load(); subtree != 0 {
+		return subtree, nil
+	}
+	subtrees := make([]node.Reference, 1)
+	err := t.Source.LoadSubtrees([]*node.Stub{stub}, subtrees)
+	return subtrees[0], err
+}
+
+var traversals = sync.Pool{New: func() any { return new(traversal) }}
+
+// startTraversal returns a traversal of the non-empty tree t, and its root. The caller releases it.
+func (t *Tree) startTraversal() (*traversal, nodeIndex) {
+	v := traversals.Get().(*traversal)
+	v.reset()
+	return v, v.addTree(t)
+}
+
+func (v *traversal) release() {
+	v.reset()
+	traversals.Put(v)
+}
+
+// GetAll appends the value of each of keys, or nil if it is absent. Unlike calls to Get, its cache misses and disk reads overlap.
+func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, error) {
+	if t.Root.Reference == 0 || len(keys) == 0 {
+		return append(destination, make([]trie.Value, len(keys))...), nil
+	}
+	v, root := t.startTraversal()
+	defer v.release()
+	v.addKeys(&v.searches, root, keys, 0)
+	if err := v.completeSearches(&v.searches); err != nil {
+		return destination, err
+	}
+	for index := range keys {
+		_, value := v.getFoundEntry(&v.searches.list[index])
+		destination = append(destination, value)
+	}
+	return destination, nil
+}
+
+// prefetchKeyCount bounds the leaves that Prefetch holds at once.
+const prefetchKeyCount = 1024
+
+// Prefetch loads the leaves that a commit of keys will change, with concurrent disk reads. Those include a leaf beside
+// which a key branches off, such as one with a later timestamp than all of the leaf's.
+func (t Tree) Prefetch(keys [][]byte) error {
+	if t.Root.Reference == 0 || t.IsView {
+		return nil
+	}
+	for chunk := range slices.Chunk(keys, prefetchKeyCount) {
+		v, root := t.startTraversal()
+		v.loadsNeighbors = true
+		v.addKeys(&v.searches, root, chunk, 0)
+		err := v.completeSearches(&v.searches)
+		if v.release(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Aggregate returns the aggregate of r. Count is valid for every kind of tree.
+func (t Tree) Aggregate(r trie.Range) (trie.Aggregate, error) {
+	if t.Root.Reference == 0 || r.IsEmpty() {
+		return trie.Aggregate{}, nil
+	}
+	v, root := t.startTraversal()
+	defer v.release()
+	v.addBounds(&v.searches, root, r)
+	if err := v.completeSearches(&v.searches); err != nil {
+		return trie.Aggregate{}, err
+	}
+	return v.computeAggregate(t.Root.Kind, &v.searches.list[0], &v.searches.list[1]), nil
+}
+
+// PrefetchScans loads the leaves that hold the first limit entries of each range, with concurrent disk reads.
+func (t Tree) PrefetchScans(ranges []trie.Range, descending bool, limit int) error {
+	return t.PrefetchWindows(appendWindows(nil, ranges, limit), descending, noByteLimit)
+}
+
+func appendWindows(destination []engine.ScanWindow, ranges []trie.Range, limit int) []engine.ScanWindow {
+	for _, r := range ranges {
+		destination = append(destination, engine.ScanWindow{Range: r, Limit: limit})
+	}
+	return destination
+}
+
+// PrefetchWindows loads the leaves that ScanFrom needs for each window, with concurrent disk reads. It stops after
+// leaves with maxBytes of keys and values.
+func (t Tree) PrefetchWindows(windows []engine.ScanWindow, descending bool, maxBytes int) error {
+	if t.Root.Reference == 0 || t.IsView {
+		return nil
+	}
+	v, root := t.startTraversal()
+	defer v.release()
+	return v.locateWindows(root, windows, descending, t.limitPrefetchBytes(maxBytes))
+}
+
+func (t *Tree) limitPrefetchBytes(maxBytes int) int {
+	if t.MaxPrefetchBytes == 0 {
+		return maxBytes
+	}
+	return min(maxBytes, t.MaxPrefetchBytes)
+}
