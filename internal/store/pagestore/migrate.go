@@ -23,7 +23,7 @@ func openSegments(directory string, options Options) (*segment.Set, error) {
 	if err := formatv1.CheckUnlocked(options.FS, directory); err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}
-	segments, err := segment.Open(options.FS, directory, options.SegmentBytes)
+	segments, err := segment.Open(directory, segment.Options{FS: options.FS, Format: segment.PageFormat, Logger: options.Logger, SegmentBytes: options.SegmentBytes})
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}

@@ -117,7 +117,7 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 		manifest := binary.AppendUvarint([]byte{byte(s.format)}, uint64(len(listed)))
 		for _, next := range listed {
 			if length := next.writtenBytes.Load(); length > next.syncedBytes {
-				if err := next.Sync(); err != nil {
+				if err := next.syncWrites(); err != nil {
 					// It does not wrap err, because ErrDiskFull tells the caller to repeat the call.
 					s.syncErr = fmt.Errorf("sync segment %d: %s", next.number, err.Error())
 					return s.syncErr

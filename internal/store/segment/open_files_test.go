@@ -13,7 +13,7 @@ func TestSegmentsFitTheLimitOfOpenFiles(t *testing.T) {
 	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
 	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: openFileLimit, Max: original.Max}))
 	defer func() { requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
-	set, err := Open(vfs.Default, t.TempDir(), 0)
+	set, err := openPageSet(vfs.Default, t.TempDir(), 0)
 	requireNoError(t, err)
 	defer set.Close()
 	stream, content := set.NewStream(), make([]byte, 1<<20)

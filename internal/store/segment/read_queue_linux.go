@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -10,24 +9,9 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
-
-// bypassCache selects direct I/O, and returns the unit of a read, which divides alignment. A file system
-// that refuses direct I/O keeps using the kernel's cache.
-func bypassCache(handle vfs.File) (readUnit int64) {
-	fd := handle.Fd()
-	if fd == vfs.InvalidFd {
-		return alignment
-	}
-	_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
-	// Whole sectors of 4 KiB would nearly triple the bytes of a usual record. Older kernels leave both fields 0.
-	var status unix.Statx_t
-	_ = unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
-	return min(cmp.Or(int64(max(status.Dio_offset_align, status.Dio_mem_align)), alignment), alignment)
-}
 
 // maxReadsInProgress bounds the reads that the kernel holds for one set.
 const maxReadsInProgress = 256

@@ -9,7 +9,7 @@ import (
 )
 
 func TestFinishedReadDoesNotRetainItsReader(t *testing.T) {
-	set, err := Open(vfs.Default, t.TempDir(), 0)
+	set, err := openPageSet(vfs.Default, t.TempDir(), 0)
 	requireNoError(t, err)
 	defer set.Close()
 	location, err := set.NewStream().Append([]byte("record"), 1)

@@ -6,11 +6,12 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,33 +20,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// file is one segment.
-type file struct {
-	vfs.File
-	number uint32
-	// readUnit divides the address, offset and length of each read of records.
-	readUnit int64
-	// createdAt is Set.writtenBytes at the creation of the file, which is 0 for one that Open found.
-	createdAt int64
-	// writtenBytes is the length of the prefix that reads find in the file.
-	writtenBytes atomic.Int64
-	// tags is the union of the tags of the records.
-	tags atomic.Uint64
-	// stream appends to the file. It is nil once all that the file will hold is written.
-	stream atomic.Pointer[Stream]
-
-	// syncedBytes is guarded by Set.commitMutex, and the other two by Set.mutex.
-	syncedBytes    int64
-	referenceCount int
-	isRemoved      bool
-}
-
 // Set is the segments of one directory. Its methods are safe for concurrent use.
 type Set struct {
 	fs        vfs.FS
 	directory string
 	format    Format
 	lock      io.Closer
+	logger    *slog.Logger
+	// loggedFallbacks has the messages of logFallback.
+	loggedFallbacks sync.Map
 	// fixedSegmentBytes, unless 0, replaces the length at which a stream starts another segment.
 	fixedSegmentBytes int64
 	// segmentsPerSet is the size of the set over the length of a new segment.
@@ -72,14 +55,19 @@ type Set struct {
 	state     []byte
 }
 
-// Open is OpenFormat for PageFormat.
-func Open(fileSystem vfs.FS, directory string, segmentBytes int64) (*Set, error) {
-	return OpenFormat(fileSystem, directory, PageFormat, segmentBytes)
+// Options configures a Set.
+type Options struct {
+	FS     vfs.FS
+	Format Format
+	// Logger is told once of each feature that the system refuses, which makes reads slower; nil discards that.
+	Logger *slog.Logger
+	// SegmentBytes is 0 outside tests.
+	SegmentBytes int64
 }
 
-// OpenFormat locks directory and opens its segments as of the last commit, or creates an empty set. It returns
-// ErrUnknownVersion for another format. segmentBytes is 0 outside tests.
-func OpenFormat(fileSystem vfs.FS, directory string, format Format, segmentBytes int64) (*Set, error) {
+// Open locks directory and opens its segments as of the last commit, or creates an empty set. It returns
+// ErrUnknownVersion for another format.
+func Open(directory string, options Options) (*Set, error) {
 	// Every segment stays open, and a growing set has about 6.5 × segmentsPerSet of them before their length
 	// reaches its maximum. Clients may take half of the limit, and a retained commit can double the set.
 	const maxSegmentsPerSet, openFilesDivisor = 512, 32
@@ -87,16 +75,20 @@ func OpenFormat(fileSystem vfs.FS, directory string, format Format, segmentBytes
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
 		return nil, fmt.Errorf("read the limit of open files: %w", err)
 	}
-	s := &Set{fs: fileSystem, directory: directory, format: format, fixedSegmentBytes: segmentBytes, segmentsPerSet: int64(min(max(openFiles.Cur/openFilesDivisor, 1), maxSegmentsPerSet))}
+	s := &Set{
+		fs: options.FS, directory: directory, format: options.Format, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		fixedSegmentBytes: options.SegmentBytes, segmentsPerSet: int64(min(max(openFiles.Cur/openFilesDivisor, 1), maxSegmentsPerSet)),
+	}
 	s.files.Store(new([]*file))
 	s.getQueue = sync.OnceValues(func() (*readQueue, error) {
 		queue, err := newReadQueue()
 		s.hasQueue.Store(err == nil)
+		s.logFallback("asynchronous I/O is unavailable, so the reads of a batch run one after another", err)
 		return queue, err
 	})
-	err := fileSystem.MkdirAll(directory, 0o700)
+	err := s.fs.MkdirAll(directory, 0o700)
 	if err == nil {
-		s.lock, err = fileSystem.Lock(fileSystem.PathJoin(directory, lockName))
+		s.lock, err = s.fs.Lock(s.fs.PathJoin(directory, lockName))
 	}
 	if err != nil {
 		return nil, classifyError(err)
@@ -107,7 +99,17 @@ func OpenFormat(fileSystem vfs.FS, directory string, format Format, segmentBytes
 	return s, nil
 }
 
-// recoverFiles opens the listed segments, and removes the others.
+// logFallback logs message if err is set, once for each message.
+func (s *Set) logFallback(message string, err error) {
+	if err == nil {
+		return
+	}
+	if _, isLogged := s.loggedFallbacks.LoadOrStore(message, nil); !isLogged {
+		s.logger.Warn(message, "directory", s.directory, "error", err)
+	}
+}
+
+// recoverFiles opens the listed segments, cuts them to their listed lengths, and removes the others.
 func (s *Set) recoverFiles() error {
 	names, err := s.fs.List(s.directory)
 	if err != nil {
@@ -147,56 +149,15 @@ func (s *Set) recoverFiles() error {
 	if err := s.syncDirectory(s.directory); err != nil {
 		return err
 	}
+	for _, opened := range s.committed {
+		s.dropUnlistedBytes(opened)
+	}
 	for _, name := range unlisted {
 		if !isListed[name] {
 			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
 		}
 	}
 	return err
-}
-
-func (s *Set) openFile(entry manifestEntry) (*file, error) {
-	handle, err := s.fs.Open(s.getPath(entry.number))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	info, err := handle.Stat()
-	if err == nil && info.Size() < entry.length {
-		err = fmt.Errorf("%w: segment %d has %d bytes, expected at least %d", ErrCorrupt, entry.number, info.Size(), entry.length)
-	}
-	if err != nil {
-		return nil, errors.Join(err, handle.Close())
-	}
-	opened := &file{File: handle, readUnit: bypassCache(handle), number: entry.number, syncedBytes: entry.length, referenceCount: 1}
-	opened.writtenBytes.Store(entry.length)
-	if opened.tags.Store(entry.tags); info.Size() > entry.length {
-		opened.tags.Store(math.MaxUint64) // A crash has left records that no commit describes.
-	}
-	return opened, nil
-}
-
-// createFile creates the segment with the lowest free number.
-func (s *Set) createFile(stream *Stream) (*file, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed {
-		return nil, ErrClosed
-	}
-	number := slices.Index(append(slices.Clip(*s.files.Load()), nil), nil)
-	if number >= maxSegmentCount {
-		return nil, fmt.Errorf("%w: the store has %d segments, which is its limit", ErrDiskFull, number)
-	}
-	handle, err := s.fs.Create(s.getPath(uint32(number)), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, classifyError(err)
-	}
-	created := &file{File: handle, readUnit: bypassCache(handle), number: uint32(number), createdAt: s.writtenBytes.Load(), referenceCount: 1}
-	created.stream.Store(stream)
-	s.setFileLocked(created.number, created)
-	return created, nil
 }
 
 func (s *Set) setFileLocked(number uint32, value *file) {
@@ -316,6 +277,7 @@ func (s *Set) Close() (err error) {
 	s.mutex.Unlock()
 	for _, opened := range *s.files.Load() {
 		if opened != nil {
+			opened.dropPreallocation()
 			err = errors.Join(err, opened.Close())
 		}
 	}

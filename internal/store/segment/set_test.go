@@ -17,6 +17,10 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
+func openPageSet(fileSystem vfs.FS, directory string, segmentBytes int64) (*Set, error) {
+	return Open(directory, Options{FS: fileSystem, Format: PageFormat, SegmentBytes: segmentBytes})
+}
+
 func requireRecords(t *testing.T, set *Set, random *rand.Rand, expected map[Location][]byte) {
 	t.Helper()
 	var locations []Location
@@ -44,7 +48,7 @@ func TestRecordsOfEverySize(t *testing.T) {
 	for name, fileSystem := range map[string]vfs.FS{"memory": vfs.NewMem(), "operating system": vfs.Default} {
 		t.Run(name, func(t *testing.T) {
 			directory, random, expected := t.TempDir(), rand.New(rand.NewPCG(1, 2)), map[Location][]byte{}
-			set, err := Open(fileSystem, directory, 3*scanBytes)
+			set, err := openPageSet(fileSystem, directory, 3*scanBytes)
 			requireNoError(t, err)
 			streams := []*Stream{set.NewStream(), set.NewStream()}
 			for step := range 3000 {
@@ -61,7 +65,7 @@ func TestRecordsOfEverySize(t *testing.T) {
 				}
 			}
 			requireNoError(t, errors.Join(set.Commit([]byte("state"), nil), set.Close()))
-			set, err = Open(fileSystem, directory, 0)
+			set, err = openPageSet(fileSystem, directory, 0)
 			requireNoError(t, err)
 			defer set.Close()
 			requireRecords(t, set, random, expected)
@@ -85,10 +89,10 @@ func TestRecordsOfEverySize(t *testing.T) {
 
 func TestLaterFormatIsNotCorruption(t *testing.T) {
 	memory := vfs.NewMem()
-	set, err := Open(memory, "store", 0)
+	set, err := openPageSet(memory, "store", 0)
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(set.replaceManifest(appendFrame(nil, []byte{byte(PageFormat) + 1})), set.Close()))
-	if _, err := Open(memory, "store", 0); !errors.Is(err, ErrUnknownVersion) || errors.Is(err, ErrCorrupt) {
+	if _, err := openPageSet(memory, "store", 0); !errors.Is(err, ErrUnknownVersion) || errors.Is(err, ErrCorrupt) {
 		t.Errorf("error is %v, expected only %v", err, ErrUnknownVersion)
 	}
 }
@@ -99,7 +103,7 @@ func FuzzSegment(f *testing.F) {
 	f.Add([]byte{byte(PageFormat), 1, 0, 9, 0, 0, 0, 0, 0, 0, 0, 1, 's'})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, _, _ = (&Set{format: PageFormat}).parseManifest(input)
-		set, err := Open(vfs.NewMem(), "store", 0)
+		set, err := openPageSet(vfs.NewMem(), "store", 0)
 		requireNoError(t, err)
 		defer set.Close()
 		created, err := set.createFile(nil)

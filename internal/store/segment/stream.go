@@ -153,12 +153,10 @@ func (s *Stream) writePending() error {
 		next := s.pending[0]
 		s.mutex.Unlock()
 		if err := s.set.use(func() error {
-			_, err := next.file.WriteAt(next.data, next.offset)
-			return err
+			return s.set.writeBuffer(&next)
 		}); err != nil {
 			return classifyError(err)
 		}
-		next.file.writtenBytes.Add(int64(len(next.data)))
 		s.set.diskBytes.Add(int64(len(next.data)))
 		s.set.writtenBytes.Add(int64(len(next.data)))
 		if next.isLast {

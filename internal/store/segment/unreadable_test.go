@@ -26,12 +26,12 @@ func TestOnlyALastingReadErrorIsCorruption(t *testing.T) {
 		for duration, expected := range map[time.Duration]error{time.Second: nil, time.Hour: ErrCorrupt} {
 			synctest.Test(t, func(t *testing.T) {
 				memory := vfs.NewMem()
-				set, err := Open(memory, "set", 0)
+				set, err := openPageSet(memory, "set", 0)
 				requireNoError(t, err)
 				location, err := set.NewStream().Append([]byte("record"), 0)
 				requireNoError(t, errors.Join(err, set.Commit(nil, nil), set.Close()))
 				start := time.Now()
-				set, err = Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				set, err = openPageSet(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 					if op.Kind == test.kind && path.Base(op.Path) == test.fileName && time.Since(start) < duration {
 						return syscall.EIO
 					}
