@@ -331,7 +331,8 @@ func proveQuery(block *fakeBlock, request *api.QueryRequest) ([]byte, error) {
 
 func prove(block *fakeBlock, knownHeight uint64, held *api.Fingerprints, read func(trie.Reader) error) ([]byte, error) {
 	var encoder delta.Encoder
-	prover := store.Prover{HeldParts: encoder.Reset(held)}
+	var prover store.Prover
+	prover.HeldParts = encoder.Reset(held)
 	prover.Reset(block.snapshot)
 	if err := read(&prover); err != nil {
 		return nil, err

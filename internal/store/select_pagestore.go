@@ -1,8 +1,12 @@
+//go:build !nodestore
+
 package store
 
 import "github.com/proofjoin/proofjoin/internal/store/pagestore"
 
 // The types of the default engine.
+//
+//nolint:revive // The aliased types have the documentation.
 type (
 	Store      = pagestore.Store
 	Snapshot   = pagestore.Snapshot

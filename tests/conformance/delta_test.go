@@ -20,7 +20,9 @@ import (
 // answer is the Upstream of an honest replica. An invalid query gets the proof of the schema.
 func (s *certifiedState) answer(request api.QueryRequest) (api.ProofResponse, error) {
 	var encoder delta.Encoder
-	prover := store.Prover{HeldParts: encoder.Reset(&request.Held), PacksBodies: request.Root.AcceptsCompact}
+	var prover store.Prover
+	prover.HeldParts = encoder.Reset(&request.Held)
+	prover.PacksBodies = request.Root.AcceptsCompact
 	prover.Reset(s.snapshot)
 	must(0, prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, 0))
 	if plan, err := query.NewPlan(s.schema, request.Template); err == nil {

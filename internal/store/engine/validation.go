@@ -28,13 +28,20 @@ func CheckValue(value trie.Value) (err error) {
 	for index := 0; len(value) > 0 && err == nil; index++ {
 		var part trie.Part
 		part, value = value.Cut()
-		err = CheckPart(index, part.Data)
+		err = checkPart(index, part.Data)
 	}
 	return err
 }
 
-// CheckPart checks the part at index of a value.
-func CheckPart(index int, data []byte) error {
+// CheckParts is CheckValue for the value of parts.
+func CheckParts(parts []trie.Part) (err error) {
+	for index := 0; index < len(parts) && err == nil; index++ {
+		err = checkPart(index, parts[index].Data)
+	}
+	return err
+}
+
+func checkPart(index int, data []byte) error {
 	if index >= trie.MaxPartCount || len(data) > trie.MaxPartBytes {
 		return fmt.Errorf("part %d has %d bytes, expected at most %d parts of %d bytes", index+1, len(data), trie.MaxPartCount, trie.MaxPartBytes)
 	}

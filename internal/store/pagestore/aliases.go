@@ -3,6 +3,8 @@ package pagestore
 import "github.com/proofjoin/proofjoin/internal/store/engine"
 
 // The types that package engine defines for every engine.
+//
+//nolint:revive // The aliased types have the documentation.
 type (
 	Options    = engine.Options
 	Statistics = engine.Statistics

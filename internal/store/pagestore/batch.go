@@ -63,7 +63,7 @@ func (t *BatchTree) releaseBuffers() {
 	clear(buffers.changes)
 	clear(buffers.sortedChanges)
 	buffers.changes = buffers.changes[:0]
-	buffers.arena.reset()
+	buffers.arena.Reset()
 	t.base.snapshot.store.changeBuffers.Store(t.base.name, buffers)
 }
 
@@ -104,11 +104,7 @@ func (t *BatchTree) Delete(key []byte) {
 // PutParts is Put for the value of parts, which is not nil. It retains key and parts until Commit returns, and
 // copies them only into their page. So a pin that a block gives to many entries costs no memory before that.
 func (t *BatchTree) PutParts(key []byte, parts []trie.Part) {
-	err := engine.CheckKey(key)
-	for index := 0; index < len(parts) && err == nil; index++ {
-		err = engine.CheckPart(index, parts[index].Data)
-	}
-	if err != nil {
+	if err := cmp.Or(engine.CheckKey(key), engine.CheckParts(parts)); err != nil {
 		t.err = err
 		return
 	}
@@ -116,7 +112,7 @@ func (t *BatchTree) PutParts(key []byte, parts []trie.Part) {
 }
 
 func (t *BatchTree) addChange(key, value []byte, deleted bool) {
-	data := append(append(t.arena.allocate(len(key)+len(value)), key...), value...)
+	data := append(append(t.arena.Allocate(len(key)+len(value)), key...), value...)
 	t.changes = append(t.changes, change{data, nil, uint16(len(key)), deleted})
 }
 

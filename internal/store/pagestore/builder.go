@@ -82,7 +82,7 @@ func (b *treeBuilder) writePages(height uint16, isLast bool) error {
 		for index := 0; index < len(packed) && err == nil; index++ {
 			packed[index], err = b.writeChild(packed[index])
 		}
-		b.scratch.reset()
+		b.scratch.Reset()
 		b.pages.reset()
 		for index := 0; index < len(packed) && err == nil; index++ {
 			err = b.addItem(max(height+1, minInnerHeight), packed[index])
@@ -117,7 +117,7 @@ func (b *treeBuilder) writeChild(child item) (item, error) {
 
 // copyChildItem returns child in memory of its own. An arena would retain a block for each pending item.
 func copyChildItem(kind trie.Kind, child item) item {
-	memory := arena{block: make([]byte, 0, trie.HashBytes+int(child.keyLength)+maxSummaryBytes)}
+	memory := arena{engine.NewArena(trie.HashBytes + int(child.keyLength) + maxSummaryBytes)}
 	result := memory.newChildItem(kind, child.getKey(), child.childHeight, child.hash, child.getSummary(), nil)
 	result.child = child.child
 	return result

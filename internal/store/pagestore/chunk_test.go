@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -22,7 +23,7 @@ type transferFixture struct {
 
 func newTransferFixture(t testing.TB) transferFixture {
 	t.Helper()
-	fixture := transferFixture{expected: newGenerator(8).drawModel(24)}
+	fixture := transferFixture{expected: newGenerator(8).DrawModel(24)}
 	fixture.view = openView(t, loadStore(t, Options{FS: vfs.NewMem(), EngineLimits: pageLimits{2, 1000, 3}, ChunkBytes: 400}, fixture.expected))
 	var err error
 	fixture.manifest, err = fixture.view.Manifest()
@@ -122,7 +123,7 @@ func TestLoaderRejectsUnsortedKeysAndExistingStore(t *testing.T) {
 		requireNoError(t, loader.Close())
 	}
 	options := newSmallOptions()
-	requireNoError(t, loadStore(t, options, newModel()).Close())
+	requireNoError(t, loadStore(t, options, storetest.NewModel()).Close())
 	if _, err := NewLoader("store", options); err == nil {
 		t.Error("NewLoader succeeded on an existing store, expected an error")
 	}

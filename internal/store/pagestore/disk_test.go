@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -88,13 +89,13 @@ func TestCommitAfterPrefetchReadsNothing(t *testing.T) {
 	runSeeds(t, 16, func(t *testing.T, g generator) {
 		options := g.drawOptions()
 		options.CacheBytes = 0
-		store := loadStore(t, options, g.drawModel(500))
+		store := loadStore(t, options, g.DrawModel(500))
 		batch, keys := store.NewBatch(), make([][]byte, 20)
 		for index := range keys {
-			keys[index] = g.drawKey()
-			batch.Tree(getTreeName(0), trie.Kind(0)).Put(keys[index], g.drawValue())
+			keys[index] = g.DrawKey()
+			batch.Tree(storetest.GetTreeName(0), trie.Kind(0)).Put(keys[index], g.DrawValue())
 		}
-		requireNoError(t, store.Latest().Tree(getTreeName(0)).Prefetch(keys))
+		requireNoError(t, store.Latest().Tree(storetest.GetTreeName(0)).Prefetch(keys))
 		before := store.GetStatistics().PageLoadCount
 		_, err := batch.Commit()
 		if loadCount := store.GetStatistics().PageLoadCount - before; err != nil || loadCount != 0 {
@@ -226,7 +227,7 @@ func TestStoreIsFullWhileTheCleanerIsBehind(t *testing.T) {
 // TestViewRetainsOnlyItsSegments reads a view after all of its segments were cleaned and removed.
 func TestViewRetainsOnlyItsSegments(t *testing.T) {
 	g := newGenerator(1)
-	expected := g.drawModel(500)
+	expected := g.DrawModel(500)
 	store := loadStore(t, newSmallOptions(), expected)
 	view, initialBytes := openView(t, store), store.GetStatistics().DiskBytes
 	for range 10 {

@@ -41,8 +41,8 @@ func TestFailedSyncIsNotRepeated(t *testing.T) {
 			}
 			return nil
 		}))
-		saved := g.drawModel(200)
-		store, expected := loadStore(t, options, saved), saved.clone()
+		saved := g.DrawModel(200)
+		store, expected := loadStore(t, options, saved), saved.Clone()
 		g.commitBatch(t, store, expected)
 		shouldFail.Store(true)
 		for attempt := range 2 {

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -35,10 +36,10 @@ func newSmallOptions() Options {
 func TestConcurrentUse(t *testing.T) {
 	g, options := newGenerator(1), newSmallOptions()
 	options.CacheBytes = 40 << 10
-	expected := g.drawModel(600)
+	expected := g.DrawModel(600)
 	store := loadStore(t, options, expected)
 	var current atomic.Pointer[version]
-	current.Store(&version{store.Latest(), expected.clone()})
+	current.Store(&version{store.Latest(), expected.Clone()})
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -81,7 +82,7 @@ func TestConcurrentUse(t *testing.T) {
 		requireNoError(t, store.evictPages(t.Context(), int64(schedule.IntN(2)*schedule.IntN(40<<10))))
 	})
 	for range 100 {
-		current.Store(&version{g.commitBatch(t, store, expected), expected.clone()})
+		current.Store(&version{g.commitBatch(t, store, expected), expected.Clone()})
 		store.ExpireBefore(store.Latest())
 		store.recycler.recycleExpired(0)
 		store.recycler.pool.ClearFreeBlocks()
@@ -106,8 +107,8 @@ func TestDiskFull(t *testing.T) {
 			}
 			return nil
 		}))
-		saved := g.drawModel(200)
-		store, expected := loadStore(t, options, saved), saved.clone()
+		saved := g.DrawModel(200)
+		store, expected := loadStore(t, options, saved), saved.Clone()
 		for range 4 {
 			g.commitBatch(t, store, expected)
 		}
@@ -174,8 +175,8 @@ func TestCrashDuringCheckpoint(t *testing.T) {
 		defer mutex.Unlock()
 		isRecording = value
 	}
-	before := g.drawModel(100)
-	store, after := loadStore(t, options, before), before.clone()
+	before := g.DrawModel(100)
+	store, after := loadStore(t, options, before), before.Clone()
 	for range 4 {
 		g.commitBatch(t, store, after)
 	}
@@ -183,7 +184,7 @@ func TestCrashDuringCheckpoint(t *testing.T) {
 	requireNoError(t, store.evictPages(t.Context(), 4<<10))
 	g.cleanSegments(t, store, 1)
 	requireNoError(t, store.Checkpoint(store.Latest(), []byte("after")))
-	g.commitBatch(t, store, after.clone())
+	g.commitBatch(t, store, after.Clone())
 	requireNoError(t, store.evictPages(t.Context(), 0))
 	requireNoError(t, store.segments.Seal())
 	setRecording(false)
@@ -228,7 +229,7 @@ func verifyStore(ctx context.Context, options Options) error {
 
 func TestDamagedFileIsCorruption(t *testing.T) {
 	options := newSmallOptions()
-	requireNoError(t, loadStore(t, options, newGenerator(5).drawModel(300)).Close())
+	requireNoError(t, loadStore(t, options, newGenerator(5).DrawModel(300)).Close())
 	for path, content := range readSegments(t, options.FS) {
 		flipped := bytes.Clone(content)
 		flipped[3] ^= 1
@@ -250,14 +251,14 @@ func TestDamagedFileIsCorruption(t *testing.T) {
 
 func TestMissingManifestIsCorruption(t *testing.T) {
 	options := newSmallOptions()
-	requireNoError(t, loadStore(t, options, newGenerator(5).drawModel(300)).Close())
+	requireNoError(t, loadStore(t, options, newGenerator(5).DrawModel(300)).Close())
 	requireNoError(t, options.FS.Remove("store/checkpoint"))
 	requireErrorIs(t, verifyStore(t.Context(), options), ErrCorrupt)
 }
 
 func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
 	options := newSmallOptions()
-	store := loadStore(t, options, newGenerator(5).drawModel(300))
+	store := loadStore(t, options, newGenerator(5).DrawModel(300))
 	file, err := options.FS.OpenReadWrite("store/000000.segment", vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 20)
@@ -273,14 +274,14 @@ func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
 func TestWrongRecordIsCorruption(t *testing.T) {
 	key := []byte("key")
 	var wrong pageEncoder
-	wrong.startRecord(getTreeName(0), leafHeight, wholeRecord)
+	wrong.startRecord(storetest.GetTreeName(0), leafHeight, wholeRecord)
 	wrong.appendEntry(key, trie.NewValue([]byte("wrong")))
 	for _, flags := range []link{0, deltaFlag} {
 		for _, content := range [][]byte{wrong.Bytes, {9}} {
 			store := loadStore(t, newSmallOptions(), model{{string(key): trie.NewValue([]byte("right"))}})
 			location, err := store.leafStream.Append(content, 0)
 			requireNoError(t, err)
-			tree := store.Latest().Tree(getTreeName(0))
+			tree := store.Latest().Tree(storetest.GetTreeName(0))
 			tree.top.initializeChild(0, newDiskLink(location)|flags)
 			_, _, err = tree.Get(key)
 			requireErrorIs(t, err, ErrCorrupt)
@@ -289,7 +290,7 @@ func TestWrongRecordIsCorruption(t *testing.T) {
 }
 
 func TestUseAfterClose(t *testing.T) {
-	store := loadStore(t, newSmallOptions(), newGenerator(6).drawModel(100))
+	store := loadStore(t, newSmallOptions(), newGenerator(6).DrawModel(100))
 	closedView, openedView := openView(t, store), openView(t, store)
 	requireNoError(t, closedView.Close())
 	requireErrorIs(t, closedView.Verify(t.Context()), ErrClosed)
@@ -334,12 +335,12 @@ func TestInvalidBatchChangesNothing(t *testing.T) {
 
 // TestLongestKeys fills inner pages with ids of every size class, in a tree that is one long path.
 func TestLongestKeys(t *testing.T) {
-	store, expected := openStore(t, Options{FS: vfs.NewMem(), EngineLimits: pageLimits{1, 1, maxChildCount}}), newModel()
+	store, expected := openStore(t, Options{FS: vfs.NewMem(), EngineLimits: pageLimits{1, 1, maxChildCount}}), storetest.NewModel()
 	batch := store.NewBatch()
 	for length := 1; length <= trie.MaxKeyBytes; length++ {
 		key := append(bytes.Repeat([]byte{9}, length-1), 0x55)
 		expected[2][string(key)] = nil
-		batch.Tree(getTreeName(2), trie.Summed).Put(key, nil)
+		batch.Tree(storetest.GetTreeName(2), trie.Summed).Put(key, nil)
 	}
 	snapshot, err := batch.Commit()
 	requireNoError(t, err)
@@ -354,7 +355,7 @@ func TestPurge(t *testing.T) {
 	for index := range secret {
 		secret[index] = byte(g.Uint32())
 	}
-	expected := g.drawModel(300)
+	expected := g.DrawModel(300)
 	expected[0]["deleted\x55"], expected[0]["replaced\x55"] = trie.NewValue(secret), trie.NewValue(secret)
 	store := loadStore(t, options, expected)
 	view := openView(t, store)

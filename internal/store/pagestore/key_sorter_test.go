@@ -12,7 +12,7 @@ func TestKeySorterIsStable(t *testing.T) {
 		for _, count := range []int{0, 1, 63, 64, 3000} {
 			keys, expected := make([][]byte, count), make([]sortEntry, count)
 			for index := range keys {
-				keys[index], expected[index] = slices.Concat(g.drawBound(), g.drawBound()), sortEntry(index)
+				keys[index], expected[index] = slices.Concat(g.DrawBound(), g.DrawBound()), sortEntry(index)
 			}
 			slices.SortStableFunc(expected, func(a, b sortEntry) int { return bytes.Compare(keys[a], keys[b]) })
 			if actual := sorter.sort(count, func(index int) []byte { return keys[index] }); !slices.Equal(actual, expected) {

@@ -80,7 +80,7 @@ type packer struct {
 func (k *packer) reset() {
 	clear(k.entries[:cap(k.entries)])
 	clear(k.groups[:cap(k.groups)])
-	k.scratch.reset()
+	k.scratch.Reset()
 	k.reader.Reset(nil)
 	k.reader.Payload, k.growth, k.unusedExpansions = nil, pageSizes{}, k.unusedExpansions[:0]
 }

@@ -54,7 +54,7 @@ type temporaryAllocator struct {
 }
 
 func (a *temporaryAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, slab.Block) {
-	block := a.memory.allocate(blockBytes)
+	block := a.memory.Allocate(blockBytes)
 	a.blocks = append(a.blocks, block)
 	return unsafe.Pointer(unsafe.SliceData(block)), slab.Block{ByteCount: uint32(blockBytes)}
 }
@@ -62,5 +62,5 @@ func (a *temporaryAllocator) allocateBlock(blockBytes int) (unsafe.Pointer, slab
 func (a *temporaryAllocator) reset() {
 	clear(a.blocks)
 	a.blocks = a.blocks[:0]
-	a.memory.reset()
+	a.memory.Reset()
 }

@@ -48,7 +48,7 @@ func readBatch(loads []*childLoad) error {
 	}
 	store.pageLoadCount.Add(int64(len(loads)))
 	contents, err := readRecords()
-	r.deltaMemory.reset()
+	r.deltaMemory.Reset()
 	r.locations = r.locations[:0]
 	for index := 0; index < len(contents) && err == nil; index++ {
 		load, content := loads[index], contents[index]
@@ -57,7 +57,7 @@ func readBatch(loads []*childLoad) error {
 			continue
 		}
 		var delta pageRecord
-		delta, err = parseRecord(append(r.deltaMemory.allocate(len(content)), content...), &r.expanded)
+		delta, err = parseRecord(append(r.deltaMemory.Allocate(len(content)), content...), &r.expanded)
 		r.deltas, r.locations = append(r.deltas, pendingDelta{load, delta}), append(r.locations, delta.base.getLocation())
 	}
 	if err != nil || len(r.deltas) == 0 {
@@ -113,7 +113,7 @@ func (d *itemDecoder) decodeRecord(kind trie.Kind, height uint16, content []byte
 func expandGroup(load *childLoad) (err error) {
 	r := pageReaders.Get().(*pageReader)
 	defer pageReaders.Put(r)
-	r.scratch.reset()
+	r.scratch.Reset()
 	if r.entries, err = r.unpackCheckedGroup(r.entries[:0], load.holder.getValue(load.holderIndex)); err == nil {
 		err = linkItems(leafHeight, r.entries)
 	}

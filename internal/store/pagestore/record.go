@@ -183,7 +183,7 @@ func (d *itemDecoder) decodeItem(form itemForm) (item, error) {
 
 // decodeItems returns the 1 to maxCount linked items of a list, which are valid until the next call.
 func (d *itemDecoder) decodeItems(kind trie.Kind, form itemForm, list []byte, maxCount int) ([]item, error) {
-	d.scratch.reset()
+	d.scratch.Reset()
 	d.kind, d.items = kind, d.items[:0]
 	for d.list.Reset(list); len(d.items) < maxCount && d.list.Next(); {
 		next, err := d.decodeItem(form)

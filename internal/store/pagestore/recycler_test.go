@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -50,14 +51,14 @@ func checkBlocks(t *testing.T, store *Store) {
 
 func TestPinnedSnapshotsSurviveRecycling(t *testing.T) {
 	runSeeds(t, 32, func(t *testing.T, g generator) {
-		store, expected := openStore(t, g.drawOptions()), newModel()
+		store, expected := openStore(t, g.drawOptions()), storetest.NewModel()
 		var readers sync.WaitGroup
 		for range 40 {
 			snapshot := g.commitBatch(t, store, expected)
 			if g.IntN(2) == 0 {
 				pin, err := snapshot.Pin()
 				requireNoError(t, err)
-				reader, content := newGenerator(g.Uint64()), expected.clone()
+				reader, content := newGenerator(g.Uint64()), expected.Clone()
 				readers.Go(func() {
 					defer pin.Release()
 					reader.checkSnapshot(t, snapshot, content)
@@ -91,7 +92,7 @@ func TestSnapshotExpiresOnlyWithoutPins(t *testing.T) {
 	g := newGenerator(1)
 	options := g.drawOptions()
 	options.CacheBytes = 1 << 30
-	store, expected := openStore(t, options), newModel()
+	store, expected := openStore(t, options), storetest.NewModel()
 	commitBatches := func() {
 		for range 10 {
 			store.ExpireBefore(g.commitBatch(t, store, expected))
@@ -99,7 +100,7 @@ func TestSnapshotExpiresOnlyWithoutPins(t *testing.T) {
 		store.recycler.recycleExpired(0)
 	}
 	commitBatches()
-	old, oldContent := store.Latest(), expected.clone()
+	old, oldContent := store.Latest(), expected.Clone()
 	pin, err := old.Pin()
 	requireNoError(t, err)
 	commitBatches()
@@ -109,7 +110,7 @@ func TestSnapshotExpiresOnlyWithoutPins(t *testing.T) {
 	pin.Release()
 	commitBatches()
 	_, pinErr := old.Pin()
-	_, _, readErr := old.CopyValue(getTreeName(0), g.drawKey())
+	_, _, readErr := old.CopyValue(storetest.GetTreeName(0), g.DrawKey())
 	for _, err := range []error{pinErr, readErr, store.Checkpoint(old, nil)} {
 		if !errors.Is(err, ErrExpired) {
 			t.Errorf("error is %v, expected %v", err, ErrExpired)
@@ -128,7 +129,7 @@ func TestCheckpointOutlivesItsSnapshot(t *testing.T) {
 		}
 		return nil
 	}))
-	store, expected := openStore(t, options), newModel()
+	store, expected := openStore(t, options), storetest.NewModel()
 	commitBatches := func() {
 		for range 20 {
 			store.ExpireBefore(g.commitBatch(t, store, expected))
@@ -148,7 +149,7 @@ func TestCheckpointOutlivesItsSnapshot(t *testing.T) {
 
 func TestPreloadPinsItsSnapshot(t *testing.T) {
 	g := newGenerator(1)
-	expected := g.drawModel(200)
+	expected := g.DrawModel(200)
 	store := loadStore(t, newSmallOptions(), expected)
 	first, done := store.Latest(), make(chan error)
 	readCount := store.backgroundReaders.GetBatchCount() * segment.MaxBatchLength
@@ -170,11 +171,11 @@ func TestPreloadPinsItsSnapshot(t *testing.T) {
 
 func TestFailedCommitLeavesThePagesEvictable(t *testing.T) {
 	g := newGenerator(1)
-	expected := g.drawModel(200)
+	expected := g.DrawModel(200)
 	store := loadStore(t, newSmallOptions(), expected)
 	batch := store.NewBatch()
 	for range 100 {
-		batch.Tree(getTreeName(0), trie.Plain).Put(g.drawKey(), g.drawValue())
+		batch.Tree(storetest.GetTreeName(0), trie.Plain).Put(g.DrawKey(), g.DrawValue())
 	}
 	batch.Tree("invalid", trie.Plain).Put(nil, nil)
 	if _, err := batch.Commit(); err == nil {

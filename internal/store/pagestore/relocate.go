@@ -110,7 +110,7 @@ func (s *Store) appendLiveRecords(live []liveRecord, locations []segment.Locatio
 		if tree.snapshot == nil || tree.name != string(parsed.tree) {
 			tree = latest.Tree(string(parsed.tree))
 		}
-		key := append(keys.allocate(len(items.Key)), items.Key...)
+		key := append(keys.Allocate(len(items.Key)), items.Key...)
 		searches[index] = referenceSearch{liveRecord: liveRecord{treeName: tree.name, key: key, source: newDiskLink(locations[index])}, parent: tree.top}
 	}
 	if err := completeSearches(advanceInMemory(searches), latest, cacheBelowLimit); err != nil {

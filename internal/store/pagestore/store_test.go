@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
 )
@@ -30,12 +31,12 @@ type version struct {
 func TestHistory(t *testing.T) {
 	runSeeds(t, 48, func(t *testing.T, g generator) {
 		options := g.drawOptions()
-		store, expected := openStore(t, options), newModel()
-		history := []version{{store.Latest(), expected.clone()}}
+		store, expected := openStore(t, options), storetest.NewModel()
+		history := []version{{store.Latest(), expected.Clone()}}
 		savedIndex := 0
 		var savedMetadata []byte
 		for step := range 60 {
-			history = append(history, version{g.commitBatch(t, store, expected), expected.clone()})
+			history = append(history, version{g.commitBatch(t, store, expected), expected.Clone()})
 			if g.IntN(3) == 0 {
 				savedIndex, savedMetadata = max(savedIndex, len(history)-1-g.IntN(3)), []byte{byte(step)}
 				requireNoError(t, store.Checkpoint(history[savedIndex].snapshot, savedMetadata))
@@ -52,32 +53,24 @@ func TestHistory(t *testing.T) {
 				options.FS = options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: g.IntN(2) * 50, RNG: g.Rand})
 				requireNoError(t, store.Close())
 				store, expected = openStore(t, options), history[savedIndex].expected
-				history, savedIndex = []version{{store.Latest(), expected.clone()}}, 0
+				history, savedIndex = []version{{store.Latest(), expected.Clone()}}, 0
 				if !bytes.Equal(store.Metadata(), savedMetadata) {
 					t.Fatalf("metadata after the crash is %x, expected %x", store.Metadata(), savedMetadata)
 				}
 			}
 		}
 		checkDisk(t, store)
-		if root := trietest.ComputeRoot(expected.getContent()...); store.Latest().Root() != root {
+		if root := trietest.ComputeRoot(expected.GetContent()...); store.Latest().Root() != root {
 			t.Fatalf("root is %x, expected %x", store.Latest().Root(), root)
 		}
 	})
-}
-
-func (g generator) drawModel(entryCount int) model {
-	expected := newModel()
-	for range entryCount {
-		expected[g.IntN(len(expected))][string(g.drawKey())] = g.drawValue()
-	}
-	return expected
 }
 
 func loadStore(t testing.TB, options Options, expected model) *Store {
 	t.Helper()
 	loader, err := NewLoader("store", options)
 	requireNoError(t, err)
-	for _, content := range expected.getContent() {
+	for _, content := range expected.GetContent() {
 		tree := loader.Tree(content.Name, content.Kind)
 		for _, leaf := range content.Leaves {
 			requireNoError(t, tree.Add(leaf.Key, leaf.Value))
@@ -107,7 +100,7 @@ func (g generator) checkWritable(t *testing.T, store *Store, expected model) {
 
 func TestLoader(t *testing.T) {
 	runSeeds(t, 24, func(t *testing.T, g generator) {
-		expected := g.drawModel([]int{0, 1, 30, 6000}[g.IntN(4)])
+		expected := g.DrawModel([]int{0, 1, 30, 6000}[g.IntN(4)])
 		g.checkWritable(t, loadStore(t, g.drawOptions(), expected), expected)
 	})
 }
@@ -122,11 +115,11 @@ func openView(t testing.TB, store *Store) *View {
 // TestImport takes chunks in random order from two stores with different pages, while one of them changes.
 func TestImport(t *testing.T) {
 	runSeeds(t, 24, func(t *testing.T, g generator) {
-		expected := g.drawModel([]int{0, 1, 30, 1500}[g.IntN(4)])
+		expected := g.DrawModel([]int{0, 1, 30, 1500}[g.IntN(4)])
 		source := loadStore(t, g.drawOptions(), expected)
 		g.checkWritable(t, source, expected)
 		views := []*View{openView(t, source), openView(t, loadStore(t, g.drawOptions(), expected))}
-		g.checkWritable(t, source, expected.clone())
+		g.checkWritable(t, source, expected.Clone())
 		g.checkSnapshot(t, views[0].Snapshot(), expected)
 
 		manifest, err := views[0].Manifest()

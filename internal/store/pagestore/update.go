@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -72,7 +73,7 @@ func (s *Store) releaseUpdate(u *treeUpdate) {
 	u.reset()
 	u.lookahead.reset(nil)
 	u.uncached = uncachedLeaves{}
-	if u.updateSettings = (updateSettings{}); cap(u.values) > maxReusedArenaBytes {
+	if u.updateSettings = (updateSettings{}); cap(u.values) > engine.MaxReusedArenaBytes {
 		u.values = nil
 	}
 	u.items, u.edits, u.replaced, u.sealed, u.forks = u.items[:0], u.edits[:0], u.replaced[:0], u.sealed[:0], nil

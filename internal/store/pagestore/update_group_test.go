@@ -3,6 +3,7 @@ package pagestore
 import (
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -24,7 +25,7 @@ func TestExpandedGroupsSurviveCommits(t *testing.T) {
 	for _, scansOldSnapshot := range []bool{false, true} {
 		g, options := newGenerator(1), newSmallOptions()
 		options.CacheBytes = 1 << 30
-		store, expected, name := openStore(t, options), newModel(), getTreeName(0)
+		store, expected, name := openStore(t, options), storetest.NewModel(), storetest.GetTreeName(0)
 		commit := func(value byte, indexes ...int) *Snapshot {
 			batch := store.NewBatch()
 			for _, index := range indexes {
@@ -55,7 +56,7 @@ func TestExpandedGroupsSurviveCommits(t *testing.T) {
 }
 
 func TestPreloadExpandsGroups(t *testing.T) {
-	g, options, expected, name := newGenerator(1), newSmallOptions(), newModel(), getTreeName(0)
+	g, options, expected, name := newGenerator(1), newSmallOptions(), storetest.NewModel(), storetest.GetTreeName(0)
 	for index := range 256 {
 		expected[0][string([]byte{1, byte(index), 0x55})] = trie.NewValue([]byte{1})
 	}

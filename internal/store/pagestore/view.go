@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -111,10 +111,5 @@ func (v *View) Verify(ctx context.Context) error {
 // VerifySegments returns ErrCorrupt if a record of a sealed segment has a wrong checksum. Unlike View.Verify,
 // it covers the dead records, which the cleaner reads too. No checkpoint may run meanwhile.
 func (s *Store) VerifySegments(ctx context.Context) error {
-	for _, info := range s.segments.ListSealed() {
-		if err := s.segments.Scan(info.Number, func([]segment.Location, [][]byte) error { return ctx.Err() }); err != nil {
-			return fmt.Errorf("verify segments: %w", err)
-		}
-	}
-	return nil
+	return engine.VerifySegments(ctx, s.segments)
 }

@@ -104,7 +104,7 @@ func (v *traversal) visitChild(parent nodeIndex, side int) nodeIndex {
 // traversal finds that it needs the disk.
 func (v *traversal) enterStub(index nodeIndex) bool {
 	visited := &v.nodes[index]
-	subtree := visited.reference.GetStub().Subtree.Load()
+	subtree := visited.reference.GetStub().UseSubtree()
 	if subtree == 0 || visited.isMissing {
 		visited.isMissing = true
 		return false

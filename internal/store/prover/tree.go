@@ -55,7 +55,7 @@ func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
 
 // getSubtree returns the leaf of stub, and waits for it if it is not cached.
 func (t *Tree) getSubtree(stub *node.Stub) (node.Reference, error) {
-	if subtree := stub.Subtree.Load(); subtree != 0 {
+	if subtree := stub.UseSubtree(); subtree != 0 {
 		return subtree, nil
 	}
 	subtrees := make([]node.Reference, 1)

@@ -1,0 +1,195 @@
+package nodestore
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// Batch is a set of changes to the latest snapshot. It only buffers them, so that Commit copies and hashes each node once.
+type Batch struct {
+	base  *Snapshot
+	mutex sync.Mutex // Guards trees.
+	trees map[string]*BatchTree
+}
+
+// NewBatch starts a batch on the latest snapshot. A batch that is never committed has no effect.
+func (s *Store) NewBatch() *Batch {
+	return &Batch{base: s.Latest(), trees: map[string]*BatchTree{}}
+}
+
+// BatchTree collects the changes to one tree. The last change to a key wins.
+type BatchTree struct {
+	base Tree
+	name string
+	kind trie.Kind
+	*changeBuffers
+	// err is the first invalid call, which Commit reports.
+	err error
+	// result is that of the commit.
+	result nodetrie.Result
+}
+
+// changeBuffers is the memory of a BatchTree, which the next batch reuses for the same tree.
+type changeBuffers struct {
+	changes []nodetrie.Change
+	arena   engine.Arena
+}
+
+// maxReusedChangeCount keeps one huge batch from holding its memory forever.
+const maxReusedChangeCount = 1 << 16
+
+// takeBuffers returns the buffers that the last commit left for the tree with this name, or new ones.
+func (s *Store) takeBuffers(name string) *changeBuffers {
+	if buffers, found := s.changeBuffers.LoadAndDelete(name); found {
+		return buffers.(*changeBuffers)
+	}
+	return &changeBuffers{}
+}
+
+func (t *BatchTree) releaseBuffers() {
+	buffers := t.changeBuffers
+	if t.changeBuffers = nil; cap(buffers.changes) > maxReusedChangeCount {
+		return
+	}
+	clear(buffers.changes)
+	buffers.changes = buffers.changes[:0]
+	buffers.arena.Reset()
+	t.base.snapshot.store.changeBuffers.Store(t.name, buffers)
+}
+
+// Tree returns the changes to one tree. Different trees may be used from different goroutines.
+func (b *Batch) Tree(name string, kind trie.Kind) *BatchTree {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	tree := b.trees[name]
+	if tree == nil {
+		tree = &BatchTree{base: b.base.Tree(name), name: name, kind: kind, changeBuffers: b.base.store.takeBuffers(name), err: engine.CheckTree(name, kind)}
+		if tree.base.state != nil {
+			tree.kind = tree.base.state.kind
+		}
+		b.trees[name] = tree
+	}
+	if tree.kind != kind && tree.err == nil {
+		tree.err = fmt.Errorf("kind is %v, expected %v", kind, tree.kind)
+	}
+	return tree
+}
+
+// Put sets key to value, and copies both. Commit reports an invalid key or value.
+func (t *BatchTree) Put(key []byte, value trie.Value) {
+	if err := cmp.Or(engine.CheckKey(key), engine.CheckValue(value)); err != nil {
+		t.err = err
+		return
+	}
+	t.changes = append(t.changes, nodetrie.Change{Key: t.arena.Copy(key), Value: t.arena.Copy(value)})
+}
+
+// PutParts is Put for the value of parts, which is not nil. It retains key and parts until Commit returns, and
+// copies them only into their fragment. So a pin that a block gives to many entries costs no memory before that.
+func (t *BatchTree) PutParts(key []byte, parts []trie.Part) {
+	if err := cmp.Or(engine.CheckKey(key), engine.CheckParts(parts)); err != nil {
+		t.err = err
+		return
+	}
+	t.changes = append(t.changes, nodetrie.Change{Key: key, Parts: parts})
+}
+
+// Delete removes key if it exists.
+func (t *BatchTree) Delete(key []byte) {
+	if engine.CheckKey(key) == nil {
+		t.changes = append(t.changes, nodetrie.Change{Key: t.arena.Copy(key), IsDeleted: true})
+	}
+}
+
+// DeleteRange removes the entries of r, those of earlier calls to Put included.
+func (t *BatchTree) DeleteRange(r trie.Range) error {
+	t.changes = slices.DeleteFunc(t.changes, func(pending nodetrie.Change) bool { return r.Contains(pending.Key) })
+	return t.base.ScanKeys(r, false, 0, func(key []byte) bool {
+		t.Delete(key)
+		return true
+	})
+}
+
+// Commit hashes the changes, with the trees in parallel, and makes the result the latest snapshot.
+// After an error the store is unchanged. The batch must not be used again.
+func (b *Batch) Commit() (*Snapshot, error) {
+	s := b.base.store
+	if b.base.version == math.MaxUint32-1 {
+		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
+	}
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	if latest := s.Latest(); latest != b.base {
+		return nil, fmt.Errorf("batch started at version %d, expected the latest version %d", b.base.version, latest.version)
+	}
+	writer := s.denseWriter
+	if s.prefersSparse() {
+		writer = s.sparseWriter
+	}
+	// The largest start first, because the slowest tree decides when the commit ends.
+	trees := slices.SortedFunc(maps.Values(b.trees), func(a, b *BatchTree) int { return len(b.changes) - len(a.changes) })
+	var group errgroup.Group
+	for _, tree := range trees {
+		group.Go(func() error { return tree.commit(writer) })
+	}
+	s.recycler.recycleExpired(0)
+	if err := group.Wait(); err != nil {
+		for _, tree := range trees {
+			writer.Discard(tree.result)
+		}
+		return nil, err
+	}
+	return s.publish(b.base, trees), nil
+}
+
+func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {
+	if err = t.err; err == nil && len(t.changes) > 0 {
+		source := takeSource(t.base.snapshot, t.kind, commitRead)
+		defer source.release()
+		root := t.base.state.getRoot()
+		root.Kind = t.kind
+		t.result, err = writer.Commit(root, t.changes, t.base.snapshot.version+1, source)
+	}
+	if err != nil {
+		return fmt.Errorf("tree %q: %w", t.name, err)
+	}
+	return nil
+}
+
+// publish makes base with the results of trees the latest snapshot. The caller holds writerMutex.
+func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
+	states := maps.Clone(base.trees)
+	for _, tree := range trees {
+		if result := &tree.result; len(tree.changes) > 0 {
+			if result.Root.Reference == 0 {
+				delete(states, tree.name)
+			} else if result.Root.Reference != tree.base.state.getRoot().Reference {
+				states[tree.name] = newTreeState(tree.name, result.Root)
+			}
+			for _, stub := range result.AddedStubs {
+				s.evictor.policy.RecordChange(stub)
+			}
+			s.accountStubs(result.AddedStubs, result.RemovedStubs, base.version+1)
+			s.recycler.retire(result.Retired, nil)
+		}
+		tree.releaseBuffers()
+	}
+	next := newSnapshot(s, states)
+	retiredBytes := s.recycler.supersede(base)
+	next.version = base.version + 1
+	next.supersededBytes = base.supersededBytes + retiredBytes
+	s.latest.Store(next)
+	s.cache.recordCommit(time.Now(), retiredBytes)
+	return next
+}

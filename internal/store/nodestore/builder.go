@@ -1,0 +1,114 @@
+package nodestore
+
+import (
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/indexlog"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/record"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/transfer"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// leafBuilder writes the leaves of sorted entries, adjacent on disk and in key order, in bounded memory.
+type leafBuilder struct {
+	treeName string
+	stream   *segment.Stream
+	addLeaf  func(indexlog.Leaf) error
+
+	cutter cutter[trie.Leaf]
+	// arena has the pending entries. It is never reset, so the garbage collector frees each block after its last entry.
+	arena   engine.Arena
+	lastKey []byte
+	writer  leafWriter
+	// hasher builds each leaf only for its digest.
+	hasher fragment.Builder
+	// hasFailedWrite separates a fault of the disk from one of the input.
+	hasFailedWrite bool
+}
+
+func newLeafBuilder(treeName string, kind trie.Kind, limit node.SizeLimit, stream *segment.Stream, addLeaf func(indexlog.Leaf) error) *leafBuilder {
+	b := &leafBuilder{treeName: treeName, stream: stream, addLeaf: addLeaf}
+	b.hasher = fragment.Builder{Kind: kind, Limit: node.GetDefaultLimits().Fragment, AllowsSparse: true}
+	b.cutter = cutter[trie.Leaf]{limit: limit, emit: b.writeLeaf}
+	return b
+}
+
+// addEntry copies an entry. One that is out of order changes nothing.
+func (b *leafBuilder) addEntry(key []byte, value trie.Value) error {
+	bit := noBit
+	if b.lastKey != nil {
+		if bit = trie.FindCritBit(b.lastKey, key); bit < 0 || trie.GetBit(key, bit) == 0 {
+			return fmt.Errorf("key %x follows key %x, expected increasing keys of which none is a prefix of another", key, b.lastKey)
+		}
+	}
+	b.lastKey = b.arena.Copy(key)
+	return b.cutter.add(trie.Leaf{Key: b.lastKey, Value: b.arena.Copy(value)}, bit, len(key)+len(value))
+}
+
+// finishSubtree writes the pending entries. The next entry starts another subtree.
+func (b *leafBuilder) finishSubtree() error {
+	b.lastKey = nil
+	return b.cutter.finish()
+}
+
+func (b *leafBuilder) writeLeaf(entries []trie.Leaf) error {
+	location, err := b.writer.writeEntries(b.stream, b.treeName, entries)
+	if err != nil {
+		b.hasFailedWrite = true
+		return err
+	}
+	label := node.GetSharedLabel(entries[0].Key, entries[len(entries)-1].Key)
+	return b.addLeaf(indexlog.Leaf{Location: location, Subtree: transfer.Subtree{
+		ID: record.AppendID(nil, label.Key, label.Bits), Digest: b.hashEntries(entries), ByteCount: uint64(node.CountBytes(entries)),
+	}})
+}
+
+func (b *leafBuilder) hashEntries(entries []trie.Leaf) trie.Digest {
+	b.hasher.Allocator = new(node.HeapAllocator)
+	return b.hasher.BuildSubtree(entries).GetHeader().GetDigest()
+}
+
+// indexBuilder writes the partitions of sorted leaves, in bounded memory.
+type indexBuilder struct {
+	tree   indexlog.Tree
+	cutter cutter[indexlog.Leaf]
+	writer indexlog.Writer
+	lastID []byte
+}
+
+func newIndexBuilder(treeName string, kind trie.Kind, maxStubCount int, stream *segment.Stream) *indexBuilder {
+	b := &indexBuilder{tree: indexlog.Tree{Name: treeName, Kind: kind}, writer: indexlog.Writer{Stream: stream}}
+	b.cutter = cutter[indexlog.Leaf]{limit: node.SizeLimit{EntryCount: maxStubCount}, emit: b.writePartition}
+	return b
+}
+
+func (b *indexBuilder) addLeaf(next indexlog.Leaf) error {
+	bit := noBit
+	if b.lastID != nil {
+		var areOrdered bool
+		if bit, areOrdered = record.AreOrderedIDs(b.lastID, next.ID); !areOrdered {
+			return fmt.Errorf("leaf %x follows leaf %x, expected disjoint leaves in order", next.ID, b.lastID)
+		}
+	}
+	b.lastID = next.ID
+	return b.cutter.add(next, bit, 0)
+}
+
+func (b *indexBuilder) writePartition(leaves []indexlog.Leaf) error {
+	partition, err := b.writer.WritePartition(b.tree.Name, combineLeaves(b.tree.Kind, leaves), leaves, nil)
+	b.tree.Partitions = append(b.tree.Partitions, partition)
+	return err
+}
+
+// combineLeaves returns the digest of the subtree that leaves form.
+func combineLeaves(kind trie.Kind, leaves []indexlog.Leaf) trie.Digest {
+	subtrees := make([]transfer.Subtree, len(leaves))
+	for index := range leaves {
+		subtrees[index] = leaves[index].Subtree
+	}
+	return transfer.CombineDigests(kind, subtrees)
+}

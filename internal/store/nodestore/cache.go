@@ -1,0 +1,127 @@
+package nodestore
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+)
+
+// cache divides Options.CacheBytes. The latest trees may take the target. The rest, the reserve, is for the blocks that wait for
+// old snapshots, and for free blocks.
+type cache struct {
+	memory     *nodetrie.Memory
+	limitBytes int64
+	// retiredBytes is the size of the blocks that the recycler holds, and indexBytes that of the latest indexes.
+	retiredBytes, indexBytes atomic.Int64
+	reserveBytes             atomic.Int64
+	// loadingBytes is the estimated size of the leaves that are being read for the cache.
+	loadingBytes atomic.Int64
+	// commitBytes estimates the size of the blocks that the next commit replaces.
+	commitBytes atomic.Int64
+	// commitTime is that of the last commit. Store.writerMutex guards it.
+	commitTime time.Time
+	// isComplete means that every leaf is cached.
+	isComplete atomic.Bool
+	// wakeEvictor is sent when the latest trees exceed the target.
+	wakeEvictor engine.Signal
+}
+
+func (c *cache) initialize(limitBytes int64) {
+	c.memory = nodetrie.NewMemory(limitBytes)
+	c.limitBytes = limitBytes
+	c.wakeEvictor = engine.NewSignal()
+	c.reserveBytes.Store(limitBytes / 8) // A replica may start under load.
+	c.commitTime = time.Now()
+}
+
+// getResidentBytes returns the size of the latest trees, and of what a running commit has made.
+func (c *cache) getResidentBytes() int64 { return c.memory.GetUsedBytes() - c.retiredBytes.Load() }
+
+// getMaxUsedBytes returns the limit of all blocks. Memory joins its free blocks once they are a sixteenth of it.
+func (c *cache) getMaxUsedBytes() int64 { return c.limitBytes - c.limitBytes/16 }
+
+// getTargetBytes returns the size above which leaves are evicted. It is above that of the indexes, which cannot be evicted.
+func (c *cache) getTargetBytes() int64 {
+	return max(c.getMaxUsedBytes()-c.reserveBytes.Load(), c.indexBytes.Load()+c.limitBytes/64)
+}
+
+// getExcessBytes returns the size of the leaves that should be evicted, or at most 0.
+func (c *cache) getExcessBytes() int64 { return c.getResidentBytes() - c.getTargetBytes() }
+
+func (c *cache) evictIfNeeded() {
+	if c.getExcessBytes() > 0 {
+		c.wakeEvictor.Send()
+	}
+}
+
+// reserveHalfLife spans several checkpoints, during which old snapshots hold the most.
+const reserveHalfLife = 2 * time.Minute
+
+// recordCommit takes the size of the blocks that a commit has retired. What old snapshots hold grows with the write rate and not
+// with the cache, so the reserve follows its recent peak. The upper bound keeps a slow reader from emptying the cache.
+func (c *cache) recordCommit(now time.Time, replacedBytes int64) {
+	c.commitBytes.Store(max(replacedBytes, c.commitBytes.Load()*3/4))
+	decayedBytes := int64(float64(c.reserveBytes.Load()) * math.Exp2(-float64(now.Sub(c.commitTime))/float64(reserveHalfLife)))
+	neededBytes := c.retiredBytes.Load() + replacedBytes + c.limitBytes/64
+	c.reserveBytes.Store(min(max(decayedBytes, neededBytes), c.limitBytes*2/5, 1<<30+c.limitBytes/32))
+	c.commitTime = now
+	c.evictIfNeeded()
+}
+
+// reserveLoad counts a load of byteCount bytes until finishLoad, unless all blocks would then exceed maxBytes.
+func (c *cache) reserveLoad(byteCount, maxBytes int64) bool {
+	if c.loadingBytes.Add(byteCount)+c.memory.GetUsedBytes() > maxBytes {
+		c.loadingBytes.Add(-byteCount)
+		return false
+	}
+	return true
+}
+
+func (c *cache) finishLoad(byteCount int64) {
+	c.loadingBytes.Add(-byteCount)
+	c.evictIfNeeded()
+}
+
+// estimateCachedBytes returns about the size of a cached leaf with sparse fragments.
+func estimateCachedBytes(stub *node.Stub) int64 {
+	const bytesPerEntry, bytesPerLeaf = 24, 128
+	return int64(stub.ByteCount) + bytesPerEntry*int64(stub.GetCount()) + bytesPerLeaf
+}
+
+// prefersSparse reports whether new fragments should be sparse. Dense ones save a proof microseconds, so they must not
+// displace a leaf, which saves a disk read. They take up to denseFactor times the size of their keys and values.
+func (s *Store) prefersSparse() bool {
+	const denseFactor = 3
+	return denseFactor*int64(s.Latest().stateBytes) > s.cache.getTargetBytes()
+}
+
+// IsResident reports whether every leaf is in memory, so that a prefetch would read nothing.
+func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
+
+// CanFitCommit reports whether the trees stay within Options.CacheBytes through another commit like the last ones.
+func (s *Store) CanFitCommit() bool {
+	return s.cache.memory.GetUsedBytes()+s.cache.commitBytes.Load() <= s.cache.getMaxUsedBytes()
+}
+
+// IsFull reports whether a commit should wait, because the files or the memory have no room for a cause that
+// passes without it: cleaning or eviction is behind, or a reader or a checkpoint holds an expired snapshot.
+// The caller's own pin of base is no such cause.
+func (s *Store) IsFull(base *Snapshot) bool {
+	if s.cleaner.isBehind() {
+		return true
+	}
+	if s.CanFitCommit() {
+		return false
+	}
+	isDelayed := s.recycler.recycleExpired(base.version)
+	s.cache.evictIfNeeded()
+	return !s.CanFitCommit() && (isDelayed || s.cache.getExcessBytes() > 0)
+}
+
+// ExpectCommits declares that the caller keeps committing. That changes nothing in this engine, whose cleaner caches
+// no leaf and so never has to wait for a commit to free memory.
+func (s *Store) ExpectCommits() {}

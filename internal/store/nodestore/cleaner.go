@@ -1,0 +1,203 @@
+package nodestore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+)
+
+// cleaner frees the space of dead records. It selects segments by the exact counts of the segmentTable, and finds their live
+// records by a sweep of the indexes, so it reads no dead one.
+type cleaner struct {
+	store *Store
+	wake  engine.Signal
+	// runLock is held for a pass, and purgeLock for a purge. Both have weight 1, and a wait for them ends with its context.
+	runLock, purgeLock *semaphore.Weighted
+	// stepMutex is held for each step of a pass.
+	stepMutex sync.Mutex
+	// waitingBytes is the size of the segments that only wait for a checkpoint.
+	waitingBytes atomic.Int64
+	cleanedBytes atomic.Int64
+	// writeLimit is 0 between passes. In a pass, it is the count of written bytes, without the cleaner's, above which commits wait.
+	writeLimit atomic.Int64
+	// request, unless nil, is the checkpoint for which a purge waits.
+	request atomic.Pointer[checkpointRequest]
+}
+
+// garbageRatio is the size of the dead records over that of the live ones, above which segments are cleaned. A lower ratio
+// saves disk space and costs writes; see journal/state-store.md.
+const garbageRatio = 0.35
+
+// getMinGarbageBytes returns the dead bytes that a small store keeps, because its segments mostly die by themselves.
+func (c *cleaner) getMinGarbageBytes() int64 { return min(c.store.cache.limitBytes/2, 1<<30) }
+
+// getPassBytes bounds the records that one pass copies, which exist twice until a checkpoint.
+func (c *cleaner) getPassBytes() int64 {
+	return max(c.store.segments.GetStatistics().DiskBytes/16, c.getMinGarbageBytes())
+}
+
+func (c *cleaner) needsCheckpoint() bool {
+	return c.request.Load() != nil || c.hasMuchWaiting()
+}
+
+func (c *cleaner) hasMuchWaiting() bool {
+	return c.waitingBytes.Load() > max(c.getMinGarbageBytes(), c.store.segments.GetStatistics().DiskBytes/8)
+}
+
+func (c *cleaner) countOtherWrites() int64 {
+	return c.store.segments.GetStatistics().WrittenBytes - c.cleanedBytes.Load()
+}
+
+// isBehind reports whether records are written faster than the current pass frees their space.
+func (c *cleaner) isBehind() bool {
+	limit := c.writeLimit.Load()
+	return limit != 0 && c.countOtherWrites() > limit
+}
+
+// run cleans whenever records have been written, until ctx ends.
+func (c *cleaner) run(ctx context.Context) {
+	for {
+		var retry <-chan time.Time
+		if c.releaseExpired() {
+			retry = time.After(retryDelay)
+		}
+		select {
+		case <-c.wake:
+			if err := c.removeGarbage(ctx, garbageRatio, c.getMinGarbageBytes()); err != nil && ctx.Err() == nil {
+				c.store.options.Logger.Error("cleaning failed", "error", err)
+				engine.Sleep(ctx, retryDelay)
+			}
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// releaseExpired closes the removed segments that no snapshot can read, and reports whether others remain. That frees their
+// numbers, so it waits for a purge, which holds lists of them.
+func (c *cleaner) releaseExpired() (hasRemaining bool) {
+	if !c.runLock.TryAcquire(1) {
+		return true
+	}
+	defer c.runLock.Release(1)
+	expired, hasRemaining := c.store.space.takeExpired(c.store.recycler.firstVersion.Load())
+	for _, number := range expired {
+		c.store.segments.Release(number)
+	}
+	return hasRemaining
+}
+
+// listCandidates returns the sealed segments that need more than a checkpoint to be removed, and updates waitingBytes.
+func (c *cleaner) listCandidates() []segmentState {
+	var waitingBytes int64
+	candidates := slices.DeleteFunc(c.store.space.describeSegments(c.store.segments.ListSealed()), func(state segmentState) bool {
+		if state.awaitsCheckpoint() {
+			waitingBytes += state.ByteCount
+		}
+		return state.awaitsCheckpoint()
+	})
+	c.waitingBytes.Store(waitingBytes)
+	return candidates
+}
+
+// removeGarbage makes one pass if the dead bytes exceed both ratio of the live ones and minBytes.
+func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int64) error {
+	if err := c.runLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.runLock.Release(1)
+	candidates := c.listCandidates()
+	var liveBytes, deadBytes int64
+	for _, candidate := range candidates {
+		liveBytes += candidate.getLiveBytes()
+		deadBytes += candidate.ByteCount - candidate.getLiveBytes()
+	}
+	allowedBytes := max(int64(ratio*float64(liveBytes)), minBytes)
+	// Until that checkpoint, another pass would only add to the files.
+	if deadBytes <= allowedBytes || c.hasMuchWaiting() {
+		return nil
+	}
+	// The bytes freed for each one copied count by their age, because a young segment still empties by itself.
+	getBenefit := func(state segmentState) float64 {
+		return float64(state.AgeBytes+1) * float64(state.ByteCount-state.getLiveBytes()) / float64(state.getLiveBytes()+1)
+	}
+	slices.SortFunc(candidates, func(a, b segmentState) int { return cmp.Compare(getBenefit(b), getBenefit(a)) })
+	// Going further spreads the cost of the sweep.
+	selected := c.takePass(candidates, deadBytes-allowedBytes*7/8)
+	c.writeLimit.Store(c.countOtherWrites() + max(allowedBytes*3/2-deadBytes, allowedBytes/16, 1))
+	defer c.writeLimit.Store(0)
+	defer c.wake.Send()
+	return c.cleanSegments(ctx, selected)
+}
+
+// takePass returns the first of candidates, until they have deadBytes of garbage or fill a pass.
+func (c *cleaner) takePass(candidates []segmentState, deadBytes int64) []segmentState {
+	remainingBytes := c.getPassBytes()
+	for index, candidate := range candidates {
+		remainingBytes -= candidate.getLiveBytes()
+		if deadBytes -= candidate.ByteCount - candidate.getLiveBytes(); deadBytes <= 0 || remainingBytes <= 0 {
+			return candidates[:index+1]
+		}
+	}
+	return candidates
+}
+
+// cleanSegments makes one sweep that rewrites the leaves in segments. One that a commit changes meanwhile may remain. The caller
+// holds runLock.
+func (c *cleaner) cleanSegments(ctx context.Context, segments []segmentState) error {
+	c.store.space.selectSegments(segments)
+	var isSelected []bool
+	var tags uint64
+	for _, state := range segments {
+		if state.leafBytes > 0 {
+			isSelected = append(isSelected, make([]bool, max(int(state.Number)+1-len(isSelected), 0))...)
+			isSelected[state.Number] = true
+			tags |= state.Tags
+		}
+	}
+	var position sweep
+	var err error
+	for isFinished := tags == 0; !isFinished && err == nil; err = cmp.Or(err, ctx.Err()) {
+		isFinished, err = c.runStep(&position, tags, func(location segment.Location) bool {
+			number := int(location.GetSegment())
+			return location != 0 && number < len(isSelected) && isSelected[number]
+		})
+	}
+	return err
+}
+
+func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(segment.Location) bool) (isFinished bool, err error) {
+	c.stepMutex.Lock()
+	defer c.stepMutex.Unlock()
+	s := c.store
+	latest, pin, err := s.pinLatest()
+	if err != nil {
+		return false, err
+	}
+	defer pin.Release()
+	var updates []leafUpdate
+	var byteCount int64
+	isFinished = position.advance(latest, tags, func(tree *treeState, stub *node.Stub) bool {
+		if location := stub.GetLocation(); isSelected(location) {
+			updates = append(updates, leafUpdate{tree: tree, stub: stub, needsRecord: true, isRequired: true})
+			byteCount += int64(location.GetLength())
+		}
+		return byteCount < maxStepBytes
+	})
+	err = s.writeRecords(updates, s.coldStream)
+	s.applyUpdates(updates)
+	for _, update := range updates {
+		c.cleanedBytes.Add(int64(update.location.GetLength()))
+	}
+	return isFinished, err
+}

@@ -1,0 +1,63 @@
+package nodestore
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// TestCleaningBoundsTheDisk rewrites random entries until many times the state has been written.
+func TestCleaningBoundsTheDisk(t *testing.T) {
+	const entryCount = 3000
+	g, store := newGenerator(1), openStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: 256 << 10, SegmentBytes: 64 << 10})
+	random, body := rand.NewChaCha8([32]byte{}), make([]byte, 1000)
+	saveEntries := func(numbers []int) {
+		batch := store.NewBatch()
+		for _, number := range numbers {
+			_, _ = random.Read(body)
+			batch.Tree("tree", trie.Plain).Put(binary.BigEndian.AppendUint32(nil, uint32(number)), trie.NewValue(body))
+		}
+		snapshot, err := batch.Commit()
+		requireNoError(t, err)
+		store.ExpireBefore(snapshot)
+		requireNoError(t, evictLeaves(t.Context(), store, 0)) // Or the checkpoint and the evictor might both write a leaf.
+		requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, 0))
+		requireNoError(t, store.Checkpoint(snapshot, nil))
+		store.cleaner.releaseExpired()
+	}
+	saveEntries(g.Perm(entryCount))
+	const maxDiskBytes = 2 * entryCount * 1000
+	for store.GetStatistics().WrittenBytes < 4*maxDiskBytes {
+		if saveEntries(g.Perm(entryCount)[:30]); store.GetStatistics().DiskBytes > maxDiskBytes {
+			t.Fatalf("statistics are %+v, expected at most %d bytes on disk, twice the values", store.GetStatistics(), maxDiskBytes)
+		}
+	}
+	checkDisk(t, store)
+}
+
+// TestViewRetainsOnlyItsSegments reads a view after all of its segments were cleaned and removed.
+func TestViewRetainsOnlyItsSegments(t *testing.T) {
+	g := newGenerator(1)
+	expected := g.DrawModel(500)
+	store := loadStore(t, newSmallOptions(), expected)
+	view, initialBytes := openView(t, store), store.GetStatistics().DiskBytes
+	for range 10 {
+		requireNoError(t, store.segments.Seal())
+		g.cleanSegments(t, store, 1)
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		latest, err := store.NewBatch().Commit()
+		requireNoError(t, err)
+		store.ExpireBefore(latest)
+		store.recycler.recycleExpired(0)
+		store.cleaner.releaseExpired()
+	}
+	g.checkSnapshot(t, view.Snapshot(), expected)
+	if diskBytes := store.GetStatistics().DiskBytes; diskBytes > 3*initialBytes {
+		t.Errorf("the disk holds %d bytes, expected about two copies of %d", diskBytes, initialBytes)
+	}
+}

@@ -1,0 +1,163 @@
+package nodestore
+
+import (
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// maxStepBytes is about the size of the leaves that a step of background work reads or writes.
+const maxStepBytes = 16 << 20
+
+// leafUpdate is a change of where a leaf is, and not of its entries. Its author holds a pin of a snapshot that has stub.
+type leafUpdate struct {
+	tree *treeState
+	stub *node.Stub
+	// needsRecord asks writeRecords for a record of the leaf's entries. location is that record, or 0 until it is written.
+	needsRecord bool
+	location    segment.Location
+	evicts      bool
+	// isRequired means that the old record must go even if a commit has replaced stub in the meantime.
+	isRequired bool
+}
+
+// writeRecords gives a location to each of updates that needs a record. After an error, some have none. It caches no leaf.
+func (s *Store) writeRecords(updates []leafUpdate, stream *segment.Stream) error {
+	var pending []*leafUpdate
+	for index := range updates {
+		if updates[index].needsRecord {
+			pending = append(pending, &updates[index])
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(getBackgroundWorkerCount() + 1) // One more waits for the disk.
+	for batch := range slices.Chunk(pending, segment.MaxBatchLength) {
+		group.Go(func() error { return s.writeBatch(batch, stream) })
+	}
+	return s.recordError(group.Wait())
+}
+
+// getBackgroundWorkerCount returns the number of processors that a checkpoint, the evictor or the cleaner may take.
+func getBackgroundWorkerCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
+
+func (s *Store) writeBatch(updates []*leafUpdate, stream *segment.Stream) (err error) {
+	reader, writer := takeLeafReader(), takeLeafWriter()
+	defer reader.release()
+	defer writer.release()
+	var uncached []*leafUpdate
+	var locations []segment.Location
+	for _, update := range updates {
+		if subtree := update.stub.Subtree.Load(); subtree == 0 {
+			uncached = append(uncached, update)
+			locations = append(locations, update.stub.GetLocation())
+		} else if update.location, err = writer.writeSubtree(stream, update.tree, subtree); err != nil {
+			return err
+		}
+	}
+	contents, err := reader.readRecords(s, s.backgroundReaders, locations)
+	for index := 0; index < len(contents) && err == nil; index++ {
+		update := uncached[index]
+		if len(update.stub.GetDelta()) == 0 {
+			update.location, err = stream.Append(contents[index], engine.GetTreeTag(update.tree.name))
+			continue
+		}
+		var entries []trie.Leaf
+		if entries, err = reader.decoder.DecodeEntries(update.stub, contents[index], update.tree.kind); err == nil {
+			update.location, err = writer.writeEntries(stream, update.tree.name, entries)
+		}
+	}
+	return err
+}
+
+// applyUpdates applies updates to the latest trees, between two commits. It skips those whose stubs a commit has replaced.
+func (s *Store) applyUpdates(updates []leafUpdate) {
+	if len(updates) == 0 {
+		return
+	}
+	s.writerMutex.Lock()
+	changes := linkChanges{store: s, latest: s.Latest()}
+	for index := range updates {
+		changes.applyUpdate(&updates[index])
+	}
+	if uncachedCount := len(changes.evicted) + len(changes.orphans); uncachedCount > 0 {
+		s.evictor.evictionCount.Add(int64(uncachedCount))
+		s.cache.isComplete.Store(false)
+	}
+	s.writerMutex.Unlock()
+	// Listing the blocks misses the CPU cache for each, and the next commit need not wait for that.
+	for _, subtree := range changes.evicted {
+		changes.retired.AddSubtree(subtree)
+	}
+	s.recycler.retire(changes.retired, changes.orphans)
+}
+
+// linkChanges collects what has left the latest trees during one call of applyUpdates.
+type linkChanges struct {
+	store   *Store
+	latest  *Snapshot
+	evicted []node.Reference
+	retired nodetrie.BlockList
+	orphans []*node.Stub
+}
+
+func (c *linkChanges) applyUpdate(update *leafUpdate) {
+	stub, tree := update.stub, c.latest.trees[update.tree.name]
+	if isRemoved(stub) {
+		if update.isRequired && tree != nil {
+			c.dropSuccessorRecord(tree, stub)
+		}
+		return
+	}
+	if update.location != 0 && len(stub.GetDelta()) > 0 {
+		stub = c.replaceStub(tree, stub, update.location)
+	} else if update.location != 0 {
+		c.store.space.moveRecord(stub.GetLocation(), update.location, c.latest.version)
+		stub.SetLocation(update.location)
+	}
+	// A leaf that was used after its selection may have been prefetched for the next commit.
+	isIdle := update.stub.Usage.Load()&node.UsedFlag == 0
+	if subtree := stub.Subtree.Load(); update.evicts && isIdle && subtree != 0 && stub.GetLocation() != 0 {
+		stub.Subtree.Store(0)
+		c.evicted = append(c.evicted, subtree)
+	}
+}
+
+// dropSuccessorRecord makes the leaf that has inherited the record of removed unsaved, if it is still cached. A leaf that
+// every commit changes would otherwise never lose that record.
+func (c *linkChanges) dropSuccessorRecord(tree *treeState, removed *node.Stub) {
+	successor := nodetrie.FindStub(tree.getRoot(), removed.GetLabel().Key)
+	if successor.GetLocation() == removed.GetLocation() && successor.Subtree.Load() != 0 {
+		c.replaceStub(tree, successor, 0)
+	}
+}
+
+// replaceStub replaces old, which is in tree, by a stub with location and without a delta.
+func (c *linkChanges) replaceStub(tree *treeState, old *node.Stub, location segment.Location) *node.Stub {
+	subtree := old.Subtree.Load()
+	stub := node.NewStub(c.store.cache.memory, &node.StubContent{
+		Digest: old.GetDigest(), Label: old.GetLabel(), Subtree: subtree, Location: location, ByteCount: old.ByteCount, Version: old.Version,
+	})
+	stub.Usage.Store(old.Usage.Load())
+	findLink(&tree.root, old.GetLabel()).Store(stub.GetReference())
+	c.store.accountStubs([]*node.Stub{stub}, []*node.Stub{old}, c.latest.version)
+	if c.retired.Add(old.GetReference()); subtree == 0 {
+		c.orphans = append(c.orphans, old)
+	}
+	return stub
+}
+
+// findLink returns the link below root to the stub that has label.
+func findLink(root *node.Link, label trie.Label) *node.Link {
+	link := root
+	for subtree := link.Load(); subtree.GetType() == node.InnerType; subtree = link.Load() {
+		link = &subtree.GetInner().Children[trie.GetBit(label.Key, int(subtree.GetInner().Bit))]
+	}
+	return link
+}

@@ -1,0 +1,128 @@
+package nodestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/formatv1"
+	"github.com/proofjoin/proofjoin/internal/store/indexlog"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// Open opens the store in directory at its last checkpoint, or creates an empty one. It reads and verifies the whole index,
+// and no leaf.
+func Open(directory string, options engine.Options) (*Store, error) {
+	options = options.WithDefaults()
+	segments, err := openSegments(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		options: options, limits: getLimits(options), segments: segments,
+		indexStream: segments.NewStream(), hotStream: segments.NewStream(), evictedStream: segments.NewStream(), coldStream: segments.NewStream(),
+		commitReaders: engine.NewReaderPool(4), prefetchReaders: engine.NewReaderPool(5), proverReaders: engine.NewReaderPool(4),
+		viewReaders: engine.NewReaderPool(2), backgroundReaders: engine.NewReaderPool(2),
+	}
+	s.cache.initialize(options.CacheBytes)
+	s.recycler.cache = &s.cache
+	s.denseWriter = nodetrie.NewWriter(s.cache.memory, nodetrie.Options{Limits: s.limits.Limits})
+	s.sparseWriter = nodetrie.NewWriter(s.cache.memory, nodetrie.Options{Limits: s.limits.Limits, AllowsSparse: true})
+	s.evictor = evictor{store: s, policy: creditPolicy{}}
+	s.cleaner = cleaner{store: s, wake: engine.NewSignal(), runLock: semaphore.NewWeighted(1), purgeLock: semaphore.NewWeighted(1)}
+	if err := s.loadIndex(); err != nil {
+		s.cache.memory.Discard()
+		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), segments.Close())
+	}
+	s.background, s.stopBackground = context.WithCancel(context.Background())
+	s.workers.Go(func() { s.evictor.run(s.background) })
+	s.workers.Go(func() { s.cleaner.run(s.background) })
+	return s, nil
+}
+
+func openSegments(directory string, options engine.Options) (*segment.Set, error) {
+	// A directory that cannot be listed fails below, with a classified error.
+	if oldNames, _ := formatv1.ListFiles(options.FS, directory); len(oldNames) > 0 {
+		return nil, fmt.Errorf("open store %q: %w: version is 1, expected %d", directory, engine.ErrUnknownVersion, segment.NodeFormat)
+	}
+	segments, err := segment.Open(directory, segment.Options{FS: options.FS, Format: segment.NodeFormat, Logger: options.Logger, SegmentBytes: options.SegmentBytes})
+	if err != nil {
+		return nil, fmt.Errorf("open store %q: %w", directory, err)
+	}
+	if options.OnLock != nil {
+		if err := options.OnLock(); err != nil {
+			return nil, errors.Join(err, segments.Close())
+		}
+	}
+	return segments, nil
+}
+
+// loadIndex makes the last checkpoint the latest snapshot.
+func (s *Store) loadIndex() error {
+	state, err := indexlog.DecodeState(s.segments.GetState())
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(2 * runtime.GOMAXPROCS(0)) // Half of them wait for the disk.
+	subtrees := make([][]node.Reference, len(state.Trees))
+	for treeIndex, tree := range state.Trees {
+		subtrees[treeIndex] = make([]node.Reference, len(tree.Partitions))
+		for index, partition := range tree.Partitions {
+			group.Go(func() (err error) {
+				subtrees[treeIndex][index], err = s.loadPartition(tree.Kind, partition)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	trees := map[string]*treeState{}
+	for index, tree := range state.Trees {
+		trees[tree.Name] = newTreeState(tree.Name, tree.BuildRoot(s.cache.memory, subtrees[index]))
+	}
+	s.latest.Store(newSnapshot(s, trees))
+	s.saved.Store(state)
+	s.space.recordCheckpoint(state.MeasureSegments(), nil)
+	s.cache.isComplete.Store(len(trees) == 0)
+	return nil
+}
+
+func (s *Store) loadPartition(kind trie.Kind, partition *indexlog.Partition) (subtree node.Reference, err error) {
+	err = s.readPartition(s.commitReaders, partition, func(leaves []indexlog.Leaf) error {
+		partition.SetLeaves(leaves)
+		allocator := &slab.HeapCache{Heap: s.cache.memory}
+		defer allocator.ReturnSpareBlocks()
+		subtree, err = partition.BuildPartition(allocator, kind, leaves)
+		return err
+	})
+	if err == nil {
+		s.accountStubs(listStubs(subtree), nil, 0)
+	}
+	return subtree, err
+}
+
+// readPartition calls visit with the leaves of partition, whose deltas are valid during that call.
+func (s *Store) readPartition(readers *engine.ReaderPool, partition *indexlog.Partition, visit func([]indexlog.Leaf) error) error {
+	reader := takeLeafReader()
+	defer reader.release()
+	contents, err := reader.readRecords(s, readers, partition.Records)
+	if err != nil {
+		return err
+	}
+	leaves, err := partition.DecodeLeaves(contents)
+	if err != nil {
+		return err
+	}
+	return visit(leaves)
+}

@@ -1,0 +1,157 @@
+package nodestore
+
+import (
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
+)
+
+// segmentTable has the live bytes of each segment. It is exact, because every stub that enters or leaves the latest trees is
+// reported to it under Store.writerMutex.
+//
+// A segment passes through three stages. It is empty once it is sealed and no stub of the latest trees refers to it. It is removed
+// by a checkpoint, of a version from then on, whose partitions do not need it. It is closed when the older snapshots have expired.
+type segmentTable struct {
+	mutex sync.Mutex
+	// usages is indexed by segment number.
+	usages []segmentUsage
+}
+
+type segmentUsage struct {
+	// leafBytes is the size of the records of the latest trees' stubs, and indexBytes that of the last checkpoint's partitions.
+	leafBytes, indexBytes int64
+	// version is that of the last snapshot whose readers may hold a location in the segment, once leafBytes is 0.
+	version uint32
+	// isSelected asks the cleaner to rewrite the segment's leaves, and the next checkpoint its partitions.
+	isSelected bool
+	isRemoved  bool
+}
+
+// segmentState describes a sealed segment that no checkpoint has removed.
+type segmentState struct {
+	segment.Info
+	segmentUsage
+}
+
+// getLiveBytes bounds the sum, because a location has only an upper bound of its record's length.
+func (s *segmentState) getLiveBytes() int64 { return min(s.leafBytes+s.indexBytes, s.ByteCount) }
+
+// awaitsCheckpoint reports whether nothing but a checkpoint is needed to remove the segment.
+func (s *segmentState) awaitsCheckpoint() bool {
+	return s.leafBytes == 0 && (s.indexBytes == 0 || s.isSelected)
+}
+
+func (t *segmentTable) getUsageLocked(number uint32) *segmentUsage {
+	if missingCount := int(number) + 1 - len(t.usages); missingCount > 0 {
+		t.usages = append(t.usages, make([]segmentUsage, missingCount)...)
+	}
+	return &t.usages[number]
+}
+
+// addLocked counts location, unless it is 0, from this version on. sign is 1 or -1.
+func (t *segmentTable) addLocked(location segment.Location, sign int64, version uint32) {
+	if location != 0 {
+		usage := t.getUsageLocked(location.GetSegment())
+		usage.leafBytes += sign * int64(location.GetLength())
+		usage.version = version
+	}
+}
+
+// moveRecord counts target instead of source.
+func (t *segmentTable) moveRecord(source, target segment.Location, version uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.addLocked(source, -1, version)
+	t.addLocked(target, 1, version)
+}
+
+// removedFlag is the bit of node.Stub.Usage that marks a stub that has left the latest trees.
+const removedFlag = 1 << 31
+
+// isRemoved is stable under Store.writerMutex.
+func isRemoved(stub *node.Stub) bool { return stub.Usage.Load()&removedFlag != 0 }
+
+// getIndexBytes returns the size of stub and of one inner node, since an index has as many of both, less one.
+func getIndexBytes(stub *node.Stub) int64 {
+	return int64(slab.Round(stub.GetAllocatedBytes()) + node.InnerBytes)
+}
+
+// accountStubs records that the snapshots from version on have added in place of removed.
+func (s *Store) accountStubs(added, removed []*node.Stub, version uint32) {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	var indexGrowth int64
+	for _, stub := range added {
+		s.space.addLocked(stub.GetLocation(), 1, version)
+		indexGrowth += getIndexBytes(stub)
+	}
+	for _, stub := range removed {
+		s.space.addLocked(stub.GetLocation(), -1, version)
+		indexGrowth -= getIndexBytes(stub)
+		stub.Usage.Or(removedFlag)
+	}
+	s.cache.indexBytes.Add(indexGrowth)
+}
+
+// describeSegments returns the state of each of sealed.
+func (t *segmentTable) describeSegments(sealed []segment.Info) []segmentState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	states := make([]segmentState, len(sealed))
+	for index, info := range sealed {
+		states[index] = segmentState{info, *t.getUsageLocked(info.Number)}
+	}
+	return states
+}
+
+// selectSegments marks segments, which the caller has listed under cleaner.runLock.
+func (t *segmentTable) selectSegments(segments []segmentState) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, selected := range segments {
+		t.getUsageLocked(selected.Number).isSelected = true
+	}
+}
+
+// recordCheckpoint takes the result of indexlog.State.MeasureSegments, and the segments that the checkpoint has removed.
+func (t *segmentTable) recordCheckpoint(indexBytes map[uint32]int64, removed []uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for number := range t.usages {
+		t.usages[number].indexBytes = 0
+	}
+	for number, byteCount := range indexBytes {
+		t.getUsageLocked(number).indexBytes = byteCount
+	}
+	for _, number := range removed {
+		t.getUsageLocked(number).isRemoved = true
+	}
+}
+
+// takeExpired forgets and returns the removed segments that no snapshot from firstVersion on can read, and reports whether others remain.
+func (t *segmentTable) takeExpired(firstVersion uint32) (expired []uint32, hasRemaining bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for number, usage := range t.usages {
+		if usage.isRemoved && usage.version < firstVersion {
+			expired = append(expired, uint32(number))
+			t.usages[number] = segmentUsage{}
+		} else if usage.isRemoved {
+			hasRemaining = true
+		}
+	}
+	return expired, hasRemaining
+}
+
+// listSettledSegments returns the sealed segments, once each record in them is either counted or dead. A step of the evictor
+// or of the cleaner appends records before it gives them to stubs. A checkpoint does too, so the caller holds checkpointMutex.
+func (s *Store) listSettledSegments() []segmentState {
+	sealed := s.segments.ListSealed()
+	s.evictor.stepMutex.Lock()
+	s.evictor.stepMutex.Unlock() //nolint:staticcheck // It only waits for the step in progress.
+	s.cleaner.stepMutex.Lock()
+	s.cleaner.stepMutex.Unlock() //nolint:staticcheck // Likewise.
+	return s.space.describeSegments(sealed)
+}

@@ -1,0 +1,107 @@
+package nodestore
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// treeState is one version of a non-empty tree. The snapshots between two of its changes share it.
+type treeState struct {
+	name                  string
+	kind                  trie.Kind
+	entryCount, byteCount uint64
+	// root is a link because the writer may replace the only stub of a tree.
+	root node.Link
+}
+
+func newTreeState(name string, root node.Root) *treeState {
+	tree := &treeState{name: name, kind: root.Kind, entryCount: root.GetHeader().GetCount(), byteCount: root.ByteCount}
+	tree.root.Initialize(root.Reference)
+	return tree
+}
+
+// getRoot returns the empty tree if t is nil.
+func (t *treeState) getRoot() node.Root {
+	if t == nil {
+		return node.Root{}
+	}
+	return node.Root{Reference: t.root.Load(), Kind: t.kind, ByteCount: t.byteCount}
+}
+
+// Snapshot is an immutable state. It is safe for concurrent use. Until it expires, it retains the memory that later
+// commits replace or that is evicted. A View suits a reader that takes minutes.
+//
+// A reader whose snapshot Store.ExpireBefore may expire must hold a Pin for as long as it uses a Tree or a Prover of it, or a
+// key or value from one.
+type Snapshot struct {
+	store     *Store
+	trees     map[string]*treeState
+	directory *trie.Directory
+	// stateBytes is the total length of all keys and values.
+	stateBytes uint64
+	// version counts the commits since Open.
+	version uint32
+	// supersededBytes is the size of the blocks that left the latest trees up to this commit.
+	supersededBytes int64
+	pin             engine.Pin
+	// view is set for the snapshot of a View, which does not use the cache.
+	view *View
+}
+
+func newSnapshot(store *Store, trees map[string]*treeState) *Snapshot {
+	snapshot := &Snapshot{store: store, trees: trees}
+	roots := make([]trie.TreeRoot, 0, len(trees))
+	for _, tree := range trees {
+		roots = append(roots, trie.TreeRoot{Name: tree.name, Kind: tree.kind, Digest: tree.root.Load().GetHeader().GetDigest()})
+		snapshot.stateBytes += tree.byteCount
+	}
+	snapshot.directory = trie.NewDirectory(roots)
+	return snapshot
+}
+
+// Root returns the state root.
+func (s *Snapshot) Root() trie.Hash { return s.directory.Root() }
+
+// Pin returns a pin that the caller must release, or ErrExpired.
+func (s *Snapshot) Pin() (*engine.Pin, error) { return s.pin.Acquire() }
+
+// GetSupersededBytes returns the size of the blocks that were replaced or evicted up to this snapshot.
+// The difference between two snapshots bounds the memory that the older one retains.
+func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
+
+// Tree returns the tree with this name, which is empty if it does not exist.
+func (s *Snapshot) Tree(name string) Tree { return Tree{s, s.trees[name], executionRead} }
+
+// GetPrefetchTree is Tree for reads ahead of a commit. They do not queue with those for which a commit waits,
+// and they fail unless Store.CanFitCommit, because they would evict the leaves of earlier prefetches before their use.
+func (s *Snapshot) GetPrefetchTree(name string) Tree { return Tree{s, s.trees[name], prefetchRead} }
+
+// CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.
+func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found bool, err error) {
+	pin, err := s.Pin()
+	if err != nil {
+		return nil, false, err
+	}
+	defer pin.Release()
+	value, found, err = Tree{s, s.trees[name], queryRead}.Get(key)
+	return bytes.Clone(value), found, err
+}
+
+func (s *Snapshot) sortTrees() []*treeState {
+	return slices.SortedFunc(maps.Values(s.trees), func(a, b *treeState) int { return strings.Compare(a.name, b.name) })
+}
+
+// ListTrees returns the non-empty trees in name order. It reads no node, so it needs no pin.
+func (s *Snapshot) ListTrees() []engine.TreeSize {
+	var sizes []engine.TreeSize
+	for _, tree := range s.sortTrees() {
+		sizes = append(sizes, engine.TreeSize{Name: tree.name, Kind: tree.kind, EntryCount: tree.entryCount, ByteCount: tree.byteCount})
+	}
+	return sizes
+}

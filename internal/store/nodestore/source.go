@@ -1,0 +1,224 @@
+package nodestore
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/indexlog"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// readPurpose selects the queue of a disk read, and says how much memory its leaf may take.
+type readPurpose uint8
+
+const (
+	// commitRead always caches, because a commit shares and retires the fragments of a leaf.
+	commitRead readPurpose = iota
+	// executionRead precedes a commit that is likely to need the same leaf, so it may take the memory that is meant to be free.
+	executionRead
+	prefetchRead
+	queryRead
+	backgroundRead
+)
+
+var errCacheFull = errors.New("the cache has no space for a prefetch")
+
+// source is the node.Source of one reader of one tree. It caches a leaf if it can reserve the memory, and otherwise keeps it on the
+// Go heap until release.
+type source struct {
+	snapshot *Snapshot
+	kind     trie.Kind
+	purpose  readPurpose
+
+	// mutex guards the fields below during a call of LoadSubtrees.
+	mutex        sync.Mutex
+	private      []*node.HeapAllocator
+	privateBytes int64
+}
+
+var sources = sync.Pool{New: func() any { return new(source) }}
+
+func takeSource(snapshot *Snapshot, kind trie.Kind, purpose readPurpose) *source {
+	s := sources.Get().(*source)
+	s.snapshot = snapshot
+	s.kind = kind
+	s.purpose = purpose
+	return s
+}
+
+// release ends the use of the references that s has returned. Keys and values stay valid.
+func (s *source) release() {
+	*s = source{}
+	sources.Put(s)
+}
+
+func (s *source) getReaders() *engine.ReaderPool {
+	store := s.snapshot.store
+	switch {
+	case s.snapshot.view != nil:
+		return store.viewReaders
+	case s.purpose == prefetchRead:
+		return store.prefetchReaders
+	case s.purpose == queryRead:
+		return store.proverReaders
+	case s.purpose == backgroundRead:
+		return store.backgroundReaders
+	}
+	return store.commitReaders
+}
+
+// getMaxUsedBytes returns the size of all blocks up to which s caches leaves.
+func (s *source) getMaxUsedBytes() int64 {
+	switch cache := &s.snapshot.store.cache; {
+	case s.snapshot.view != nil:
+		return 0
+	case s.purpose == commitRead:
+		return math.MaxInt64
+	case s.purpose == executionRead:
+		return cache.limitBytes
+	default:
+		return cache.getMaxUsedBytes()
+	}
+}
+
+// leafLoad is one element of a call of LoadSubtrees.
+type leafLoad struct {
+	stub     *node.Stub
+	location segment.Location
+	result   *node.Reference
+}
+
+// LoadSubtrees implements node.Source.
+func (s *source) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) error {
+	store, view := s.snapshot.store, s.snapshot.view
+	if s.purpose == prefetchRead && !store.CanFitCommit() {
+		return errCacheFull
+	}
+	if view != nil && view.isClosed() {
+		return engine.ErrClosed
+	}
+	loads := make([]leafLoad, 0, len(stubs))
+	for index, stub := range stubs {
+		if partition := view.findPartition(stub); partition != nil {
+			if err := s.loadPartition(partition, &subtrees[index]); err != nil {
+				return s.snapshot.recordError(err)
+			}
+		} else if subtrees[index] = stub.UseSubtree(); subtrees[index] == 0 {
+			loads = append(loads, leafLoad{stub, stub.GetLocation(), &subtrees[index]})
+		}
+	}
+	return s.snapshot.recordError(s.loadLeaves(loads))
+}
+
+// recordError is Store.recordError for a read of s.
+func (s *Snapshot) recordError(err error) error {
+	if errors.Is(err, engine.ErrCorrupt) && s.view != nil && s.view.isClosed() {
+		return engine.ErrClosed // Its segments may be gone.
+	}
+	return s.store.recordError(err)
+}
+
+func (s *source) loadLeaves(loads []leafLoad) error {
+	batchLength := getBatchLength(loads)
+	if len(loads) <= batchLength {
+		return s.loadBatch(loads)
+	}
+	slices.SortFunc(loads, func(a, b leafLoad) int { return cmp.Compare(a.location, b.location) })
+	var group errgroup.Group
+	group.SetLimit(s.getReaders().GetBatchCount() + 1)
+	for batch := range slices.Chunk(loads, batchLength) {
+		group.Go(func() error { return s.loadBatch(batch) })
+	}
+	return group.Wait()
+}
+
+// getBatchLength returns how many of loads share a buffer, which is on the Go heap until all of them are decoded.
+func getBatchLength(loads []leafLoad) int {
+	const targetBatchBytes = 256 << 10
+	totalBytes := 1
+	for _, load := range loads {
+		totalBytes += load.location.GetLength()
+	}
+	return min(max(len(loads)*targetBatchBytes/totalBytes, 1), segment.MaxBatchLength)
+}
+
+func (s *source) loadBatch(loads []leafLoad) error {
+	store, reader := s.snapshot.store, takeLeafReader()
+	defer reader.release()
+	var byteCount int64
+	reader.locations = reader.locations[:0]
+	for _, load := range loads {
+		reader.locations = append(reader.locations, load.location)
+		byteCount += estimateCachedBytes(load.stub)
+	}
+	contents, err := reader.readRecords(store, s.getReaders(), reader.locations)
+	if err != nil || len(loads) == 0 {
+		return err
+	}
+	store.leafLoadCount.Add(int64(len(loads)))
+	builder := &reader.builder
+	builder.Kind = s.kind
+	builder.Limit = store.limits.Fragment
+	builder.AllowsSparse = store.prefersSparse()
+	if !store.cache.reserveLoad(byteCount, s.getMaxUsedBytes()) {
+		builder.Allocator = s.newPrivateAllocator(byteCount)
+		for index := 0; index < len(loads) && err == nil; index++ {
+			*loads[index].result, err = reader.decoder.DecodeLeaf(loads[index].stub, contents[index], builder)
+		}
+		return err
+	}
+	defer store.cache.finishLoad(byteCount)
+	reader.allocator.Heap = store.cache.memory
+	builder.Allocator = &reader.allocator
+	defer reader.allocator.ReturnSpareBlocks()
+	for index := 0; index < len(loads) && err == nil; index++ {
+		*loads[index].result, err = reader.cacheLeaf(loads[index].stub, contents[index])
+	}
+	return err
+}
+
+// cacheLeaf decodes the leaf of stub into r.allocator, and returns the subtree that stub has cached. That stays valid for the
+// reader's snapshot even if it is evicted at once.
+func (r *leafReader) cacheLeaf(stub *node.Stub, content []byte) (node.Reference, error) {
+	if cached := stub.Subtree.Load(); cached != 0 {
+		return cached, nil
+	}
+	r.allocator.Allocated = r.allocator.Allocated[:0]
+	loaded, err := r.decoder.DecodeLeaf(stub, content, &r.builder)
+	if err != nil {
+		return 0, err
+	}
+	for !stub.Subtree.StoreIfEmpty(loaded) {
+		if cached := stub.Subtree.Load(); cached != 0 {
+			r.allocator.Heap.Free(r.allocator.Allocated)
+			return cached, nil
+		}
+	}
+	return loaded, nil
+}
+
+func (s *source) newPrivateAllocator(byteCount int64) *node.HeapAllocator {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	allocator := new(node.HeapAllocator)
+	s.private = append(s.private, allocator)
+	s.privateBytes += byteCount
+	return allocator
+}
+
+// loadPartition sets result to the index of a partition of a view.
+func (s *source) loadPartition(partition *indexlog.Partition, result *node.Reference) error {
+	return s.snapshot.store.readPartition(s.getReaders(), partition, func(leaves []indexlog.Leaf) (err error) {
+		const bytesPerLeaf = 256
+		*result, err = partition.BuildPartition(s.newPrivateAllocator(int64(bytesPerLeaf*len(leaves))), s.kind, leaves)
+		return err
+	})
+}
