@@ -16,6 +16,9 @@ var (
 	ErrClosed         = errors.New("store is closed")
 )
 
+// ErrMustRemove means that the bytes of a segment cannot be found or zeroed singly, so that a purge has to remove the segment.
+var ErrMustRemove = errors.New("segment cannot be purged in place")
+
 func classifyError(err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)

@@ -26,6 +26,8 @@ type file struct {
 	hasUnlistedBytes bool
 	// writtenBytes is the length of the prefix that reads find in the file.
 	writtenBytes atomic.Int64
+	// listableBytes is the length of the prefix that a manifest can list, which in NodeFormat ends with a footer.
+	listableBytes atomic.Int64
 	// tags is the union of the tags of the records.
 	tags atomic.Uint64
 	// stream appends to the file. It is nil once all that the file will hold is written.
@@ -36,7 +38,7 @@ type file struct {
 	preallocatedBytes     int64
 	isPreallocationFailed bool
 
-	// syncedBytes is guarded by Set.commitMutex, and the other two by Set.mutex.
+	// syncedBytes is guarded by Set.commitMutex, and the other two by Set.mutex. A change of isRemoved holds both.
 	syncedBytes    int64
 	referenceCount int
 	isRemoved      bool
@@ -67,6 +69,7 @@ func (s *Set) openFile(entry manifestEntry) (*file, error) {
 	opened.hasUnlistedBytes = info.Size() > entry.length
 	opened.syncedBytes = entry.length
 	opened.writtenBytes.Store(entry.length)
+	opened.listableBytes.Store(entry.length)
 	opened.tags.Store(entry.tags)
 	return opened, nil
 }
@@ -129,7 +132,7 @@ func (s *Set) createFile(stream *Stream) (*file, error) {
 
 // writeBuffer writes next, which follows the written bytes of its file.
 func (s *Set) writeBuffer(next *buffer) error {
-	f, end := next.file, next.offset+int64(len(next.data))
+	f, end := next.file, next.getEnd()
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	if end > f.preallocatedBytes && !next.isLast && !f.isPreallocationFailed {
@@ -144,7 +147,10 @@ func (s *Set) writeBuffer(next *buffer) error {
 	if _, err := f.WriteAt(next.data, next.offset); err != nil {
 		return err
 	}
-	if f.writtenBytes.Store(end); next.isLast {
+	if f.writtenBytes.Store(end); next.isListable {
+		f.listableBytes.Store(end)
+	}
+	if next.isLast {
 		f.dropPreallocation()
 	}
 	return nil

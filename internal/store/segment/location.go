@@ -54,6 +54,10 @@ func (l Location) String() string {
 // bit of the checksum is set, so a frame never starts like the zeros that pad each write to a multiple of alignment.
 const (
 	frameHeaderBytes = 8
+	// footerFlag is set in the length of a frame that is a part of a footer.
+	footerFlag = 1 << 31
+	// zeroedMarker, which is even, replaces the first byte of a zeroed frame. That keeps its length, so a scan can skip it.
+	zeroedMarker = 0x5a
 	// alignment divides the address, offset and length of a direct read or write.
 	alignment = 4 << 10
 )
@@ -63,8 +67,16 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) | 1 }
 
 func appendFrame(destination, content []byte) []byte {
+	return appendFlaggedFrame(destination, content, 0)
+}
+
+func appendFooterFrame(destination, content []byte) []byte {
+	return appendFlaggedFrame(destination, content, footerFlag)
+}
+
+func appendFlaggedFrame(destination, content []byte, flags uint64) []byte {
 	start := len(destination)
-	destination = append(binary.LittleEndian.AppendUint64(destination, uint64(len(content))<<32), content...)
+	destination = append(binary.LittleEndian.AppendUint64(destination, (uint64(len(content))|flags)<<32), content...)
 	binary.LittleEndian.PutUint32(destination[start:], computeChecksum(destination[start+4:]))
 	return destination
 }
@@ -74,7 +86,19 @@ func getFrameLength(data []byte) int {
 	if len(data) < frameHeaderBytes {
 		return frameHeaderBytes
 	}
-	return frameHeaderBytes + int(binary.LittleEndian.Uint32(data[4:]))
+	return frameHeaderBytes + int(binary.LittleEndian.Uint32(data[4:])&^footerFlag)
+}
+
+func isFooterFrame(frame []byte) bool { return binary.LittleEndian.Uint32(frame[4:])&footerFlag != 0 }
+
+// isZeroedFrame reports whether data starts with a whole frame that has zeroedMarker.
+func isZeroedFrame(data []byte) bool {
+	return data[0] == zeroedMarker && getFrameLength(data) <= len(data)
+}
+
+// writeZeroedHeader turns frame, which is all zeros, into a zeroed frame.
+func writeZeroedHeader(frame []byte) {
+	binary.LittleEndian.PutUint64(frame, uint64(len(frame)-frameHeaderBytes)<<32|zeroedMarker)
 }
 
 // parseFrame returns the content of the frame that data starts with.

@@ -116,7 +116,7 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 		s.mutex.Unlock()
 		manifest := binary.AppendUvarint([]byte{byte(s.format)}, uint64(len(listed)))
 		for _, next := range listed {
-			if length := next.writtenBytes.Load(); length > next.syncedBytes {
+			if length := next.listableBytes.Load(); length > next.syncedBytes {
 				if err := next.syncWrites(); err != nil {
 					// It does not wrap err, because ErrDiskFull tells the caller to repeat the call.
 					s.syncErr = fmt.Errorf("sync segment %d: %s", next.number, err.Error())

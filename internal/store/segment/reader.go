@@ -139,7 +139,23 @@ func (r *Reader) runReads(s *Set) error {
 	return nil
 }
 
-// Scan calls visit with the records of a sealed segment, in order and about a megabyte at a time.
+// readAligned fills data, which is from allocateAligned, with written bytes of source.
+func (s *Set) readAligned(source *file, data []byte, offset int64) error {
+	s.readCount.Add(1)
+	err := s.use(func() error {
+		return retryRead(func() error {
+			_, err := source.ReadAt(data, offset)
+			return err
+		})
+	})
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: segment %d is shorter than %d bytes", ErrCorrupt, source.number, offset+int64(len(data)))
+	}
+	return err
+}
+
+// Scan calls visit with the records of a sealed segment, in order and about a megabyte at a time. It checks the
+// checksums of footers too. It omits zeroed records, and in NodeFormat damage to one byte can look like that.
 func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]byte) error) error {
 	source, err := s.findFile(number)
 	if err != nil {
@@ -151,15 +167,7 @@ func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]
 	for offset, length := int64(0), source.writtenBytes.Load(); offset < length; {
 		start := offset &^ (alignment - 1)
 		data := memory[:min(int64(cap(memory)), length-start)]
-		s.readCount.Add(1)
-		if err := s.use(func() error {
-			return retryRead(func() error {
-				_, err := source.ReadAt(data, start)
-				return err
-			})
-		}); errors.Is(err, io.EOF) {
-			return fmt.Errorf("%w: segment %d is shorter than %d bytes", ErrCorrupt, number, length)
-		} else if err != nil {
+		if err := s.readAligned(source, data, start); err != nil {
 			return err
 		}
 		locations, contents = locations[:0], contents[:0]
@@ -175,12 +183,18 @@ func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]
 				}
 				break // The next read starts with this record.
 			}
+			if s.format == NodeFormat && isZeroedFrame(rest) {
+				offset += int64(getFrameLength(rest))
+				continue
+			}
 			content, err := parseFrame(rest)
 			location := newLocation(number, offset, frameHeaderBytes+len(content))
 			if err != nil {
 				return fmt.Errorf("%v: %w", location, err)
 			}
-			locations, contents = append(locations, location), append(contents, content)
+			if !isFooterFrame(rest) {
+				locations, contents = append(locations, location), append(contents, content)
+			}
 			offset += int64(frameHeaderBytes + len(content))
 		}
 		if err := visit(locations, contents); err != nil {

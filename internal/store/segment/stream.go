@@ -17,6 +17,10 @@ type Stream struct {
 	// writeMutex serializes the writes, which therefore extend each file in order.
 	writeMutex sync.Mutex
 
+	// appendMutex guards footer, and is held with mutex for each change of open. Reads do not wait for it.
+	appendMutex sync.Mutex
+	footer      footerBuilder
+
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// open takes the next record. Its file is nil before the first record of a segment.
@@ -27,13 +31,16 @@ type Stream struct {
 	spare   []byte
 }
 
-// buffer holds the bytes of a file from offset on. isLast means that the file ends with them.
+// buffer holds the bytes of a file from offset on. isLast means that the file ends with them, and isListable
+// that it may end there after a crash.
 type buffer struct {
-	file   *file
-	offset int64
-	data   []byte
-	isLast bool
+	file               *file
+	offset             int64
+	data               []byte
+	isLast, isListable bool
 }
+
+func (b *buffer) getEnd() int64 { return b.offset + int64(len(b.data)) }
 
 // NewStream returns a stream that each commit flushes.
 func (s *Set) NewStream() *Stream {
@@ -49,6 +56,16 @@ func (s *Set) listStreams() []*Stream {
 	return s.streams
 }
 
+func (s *Stream) lock() {
+	s.appendMutex.Lock()
+	s.mutex.Lock()
+}
+
+func (s *Stream) unlock() {
+	s.mutex.Unlock()
+	s.appendMutex.Unlock()
+}
+
 // Seal writes every record appended so far, and makes each stream start another segment.
 func (s *Set) Seal() error {
 	for _, stream := range s.listStreams() {
@@ -62,9 +79,12 @@ func (s *Set) Seal() error {
 // Finish writes every record of s, ends its segment and frees its buffers.
 func (s *Stream) Finish() error {
 	err := s.flush(true)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock()
+	defer s.unlock()
 	s.spare = nil
+	if s.open.file == nil {
+		s.footer = footerBuilder{}
+	}
 	return err
 }
 
@@ -74,22 +94,27 @@ func allocateAligned(capacity int) []byte {
 	return memory[-uintptr(unsafe.Pointer(&memory[0]))&(alignment-1):][:0:capacity]
 }
 
-// Append adds a record, which is readable at once and durable after the next commit. It adds tags to
-// those of the segment. After an error, such as ErrDiskFull, nothing is added.
+// Append is AppendRecord without fingerprints.
 func (s *Stream) Append(content []byte, tags uint64) (Location, error) {
+	return s.AppendRecord(content, tags, nil)
+}
+
+// AppendRecord adds a record, which is readable at once and durable after the next commit. It adds tags to
+// those of the segment, and in NodeFormat fingerprints to its footer. After an error, such as ErrDiskFull, nothing is added.
+func (s *Stream) AppendRecord(content []byte, tags uint64, fingerprints []Fingerprint) (Location, error) {
 	length := frameHeaderBytes + len(content)
 	if len(content) == 0 || length > maxRecordBytes {
 		return 0, fmt.Errorf("record has %d bytes, expected 1 to %d", len(content), maxRecordBytes-frameHeaderBytes)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock()
+	defer s.unlock()
 	for len(s.open.data) > 0 && !s.hasRoomLocked(length) {
 		if len(s.pending) == 0 {
-			s.completeLocked(false)
+			s.completeLocked(s.footer.isFull(), false)
 		}
-		s.mutex.Unlock()
+		s.unlock()
 		err := s.writePending()
-		if s.mutex.Lock(); err != nil {
+		if s.lock(); err != nil {
 			return 0, err
 		}
 	}
@@ -99,33 +124,47 @@ func (s *Stream) Append(content []byte, tags uint64) (Location, error) {
 			return 0, err
 		}
 		s.open = buffer{file: created}
+		s.footer.startSegment()
 	}
 	if length > cap(s.open.data)-len(s.open.data) {
 		if s.open.data, s.spare = s.spare, nil; length > cap(s.open.data) {
 			s.open.data = allocateAligned(max(writeBytes, alignUp(length)))
 		}
 	}
-	location := newLocation(s.open.file.number, s.open.offset+int64(len(s.open.data)), length)
+	location := newLocation(s.open.file.number, s.open.getEnd(), length)
+	if s.set.format == NodeFormat {
+		s.footer.addRecord(location.getOffset(), length, fingerprints)
+	}
 	s.open.data = appendFrame(s.open.data, content)
 	s.open.file.tags.Or(tags)
 	return location, nil
 }
 
 func (s *Stream) hasRoomLocked(length int) bool {
-	return len(s.open.data)+length <= cap(s.open.data) && s.open.offset+int64(len(s.open.data)) < s.set.GetSegmentBytes()
+	return len(s.open.data)+length <= cap(s.open.data) && s.open.getEnd() < s.set.GetSegmentBytes() && !s.footer.isFull()
 }
 
-// completeLocked pads the open buffer and queues it.
-func (s *Stream) completeLocked(shouldSeal bool) {
+// completeLocked pads the open buffer and queues it. It adds the pending footer if needsFooter is set or the segment ends.
+func (s *Stream) completeLocked(needsFooter, shouldSeal bool) {
 	complete := s.open
-	if complete.file == nil || len(complete.data) == 0 && !shouldSeal {
+	if complete.file == nil || len(complete.data) == 0 && s.footer.isEmpty() && !shouldSeal {
 		return
 	}
+	complete.isLast = shouldSeal || alignUp(complete.getEnd()) >= s.set.GetSegmentBytes()
+	if (needsFooter || complete.isLast) && !s.footer.isEmpty() {
+		s.mutex.Unlock() // A full footer takes many milliseconds.
+		footer := s.footer.takeFooter(complete.getEnd())
+		s.mutex.Lock()
+		if length := len(complete.data) + len(footer); length > cap(complete.data) {
+			complete.data = append(allocateAligned(length), complete.data...)
+		}
+		complete.data = append(complete.data, footer...)
+	}
+	complete.isListable = s.footer.isEmpty()
 	length := len(complete.data)
 	complete.data = complete.data[:alignUp(length)]
 	clear(complete.data[length:])
-	s.open = buffer{file: complete.file, offset: complete.offset + int64(len(complete.data))}
-	if complete.isLast = shouldSeal || s.open.offset >= s.set.GetSegmentBytes(); complete.isLast {
+	if s.open = (buffer{file: complete.file, offset: complete.getEnd()}); complete.isLast {
 		s.open = buffer{}
 	}
 	s.pending = append(s.pending, complete)
@@ -135,9 +174,9 @@ func (s *Stream) flush(shouldSeal bool) error {
 	if err := s.writePending(); err != nil { // Repeated failures must not queue one buffer each.
 		return err
 	}
-	s.mutex.Lock()
-	s.completeLocked(shouldSeal)
-	s.mutex.Unlock()
+	s.lock()
+	s.completeLocked(true, shouldSeal)
+	s.unlock()
 	return s.writePending()
 }
 
