@@ -11,7 +11,7 @@ it guessed from the change stream. Batches could also apply out of order, so the
 
 ## The design
 
-`set_position` is a compare-and-set of a named value of at most 128 bytes. An import's value is a run id, a line count, a digest, and the first line of the account deletions that may still run.
+`set_position` is a compare-and-set of a named value of at most 128 bytes. An import's value is a run id, a line count, the digests of those lines and of the first, and the first line of the account deletions that may still run.
 It is the first operation of each batch, on condition of the previous value. Everything else follows from that one invariant: exactly the first lines are written, each once.
 
 - **Unknown outcomes need no resolution.** After a timeout, an expiry, a failed condition or `too_expensive`, the run forgets its window, reads the position and forms new batches from there (go-back-N).
@@ -61,6 +61,7 @@ it applies after a later run has finished and deleted the position, and overwrit
 | The end of an import | The position is deleted after the report is printed, so the next run is a new import, as before. A kill between the report and the exit can therefore lead to a second import. | Keeping it. An import that refills deleted documents would then write nothing, and positions would accumulate. |
 | Its name | A hash of the absolute path, or of a pipe's first line. | The path itself, because anyone can read positions. A random name for a pipe, which would neither resume nor fence. |
 | A moved or copied file | A file that starts with the written lines of another unfinished import takes over that position, in one write. | An error that named the other import. An existing test, which corrects a rejected file in a copy, failed on it, and users do the same. |
+| A pipe of an unfinished file import | It takes over the position that has its first line, whose digest each position holds. | Requiring `--checkpoint`, as the first version did. `zcat input.gz \| sed 5000d \| proofjoin import -` then started at line 1, overwrote edits and exited 0, and left a position by which a later import of the file skipped lines. |
 | Other content under the name | An error that names `--restart`, before any change, so a running import is not disturbed. | Starting over, which overwrites edits silently. |
 | The bound | 1,024 positions for each account, then an error; `--abandon` frees one. Account deletion removes them. | Eviction or expiry, after which a resumed import would silently start at line 1. |
 | The first read | A run first tries to create the position, and reads it only after that write has failed. | Reading first. A replica that is a block behind would show the position of an import that has just finished. |

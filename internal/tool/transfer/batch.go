@@ -65,7 +65,7 @@ type batch struct {
 
 // newBatch returns the batch of the first of records, which follow start. It ends once it has maxBytes.
 func newBatch(start position, records []record, maxBytes int) *batch {
-	b := &batch{start: start, end: position{runID: start.runID}}
+	b := &batch{start: start, end: position{runID: start.runID, firstLineDigest: start.firstLineDigest}}
 	for index := range records {
 		next := &records[index]
 		// A document may reuse a key or a unique value of a deleted account, which only later blocks release.

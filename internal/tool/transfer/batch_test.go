@@ -70,7 +70,7 @@ func TestRequestIsBelowTheDefaultLimitOfAProxy(t *testing.T) {
 }
 
 func TestPositionRoundTrips(t *testing.T) {
-	expected := position{runID: [16]byte{1}, digest: [32]byte{2}, lineCount: math.MaxInt, deletionLine: math.MaxInt - 1}
+	expected := position{runID: [16]byte{1}, firstLineDigest: [32]byte{3}, digest: [32]byte{2}, lineCount: math.MaxInt, deletionLine: math.MaxInt - 1}
 	value := expected.encode()
 	if actual, err := decodePosition(value); err != nil || actual != expected || len(value) > write.MaxPositionValueBytes {
 		t.Errorf("%d bytes decode to %+v with error %v, expected %+v", len(value), actual, err, expected)

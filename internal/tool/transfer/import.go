@@ -81,7 +81,7 @@ func (i Import) Run(ctx context.Context) (Report, error) {
 	return r.report, err
 }
 
-// openInput sets the reader and the store.
+// openInput sets the reader, the store and r.written.firstLineDigest.
 func (r *run) openInput(ctx context.Context) error {
 	schemaJSON, err := r.Session.FetchSchema(ctx)
 	if err != nil {
@@ -95,16 +95,14 @@ func (r *run) openInput(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.store = positionStore{r.Session, r.Key, r.ID}
 	var start bytes.Buffer
-	if r.ID == "" {
-		first, err := jsonl.NewReader(io.TeeReader(r.input, &start), current, nil)
-		if err != nil {
-			return err
-		}
-		_, _ = first.Read() // The next reader has the same error.
-		r.store.id = formatImportID(first.GetDigest())
+	first, err := jsonl.NewReader(io.TeeReader(r.input, &start), current, nil)
+	if err != nil {
+		return err
 	}
+	_, _ = first.Read() // The next reader has the same error.
+	copy(r.written.firstLineDigest[:], first.GetDigest())
+	r.store = positionStore{r.Session, r.Key, cmp.Or(r.ID, formatImportID(first.GetDigest()))}
 	r.reader, err = jsonl.NewReader(io.MultiReader(&start, r.input), current, account)
 	return err
 }

@@ -13,27 +13,31 @@ import (
 )
 
 // adoptPosition continues an unfinished import with another id if that has written the start of the input, as after a move of
-// the file or a correction in a copy. It moves that position to this run's, which has no lines, and advances the reader.
-// A pipe cannot be read twice, and adopts none.
-func (r *run) adoptPosition(ctx context.Context) error {
-	file, isFile := r.Input.(io.ReaderAt)
-	if !isFile {
-		return nil
-	}
+// the file or a correction in a copy or a pipe. It advances the reader, and moves that position to this run's, which has no lines.
+func (r *run) adoptPosition(ctx context.Context) (err error) {
+	empty := r.written
+	defer func() {
+		if err != nil {
+			r.written = empty
+		}
+	}()
 	for range maxConflictCount {
 		values, err := r.store.fetchAll(ctx)
 		if err != nil {
 			return err
 		}
-		id, adopted := r.findPrefix(&interruptibleReader{ctx: ctx, input: io.NewSectionReader(file, 0, math.MaxInt64)}, values)
-		if id == "" {
+		id := r.findEarlierImport(ctx, values)
+		// If id is empty, this only checks that the reader has skipped no line for an earlier attempt.
+		if err := r.skipWrittenLines(values[id]); err != nil {
+			return err
+		}
+		if r.written.runID = empty.runID; id == "" {
 			return context.Cause(ctx)
 		}
-		adopted.runID = r.written.runID
-		err = r.store.applyWrite(ctx, write.NewSetPosition(id, values[id], nil), write.NewSetPosition(r.store.id, r.written.encode(), adopted.encode()))
+		err = r.store.applyWrite(ctx, write.NewSetPosition(id, values[id], nil), write.NewSetPosition(r.store.id, empty.encode(), r.written.encode()))
 		if err == nil {
 			r.Notify("continuing an unfinished import that has another name and the same first lines")
-			return r.skipWrittenLines(adopted.encode())
+			return nil
 		}
 		if !isRejectedAs(err, write.ConditionFailed) {
 			return fmt.Errorf("continue the unfinished import %s, which has the same first lines: %w", id, err)
@@ -42,16 +46,30 @@ func (r *run) adoptPosition(ctx context.Context) error {
 	return errRunIsActive
 }
 
-// findPrefix returns the id and the position, among values, with the most lines that input starts with. The id is empty if there is none.
-func (r *run) findPrefix(input io.Reader, values map[string][]byte) (foundID string, found position) {
+// findEarlierImport returns the id, among values, of the import with the most lines that this run continues, or "".
+// That is one whose lines the input starts with, which only a file can be tested for. An input that is
+// identified by its first line otherwise continues one with that line.
+func (r *run) findEarlierImport(ctx context.Context, values map[string][]byte) string {
 	positions := map[string]position{}
 	for id, value := range values {
-		if stored, err := decodePosition(value); err == nil && stored.lineCount > 0 {
+		if stored, err := decodePosition(value); err == nil && stored.lineCount > 0 && stored.firstLineDigest == r.written.firstLineDigest {
 			positions[id] = stored
 		}
 	}
-	reader, err := jsonl.NewReader(input, r.reader.GetSchema(), nil)
-	for _, id := range slices.SortedFunc(maps.Keys(positions), func(a, b string) int { return positions[a].lineCount - positions[b].lineCount }) {
+	if len(positions) == 0 {
+		return ""
+	}
+	ids := slices.SortedFunc(maps.Keys(positions), func(a, b string) int { return positions[a].lineCount - positions[b].lineCount })
+	foundID := ""
+	if r.ID == "" {
+		foundID = ids[len(ids)-1]
+	}
+	file, isFile := r.Input.(io.ReaderAt)
+	if !isFile {
+		return foundID
+	}
+	reader, err := jsonl.NewReader(&interruptibleReader{ctx: ctx, input: io.NewSectionReader(file, 0, math.MaxInt64)}, r.reader.GetSchema(), nil)
+	for _, id := range ids {
 		for err == nil && reader.LineNumber() < positions[id].lineCount {
 			err = reader.SkipLine()
 		}
@@ -59,5 +77,5 @@ func (r *run) findPrefix(input io.Reader, values map[string][]byte) (foundID str
 			foundID = id
 		}
 	}
-	return foundID, positions[foundID]
+	return foundID
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
@@ -18,8 +19,10 @@ const positionVersion = 1
 // lineCount lines are written, each once, in whatever order and however late the writes arrive.
 type position struct {
 	// runID is random. Each run first stores its own, after which no write of an earlier run can apply.
-	runID     [16]byte
-	lineCount int
+	runID [16]byte
+	// firstLineDigest is the digest up to the input's first line that is not blank. A pipe finds the position of a file by it.
+	firstLineDigest [sha256.Size]byte
+	lineCount       int
 	// digest is that of the first lineCount lines, or zero if there are none.
 	digest [sha256.Size]byte
 	// deletionLine is the first line of the last batch that deletes an account, or 0. The deletions of the lines from
@@ -28,7 +31,7 @@ type position struct {
 }
 
 func (p position) encode() []byte {
-	data := append(append([]byte{positionVersion}, p.runID[:]...), p.digest[:]...)
+	data := slices.Concat([]byte{positionVersion}, p.runID[:], p.firstLineDigest[:], p.digest[:])
 	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(p.lineCount)), uint64(p.deletionLine))
 }
 
@@ -42,6 +45,7 @@ func decodePosition(value []byte) (decoded position, err error) {
 		reader.Failf("version is %d, expected %d", version, positionVersion)
 	}
 	reader.ReadInto(decoded.runID[:])
+	reader.ReadInto(decoded.firstLineDigest[:])
 	reader.ReadInto(decoded.digest[:])
 	decoded.lineCount = reader.ReadCount("line count", math.MaxInt)
 	decoded.deletionLine = reader.ReadCount("deletion line", decoded.lineCount)

@@ -83,6 +83,7 @@ func (r *run) skipWrittenLines(value []byte) error {
 		return errors.Join(ignoreEOF(err), fmt.Errorf("an unfinished run has written %d lines, and the input does not start with those; "+
 			"pass --restart to import it from line 1, which replaces any later edit of its documents, or --checkpoint NAME if it is another import", stored.lineCount))
 	}
+	stored.firstLineDigest = r.written.firstLineDigest // A position without lines may be that of other input.
 	r.written = stored
 	return nil
 }
