@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -53,14 +54,17 @@ func TestUncertifiedRootIsCheckpointedOnlyBelowAStoredCertificate(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			p := newTestPipeline(t, committedHeight)
 			p.certificates.durableHeight.Store(test.certificateHeight)
-			// The evictions of a state that exceeds the cache make the store ask for a checkpoint, as a purge does.
+			// The evictions of changes to a state that exceeds the cache make the store ask for a checkpoint, as a purge does.
+			random := rand.NewChaCha8([32]byte{})
 			for number := 0; !p.store.NeedsCheckpoint(); time.Sleep(time.Millisecond) {
 				if number > 200_000 {
 					t.Fatalf("the store needs no checkpoint: %+v", p.store.GetStatistics())
 				}
 				batch := p.store.NewBatch()
 				for end := number + 100; number < end; number++ {
-					batch.Tree("tree", trie.Plain).Put(fmt.Appendf(nil, "%06d", number), trie.NewValue(make([]byte, 200)))
+					body := make([]byte, 200)
+					_, _ = random.Read(body)
+					batch.Tree("tree", trie.Plain).Put(fmt.Appendf(nil, "%06d", number%10_000), trie.NewValue(body))
 				}
 				snapshot, err := batch.Commit()
 				requireNoError(t, err)

@@ -140,7 +140,7 @@ func TestRuleTargetsArePrefetched(t *testing.T) {
 	var replies []write.Operation
 	for index := range targetCount {
 		id := fmt.Sprint("p", index)
-		f.expectStatus(write.Applied, "admin", asImport(f.newReply(id, "ann", strings.Repeat("x", 8000))))
+		f.expectStatus(write.Applied, "admin", asImport(f.newReply(id, "ann", strings.Repeat("x", 9000)))) // No leaf holds two.
 		replies = append(replies, f.newReply("r"+id, "bob", id))
 	}
 	disk := vfs.NewMem()

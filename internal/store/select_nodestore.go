@@ -30,3 +30,6 @@ var (
 	NewLoader   = nodestore.NewLoader
 	NewImporter = nodestore.NewImporter
 )
+
+// EngineName is the package of the selected engine. As a build tag, it selects the same one.
+const EngineName = "nodestore"

@@ -26,3 +26,6 @@ var (
 	NewLoader   = pagestore.NewLoader
 	NewImporter = pagestore.NewImporter
 )
+
+// EngineName is the package of the selected engine. As a build tag, it selects the same one.
+const EngineName = "pagestore"

@@ -31,6 +31,8 @@ type Stub struct {
 	deltaBytes uint16
 	// Usage belongs to the store's eviction policy, apart from UsedFlag. It is 0 in a new stub.
 	Usage atomic.Uint32
+	// CacheSlot belongs to the store, which lists the cached leaves. It is 0 in a new stub.
+	CacheSlot uint32
 }
 
 // UsedFlag is the bit of Stub.Usage that each read of the cached leaf sets.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
@@ -27,7 +28,7 @@ const ReadyTimeout = 60 * time.Second
 var buildExecutable = sync.OnceValues(func() (string, error) {
 	_, file, _, _ := runtime.Caller(0)
 	moduleDirectory := filepath.Join(filepath.Dir(file), "..", "..", "..", "..")
-	executable := filepath.Join(moduleDirectory, "bin", "proofjoin-faultinjection")
+	executable := filepath.Join(moduleDirectory, "bin", "proofjoin-faultinjection-"+store.EngineName)
 	if err := os.MkdirAll(filepath.Dir(executable), 0o755); err != nil {
 		return "", err
 	}
@@ -39,7 +40,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "faultinjection", "-o", executable, "./cmd/proofjoin")
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "faultinjection,"+store.EngineName, "-o", executable, "./cmd/proofjoin")
 	command.Dir = moduleDirectory
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w:\n%s", err, output)
