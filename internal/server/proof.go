@@ -159,6 +159,7 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	if e.executor.TierReader, e.prover.PacksBodies = nil, proven.Root.AcceptsCompact; proven.Root.AcceptsCompact {
 		e.tierReader.Reset(root.Snapshot)
 		defer e.tierReader.Reset(nil)
+		e.tierReader.OmitsLookups = true
 		e.executor.TierReader, e.tierReader.MaxLoadBytes, e.tierReader.BeforeWait = &e.tierReader, e.prover.MaxLoadBytes, e.prover.BeforeWait
 	}
 	var prefix api.ProofResponse

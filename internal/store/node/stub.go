@@ -22,15 +22,16 @@ const stubFixedBytes = int(unsafe.Sizeof(Stub{}))
 type Stub struct {
 	Header
 	// Subtree is the cached leaf, or 0. It has no stub below it.
-	Subtree  Link
-	location atomic.Uint64
+	Subtree Link
+	// Usage belongs to the store's eviction policy, apart from UsedFlag. It is 0 in a new stub. Each read loads it, so it
+	// is in the first cache line.
+	Usage atomic.Uint32
 	// ByteCount is the total length of the leaf's keys and values.
 	ByteCount uint32
+	location  atomic.Uint64
 	// Version is that of the snapshot whose commit made the stub, which tells a checkpoint whether the previous one has it.
 	Version    uint32
 	deltaBytes uint16
-	// Usage belongs to the store's eviction policy, apart from UsedFlag. It is 0 in a new stub.
-	Usage atomic.Uint32
 	// CacheSlot belongs to the store, which lists the cached leaves. It is 0 in a new stub.
 	CacheSlot uint32
 }

@@ -25,6 +25,8 @@ type Prover struct {
 	// HeldParts and PacksBodies are as in trie.Writer.
 	HeldParts   trie.HeldParts
 	PacksBodies bool
+	// OmitsLookups allows Lookup to select nothing, for a reader whose proof is never requested. This engine ignores it.
+	OmitsLookups bool
 
 	loadedBytes uint64
 

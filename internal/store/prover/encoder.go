@@ -2,9 +2,7 @@ package prover
 
 import (
 	"cmp"
-	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
@@ -44,6 +42,8 @@ type proofEncoder struct {
 	maxBytes int
 	// spans is parallel to Prover.selectedNames.
 	spans []engine.TreeSpan
+	// stack holds the right children of the branches whose left subtree is being written.
+	stack [fragment.MaxItemCount]pendingPosition
 }
 
 func (e *proofEncoder) appendTree(nameIndex int) (err error) {
@@ -82,42 +82,53 @@ func isSmallLeaf(reference node.Reference, labelBits int) bool {
 }
 
 func (e *proofEncoder) appendPruned(reference node.Reference) {
-	digest := reference.GetHeader().GetDigest()
-	e.writer.AppendPruned(e.kind, &digest)
+	header := reference.GetHeader()
+	if e.writer.AppendHash(&header.Hash); e.kind != trie.Plain {
+		e.writer.AppendAggregate(e.kind, trie.Aggregate{Count: header.GetCount(), Sum: header.Sum})
+	}
+}
+
+// getChildType returns the form in which the proof holds a node. visited is its index, or noNode.
+func (e *proofEncoder) getChildType(child node.Reference, visited nodeIndex, labelBits int) (childType trie.NodeType) {
+	if e.prover.nodes[visited].opening.opensLabel(labelBits) {
+		childType = trie.InnerNode
+	}
+	if child.GetHeader().GetCount() == 1 && (childType != trie.PrunedNode || isSmallLeaf(child, labelBits)) {
+		return trie.LeafNode
+	}
+	return childType
 }
 
 // appendNode writes a node that is opened or is a small leaf.
 func (e *proofEncoder) appendNode(index nodeIndex) error {
-	p := e.prover
-	for p.nodes[index].reference.GetType() == node.StubType {
-		if !p.enterStub(index) {
-			if err := p.loadSmallLeaves(); err != nil {
-				return err
+	for p := e.prover; ; {
+		visited := &p.nodes[index]
+		switch visited.reference.GetType() {
+		case node.FragmentType:
+			return e.appendFragment(fragment.Get(visited.reference), &p.fragments[visited.children[0]], int(visited.labelBits))
+		case node.StubType:
+			if !p.enterStub(index) {
+				if err := p.loadSmallLeaves(); err != nil {
+					return err
+				}
 			}
+			continue
 		}
-	}
-	visited := p.nodes[index]
-	if visited.reference.GetType() == node.FragmentType {
-		return e.appendFragment(fragment.Get(visited.reference), &p.fragments[visited.children[0]], int(visited.labelBits))
-	}
-	inner := visited.reference.GetInner()
-	var children [2]node.Reference
-	var types [2]trie.NodeType
-	for side := range children {
-		children[side] = inner.Children[side].Load()
-		if p.nodes[visited.children[side]].opening.opensLabel(int(inner.Bit)+1) || isSmallLeaf(children[side], int(inner.Bit)+1) {
-			types[side] = getOpenedType(children[side])
-		}
-	}
-	e.writer.AppendInner(int(visited.labelBits), int(inner.Bit), p.witnesses[uint32(visited.opening)], types[0], types[1])
-	for side, child := range children {
-		if types[side] == trie.PrunedNode {
-			e.appendPruned(child)
-		} else if err := e.appendNode(p.visitChild(index, side)); err != nil {
+		inner := visited.reference.GetInner()
+		left, right, bit := inner.Children[0].Load(), inner.Children[1].Load(), int(inner.Bit)
+		leftType, rightType := e.getChildType(left, visited.children[0], bit+1), e.getChildType(right, visited.children[1], bit+1)
+		e.writer.AppendInner(int(visited.labelBits), bit, p.witnesses[uint32(visited.opening)], leftType, rightType)
+		if leftType == trie.PrunedNode {
+			e.appendPruned(left)
+		} else if err := e.appendNode(p.visitChild(index, 0)); err != nil {
 			return err
 		}
+		if rightType == trie.PrunedNode {
+			e.appendPruned(right)
+			return nil
+		}
+		index = p.visitChild(index, 1)
 	}
-	return nil
 }
 
 // loadSmallLeaves loads all missing small leaves of the proof in one round.
@@ -138,57 +149,4 @@ func (s *openedSet) loadSmallLeaves() error {
 		}
 	}
 	return s.loadRequested()
-}
-
-// getNodeType returns the form in which the proof holds a position. It has no branch, because none could be predicted.
-func getNodeType(position fragment.Position, opened *[2]uint64) trie.NodeType {
-	var isItem, isSmall uint64
-	if position.IsItem() {
-		isItem = 1
-	}
-	if position.IsSmallItem() {
-		isSmall = 1
-	}
-	return trie.NodeType((opened[isItem]>>position.GetIndex()&1 | isSmall) << isItem)
-}
-
-// subtree is a position that waits for its turn, with the items below it, from start to end, exclusive.
-type subtree struct {
-	labelBits  uint16
-	position   fragment.Position
-	nodeType   trie.NodeType
-	start, end uint8
-}
-
-// appendFragment writes a fragment whose root is opened or is a small leaf.
-func (e *proofEncoder) appendFragment(f *fragment.Fragment, opened *openedFragment, labelBits int) error {
-	// stack holds the right children of the branches whose left subtree is being written.
-	var stack [fragment.MaxItemCount]subtree
-	depth, position, nodeType, start, end := 0, f.GetRoot(), getOpenedType(f.GetReference()), 0, f.CountItems()
-	for {
-		for nodeType == trie.InnerNode {
-			branch, split := f.GetBranch(position.GetIndex()), position.GetIndex()+1
-			bit, rightType := int(branch.Bit), getNodeType(branch.Children[1], &opened.positions)
-			nodeType = getNodeType(branch.Children[0], &opened.positions)
-			e.writer.AppendInner(labelBits, bit, getItemData(f, start+bits.TrailingZeros64(opened.comparedItems>>(start&63))), nodeType, rightType)
-			right := &stack[depth%fragment.MaxItemCount]
-			right.labelBits, right.position, right.nodeType, right.start, right.end = uint16(bit+1), branch.Children[1], rightType, uint8(split), uint8(end)
-			depth, labelBits, end, position = depth+1, bit+1, split, branch.Children[0]
-		}
-		if nodeType == trie.PrunedNode {
-			digest := f.ComputeDigest(e.kind, position, start, end)
-			e.writer.AppendPruned(e.kind, &digest)
-		} else {
-			key, value := f.GetEntry(start)
-			if e.writer.AppendLeaf(labelBits, key, value, e.prover.getRevealedParts(opened, start)); e.writer.Len() > e.maxBytes {
-				return fmt.Errorf("%w: expected at most %d bytes", engine.ErrProofTooLarge, e.maxBytes)
-			}
-		}
-		if depth == 0 {
-			return nil
-		}
-		depth--
-		next := &stack[depth%fragment.MaxItemCount]
-		labelBits, position, nodeType, start, end = int(next.labelBits), next.position, next.nodeType, int(next.start), int(next.end)
-	}
 }

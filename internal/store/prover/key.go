@@ -2,7 +2,6 @@ package prover
 
 import (
 	"math/bits"
-	"unsafe"
 
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -58,7 +57,7 @@ func compareKey(key []byte, maxLabelBits int, label trie.Label, entryCount uint6
 
 // compareItem is compareKey for the item at index of f.
 func compareItem(key []byte, f *fragment.Fragment, index int) comparison {
-	itemKey, _ := f.GetEntry(index)
+	itemKey := getItemKey(f, index)
 	return compareKey(key, -1, trie.Label{Key: itemKey, Bits: 8 * len(itemKey)}, 1)
 }
 
@@ -78,15 +77,8 @@ func countItemsBefore(f *fragment.Fragment, index int, result comparison) int {
 }
 
 // getItemData returns the key of an item, followed by its value, so that trie.Writer.AppendInner can read whole words.
-func getItemData(f *fragment.Fragment, index int) []byte {
-	key, value := f.GetEntry(index)
-	return unsafe.Slice(unsafe.SliceData(key), len(key)+len(value))
-}
+func getItemData(f *fragment.Fragment, index int) []byte { return f.GetItemsData(index, index+1) }
 
-// getItemsData returns the keys and values of the items from start to end, exclusive, which are adjacent in f.
-func getItemsData(f *fragment.Fragment, start, end int) []byte {
-	first, last := getItemData(f, start), getItemData(f, end-1)
-	return unsafe.Slice(unsafe.SliceData(first), int(getAddress(last)-getAddress(first))+len(last))
+func getItemKey(f *fragment.Fragment, index int) []byte {
+	return getItemData(f, index)[:f.CountKeyBytes(index)]
 }
-
-func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }

@@ -74,15 +74,25 @@ func (s *openedSet) openSearch(b *searchBatch, ended *search) {
 	}
 	f, opened := fragment.Get(visited.reference), s.openFragment(ended.node, itemIndex)
 	opened.comparedItems |= 1 << itemIndex
-	if key, _ := s.getFoundEntry(ended); key != nil && labelBits == int(ended.sharedBits) {
-		opened.positions[0] |= ended.path
-		opened.positions[1] |= 1 << itemIndex
-		s.revealParts(opened, 1<<itemIndex, ended.parts)
+	if labelBits < int(ended.itemLabelBits) {
+		opened.positions[0] |= getKeyPath(f, b.getKey(ended), labelBits)
 		return
 	}
-	reachedIndex, path := followKey(f, b.getKey(ended), labelBits)
-	if opened.positions[0] |= path; reachedIndex >= 0 {
-		opened.positions[1] |= 1 << reachedIndex
+	opened.positions[0] |= ended.path
+	opened.positions[1] |= 1 << itemIndex
+	if ended.isFound {
+		s.revealParts(opened, 1<<itemIndex, ended.parts)
+	}
+}
+
+// getKeyPath returns the branches on the path of key whose labels have at most maxLabelBits bits. That of its item has more.
+func getKeyPath(f *fragment.Fragment, key []byte, maxLabelBits int) (path uint64) {
+	for position := f.GetRoot(); ; {
+		branch := f.GetBranch(position.GetIndex())
+		if path |= 1 << position.GetIndex(); int(branch.Bit) >= maxLabelBits {
+			return path
+		}
+		position = branch.Children[trie.GetBit(key, int(branch.Bit))]
 	}
 }
 

@@ -1,37 +1,65 @@
 package prover
 
-import "github.com/proofjoin/proofjoin/internal/store/fragment"
+import (
+	"unsafe"
+
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
+)
 
 const cacheLineBytes = 64
 
 // prefetchQueue collects addresses for the CPU cache, because a call of an assembly function costs more than a prefetch.
+// It is a ring, so that add has no branch. Of more addresses than it holds between two flushes, some are lost.
 type prefetchQueue struct {
-	addresses [32]uintptr
-	count     uint
+	addresses [256]slab.Address
+	count     uint8
 }
 
-func (q *prefetchQueue) add(address uintptr) {
-	if q.count == uint(len(q.addresses)) {
-		q.flush()
-	}
-	q.addresses[q.count%uint(len(q.addresses))] = address
+func (q *prefetchQueue) add(address slab.Address) {
+	q.addresses[q.count] = address
 	q.count++
 }
 
+// addPair queues first, and second if needsSecond.
+func (q *prefetchQueue) addPair(first, second slab.Address, needsSecond bool) {
+	count := q.count
+	q.addresses[count] = first
+	q.addresses[count+1] = second
+	if needsSecond {
+		count++
+	}
+	q.count = count + 1
+}
+
+// addNode queues the first cache line of a node, and the second of a stub or a fragment.
+func (q *prefetchQueue) addNode(reference node.Reference) {
+	count := q.count
+	q.addresses[count] = slab.Address(reference)
+	q.addresses[count+1] = slab.Address(reference) + cacheLineBytes
+	q.count = count + 1 + uint8((reference|reference>>1)&1)
+}
+
 func (q *prefetchQueue) flush() {
-	prefetchAddresses(&q.addresses[0], q.count)
-	q.count = 0
+	if q.count > 0 {
+		prefetchLines(q.addresses[:q.count])
+		q.count = 0
+	}
 }
 
-// addSkeleton queues the branches and the slots of f, whose header is in the CPU cache.
-func (q *prefetchQueue) addSkeleton(f *fragment.Fragment) {
-	prefetchRange(uintptr(f.GetReference())+cacheLineBytes, 8*int(f.GetCount())+cacheLineBytes/4)
+// flushBatch flushes once a call is worth its cost. A burst would stall the processor until memory has answered most of it.
+func (q *prefetchQueue) flushBatch() {
+	if q.count >= 16 {
+		q.flush()
+	}
 }
 
-const maxPrefetchedItemBytes = 1 << 10
-
-// addItem queues the start of an item.
-func (q *prefetchQueue) addItem(f *fragment.Fragment, index int) {
-	data := getItemData(f, index)
-	prefetchRange(getAddress(data), min(len(data), maxPrefetchedItemBytes))
+// prefetchSkeleton loads the branches and the slots of f, from startOffset on.
+func prefetchSkeleton(f *fragment.Fragment, startOffset int) {
+	if byteCount := fragment.CountSkeletonBytes(int(f.GetCount())) - startOffset; byteCount > 0 {
+		prefetchRange(slab.GetAddress(f)+slab.Address(startOffset), byteCount)
+	}
 }
+
+func getAddress(data []byte) slab.Address { return slab.GetAddress(unsafe.SliceData(data)) }

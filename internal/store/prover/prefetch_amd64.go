@@ -1,9 +1,12 @@
 package prover
 
-// prefetchAddresses starts to load the cache line at each of count addresses. It never faults.
+import "github.com/proofjoin/proofjoin/internal/store/slab"
+
+// prefetchRange starts to load byteCount bytes at start into the second-level cache, which admits more misses at once than
+// the first. It never faults.
+func prefetchRange(start slab.Address, byteCount int)
+
+// prefetchLines is prefetchRange for the cache line of each address.
 //
 //go:noescape
-func prefetchAddresses(addresses *uintptr, count uint)
-
-// prefetchRange starts to load byteCount bytes at address. It never faults.
-func prefetchRange(address uintptr, byteCount int)
+func prefetchLines(addresses []slab.Address)

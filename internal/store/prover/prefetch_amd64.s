@@ -1,11 +1,22 @@
 #include "textflag.h"
 
-// Both functions load into the second-level cache, which admits more misses at once than the first.
+// func prefetchRange(start slab.Address, byteCount int)
+TEXT ·prefetchRange(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), AX
+	MOVQ byteCount+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+loop:
+	PREFETCHT1 (AX)
+	ADDQ $64, AX
+	CMPQ AX, BX
+	JCS  loop
+	RET
 
-// func prefetchAddresses(addresses *uintptr, count uint)
-TEXT ·prefetchAddresses(SB), NOSPLIT, $0-16
-	MOVQ addresses+0(FP), AX
-	MOVQ count+8(FP), BX
+// func prefetchLines(addresses []slab.Address)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), AX
+	MOVQ addresses_len+8(FP), BX
 	LEAQ (AX)(BX*8), BX
 	JMP  condition
 loop:
@@ -13,19 +24,6 @@ loop:
 	PREFETCHT1 (CX)
 	ADDQ $8, AX
 condition:
-	CMPQ AX, BX
-	JCS  loop
-	RET
-
-// func prefetchRange(address uintptr, byteCount int)
-TEXT ·prefetchRange(SB), NOSPLIT, $0-16
-	MOVQ address+0(FP), AX
-	MOVQ byteCount+8(FP), BX
-	ADDQ AX, BX
-	ANDQ $-64, AX
-loop:
-	PREFETCHT1 (AX)
-	ADDQ $64, AX
 	CMPQ AX, BX
 	JCS  loop
 	RET

@@ -2,7 +2,10 @@
 
 package prover
 
-// prefetchAddresses is a hint to the CPU that only amd64 implements.
-func prefetchAddresses(*uintptr, uint) {}
+import "github.com/proofjoin/proofjoin/internal/store/slab"
 
-func prefetchRange(uintptr, int) {}
+// prefetchRange is a hint to the CPU that only amd64 implements.
+func prefetchRange(slab.Address, int) {}
+
+// prefetchLines is a hint to the CPU that only amd64 implements.
+func prefetchLines([]slab.Address) {}

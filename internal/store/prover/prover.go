@@ -33,6 +33,8 @@ type Prover struct {
 	// HeldParts and PacksBodies are as in trie.Writer.
 	HeldParts   trie.HeldParts
 	PacksBodies bool
+	// OmitsLookups makes Lookup select nothing, which is faster, for a reader whose proof is never requested.
+	OmitsLookups bool
 
 	snapshot Snapshot
 	// treeNames is parallel to traversal.trees. selectedNames holds those that the proof covers.
@@ -131,7 +133,7 @@ func (p *Prover) Include(name string, keys [][]byte, parts trie.PartMask) error 
 		return nil
 	}
 	if root := p.selectTree(name); root != noNode {
-		p.addKeys(&p.searches, root, keys, parts)
+		p.searches.addKeys(root, keys, parts)
 	}
 	return nil
 }
@@ -142,7 +144,9 @@ func (p *Prover) runSearches() error {
 		return err
 	}
 	for index := range p.searches.list {
-		p.openSearch(&p.searches, &p.searches.list[index])
+		if s := &p.searches.list[index]; !s.isRedundant {
+			p.openSearch(&p.searches, s)
+		}
 	}
 	return nil
 }
@@ -151,6 +155,9 @@ func (p *Prover) runSearches() error {
 func (p *Prover) Lookup(destination []trie.Entry, name string, keys [][]byte, parts trie.PartMask) ([]trie.Entry, error) {
 	start, firstSearch := len(destination), len(p.searches.list)
 	destination = append(destination, make([]trie.Entry, len(keys))...)
+	if p.OmitsLookups {
+		return destination, p.lookUpUnselected(destination[start:], name, keys)
+	}
 	if err := p.Include(name, keys, parts); err != nil || len(p.searches.list) == firstSearch {
 		return destination, err
 	}
@@ -166,6 +173,21 @@ func (p *Prover) Lookup(destination []trie.Entry, name string, keys [][]byte, pa
 	return destination, nil
 }
 
+func (p *Prover) lookUpUnselected(results []trie.Entry, name string, keys [][]byte) error {
+	if len(keys) == 0 || p.getTree(name).root == noNode {
+		return nil
+	}
+	if err := p.findEntries(p.getTree(name).root, keys); err != nil {
+		return err
+	}
+	for index, entry := range p.entries {
+		if entry.Key != nil {
+			results[index] = p.newEntry(entry.Key, entry.Value)
+		}
+	}
+	return nil
+}
+
 // Aggregate implements trie.Reader.
 func (p *Prover) Aggregate(destination []trie.Aggregate, name string, ranges []trie.Range) ([]trie.Aggregate, error) {
 	if err := p.checkCounted(name); err != nil {
@@ -174,7 +196,7 @@ func (p *Prover) Aggregate(destination []trie.Aggregate, name string, ranges []t
 	tree, firstSearch := p.getTree(name), len(p.searches.list)
 	for _, r := range ranges {
 		if !r.IsEmpty() && p.selectTree(name) != noNode {
-			p.addBounds(&p.searches, tree.root, r)
+			p.searches.addBounds(tree.root, r)
 		}
 	}
 	defer p.searches.reset()

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
-	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -55,29 +55,34 @@ func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range,
 	if descending {
 		slices.Reverse(runs)
 	}
-	for _, r := range runs {
-		p.prefetches.addSkeleton(fragment.Get(p.nodes[r.node].reference))
+	for _, r := range runs[:min(len(runs), 2)] {
+		prefetchSkeleton(p.getFragment(r.node), 2*cacheLineBytes)
 	}
-	for runIndex, r := range runs {
-		f := fragment.Get(p.nodes[r.node].reference)
+	if len(runs) > 0 {
+		first := p.getRunData(&runs[0])
+		prefetchRange(getAddress(first), min(len(first), maxPrefetchedShareBytes))
+	}
+	for runIndex := range runs {
+		r := &runs[runIndex]
+		f := p.getFragment(r.node)
 		start, end := int(r.start), int(min(r.end, f.GetCount()))
+		// Each entry prefetches a share of the next fragment. A burst would stall the processor until memory has answered most of it.
 		var next []byte
 		if runIndex+1 < len(runs) {
-			nextRun := runs[runIndex+1]
-			nextFragment := fragment.Get(p.nodes[nextRun.node].reference)
-			next = getItemsData(nextFragment, int(nextRun.start), int(min(nextRun.end, nextFragment.GetCount())))
+			next = p.getRunData(&runs[runIndex+1])
+			prefetchSkeleton(p.getFragment(runs[min(runIndex+2, len(runs)-1)].node), 2*cacheLineBytes)
 		}
-		// Each entry prefetches a share of the next fragment. A burst would stall the processor until memory has answered most of it.
-		shareBytes := min(len(next)/(end-start)+1, maxPrefetchedShareBytes)
+		shareBytes := min(int(uint32(len(next))/uint32(end-start))+1, maxPrefetchedShareBytes)
 		for step := range end - start {
 			if len(next) > 0 {
-				prefetchRange(getAddress(next)+uintptr(step*shareBytes), shareBytes)
+				prefetchRange(getAddress(next)+slab.Address(step*shareBytes), shareBytes)
 			}
 			index := start + step
 			if descending {
 				index = end - 1 - step
 			}
-			visitor.VisitEntry(f.GetEntry(index))
+			data, keyBytes := getItemData(f, index), f.CountKeyBytes(index)
+			visitor.VisitEntry(data[:keyBytes:keyBytes], data[keyBytes:])
 		}
 		p.openItems(r.node, start, end, parts)
 	}
@@ -85,3 +90,9 @@ func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range,
 }
 
 const maxPrefetchedShareBytes = 4 << 10
+
+// getRunData returns the keys and values of a run in a fragment.
+func (v *traversal) getRunData(r *run) []byte {
+	f := v.getFragment(r.node)
+	return f.GetItemsData(int(r.start), int(min(r.end, f.GetCount())))
+}

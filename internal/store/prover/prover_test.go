@@ -317,6 +317,25 @@ func TestLimitsAndErrors(t *testing.T) {
 	checkReads(t, &p, state, newLookup("a", 0, key))
 }
 
+func TestOmittedLookupsHaveTheirResultsAndNoProof(t *testing.T) {
+	p := Prover{OmitsLookups: true}
+	runSeeds(t, 100, func(t *testing.T, random *rand.Rand) {
+		state := generateState(t, random, random.IntN(3) == 0)
+		state.cacheLeaves(random, float64(random.IntN(3))/2)
+		expectedProof := must(state.model.AppendProof(nil))
+		p.Reset(state)
+		for _, tree := range state.trees {
+			lookup := newLookup(tree.Name, trie.AllParts, tree.generateKeys(random)...)
+			if actual, expected := must(lookup(&p)), must(lookup(state.model)); actual != expected {
+				t.Fatalf("the lookup returned %s, expected %s", actual, expected)
+			}
+		}
+		if proof := must(p.AppendProof(nil)); !bytes.Equal(proof, expectedProof) {
+			t.Fatalf("the proof is %x, expected %x", proof, expectedProof)
+		}
+	})
+}
+
 func TestPlainTreeHasNoCounts(t *testing.T) {
 	var p Prover
 	p.Reset(generateState(t, rand.New(rand.NewPCG(1, 0)), false))

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 )
 
@@ -29,6 +30,14 @@ type visitedNode struct {
 	isMissing, isRequested bool
 }
 
+// initialize sets the fields one by one, because a composite literal would be built on the stack and copied.
+func (n *visitedNode) initialize(reference node.Reference, parent nodeIndex, parentBit uint32) {
+	*n = visitedNode{}
+	n.reference = reference
+	n.parent = parent
+	n.labelBits = uint16(parentBit + 1)
+}
+
 // traversal remembers the paths that a group of reads has followed, in any number of trees. It reads each link once, so
 // the reads agree on one layout while the writer evicts and installs leaves, and no leaf is loaded twice.
 type traversal struct {
@@ -46,6 +55,7 @@ type traversal struct {
 	searches searchBatch
 	searchScratch
 	windowScratch
+	lookupScratch
 	prefetches prefetchQueue
 }
 
@@ -68,6 +78,8 @@ func (v *traversal) reset() {
 	v.loadsNeighbors = false
 	v.searches.reset()
 	v.bounds.reset()
+	clear(v.entries)
+	v.entries = v.entries[:0]
 }
 
 // addTree returns the root of t, or noNode if it is empty.
@@ -85,19 +97,19 @@ func (v *traversal) addTree(t *Tree) nodeIndex {
 
 // visitChild returns a child of the inner node parent. It invalidates pointers into v.nodes.
 func (v *traversal) visitChild(parent nodeIndex, side int) nodeIndex {
-	visited := &v.nodes[parent]
-	child := visited.children[side&1]
-	if child == noNode {
-		inner := visited.reference.GetInner()
-		child = nodeIndex(len(v.nodes))
-		visited.children[side&1] = child
-		v.nodes = append(v.nodes, visitedNode{})
-		added := &v.nodes[child]
-		added.reference = inner.Children[side&1].Load()
-		added.parent = parent
-		added.labelBits = inner.Bit + 1
+	link := &v.nodes[parent].children[side&1]
+	if *link != noNode {
+		return *link
 	}
+	child, inner := nodeIndex(len(v.nodes)), v.nodes[parent].reference.GetInner()
+	*link = child
+	v.nodes = append(v.nodes, visitedNode{})
+	v.nodes[child].initialize(inner.Children[side&1].Load(), parent, uint32(inner.Bit))
 	return child
+}
+
+func (v *traversal) getFragment(index nodeIndex) *fragment.Fragment {
+	return fragment.Get(v.nodes[index].reference)
 }
 
 // enterStub replaces the stub at index by its subtree and reports true, if that is cached. It is the one place where a

@@ -84,13 +84,11 @@ func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, err
 	}
 	v, root := t.startTraversal()
 	defer v.release()
-	v.addKeys(&v.searches, root, keys, 0)
-	if err := v.completeSearches(&v.searches); err != nil {
+	if err := v.findEntries(root, keys); err != nil {
 		return destination, err
 	}
-	for index := range keys {
-		_, value := v.getFoundEntry(&v.searches.list[index])
-		destination = append(destination, value)
+	for index := range v.entries {
+		destination = append(destination, v.entries[index].Value)
 	}
 	return destination, nil
 }
@@ -107,7 +105,13 @@ func (t Tree) Prefetch(keys [][]byte) error {
 	for chunk := range slices.Chunk(keys, prefetchKeyCount) {
 		v, root := t.startTraversal()
 		v.loadsNeighbors = true
-		v.addKeys(&v.searches, root, chunk, 0)
+		for group := range slices.Chunk(chunk, lookupGroupLength) {
+			for index, reference := range v.descendCached(t.Root.Reference, group) {
+				if reference.GetType() == node.StubType {
+					v.searches.addKeys(root, group[index:index+1], 0)
+				}
+			}
+		}
 		err := v.completeSearches(&v.searches)
 		if v.release(); err != nil {
 			return err
@@ -123,7 +127,7 @@ func (t Tree) Aggregate(r trie.Range) (trie.Aggregate, error) {
 	}
 	v, root := t.startTraversal()
 	defer v.release()
-	v.addBounds(&v.searches, root, r)
+	v.searches.addBounds(root, r)
 	if err := v.completeSearches(&v.searches); err != nil {
 		return trie.Aggregate{}, err
 	}

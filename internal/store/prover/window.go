@@ -38,6 +38,10 @@ func (v *traversal) findCut(kind trie.Kind, s *search) cut {
 
 // findCuts returns the positions of two bounds, relative to their lowest common ancestor.
 func (v *traversal) findCuts(kind trie.Kind, startSearch, endSearch *search) (start, end cut) {
+	if endSearch.isRedundant {
+		endSearch.searchResult = startSearch.searchResult
+		endSearch.isRedundant = true
+	}
 	start, end = v.findCut(kind, startSearch), v.findCut(kind, endSearch)
 	for start.node != end.node {
 		if start.node > end.node {
@@ -95,11 +99,7 @@ func (v *traversal) locateWindows(root nodeIndex, windows []engine.ScanWindow, d
 	b.reset()
 	for _, window := range windows {
 		if !isEmptyWindow(&window) {
-			start := root
-			if len(windows) == 1 {
-				start = v.descendSharedPath(root, window.Range.Start, countSharedBits(window.Range.Start, window.Range.End))
-			}
-			v.addBounds(b, start, window.Range)
+			b.addBounds(root, window.Range)
 		}
 	}
 	for {
@@ -177,7 +177,7 @@ func (v *traversal) splitRuns() {
 					v.requestLoad(r.node)
 					continue
 				}
-				v.prefetches.add(uintptr(v.nodes[r.node].reference))
+				v.prefetches.addNode(v.nodes[r.node].reference)
 				next = append(next, r)
 			}
 			hasSplit = true
@@ -190,8 +190,9 @@ func (v *traversal) splitRuns() {
 func (v *traversal) appendChildRuns(runs []run, r run) []run {
 	inner := v.nodes[r.node].reference.GetInner()
 	left, right := inner.Children[0].Load(), inner.Children[1].Load()
-	v.prefetches.add(uintptr(left))
-	v.prefetches.add(uintptr(right))
+	v.prefetches.addNode(left)
+	v.prefetches.addNode(right)
+	v.prefetches.flushBatch()
 	if r.start == 0 && r.end >= inner.GetCount() {
 		return append(runs, run{v.visitChild(r.node, 0), 0, math.MaxUint64}, run{v.visitChild(r.node, 1), 0, math.MaxUint64})
 	}
@@ -226,7 +227,7 @@ func (v *traversal) requestRun(r run, descending bool, remainingBytes *int) {
 	switch reference := v.nodes[r.node].reference; reference.GetType() {
 	case node.FragmentType:
 		f := fragment.Get(reference)
-		*remainingBytes -= len(getItemsData(f, 0, f.CountItems()))
+		*remainingBytes -= len(f.GetItemsData(0, f.CountItems()))
 	case node.InnerType:
 		var buffer [2]run
 		children := v.appendChildRuns(buffer[:0], r)

@@ -140,11 +140,16 @@ func (w *Writer) AppendHash(hash *Hash) {
 // AppendPruned appends a node that the proof does not open.
 func (w *Writer) AppendPruned(kind Kind, digest *Digest) {
 	w.AppendHash(&digest.Hash)
+	w.AppendAggregate(kind, digest.Aggregate)
+}
+
+// AppendAggregate completes a pruned node whose hash AppendHash has appended.
+func (w *Writer) AppendAggregate(kind Kind, aggregate Aggregate) {
 	if kind >= Counted {
-		w.buffer = binary.AppendUvarint(w.buffer, digest.Count)
+		w.buffer = binary.AppendUvarint(w.buffer, aggregate.Count)
 	}
 	if kind == Summed {
-		w.buffer = binary.AppendVarint(w.buffer, digest.Sum)
+		w.buffer = binary.AppendVarint(w.buffer, aggregate.Sum)
 	}
 }
 
