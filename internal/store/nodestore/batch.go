@@ -31,8 +31,7 @@ func (s *Store) NewBatch() *Batch {
 // BatchTree collects the changes to one tree. The last change to a key wins.
 type BatchTree struct {
 	base Tree
-	name string
-	kind trie.Kind
+	treeKey
 	*changeBuffers
 	// err is the first invalid call, which Commit reports.
 	err error
@@ -74,7 +73,7 @@ func (b *Batch) Tree(name string, kind trie.Kind) *BatchTree {
 	defer b.mutex.Unlock()
 	tree := b.trees[name]
 	if tree == nil {
-		tree = &BatchTree{base: b.base.Tree(name), name: name, kind: kind, changeBuffers: b.base.store.takeBuffers(name), err: engine.CheckTree(name, kind)}
+		tree = &BatchTree{base: b.base.Tree(name), treeKey: treeKey{name, kind}, changeBuffers: b.base.store.takeBuffers(name), err: engine.CheckTree(name, kind)}
 		if tree.base.state != nil {
 			tree.kind = tree.base.state.kind
 		}
@@ -155,11 +154,12 @@ func (b *Batch) Commit() (*Snapshot, error) {
 
 func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {
 	if err = t.err; err == nil && len(t.changes) > 0 {
-		source := takeSource(t.base.snapshot, t.kind, commitRead)
+		source := takeSource(t.base.snapshot, t.treeKey, commitRead)
 		defer source.release()
 		root := t.base.state.getRoot()
 		root.Kind = t.kind
 		t.result, err = writer.Commit(root, t.changes, t.base.snapshot.version+1, source)
+		t.base.snapshot.store.evictor.policy.RecordCommit(t.result.AddedStubs, t.result.RemovedStubs)
 	}
 	if err != nil {
 		return fmt.Errorf("tree %q: %w", t.name, err)
@@ -177,9 +177,7 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 			} else if result.Root.Reference != tree.base.state.getRoot().Reference {
 				states[tree.name] = newTreeState(tree.name, result.Root)
 			}
-			for _, stub := range result.AddedStubs {
-				s.evictor.policy.RecordChange(stub)
-			}
+			s.cache.leaves.recordChanges(tree.treeKey, result.AddedStubs, result.RemovedStubs)
 			s.accountStubs(result.AddedStubs, result.RemovedStubs, base.version+1)
 			s.recycler.retire(result.Retired, nil)
 		}

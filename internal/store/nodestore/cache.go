@@ -18,6 +18,9 @@ type cache struct {
 	// retiredBytes is the size of the blocks that the recycler holds, and indexBytes that of the latest indexes.
 	retiredBytes, indexBytes atomic.Int64
 	reserveBytes             atomic.Int64
+	// stubCount and deltaBytes describe the latest indexes.
+	stubCount, deltaBytes atomic.Int64
+	leaves                leafTable
 	// loadingBytes is the estimated size of the leaves that are being read for the cache.
 	loadingBytes atomic.Int64
 	// commitBytes estimates the size of the blocks that the next commit replaces.
@@ -33,6 +36,7 @@ type cache struct {
 func (c *cache) initialize(limitBytes int64) {
 	c.memory = nodetrie.NewMemory(limitBytes)
 	c.limitBytes = limitBytes
+	c.leaves.treeIndexes = map[treeKey]uint32{}
 	c.wakeEvictor = engine.NewSignal()
 	c.reserveBytes.Store(limitBytes / 8) // A replica may start under load.
 	c.commitTime = time.Now()

@@ -147,10 +147,10 @@ func (c *checkpoint) writePartition(tree *treeState, subtree node.Reference, dif
 		location := stub.GetLocation()
 		if location == 0 {
 			var err error
-			if location, err = writer.writeSubtree(c.store.hotStream, tree, cached); err != nil {
+			if location, err = writer.writeSubtree(c.store.hotStream, tree.name, cached); err != nil {
 				return nil, err
 			}
-			saved = append(saved, leafUpdate{tree: tree, stub: stub, location: location})
+			saved = append(saved, leafUpdate{tree: tree.treeKey, stub: stub, location: location})
 		}
 		label := stub.GetLabel()
 		id := record.AppendID(writer.arena.Allocate(len(label.Key)+1), label.Key, label.Bits)

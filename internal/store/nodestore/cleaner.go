@@ -189,7 +189,7 @@ func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(segment.
 	var byteCount int64
 	isFinished = position.advance(latest, tags, func(tree *treeState, stub *node.Stub) bool {
 		if location := stub.GetLocation(); isSelected(location) {
-			updates = append(updates, leafUpdate{tree: tree, stub: stub, needsRecord: true, isRequired: true})
+			updates = append(updates, leafUpdate{tree: tree.treeKey, stub: stub, needsRecord: true, isRequired: true})
 			byteCount += int64(location.GetLength())
 		}
 		return byteCount < maxStepBytes

@@ -11,53 +11,14 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/node"
 )
 
-// evictionPolicy chooses the leaves to evict. Its state is in the bits of node.Stub.Usage other than removedFlag.
-type evictionPolicy interface {
-	// RecordChange receives each stub that a commit has added.
-	RecordChange(stub *node.Stub)
-	// ShouldEvict is called for each cached leaf in each revolution of the evictor. isUrgent means that memory is running out.
-	ShouldEvict(stub *node.Stub, isUrgent bool) bool
-}
-
-// creditPolicy is a clock. Above node.UsedFlag, a stub has a credit: the revolutions that its leaf stays without a visit.
-// journal/state-store.md compares other policies.
-type creditPolicy struct{}
-
-const (
-	// Each revolution with a visit, however many, adds creditBytes over the leaf's size. A miss costs one read whatever its
-	// size, so small leaves stay longer.
-	creditBytes = 48 << 10
-	// firstCreditDivisor reduces the first credit, because most leaves from disk are not visited again.
-	firstCreditDivisor = 4
-	maxCredit          = 32
-)
-
-func (creditPolicy) RecordChange(stub *node.Stub) { stub.Usage.Or(node.UsedFlag) }
-
-func (creditPolicy) ShouldEvict(stub *node.Stub, isUrgent bool) bool {
-	usage := stub.Usage.Load()
-	credit, gain := usage&^removedFlag>>1, uint32(max(creditBytes/estimateCachedBytes(stub), 1))
-	switch isUsed := usage&node.UsedFlag != 0; {
-	case isUsed && credit == 0:
-		credit = max(gain/firstCreditDivisor, 1)
-	case isUsed:
-		credit = min(credit+gain, maxCredit)
-	case isUrgent:
-		credit /= 4
-	default:
-		credit = max(credit, 1) - 1
-	}
-	return stub.Usage.CompareAndSwap(usage, usage&removedFlag|min(credit, maxCredit)<<1) && credit == 0
-}
-
 // evictor keeps the latest trees within the cache's target. It selects and writes leaves beside the commits, and takes the
 // writer's place only to change the links.
 type evictor struct {
 	store  *Store
 	policy evictionPolicy
-	// stepMutex is held for the whole of a step, and guards hand.
-	stepMutex sync.Mutex
-	hand      sweep
+	// stepMutex is held for the whole of a step, and guards deltaSweep.
+	stepMutex  sync.Mutex
+	deltaSweep sweep
 	// evictionCount counts the evicted leaves, and the stubs that were replaced by one without a cached leaf. Store.writerMutex guards its changes.
 	evictionCount atomic.Int64
 	// isBlocked means that the last step could not write a leaf.
@@ -115,27 +76,39 @@ func (e *evictor) runStep(excessBytes int64, canWrite bool) (isFinished bool, er
 	}
 	defer pin.Release()
 	isUrgent := excessBytes > c.limitBytes/32
-	// Deltas stay in memory with their stubs. Once they crowd out the leaves, they are worth a read and a write each.
-	isIndexLarge := c.indexBytes.Load() > c.getMaxUsedBytes()/2
 	remainingBytes := min(excessBytes, max(c.limitBytes/32, maxStepBytes))
 	var updates []leafUpdate
-	isFinished = e.hand.advance(latest, allTags, func(tree *treeState, stub *node.Stub) bool {
-		update := leafUpdate{tree: tree, stub: stub}
-		deltaBytes := len(stub.GetDelta())
-		if stub.Subtree.Load() != 0 {
-			update.evicts = e.policy.ShouldEvict(stub, isUrgent)
-			update.needsRecord = update.evicts && (stub.GetLocation() == 0 || canWrite && deltaBytes >= s.limits.MergedDeltaBytes)
-		} else {
-			update.needsRecord = isIndexLarge && deltaBytes >= max(s.limits.MergedDeltaBytes/4, 1)
-		}
-		if update.needsRecord && canWrite || update.evicts && !update.needsRecord {
-			updates = append(updates, update)
+	isFinished = c.leaves.advanceHand(func(tree treeKey, stub *node.Stub) bool {
+		if e.policy.ShouldEvict(stub, isUrgent) && (canWrite || stub.GetLocation() != 0) {
+			needsRecord := stub.GetLocation() == 0 || canWrite && len(stub.GetDelta()) >= s.limits.MergedDeltaBytes
+			updates = append(updates, leafUpdate{tree: tree, stub: stub, needsRecord: needsRecord, evicts: true})
 			remainingBytes -= estimateCachedBytes(stub)
 		}
 		return remainingBytes > 0
 	})
+	if canWrite && c.hasLargeDeltas() {
+		updates = e.appendDeltaMerges(updates, latest, min(excessBytes, maxStepBytes))
+	}
 	err = s.writeRecords(updates, s.evictedStream)
 	s.applyUpdates(updates)
 	s.cleaner.wake.Send()
 	return isFinished, err
+}
+
+// hasLargeDeltas reports whether the deltas, which stay in memory with their stubs, crowd out the leaves. They are then worth a read
+// and a write each.
+func (c *cache) hasLargeDeltas() bool { return c.deltaBytes.Load() > c.limitBytes/4 }
+
+// appendDeltaMerges appends updates for about leafBytes of uncached leaves whose deltas are above the mean.
+func (e *evictor) appendDeltaMerges(updates []leafUpdate, latest *Snapshot, leafBytes int64) []leafUpdate {
+	c := &e.store.cache
+	meanBytes := c.deltaBytes.Load() / max(c.stubCount.Load(), 1)
+	e.deltaSweep.advance(latest, allTags, func(tree *treeState, stub *node.Stub) bool {
+		if deltaBytes := int64(len(stub.GetDelta())); deltaBytes >= max(meanBytes, 1) && stub.Subtree.Load() == 0 {
+			updates = append(updates, leafUpdate{tree: tree.treeKey, stub: stub, needsRecord: true})
+			leafBytes -= estimateCachedBytes(stub)
+		}
+		return leafBytes > 0
+	})
+	return updates
 }

@@ -181,17 +181,23 @@ func checkAccounting(t testing.TB, store *Store) {
 	store.recycler.recycleExpired(0)
 	var blocks nodetrie.BlockList
 	var indexBytes int64
+	cachedCount := 0
 	leafBytes := map[uint32]int64{}
 	for _, tree := range latest.trees {
 		blocks.AddSubtree(tree.root.Load())
 		for _, stub := range listStubs(tree.root.Load()) {
 			indexBytes += getIndexBytes(stub)
+			if isListed := stub.CacheSlot != 0; isListed != (stub.Subtree.Load() != 0) {
+				t.Fatalf("stub %x has CacheSlot %d, expected one exactly if it is cached", stub.GetLabel().Key, stub.CacheSlot)
+			} else if isListed {
+				cachedCount++
+			}
 			leafBytes[stub.GetLocation().GetSegment()] += int64(stub.GetLocation().GetLength())
 			if isRemoved(stub) || store.IsResident() && stub.Subtree.Load() == 0 {
 				t.Fatalf("stub %x is marked as removed, or is not cached in a resident store", stub.GetLabel().Key)
 			}
 		}
-		source := takeSource(latest, tree.kind, queryRead)
+		source := takeSource(latest, tree.treeKey, queryRead)
 		source.snapshot = &Snapshot{store: store, view: &View{}} // So that it caches nothing.
 		_, err := nodetest.CheckTree(tree.getRoot(), source)
 		requireNoError(t, err)
@@ -202,6 +208,9 @@ func checkAccounting(t testing.TB, store *Store) {
 	}
 	if actual := store.cache.indexBytes.Load(); actual != indexBytes {
 		t.Fatalf("indexBytes is %d, expected %d", actual, indexBytes)
+	}
+	if table := &store.cache.leaves; len(table.slots)-len(table.freeIndexes) != cachedCount {
+		t.Fatalf("%d leaves are listed, expected the %d that are cached", len(table.slots)-len(table.freeIndexes), cachedCount)
 	}
 	for number, usage := range store.space.usages {
 		if usage.leafBytes != leafBytes[uint32(number)] {

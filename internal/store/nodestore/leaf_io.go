@@ -66,9 +66,9 @@ func (w *leafWriter) release() {
 }
 
 // writeSubtree appends the record of a cached leaf.
-func (w *leafWriter) writeSubtree(stream *segment.Stream, tree *treeState, subtree node.Reference) (segment.Location, error) {
+func (w *leafWriter) writeSubtree(stream *segment.Stream, treeName string, subtree node.Reference) (segment.Location, error) {
 	w.entries = fragment.AppendEntries(w.entries[:0], subtree)
-	return w.writeEntries(stream, tree.name, w.entries)
+	return w.writeEntries(stream, treeName, w.entries)
 }
 
 func (w *leafWriter) writeEntries(stream *segment.Stream, treeName string, entries []trie.Leaf) (segment.Location, error) {

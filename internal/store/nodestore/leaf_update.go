@@ -18,7 +18,7 @@ const maxStepBytes = 16 << 20
 
 // leafUpdate is a change of where a leaf is, and not of its entries. Its author holds a pin of a snapshot that has stub.
 type leafUpdate struct {
-	tree *treeState
+	tree treeKey
 	stub *node.Stub
 	// needsRecord asks writeRecords for a record of the leaf's entries. location is that record, or 0 until it is written.
 	needsRecord bool
@@ -57,7 +57,7 @@ func (s *Store) writeBatch(updates []*leafUpdate, stream *segment.Stream) (err e
 		if subtree := update.stub.Subtree.Load(); subtree == 0 {
 			uncached = append(uncached, update)
 			locations = append(locations, update.stub.GetLocation())
-		} else if update.location, err = writer.writeSubtree(stream, update.tree, subtree); err != nil {
+		} else if update.location, err = writer.writeSubtree(stream, update.tree.name, subtree); err != nil {
 			return err
 		}
 	}
@@ -124,7 +124,7 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 	// A leaf that was used after its selection may have been prefetched for the next commit.
 	isIdle := update.stub.Usage.Load()&node.UsedFlag == 0
 	if subtree := stub.Subtree.Load(); update.evicts && isIdle && subtree != 0 && stub.GetLocation() != 0 {
-		stub.Subtree.Store(0)
+		c.store.cache.leaves.evictLeaf(stub)
 		c.evicted = append(c.evicted, subtree)
 	}
 }
@@ -146,7 +146,9 @@ func (c *linkChanges) replaceStub(tree *treeState, old *node.Stub, location segm
 	})
 	stub.Usage.Store(old.Usage.Load())
 	findLink(&tree.root, old.GetLabel()).Store(stub.GetReference())
-	c.store.accountStubs([]*node.Stub{stub}, []*node.Stub{old}, c.latest.version)
+	added, removed := []*node.Stub{stub}, []*node.Stub{old}
+	c.store.cache.leaves.recordChanges(tree.treeKey, added, removed)
+	c.store.accountStubs(added, removed, c.latest.version)
 	if c.retired.Add(old.GetReference()); subtree == 0 {
 		c.orphans = append(c.orphans, old)
 	}

@@ -51,7 +51,7 @@ func (s *Store) preloadStep(position *sweep, loadsAll bool) (isFinished, isCompl
 	})
 	isComplete = true
 	for tree, uncached := range stubs {
-		source := takeSource(latest, tree.kind, backgroundRead)
+		source := takeSource(latest, tree.treeKey, backgroundRead)
 		err := source.LoadSubtrees(uncached, make([]node.Reference, len(uncached)))
 		isComplete = isComplete && source.privateBytes == 0
 		if source.release(); err != nil {

@@ -67,12 +67,6 @@ func (t *segmentTable) moveRecord(source, target segment.Location, version uint3
 	t.addLocked(target, 1, version)
 }
 
-// removedFlag is the bit of node.Stub.Usage that marks a stub that has left the latest trees.
-const removedFlag = 1 << 31
-
-// isRemoved is stable under Store.writerMutex.
-func isRemoved(stub *node.Stub) bool { return stub.Usage.Load()&removedFlag != 0 }
-
 // getIndexBytes returns the size of stub and of one inner node, since an index has as many of both, less one.
 func getIndexBytes(stub *node.Stub) int64 {
 	return int64(slab.Round(stub.GetAllocatedBytes()) + node.InnerBytes)
@@ -83,16 +77,20 @@ func (s *Store) accountStubs(added, removed []*node.Stub, version uint32) {
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
 	var indexGrowth int64
+	var deltaGrowth int
 	for _, stub := range added {
 		s.space.addLocked(stub.GetLocation(), 1, version)
 		indexGrowth += getIndexBytes(stub)
+		deltaGrowth += len(stub.GetDelta())
 	}
 	for _, stub := range removed {
 		s.space.addLocked(stub.GetLocation(), -1, version)
 		indexGrowth -= getIndexBytes(stub)
-		stub.Usage.Or(removedFlag)
+		deltaGrowth -= len(stub.GetDelta())
 	}
 	s.cache.indexBytes.Add(indexGrowth)
+	s.cache.deltaBytes.Add(int64(deltaGrowth))
+	s.cache.stubCount.Add(int64(len(added) - len(removed)))
 }
 
 // describeSegments returns the state of each of sealed.

@@ -13,15 +13,14 @@ import (
 
 // treeState is one version of a non-empty tree. The snapshots between two of its changes share it.
 type treeState struct {
-	name                  string
-	kind                  trie.Kind
+	treeKey
 	entryCount, byteCount uint64
 	// root is a link because the writer may replace the only stub of a tree.
 	root node.Link
 }
 
 func newTreeState(name string, root node.Root) *treeState {
-	tree := &treeState{name: name, kind: root.Kind, entryCount: root.GetHeader().GetCount(), byteCount: root.ByteCount}
+	tree := &treeState{treeKey: treeKey{name, root.Kind}, entryCount: root.GetHeader().GetCount(), byteCount: root.ByteCount}
 	tree.root.Initialize(root.Reference)
 	return tree
 }

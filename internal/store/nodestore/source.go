@@ -13,7 +13,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // readPurpose selects the queue of a disk read, and says how much memory its leaf may take.
@@ -35,7 +34,7 @@ var errCacheFull = errors.New("the cache has no space for a prefetch")
 // Go heap until release.
 type source struct {
 	snapshot *Snapshot
-	kind     trie.Kind
+	tree     treeKey
 	purpose  readPurpose
 
 	// mutex guards the fields below during a call of LoadSubtrees.
@@ -46,10 +45,10 @@ type source struct {
 
 var sources = sync.Pool{New: func() any { return new(source) }}
 
-func takeSource(snapshot *Snapshot, kind trie.Kind, purpose readPurpose) *source {
+func takeSource(snapshot *Snapshot, tree treeKey, purpose readPurpose) *source {
 	s := sources.Get().(*source)
 	s.snapshot = snapshot
-	s.kind = kind
+	s.tree = tree
 	s.purpose = purpose
 	return s
 }
@@ -165,7 +164,7 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	}
 	store.leafLoadCount.Add(int64(len(loads)))
 	builder := &reader.builder
-	builder.Kind = s.kind
+	builder.Kind = s.tree.kind
 	builder.Limit = store.limits.Fragment
 	builder.AllowsSparse = store.prefersSparse()
 	if !store.cache.reserveLoad(byteCount, s.getMaxUsedBytes()) {
@@ -179,9 +178,13 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	reader.allocator.Heap = store.cache.memory
 	builder.Allocator = &reader.allocator
 	defer reader.allocator.ReturnSpareBlocks()
-	for index := 0; index < len(loads) && err == nil; index++ {
-		*loads[index].result, err = reader.cacheLeaf(loads[index].stub, contents[index])
+	var stubs [segment.MaxBatchLength]*node.Stub
+	count := 0
+	for ; count < len(loads) && err == nil; count++ {
+		stubs[count] = loads[count].stub
+		*loads[count].result, err = reader.cacheLeaf(stubs[count], contents[count])
 	}
+	store.cache.leaves.recordChanges(s.tree, stubs[:count], nil)
 	return err
 }
 
@@ -218,7 +221,7 @@ func (s *source) newPrivateAllocator(byteCount int64) *node.HeapAllocator {
 func (s *source) loadPartition(partition *indexlog.Partition, result *node.Reference) error {
 	return s.snapshot.store.readPartition(s.getReaders(), partition, func(leaves []indexlog.Leaf) (err error) {
 		const bytesPerLeaf = 256
-		*result, err = partition.BuildPartition(s.newPrivateAllocator(int64(bytesPerLeaf*len(leaves))), s.kind, leaves)
+		*result, err = partition.BuildPartition(s.newPrivateAllocator(int64(bytesPerLeaf*len(leaves))), s.tree.kind, leaves)
 		return err
 	})
 }

@@ -16,11 +16,14 @@ type Tree struct {
 
 // open returns the reader for one call, and its source, which the caller releases.
 func (t Tree) open() (prover.Tree, *source) {
-	root := t.state.getRoot()
-	source := takeSource(t.snapshot, root.Kind, t.purpose)
+	var key treeKey
+	if t.state != nil {
+		key = t.state.treeKey
+	}
+	source := takeSource(t.snapshot, key, t.purpose)
 	// A prefetch must not evict its own first leaves.
 	maxPrefetchBytes := max(int(t.snapshot.store.cache.limitBytes/8), 1)
-	return prover.Tree{Root: root, Source: source, IsView: t.snapshot.view != nil, MaxPrefetchBytes: maxPrefetchBytes}, source
+	return prover.Tree{Root: t.state.getRoot(), Source: source, IsView: t.snapshot.view != nil, MaxPrefetchBytes: maxPrefetchBytes}, source
 }
 
 // Get returns the value of key.

@@ -116,7 +116,7 @@ func (v *View) visitPartition(kind trie.Kind, partition *indexlog.Partition, vis
 	if v.isClosed() {
 		return engine.ErrClosed
 	}
-	source := takeSource(v.snapshot, kind, backgroundRead)
+	source := takeSource(v.snapshot, treeKey{kind: kind}, backgroundRead)
 	defer source.release()
 	var subtree node.Reference
 	if err := source.loadPartition(partition, &subtree); err != nil {
