@@ -119,7 +119,7 @@ func (i *Importer) Finish(metadata []byte) error {
 	if i.loadedCount < len(i.plans) {
 		return fmt.Errorf("chunk %d of %d is missing", i.loadedCount, len(i.plans))
 	}
-	return i.loader.finishExpecting(i.root, engine.ErrInvalidChunk, metadata)
+	return i.loader.finishExpecting(i.root, engine.ErrInvalidChunk, metadata, nil)
 }
 
 // Close releases the importer. Call it in every case, and before Open.

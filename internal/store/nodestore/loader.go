@@ -134,7 +134,7 @@ func (l *Loader) Finish(metadata []byte) (trie.Hash, error) {
 }
 
 // finishExpecting is Finish that fails with mismatch, and writes no checkpoint, unless the root is expected.
-func (l *Loader) finishExpecting(expected trie.Hash, mismatch error, metadata []byte) error {
+func (l *Loader) finishExpecting(expected trie.Hash, mismatch error, metadata []byte, removedSegments []uint32) error {
 	state, err := l.finishTrees(metadata)
 	if err != nil {
 		return err
@@ -142,7 +142,7 @@ func (l *Loader) finishExpecting(expected trie.Hash, mismatch error, metadata []
 	if actual := state.ComputeRoot(); actual != expected {
 		return fmt.Errorf("%w: state has root %x, expected %x", mismatch, actual, expected)
 	}
-	return l.segments.Commit(state.Encode(), nil)
+	return l.segments.Commit(state.Encode(), removedSegments)
 }
 
 // Close releases the loader, and the files of an unfinished load. Call it in every case, and before Open.

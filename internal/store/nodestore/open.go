@@ -10,17 +10,15 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
-	"github.com/proofjoin/proofjoin/internal/store/formatv1"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
-	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // Open opens the store in directory at its last checkpoint, or creates an empty one. It reads and verifies the whole index,
-// and no leaf.
+// and no leaf, unless it migrates a store of an earlier format.
 func Open(directory string, options engine.Options) (*Store, error) {
 	options = options.WithDefaults()
 	segments, err := openSegments(directory, options)
@@ -47,23 +45,6 @@ func Open(directory string, options engine.Options) (*Store, error) {
 	s.workers.Go(func() { s.evictor.run(s.background) })
 	s.workers.Go(func() { s.cleaner.run(s.background) })
 	return s, nil
-}
-
-func openSegments(directory string, options engine.Options) (*segment.Set, error) {
-	// A directory that cannot be listed fails below, with a classified error.
-	if oldNames, _ := formatv1.ListFiles(options.FS, directory); len(oldNames) > 0 {
-		return nil, fmt.Errorf("open store %q: %w: version is 1, expected %d", directory, engine.ErrUnknownVersion, segment.NodeFormat)
-	}
-	segments, err := segment.Open(directory, segment.Options{FS: options.FS, Format: segment.NodeFormat, Logger: options.Logger, SegmentBytes: options.SegmentBytes})
-	if err != nil {
-		return nil, fmt.Errorf("open store %q: %w", directory, err)
-	}
-	if options.OnLock != nil {
-		if err := options.OnLock(); err != nil {
-			return nil, errors.Join(err, segments.Close())
-		}
-	}
-	return segments, nil
 }
 
 // loadIndex makes the last checkpoint the latest snapshot.

@@ -110,7 +110,7 @@ func (s *source) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) err
 			if err := s.loadPartition(partition, &subtrees[index]); err != nil {
 				return s.snapshot.recordError(err)
 			}
-		} else if subtrees[index] = stub.UseSubtree(); subtrees[index] == 0 {
+		} else if subtrees[index] = stub.Subtree.Load(); subtrees[index] == 0 {
 			loads = append(loads, leafLoad{stub, stub.GetLocation(), &subtrees[index]})
 		}
 	}

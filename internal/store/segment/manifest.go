@@ -25,7 +25,8 @@ const (
 // The manifest is one frame: the Format, the number of segments, each one's number, length and tags
 // in ascending order of number, and the caller's state.
 const (
-	manifestName  = "checkpoint"
+	// ManifestName is the name of the manifest's file.
+	ManifestName  = "checkpoint"
 	segmentSuffix = ".segment"
 	lockName      = "lock.pid"
 )
@@ -41,7 +42,7 @@ func isSegmentName(name string) bool      { return strings.HasSuffix(name, segme
 
 // IsFileName reports whether name is that of a file that a Set creates.
 func IsFileName(name string) bool {
-	return isSegmentName(name) || name == manifestName || name == manifestName+".new" || name == lockName
+	return isSegmentName(name) || name == ManifestName || name == ManifestName+".new" || name == lockName
 }
 
 func (s *Set) getPath(number uint32) string {
@@ -51,7 +52,7 @@ func (s *Set) getPath(number uint32) string {
 func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
 	var data []byte
 	err := retryRead(func() error {
-		handle, err := s.fs.Open(s.fs.PathJoin(s.directory, manifestName))
+		handle, err := s.fs.Open(s.fs.PathJoin(s.directory, ManifestName))
 		if err != nil {
 			return err
 		}
@@ -69,7 +70,7 @@ func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
 
 func (s *Set) parseManifest(data []byte) ([]manifestEntry, []byte, error) {
 	reader := codec.NewReader(data)
-	if version := Format(reader.ReadUint8()); version != s.format {
+	if version := Format(reader.ReadUint8()); version != s.format && (version != PageFormat || !s.isMigrating) {
 		return nil, nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, version, s.format)
 	}
 	entries := make([]manifestEntry, reader.ReadCount("segment count", reader.Remaining()))
@@ -145,7 +146,7 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 
 // replaceManifest syncs the directory twice, so that the new segments exist before a manifest lists them.
 func (s *Set) replaceManifest(content []byte) error {
-	path := s.fs.PathJoin(s.directory, manifestName)
+	path := s.fs.PathJoin(s.directory, ManifestName)
 	handle, err := s.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

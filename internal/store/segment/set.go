@@ -25,8 +25,10 @@ type Set struct {
 	fs        vfs.FS
 	directory string
 	format    Format
-	lock      io.Closer
-	logger    *slog.Logger
+	// isMigrating means that the manifest may still have PageFormat.
+	isMigrating bool
+	lock        io.Closer
+	logger      *slog.Logger
 	// loggedFallbacks has the messages of logFallback.
 	loggedFallbacks sync.Map
 	// fixedSegmentBytes, unless 0, replaces the length at which a stream starts another segment.
@@ -97,6 +99,13 @@ func Open(directory string, options Options) (*Set, error) {
 		return nil, errors.Join(classifyError(err), s.Close())
 	}
 	return s, nil
+}
+
+// StartMigration gives NodeFormat to the next segments and to the next commit, which must remove all present segments. s has
+// PageFormat, and nothing has been appended to it or is being read.
+func (s *Set) StartMigration() {
+	s.format = NodeFormat
+	s.isMigrating = true
 }
 
 // logFallback logs message if err is set, once for each message.

@@ -18,7 +18,7 @@ func TestOnlyALastingReadErrorIsCorruption(t *testing.T) {
 		kind           errorfs.OpKind
 		isScan         bool
 	}{
-		{"manifest", manifestName, errorfs.OpFileRead, false},
+		{"manifest", ManifestName, errorfs.OpFileRead, false},
 		{"inode", getSegmentName(0), errorfs.OpOpen, false},
 		{"record", getSegmentName(0), errorfs.OpFileReadAt, false},
 		{"scan", getSegmentName(0), errorfs.OpFileReadAt, true},

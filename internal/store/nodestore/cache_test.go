@@ -1,0 +1,175 @@
+package nodestore
+
+import (
+	"encoding/binary"
+	"runtime"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+const (
+	numberCount = 40_000
+	bodyBytes   = 100
+)
+
+func getNumberKey(number int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(number)) }
+
+// putNumbers commits an incompressible value for each of numbers, and expires the earlier snapshots.
+func (g generator) putNumbers(t *testing.T, store *Store, numbers []int) {
+	t.Helper()
+	batch, body := store.NewBatch(), make([]byte, bodyBytes)
+	for _, number := range numbers {
+		for index := range body {
+			body[index] = byte(g.Uint32())
+		}
+		batch.Tree("numbers", trie.Counted).Put(getNumberKey(number), trie.NewValue(body))
+	}
+	snapshot, err := batch.Commit()
+	requireNoError(t, err)
+	store.ExpireBefore(snapshot)
+}
+
+// openNumbers returns a store with about 5 MB of entries, of which none is cached.
+func (g generator) openNumbers(t *testing.T, cacheBytes int64) (*Store, engine.Options) {
+	t.Helper()
+	options := engine.Options{FS: vfs.NewMem()}
+	store := openStore(t, options)
+	g.putNumbers(t, store, g.Perm(numberCount))
+	requireNoError(t, store.Checkpoint(store.Latest(), nil))
+	options.CacheBytes = cacheBytes
+	return reopenStore(t, store, options), options
+}
+
+func TestMissedLeafTakesOneRead(t *testing.T) {
+	store, _ := newGenerator(1).openNumbers(t, 0)
+	readCount := store.GetStatistics().ReadCount
+	for range 2 {
+		if _, found, err := store.Latest().CopyValue("numbers", getNumberKey(77)); err != nil || !found {
+			t.Fatalf("CopyValue returned %t, %v, expected the entry", found, err)
+		}
+	}
+	if actual := store.GetStatistics().ReadCount - readCount; actual != 1 {
+		t.Errorf("two reads of an entry took %d disk reads, expected 1", actual)
+	}
+}
+
+func TestCommitAfterPrefetchReadsNothing(t *testing.T) {
+	g := newGenerator(1)
+	store, _ := g.openNumbers(t, 0)
+	numbers := append(g.Perm(numberCount)[:50], numberCount)
+	var keys [][]byte
+	for _, number := range numbers {
+		keys = append(keys, getNumberKey(number))
+	}
+	requireNoError(t, store.Latest().GetPrefetchTree("numbers").Prefetch(keys))
+	readCount := store.GetStatistics().ReadCount
+	if g.putNumbers(t, store, numbers); store.GetStatistics().ReadCount != readCount {
+		t.Errorf("the commit took %d disk reads, expected 0", store.GetStatistics().ReadCount-readCount)
+	}
+}
+
+func TestPreloadReadsAllLeavesOnlyIfTheyFit(t *testing.T) {
+	for cacheBytes, fits := range map[int64]bool{2 << 20: false, 64 << 20: true} {
+		store, _ := newGenerator(1).openNumbers(t, cacheBytes)
+		requireNoError(t, store.Preload(t.Context()))
+		if loadCount := store.GetStatistics().PageLoadCount; store.IsResident() != fits || (loadCount > 0) != fits {
+			t.Errorf("a cache of %d bytes has IsResident %t after %d loads, expected %t", cacheBytes, store.IsResident(), loadCount, fits)
+		}
+		checkAccounting(t, store)
+	}
+}
+
+// TestReadsWithoutCommitsStayWithinTheCache reads more than the cache holds. Only a commit would free the evicted leaves.
+func TestReadsWithoutCommitsStayWithinTheCache(t *testing.T) {
+	const cacheBytes = 1 << 20
+	store, _ := newGenerator(1).openNumbers(t, cacheBytes)
+	for _, descending := range []bool{false, true} {
+		count := 0
+		requireNoError(t, store.Latest().Tree("numbers").Scan(trie.Range{}, descending, func([]byte, trie.Value) bool {
+			count++
+			return true
+		}))
+		if usedBytes := store.cache.memory.GetUsedBytes(); count != numberCount || usedBytes > cacheBytes {
+			t.Fatalf("a scan of %d entries left %d bytes in use, expected %d and at most %d", count, usedBytes, numberCount, cacheBytes)
+		}
+	}
+	checkAccounting(t, store)
+}
+
+// TestWritesStayWithinTheCache changes leaves until their deltas alone would have filled the cache twice.
+func TestWritesStayWithinTheCache(t *testing.T) {
+	const cacheBytes, batchLength = 1 << 20, 4
+	g := newGenerator(1)
+	store, _ := g.openNumbers(t, cacheBytes)
+	for range 2 * cacheBytes / bodyBytes / batchLength {
+		for store.IsFull(store.Latest()) {
+			runtime.Gosched()
+		}
+		g.putNumbers(t, store, []int{g.IntN(numberCount), g.IntN(numberCount), g.IntN(numberCount), g.IntN(numberCount)})
+		if usedBytes := store.cache.memory.GetUsedBytes(); usedBytes > cacheBytes+cacheBytes/8 {
+			t.Fatalf("%d bytes are in use, expected at most an eighth more than %d", usedBytes, cacheBytes)
+		}
+	}
+	checkAccounting(t, store)
+}
+
+func TestEvictionKeepsTheLeavesInUse(t *testing.T) {
+	store, _ := newGenerator(1).openNumbers(t, 64<<20)
+	requireNoError(t, store.Preload(t.Context()))
+	tree := store.Latest().Tree("numbers")
+	for leafBytes := int64(4 << 20); leafBytes > 100<<10; leafBytes /= 2 {
+		readCount := store.GetStatistics().ReadCount
+		if _, _, err := tree.Get(getNumberKey(77)); err != nil || store.GetStatistics().ReadCount != readCount {
+			t.Fatalf("Get returned %v after %d disk reads, expected the leaf to be cached", err, store.GetStatistics().ReadCount-readCount)
+		}
+		requireNoError(t, evictLeaves(t.Context(), store, leafBytes))
+	}
+	if statistics := store.GetStatistics(); statistics.ResidentBytes-statistics.InnerBytes > 200<<10 {
+		t.Errorf("statistics are %+v, expected at most 200 KiB of leaves", statistics)
+	}
+}
+
+func TestStoreIsFullWhileAnExpiredSnapshotIsPinned(t *testing.T) {
+	g := newGenerator(1)
+	store, _ := g.openNumbers(t, 2<<20)
+	pin, err := store.Latest().Pin()
+	requireNoError(t, err)
+	for store.cache.retiredBytes.Load() < 2<<20 {
+		g.putNumbers(t, store, []int{g.IntN(100)})
+	}
+	if !store.IsFull(store.Latest()) {
+		t.Fatalf("statistics are %+v, expected the store to be full", store.GetStatistics())
+	}
+	if pin.Release(); store.IsFull(store.Latest()) {
+		t.Fatalf("statistics are %+v, expected room after the release", store.GetStatistics())
+	}
+}
+
+// TestCheckpointWritesOnlyWhatChanged has about 300 leaves in one partition.
+func TestCheckpointWritesOnlyWhatChanged(t *testing.T) {
+	g := newGenerator(1)
+	store, options := g.openNumbers(t, 0)
+	chainLengths := map[int]bool{}
+	for range 20 {
+		g.putNumbers(t, store, []int{g.IntN(numberCount)})
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		records := store.saved.Load().Trees[0].Partitions[0].Records
+		if chainLengths[len(records)] = true; len(records) > 1 && records[len(records)-1].GetLength() > 5*bodyBytes {
+			t.Fatalf("the record of one change has %d bytes, expected at most %d", records[len(records)-1].GetLength(), 5*bodyBytes)
+		}
+	}
+	if !chainLengths[1] || !chainLengths[10] {
+		t.Errorf("the chain had the lengths %v, expected it to grow and to start again", chainLengths)
+	}
+	root, writtenBytes := store.Latest().Root(), store.GetStatistics().WrittenBytes
+	if requireNoError(t, store.Checkpoint(store.Latest(), nil)); store.GetStatistics().WrittenBytes != writtenBytes {
+		t.Errorf("a checkpoint without changes appended %d bytes, expected 0", store.GetStatistics().WrittenBytes-writtenBytes)
+	}
+	if store = reopenStore(t, store, options); store.Latest().Root() != root {
+		t.Errorf("root is %x after a restart, expected %x", store.Latest().Root(), root)
+	}
+}
