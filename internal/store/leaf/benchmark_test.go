@@ -83,14 +83,17 @@ func (a *reusingAllocator) Allocate(byteCount int) unsafe.Pointer {
 func BenchmarkLeaves(b *testing.B) {
 	snapshot := openDataset(b).Latest()
 	for _, tree := range snapshot.ListTrees() {
-		var entries []trie.Leaf
-		requireNoError(b, snapshot.Tree(tree.Name).Scan(trie.Range{}, false, func(key []byte, value trie.Value) bool {
-			entries = append(entries, trie.Leaf{Key: slices.Clone(key), Value: slices.Clone(value)})
-			return true
-		}))
-		if len(entries) > node.GetDefaultLimits().Leaf.EntryCount {
-			b.Run(tree.Name, func(b *testing.B) { benchmarkTree(b, tree.Name, tree.Kind, appendLeaves(nil, entries)) })
+		if tree.EntryCount <= uint64(node.GetDefaultLimits().Leaf.EntryCount) {
+			continue
 		}
+		b.Run(tree.Name, func(b *testing.B) {
+			entries := make([]trie.Leaf, 0, tree.EntryCount)
+			requireNoError(b, snapshot.Tree(tree.Name).Scan(trie.Range{}, false, func(key []byte, value trie.Value) bool {
+				entries = append(entries, trie.Leaf{Key: slices.Clone(key), Value: slices.Clone(value)})
+				return true
+			}))
+			benchmarkTree(b, tree.Name, tree.Kind, appendLeaves(nil, entries))
+		})
 	}
 }
 

@@ -67,6 +67,7 @@ func (d *Decoder) decode(stub *node.Stub, record []byte) (subtree node.Reference
 		err = d.mergeEntries(list, stub.GetDelta())
 	}
 	d.hasher.Flush()
+	d.parts = partList{} // It would keep the list of a large entry alive.
 	if err == nil {
 		subtree, err = d.buildCheckedSubtree()
 	}
@@ -142,7 +143,8 @@ func (d *Decoder) addEntry(record *codec.Reader, key []byte) {
 		record.Failf("entry %d exceeds the stub's %d entries of %d bytes", len(d.entries), d.stub.GetCount(), d.stub.ByteCount)
 		return
 	}
-	data := append(d.data, key...)
+	data := d.data
+	data = append(data, key...)
 	for mask, index := d.parts.mask, 0; mask != 0; mask, index = mask>>1, index+1 {
 		if mask&1 == 0 {
 			data = append(data, 0)

@@ -22,9 +22,9 @@ import (
 
 const testSegmentBytes = 4 * writeBytes
 
-func getFileBytes(t *testing.T, directory string, number uint32) int64 {
+func getFirstSegmentBytes(t *testing.T, directory string) int64 {
 	t.Helper()
-	info, err := os.Stat(filepath.Join(directory, getSegmentName(number)))
+	info, err := os.Stat(filepath.Join(directory, getSegmentName(0)))
 	requireNoError(t, err)
 	return info.Size()
 }
@@ -45,11 +45,11 @@ func TestSegmentIsPreallocatedOnlyWhileOpen(t *testing.T) {
 	for name, finish := range map[string]func(*Set) error{"seal": (*Set).Seal, "close": (*Set).Close} {
 		directory := t.TempDir()
 		set, _, _ := commitOneRecord(t, directory, Options{FS: vfs.Default, Format: PageFormat})
-		if actual := getFileBytes(t, directory, 0); actual < testSegmentBytes {
+		if actual := getFirstSegmentBytes(t, directory); actual < testSegmentBytes {
 			t.Errorf("the open segment has %d bytes, expected at least %d", actual, testSegmentBytes)
 		}
 		requireNoError(t, finish(set))
-		if actual := getFileBytes(t, directory, 0); actual != alignment {
+		if actual := getFirstSegmentBytes(t, directory); actual != alignment {
 			t.Errorf("the segment has %d bytes after %s, expected %d", actual, name, alignment)
 		}
 	}
@@ -65,7 +65,7 @@ func TestOpenTruncatesUnlistedBytesUnlessShared(t *testing.T) {
 		expectedBytes, expectedTags := int64(alignment), uint64(1)
 		if name := getSegmentName(0); isShared {
 			requireNoError(t, errors.Join(os.Remove(filepath.Join(copied, name)), os.Link(filepath.Join(directory, name), filepath.Join(copied, name))))
-			expectedBytes = getFileBytes(t, directory, 0)
+			expectedBytes = getFirstSegmentBytes(t, directory)
 			expectedTags = math.MaxUint64
 		}
 		recovered, err := openPageSet(vfs.Default, copied, 0)
@@ -73,7 +73,7 @@ func TestOpenTruncatesUnlistedBytesUnlessShared(t *testing.T) {
 		requireRecords(t, recovered, rand.New(rand.NewPCG(0, 0)), expected)
 		tags := recovered.ListSealed()[0].Tags
 		requireNoError(t, recovered.Close())
-		if actual := getFileBytes(t, copied, 0); actual != expectedBytes || tags != expectedTags {
+		if actual := getFirstSegmentBytes(t, copied); actual != expectedBytes || tags != expectedTags {
 			t.Errorf("shared is %t: the segment has %d bytes and tags %#x, expected %d and %#x", isShared, actual, tags, expectedBytes, expectedTags)
 		}
 	}
@@ -92,7 +92,7 @@ func TestFailedPreallocationIsLoggedOnceAndLosesNothing(t *testing.T) {
 	requireNoError(t, errors.Join(err, set.Commit(nil, nil)))
 	expected[location] = []byte("second")
 	requireRecords(t, set, rand.New(rand.NewPCG(0, 0)), expected)
-	if count, length := strings.Count(log.String(), "fallocate"), getFileBytes(t, directory, 0); count != 1 || length != alignment {
+	if count, length := strings.Count(log.String(), "fallocate"), getFirstSegmentBytes(t, directory); count != 1 || length != alignment {
 		t.Errorf("the log has %d warnings and the segment %d bytes, expected 1 and %d: %s", count, length, alignment, &log)
 	}
 }
@@ -165,6 +165,18 @@ func TestRefusedDirectIOIsLogged(t *testing.T) {
 	commitOneRecord(t, "set", Options{FS: strictFS{vfs.NewMem(), unusedFd}, Format: PageFormat, Logger: slog.New(slog.NewTextHandler(&log, nil))})
 	if !strings.Contains(log.String(), "direct I/O is unavailable") {
 		t.Errorf("the log is %q, expected a warning about direct I/O", &log)
+	}
+}
+
+func TestRefusedAsynchronousIOIsLogged(t *testing.T) {
+	var log bytes.Buffer
+	set, _, expected := commitOneRecord(t, t.TempDir(), Options{FS: vfs.Default, Format: PageFormat, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	var original syscall.Rlimit
+	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 0, Max: original.Max}))
+	defer func() { requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
+	if requireRecords(t, set, rand.New(rand.NewPCG(0, 0)), expected); !strings.Contains(log.String(), "asynchronous I/O is unavailable") {
+		t.Errorf("the log is %q, expected a warning about asynchronous I/O", &log)
 	}
 }
 
