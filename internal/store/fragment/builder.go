@@ -75,16 +75,16 @@ func (b *Builder) buildSpan(old span, changes Changes) nodehash.Subtree {
 	if b.Limit.IsWithin(itemCount, dataBytes) {
 		return b.buildFragment(old, changes, itemCount, dataBytes)
 	}
-	var top fork
-	b.old.findFork(&top, old, changes)
-	left, right := b.buildSpan(top.spans[0], top.changes[0]), b.buildSpan(top.spans[1], top.changes[1])
+	bit, oldLeft, oldRight := b.old.findFork(old, changes)
+	leftChanges, rightChanges := changes.Split(bit)
+	left, right := b.buildSpan(oldLeft, leftChanges), b.buildSpan(oldRight, rightChanges)
 	if left.Reference == 0 {
 		return right
 	}
 	if right.Reference == 0 {
 		return left
 	}
-	return b.Scheduler.InitializeInner((*node.Inner)(b.Allocator.Allocate(node.InnerBytes)), GetFirstKey(right.Reference), top.bit, left, right)
+	return b.Scheduler.InitializeInner((*node.Inner)(b.Allocator.Allocate(node.InnerBytes)), GetFirstKey(right.Reference), bit, left, right)
 }
 
 func (b *Builder) buildFragment(old span, changes Changes, itemCount, dataBytes int) nodehash.Subtree {

@@ -52,7 +52,7 @@ func (c Changes) FindDivergence() (bit, side int) {
 }
 
 // Split returns the changes whose keys have 0 at bit, and those that have 1. The keys agree in the earlier bits.
-func (c Changes) Split(bit int) [2]Changes {
+func (c Changes) Split(bit int) (left, right Changes) {
 	low, high := 0, len(c)
 	for low < high {
 		if middle := (low + high) >> 1; trie.GetBit(c[middle].Key, bit) == 0 {
@@ -61,7 +61,7 @@ func (c Changes) Split(bit int) [2]Changes {
 			high = middle
 		}
 	}
-	return [2]Changes{c[:low], c[low:]}
+	return c[:low], c[low:]
 }
 
 // findCritBit returns the first bit in which two keys of c differ. c has at least two.

@@ -21,6 +21,8 @@ type plan struct {
 	isSparse  bool
 	itemCount uint8
 	hashMasks [2]uint64
+	// decidedMasks has the nodes that are steps, whose bits in hashMasks do not come from the old fragment.
+	decidedMasks [2]uint64
 	// runs is in key order, and steps has children before their parents.
 	runs                [MaxItemCount]run
 	steps               [2 * MaxItemCount]step
@@ -36,12 +38,13 @@ type run struct {
 // step is a node of the new fragment that is on a changed path, or is a child of such a node, or whose hash is needed and not stored.
 type step struct {
 	span
-	isStored bool
-	bit      uint16
-	children [2]stepIndex
+	bit         uint16
+	left, right stepIndex
 	// oldHash is the hash of an unchanged subtree. If it is nil, the step computes its hash, and writes its branch.
 	oldHash *trie.Hash
-	digest  nodehash.Operand
+	// change is that of a new item.
+	change *Change
+	digest nodehash.Operand
 }
 
 type stepIndex uint8
@@ -53,6 +56,7 @@ func (p *plan) reset(old *Fragment, isSparse bool) {
 	p.old = old
 	p.isSparse = isSparse
 	p.hashMasks = [2]uint64{}
+	p.decidedMasks = [2]uint64{}
 	p.itemCount, p.runCount, p.stepCount = 0, 0, 0
 }
 
@@ -70,18 +74,20 @@ func (p *plan) planSpan(old span, changes Changes) stepIndex {
 		p.runs[p.runCount] = run{change: change, start: p.itemCount, itemCount: 1}
 		p.runCount++
 		p.itemCount++
-		return p.addStep(span{itemFlag | Position(p.itemCount-1), p.itemCount - 1, p.itemCount}, nil)
+		index := p.addStep(span{itemFlag | Position(p.itemCount-1), p.itemCount - 1, p.itemCount}, nil)
+		p.steps[index].change = change
+		return index
 	}
-	var top fork
-	p.old.findFork(&top, old, changes)
-	left, right := p.planSpan(top.spans[0], top.changes[0]), p.planSpan(top.spans[1], top.changes[1])
+	bit, oldLeft, oldRight := p.old.findFork(old, changes)
+	leftChanges, rightChanges := changes.Split(bit)
+	left, right := p.planSpan(oldLeft, leftChanges), p.planSpan(oldRight, rightChanges)
 	if left == noStep {
 		return right
 	}
 	if right == noStep {
 		return left
 	}
-	return p.addBranch(top.bit, left, right)
+	return p.addBranch(bit, left, right)
 }
 
 func (p *plan) addOldRun(old span) {
@@ -100,14 +106,15 @@ func (p *plan) planUnchanged(old span, shift uint8) stepIndex {
 	if hash := p.old.FindHash(old.position); hash != nil || old.position.IsItem() {
 		return p.addStep(span{old.position&^smallFlag + Position(shift), old.start + shift, old.end + shift}, hash)
 	}
-	children := p.old.getChildren(old)
-	return p.addBranch(p.old.getBit(old), p.planUnchanged(children[0], shift), p.planUnchanged(children[1], shift))
+	left, right := p.old.getChildren(old)
+	return p.addBranch(p.old.getBit(old), p.planUnchanged(left, shift), p.planUnchanged(right, shift))
 }
 
 func (p *plan) addStep(items span, oldHash *trie.Hash) stepIndex {
 	added := &p.steps[p.stepCount]
 	added.span = items
 	added.oldHash = oldHash
+	added.change = nil
 	p.stepCount++
 	return stepIndex(p.stepCount - 1)
 }
@@ -115,28 +122,31 @@ func (p *plan) addStep(items span, oldHash *trie.Hash) stepIndex {
 func (p *plan) addBranch(bit int, leftIndex, rightIndex stepIndex) stepIndex {
 	left, right := &p.steps[leftIndex], &p.steps[rightIndex]
 	isAboveGroups := right.end-left.start > sparseGroupCount
-	left.isStored = !p.isSparse || isAboveGroups && !left.position.IsItem()
-	right.isStored = !p.isSparse || isAboveGroups && !right.position.IsItem()
+	p.decideHash(left.position, !p.isSparse, isAboveGroups)
+	p.decideHash(right.position, !p.isSparse, isAboveGroups)
 	index := p.addStep(span{Position(left.end - 1), left.start, right.end}, nil)
 	p.steps[index].bit = uint16(bit)
-	p.steps[index].children = [2]stepIndex{leftIndex, rightIndex}
+	p.steps[index].left = leftIndex
+	p.steps[index].right = rightIndex
 	return index
 }
 
-// finish sets hashMasks: each step has decided for itself, and any other node keeps what it had.
-func (p *plan) finish(root stepIndex) {
-	p.steps[root].isStored = false
-	for _, r := range p.runs[:p.runCount] {
-		if r.change == nil {
-			p.hashMasks[0] |= getBitRange(p.old.hashMasks[0], r.oldStart, r.itemCount-1) << r.start
-			p.hashMasks[1] |= getBitRange(p.old.hashMasks[1], r.oldStart, r.itemCount) << r.start
-		}
+// decideHash records whether the new fragment stores the hash of position.
+func (p *plan) decideHash(position Position, isDense, isAboveGroups bool) {
+	maskIndex, bit := position/itemFlag&1, uint64(1)<<position.GetIndex()
+	p.decidedMasks[maskIndex] |= bit
+	if isDense || isAboveGroups && maskIndex == 0 {
+		p.hashMasks[maskIndex] |= bit
 	}
-	for index := range p.steps[:p.stepCount] {
-		s := &p.steps[index]
-		mask, bit := &p.hashMasks[s.position/itemFlag&1], uint64(1)<<s.position.GetIndex()
-		if *mask &^= bit; s.isStored {
-			*mask |= bit
+}
+
+// finish completes hashMasks: a node that is not a step keeps what it had.
+func (p *plan) finish(root stepIndex) {
+	p.decideHash(p.steps[root].position, false, false)
+	for index := 0; index < int(p.runCount) && p.old != nil; index++ {
+		if r := &p.runs[index]; r.change == nil {
+			p.hashMasks[0] |= getBitRange(p.old.hashMasks[0], r.oldStart, r.itemCount-1) << r.start &^ p.decidedMasks[0]
+			p.hashMasks[1] |= getBitRange(p.old.hashMasks[1], r.oldStart, r.itemCount) << r.start &^ p.decidedMasks[1]
 		}
 	}
 }

@@ -22,10 +22,10 @@ func (f *Fragment) getBit(s span) int {
 }
 
 // getChildren returns the children of s, which is a branch.
-func (f *Fragment) getChildren(s span) [2]span {
+func (f *Fragment) getChildren(s span) (left, right span) {
 	index := s.position.GetIndex()
-	children, split := f.GetBranch(index).Children, uint8(index+1)
-	return [2]span{{children[0], s.start, split}, {children[1], split, s.end}}
+	branch, split := f.GetBranch(index), uint8(index+1)
+	return span{branch.Children[0], s.start, split}, span{branch.Children[1], split, s.end}
 }
 
 // getOffset returns where the item at index starts, or the end of f for the index after the last.
@@ -47,38 +47,32 @@ func (f *Fragment) countBytes(s span) int {
 // CountBytes returns the total length of the keys and values.
 func (f *Fragment) CountBytes() int { return f.countBytes(f.getRootSpan()) }
 
-// fork is the top node of an old span after its changes, unless one side turns out empty.
-type fork struct {
-	bit     int
-	spans   [2]span
-	changes [2]Changes
-}
-
-// findFork returns the node above old and changes. Together they have at least two keys. f may be nil if old is empty.
-func (f *Fragment) findFork(result *fork, old span, changes Changes) {
-	result.spans = [2]span{}
+// findFork returns the crit bit of old after changes, unless one side turns out empty, and the part of old on each side.
+// Together they have at least two keys. f may be nil if old is empty.
+func (f *Fragment) findFork(old span, changes Changes) (bit int, left, right span) {
 	if old.countItems() == 0 {
-		result.bit = changes.findCritBit()
-	} else {
-		bit, side := NoBit, 0
-		if len(changes) > 0 {
-			bit, side = changes.FindDivergence()
-		}
-		if result.bit = f.getBit(old); bit < result.bit {
-			result.bit = bit
-			result.spans[1-side] = old
-		} else {
-			result.spans = f.getChildren(old)
+		return changes.findCritBit(), span{}, span{}
+	}
+	bit = f.getBit(old)
+	if len(changes) > 0 {
+		if newBit, side := changes.FindDivergence(); newBit < bit && side == 0 {
+			return newBit, span{}, old
+		} else if newBit < bit {
+			return newBit, old, span{}
 		}
 	}
-	result.changes = changes.Split(result.bit)
+	left, right = f.getChildren(old)
+	return bit, left, right
 }
 
 // CountItemsBefore returns the number of items whose keys are less than that of change, which reaches f.
 func (f *Fragment) CountItemsBefore(change *Change) int {
 	current := f.getRootSpan()
 	for bit := f.getBit(current); bit < int(change.Bit); bit = f.getBit(current) {
-		current = f.getChildren(current)[trie.GetBit(change.Key, bit)]
+		left, right := f.getChildren(current)
+		if current = left; trie.GetBit(change.Key, bit) == 1 {
+			current = right
+		}
 	}
 	if change.Bit != NoBit && trie.GetBit(change.Key, int(change.Bit)) == 1 {
 		return int(current.end)

@@ -18,7 +18,12 @@ func (f *Fragment) getHashOffset(maskIndex int, index uint8) int {
 
 // writeItems fills the block f with the runs. The branches and hashes of the steps are undefined until writeNodes.
 func (p *plan) writeItems(f *Fragment, byteCount int) {
-	*f = Fragment{hashMasks: p.hashMasks, byteCount: uint32(byteCount), itemCount: p.itemCount, root: p.steps[p.stepCount-1].position}
+	f.Bit = 0
+	f.hashMasks[0] = p.hashMasks[0]
+	f.hashMasks[1] = p.hashMasks[1]
+	f.byteCount = uint32(byteCount)
+	f.itemCount = p.itemCount
+	f.root = p.steps[p.stepCount-1].position
 	block, offset := f.getBlock(), p.getDataOffset()
 	for _, r := range p.runs[:p.runCount] {
 		if r.change != nil {
@@ -47,14 +52,20 @@ func (f *Fragment) copySlots(old *Fragment, r run, shift uint16) {
 // copyBranches copies the branches of r. One with a child outside r gets a wrong index, but is also a step.
 func (f *Fragment) copyBranches(old *Fragment, r run) {
 	branches, shift := unsafe.Slice(f.GetBranch(int(r.start)), r.itemCount-1), Position(r.start-r.oldStart)
-	for index, branch := range unsafe.Slice(old.GetBranch(int(r.oldStart)), len(branches)) {
-		branches[index] = Branch{branch.Bit, [2]Position{branch.Children[0] + shift, branch.Children[1] + shift}}
+	oldBranches := unsafe.Slice(old.GetBranch(int(r.oldStart)), len(branches))
+	for index := range branches {
+		branches[index].Bit = oldBranches[index].Bit
+		branches[index].Children[0] = oldBranches[index].Children[0] + shift
+		branches[index].Children[1] = oldBranches[index].Children[1] + shift
 	}
 }
 
 // copyHashes copies the hashes of the first count branches, or items, of r that both fragments store.
 func (f *Fragment) copyHashes(old *Fragment, maskIndex int, r run, count uint8) {
 	oldMask, mask := getBitRange(old.hashMasks[maskIndex], r.oldStart, count), getBitRange(f.hashMasks[maskIndex], r.start, count)
+	if oldMask&mask == 0 {
+		return
+	}
 	source, target := old.getBlock()[old.getHashOffset(maskIndex, r.oldStart):], f.getBlock()[f.getHashOffset(maskIndex, r.start):]
 	for oldMask&mask != 0 {
 		// The masks agree below their first difference, which is in one of them alone.
@@ -70,31 +81,45 @@ func (f *Fragment) copyHashes(old *Fragment, maskIndex int, r run, count uint8) 
 
 // writeNodes writes the branches of the steps, schedules their hashes, and returns the level of the root's.
 func (p *plan) writeNodes(f *Fragment, kind trie.Kind, scheduler *nodehash.Scheduler) nodehash.Level {
-	for index := range p.steps[:p.stepCount] {
-		s := &p.steps[index]
-		output := f.FindHash(s.position)
+	steps, block := p.steps[:p.stepCount], f.getBlock()
+	hashesOffset := getHashesOffset(f.CountItems())
+	hashOffsets := [2]int{hashesOffset, hashesOffset + trie.HashBytes*bits.OnesCount64(p.hashMasks[0])}
+	for index := range steps {
+		s := &steps[index]
 		s.digest = nodehash.Operand{Hash: s.oldHash, Aggregate: trie.Aggregate{Count: uint64(s.countItems())}}
 		if kind == trie.Summed {
-			s.digest.Aggregate = f.ComputeAggregate(kind, int(s.start), int(s.end))
+			s.digest.Sum = f.ComputeAggregate(kind, int(s.start), int(s.end)).Sum
 		}
 		if s.oldHash != nil {
-			if output != nil {
-				nodehash.CopyHash(output, s.oldHash)
+			// The runs have copied every hash that both masks select, but neither selects that of its root.
+			if s.oldHash == &p.old.Hash || index == len(steps)-1 {
+				if output := f.FindHash(s.position); output != nil {
+					nodehash.CopyHash(output, s.oldHash)
+				}
 			}
 			continue
 		}
-		if output == nil {
+		output, maskIndex, positionBit := &f.Hash, s.position/itemFlag&1, uint64(1)<<s.position.GetIndex()
+		if mask := p.hashMasks[maskIndex]; mask&positionBit != 0 {
+			output = (*trie.Hash)(f.getPointer(hashOffsets[maskIndex] + trie.HashBytes*bits.OnesCount64(mask&(positionBit-1))))
+		} else if index < len(steps)-1 {
 			output = scheduler.TakeScratch()
 		}
 		s.digest.Hash = output
-		key, value := f.GetEntry(int(s.start))
+		if s.change != nil {
+			s.digest.Level = scheduler.AddEntry(output, s.change.Key, s.change.Value)
+			continue
+		}
 		if s.position.IsItem() {
+			key, value := f.GetEntry(int(s.start))
 			s.digest.Level = scheduler.AddEntry(output, key, value)
 			continue
 		}
-		left, right, bit := &p.steps[s.children[0]], &p.steps[s.children[1]], int(s.bit)
-		*f.GetBranch(s.position.GetIndex()) = Branch{s.bit, [2]Position{f.markSmallItem(left.span, bit), f.markSmallItem(right.span, bit)}}
-		s.digest.Level = scheduler.AddInner(output, key, bit, &left.digest, &right.digest)
+		left, right, bit, branch := &p.steps[s.left], &p.steps[s.right], int(s.bit), f.GetBranch(s.position.GetIndex())
+		branch.Bit = s.bit
+		branch.Children[0] = f.markSmallItem(left.span, bit)
+		branch.Children[1] = f.markSmallItem(right.span, bit)
+		s.digest.Level = scheduler.AddInner(output, block[f.getSlot(int(s.start)).offset:], bit, &left.digest, &right.digest)
 	}
 	root := &p.steps[p.stepCount-1].digest
 	f.Sum = root.Sum

@@ -27,31 +27,31 @@ type Subtree struct {
 	Level Level
 }
 
-// getOperand returns the digest of s, which is not empty.
-func (s Subtree) getOperand() Operand {
-	header := s.GetHeader()
-	if s.GetType() == node.StubType && s.Level > 0 {
-		header = s.GetStub().Subtree.Load().GetHeader() // The stub gets its copy only at the end of Flush.
-	}
-	return Operand{&header.Hash, trie.Aggregate{Count: header.GetCount(), Sum: header.Sum}, s.Level}
-}
-
+// innerJob is the hash of an inner node or of a branch.
 type innerJob struct {
-	output     *trie.Hash
-	hashes     [2]*trie.Hash
-	prefix     []byte
+	output *trie.Hash
+	hashes [2]*trie.Hash
+	// key starts with the node's prefix.
+	key        []byte
 	bit        int
 	aggregates [2]trie.Aggregate
+}
+
+// levelJobs has the jobs of one level, and the stubs that then copy the hash of their leaf.
+type levelJobs struct {
+	inners []innerJob
+	stubs  []*node.Stub
 }
 
 // Scheduler collects the jobs of one tree at a time. The memory of each job must stay valid until Flush returns.
 // The zero value is ready for use.
 type Scheduler struct {
-	levels   [][]innerJob
-	stubs    []*node.Stub
-	scratch  []trie.Hash
-	jobCount int
-	queues   messageQueues
+	levels []levelJobs
+	// The levels from levelCount on are empty.
+	levelCount Level
+	scratch    []trie.Hash
+	jobCount   int
+	queues     messageQueues
 }
 
 // CountJobs returns the number of jobs since the last Flush.
@@ -59,7 +59,10 @@ func (s *Scheduler) CountJobs() int { return s.jobCount }
 
 // TakeScratch returns memory for a hash that only other jobs read. It is valid until Flush returns.
 func (s *Scheduler) TakeScratch() *trie.Hash {
-	s.scratch = append(s.scratch, trie.Hash{}) // If the slice moves, the earlier jobs keep the former array.
+	if len(s.scratch) == cap(s.scratch) {
+		s.scratch = make([]trie.Hash, 0, 2*len(s.scratch)+64) // The earlier jobs keep the former array.
+	}
+	s.scratch = s.scratch[:len(s.scratch)+1]
 	return &s.scratch[len(s.scratch)-1]
 }
 
@@ -70,56 +73,95 @@ func (s *Scheduler) AddEntry(output *trie.Hash, key []byte, value trie.Value) Le
 	return 1
 }
 
+func (s *Scheduler) getJobs(level Level) *levelJobs {
+	if level >= s.levelCount {
+		s.addLevels(level)
+	}
+	return &s.levels[level]
+}
+
+//go:noinline
+func (s *Scheduler) addLevels(level Level) {
+	s.levelCount = level + 1
+	s.levels = append(s.levels, make([]levelJobs, max(0, int(s.levelCount)-len(s.levels)))...)
+}
+
+// addJob returns a job whose children the caller sets. It writes field by field: a composite literal would be built on the
+// stack and read back in wider loads, which wait for all earlier stores.
+func (s *Scheduler) addJob(level Level, output *trie.Hash, key []byte, bit int) *innerJob {
+	jobs := s.getJobs(level)
+	if len(jobs.inners) == cap(jobs.inners) {
+		jobs.inners = slices.Grow(jobs.inners, 1)
+	}
+	jobs.inners = jobs.inners[:len(jobs.inners)+1]
+	job := &jobs.inners[len(jobs.inners)-1]
+	job.output = output
+	job.key = key
+	job.bit = bit
+	s.jobCount++
+	return job
+}
+
 // AddInner schedules the hash of the node that splits at bit, and returns its level. key starts with the node's prefix.
 func (s *Scheduler) AddInner(output *trie.Hash, key []byte, bit int, left, right *Operand) Level {
 	level := max(left.Level, right.Level) + 1
-	for len(s.levels) <= int(level) {
-		s.levels = append(s.levels, nil)
-	}
-	s.jobCount++
-	jobs := &s.levels[level]
-	*jobs = slices.Grow(*jobs, 1)[:len(*jobs)+1]
-	job := &(*jobs)[len(*jobs)-1] // A composite literal would be built on the stack and then copied.
-	job.output = output
+	job := s.addJob(level, output, key, bit)
 	job.hashes[0] = left.Hash
 	job.hashes[1] = right.Hash
-	job.prefix = key[:(bit+7)>>3]
-	job.bit = bit
-	job.aggregates[0] = left.Aggregate
-	job.aggregates[1] = right.Aggregate
+	job.aggregates[0] = trie.Aggregate{Count: left.Count, Sum: left.Sum}
+	job.aggregates[1] = trie.Aggregate{Count: right.Count, Sum: right.Sum}
 	return level
 }
 
 // InitializeInner makes inner the node that splits at bit, and schedules its hash. key starts with the node's prefix.
 func (s *Scheduler) InitializeInner(inner *node.Inner, key []byte, bit int, left, right Subtree) Subtree {
-	leftOperand, rightOperand := left.getOperand(), right.getOperand()
-	inner.Sum = leftOperand.Sum + rightOperand.Sum
-	inner.Bit = uint16(bit)
-	inner.SetCount(leftOperand.Count + rightOperand.Count)
-	inner.Children[0].Initialize(left.Reference)
-	inner.Children[1].Initialize(right.Reference)
-	return Subtree{node.NewReference(&inner.Header, node.InnerType), s.AddInner(&inner.Hash, key, bit, &leftOperand, &rightOperand)}
+	return s.initializeInner(inner, key, bit, 0, left.Reference, right.Reference, max(left.Level, right.Level)+1)
 }
 
-// AddStub schedules the copy of the hash of stub's cached leaf to stub.
-func (s *Scheduler) AddStub(stub *node.Stub) { s.stubs = append(s.stubs, stub) }
+// CopyInner is InitializeInner for a copy of old in which child replaces the subtree that has key.
+func (s *Scheduler) CopyInner(inner, old *node.Inner, key []byte, child Subtree) Subtree {
+	side := trie.GetBit(key, int(old.Bit))
+	return s.initializeInner(inner, key, int(old.Bit), side, child.Reference, old.Children[side^1].Load(), child.Level+1)
+}
+
+func (s *Scheduler) initializeInner(inner *node.Inner, key []byte, bit, side int, child, sibling node.Reference, level Level) Subtree {
+	side &= 1
+	job := s.addJob(level, &inner.Hash, key, bit)
+	childHeader, siblingHeader := child.GetHeader(), sibling.GetHeader()
+	childAggregate := trie.Aggregate{Count: childHeader.GetCount(), Sum: childHeader.Sum}
+	siblingAggregate := trie.Aggregate{Count: siblingHeader.GetCount(), Sum: siblingHeader.Sum}
+	job.hashes[side] = &childHeader.Hash
+	job.hashes[side^1] = &siblingHeader.Hash
+	job.aggregates[side] = childAggregate
+	job.aggregates[side^1] = siblingAggregate
+	inner.Sum = childAggregate.Sum + siblingAggregate.Sum
+	inner.Bit = uint16(bit)
+	inner.SetCount(childAggregate.Count + siblingAggregate.Count)
+	inner.Children[side].Initialize(child)
+	inner.Children[side^1].Initialize(sibling)
+	return Subtree{node.NewReference(&inner.Header, node.InnerType), level}
+}
+
+// AddStub schedules the copy of the hash of stub's cached leaf, which has this level, to stub.
+func (s *Scheduler) AddStub(stub *node.Stub, level Level) {
+	jobs := s.getJobs(level)
+	jobs.stubs = append(jobs.stubs, stub)
+}
 
 // Flush runs all jobs, which belong to a tree of this kind.
 func (s *Scheduler) Flush(kind trie.Kind) {
 	s.queues.flush()
-	for level, jobs := range s.levels {
-		for index := range jobs {
-			s.queues.addInner(kind, &jobs[index])
+	for level := range s.levelCount {
+		jobs := &s.levels[level]
+		s.queues.addInners(kind, jobs.inners)
+		s.queues.flush()
+		for _, stub := range jobs.stubs {
+			CopyHash(&stub.Hash, &stub.Subtree.Load().GetHeader().Hash)
 		}
-		if len(jobs) > 0 {
-			s.queues.flush()
-		}
-		s.levels[level] = jobs[:0]
+		jobs.inners = jobs.inners[:0]
+		jobs.stubs = jobs.stubs[:0]
 	}
-	for _, stub := range s.stubs {
-		CopyHash(&stub.Hash, &stub.Subtree.Load().GetHeader().Hash)
-	}
-	s.stubs = s.stubs[:0]
+	s.levelCount = 0
 	s.scratch = s.scratch[:0]
 	s.jobCount = 0
 }

@@ -24,7 +24,11 @@ type commit struct {
 	result Result
 	// recentStubs has the removed stubs that this commit may have added.
 	recentStubs []*node.Stub
-	entries     []trie.Leaf
+	// upcoming has the fragments of the batch that are not prefetched yet.
+	upcoming []node.Reference
+	// path is a stack of the old nodes of updatePath.
+	path    []*node.Inner
+	entries []trie.Leaf
 }
 
 func newCommit(w *Writer) *commit {
@@ -45,12 +49,12 @@ func (c *commit) run(root node.Root, version uint32, source node.Source, passes 
 	defer c.reset()
 	for _, changes := range passes {
 		for len(changes) > 0 {
-			batch, count, err := c.router.routeBatch(c.result.Root.Reference, changes, source)
+			count, err := c.router.routeBatch(c.result.Root.Reference, changes, source)
 			if err != nil {
 				c.allocator.Heap.Free(c.allocator.Allocated)
 				return Result{}, err
 			}
-			c.applyBatch(batch)
+			c.applyBatch(c.router.batch)
 			changes = changes[count:]
 		}
 	}
@@ -80,10 +84,22 @@ func (c *commit) applyBatch(batch fragment.Changes) {
 		return
 	}
 	root := &c.result.Root
+	c.upcoming = c.router.fragments
+	c.prefetchFragments(prefetchDistance)
 	_, byteGrowth := batch.SumGrowth()
 	root.ByteCount += uint64(byteGrowth)
 	root.Reference = c.updateSubtree(root.Reference, batch, indexLayer).Reference
 	c.builder.Scheduler.Flush(root.Kind)
+}
+
+// prefetchDistance is the number of fragments that load while an earlier one is copied.
+const prefetchDistance = 3
+
+func (c *commit) prefetchFragments(count int) {
+	for ; count > 0 && len(c.upcoming) > 0; count-- {
+		fragment.Get(c.upcoming[0]).Prefetch()
+		c.upcoming = c.upcoming[1:]
+	}
 }
 
 // layer says on which side of the stubs a node is.
@@ -107,6 +123,7 @@ func (c *commit) updateSubtree(old node.Reference, changes fragment.Changes, old
 		return subtree
 	}
 	if old.GetType() == node.FragmentType {
+		c.prefetchFragments(1)
 		subtree, keepsOld := c.builder.ApplyChanges(fragment.Get(old), changes)
 		if !keepsOld {
 			c.result.Retired.Add(old)
@@ -115,20 +132,24 @@ func (c *commit) updateSubtree(old node.Reference, changes fragment.Changes, old
 	}
 	bit, side := changes.FindDivergence()
 	isOutside := bit < int(old.GetHeader().Bit)
-	var children [2]node.Reference
+	var oldLeft, oldRight node.Reference
 	switch {
 	case old.GetType() == node.StubType && (!isOutside || c.canAbsorb(old.GetStub(), changes)):
 		return c.updateLeaf(old.GetStub(), changes)
+	case isOutside && side == 0:
+		oldRight = old
 	case isOutside:
-		children[1-side] = old
+		oldLeft = old
+	case len(changes) == 1 && changes[0].ByteGrowth >= 0:
+		return c.updatePath(old, changes, oldLayer)
 	default:
 		inner := old.GetInner()
 		bit = int(inner.Bit)
-		children = [2]node.Reference{inner.Children[0].Load(), inner.Children[1].Load()}
-		c.result.Retired.Add(old)
+		oldLeft, oldRight = inner.Children[0].Load(), inner.Children[1].Load()
+		c.result.Retired.addInner(inner)
 	}
-	halves := changes.Split(bit)
-	left, right := c.updateSubtree(children[0], halves[0], oldLayer), c.updateSubtree(children[1], halves[1], oldLayer)
+	leftChanges, rightChanges := changes.Split(bit)
+	left, right := c.updateSubtree(oldLeft, leftChanges, oldLayer), c.updateSubtree(oldRight, rightChanges, oldLayer)
 	if left.Reference == 0 {
 		return right
 	}
@@ -141,7 +162,25 @@ func (c *commit) updateSubtree(old node.Reference, changes fragment.Changes, old
 	return c.newInner(changes[0].Key, bit, left, right)
 }
 
+// updatePath is updateSubtree for an inner node above one change that shrinks nothing, which most new nodes are. It takes no
+// branch on the bits of the key, each of which would be mispredicted half of the time.
+func (c *commit) updatePath(old node.Reference, changes fragment.Changes, oldLayer layer) nodehash.Subtree {
+	change, start := &changes[0], len(c.path)
+	for old.GetType() == node.InnerType && int32(old.GetInner().Bit) < change.Bit {
+		inner := old.GetInner()
+		c.path = append(c.path, inner)
+		old = inner.Children[trie.GetBit(change.Key, int(inner.Bit))].Load()
+	}
+	subtree := c.updateSubtree(old, changes, oldLayer)
+	for index := len(c.path) - 1; index >= start; index-- {
+		c.result.Retired.addInner(c.path[index])
+		subtree = c.builder.Scheduler.CopyInner((*node.Inner)(c.allocator.AllocateLine()), c.path[index], change.Key, subtree)
+	}
+	c.path = c.path[:start]
+	return subtree
+}
+
 // newInner returns the node that splits at bit. key starts with its prefix.
 func (c *commit) newInner(key []byte, bit int, left, right nodehash.Subtree) nodehash.Subtree {
-	return c.builder.Scheduler.InitializeInner((*node.Inner)(c.allocator.Allocate(node.InnerBytes)), key, bit, left, right)
+	return c.builder.Scheduler.InitializeInner((*node.Inner)(c.allocator.AllocateLine()), key, bit, left, right)
 }

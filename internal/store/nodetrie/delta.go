@@ -1,6 +1,8 @@
 package nodetrie
 
 import (
+	"slices"
+
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/leaf"
 	"github.com/proofjoin/proofjoin/internal/store/node"
@@ -10,7 +12,7 @@ import (
 
 // deltaBuffers is the memory for one delta at a time.
 type deltaBuffers struct {
-	edits [maxBatchLength]leaf.Edit
+	edits []leaf.Edit
 	delta []byte
 }
 
@@ -21,6 +23,7 @@ func (b *deltaBuffers) extendDelta(old *node.Stub, changes fragment.Changes, ent
 	if location == 0 {
 		return 0, nil
 	}
+	b.edits = slices.Grow(b.edits[:0], len(changes))
 	edits := b.edits[:len(changes)]
 	for index := range changes {
 		setEdit(&edits[index], old.Subtree.Load(), &changes[index])

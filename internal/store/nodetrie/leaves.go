@@ -87,7 +87,7 @@ func (c *commit) addStub(subtree nodehash.Subtree, key []byte, byteCount int, lo
 		ByteCount: uint32(byteCount),
 		Version:   c.version,
 	})
-	c.builder.Scheduler.AddStub(stub)
+	c.builder.Scheduler.AddStub(stub, subtree.Level)
 	c.result.AddedStubs = append(c.result.AddedStubs, stub)
 	return nodehash.Subtree{Reference: stub.GetReference(), Level: subtree.Level}
 }

@@ -1,6 +1,8 @@
 package nodetrie
 
 import (
+	"unsafe"
+
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
@@ -34,6 +36,11 @@ func (l *BlockList) Add(reference node.Reference) {
 	}
 	l.Blocks = append(l.Blocks, slab.NewExtent(reference.GetPointer(), byteCount))
 	l.ByteCount += int64(slab.Round(byteCount))
+}
+
+func (l *BlockList) addInner(inner *node.Inner) {
+	l.Blocks = append(l.Blocks, slab.NewExtent(unsafe.Pointer(inner), node.InnerBytes))
+	l.ByteCount += int64(node.InnerBytes)
 }
 
 // AddSubtree appends all blocks of subtree, which may be 0, with its cached leaves.

@@ -10,56 +10,23 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// A batch ends at either limit. The second bounds the copies of the values that are given as parts.
+// A batch ends at the first of these limits. Its fragments and their paths should fit the TLB. Changes that share a fragment
+// cost little more than one, so more of them spread the cost of ending a batch. The last bounds the copies of keys and parts.
 const (
-	maxBatchLength     = 64
-	maxBatchValueBytes = 256 << 10
+	maxBatchFragmentCount = groupLength / 2
+	maxBatchLength        = 1024
+	maxBatchBytes         = 256 << 10
 )
 
 // router finds where changes meet a tree, and loads the leaves that they need.
 type router struct {
 	leafLimit node.SizeLimit
-	cursors   [maxBatchLength]cursor
-	batch     [maxBatchLength]fragment.Change
-	values    []byte
-}
-
-// cursor is the descent of one key. It ends at a fragment, or at the stub of a leaf that is not cached.
-type cursor struct {
-	reference node.Reference
-	key       []byte
-	// parentBit is the crit bit of the last inner node, or -1.
-	parentBit int
-}
-
-// descend sets a cursor for each of the first changes, and returns those cursors.
-func (r *router) descend(root node.Reference, changes []*Change) []cursor {
-	cursors := r.cursors[:min(len(changes), maxBatchLength)]
-	for index := range cursors {
-		current := &cursors[index]
-		*current = cursor{root, changes[index].Key, -1}
-		for root != 0 && current.advance() {
-		}
-	}
-	return cursors
-}
-
-// advance moves c down one level, or reports that it has ended.
-func (c *cursor) advance() bool {
-	switch c.reference.GetType() {
-	case node.InnerType:
-		inner := c.reference.GetInner()
-		c.parentBit = int(inner.Bit)
-		// Past the end of the key, either child leads to a closest entry.
-		c.reference = inner.Children[trie.GetBit(c.key, min(c.parentBit, 8*len(c.key)-1))].Load()
-		return true
-	case node.StubType:
-		if subtree := c.reference.GetStub().Subtree.Load(); subtree != 0 {
-			c.reference = subtree
-			return true
-		}
-	}
-	return false
+	descents
+	batch fragment.Changes
+	// data holds the keys of batch, and the values that were given as parts.
+	data []byte
+	// fragments has those that are closest to the keys of batch, in order.
+	fragments []node.Reference
 }
 
 // findLabelBit returns the first bit in which key differs from the label of stub, or fragment.NoBit.
@@ -73,7 +40,7 @@ func findLabelBit(stub *node.Stub, key []byte) int {
 
 // needsLoad reports whether change, whose descent is c, has to read a leaf that is not cached. A key outside the label
 // needs that only to join the leaf, for which it must be its sibling and find room.
-func (r *router) needsLoad(c *cursor, change *Change) bool {
+func (r *router) needsLoad(root node.Reference, c *cursor, change *Change) bool {
 	if c.reference.GetType() != node.StubType {
 		return false
 	}
@@ -82,8 +49,18 @@ func (r *router) needsLoad(c *cursor, change *Change) bool {
 	if bit == fragment.NoBit {
 		return true
 	}
-	isSibling := !change.IsDeleted && bit > c.parentBit
+	isSibling := !change.IsDeleted && bit > findParentBit(root, change.Key)
 	return isSibling && r.leafLimit.IsWithin(int(stub.GetCount())+1, int(stub.ByteCount)+change.countBytes())
+}
+
+// findParentBit returns the crit bit of the parent of the stub that key descends to, or -1 if that is root.
+func findParentBit(root node.Reference, key []byte) int {
+	bit := -1
+	for root.GetType() == node.InnerType {
+		bit = int(root.GetInner().Bit)
+		root = root.GetInner().Children[trie.GetBit(key, min(bit, 8*len(key)-1))].Load()
+	}
+	return bit
 }
 
 // countBytes returns the length of the key and the value, without the lengths and hashes of Parts.
@@ -102,10 +79,10 @@ func (c *Change) countBytes() int {
 func (r *router) loadLeaves(root node.Reference, changes []*Change, source node.Source) error {
 	var stubs []*node.Stub
 	isListed := map[*node.Stub]bool{}
-	for group := range slices.Chunk(changes, maxBatchLength) {
+	for group := range slices.Chunk(changes, groupLength) {
 		cursors := r.descend(root, group)
 		for index := range cursors {
-			if current := &cursors[index]; r.needsLoad(current, group[index]) && !isListed[current.reference.GetStub()] {
+			if current := &cursors[index]; r.needsLoad(root, current, group[index]) && !isListed[current.reference.GetStub()] {
 				isListed[current.reference.GetStub()] = true
 				stubs = append(stubs, current.reference.GetStub())
 			}
@@ -120,65 +97,82 @@ func (r *router) loadLeaves(root node.Reference, changes []*Change, source node.
 	return nil
 }
 
-// routeBatch returns those of the first count changes that have an effect on root. The result is valid until the next call.
-// Only when it meets a leaf that is not cached does it search the later changes for others, so a cached tree takes one descent.
-func (r *router) routeBatch(root node.Reference, changes []*Change, source node.Source) (batch fragment.Changes, count int, err error) {
+// routeBatch sets r.batch to those of the first count changes that have an effect on root.
+func (r *router) routeBatch(root node.Reference, changes []*Change, source node.Source) (count int, err error) {
+	r.batch = r.batch[:0]
+	r.data = r.data[:0]
+	r.fragments = r.fragments[:0]
+	for count < len(changes) && len(r.fragments) < maxBatchFragmentCount && len(r.batch) < maxBatchLength && len(r.data) < maxBatchBytes {
+		cursors, err := r.descendAndLoad(root, changes[count:], source)
+		if err != nil {
+			return 0, err
+		}
+		findClosestItems(cursors)
+		group := changes[count:][:len(cursors)]
+		for index := 0; index < len(group) && len(r.data) < maxBatchBytes; index++ {
+			if ahead := index + prefetchDistance; ahead < len(group) {
+				group[ahead].prefetchValue()
+			}
+			if err := r.routeChange(group[index], &cursors[index]); err != nil {
+				return 0, err
+			}
+			count++
+		}
+	}
+	return count, nil
+}
+
+// descendAndLoad is descend, after which no cursor needs a load. Only when it meets a leaf that is not cached does it search
+// the later changes for others, so a cached tree takes one descent.
+func (r *router) descendAndLoad(root node.Reference, changes []*Change, source node.Source) ([]cursor, error) {
 	cursors := r.descend(root, changes)
 	for index := range cursors {
-		if r.needsLoad(&cursors[index], changes[index]) {
+		if r.needsLoad(root, &cursors[index], changes[index]) {
 			if err := r.loadLeaves(root, changes, source); err != nil {
-				return nil, 0, err
+				return nil, err
 			}
-			cursors = r.descend(root, changes)
-			break
+			return r.descend(root, changes), nil
 		}
 	}
-	batch = r.batch[:0]
-	r.values = r.values[:0]
-	for ; count < len(cursors) && len(r.values) < maxBatchValueBytes; count++ {
-		routed := &r.batch[len(batch)]
-		hasEffect, err := r.routeChange(routed, changes[count], cursors[count].reference)
-		if err != nil {
-			return nil, 0, err
-		}
-		if hasEffect {
-			batch = batch[:len(batch)+1]
-		}
-	}
-	return batch, count, nil
+	return cursors, nil
 }
 
-// routeChange sets routed from change, whose descent has ended at closest. That is 0 for an empty tree.
-func (r *router) routeChange(routed *fragment.Change, change *Change, closest node.Reference) (hasEffect bool, err error) {
-	*routed = fragment.Change{Key: change.Key, IsDeleted: change.IsDeleted}
-	if !change.IsDeleted {
-		routed.Value = r.getValue(change)
-		routed.ByteGrowth = int32(len(routed.Key) + len(routed.Value))
+// routeChange appends change, whose descent is c, to r.batch if it has an effect.
+func (r *router) routeChange(change *Change, c *cursor) error {
+	// The copy of the key has spare capacity, with which nodehash encodes a prefix faster.
+	start := len(r.data)
+	r.data = append(r.data, change.Key...)
+	key, value := r.data[start:], change.Value
+	if change.Parts != nil && !change.IsDeleted {
+		r.data = trie.AppendValue(r.data, change.Parts...)
+		value = r.data[start+len(key):]
 	}
-	switch closest.GetType() {
+	bit, byteGrowth := 0, len(key)+len(value)
+	if change.IsDeleted {
+		byteGrowth = 0
+	}
+	switch c.reference.GetType() {
 	case node.StubType:
-		routed.Bit = int32(findLabelBit(closest.GetStub(), change.Key))
+		bit = findLabelBit(c.reference.GetStub(), change.Key)
 	case node.FragmentType:
-		f := fragment.Get(closest)
-		key, value := f.GetEntry(f.FindItem(change.Key))
-		routed.Bit = int32(trie.FindCritBit(key, change.Key))
-		if routed.Bit < 0 && len(key) == len(change.Key) {
-			routed.Bit = fragment.NoBit
-			routed.ByteGrowth -= int32(len(key) + len(value))
-			return change.IsDeleted || !bytes.Equal(value, routed.Value), nil
+		oldKey, oldValue := fragment.Get(c.reference).GetEntry(c.itemIndex)
+		if bit = trie.FindCritBit(oldKey, change.Key); bit < 0 && len(oldKey) == len(key) {
+			bit = fragment.NoBit
+			byteGrowth -= len(oldKey) + len(oldValue)
 		}
-		if routed.Bit < 0 && !change.IsDeleted {
-			return false, newPrefixError(key, change.Key)
+		if bit == fragment.NoBit && !change.IsDeleted && bytes.Equal(oldValue, value) {
+			return nil
+		}
+		if bit < 0 && !change.IsDeleted {
+			return newPrefixError(oldKey, key)
 		}
 	}
-	return !change.IsDeleted, nil
-}
-
-func (r *router) getValue(change *Change) trie.Value {
-	if change.Parts == nil {
-		return change.Value
+	if change.IsDeleted && bit != fragment.NoBit {
+		return nil
 	}
-	start := len(r.values)
-	r.values = trie.AppendValue(r.values, change.Parts...)
-	return r.values[start:]
+	r.batch = append(r.batch, fragment.Change{Key: key, Value: value, Bit: int32(bit), ByteGrowth: int32(byteGrowth), IsDeleted: change.IsDeleted})
+	if c.reference.GetType() == node.FragmentType && (len(r.fragments) == 0 || r.fragments[len(r.fragments)-1] != c.reference) {
+		r.fragments = append(r.fragments, c.reference)
+	}
+	return nil
 }

@@ -20,10 +20,12 @@ type arena struct {
 	chunkCount int
 	// freedLineCount counts the lines that were freed since the last coalesce.
 	freedLineCount int
+	freeLineCount  int
 }
 
 func (a *arena) addChunk(chunk Address) {
 	a.chunkCount++
+	a.freeLineCount += chunkLineCount
 	a.addFree(chunk, chunkLineCount)
 }
 
@@ -37,11 +39,13 @@ func (a *arena) addFree(start Address, lineCount int) {
 
 func (a *arena) free(start Address, lineCount int) {
 	a.freedLineCount += lineCount
+	a.freeLineCount += lineCount
 	a.stacks[lineCount] = append(a.stacks[lineCount], start)
 }
 
 // takeBlocks fills destination from its end with blocks of lineCount lines, and returns the part for which it has none.
 func (a *arena) takeBlocks(destination []Address, lineCount int) []Address {
+	a.freeLineCount -= len(destination) * lineCount
 	stack := a.stacks[lineCount]
 	count := min(len(stack), len(destination))
 	copy(destination[len(destination)-count:], stack[len(stack)-count:])
@@ -59,6 +63,7 @@ func (a *arena) takeBlocks(destination []Address, lineCount int) []Address {
 		}
 		a.addFree(start, remainingCount)
 	}
+	a.freeLineCount += len(destination) * lineCount
 	return destination
 }
 
@@ -81,7 +86,10 @@ func (a *arena) takeLarger(lineCount int) Extent {
 }
 
 // isCoalescingDue reports whether enough was freed to pay for coalesce, whose cost is in proportion to the arena.
-func (a *arena) isCoalescingDue() bool { return a.freedLineCount > a.chunkCount*chunkLineCount/16 }
+func (a *arena) isCoalescingDue() bool {
+	lineCount := a.chunkCount * chunkLineCount
+	return a.freedLineCount > lineCount/16 && a.freeLineCount > lineCount/32
+}
 
 // lineSet has a bit for each line of a chunk.
 type lineSet [chunkLineCount / 64]uint64
@@ -141,5 +149,6 @@ func (a *arena) coalesce() (freeChunks []Address) {
 		}
 	}
 	a.chunkCount -= len(freeChunks)
+	a.freeLineCount -= len(freeChunks) * chunkLineCount
 	return freeChunks
 }
