@@ -45,10 +45,10 @@ With the garbage, records take 291 B a document; the index and the footers come 
 
 **S2** saves 12% for 1 to 2 µs, and is skipped where it saves nothing. zstd saves 6% more for 5 to 9 µs more on the leaves that most writes load. The workload's texts hardly compress, so real ones may shift that.
 
-**A leaf is built in scratch memory and then copied**, because an allocator cannot free the blocks of a wrong one. The copy is under 1% of a load. The first version hashed
+**A leaf is built in scratch memory and then copied**, because an allocator cannot free the blocks of a wrong one. The copy is under 1% of a load of likes. The first version hashed
 the entries once to check them and again to build.
 
-**Batched node hashes** cut a leaf of likes from 50 to 54 µs to 33 to 38. The kernels are now 23% of such a load, parsing and S2 22%, and the rest is spread over
+**Batched node hashes** cut a leaf of likes from 50 to 54 µs to 33 to 38 in the best runs. The kernels are now 23% of such a load, parsing and S2 22%, and the rest is spread over
 the builder and the scheduler. I had expected hashing to dominate.
 
 ## Deltas

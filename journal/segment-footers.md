@@ -9,7 +9,7 @@ A segment is now extended to its full length before its first write, and truncat
 the writes extend the file as before. `Open` truncates what a crash has left, and syncs that. It spares a file with a hard link, which a running replica may own; such a segment gets every tag, as all
 segments with a tail did before.
 
-**The gain is small here.** These are alternating runs on ext4, in a guest whose virtual disk seven other jobs used.
+**The gain is small here.** These are alternating runs on ext4, in a guest with a busy virtual disk.
 
 | One reader beside 100 MB/s of appends (`BenchmarkReadBesideAppends`), µs | Before | After |
 |---|---|---|
