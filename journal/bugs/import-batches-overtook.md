@@ -13,4 +13,4 @@ ones apply before it, and name the wrong line for a real duplicate.
 
 **Cost.** Such collections import one batch of up to 1,000 documents for each round trip, not 16. The bundled schema has no unique index.
 
-**Test.** `TestBatchWaitsForThoseThatItMustNotOvertake`.
+**Test.** `TestImportAppliesEachLineOnceUnderRandomFaults`, since [positions](../import-position.md) order the batches.

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -38,5 +39,6 @@ func TestOtherPipeLeavesTheUnfinishedImportOfAFile(t *testing.T) {
 		requireSuccess(t, err)
 		requireContains(t, output, "(lines 1-2)")
 	}
-	requireContains(t, s.run("import $A --abandon input"), "its first 2 lines stay written")
+	refusal, _ := s.importPipe("", formatUsers("a=1 f=6"))
+	requireContains(t, s.run("import $A --abandon", regexp.MustCompile(`import-\w+`).FindString(refusal)), "its first 2 lines stay written")
 }

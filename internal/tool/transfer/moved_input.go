@@ -27,13 +27,15 @@ func (r *run) adoptPosition(ctx context.Context) (err error) {
 			return err
 		}
 		id := r.findEarlierImport(ctx, values)
-		// If id is empty, this only checks that the reader has skipped no line for an earlier attempt.
-		if err := r.skipWrittenLines(values[id]); err != nil {
-			return err
-		}
-		if r.written.runID = empty.runID; id == "" {
+		if id == "" && r.written.lineCount > 0 { // The reader has skipped the lines of a position that no longer exists.
+			return errRunHasEnded
+		} else if id == "" {
 			return context.Cause(ctx)
 		}
+		if err := r.skipWrittenLines(values[id]); err != nil {
+			return fmt.Errorf("the unfinished import %s, which import --abandon deletes, has the same first line: %w", id, err)
+		}
+		r.written.runID = empty.runID
 		err = r.store.applyWrite(ctx, write.NewSetPosition(id, values[id], nil), write.NewSetPosition(r.store.id, empty.encode(), r.written.encode()))
 		if err == nil {
 			r.Notify("continuing an unfinished import that has another name and the same first lines")

@@ -18,7 +18,10 @@ import (
 // maxConflictCount exceeds the number of times that the writes of a killed run can still change its position.
 const maxConflictCount = 2 * maxWindowBatchCount
 
-var errRunIsActive = errors.New("another run of this import is still writing")
+var (
+	errRunIsActive = errors.New("another run of this import is still writing")
+	errRunHasEnded = errors.New("another run has just finished, restarted or abandoned this import")
+)
 
 // takeOver stores a new run id in the position, and advances the reader past the lines that earlier runs have written.
 // It changes nothing unless the input starts with those lines.
@@ -61,7 +64,7 @@ func (r *run) skipWrittenLines(value []byte) error {
 		return fmt.Errorf("%w; pass --restart to import from line 1", err)
 	}
 	if stored.lineCount < r.written.lineCount {
-		return errors.New("another run has just finished, restarted or abandoned this import")
+		return errRunHasEnded
 	}
 	if stored.lineCount > r.written.lineCount {
 		r.deletedAccounts = nil
