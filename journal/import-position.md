@@ -75,5 +75,8 @@ Importing a finished file again still stops at a line that conflicts with the ef
 final input, once each and in order. It passed 600 seeds, and runs 24. It fails without the condition or without the digest check. It did not fail with a constant run id, because the chain of digests alone keeps the prefix,
 so `TestNewRunOfAnImportFencesTheBatchOfAnEarlierOne` covers the fence.
 
-The reproduction of a kill among moved unique values watched the checkpoint file, and is now `TestImportResumesAfterLinesThatCannotBeRepeated`. That of the lost batch withholds the first write, which is now the run id and not
-the batch, so `TestImportResumesAfterTheResultRetention` has its case.
+[regression-tests.md](regression-tests.md#reproductions-whose-set-up-a-redesign-changed) has the tests of the three reproductions whose set-up changed.
+
+An independent test found the pipe that overwrote edits (see above). After that fix, an import of 200,000 lines into 4 replicas was killed 12 times, among kills of replicas, and resumed from the file, a link to it or a pipe. It kept all 23 edits.
+An import also resumed through a replica that had its position from a state sync, and after its file was saved with CRLF. Of 48 variants of a small file, none was misread.
+The time from the report to the exit is 0.09 to 0.11 s. SIGINT and SIGTERM within it give status 0. SIGKILL does not, and the next run then starts at line 1: no exit status can be atomic with the deletion of the position.

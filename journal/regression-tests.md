@@ -61,3 +61,26 @@ It stays a test of the SDK. As a fault it would need a proxy that breaks only th
 | "overload at a capacity", 20 MB/s | 13.5 MB/s | The new model checks only 83,000 signatures a second | 20 MB/s, in larger writes |
 | `TestPacerShrinksItsWindowAfterOneBacklog` | Removed with the pacer | The window passes it, with 0.8 s against 2 s | A scenario again |
 | "overload with pauses" | 88% over 80 s, not 85% over 20 s | **A real loss.** The worst seed of the former case fell from 87.3 to 84.9% in d9fe7c5, which stabilized the window on a saturated link. Of the time without a pause, it uses 96.3%, and used 98.2%. | Unchanged |
+
+## Reproductions whose set-up a redesign changed
+
+57 scripts that reproduce bugs of earlier releases ran with and without their trigger, where they have a control.
+These 15 failed in their set-up, or passed without reaching the bug. Each passes both ways after the change below.
+
+| Bug | What changed in its set-up | Test |
+|---|---|---|
+| An owner field after a deletion | The schema file names its revision. Without one, the script took the refusal for the fix | `TestNewOwnerFieldDeletesTheDocumentsOfDeletedAccounts`, `TestExportWithADocumentOfADeletedAccountImports` |
+| An owner field during a deletion | Likewise | `TestDeletionIsNotDoneBeforeItCoversANewOwnerField` |
+| `unique` lapses during a rebuild | Likewise, and the refusal must concern the constraint | `TestChangeThatSuspendsAUniqueConstraintIsRefused` |
+| A large schema halts the cluster | The file names its revision. Without one, the control applied no change | `TestChangeWhosePublicSchemaOutgrowsTheLimitStopsNoBlock` |
+| An update removes a dropped field | Both files name their revision | `TestUpdateUnderACachedDropDoesNotSkipARedeclaredField` |
+| A cursor is accepted under another index | The files name their revision. A query without `order_by` no longer moves to an index with another order, so it names an index whose columns then change | `TestCursorOfADroppedIndexIsNotReadInAnotherOrder`, `TestCursorOfARebuiltIndexIsRefused` |
+| An unreadable sector causes a restart loop | The workload's lookup by a unique index has `One()`. Without it, those reads failed, and one as a replica's first read counted as no recovery | `TestOnlyALastingReadErrorIsCorruption`, `TestUnreadableSlotIsIgnored` |
+| A stored field replaces `liked` in a TypeScript feed | The `json` value is `formatJson(value)` | "a stored field does not pass as a like of a feed…" in `cluster.test.ts` |
+| A TypeScript write reads its arguments late | The final query has `orderBy` | "a write and a change stream use their arguments as they were at the call" |
+| An import cannot resume | No checkpoint file exists, so the kill waits for a document | `TestImportResumesAfterLinesThatCannotBeRepeated` |
+| An import skips a lost batch | The proxy withholds the second write, because the first stores the run id | `TestImportResumesAfterTheResultRetention` |
+| Import batches overtake each other | A batch no longer ends at line 1,000, so every line takes a unique value that the one before it releases | `TestImportAppliesEachLineOnceUnderRandomFaults` |
+| An old disk forks a grown cluster | One voter cannot grow, so the cluster starts with two. Only the tests, which grow under rules version 3, still have the original case | `TestOldDataOfTheFirstVoterDoesNotForkAGrownCluster`, `TestOldDirectoryOfTheFirstVoterLearnsOfTheRunningVoters` |
+| A deadlock at the end of an epoch | A sole voter cannot be replaced, so there are two | `TestNewVoterFetchesTheEndOfTheEpochFromTheReplacedVoter` |
+| A purge misses a segment's tail | An open segment is preallocated, so the kill waits for its modification time and not its size | `TestPurgeErasesTheUncommittedTailOfASegment` |

@@ -66,13 +66,11 @@ With real processes, a cluster of each release made schema changes, was killed, 
 After a revision, a failed check and a dropped field, the commands and TypeScript SDKs of all three releases still read the schema and a query, and those with a change stream read that.
 A restore returned to the backup's revision and refused a file of the lost one. `cluster init --backup` had a revision of its own.
 
-The reproductions of these earlier bugs sent files without a revision, so their set-up now fails or is refused. Each passes once it names the revision, and these tests have their cases:
+The reproductions of several earlier bugs sent files without a revision; [regression-tests.md](regression-tests.md#reproductions-whose-set-up-a-redesign-changed) has their tests.
 
-| Bug | Test |
-|---|---|
-| An owner field after a deletion, or during one | `TestNewOwnerFieldDeletesTheDocumentsOfDeletedAccounts`, `TestDeletionIsNotDoneBeforeItCoversANewOwnerField`, `TestExportWithADocumentOfADeletedAccountImports` |
-| An update removes a dropped field | `TestUpdateUnderACachedDropDoesNotSkipARedeclaredField` |
-| `unique` lapses during a rebuild | `TestChangeThatSuspendsAUniqueConstraintIsRefused` |
+An independent test sent 83 random changes in three runs, among imports: dropped and redeclared fields, new, unique, rebuilt and dropped indexes, dropped collections and owner fields. No revision recurred,
+and no earlier file changed the schema. A follower that resumed at random times equaled the export. The commands of all three releases read after each change, and in one run so did a long-lived session of each TypeScript SDK.
+A writer that appended 45,000 small documents or 13 MB a second ahead of the scan for owners did not prolong the pause of sign-ups, which was 0.8 to 0.9 s for 100,000 documents. One that outruns the scan would.
 
 `TestSchemaChangesOfRulesVersion3GiveTheRootsOfItsRelease` has roots that the source of 57db603 computed, for 8 histories of 90 random changes each.
 The tests of the revision are in `schema_revision_test.go` of `internal/state` and `tests/cli`, and those of waits in `schema_wait_test.go` and `violation_test.go`.
