@@ -43,9 +43,7 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 		return fmt.Errorf("checkpoint: %w", corruption)
 	}
 	c := checkpoint{store: s, snapshot: snapshot, state: &indexlog.State{Metadata: metadata}}
-	if request := s.cleaner.request.Load(); request != nil && request.version <= snapshot.version {
-		c.request = request
-	}
+	request := s.cleaner.request.Load()
 	if err := c.appendRecords(); err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
@@ -60,7 +58,9 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 	s.savedVersion = snapshot.version
 	s.saved.Store(c.state)
 	s.space.recordCheckpoint(needed, removed)
-	s.cleaner.request.CompareAndSwap(c.request, nil)
+	if request != nil && request.version <= snapshot.version {
+		s.cleaner.request.CompareAndSwap(request, nil)
+	}
 	s.cleaner.waitingBytes.Store(0)
 	s.cleaner.wake.Send()
 	return nil
@@ -71,8 +71,6 @@ type checkpoint struct {
 	store    *Store
 	snapshot *Snapshot
 	state    *indexlog.State
-	// request is that of a purge, if this checkpoint meets it.
-	request *checkpointRequest
 	// emptySegments has the segments to which no stub of snapshot or of a later one refers. isObsolete has those of them
 	// that are worth rewriting the partitions that need them.
 	emptySegments []uint32
@@ -91,9 +89,7 @@ func (c *checkpoint) appendRecords() error {
 		return err
 	}
 	defer pin.Release()
-	if err := c.listEmptySegments(); err != nil {
-		return err
-	}
+	c.listEmptySegments()
 	isObsolete := func(number uint32) bool { return int(number) < len(c.isObsolete) && c.isObsolete[number] }
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(getBackgroundWorkerCount() + 1) // One more waits for the disk.
@@ -116,23 +112,15 @@ func (c *checkpoint) appendRecords() error {
 	return err
 }
 
-func (c *checkpoint) listEmptySegments() error {
-	var purgedTags uint64
-	if c.request != nil {
-		purgedTags = c.request.tags
-		if err := c.store.indexStream.Finish(); err != nil {
-			return err
-		}
-	}
+func (c *checkpoint) listEmptySegments() {
 	for _, state := range c.store.listSettledSegments() {
 		if state.leafBytes == 0 && state.version <= c.snapshot.version {
 			c.emptySegments = append(c.emptySegments, state.Number)
 			// The numbers ascend.
 			c.isObsolete = append(c.isObsolete, make([]bool, int(state.Number)-len(c.isObsolete))...)
-			c.isObsolete = append(c.isObsolete, state.awaitsCheckpoint() || state.Tags&purgedTags != 0)
+			c.isObsolete = append(c.isObsolete, state.awaitsCheckpoint())
 		}
 	}
-	return nil
 }
 
 func (c *checkpoint) writePartition(tree *treeState, subtree node.Reference, differ *indexlog.Differ) (*indexlog.Partition, error) {

@@ -2,12 +2,16 @@ package nodestore
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/leaf"
+	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -60,4 +64,32 @@ func TestViewRetainsOnlyItsSegments(t *testing.T) {
 	if diskBytes := store.GetStatistics().DiskBytes; diskBytes > 3*initialBytes {
 		t.Errorf("the disk holds %d bytes, expected about two copies of %d", diskBytes, initialBytes)
 	}
+}
+
+// TestCheckpointKeepsWhatALaterSnapshotNeeds empties a segment that only the middle one of three snapshots refers to.
+func TestCheckpointKeepsWhatALaterSnapshotNeeds(t *testing.T) {
+	options := newSmallOptions()
+	store := openStore(t, options)
+	first, second := store.Latest(), putValue(t, store, "tree", "second")
+	requireNoError(t, errors.Join(evictLeaves(t.Context(), store, 0), store.segments.Seal()))
+	putValue(t, store, "tree", strings.Repeat("third", leaf.MaxDeltaBytes))
+	requireNoError(t, errors.Join(store.Checkpoint(first, nil), store.Checkpoint(second, nil)))
+	checkDisk(t, reopenStore(t, store, options))
+}
+
+// TestCleanerFreesTheRecordOfAChangingLeaf commits between the cleaner's write and its change of the link.
+func TestCleanerFreesTheRecordOfAChangingLeaf(t *testing.T) {
+	expected := storetest.Model{{"key": nil, "other": nil}}
+	store := loadStore(t, newSmallOptions(), expected)
+	tree := store.Latest().trees["plain"]
+	stub := tree.root.Load().GetStub()
+	updates := []leafUpdate{{tree: tree.treeKey, stub: stub, needsRecord: true, isRequired: true}}
+	requireNoError(t, store.writeRecords(updates, store.coldStream))
+	putValue(t, store, "plain", "changed")
+	expected[0]["key"] = trie.NewValue([]byte("changed"))
+	if store.applyUpdates(updates); store.space.usages[stub.GetLocation().GetSegment()].leafBytes != 0 {
+		t.Error("the old segment has live bytes, expected none")
+	}
+	newGenerator(0).checkSnapshot(t, store.Latest(), expected)
+	checkAccounting(t, store)
 }

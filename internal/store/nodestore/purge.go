@@ -10,11 +10,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 )
 
-// checkpointRequest asks for a checkpoint of at least version, which writes every partition of the trees with one of tags anew.
-type checkpointRequest struct {
-	version uint32
-	tags    uint64
-}
+// checkpointRequest asks for a checkpoint of at least version that starts after the request.
+type checkpointRequest struct{ version uint32 }
 
 // Purge removes from disk every entry of trees, or of all trees if there are none, that the last
 // checkpoint no longer holds. It first waits until the views that are open now are closed. If there
@@ -43,8 +40,9 @@ func (s *Store) Purge(ctx context.Context, trees ...string) error {
 	return nil
 }
 
-// purgeTagged rewrites the leaves first and the partitions last, because those hold the labels and the deltas of the old stubs
-// until then. Between its passes the cleaner works as usual, because a purge of a large store takes hours.
+// purgeTagged removes the segments that have one of tags now. A later record has no bytes of an entry that was gone by then:
+// a label is a prefix of present keys, and a delta names a deleted entry by its ordinal. Between its passes the cleaner works as
+// usual, because a purge of a large store takes hours.
 func (c *cleaner) purgeTagged(ctx context.Context, tags uint64) error {
 	if err := c.purgeLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -53,13 +51,13 @@ func (c *cleaner) purgeTagged(ctx context.Context, tags uint64) error {
 	err := c.markTagged(ctx, tags)
 	for isFinished := false; !isFinished && err == nil; {
 		if isFinished, err = c.cleanMarked(ctx); err == nil && c.needsCheckpoint() {
-			err = c.waitForCheckpoint(ctx, 0)
+			err = c.waitForCheckpoint(ctx)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return c.waitForCheckpoint(ctx, tags)
+	return c.waitForCheckpoint(ctx)
 }
 
 // markTagged seals and marks each segment that has one of tags. Every record that is appended later has the entries of a leaf of
@@ -95,12 +93,12 @@ func (c *cleaner) cleanMarked(ctx context.Context) (isFinished bool, err error) 
 	return false, c.cleanSegments(ctx, c.takePass(remaining, math.MaxInt64))
 }
 
-// waitForCheckpoint returns once a checkpoint has removed the segments that are empty now, and has met a checkpointRequest with tags.
-func (c *cleaner) waitForCheckpoint(ctx context.Context, tags uint64) error {
+// waitForCheckpoint returns once a checkpoint has removed the segments that are empty now.
+func (c *cleaner) waitForCheckpoint(ctx context.Context) error {
 	const pollInterval = 10 * time.Millisecond
 	// A commit reports its stubs before its snapshot becomes the latest.
 	c.store.writerMutex.Lock()
-	c.request.Store(&checkpointRequest{c.store.Latest().version, tags})
+	c.request.Store(&checkpointRequest{c.store.Latest().version})
 	c.store.writerMutex.Unlock()
 	defer c.request.Store(nil)
 	for ; ctx.Err() == nil; engine.Sleep(ctx, pollInterval) {
