@@ -106,7 +106,7 @@ func (w *workspace) selectBuckets(magnitude int) (selected [laneCount]*bucket) {
 func (w *workspace) fillBuckets(points []addend, digits []signedDigits, firstWindow, windowBits int) {
 	for lane := range laneCount {
 		for magnitude := range 1<<(windowBits-1) + 1 {
-			w.buckets[lane][magnitude] = bucket{y: limbs{1}, z: limbs{1}}
+			w.buckets[lane][magnitude] = bucket{x: limbs{}, y: limbs{1}, z: limbs{1}, t: limbs{}} // The identity.
 		}
 	}
 	var selected [laneCount]*bucket

@@ -196,6 +196,21 @@ func TestDecompressionOfEdgeEncodingsInEachLane(t *testing.T) {
 	}
 }
 
+// The limbs of a small x can hold x + p, which has the other parity. Random points almost never do.
+func TestDecompressionOfPointsWithSmallX(t *testing.T) {
+	requireIFMA(t)
+	for x := range int64(200) {
+		square := big.NewInt(x * x)
+		y := new(big.Int).ModSqrt(divideModP(addModP(big.NewInt(1), square), subtractModP(big.NewInt(1), multiplyModP(bigD, square))), prime)
+		if y == nil {
+			continue
+		}
+		for sign := range uint(2) {
+			checkDecompression(t, encodeLittleEndian(y.SetBit(y, 255, sign)), int(x%decompressionCount))
+		}
+	}
+}
+
 func FuzzDecompression(f *testing.F) {
 	requireIFMA(f)
 	random := rand.New(rand.NewPCG(3, 0))
