@@ -11,7 +11,8 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// IsSupported reports whether the CPU has AVX-512 IFMA. GODEBUG=cpu.avx512ifma=off makes it return false.
+// IsSupported reports whether the CPU has AVX-512 IFMA. Package cpu follows GODEBUG=cpu.avx512ifma=off, although the runtime
+// warns that it does not know that name.
 func IsSupported() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA }
 
 // coefficientBytes is the size of a coefficient. Its top two bits are zero, as setDigits requires.
