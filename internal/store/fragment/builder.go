@@ -34,15 +34,15 @@ func (b *Builder) BuildSubtree(entries []trie.Leaf) node.Reference {
 	return subtree.Reference
 }
 
-// InsertEntries is BuildSubtree without the final flush of b.Scheduler. The keys must stay valid until then.
+// InsertEntries is BuildSubtree without the final flush of b.Scheduler.
 func (b *Builder) InsertEntries(entries []trie.Leaf) nodehash.Subtree {
-	insertions := b.insertions[:0]
-	for _, entry := range entries {
-		insertions = append(insertions, Change{Key: entry.Key, Value: entry.Value, ByteGrowth: int32(len(entry.Key) + len(entry.Value))})
+	for index := range entries {
+		entry := &entries[index]
+		b.insertions.Add(entry.Key, entry.Value, 0, len(entry.Key)+len(entry.Value), false)
 	}
-	subtree, _ := b.ApplyChanges(nil, insertions)
-	clear(insertions)
-	b.insertions = insertions
+	subtree, _ := b.ApplyChanges(nil, b.insertions)
+	clear(b.insertions)
+	b.insertions = b.insertions[:0]
 	return subtree
 }
 
@@ -84,7 +84,7 @@ func (b *Builder) buildSpan(old span, changes Changes) nodehash.Subtree {
 	if right.Reference == 0 {
 		return left
 	}
-	return b.Scheduler.InitializeInner((*node.Inner)(b.Allocator.Allocate(node.InnerBytes)), GetFirstKey(right.Reference), bit, left, right)
+	return b.Scheduler.InitializeInner((*node.Inner)(b.Allocator.Allocate(node.InnerBytes)), GetFirstKey(right.Reference), bit, 0, left, right)
 }
 
 func (b *Builder) buildFragment(old span, changes Changes, itemCount, dataBytes int) nodehash.Subtree {

@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"math"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -22,6 +23,18 @@ type Change struct {
 
 // Changes is a sequence of changes in key order, whose keys are prefix-free together with those of the old tree.
 type Changes []Change
+
+// Add appends a change. It writes field by field: a composite literal would be built on the stack and read back in wider
+// loads, which wait for all earlier stores.
+func (c *Changes) Add(key []byte, value trie.Value, bit, byteGrowth int, isDeleted bool) {
+	*c = slices.Grow(*c, 1)[:len(*c)+1]
+	added := &(*c)[len(*c)-1]
+	added.Key = key
+	added.Value = value
+	added.Bit = int32(bit)
+	added.ByteGrowth = int32(byteGrowth)
+	added.IsDeleted = isDeleted
+}
 
 // SumGrowth returns the change in the number of entries, and in the total length of their keys and values.
 func (c Changes) SumGrowth() (entryCount, byteCount int) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"testing"
+	"unsafe"
 
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -11,6 +12,13 @@ import (
 func TestInnerNodeIsOneCacheLine(t *testing.T) {
 	if InnerBytes != 64 {
 		t.Errorf("InnerBytes is %d, expected 64", InnerBytes)
+	}
+}
+
+// A descent in lockstep takes both steps with the same instructions.
+func TestSubtreeOfAStubLiesAtTheFirstChildOfAnInnerNode(t *testing.T) {
+	if actual, expected := unsafe.Offsetof(Stub{}.Subtree), unsafe.Offsetof(Inner{}.Children); actual != expected {
+		t.Errorf("Stub.Subtree has offset %d, expected %d", actual, expected)
 	}
 }
 

@@ -86,26 +86,21 @@ func (s *Scheduler) addLevels(level Level) {
 	s.levels = append(s.levels, make([]levelJobs, max(0, int(s.levelCount)-len(s.levels)))...)
 }
 
-// addJob returns a job whose children the caller sets. It writes field by field: a composite literal would be built on the
-// stack and read back in wider loads, which wait for all earlier stores.
-func (s *Scheduler) addJob(level Level, output *trie.Hash, key []byte, bit int) *innerJob {
+// addJob returns the job whose fields the caller sets one by one, as fragment.Changes.Add does and for its reason.
+func (s *Scheduler) addJob(level Level) *innerJob {
 	jobs := s.getJobs(level)
-	if len(jobs.inners) == cap(jobs.inners) {
-		jobs.inners = slices.Grow(jobs.inners, 1)
-	}
-	jobs.inners = jobs.inners[:len(jobs.inners)+1]
-	job := &jobs.inners[len(jobs.inners)-1]
-	job.output = output
-	job.key = key
-	job.bit = bit
+	jobs.inners = slices.Grow(jobs.inners, 1)[:len(jobs.inners)+1]
 	s.jobCount++
-	return job
+	return &jobs.inners[len(jobs.inners)-1]
 }
 
 // AddInner schedules the hash of the node that splits at bit, and returns its level. key starts with the node's prefix.
 func (s *Scheduler) AddInner(output *trie.Hash, key []byte, bit int, left, right *Operand) Level {
 	level := max(left.Level, right.Level) + 1
-	job := s.addJob(level, output, key, bit)
+	job := s.addJob(level)
+	job.output = output
+	job.key = key
+	job.bit = bit
 	job.hashes[0] = left.Hash
 	job.hashes[1] = right.Hash
 	job.aggregates[0] = trie.Aggregate{Count: left.Count, Sum: left.Sum}
@@ -113,20 +108,15 @@ func (s *Scheduler) AddInner(output *trie.Hash, key []byte, bit int, left, right
 	return level
 }
 
-// InitializeInner makes inner the node that splits at bit, and schedules its hash. key starts with the node's prefix.
-func (s *Scheduler) InitializeInner(inner *node.Inner, key []byte, bit int, left, right Subtree) Subtree {
-	return s.initializeInner(inner, key, bit, 0, left.Reference, right.Reference, max(left.Level, right.Level)+1)
-}
-
-// CopyInner is InitializeInner for a copy of old in which child replaces the subtree that has key.
-func (s *Scheduler) CopyInner(inner, old *node.Inner, key []byte, child Subtree) Subtree {
-	side := trie.GetBit(key, int(old.Bit))
-	return s.initializeInner(inner, key, int(old.Bit), side, child.Reference, old.Children[side^1].Load(), child.Level+1)
-}
-
-func (s *Scheduler) initializeInner(inner *node.Inner, key []byte, bit, side int, child, sibling node.Reference, level Level) Subtree {
+// InitializeInner makes inner the node that splits at bit, and schedules its hash. key starts with the node's prefix. side is
+// the index of child.
+func (s *Scheduler) InitializeInner(inner *node.Inner, key []byte, bit, side int, child, sibling Subtree) Subtree {
+	level := max(child.Level, sibling.Level) + 1
 	side &= 1
-	job := s.addJob(level, &inner.Hash, key, bit)
+	job := s.addJob(level)
+	job.output = &inner.Hash
+	job.key = key
+	job.bit = bit
 	childHeader, siblingHeader := child.GetHeader(), sibling.GetHeader()
 	childAggregate := trie.Aggregate{Count: childHeader.GetCount(), Sum: childHeader.Sum}
 	siblingAggregate := trie.Aggregate{Count: siblingHeader.GetCount(), Sum: siblingHeader.Sum}
@@ -137,8 +127,8 @@ func (s *Scheduler) initializeInner(inner *node.Inner, key []byte, bit, side int
 	inner.Sum = childAggregate.Sum + siblingAggregate.Sum
 	inner.Bit = uint16(bit)
 	inner.SetCount(childAggregate.Count + siblingAggregate.Count)
-	inner.Children[side].Initialize(child)
-	inner.Children[side^1].Initialize(sibling)
+	inner.Children[side].Initialize(child.Reference)
+	inner.Children[side^1].Initialize(sibling.Reference)
 	return Subtree{node.NewReference(&inner.Header, node.InnerType), level}
 }
 

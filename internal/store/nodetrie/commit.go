@@ -140,7 +140,7 @@ func (c *commit) updateSubtree(old node.Reference, changes fragment.Changes, old
 		oldRight = old
 	case isOutside:
 		oldLeft = old
-	case len(changes) == 1 && changes[0].ByteGrowth >= 0:
+	case len(changes) == 1:
 		return c.updatePath(old, changes, oldLayer)
 	default:
 		inner := old.GetInner()
@@ -150,20 +150,24 @@ func (c *commit) updateSubtree(old node.Reference, changes fragment.Changes, old
 	}
 	leftChanges, rightChanges := changes.Split(bit)
 	left, right := c.updateSubtree(oldLeft, leftChanges, oldLayer), c.updateSubtree(oldRight, rightChanges, oldLayer)
-	if left.Reference == 0 {
+	return c.joinChildren(changes, bit, left, right)
+}
+
+// joinChildren returns the subtree that splits at bit into left and right, which changes have made. Either may be empty.
+func (c *commit) joinChildren(changes fragment.Changes, bit int, left, right nodehash.Subtree) nodehash.Subtree {
+	switch {
+	case left.Reference == 0:
 		return right
-	}
-	if right.Reference == 0 {
+	case right.Reference == 0:
 		return left
-	}
-	if left.GetType() == right.GetType() && left.GetType() != node.InnerType && hasShrinkage(changes) {
+	case left.GetType() == right.GetType() && left.GetType() != node.InnerType && hasShrinkage(changes):
 		return c.mergeSiblings(changes[0].Key, bit, left, right)
 	}
 	return c.newInner(changes[0].Key, bit, left, right)
 }
 
-// updatePath is updateSubtree for an inner node above one change that shrinks nothing, which most new nodes are. It takes no
-// branch on the bits of the key, each of which would be mispredicted half of the time.
+// updatePath is updateSubtree for an inner node above one change, as most are. It takes no branch on the bits of the key,
+// each of which would be mispredicted half of the time.
 func (c *commit) updatePath(old node.Reference, changes fragment.Changes, oldLayer layer) nodehash.Subtree {
 	change, start := &changes[0], len(c.path)
 	for old.GetType() == node.InnerType && int32(old.GetInner().Bit) < change.Bit {
@@ -173,8 +177,16 @@ func (c *commit) updatePath(old node.Reference, changes fragment.Changes, oldLay
 	}
 	subtree := c.updateSubtree(old, changes, oldLayer)
 	for index := len(c.path) - 1; index >= start; index-- {
-		c.result.Retired.addInner(c.path[index])
-		subtree = c.builder.Scheduler.CopyInner((*node.Inner)(c.allocator.AllocateLine()), c.path[index], change.Key, subtree)
+		inner := c.path[index]
+		c.result.Retired.addInner(inner)
+		side := trie.GetBit(change.Key, int(inner.Bit))
+		if sibling := (nodehash.Subtree{Reference: inner.Children[side^1].Load()}); change.ByteGrowth >= 0 {
+			subtree = c.builder.Scheduler.InitializeInner((*node.Inner)(c.allocator.AllocateLine()), change.Key, int(inner.Bit), side, subtree, sibling)
+		} else if side == 0 {
+			subtree = c.joinChildren(changes, int(inner.Bit), subtree, sibling)
+		} else {
+			subtree = c.joinChildren(changes, int(inner.Bit), sibling, subtree)
+		}
 	}
 	c.path = c.path[:start]
 	return subtree
@@ -182,5 +194,5 @@ func (c *commit) updatePath(old node.Reference, changes fragment.Changes, oldLay
 
 // newInner returns the node that splits at bit. key starts with its prefix.
 func (c *commit) newInner(key []byte, bit int, left, right nodehash.Subtree) nodehash.Subtree {
-	return c.builder.Scheduler.InitializeInner((*node.Inner)(c.allocator.AllocateLine()), key, bit, left, right)
+	return c.builder.Scheduler.InitializeInner((*node.Inner)(c.allocator.AllocateLine()), key, bit, 0, left, right)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodehash"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -19,6 +20,7 @@ func (c *commit) canAbsorb(stub *node.Stub, changes fragment.Changes) bool {
 
 // updateLeaf returns the part of the index that replaces old, whose leaf is cached.
 func (c *commit) updateLeaf(old *node.Stub, changes fragment.Changes) nodehash.Subtree {
+	slab.PrefetchRange(slab.GetAddress(old), old.GetAllocatedBytes()) // Its delta is read last.
 	c.removeStub(old)
 	subtree := c.updateSubtree(old.Subtree.Load(), changes, leafLayer)
 	if subtree.Reference == 0 {

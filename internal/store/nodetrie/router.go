@@ -170,7 +170,7 @@ func (r *router) routeChange(change *Change, c *cursor) error {
 	if change.IsDeleted && bit != fragment.NoBit {
 		return nil
 	}
-	r.batch = append(r.batch, fragment.Change{Key: key, Value: value, Bit: int32(bit), ByteGrowth: int32(byteGrowth), IsDeleted: change.IsDeleted})
+	r.batch.Add(key, value, bit, byteGrowth, change.IsDeleted)
 	if c.reference.GetType() == node.FragmentType && (len(r.fragments) == 0 || r.fragments[len(r.fragments)-1] != c.reference) {
 		r.fragments = append(r.fragments, c.reference)
 	}

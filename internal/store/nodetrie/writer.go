@@ -68,6 +68,9 @@ type Result struct {
 	allocated []Block
 }
 
+// maxReusedChangeCount keeps one huge commit from holding its buffers forever.
+const maxReusedChangeCount = 1 << 16
+
 // Commit returns root after changes, which may have any order; the last for a key wins. It modifies none of its arguments.
 // New stubs get version. source loads the leaves that are not cached, and may be nil if all are. After an error, only
 // what source has loaded remains.
@@ -76,7 +79,9 @@ func (w *Writer) Commit(root node.Root, changes []Change, version uint32, source
 	if !isReused {
 		c = newCommit(w)
 	}
-	defer w.idleCommits.Put(c)
+	if len(changes) <= maxReusedChangeCount {
+		defer w.idleCommits.Put(c)
+	}
 	sorted, err := c.sorter.sortChanges(changes)
 	defer c.sorter.release()
 	if err != nil {
