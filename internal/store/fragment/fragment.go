@@ -15,6 +15,9 @@ import (
 // MaxItemCount lets a set of items, or of branches, fit in one word.
 const MaxItemCount = 64
 
+// MaxDataBytes bounds the keys and values of a fragment of several items, so that 16 bits hold every offset.
+const MaxDataBytes = 32 << 10
+
 // Position names a branch or an item of a fragment. Branch i lies between the items i and i+1, so the items below a
 // position are consecutive, and a descent knows their range without stored counts.
 type Position uint8

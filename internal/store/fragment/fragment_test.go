@@ -89,6 +89,7 @@ func TestSparseFragmentOfShortEntriesIsAtMostHalfAsLarge(t *testing.T) {
 		entries = append(entries, trie.Leaf{Key: append(make([]byte, 31), byte(index))})
 	}
 	builder := newBuilder(t, trie.Plain)
+	builder.Limit = node.SizeLimit{EntryCount: fragment.MaxItemCount, ByteCount: fragment.MaxDataBytes}
 	denseBytes := fragment.Get(builder.BuildSubtree(entries)).GetAllocatedBytes()
 	builder.AllowsSparse = true
 	if sparseBytes := fragment.Get(builder.BuildSubtree(entries)).GetAllocatedBytes(); 2*sparseBytes > denseBytes {

@@ -26,13 +26,13 @@ func (l SizeLimit) IsWithin(entryCount, byteCount int) bool {
 // Limits says where a tree is cut. No hash depends on it, so tests choose small values to get deep trees from few entries.
 type Limits struct {
 	// Leaf trades the size of the index against that of a read. Fragment trades the copy that a change costs against the
-	// cache misses of a read, and is at most the default.
+	// cache misses of a read, and is at most 64 entries and 32 KiB; see journal/node-commit.md.
 	Leaf, Fragment SizeLimit
 }
 
 // GetDefaultLimits returns the limits of a replica.
 func GetDefaultLimits() Limits {
-	return Limits{Leaf: SizeLimit{EntryCount: 256, ByteCount: 16 << 10}, Fragment: SizeLimit{EntryCount: 64, ByteCount: 4 << 10}}
+	return Limits{Leaf: SizeLimit{EntryCount: 256, ByteCount: 16 << 10}, Fragment: SizeLimit{EntryCount: 32, ByteCount: 2 << 10}}
 }
 
 // CountBytes returns the total length of the keys and values of entries.

@@ -86,10 +86,10 @@ func TestSingleInsertionsIntoEvictedLeavesKeepThemFull(t *testing.T) {
 func TestThinnedLeavesAndFragmentsMerge(t *testing.T) {
 	f := newDefaultFixture(t)
 	f.commit(listPuts(0, 8192, 1, "a")...)
-	deletions := slices.DeleteFunc(listPuts(0, 8192, 1, ""), func(change nodetrie.Change) bool { return change.Key[7] == 0 })
+	deletions := slices.DeleteFunc(listPuts(0, 8192, 1, ""), func(change nodetrie.Change) bool { return change.Key[7] == 0 && change.Key[6]%2 == 0 })
 	f.commit(convertToDeletions(deletions)...)
 	if stubs := f.listStubs(); len(stubs) != 1 || stubs[0].Subtree.Load().GetType() != node.FragmentType {
-		t.Errorf("the remaining 32 entries are in %d leaves, expected one leaf of one fragment", len(stubs))
+		t.Errorf("the remaining 16 entries are in %d leaves, expected one leaf of one fragment", len(stubs))
 	}
 }
 

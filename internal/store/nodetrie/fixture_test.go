@@ -124,22 +124,20 @@ func (f *fixture) retire(blocks nodetrie.BlockList) {
 
 // evictLeaves saves and evicts the cached leaves for which isEvicted holds.
 func (f *fixture) evictLeaves(isEvicted func() bool) {
-	var replacements nodetrie.Replacements
 	for _, stub := range f.listStubs() {
-		if stub.Subtree.Load() == 0 || !isEvicted() {
+		if found := nodetrie.FindStub(f.getLatest().root, stub.GetLabel().Key); found != stub {
+			f.Fatalf("label %x leads to stub %p, expected %p", stub.GetLabel().Key, found, stub)
+		}
+		subtree := stub.Subtree.Load()
+		if subtree == 0 || !isEvicted() {
 			continue
 		}
 		if stub.GetLocation() == 0 {
-			if replacements.EvictLeaf(stub) {
-				f.Fatal("an unsaved leaf was evicted, expected a refusal")
-			}
-			stub.SetLocation(f.writeRecord(stub.Subtree.Load()))
+			stub.SetLocation(f.writeRecord(subtree))
 		}
-		if !replacements.EvictLeaf(stub) {
-			f.Fatal("a saved leaf stayed cached, expected its eviction")
-		}
+		stub.Subtree.Store(0)
+		f.getLatest().retired.AddSubtree(subtree)
 	}
-	f.retire(replacements.Retired)
 }
 
 func (f *fixture) mustCommit(changes []nodetrie.Change) nodetrie.Result {

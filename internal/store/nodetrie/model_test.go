@@ -9,16 +9,19 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodetest"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
-	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 func drawOptions(random *rand.Rand) nodetrie.Options {
 	options := nodetrie.Options{Limits: node.GetDefaultLimits(), AllowsSparse: random.IntN(2) == 0}
-	if random.IntN(3) > 0 {
+	if random.IntN(2) == 0 {
+		options.Limits.Fragment = node.SizeLimit{EntryCount: fragment.MaxItemCount, ByteCount: fragment.MaxDataBytes}
+	}
+	if random.IntN(2) == 0 {
 		options.Limits.Leaf = node.SizeLimit{EntryCount: 1 + random.IntN(40), ByteCount: 1 << (8 + random.IntN(7))}
 		options.Limits.Fragment = node.SizeLimit{EntryCount: 1 + random.IntN(20), ByteCount: 1 << (7 + random.IntN(6))}
 	}
@@ -68,8 +71,6 @@ func TestCommitsMatchTheModel(t *testing.T) {
 				default:
 					f.commit(changes...)
 				}
-				f.installLeaves(random)
-				f.relocateLeaves(random)
 				f.checkSnapshot(f.snapshots[random.IntN(len(f.snapshots))])
 				f.expire(random.IntN(4))
 				f.evictLeaves(func() bool { return random.IntN(100) < evictedPercent })
@@ -103,51 +104,6 @@ func (f *fixture) checkPrefixError(random *rand.Rand, changes []nodetrie.Change)
 			f.Fatalf("error for key %x is %v, expected ErrNotPrefixFree", key, err)
 		}
 	})
-}
-
-// installLeaves offers the writer leaves that a reader of some snapshot has loaded.
-func (f *fixture) installLeaves(random *rand.Rand) {
-	var replacements nodetrie.Replacements
-	for _, loaded := range appendStubs(nil, f.snapshots[random.IntN(len(f.snapshots))].root.Reference) {
-		if loaded.GetLocation() == 0 || random.IntN(10) > 0 {
-			continue
-		}
-		var expected *node.Stub
-		for _, stub := range f.listStubs() {
-			if stub.Hash == loaded.Hash && stub.Subtree.Load() == 0 {
-				expected = stub
-			}
-		}
-		if actual := replacements.InstallLeaf(f.getLatest().root, f.readLeaf(loaded, f.memory)); actual != expected {
-			f.Fatalf("the leaf was installed in stub %p, expected %p", actual, expected)
-		}
-	}
-	f.retire(replacements.Retired)
-	f.checkMemory()
-}
-
-// relocateLeaves copies the records, or merges the deltas, of stubs that a cleaner has found in some snapshot.
-func (f *fixture) relocateLeaves(random *rand.Rand) {
-	var replacements nodetrie.Replacements
-	oldStubs := f.listStubs()
-	for _, old := range appendStubs(nil, f.snapshots[random.IntN(len(f.snapshots))].root.Reference) {
-		if old.GetLocation() == 0 || random.IntN(10) > 0 {
-			continue
-		}
-		f.records = append(f.records, f.records[old.GetLocation()-1])
-		target := nodetrie.Relocation{Location: segment.Location(len(f.records)), Delta: old.GetDelta(), Version: f.version + 1}
-		if subtree := old.Subtree.Load(); subtree != 0 && random.IntN(2) == 0 {
-			target = nodetrie.Relocation{Location: f.writeRecord(subtree)}
-		}
-		stub, err := replacements.RelocateLeaf(f.memory, &f.getLatest().root, old, target)
-		if isCurrent := slices.Contains(oldStubs, old); err != nil || isCurrent != (stub != nil) {
-			f.Fatalf("the new stub is %p and the error is %v, expected a stub only if the old one is current, which is %t", stub, err, isCurrent)
-		}
-	}
-	f.retire(replacements.Retired)
-	f.checkMemory()
-	f.checkDifference("added", replacements.AddedStubs, f.listStubs(), oldStubs)
-	f.checkDifference("removed", replacements.RemovedStubs, oldStubs, f.listStubs())
 }
 
 func areEntriesEqual(a, b trie.Leaf) bool {

@@ -49,18 +49,9 @@ func (r *router) needsLoad(root node.Reference, c *cursor, change *Change) bool 
 	if bit == fragment.NoBit {
 		return true
 	}
-	isSibling := !change.IsDeleted && bit > findParentBit(root, change.Key)
+	_, parentBit := findStub(root, change.Key)
+	isSibling := !change.IsDeleted && bit > parentBit
 	return isSibling && r.leafLimit.IsWithin(int(stub.GetCount())+1, int(stub.ByteCount)+change.countBytes())
-}
-
-// findParentBit returns the crit bit of the parent of the stub that key descends to, or -1 if that is root.
-func findParentBit(root node.Reference, key []byte) int {
-	bit := -1
-	for root.GetType() == node.InnerType {
-		bit = int(root.GetInner().Bit)
-		root = root.GetInner().Children[trie.GetBit(key, min(bit, 8*len(key)-1))].Load()
-	}
-	return bit
 }
 
 // countBytes returns the length of the key and the value, without the lengths and hashes of Parts.

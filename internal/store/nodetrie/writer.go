@@ -52,7 +52,7 @@ func NewWriter(memory *Memory, options Options) *Writer {
 	}
 	limits := &options.Limits
 	limits.Fragment.EntryCount = min(limits.Fragment.EntryCount, limits.Leaf.EntryCount, fragment.MaxItemCount)
-	limits.Fragment.ByteCount = min(limits.Fragment.ByteCount, limits.Leaf.ByteCount)
+	limits.Fragment.ByteCount = min(limits.Fragment.ByteCount, limits.Leaf.ByteCount, fragment.MaxDataBytes)
 	return &Writer{memory: memory, options: options}
 }
 
