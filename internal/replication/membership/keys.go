@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
@@ -79,10 +80,11 @@ func createKeyFile(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	directory := filepath.Dir(path)
+	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	return saveFile(path, keyFile{Version, peerKey.Seed(), signingKey}, 0o600)
+	return errors.Join(saveFile(path, keyFile{Version, peerKey.Seed(), signingKey}, 0o600), configfile.SyncDirectory(filepath.Dir(directory)))
 }
 
 // LoadKeys reads replica.key in a replica's directory.
