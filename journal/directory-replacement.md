@@ -67,3 +67,19 @@ from accepting another cluster's log, except one that no binary with this mark h
 renamed directory. `TestUnreadableStateReturnsInsteadOfAnOlderReplacement` is the lost write on real processes.
 `TestRestoreThatStopsAtAnyOperationIsFinishedAtTheSameHeight` stops a restore before each visible change from its first intent on. It models a kill: the order of its syncs
 was only read. `TestEveryDirectoryMayBeAVolume` runs the commands on links, on mounts and on both.
+
+## Independent test
+
+On real processes with linked and mounted volumes, these worked: `cluster load`, three syncs in a row with a restart before each, and, while the replica ran in `state.replacement`, a takedown's purge, `backup` and `check`.
+`TestRestoreSurvivesAPowerLoss` copies four ext4 images after a restore. A power loss during one is still not tested.
+
+The early deletion on a full disk had no test, and three faults:
+
+| Fault | Now |
+|---|---|
+| Only the process remembered that the original was redundant. Restarted between its sync and serving, a replica kept both states and never had room for its log | The file `supersedes` is committed with the replacement, and the field is deleted |
+| With a corrupt state, a nearly full disk failed the sync before the node had heard from the leader, and each failure restarted the node. Five runs took 6, 10, 11 and 20 s, and one timed out after 60 s | It waits up to 1 s for a leader before it decides. Five runs took 7 to 11 s |
+| Without a log, a replica knows no voter and so no leader, and keeps its corrupt state | A known issue. A fix needs the offer to say that its source has a leader |
+
+"It deletes only names that the store or the log creates" is false for the patterns of the first store format, which match `serve.log` and `staging/`. That is a known issue too.
+Creating a key now syncs the parent of its new directory. No test shows that, because ext4 commits the parent's entry with the child's sync.

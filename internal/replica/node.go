@@ -16,7 +16,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
-	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 // syncRetryDelay is the pause after a state sync that no peer could serve.
@@ -179,18 +178,25 @@ func (r *Replica) syncState(ctx context.Context, node *consensus.Node, fetcher *
 		result, err := fetcher.Fetch(ctx, directory.GetIncomingPath(), listSources())
 		// checkOffer has compared the offer with an original that is in use. A leader has every acknowledged write.
 		isRedundant := ownHeight > 0 && !before.HasReplacement || node.GetStatus().HasLeader
+		if err == nil && isRedundant {
+			err = checkpoint.MarkSuperseding(directory.GetIncomingPath())
+		}
 		switch {
 		case err == nil:
 			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))
 			r.metrics.stateSyncs.Inc()
 			r.isStateUnreadable = false
-			r.isOriginalRedundant = isRedundant
 			return result, directory.Commit(directory.GetIncomingPath())
 		case isOptional && ctx.Err() == nil:
 			r.logger.Warn("state sync failed, so the replay continues", "error", err)
 			return statesync.Result{}, nil
-		case errors.Is(err, store.ErrDiskFull) && isRedundant:
-			return result, errors.Join(err, os.RemoveAll(directory.GetIncomingPath()), r.deleteStates())
+		case isDiskFull(err):
+			err = errors.Join(err, os.RemoveAll(directory.GetIncomingPath()))
+			// A disk can fill up before a node that has just started hears from the leader, and the error restarts the node.
+			if isRedundant || r.waitForLeader(ctx, recoveryDelay) {
+				err = errors.Join(err, r.deleteStates())
+			}
+			return result, err
 		case !errors.Is(err, statesync.ErrNoSource) || r.isStateUnreadable:
 			return result, errors.Join(err, os.RemoveAll(directory.GetIncomingPath()))
 		}

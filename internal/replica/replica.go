@@ -93,8 +93,6 @@ type Replica struct {
 	// isStateUnreadable makes the next node try a state sync in place of opening the state. The state stays where it
 	// is, and is opened again if that fails: it may be intact, and the disks of all peers may have failed too.
 	isStateUnreadable bool
-	// isOriginalRedundant means that other replicas had all writes of the state that the last state sync replaced.
-	isOriginalRedundant bool
 
 	// hasDivergedWithoutChecks makes the next pipelines check all signatures. It changes only between two.
 	hasDivergedWithoutChecks bool
@@ -228,7 +226,7 @@ func (r *Replica) Run(ctx context.Context) error {
 			return nil
 		case errors.Is(err, errOriginalIsNewer):
 			err = errors.Join(err, r.returnToOriginal())
-		case isDiskFull(err) && r.isOriginalRedundant:
+		case isDiskFull(err) && r.paths.IsOriginalRedundant():
 			err = errors.Join(err, r.deleteOriginal())
 		case errors.Is(err, store.ErrCorrupt) && errors.Is(err, diskread.ErrUnreadable):
 			r.isStateUnreadable = true
@@ -264,6 +262,23 @@ func (r *Replica) setLeadership(status consensus.Status) {
 		r.jobPacer.cancelStep()
 	}
 	close(previous.replaced)
+}
+
+// waitForLeader reports whether consensus knows a leader within timeout.
+func (r *Replica) waitForLeader(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		current := r.leadership.Load()
+		if current.HasLeader {
+			return true
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 func (r *Replica) isLeader(status consensus.Status) bool {

@@ -16,7 +16,7 @@ import (
 // A state may be the only copy of an acknowledged write, even if it cannot be read now, and a peer may supply an
 // older one. So a state sync puts its result beside the original state, which is deleted once the replica serves.
 // Until then, the replica returns to the original if that opens with a greater height. Only a full disk ends this
-// earlier, and only if isOriginalRedundant.
+// earlier, and only if other replicas had all writes of the original.
 
 // originalPollInterval separates the checks of whether the original state can be deleted or is needed again.
 const originalPollInterval = 100 * time.Millisecond

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
@@ -60,6 +61,35 @@ func TestBackupAndKeysSurviveAPowerLoss(t *testing.T) {
 			t.Errorf("%s differs after a power loss (%v)", name, err)
 		}
 	}
+}
+
+// Each part is on its own disk, so the sync of one covers no other.
+func TestRestoreSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(10)
+	backupPath := f.takeBackup()
+	f.Kill()
+	f.removeData(0)
+	directory, movedDirectory := f.Replicas[0].Directory, filepath.Join(t.TempDir(), "replica")
+	requireNoError(t, os.Rename(directory, movedDirectory))
+	paths := checkpoint.GetPaths(directory)
+	linkPaths, imagePaths := []string{directory, paths.Data, paths.State, paths.Log}, map[string]string{}
+	for _, path := range linkPaths {
+		imagePaths[path] = createImage(t)
+		requireNoError(t, os.Symlink(mountImage(t, imagePaths[path]), path))
+	}
+	requireNoError(t, os.CopyFS(directory, os.DirFS(movedDirectory)))
+	requireNoError(t, exec.CommandContext(t.Context(), "sync", "--file-system", directory).Run())
+
+	mustRunCommand(t, "restore", "--dir", directory, backupPath)
+	for _, path := range linkPaths {
+		requireNoError(t, errors.Join(os.RemoveAll(path), os.Symlink(mountAfterPowerLoss(t, imagePaths[path]), path)))
+	}
+	mustRunCommand(t, "check", "--dir", directory)
+	defer f.Kill()
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0)
 }
 
 // The replica's data is on another disk, so the syncs of its log do not cover the key's directory.

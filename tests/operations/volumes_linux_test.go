@@ -186,3 +186,20 @@ func TestCopiesThatAnEarlierReleaseRenamedAreUsedOrDeleted(t *testing.T) {
 	f.Kill()
 	mustRunCommand(t, "check", "--dir", f.Directory)
 }
+
+// formatv1.IsFileName matches every name that starts with "staging" or ends with ".log", and the store deletes those when it opens.
+func TestKnownIssueStartDeletesOtherFilesOnTheStatesVolume(t *testing.T) {
+	t.Parallel()
+	created := clustertest.Init(t, cluster.InitOptions{Replicas: 1})
+	directory := checkpoint.GetPaths(created.Replicas[0].Directory).State
+	paths := []string{filepath.Join(directory, "serve.log"), filepath.Join(directory, "staging", "admin.key")}
+	for _, path := range paths {
+		requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("content"), 0o600)))
+	}
+	clustertest.StartAll(t, created)
+	for _, path := range paths {
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("the error for %s is %v, expected the known issue", path, err)
+		}
+	}
+}

@@ -16,8 +16,13 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
-// corruptMarkName names an empty file among those of a store that has failed verification.
-const corruptMarkName = "corrupt"
+// These name empty files among those of a store.
+const (
+	// corruptMarkName means that the store has failed verification.
+	corruptMarkName = "corrupt"
+	// supersedesMarkName means, in a replacement, that other replicas had all writes of the original.
+	supersedesMarkName = "supersedes"
+)
 
 // Paths locates the entries of a replica's data directory. Data, State and Log may each be a symbolic link or a
 // mount point, so nothing renames or removes them.
@@ -42,7 +47,11 @@ func GetPaths(replicaDirectory string) Paths {
 
 // GetStateDirectory returns the versions of the store.
 func (p Paths) GetStateDirectory() replaceable.Directory {
-	return replaceable.Directory{FS: vfs.Default, Path: p.State, IsContent: func(name string) bool { return name == corruptMarkName || store.IsFileName(name) }}
+	return replaceable.Directory{FS: vfs.Default, Path: p.State, IsContent: isStateFileName}
+}
+
+func isStateFileName(name string) bool {
+	return name == corruptMarkName || name == supersedesMarkName || store.IsFileName(name)
 }
 
 // GetLogDirectory returns the versions of the Raft log.
@@ -82,6 +91,21 @@ func MarkCorrupt(directory string) error {
 // IsMarkedCorrupt reports whether MarkCorrupt was called for the store in directory.
 func IsMarkedCorrupt(directory string) bool {
 	_, err := os.Lstat(filepath.Join(directory, corruptMarkName))
+	return err == nil
+}
+
+// MarkSuperseding records that the store in directory replaces one whose writes other replicas have.
+func MarkSuperseding(directory string) error {
+	return replaceable.CreateEmptyFile(vfs.Default, filepath.Join(directory, supersedesMarkName))
+}
+
+// IsOriginalRedundant reports whether the state has a replacement for which MarkSuperseding was called.
+func (p Paths) IsOriginalRedundant() bool {
+	versions, err := p.GetStateDirectory().ListVersions()
+	if err != nil || !versions.HasReplacement {
+		return false
+	}
+	_, err = os.Lstat(filepath.Join(versions.CurrentPath, supersedesMarkName))
 	return err == nil
 }
 
