@@ -64,3 +64,11 @@ headers that are two or more heights apart, in the order of their timestamps, fi
 from a Merkle accumulator of all headers in the state. It would add about log2(distance) hashes to each response under a new root, and change the execution rules. I did not build it.
 Asking each new endpoint for the session's last height would be cheaper, but works only for the seconds that a replica retains it, and a dishonest one refuses.
 `status` does ask so, and also for the first root after the highest one's time, which exposes a copy that began later.
+
+## Independent test
+
+No false conflict appeared in the commands: session files that each release's CLI also wrote, and a running `query --watch`, went through an upgrade from 57db603, two restores of one backup, a new epoch and kills of all voters.
+A session and a watch also went through six kills of a sole voter. Wrong clocks and a lying replica were only read: a conflict needs two valid certificates of one epoch.
+
+`TestSDKsAgreeOnSequencesOfHeaders` failed, because its random headers conflicted and Go's outcome had no class for that. With the class alone, conflicts would have hidden its other outcomes. It now draws
+heights that cannot conflict, and a second test keeps the old ones. The SDKs agreed on 144 and 72 sequences.

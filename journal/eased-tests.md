@@ -17,3 +17,21 @@
 
 The second run also logged an error that no fault explained. The cleaner found the bit that `corrupt-state` had flipped 25 s earlier, after the check had taken that replica for recovered. Another replica had an empty disk
 then, and no certificate formed for 5.0 s. The likely cause is that the flipped record was dead, so the check's own verification missed it. That was not traced.
+
+## Review of the changes after 57db603
+
+Someone who wrote none of them read each changed, ported or deleted test of `tests/operations`, `tests/faults` and `internal/replication`, up to 0a477a3.
+
+| Change | Verdict |
+|---|---|
+| 8c62d13: `LargeWriteTimesOutBehindExpensiveWrites` simulates 180 s, not 90 | No promise got weaker, because the test asserts a fault. But it pins a schedule: the slowest large write took 10.4 s in 90 s at 57db603, and now takes 7.3 s in 90 s and 10.2 s in 180 s, against a threshold of 10 s. Its next failure will not prove a fix |
+| abdf73b: a wire byte was removed, after which `TestLoadedPartitionKeepsTheTimeLimits` passed again | The test is unchanged, and proves little. Of the seeds 1 to 100, a limit is missed by 17 at 57db603, by 24 with that byte, and by 15 now. The byte selected other seeds, and one took 5.2 s to a read. So three passing seeds show no margin, and the known issue now states the rate. The first 40 seeds, from which the tests were chosen, have only one miss |
+| 96a2d6e: the tests of grown clusters write the promotion under rules version 3 | As strict: the faults and the assertions are the same. Four known issues became assumptions under new names |
+| 96a2d6e: the tests of endpoints, `--force` and the end of an epoch start with two voters | As strict. The last also keeps its case of one voter. `promote --force` from one voter is now refused earlier, with its own test |
+| 96a2d6e: `TestReplaceRefusesReplicasOfAnEarlierRelease` is deleted | With its check |
+| cd6e0df: a corrupt log must be gone one probe interval after the rejoin, not at once | Later by 1 s, which the design requires. The disk faults still damage the version in use, and `makeUnreadable` now also fails if its file was deleted |
+| 2c9799a: the known issue of an upgrade without a certified checkpoint is deleted | **Weaker**: it was the only test of the repair in CHANGELOG.md. Restored as `TestCopiedStateEndsTheHaltOfAnUpgradeWithoutACertifiedCheckpoint` |
+| 8cf4c0c: the tests of non-voters | Stricter: more receivers and stated senders |
+| ed1864e: the known issue of a killed restore | Replaced by a stop before each operation |
+| 8c62d13, 56af75c, b72f37d: the injector states layouts, orders and revisions | As strict. The retries of an outdated revision stay within the change's timeout |
+| 2145d99: the tests of the admin address and of HAProxy moved | As strict or stricter, but the rolling restart now runs only on Linux. The known issue of busy connections became a limit for clients behind one NAT, which no test shows |

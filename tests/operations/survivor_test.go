@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/social"
@@ -113,6 +115,36 @@ func TestEmptyDiskSyncsBeforeTheFirstCertificate(t *testing.T) {
 	f.removeData(2)
 	f.startReplicas(1, 2, 3)
 	f.requireAcknowledged(2)
+}
+
+// Releases before 57db603 stored neither certificates nor genesis_digest. This is the repair that CHANGELOG.md gives.
+func TestCopiedStateEndsTheHaltOfAnUpgradeWithoutACertifiedCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := startWithoutCheckpoints(t, cluster.InitOptions{Replicas: 3, Quorum: 3})
+	f.mustWriteProfiles(20)
+	f.Kill()
+	for _, process := range f.Replicas {
+		roster, err := membership.LoadRoster(filepath.Join(process.Directory, membership.RosterFileName))
+		requireNoError(t, err)
+		roster.GenesisDigest = nil
+		requireNoError(t, errors.Join(roster.Save(process.Directory), os.Remove(checkpoint.GetPaths(process.Directory).Certificates)))
+	}
+	f.removeData(2)
+	for _, process := range f.Replicas {
+		requireNoError(t, process.Start())
+	}
+	replayed := f.waitForStatus(0, "has replayed its log", func(status api.Status) bool { return status.ExecutedHeight >= f.session.Height() })
+	if status := f.waitForStatus(0, "has executed 40 more blocks", func(status api.Status) bool {
+		return status.ExecutedHeight > replayed.ExecutedHeight+40
+	}); status.CertifiedHeight != 0 {
+		t.Fatalf("the certified height is %d, expected a halt", status.CertifiedHeight)
+	}
+
+	f.Kill()
+	f.removeData(2)
+	requireNoError(t, os.CopyFS(checkpoint.GetPaths(f.Replicas[2].Directory).State, os.DirFS(checkpoint.GetPaths(f.Replicas[0].Directory).State)))
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0, 1, 2)
 }
 
 func TestBackupIsRefusedBelowTheCertificateOfAnotherSurvivor(t *testing.T) {
