@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -36,7 +37,7 @@ type BatchTree struct {
 	// err is the first invalid call, which Commit reports.
 	err error
 	// result is that of the commit.
-	result nodetrie.Result
+	result treeResult
 }
 
 // changeBuffers is the memory of a BatchTree, which the next batch reuses for the same tree.
@@ -145,7 +146,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	s.recycler.recycleExpired(0)
 	if err := group.Wait(); err != nil {
 		for _, tree := range trees {
-			writer.Discard(tree.result)
+			s.cache.memory.Free(tree.result.allocated)
 		}
 		return nil, err
 	}
@@ -154,17 +155,27 @@ func (b *Batch) Commit() (*Snapshot, error) {
 
 func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {
 	if err = t.err; err == nil && len(t.changes) > 0 {
-		source := takeSource(t.base.snapshot, t.treeKey, commitRead)
-		defer source.release()
-		root := t.base.state.getRoot()
-		root.Kind = t.kind
-		t.result, err = writer.Commit(root, t.changes, t.base.snapshot.version+1, source)
-		t.base.snapshot.store.evictor.policy.RecordCommit(t.result.AddedStubs, t.result.RemovedStubs)
+		if err = t.commitAtOnce(writer); errors.Is(err, errCacheFull) {
+			t.result, err = t.base.snapshot.store.commitInSlices(t.base.snapshot, t.base.state, writer, t.changes)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("tree %q: %w", t.name, err)
 	}
 	return nil
+}
+
+// commitAtOnce returns errCacheFull unless the cache has room for the leaves that it has to load.
+func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer) error {
+	base := t.base.snapshot
+	source := takeSource(base, t.treeKey, commitRead)
+	defer source.release()
+	root := t.base.state.getRoot()
+	root.Kind = t.kind
+	result, err := writer.Commit(root, t.changes, base.version+1, source)
+	base.store.evictor.policy.RecordCommit(result.AddedStubs, result.RemovedStubs)
+	t.result = treeResult{Result: result, allocated: result.GetAllocatedBlocks()}
+	return err
 }
 
 // publish makes base with the results of trees the latest snapshot. The caller holds writerMutex.
@@ -179,7 +190,8 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 			}
 			s.cache.leaves.recordChanges(tree.treeKey, result.AddedStubs, result.RemovedStubs)
 			s.accountStubs(result.AddedStubs, result.RemovedStubs, base.version+1)
-			s.recycler.retire(result.Retired, nil)
+			s.recycler.retire(result.Retired, result.orphans)
+			s.recordEvictions(result.evictedCount)
 		}
 		tree.releaseBuffers()
 	}

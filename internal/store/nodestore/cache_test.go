@@ -173,3 +173,18 @@ func TestCheckpointWritesOnlyWhatChanged(t *testing.T) {
 		t.Errorf("root is %x after a restart, expected %x", store.Latest().Root(), root)
 	}
 }
+
+// TestCommitLargerThanTheCacheTakesBoundedMemory changes every leaf, of which the cache holds a fifth.
+func TestCommitLargerThanTheCacheTakesBoundedMemory(t *testing.T) {
+	const cacheBytes = 1 << 20
+	store, _ := newGenerator(1).openNumbers(t, cacheBytes)
+	reference, _ := newGenerator(1).openNumbers(t, 0)
+	for _, target := range []*Store{store, reference} {
+		g := newGenerator(2)
+		g.putNumbers(t, target, g.Perm(numberCount)[:numberCount/20])
+	}
+	if usedBytes := store.cache.memory.GetUsedBytes(); usedBytes > cacheBytes || store.Latest().Root() != reference.Latest().Root() {
+		t.Errorf("root is %x with %d bytes in use, expected %x with at most %d", store.Latest().Root(), usedBytes, reference.Latest().Root(), cacheBytes)
+	}
+	checkAccounting(t, store)
+}

@@ -19,7 +19,7 @@ type evictor struct {
 	// stepMutex is held for the whole of a step, and guards deltaSweep.
 	stepMutex  sync.Mutex
 	deltaSweep sweep
-	// evictionCount counts the evicted leaves, and the stubs that were replaced by one without a cached leaf. Store.writerMutex guards its changes.
+	// evictionCount is the sum of the arguments of Store.recordEvictions.
 	evictionCount atomic.Int64
 	// isBlocked means that the last step could not write a leaf.
 	isBlocked atomic.Bool

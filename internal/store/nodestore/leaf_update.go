@@ -86,16 +86,21 @@ func (s *Store) applyUpdates(updates []leafUpdate) {
 	for index := range updates {
 		changes.applyUpdate(&updates[index])
 	}
-	if uncachedCount := len(changes.evicted) + len(changes.orphans); uncachedCount > 0 {
-		s.evictor.evictionCount.Add(int64(uncachedCount))
-		s.cache.isComplete.Store(false)
-	}
+	s.recordEvictions(len(changes.evicted) + len(changes.orphans))
 	s.writerMutex.Unlock()
 	// Listing the blocks misses the CPU cache for each, and the next commit need not wait for that.
 	for _, subtree := range changes.evicted {
 		changes.retired.AddSubtree(subtree)
 	}
 	s.recycler.retire(changes.retired, changes.orphans)
+}
+
+// recordEvictions counts new stubs of the latest trees, or old ones, that have no cached leaf. The caller holds writerMutex.
+func (s *Store) recordEvictions(count int) {
+	if count > 0 {
+		s.evictor.evictionCount.Add(int64(count))
+		s.cache.isComplete.Store(false)
+	}
 }
 
 // linkChanges collects what has left the latest trees during one call of applyUpdates.

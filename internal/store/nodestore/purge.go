@@ -72,6 +72,8 @@ func (c *cleaner) markTagged(ctx context.Context, tags uint64) error {
 	defer s.checkpointMutex.Unlock()
 	s.evictor.stepMutex.Lock()
 	defer s.evictor.stepMutex.Unlock()
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
 	if err := s.segments.Seal(); err != nil {
 		return err
 	}

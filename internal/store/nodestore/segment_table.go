@@ -143,13 +143,13 @@ func (t *segmentTable) takeExpired(firstVersion uint32) (expired []uint32, hasRe
 	return expired, hasRemaining
 }
 
-// listSettledSegments returns the sealed segments, once each record in them is either counted or dead. A step of the evictor
-// or of the cleaner appends records before it gives them to stubs. A checkpoint does too, so the caller holds checkpointMutex.
+// listSettledSegments returns the sealed segments, once each record in them is either counted or dead. A slicedCommit, and a step
+// of the evictor or of the cleaner, append records before they are counted. A checkpoint does too, so the caller holds checkpointMutex.
 func (s *Store) listSettledSegments() []segmentState {
 	sealed := s.segments.ListSealed()
-	s.evictor.stepMutex.Lock()
-	s.evictor.stepMutex.Unlock() //nolint:staticcheck // It only waits for the step in progress.
-	s.cleaner.stepMutex.Lock()
-	s.cleaner.stepMutex.Unlock() //nolint:staticcheck // Likewise.
+	for _, mutex := range []*sync.Mutex{&s.evictor.stepMutex, &s.cleaner.stepMutex, &s.writerMutex} {
+		mutex.Lock()
+		mutex.Unlock() //nolint:staticcheck // It only waits for the present holder.
+	}
 	return s.space.describeSegments(sealed)
 }

@@ -19,8 +19,11 @@ import (
 type readPurpose uint8
 
 const (
-	// commitRead always caches, because a commit shares and retires the fragments of a leaf.
+	// commitRead caches, because a commit shares and retires the fragments of a leaf. It first reserves the memory of all
+	// the leaves and of their next versions, or fails with errCacheFull.
 	commitRead readPurpose = iota
+	// sliceRead is commitRead without a limit, for a slicedCommit.
+	sliceRead
 	// executionRead precedes a commit that is likely to need the same leaf, so it may take the memory that is meant to be free.
 	executionRead
 	prefetchRead
@@ -28,7 +31,7 @@ const (
 	backgroundRead
 )
 
-var errCacheFull = errors.New("the cache has no space for a prefetch")
+var errCacheFull = errors.New("the cache has no space for the leaves")
 
 // source is the node.Source of one reader of one tree. It caches a leaf if it can reserve the memory, and otherwise keeps it on the
 // Go heap until release.
@@ -36,6 +39,12 @@ type source struct {
 	snapshot *Snapshot
 	tree     treeKey
 	purpose  readPurpose
+	// requiresCache makes a load fail with errCacheFull if it cannot be cached, which would make a prefetch useless.
+	requiresCache bool
+	// unlisted has the stubs that are in no snapshot, and so must stay out of the leafTable.
+	unlisted map[*node.Stub]bool
+	// reservedBytes is the reservation of a commitRead, which lasts until release.
+	reservedBytes int64
 
 	// mutex guards the fields below during a call of LoadSubtrees.
 	mutex        sync.Mutex
@@ -55,6 +64,9 @@ func takeSource(snapshot *Snapshot, tree treeKey, purpose readPurpose) *source {
 
 // release ends the use of the references that s has returned. Keys and values stay valid.
 func (s *source) release() {
+	if s.reservedBytes > 0 {
+		s.snapshot.store.cache.finishLoad(s.reservedBytes)
+	}
 	*s = source{}
 	sources.Put(s)
 }
@@ -79,7 +91,7 @@ func (s *source) getMaxUsedBytes() int64 {
 	switch cache := &s.snapshot.store.cache; {
 	case s.snapshot.view != nil:
 		return 0
-	case s.purpose == commitRead:
+	case s.purpose == commitRead || s.purpose == sliceRead:
 		return math.MaxInt64
 	case s.purpose == executionRead:
 		return cache.limitBytes
@@ -114,7 +126,21 @@ func (s *source) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) err
 			loads = append(loads, leafLoad{stub, stub.GetLocation(), &subtrees[index]})
 		}
 	}
+	if s.purpose == commitRead && len(loads) > 0 {
+		byteCount := 2 * estimateLoadBytes(loads)
+		if !store.cache.reserveLoad(byteCount, store.cache.limitBytes) {
+			return errCacheFull
+		}
+		s.reservedBytes += byteCount
+	}
 	return s.snapshot.recordError(s.loadLeaves(loads))
+}
+
+func estimateLoadBytes(loads []leafLoad) (byteCount int64) {
+	for _, load := range loads {
+		byteCount += estimateCachedBytes(load.stub)
+	}
+	return byteCount
 }
 
 // recordError is Store.recordError for a read of s.
@@ -150,13 +176,18 @@ func getBatchLength(loads []leafLoad) int {
 }
 
 func (s *source) loadBatch(loads []leafLoad) error {
-	store, reader := s.snapshot.store, takeLeafReader()
+	store, byteCount := s.snapshot.store, estimateLoadBytes(loads)
+	isCached := store.cache.reserveLoad(byteCount, s.getMaxUsedBytes())
+	if isCached {
+		defer store.cache.finishLoad(byteCount)
+	} else if s.requiresCache {
+		return errCacheFull
+	}
+	reader := takeLeafReader()
 	defer reader.release()
-	var byteCount int64
 	reader.locations = reader.locations[:0]
 	for _, load := range loads {
 		reader.locations = append(reader.locations, load.location)
-		byteCount += estimateCachedBytes(load.stub)
 	}
 	contents, err := reader.readRecords(store, s.getReaders(), reader.locations)
 	if err != nil || len(loads) == 0 {
@@ -167,24 +198,24 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	builder.Kind = s.tree.kind
 	builder.Limit = store.limits.Fragment
 	builder.AllowsSparse = store.prefersSparse()
-	if !store.cache.reserveLoad(byteCount, s.getMaxUsedBytes()) {
+	if !isCached {
 		builder.Allocator = s.newPrivateAllocator(byteCount)
 		for index := 0; index < len(loads) && err == nil; index++ {
 			*loads[index].result, err = reader.decoder.DecodeLeaf(loads[index].stub, contents[index], builder)
 		}
 		return err
 	}
-	defer store.cache.finishLoad(byteCount)
 	reader.allocator.Heap = store.cache.memory
 	builder.Allocator = &reader.allocator
 	defer reader.allocator.ReturnSpareBlocks()
-	var stubs [segment.MaxBatchLength]*node.Stub
-	count := 0
-	for ; count < len(loads) && err == nil; count++ {
-		stubs[count] = loads[count].stub
-		*loads[count].result, err = reader.cacheLeaf(stubs[count], contents[count])
+	listed := make([]*node.Stub, 0, segment.MaxBatchLength)
+	for index := 0; index < len(loads) && err == nil; index++ {
+		stub := loads[index].stub
+		if *loads[index].result, err = reader.cacheLeaf(stub, contents[index]); !s.unlisted[stub] {
+			listed = append(listed, stub)
+		}
 	}
-	store.cache.leaves.recordChanges(s.tree, stubs[:count], nil)
+	store.cache.leaves.recordChanges(s.tree, listed, nil)
 	return err
 }
 

@@ -30,8 +30,13 @@ func TestUseAfterClose(t *testing.T) {
 }
 
 func TestInvalidBatchChangesNothing(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { checkInvalidBatches(t, 0) })
+	t.Run("in slices", func(t *testing.T) { checkInvalidBatches(t, 1) })
+}
+
+func checkInvalidBatches(t *testing.T, cacheBytes int64) {
 	expected := storetest.Model{{"abc": nil, "abd": nil, "x": nil}}
-	store := loadStore(t, engine.Options{FS: vfs.NewMem(), EngineLimits: newLimits(1, 2, 1, 4)}, expected)
+	store := loadStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: cacheBytes, EngineLimits: newLimits(1, 2, 1, 4)}, expected)
 	put := func(tree string, kind trie.Kind, value trie.Value, keys ...string) *Batch {
 		batch := store.NewBatch()
 		batch.Tree("summed", trie.Summed).Put([]byte("valid"), nil)

@@ -1,6 +1,8 @@
 package nodestore
 
 import (
+	"errors"
+
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/prover"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -91,22 +93,27 @@ func (t Tree) scanPiece(r trie.Range, descending bool, skipCount int, visit func
 
 // Prefetch loads the leaves that a commit of keys will change, with concurrent disk reads.
 func (t Tree) Prefetch(keys [][]byte) error {
-	reader, source := t.open()
-	defer source.release()
-	return reader.Prefetch(keys)
+	return t.runPrefetch(func(reader prover.Tree) error { return reader.Prefetch(keys) })
 }
 
 // PrefetchScans loads the leaves that hold the first limit entries of each range, with concurrent disk reads.
 func (t Tree) PrefetchScans(ranges []trie.Range, descending bool, limit int) error {
-	reader, source := t.open()
-	defer source.release()
-	return reader.PrefetchScans(ranges, descending, limit)
+	return t.runPrefetch(func(reader prover.Tree) error { return reader.PrefetchScans(ranges, descending, limit) })
 }
 
 // PrefetchWindows loads the leaves that ScanFrom needs for each window, with concurrent disk reads. It stops after leaves with
 // maxBytes of keys and values, or fewer in a small cache.
 func (t Tree) PrefetchWindows(windows []engine.ScanWindow, descending bool, maxBytes int) error {
+	return t.runPrefetch(func(reader prover.Tree) error { return reader.PrefetchWindows(windows, descending, maxBytes) })
+}
+
+// runPrefetch stops when the cache has no space. That is an error only for a tree of GetPrefetchTree.
+func (t Tree) runPrefetch(prefetch func(prover.Tree) error) error {
 	reader, source := t.open()
 	defer source.release()
-	return reader.PrefetchWindows(windows, descending, maxBytes)
+	source.requiresCache = true
+	if err := prefetch(reader); !errors.Is(err, errCacheFull) || t.purpose == prefetchRead {
+		return err
+	}
+	return nil
 }
