@@ -72,6 +72,7 @@ was only read. `TestEveryDirectoryMayBeAVolume` runs the commands on links, on m
 
 On real processes with linked and mounted volumes, these worked: `cluster load`, three syncs in a row with a restart before each, and, while the replica ran in `state.replacement`, a takedown's purge, `backup` and `check`.
 `TestRestoreSurvivesAPowerLoss` copies four ext4 images after a restore. A power loss during one is still not tested.
+On a FUSE file system that drops unsynced sectors and directory changes, four loaded voters passed 24 power losses, most of them during a sync or a rejoin, with 10,659 applied writes and no failed call.
 
 The early deletion on a full disk had no test, and three faults:
 
