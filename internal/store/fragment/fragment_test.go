@@ -49,6 +49,12 @@ func TestEveryLayoutHasTheRootOfItsEntries(t *testing.T) {
 	}
 }
 
+func TestLongListIsHashedInSeveralFlushes(t *testing.T) {
+	builder, entries := newBuilder(t, trie.Summed), nodetest.GenerateEntries(rand.New(rand.NewPCG(1, 0)), 10_000)
+	builder.AllowsSparse = true
+	checkEntries(t, nodetest.BuildTree(builder, node.SizeLimit{EntryCount: len(entries), ByteCount: node.CountBytes(entries)}, entries), entries)
+}
+
 func TestEntryAboveEveryLimitIsAFragmentByItself(t *testing.T) {
 	large := bytes.Repeat([]byte{7}, trie.MaxPartBytes)
 	entries := []trie.Leaf{{Key: []byte("a")}, {Key: []byte("b"), Value: trie.NewValue(large, large)}, {Key: []byte("c")}}

@@ -121,6 +121,19 @@ func TestFailedLoadChangesNothing(t *testing.T) {
 	})
 }
 
+type idleSource struct{}
+
+func (idleSource) LoadSubtrees([]*node.Stub, []node.Reference) error { return nil }
+
+func TestSourceThatCachesNothingIsAnError(t *testing.T) {
+	f := newDefaultFixture(t)
+	f.commit(newPut(1, "a"))
+	f.evictLeaves(isAlwaysTrue)
+	if _, err := f.writer.Commit(f.getLatest().root, listPuts(1, 2, 1, "b"), 2, idleSource{}); err == nil || !strings.Contains(err.Error(), "not cached") {
+		t.Errorf("error is %v, expected one for the leaf that is not cached", err)
+	}
+}
+
 func TestChangesWithoutEffectCopyNothing(t *testing.T) {
 	f := newDefaultFixture(t)
 	root := f.commit(listPuts(0, 2000, 2, "a")...).Root

@@ -68,9 +68,6 @@ type Result struct {
 	allocated []Block
 }
 
-// maxReusedChangeCount keeps one huge commit from holding its buffers forever.
-const maxReusedChangeCount = 1 << 16
-
 // Commit returns root after changes, which may have any order; the last for a key wins. It modifies none of its arguments.
 // New stubs get version. source loads the leaves that are not cached, and may be nil if all are. After an error, only
 // what source has loaded remains.
@@ -79,11 +76,8 @@ func (w *Writer) Commit(root node.Root, changes []Change, version uint32, source
 	if !isReused {
 		c = newCommit(w)
 	}
-	if len(changes) <= maxReusedChangeCount {
-		defer w.idleCommits.Put(c)
-	}
+	defer w.releaseCommit(c)
 	sorted, err := c.sorter.sortChanges(changes)
-	defer c.sorter.release()
 	if err != nil {
 		return Result{}, err
 	}
@@ -94,6 +88,14 @@ func (w *Writer) Commit(root node.Root, changes []Change, version uint32, source
 		return c.run(root, version, source, deletions, slices.DeleteFunc(sorted, func(change *Change) bool { return change.IsDeleted }))
 	}
 	return result, err
+}
+
+// releaseCommit keeps the buffers of c for the next commit, unless a huge one has grown them.
+func (w *Writer) releaseCommit(c *commit) {
+	const maxChangeCount, maxDataBytes = 1 << 17, 4 << 20
+	if c.sorter.release(); cap(c.sorter.sorted) <= maxChangeCount && max(cap(c.router.data), cap(c.deltas.delta)) <= maxDataBytes {
+		w.idleCommits.Put(c)
+	}
 }
 
 // Discard frees the blocks that the commit of result has made. The old root stays the latest, and keeps result.Retired.

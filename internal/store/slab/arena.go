@@ -18,9 +18,10 @@ type arena struct {
 	stacks     [maxLineCount + 1][]Address
 	runs       []Extent
 	chunkCount int
-	// freedLineCount counts the lines that were freed since the last coalesce.
-	freedLineCount int
-	freeLineCount  int
+	// freedLineCount counts the freed lines that no coalesce has been charged to, and freeLineCount those that are free.
+	freedLineCount, freeLineCount int
+	// stripe selects the chunks of the next coalesce.
+	stripe Address
 }
 
 func (a *arena) addChunk(chunk Address) {
@@ -85,10 +86,19 @@ func (a *arena) takeLarger(lineCount int) Extent {
 	return run
 }
 
-// isCoalescingDue reports whether enough was freed to pay for coalesce, whose cost is in proportion to the arena.
+// maxStripeChunkCount bounds the pause of one coalesce, which takes the chunks of a large arena in turns.
+const maxStripeChunkCount = 512
+
+// The freeing of 1/coalescingDivisor of an arena pays for one round of all stripes.
+const coalescingDivisor = 16
+
+// countStripes returns a power of two.
+func (a *arena) countStripes() int { return 1 << bits.Len(uint(a.chunkCount/maxStripeChunkCount)) }
+
+// isCoalescingDue reports whether enough is free to gain from coalesce, and enough was freed to pay for it.
 func (a *arena) isCoalescingDue() bool {
 	lineCount := a.chunkCount * chunkLineCount
-	return a.freedLineCount > lineCount/16 && a.freeLineCount > lineCount/32
+	return a.freeLineCount > lineCount/coalescingDivisor/2 && a.freedLineCount >= lineCount/coalescingDivisor/a.countStripes()
 }
 
 // lineSet has a bit for each line of a chunk.
@@ -110,7 +120,7 @@ func (s *lineSet) findNext(start int, skipped uint64) int {
 	return chunkLineCount
 }
 
-// coalesce joins adjacent free extents. It removes the chunks that are wholly free from a, and returns them.
+// coalesce joins the adjacent free extents of the next stripe. It removes the chunks that are wholly free from a, and returns them.
 func (a *arena) coalesce() (freeChunks []Address) {
 	freeLines := map[Address]*lineSet{}
 	var chunks []Address
@@ -124,17 +134,28 @@ func (a *arena) coalesce() (freeChunks []Address) {
 		}
 		lines.addRange(line, line+lineCount)
 	}
-	for lineCount, stack := range a.stacks {
+	a.stripe++
+	stripeMask := Address(a.countStripes() - 1)
+	isInStripe := func(start Address) bool { return (start/chunkBytes-a.stripe)&stripeMask == 0 }
+	for lineCount, stack := range &a.stacks {
+		kept := stack[:0]
 		for _, start := range stack {
-			markFree(start, lineCount)
+			if isInStripe(start) {
+				markFree(start, lineCount)
+			} else {
+				kept = append(kept, start)
+			}
 		}
-		a.stacks[lineCount] = stack[:0]
+		a.stacks[lineCount] = kept
 	}
-	for _, run := range a.runs {
-		markFree(run.GetStart(), run.countLines())
-	}
-	a.runs = a.runs[:0]
-	a.freedLineCount = 0
+	a.runs = slices.DeleteFunc(a.runs, func(run Extent) bool {
+		if isInStripe(run.GetStart()) {
+			markFree(run.GetStart(), run.countLines())
+		}
+		return isInStripe(run.GetStart())
+	})
+	roundLineCount := a.chunkCount * chunkLineCount / coalescingDivisor
+	a.freedLineCount = max(min(a.freedLineCount, roundLineCount)-roundLineCount/a.countStripes(), 0)
 	slices.Sort(chunks) // Allocation then prefers one end of the arena, which lets the other drain.
 	for _, chunk := range chunks {
 		lines := freeLines[chunk]

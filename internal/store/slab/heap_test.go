@@ -102,3 +102,33 @@ func TestHeapAboveItsLimitReleasesFreeChunks(t *testing.T) {
 	}
 	freeMarked(t, heap, blocks[:100]...)
 }
+
+// newCheckeredArena returns an arena without memory, in which every period-th block of lineCount lines is free.
+func newCheckeredArena(chunkCount, lineCount, period int) *arena {
+	a := &arena{chunkCount: chunkCount}
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(chunkCount * chunkLineCount / lineCount / period) {
+		a.free(chunkBytes+Address(index*period*lineCount*lineBytes), lineCount)
+	}
+	return a
+}
+
+func TestLargeArenaIsCoalescedInTurns(t *testing.T) {
+	const chunkCount = 3 * maxStripeChunkCount
+	a := newCheckeredArena(chunkCount, maxLineCount, 1)
+	for turn := 0; turn < 20 && a.chunkCount > 0; turn++ {
+		if count := len(a.coalesce()); count > maxStripeChunkCount {
+			t.Fatalf("one turn freed %d chunks, expected at most %d", count, maxStripeChunkCount)
+		}
+	}
+	if a.chunkCount != 0 || a.freeLineCount != 0 {
+		t.Errorf("%d chunks and %d free lines remain, expected none", a.chunkCount, a.freeLineCount)
+	}
+}
+
+// BenchmarkCoalesce measures one pause of an arena of 100 GiB, of which a sixteenth is free in blocks of 1 KiB.
+func BenchmarkCoalesce(b *testing.B) {
+	a := newCheckeredArena(100<<30/chunkBytes, 16, 16)
+	for b.Loop() {
+		a.coalesce()
+	}
+}
