@@ -40,7 +40,7 @@ var (
 // warmUpBlockCount lets the heap reach its steady size, because page faults of new memory would dominate.
 const warmUpBlockCount = 25
 
-func getProcessCPUTime(b *testing.B) time.Duration {
+func getProcessCPUTime(b testing.TB) time.Duration {
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		b.Fatal(err)
@@ -179,7 +179,7 @@ func BenchmarkExecute(b *testing.B) {
 }
 
 func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
-	var cpuTime time.Duration
+	var cpuTime, commitTime time.Duration
 	workBytes, loadCount := 0, int64(0)
 	b.ReportAllocs()
 	for b.Loop() {
@@ -189,20 +189,25 @@ func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 		b.StartTimer()
 		startCPUTime, startLoadCount := getProcessCPUTime(b), f.store.GetStatistics().PageLoadCount
 		pprof.Do(b.Context(), pprof.Labels("phase", "measured"), func(context.Context) {
-			workBytes += f.executeUnverified(blocks[warmUpBlockCount:])
+			addedBytes, addedTime := f.executeUnverified(blocks[warmUpBlockCount:])
+			workBytes += addedBytes
+			commitTime += addedTime
 		})
 		cpuTime += getProcessCPUTime(b) - startCPUTime
 		loadCount += f.store.GetStatistics().PageLoadCount - startLoadCount
 	}
 	writeCount := float64(b.N * *measuredBlockCount * *blockWriteCount)
 	b.ReportMetric(float64(cpuTime.Microseconds())/writeCount, "cpu-µs/write")
+	if !*shouldOverlap {
+		b.ReportMetric(float64(commitTime.Microseconds())/writeCount, "commit-µs/write")
+	}
 	b.ReportMetric(float64(workBytes)/writeCount, "work-B/write")
 	b.ReportMetric(float64(loadCount)/writeCount, "loads/write")
 	b.ReportMetric(writeCount/b.Elapsed().Seconds(), "writes/s")
 }
 
-// executeUnverified returns the work of blocks.
-func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int) {
+// executeUnverified returns the work of blocks, and the CPU time that the process took during their commits.
+func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int, commitTime time.Duration) {
 	var commit errgroup.Group
 	waitForCommit := func() {
 		if err := commit.Wait(); err != nil {
@@ -210,7 +215,9 @@ func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int) {
 		}
 	}
 	commitGroup := func(group *state.PreparedGroup) error {
+		startCPUTime := getProcessCPUTime(f)
 		snapshot, effects, err := f.machine.Commit(group)
+		commitTime += getProcessCPUTime(f) - startCPUTime
 		if effects == nil {
 			return err
 		}
@@ -242,7 +249,7 @@ func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int) {
 		}
 	}
 	waitForCommit()
-	return workBytes
+	return workBytes, commitTime
 }
 
 // BenchmarkWrittenBytes counts the bytes of the log and of three checkpoints, each after -blocks blocks. Rules
