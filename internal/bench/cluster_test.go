@@ -76,6 +76,16 @@ func TestOwnClusterWithTLSPrintsEveryRequiredKey(t *testing.T) {
 	}
 }
 
+func TestDeletionsAcrossTheHistoryAgreeWithTheModel(t *testing.T) {
+	t.Parallel()
+	output, err := runCommand(t, "bench", "--replicas", "1", "--memory", "512MiB", "--workload", "../../workloads/old-deletions.json", "--scale", "0.01",
+		"--read-rate", "100", "--write-rate", "1000", "--warm-up", "0s", "--duration", "2s", "--json")
+	s := parseSummary(t, output, err)
+	if s.AnswersCompared < 100 || s.WritesAudited < 500 || s.WrongAnswers != 0 || s.LostWrites != 0 || s.ReadFailures != 0 || s.WriteFailures != 0 {
+		t.Errorf("summary is %+v, expected at least 100 correct answers and 500 audited writes, and no failure", s)
+	}
+}
+
 func startTestCluster(t *testing.T) (*cluster.Cluster, *workload.Dataset) {
 	t.Helper()
 	dataset, err := workload.NewDataset(workload.Default(), testScale)

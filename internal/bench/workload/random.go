@@ -54,6 +54,9 @@ func (s *stream) drawBits() uint64 {
 	return mixBits(s.state)
 }
 
+// skipDraws has the effect of count calls of drawBits.
+func (s *stream) skipDraws(count int) { s.state += uint64(count) * goldenRatio }
+
 // drawUniform returns a value in the open interval (0, 1).
 func (s *stream) drawUniform() float64 {
 	return (float64(s.drawBits()>>12) + 0.5) / (1 << 52)

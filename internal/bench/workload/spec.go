@@ -8,13 +8,15 @@ package workload
 import (
 	"fmt"
 	"reflect"
+	"strings"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 	"github.com/proofjoin/proofjoin/workloads"
 )
 
-// Spec is a workload file. Every field is required.
+// Spec is a workload file. A field with the tag option omitzero is optional, and its zero value keeps the meaning
+// that files had before it was added. Every other field is required.
 type Spec struct {
 	Name    string      `json:"name"`
 	Seed    int64       `json:"seed"`
@@ -76,6 +78,9 @@ type WriteSpec struct {
 	DeleteTarget            PostSelector `json:"delete_target"`
 	ModerationTarget        PostSelector `json:"moderation_target"`
 	ProfileSkew             Skew         `json:"profile_skew"`
+	// These are the probabilities that a post deletion and an unlike take a dataset document of any age.
+	HistoryDeleteProbability float64 `json:"history_delete_probability,omitzero"`
+	HistoryUnlikeProbability float64 `json:"history_unlike_probability,omitzero"`
 }
 
 // WriteMix holds the weight of each write kind.
@@ -159,10 +164,14 @@ func Parse(data []byte) (*Spec, error) {
 	return spec, nil
 }
 
-// requireFields returns an error unless the object at path has every field of the struct objectType.
+// requireFields returns an error unless the object at path has every required field of the struct objectType.
 func requireFields(file *strictjson.File, objectType reflect.Type, path string) error {
 	for field := range objectType.Fields() {
-		fieldPath := strictjson.JoinPath(path, field.Tag.Get("json"))
+		name, isOptional := strings.CutSuffix(field.Tag.Get("json"), ",omitzero")
+		fieldPath := strictjson.JoinPath(path, name)
+		if isOptional && !file.HasKey(fieldPath) {
+			continue
+		}
 		if !file.HasValue(fieldPath) {
 			return file.Errorf(fieldPath, "a value is required")
 		}

@@ -51,6 +51,9 @@ func TestParseNamesFieldAndValue(t *testing.T) {
 		{`"unlike": 2`, `"unlike": -2`, "Unlike:-2"},
 		{`"profile_skew": {"exponent": 0.7, "offset_ratio": 0}`, `"profile_skew": 3`, `field "writes.profile_skew": expected an object`},
 		{`"seed": 7321,`, `"seed": 1, "seed": 2,`, `line 3: field "seed": duplicate key`},
+		{`"like_target"`, `"history_unlike_probability": 2, "like_target"`, "writes.history_unlike_probability is 2"},
+		{`"like_target"`, `"history_delete_probability": -1, "like_target"`, "writes.history_delete_probability is -1"},
+		{`"like_target"`, `"history_delete_probability": null, "like_target"`, `field "writes.history_delete_probability": a value is required`},
 		{`"post_count": 2`, `"post_count": 1001`, "viral.post_count is 1001"},
 	} {
 		_, err := Parse([]byte(strings.Replace(workloads.Social, test.original, test.replacement, 1)))

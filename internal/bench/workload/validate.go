@@ -95,6 +95,8 @@ func (s *WriteSpec) validate(v *validator) {
 	v.checkSelector("writes.delete_target", s.DeleteTarget)
 	v.checkSelector("writes.moderation_target", s.ModerationTarget)
 	v.checkSkew("writes.profile_skew", s.ProfileSkew)
+	v.checkProbability("writes.history_delete_probability", s.HistoryDeleteProbability)
+	v.checkProbability("writes.history_unlike_probability", s.HistoryUnlikeProbability)
 }
 
 func (s *ViralSpec) validate(v *validator) {

@@ -128,6 +128,8 @@ type Writes struct {
 	ownPosts []userPost
 	// viralLikeCounts maps a viral post's index to the number of likes drawn for it.
 	viralLikeCounts map[int]int
+	// historyDeletions holds every result of drawHistoryDeletion.
+	historyDeletions map[deletionKey]bool
 	// pages and likes are ring buffers indexed by pageCount and likeCount. A removed like is the zero value.
 	pages                                    [retainedPages]unlikedPage
 	likes                                    [retainedLikes]userPost
@@ -137,11 +139,12 @@ type Writes struct {
 // NewWrites returns the write generator of a process. writeRate is the writes per second of all processes.
 func (d *Dataset) NewWrites(process Process, writeRate float64) *Writes {
 	w := &Writes{
-		dataset:         d,
-		process:         process,
-		profileRanks:    newRankDistribution(d.Spec.Writes.ProfileSkew, d.UserCount),
-		random:          d.newProcessStream(writeTraffic, process),
-		viralLikeCounts: map[int]int{},
+		dataset:          d,
+		process:          process,
+		profileRanks:     newRankDistribution(d.Spec.Writes.ProfileSkew, d.UserCount),
+		random:           d.newProcessStream(writeTraffic, process),
+		viralLikeCounts:  map[int]int{},
+		historyDeletions: map[deletionKey]bool{},
 	}
 	if writeRate > 0 {
 		w.viralProbability = d.Spec.ViralLikeRate(writeRate) / writeRate
@@ -235,6 +238,9 @@ func (w *Writes) drawLike() Write {
 }
 
 func (w *Writes) drawUnlike() Write {
+	if write, found := w.drawHistoryDeletion(w.dataset.Spec.Writes.HistoryUnlikeProbability, w.dataset.drawStoredLike); found {
+		return write
+	}
 	if w.removableLikeCount == 0 {
 		return w.drawLike()
 	}
@@ -269,6 +275,9 @@ func (w *Writes) drawNewPost(start time.Time, elapsed time.Duration) Write {
 }
 
 func (w *Writes) drawDeletion() Write {
+	if write, found := w.drawHistoryDeletion(w.dataset.Spec.Writes.HistoryDeleteProbability, w.dataset.drawStoredPost); found {
+		return write
+	}
 	firstReserved := w.dataset.PostCount - reservedViralPosts
 	// If every draw is reserved, the nearest older post is the most probable outcome of further draws.
 	target := w.getPost(firstReserved - 1)
