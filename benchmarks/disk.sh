@@ -6,6 +6,7 @@
 # DIRECTORY is loaded on first use. A later run continues on the changed data, and so needs --samples 0.
 # CGROUP names a cgroup that already has the memory limit; the replica joins it.
 # After STOP_SIGNAL=KILL, the next run reports the time of a recovery under load.
+# DIRECTORY/counters.jsonl receives the replica's counters at the end of each interval.
 set -euo pipefail
 directory=$1
 shift
@@ -24,11 +25,15 @@ replica_id=$!
 
 print_intervals() {
   while sleep "$INTERVAL" && curl -s "http://127.0.0.1:$((BASE_PORT + 2))/metrics"; do
-    echo "end $SECONDS"
-  done | awk -W interactive '
+    echo "end $SECONDS $(date +%s.%N)"
+  done | awk -W interactive -v counters_path="$directory/counters.jsonl" '
     function delta(name) { return current[name] - previous[name] }
     { sub(/^proofjoin_/, ""); current[$1] = $2 }
     $1 == "end" {
+      printf "{\"time\":%s,\"writes\":%.0f,\"reads\":%.0f,\"written_bytes\":%.0f,\"disk_bytes\":%.0f,\"resident_bytes\":%.0f}\n",
+        $3, current["writes_executed_total"], current["store_reads_total"], current["store_written_bytes_total"],
+        current["store_disk_bytes"], current["process_resident_memory_bytes"] >counters_path
+      fflush(counters_path)
       if ((writes = delta("writes_executed_total")) > 0) {
         printf "%4d s: %5d writes/s, %.1f cores, %.2f reads and %.1f KB written a write, %.1f GB on disk, %d MB resident\n",
           $2, writes / delta("end"), delta("process_cpu_seconds_total") / delta("end"), delta("store_reads_total") / writes,
@@ -37,7 +42,6 @@ print_intervals() {
       for (name in current) previous[name] = current[name]
     }' 2>/dev/null
 }
-print_intervals >&2 &
 trap 'kill -s "$STOP_SIGNAL" "$replica_id"; wait "$replica_id" || true' EXIT
 
 until curl -sf "http://127.0.0.1:$BASE_PORT/ready" >/dev/null; do
@@ -45,5 +49,6 @@ until curl -sf "http://127.0.0.1:$BASE_PORT/ready" >/dev/null; do
   sleep 0.2
 done
 echo "ready after $SECONDS s" >&2
+print_intervals >&2 &
 taskset -c "$GENERATOR_CPUS" "$GENERATOR" bench --cluster "$directory/cluster.json" --key "$directory/admin.key" \
   --workload "$WORKLOAD" --scale "$SCALE" "$@"
