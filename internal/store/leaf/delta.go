@@ -94,6 +94,48 @@ func (r *deltaReader) readBody() (body []byte, patchOffset int) {
 	return r.delta[start:r.reader.Offset()], patchOffset
 }
 
+// skipOperations passes the first operations of r.delta, which is valid, while they precede the entry at editOrdinal. It returns
+// the ordinal after them. Most of a delta is passed or copied whole, so this omits the checks of readHead and readBody.
+func (r *deltaReader) skipOperations(editOrdinal int) (ordinal int) {
+	delta, end := r.delta, 0
+	for end < len(delta) {
+		head, offset := cutUvarint(delta, end)
+		editType, skipCount := EditType(head&(1<<editTypeBitCount-1)), head>>editTypeBitCount
+		if ordinal+skipCount >= editOrdinal+countDeleted(editType) {
+			break
+		}
+		ordinal += skipCount + 1 - countDeleted(editType)
+		var sharedBytes, length, mask int
+		if editType == Insertion {
+			sharedBytes, offset = cutUvarint(delta, offset)
+			length, offset = cutUvarint(delta, offset)
+			r.keyBytes = sharedBytes + copy(r.keyBuffer[sharedBytes:], delta[offset:offset+length])
+			offset += length
+		}
+		if editType != Deletion {
+			mask, offset = cutUvarint(delta, offset)
+		}
+		for ; mask != 0; mask &= mask - 1 {
+			length, offset = cutUvarint(delta, offset)
+			offset += length
+		}
+		end = offset
+	}
+	r.reader.ReadBytes(end)
+	return ordinal
+}
+
+// cutUvarint returns the valid uvarint at offset, and the offset after it.
+func cutUvarint(data []byte, offset int) (value, end int) {
+	for shift := 0; ; shift += 7 {
+		next := data[offset]
+		offset++
+		if value |= int(next&0x7f) << (shift & 63); next < 0x80 {
+			return value, offset
+		}
+	}
+}
+
 // deltaMerger writes the operations of source and new edits, in key order.
 type deltaMerger struct {
 	source deltaReader
@@ -159,16 +201,21 @@ func (m *deltaMerger) coalesce(edit *Edit) {
 }
 
 // ExtendDelta appends to destination the delta that has the effect of delta followed by edits, which are in key order and
-// have distinct keys. delta is empty for a leaf that equals its record. The caller then tests the result with CanKeepDelta.
+// have distinct keys. delta is empty for a leaf that equals its record, and otherwise a result of this function or one that
+// Decoder has accepted. The caller then tests the result with CanKeepDelta.
 func ExtendDelta(destination, delta []byte, edits []Edit) []byte {
 	var m deltaMerger
 	m.output = destination
 	m.areKeysEqual = true
 	source := &m.source
 	source.reset(delta)
-	hasOperation := source.readHead()
 	// ordinal is that of the next entry of the leaf before edits.
 	ordinal := 0
+	if len(edits) > 0 {
+		ordinal = source.skipOperations(edits[0].Ordinal)
+		m.output = append(m.output, delta[:source.reader.Offset()]...)
+	}
+	hasOperation := source.readHead()
 	for index := range edits {
 		edit := &edits[index]
 		for ; hasOperation && ordinal+source.skipCount < edit.Ordinal+countDeleted(source.editType); hasOperation = source.readHead() {

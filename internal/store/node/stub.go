@@ -23,8 +23,8 @@ type Stub struct {
 	Header
 	// Subtree is the cached leaf, or 0. It has no stub below it.
 	Subtree Link
-	// Usage belongs to the store's eviction policy, apart from UsedFlag. It is 0 in a new stub. Each read loads it, so it
-	// is in the first cache line.
+	// Usage belongs to the store's eviction policy, apart from UsedFlag. A commit passes it on to the stubs that replace
+	// this one, with UsedFlag set. Each read loads it, so it is in the first cache line.
 	Usage atomic.Uint32
 	// ByteCount is the total length of the leaf's keys and values.
 	ByteCount uint32
@@ -57,6 +57,7 @@ type StubContent struct {
 	Delta     []byte
 	ByteCount uint32
 	Version   uint32
+	Usage     uint32
 }
 
 // NewStub returns the stub with content.
@@ -67,6 +68,7 @@ func NewStub(allocator Allocator, content *StubContent) *Stub {
 	stub.Bit = uint16(content.Label.Bits)
 	stub.Subtree.Initialize(content.Subtree)
 	*(*segment.Location)(unsafe.Pointer(&stub.location)) = content.Location // As in Link.Initialize.
+	*(*uint32)(unsafe.Pointer(&stub.Usage)) = content.Usage
 	content.Label.AppendMinimum(stub.GetLabel().Key[:0])
 	copy(stub.GetDelta(), content.Delta)
 	return stub

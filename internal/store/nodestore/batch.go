@@ -173,7 +173,6 @@ func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer) error {
 	root := t.base.state.getRoot()
 	root.Kind = t.kind
 	result, err := writer.Commit(root, t.changes, base.version+1, source)
-	base.store.evictor.policy.RecordCommit(result.AddedStubs, result.RemovedStubs)
 	t.result = treeResult{Result: result, allocated: result.GetAllocatedBlocks()}
 	return err
 }

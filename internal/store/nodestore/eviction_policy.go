@@ -1,14 +1,9 @@
 package nodestore
 
-import (
-	"github.com/proofjoin/proofjoin/internal/store/node"
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
-)
+import "github.com/proofjoin/proofjoin/internal/store/node"
 
 // evictionPolicy chooses the leaves to evict. Its state is in the bits of node.Stub.Usage other than removedFlag.
 type evictionPolicy interface {
-	// RecordCommit receives the stubs of one tree that a commit has added and removed, before anyone else can reach the former.
-	RecordCommit(added, removed []*node.Stub)
 	// ShouldEvict is called for each cached leaf in each revolution of the evictor. isUrgent means that memory is running out.
 	ShouldEvict(stub *node.Stub, isUrgent bool) bool
 }
@@ -25,30 +20,6 @@ const (
 	firstCreditDivisor = 4
 	maxCredit          = 32
 )
-
-// RecordCommit passes the credit of a leaf to its successor. Both lists are nearly always in key order, and a miss costs only credit.
-func (creditPolicy) RecordCommit(added, removed []*node.Stub) {
-	for _, stub := range added {
-		usage := uint32(node.UsedFlag)
-		for len(removed) > 0 && compareLabels(removed[0], stub) < 0 {
-			removed = removed[1:]
-		}
-		if len(removed) > 0 && compareLabels(removed[0], stub) == 0 {
-			usage |= removed[0].Usage.Load()
-		}
-		stub.Usage.Store(usage)
-	}
-}
-
-// compareLabels returns 0 if the labels of a and b overlap, and otherwise their order as -1 or 1.
-func compareLabels(a, b *node.Stub) int {
-	key := a.GetLabel().Key
-	bit := trie.FindCritBit(key, b.GetLabel().Key)
-	if bit < 0 || bit >= int(min(a.Bit, b.Bit)) {
-		return 0
-	}
-	return 2*trie.GetBit(key, bit) - 1
-}
 
 func (creditPolicy) ShouldEvict(stub *node.Stub, isUrgent bool) bool {
 	usage := stub.Usage.Load()

@@ -177,7 +177,6 @@ func (c *slicedCommit) commitSlice(changes []nodetrie.Change) ([]*node.Stub, err
 	if err != nil {
 		return nil, err
 	}
-	c.store.evictor.policy.RecordCommit(result.AddedStubs, result.RemovedStubs)
 	c.result.Root = result.Root
 	c.root.Initialize(result.Root.Reference)
 	for _, stub := range result.RemovedStubs {

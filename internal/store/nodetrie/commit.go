@@ -118,7 +118,7 @@ func (c *commit) updateSubtree(old node.Reference, changes fragment.Changes, old
 	if old == 0 {
 		subtree, _ := c.builder.ApplyChanges(nil, changes)
 		if oldLayer == indexLayer {
-			return c.cutLeaves(subtree)
+			return c.cutLeaves(subtree, 0)
 		}
 		return subtree
 	}

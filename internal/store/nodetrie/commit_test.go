@@ -159,6 +159,18 @@ func TestChangedLeafKeepsItsRecordUntilItsDeltaIsFull(t *testing.T) {
 	}
 }
 
+func TestNewStubsInheritTheUsageOfTheirLeaf(t *testing.T) {
+	const usage = 6
+	f := newDefaultFixture(t)
+	f.commit(newPut(0, "a")).AddedStubs[0].Usage.Store(usage)
+	f.commit(newPut(1000, "b"))
+	f.commit(listPuts(1, 300, 1, "a")...)
+	stubs := f.listStubs()
+	if len(stubs) < 2 || slices.ContainsFunc(stubs, func(stub *node.Stub) bool { return stub.Usage.Load() != usage|node.UsedFlag }) {
+		t.Errorf("the leaf has become %d, expected several with usage %d", len(stubs), usage|node.UsedFlag)
+	}
+}
+
 func TestKeyMayBeAPrefixOfOneThatTheCommitDeletes(t *testing.T) {
 	f := newDefaultFixture(t)
 	f.commit(listPuts(0, 1000, 1, "a")...)

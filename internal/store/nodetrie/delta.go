@@ -28,7 +28,9 @@ func (b *deltaBuffers) extendDelta(old *node.Stub, changes fragment.Changes, ent
 	for index := range changes {
 		setEdit(&edits[index], old.Subtree.Load(), &changes[index])
 	}
-	if b.delta = leaf.ExtendDelta(b.delta[:0], old.GetDelta(), edits); !leaf.CanKeepDelta(b.delta, entryCount) {
+	b.delta = leaf.ExtendDelta(b.delta[:0], old.GetDelta(), edits)
+	// Only a deletion can remove the record's last entry, for which CanKeepDelta reads the whole delta.
+	if len(b.delta) > leaf.MaxDeltaBytes || hasShrinkage(changes) && !leaf.CanKeepDelta(b.delta, entryCount) {
 		return 0, nil
 	}
 	return location, b.delta

@@ -6,7 +6,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodehash"
-	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -29,15 +28,16 @@ func (c *commit) updateLeaf(old *node.Stub, changes fragment.Changes) nodehash.S
 	_, byteGrowth := changes.SumGrowth()
 	byteCount := int(old.ByteCount) + byteGrowth
 	if !c.isOneLeaf(subtree.Reference, byteCount) {
-		return c.cutLeaves(subtree)
+		return c.cutLeaves(subtree, old.Usage.Load())
 	}
 	// Any key has the label, and that of a change is in the CPU cache.
 	key := changes[0].Key
 	if changes[0].IsDeleted {
 		key = fragment.GetFirstKey(subtree.Reference)
 	}
-	location, delta := c.deltas.extendDelta(old, changes, int(subtree.GetHeader().GetCount()))
-	return c.addStub(subtree, key, byteCount, location, delta)
+	content := node.StubContent{ByteCount: uint32(byteCount), Usage: old.Usage.Load()}
+	content.Location, content.Delta = c.deltas.extendDelta(old, changes, int(subtree.GetHeader().GetCount()))
+	return c.addStub(subtree, key, &content)
 }
 
 func (c *commit) isOneLeaf(subtree node.Reference, byteCount int) bool {
@@ -45,16 +45,16 @@ func (c *commit) isOneLeaf(subtree node.Reference, byteCount int) bool {
 }
 
 // cutLeaves returns subtree, which is inner nodes above fragments, with an unsaved stub above each largest part that is within the limit.
-func (c *commit) cutLeaves(subtree nodehash.Subtree) nodehash.Subtree {
+func (c *commit) cutLeaves(subtree nodehash.Subtree, usage uint32) nodehash.Subtree {
 	key := fragment.GetFirstKey(subtree.Reference)
 	if byteCount := countLeafBytes(subtree.Reference); c.isOneLeaf(subtree.Reference, byteCount) {
-		return c.addStub(subtree, key, byteCount, 0, nil)
+		return c.addStub(subtree, key, &node.StubContent{ByteCount: uint32(byteCount), Usage: usage})
 	}
 	inner := subtree.GetInner()
 	c.result.Retired.Add(subtree.Reference)
 	// The parent's level is at least that of either child.
-	left := c.cutLeaves(nodehash.Subtree{Reference: inner.Children[0].Load(), Level: subtree.Level})
-	right := c.cutLeaves(nodehash.Subtree{Reference: inner.Children[1].Load(), Level: subtree.Level})
+	left := c.cutLeaves(nodehash.Subtree{Reference: inner.Children[0].Load(), Level: subtree.Level}, usage)
+	right := c.cutLeaves(nodehash.Subtree{Reference: inner.Children[1].Load(), Level: subtree.Level}, usage)
 	return c.newInner(key, int(inner.Bit), left, right)
 }
 
@@ -78,17 +78,15 @@ func getLabel(subtree node.Reference, key []byte) trie.Label {
 	return trie.Label{Key: key, Bits: int(f.GetBranch(f.GetRoot().GetIndex()).Bit)}
 }
 
-// addStub returns a new stub for the leaf subtree, which holds key.
-func (c *commit) addStub(subtree nodehash.Subtree, key []byte, byteCount int, location segment.Location, delta []byte) nodehash.Subtree {
-	stub := node.NewStub(&c.allocator, &node.StubContent{
-		Digest:    subtree.GetHeader().GetDigest(),
-		Label:     getLabel(subtree.Reference, key),
-		Subtree:   subtree.Reference,
-		Location:  location,
-		Delta:     delta,
-		ByteCount: uint32(byteCount),
-		Version:   c.version,
-	})
+// addStub returns a new stub for the leaf subtree, which holds key. It completes content from those.
+func (c *commit) addStub(subtree nodehash.Subtree, key []byte, content *node.StubContent) nodehash.Subtree {
+	content.Digest.Count = subtree.GetHeader().GetCount() // The scheduler sets the hash.
+	content.Digest.Sum = subtree.GetHeader().Sum
+	content.Label = getLabel(subtree.Reference, key)
+	content.Subtree = subtree.Reference
+	content.Version = c.version
+	content.Usage |= node.UsedFlag
+	stub := node.NewStub(&c.allocator, content)
 	c.builder.Scheduler.AddStub(stub, subtree.Level)
 	c.result.AddedStubs = append(c.result.AddedStubs, stub)
 	return nodehash.Subtree{Reference: stub.GetReference(), Level: subtree.Level}

@@ -44,7 +44,7 @@ func (c *commit) mergeSiblings(key []byte, bit int, left, right nodehash.Subtree
 		join = c.mergeSiblings
 	}
 	merged := join(key, bit, leftLeaf, rightLeaf)
-	return c.addStub(merged, fragment.GetFirstKey(merged.Reference), byteCount, 0, nil)
+	return c.addStub(merged, fragment.GetFirstKey(merged.Reference), &node.StubContent{ByteCount: uint32(byteCount), Usage: leftStub.Usage.Load()})
 }
 
 func (c *commit) mergeFragments(left, right node.Reference) nodehash.Subtree {
