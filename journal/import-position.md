@@ -51,6 +51,15 @@ The gain with repeated keys and unique indexes is that of dropping the waits. I 
 
 Only the last input had go-backs, 6 or 7 in each run: its batches are `too_expensive` or deferred.
 
+An export of the social workload, into one replica that shared 3 of those cores with the command, on disk, at a load average of about 20:
+
+| Documents | 57db603 | New |
+|---|---|---|
+| 43,115, three alternating runs | 1.19, 1.35, 1.75 s; at most 63 MiB | 1.25, 1.36, 1.24 s; at most **74 MiB** |
+| 5.2 million, one run each | 307 s; 96 MiB | 235 s; **125 MiB** |
+
+The command's memory does not grow with time: over 90 s of small documents it stayed between 63 and 79 MiB.
+
 A small import is 0.2 s slower, for the two blocks that store and delete the position. Sending the first batch with the run id would save one, and is wrong: if that request is delayed and its sender killed,
 it applies after a later run has finished and deleted the position, and overwrites that run's documents. For the same reason no write of a position is unconditional, and each attempt to store a run id draws a new one.
 
