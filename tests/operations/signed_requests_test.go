@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +81,43 @@ func TestBackupNeedsNoQuorumClockOrAdminKey(t *testing.T) {
 	})
 	requireNoError(t, os.Remove(filepath.Join(survivor.Directory, membership.KeyFileName)))
 	requireCommandError(t, "needs the replica's key", "backup", "--dir", survivor.Directory, path+"2")
+}
+
+func TestAdminExportsThroughARoundRobinBalancer(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	var requestCount atomic.Int64
+	balancer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		target, _ := url.Parse(f.getEndpoint(int(requestCount.Add(1)) % len(f.Replicas)))
+		request.SetURL(target)
+	}})
+	defer balancer.Close()
+	requireContains(t, mustRunCommand(t, "export", "--cluster", f.ManifestPath(), "--endpoints", balancer.URL, "--key", f.AdminKeyPath()), `"admin"`)
+}
+
+// relayingReplica passes each request on to the replica at host, and returns its challenges.
+type relayingReplica struct{ host string }
+
+func (r relayingReplica) RoundTrip(request *http.Request) (*http.Response, error) {
+	relayed := request.Clone(request.Context())
+	relayed.URL.Host = r.host
+	return http.DefaultTransport.RoundTrip(relayed)
+}
+
+func TestReplicaRefusesACredentialThatAnotherHasRelayed(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2})
+	admin, err := proofjoin.LoadKey(f.AdminKeyPath())
+	requireNoError(t, err)
+	body := (&api.QueryRequest{Root: api.RootSelector{Lease: true}}).Append(nil)
+	for index, expected := range []int{http.StatusOK, http.StatusBadRequest} {
+		transport := &signedrequest.Transport{Account: admin.Account, Key: admin.PrivateKey, Base: relayingReplica{loadConfig(t, f.Replicas[0]).ClientListen}}
+		response, err := (&http.Client{Transport: transport}).Post(f.getEndpoint(index)+api.QueryPath, api.ContentType, bytes.NewReader(body))
+		requireNoError(t, err)
+		if response.Body.Close(); response.StatusCode != expected {
+			t.Errorf("replica 0 answers a request for replica %d with status %d, expected %d", index, response.StatusCode, expected)
+		}
+	}
 }
 
 // takeLeases requests leases of new heights at endpoint until a refusal, which it returns with their number.

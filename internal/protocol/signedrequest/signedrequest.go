@@ -3,6 +3,9 @@
 //
 // The process issues a random challenge, and accepts each signature over it once. That needs no clock,
 // quorum or stored state, so it works on the cluster from which a backup is most needed.
+//
+// A load balancer may send each request to another process, so a client signs all recent challenges of a host.
+// It also signs that host, so that a server which passes on another's challenge gets a credential that names itself.
 package signedrequest
 
 import (
@@ -23,8 +26,10 @@ const (
 	ChallengeHeader = "Proofjoin-Challenge"
 
 	nonceBytes = 16
-	// maxAccountBytes is only a bound for decoding.
-	maxAccountBytes = 1024
+	// maxChallengeCount keeps a credential within 2 KB. Behind a balancer with more replicas, some requests are repeated.
+	maxChallengeCount = 64
+	// maxNameBytes is only a bound for decoding.
+	maxNameBytes = 1024
 )
 
 // signatureOptions selects Ed25519ctx, whose signatures never verify as those of a write or a TLS handshake.
@@ -40,15 +45,18 @@ type Request struct {
 	Body           []byte
 }
 
-// Signer identifies who has signed a request. Account is empty for a replica's key.
+// Signer identifies who has signed a request, and for whom.
 type Signer struct {
+	// Account is empty for a replica's key.
 	Account   string
 	PublicKey write.PublicKey
+	// Audience is the host, with any port, of the URL to which the signer has sent the request.
+	Audience string
 }
 
 // credential is the content of CredentialHeader.
 type credential struct {
-	challenge [nonceBytes]byte
+	challenges [][nonceBytes]byte
 	// nonce distinguishes equal requests.
 	nonce     [nonceBytes]byte
 	signer    Signer
@@ -56,10 +64,14 @@ type credential struct {
 }
 
 func (c *credential) appendUnsigned(destination []byte) []byte {
-	destination = append(destination, c.challenge[:]...)
+	destination = append(destination, byte(len(c.challenges)))
+	for _, challenge := range c.challenges {
+		destination = append(destination, challenge[:]...)
+	}
 	destination = append(destination, c.nonce[:]...)
 	destination = append(destination, c.signer.PublicKey[:]...)
-	return codec.AppendPrefixed(destination, c.signer.Account)
+	destination = codec.AppendPrefixed(destination, c.signer.Account)
+	return codec.AppendPrefixed(destination, c.signer.Audience)
 }
 
 func (c *credential) buildMessage(request Request) []byte {
@@ -82,10 +94,16 @@ func decodeCredential(text string) (*credential, error) {
 	}
 	c := &credential{}
 	reader := codec.NewReader(data)
-	reader.ReadInto(c.challenge[:])
+	var challengeCount [1]byte
+	reader.ReadInto(challengeCount[:])
+	c.challenges = make([][nonceBytes]byte, challengeCount[0])
+	for index := range c.challenges {
+		reader.ReadInto(c.challenges[index][:])
+	}
 	reader.ReadInto(c.nonce[:])
 	reader.ReadInto(c.signer.PublicKey[:])
-	c.signer.Account = string(reader.ReadPrefixed("account", maxAccountBytes))
+	c.signer.Account = string(reader.ReadPrefixed("account", maxNameBytes))
+	c.signer.Audience = string(reader.ReadPrefixed("audience", maxNameBytes))
 	reader.ReadInto(c.signature[:])
 	if reader.Finish() != nil {
 		return nil, errMalformed

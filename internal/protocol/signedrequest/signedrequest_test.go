@@ -22,7 +22,7 @@ var (
 )
 
 func authorizeAdmin(signer Signer) error {
-	if signer != (Signer{"admin", write.GetPublicKey(testKey)}) {
+	if signer != (Signer{"admin", write.GetPublicKey(testKey), "test"}) {
 		return errors.New("not an admin")
 	}
 	return nil
@@ -86,6 +86,65 @@ func TestTransportFollowsTheChallenges(t *testing.T) {
 			t.Errorf("%d requests were repeated, expected at most one for each of 10 challenges", extraCount)
 		}
 		sendTestRequest(t, &Transport{Account: "ann", Key: testKey, Base: server}, http.StatusForbidden)
+	})
+}
+
+// roundRobin is a load balancer that sends each request to the next server.
+type roundRobin struct {
+	servers      []testServer
+	requestCount int
+}
+
+func (b *roundRobin) RoundTrip(request *http.Request) (*http.Response, error) {
+	b.requestCount++
+	return b.servers[b.requestCount%len(b.servers)].RoundTrip(request)
+}
+
+func TestTransportPassesARoundRobinBalancer(t *testing.T) {
+	for _, serverCount := range []int{2, 4, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			balancer := &roundRobin{servers: make([]testServer, serverCount)}
+			transport := &Transport{Account: "admin", Key: testKey, Base: balancer}
+			const requestCount, challengeCount = 150, 5
+			for range requestCount {
+				sendTestRequest(t, transport, http.StatusOK)
+				time.Sleep(time.Second)
+			}
+			if extraCount := balancer.requestCount - requestCount; extraCount > challengeCount*serverCount {
+				t.Errorf("%d requests were repeated, expected at most %d for each of %d servers", extraCount, challengeCount, serverCount)
+			}
+		})
+	}
+}
+
+func TestCredentialWithTwoChallengesOfAVerifierIsAcceptedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &testServer{}
+		transport := &Transport{Account: "admin", Key: testKey, Base: server}
+		sendTestRequest(t, transport, http.StatusOK)
+		time.Sleep(issuePeriod)
+		server.verifier.GetChallenge()
+		transport.addChallenge("test", server.verifier.current.value)
+		sendTestRequest(t, transport, http.StatusOK)
+		if err := server.verifier.Verify(server.headers[len(server.headers)-1], testRequest, authorizeAdmin); !errors.Is(err, ErrNeedsChallenge) {
+			t.Errorf("the replay returned %v, expected %v", err, ErrNeedsChallenge)
+		}
+	})
+}
+
+func TestUnauthorizedRequestsInvalidateNoChallenge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, header := interceptCredential(t)
+		server.holdsRequests = false
+		other := &Transport{Account: "ann", Key: testKey, Base: server}
+		other.addChallenge("test", server.verifier.current.value)
+		sendTestRequest(t, other, http.StatusForbidden)
+		if usedCount := len(server.verifier.current.usedNonces); usedCount != 1 {
+			t.Errorf("the challenge has %d nonces, expected only that of the authorized request", usedCount)
+		}
+		if err := server.verifier.Verify(header, testRequest, authorizeAdmin); err != nil {
+			t.Errorf("the authorized request returned %v, expected no error", err)
+		}
 	})
 }
 

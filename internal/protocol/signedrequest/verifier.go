@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,7 +16,7 @@ const (
 	maxUseCount = 1 << 14
 )
 
-// ErrNeedsChallenge means that the credential's challenge is not current, or that the credential has been used. The
+// ErrNeedsChallenge means that none of the credential's challenges is current, or that the credential has been used. The
 // refusal carries GetChallenge in ChallengeHeader.
 var ErrNeedsChallenge = errors.New("the credential has expired or has been used; sign the request with the challenge of this response")
 
@@ -68,8 +69,12 @@ func (v *Verifier) Verify(header string, request Request, authorize func(Signer)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.rotateLocked()
+	// A credential can name both challenges, and its nonce is stored with only one.
+	if v.current.hasAccepted(c) || v.previous.hasAccepted(c) {
+		return ErrNeedsChallenge
+	}
 	for _, issued := range []*challenge{v.current, v.previous} {
-		if issued != nil && issued.accepts(c) {
+		if issued.isOpen() && slices.Contains(c.challenges, issued.value) {
 			issued.usedNonces[c.nonce] = struct{}{}
 			return nil
 		}
@@ -77,7 +82,15 @@ func (v *Verifier) Verify(header string, request Request, authorize func(Signer)
 	return ErrNeedsChallenge
 }
 
-func (issued *challenge) accepts(c *credential) bool {
+// hasAccepted and isOpen return false for nil.
+func (issued *challenge) hasAccepted(c *credential) bool {
+	if issued == nil {
+		return false
+	}
 	_, isUsed := issued.usedNonces[c.nonce]
-	return issued.value == c.challenge && !isUsed && time.Since(issued.creation) < 2*issuePeriod && len(issued.usedNonces) < maxUseCount
+	return isUsed
+}
+
+func (issued *challenge) isOpen() bool {
+	return issued != nil && time.Since(issued.creation) < 2*issuePeriod && len(issued.usedNonces) < maxUseCount
 }
