@@ -118,27 +118,35 @@ func (b *writeBatcher) flush() {
 	b.batch, b.batchBytes = make([]*submission, 0, len(b.batch)), 0
 }
 
-// sendBatch finishes every submission within Options.Timeout.
+// sendBatch finishes every submission within Options.Timeout. The parts of a batch above the limit go one after
+// the other, so that the writes keep their order.
 func (c *Client) sendBatch(batch []*submission) {
 	ctx, cancel := context.WithTimeout(c.background, c.options.Timeout)
 	defer cancel()
-	c.sendOrSplitBatch(ctx, batch)
+	for ; len(batch) > 0; batch = listUnfinished(batch) {
+		part, partBytes := selectPrefix(batch, c.batchLimit.getBytes())
+		err := c.requestResults(ctx, part)
+		if err == nil {
+			c.batchLimit.recordAcceptance(partBytes)
+		} else if len(part) > 1 && isTooLarge(err) {
+			c.batchLimit.recordRefusal(partBytes)
+			continue
+		}
+		for _, failed := range listUnfinished(part) {
+			failed.finish(Receipt{}, &UnknownOutcomeError{failed.write.id, err})
+		}
+	}
 }
 
-// sendOrSplitBatch finishes every submission. It halves a batch that is refused as too large, because a proxy may have any limit.
-// It sends the halves one after the other, so that the writes keep their order.
-func (c *Client) sendOrSplitBatch(ctx context.Context, batch []*submission) {
-	err := c.requestResults(ctx, batch)
-	unfinished := listUnfinished(batch)
-	if len(batch) > 1 && isTooLarge(err) {
-		for half := range slices.Chunk(unfinished, len(batch)-len(batch)/2) {
-			c.sendOrSplitBatch(ctx, half)
+// selectPrefix returns the first submission of batch, and those after it whose writes fit with it in maxBytes.
+func selectPrefix(batch []*submission, maxBytes int) (prefix []*submission, byteCount int) {
+	for index, next := range batch {
+		if index > 0 && byteCount+len(next.write.data) > maxBytes {
+			return batch[:index], byteCount
 		}
-		return
+		byteCount += len(next.write.data)
 	}
-	for _, failed := range unfinished {
-		failed.finish(Receipt{}, &UnknownOutcomeError{failed.write.id, err})
-	}
+	return batch, byteCount
 }
 
 func listUnfinished(batch []*submission) []*submission {

@@ -125,6 +125,7 @@ type Client struct {
 	plans          query.Cache
 	proofs         *proofcache.Cache
 	batcher        writeBatcher
+	batchLimit     batchLimit
 	// readTransit is the time.Duration of the last response that only a nonce exchange could prove fresh, or 0.
 	readTransit     atomic.Int64
 	clockTask       backgroundTask

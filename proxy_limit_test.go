@@ -87,6 +87,42 @@ func TestOnlyAWriteAboveTheLimitOfAProxyFails(t *testing.T) {
 	})
 }
 
+func TestClientRemembersTheLimitOfAProxyForAMinute(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(cluster.declareNotes("", `,{"name":"body","type":"string","optional":true,"max_bytes":65536}`))
+		proxy := &limitingProxy{cluster: cluster, maxBodyBytes: 100_000}
+		client, err := proofjoin.NewClient(cluster.manifest.Marshal(), proofjoin.Options{Transport: proxy})
+		requireSuccess(t, err)
+		defer client.Close()
+		session := client.NewSession()
+		countRefusals := func() int64 {
+			var writes []*proofjoin.PendingWrite
+			for index := range 64 {
+				pending, err := session.Submit(t.Context(), cluster.admin, proofjoin.Put("notes", proofjoin.Fields{"id": fmt.Sprint(index), "body": strings.Repeat("x", 10_000)}))
+				requireSuccess(t, err)
+				writes = append(writes, pending)
+			}
+			for _, pending := range writes {
+				_, err := pending.Wait(t.Context())
+				requireSuccess(t, err)
+			}
+			return proxy.refusalCount.Swap(0)
+		}
+		// The bisection takes more than one batch.
+		if refusalCount := countRefusals() + countRefusals(); refusalCount == 0 {
+			t.Fatal("the proxy refused no request, expected some")
+		}
+		time.Sleep(30 * time.Second)
+		if refusalCount := countRefusals(); refusalCount > 0 {
+			t.Errorf("after 30 s the proxy refused %d requests, expected 0", refusalCount)
+		}
+		time.Sleep(time.Minute)
+		if countRefusals() == 0 {
+			t.Error("after 90 s the proxy refused no request, expected the client to try a larger one")
+		}
+	})
+}
+
 func TestRefreshAboveTheLimitOfAProxyOmitsItsFingerprints(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		feedQuery, proxy := cluster.applyLongPosts(), &limitingProxy{cluster: cluster, maxBodyBytes: 1 << 20}

@@ -25,6 +25,8 @@ const MAX_BATCH_COUNT = 1024;
  * which is nginx's default `client_max_body_size`.
  */
 const MAX_BATCH_BYTES = (1 << 20) - (4 << 10);
+/** How long a refusal lowers that limit. Nothing proves a refusal, and a proxy's limit can be raised. */
+const REFUSAL_LIFETIME_MS = 60_000;
 
 interface Submission {
   readonly write: SignedWrite;
@@ -32,10 +34,46 @@ interface Submission {
   readonly reject: (error: unknown) => void;
 }
 
+/** The most bytes of writes that share a request. A proxy refuses a body without naming its limit, so this finds that by bisection. */
+class BatchLimit {
+  /** The largest accepted size below `refusedBytes`. */
+  private acceptedBytes = 0;
+  /** The smallest refused size, until `performance.now()` reaches `expiry`. */
+  private refusedBytes = 0;
+  private expiry = 0;
+
+  getBytes(): number {
+    return performance.now() < this.expiry ? Math.floor((this.acceptedBytes + this.refusedBytes) / 2) : MAX_BATCH_BYTES;
+  }
+
+  recordAcceptance(byteCount: number): void {
+    if (byteCount < this.refusedBytes) this.acceptedBytes = Math.max(this.acceptedBytes, byteCount);
+  }
+
+  recordRefusal(byteCount: number): void {
+    if (byteCount < this.refusedBytes || performance.now() >= this.expiry) this.refusedBytes = byteCount;
+    if (this.acceptedBytes >= this.refusedBytes) this.acceptedBytes = 0;
+    this.expiry = performance.now() + REFUSAL_LIFETIME_MS;
+  }
+}
+
+/** Returns the first submission of `batch`, and those after it whose writes fit with it in `maxBytes`. */
+function selectPrefix(batch: readonly Submission[], maxBytes: number): { part: Submission[]; byteCount: number } {
+  const part: Submission[] = [];
+  let byteCount = 0;
+  for (const next of batch) {
+    if (part.length > 0 && byteCount + next.write.bytes.length > maxBytes) break;
+    part.push(next);
+    byteCount += next.write.bytes.length;
+  }
+  return { part, byteCount };
+}
+
 /** Coalesces the writes of all sessions into requests, which share one certificate and one proof. */
 export class WriteBatcher {
   private batch: Submission[] = [];
   private batchBytes = 0;
+  private readonly limit = new BatchLimit();
   private timer: ReturnType<typeof setTimeout> | undefined;
   /** The value of `performance.now()` at which each unfinished request was sent. */
   private readonly requestStarts = new Map<object, number>();
@@ -90,24 +128,23 @@ export class WriteBatcher {
     void this.connection.runWithDeadline({}, (deadline) => this.sendBatch(batch, deadline)).finally(() => this.requestStarts.delete(batch));
   }
 
-  /**
-   * Settles every submission. It halves a batch that is refused, because a proxy may have any limit of the size.
-   * It sends the halves one after the other, so that the writes keep their order.
-   */
+  /** Settles every submission. The parts of a batch above the limit go one after the other, so that the writes keep their order. */
   private async sendBatch(batch: readonly Submission[], deadline: Deadline): Promise<void> {
-    const unfinished = new Set(batch);
-    const hasFallback = batch.length > 1;
-    try {
-      await this.connection.writePool.call({ path: "/v1/write", prepare: () => this.prepareAttempt(unfinished), hasFallback }, deadline);
-    } catch (error) {
-      if (hasFallback && hasErrorCode(error, "invalid_request")) {
-        const remaining = [...unfinished];
-        const middle = Math.ceil(remaining.length / 2);
-        for (const half of [remaining.slice(0, middle), remaining.slice(middle)]) {
-          if (half.length > 0) await this.sendBatch(half, deadline);
+    for (let remaining = batch; remaining.length > 0;) {
+      const { part, byteCount } = selectPrefix(remaining, this.limit.getBytes());
+      const unfinished = new Set(part);
+      const hasFallback = part.length > 1;
+      remaining = remaining.slice(part.length);
+      try {
+        await this.connection.writePool.call({ path: "/v1/write", prepare: () => this.prepareAttempt(unfinished), hasFallback }, deadline);
+        this.limit.recordAcceptance(byteCount);
+      } catch (error) {
+        if (hasFallback && hasErrorCode(error, "invalid_request")) {
+          this.limit.recordRefusal(byteCount);
+          remaining = [...unfinished, ...remaining];
+        } else {
+          for (const { reject } of unfinished) reject(error);
         }
-      } else {
-        for (const { reject } of unfinished) reject(error);
       }
     }
   }
