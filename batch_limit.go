@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// refusalLifetime is how long a refusal lowers the limit. Nothing proves a refusal, and a proxy's limit can be raised.
-const refusalLifetime = time.Minute
+// Nothing proves a refusal, and a proxy's limit can be raised. So a refusal limits other batches only for
+// refusalLifetime, and not below minInheritedBytes, at which a full batch takes 16 requests.
+const (
+	refusalLifetime   = time.Minute
+	minInheritedBytes = 64 << 10
+)
 
 // batchLimit is the most bytes of writes that share a request. A proxy refuses a body without naming its limit,
 // so batchLimit finds that by bisection. It is safe for concurrent use.

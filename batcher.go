@@ -123,12 +123,15 @@ func (b *writeBatcher) flush() {
 func (c *Client) sendBatch(batch []*submission) {
 	ctx, cancel := context.WithTimeout(c.background, c.options.Timeout)
 	defer cancel()
+	var ownLimit batchLimit
 	for ; len(batch) > 0; batch = listUnfinished(batch) {
-		part, partBytes := selectPrefix(batch, c.batchLimit.getBytes())
+		part, partBytes := selectPrefix(batch, min(ownLimit.getBytes(), max(c.batchLimit.getBytes(), minInheritedBytes)))
 		err := c.requestResults(ctx, part)
 		if err == nil {
+			ownLimit.recordAcceptance(partBytes)
 			c.batchLimit.recordAcceptance(partBytes)
 		} else if len(part) > 1 && isTooLarge(err) {
+			ownLimit.recordRefusal(partBytes)
 			c.batchLimit.recordRefusal(partBytes)
 			continue
 		}

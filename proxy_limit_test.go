@@ -123,6 +123,33 @@ func TestClientRemembersTheLimitOfAProxyForAMinute(t *testing.T) {
 	})
 }
 
+func TestFalseRefusalOfASmallBatchDoesNotFailALargeOne(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.apply(cluster.declareNotes("", ""))
+		proxy := &limitingProxy{cluster: cluster}
+		client, err := proofjoin.NewClient(cluster.manifest.Marshal(), proofjoin.Options{Transport: proxy})
+		requireSuccess(t, err)
+		defer client.Close()
+		session := client.NewSession()
+		for _, step := range []struct{ maxBodyBytes, writeCount int64 }{{200, 2}, {1 << 20, 200}} {
+			proxy.maxBodyBytes = step.maxBodyBytes
+			var writes []*proofjoin.PendingWrite
+			for index := range step.writeCount {
+				pending, err := session.Submit(t.Context(), cluster.admin, proofjoin.Put("notes", proofjoin.Fields{"id": fmt.Sprint(index)}))
+				requireSuccess(t, err)
+				writes = append(writes, pending)
+			}
+			for _, pending := range writes {
+				_, err := pending.Wait(t.Context())
+				requireSuccess(t, err)
+			}
+		}
+		if proxy.refusalCount.Load() == 0 {
+			t.Error("the proxy refused no request, expected that of the first two writes")
+		}
+	})
+}
+
 func TestRefreshAboveTheLimitOfAProxyOmitsItsFingerprints(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		feedQuery, proxy := cluster.applyLongPosts(), &limitingProxy{cluster: cluster, maxBodyBytes: 1 << 20}

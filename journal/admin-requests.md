@@ -45,10 +45,21 @@ while leases are free. Otherwise a nightly export with a revoked key would work 
 
 Admins get 24 leases, as one address does, because finished exports hold up to 20 for a minute. They are in addition, so clients keep 32 and copies 24.
 
+## What an independent test found
+
+- **Behind nginx's default round robin, `export --key` always timed out**, while an anonymous export took 0.5 s. The repeat to the same URL reached the next replica, never the one that had issued the challenge.
+  A credential now signs the last 64 challenges of its host, and the client repeats the request until it meets a replica again. The export takes 0.4 s. Two of those challenges can be one replica's,
+  so a nonce that either has seen is refused.
+- A malicious replica could pass on another's challenge, and so obtain credentials for that one. A replica does not know all its public names, so it cannot require one. It knows the other members' endpoints, so
+  the credential names the host that the client has dialed, and a replica refuses another member's.
+- An anonymous client cannot use up or invalidate a challenge: only time and authorized requests rotate it.
+- A removed voter that has erased its key has stopped its pipeline, so by the code it supplied no backup before either. This release's `backup` and `profile` work with a running replica of 57db603.
+- Four replicas whose log reader had exited kept serving through 200 SIGHUPs each. Chromium passed the preflight with `traceparent`, `tracestate`, `baggage` and `Authorization`.
+
 ## What remains
 
-A malicious replica that an export talks to can pass on another replica's challenge, and so obtain credentials for that one. Each is good for one request of the export's own,
-and keeps one lease for a minute. Binding the credential to a host name would prevent that, but a replica does not know its public names.
+Relaying is still possible among the replicas behind one load balancer, and from one that clients know by another name than its endpoint. Each credential is good for one request of the export's own
+at each replica, and keeps one lease for a minute.
 
 ## Cost
 

@@ -25,8 +25,12 @@ const MAX_BATCH_COUNT = 1024;
  * which is nginx's default `client_max_body_size`.
  */
 const MAX_BATCH_BYTES = (1 << 20) - (4 << 10);
-/** How long a refusal lowers that limit. Nothing proves a refusal, and a proxy's limit can be raised. */
+/**
+ * Nothing proves a refusal, and a proxy's limit can be raised. So a refusal limits other batches only for this time, and not
+ * below `MIN_INHERITED_BYTES`, at which a full batch takes 16 requests.
+ */
 const REFUSAL_LIFETIME_MS = 60_000;
+const MIN_INHERITED_BYTES = 64 << 10;
 
 interface Submission {
   readonly write: SignedWrite;
@@ -130,16 +134,20 @@ export class WriteBatcher {
 
   /** Settles every submission. The parts of a batch above the limit go one after the other, so that the writes keep their order. */
   private async sendBatch(batch: readonly Submission[], deadline: Deadline): Promise<void> {
+    const ownLimit = new BatchLimit();
     for (let remaining = batch; remaining.length > 0;) {
-      const { part, byteCount } = selectPrefix(remaining, this.limit.getBytes());
+      const maxBytes = Math.min(ownLimit.getBytes(), Math.max(this.limit.getBytes(), MIN_INHERITED_BYTES));
+      const { part, byteCount } = selectPrefix(remaining, maxBytes);
       const unfinished = new Set(part);
       const hasFallback = part.length > 1;
       remaining = remaining.slice(part.length);
       try {
         await this.connection.writePool.call({ path: "/v1/write", prepare: () => this.prepareAttempt(unfinished), hasFallback }, deadline);
+        ownLimit.recordAcceptance(byteCount);
         this.limit.recordAcceptance(byteCount);
       } catch (error) {
         if (hasFallback && hasErrorCode(error, "invalid_request")) {
+          ownLimit.recordRefusal(byteCount);
           this.limit.recordRefusal(byteCount);
           remaining = [...unfinished, ...remaining];
         } else {
