@@ -82,5 +82,5 @@ The early deletion on a full disk had no test, and three faults:
 | With a corrupt state, a nearly full disk failed the sync before the node had heard from the leader, and each failure restarted the node. Five runs took 6, 10, 11 and 20 s, and one timed out after 60 s | It waits up to 1 s for a leader before it decides. Five runs took 7 to 11 s |
 | Without a log, a replica knows no voter and so no leader, and keeps its corrupt state | A known issue. A fix needs the offer to say that its source has a leader |
 
-"It deletes only names that the store or the log creates" is false for the patterns of the first store format, which match `serve.log` and `staging/`. That is a known issue too.
+"It deletes only names that the store or the log creates" was false for the patterns of the first store format, which matched `serve.log` and `staging/`. They are now the exact forms of Pebble's names, and `staging` counts only beside those.
 Creating a key now syncs the parent of its new directory. No test shows that, because ext4 commits the parent's entry with the child's sync.

@@ -187,8 +187,8 @@ func TestCopiesThatAnEarlierReleaseRenamedAreUsedOrDeleted(t *testing.T) {
 	mustRunCommand(t, "check", "--dir", f.Directory)
 }
 
-// formatv1.IsFileName matches every name that starts with "staging" or ends with ".log", and the store deletes those when it opens.
-func TestKnownIssueStartDeletesOtherFilesOnTheStatesVolume(t *testing.T) {
+// The store deletes the files of format 1 when it opens, and these names resemble those.
+func TestStartKeepsOtherFilesOnTheStatesVolume(t *testing.T) {
 	t.Parallel()
 	created := clustertest.Init(t, cluster.InitOptions{Replicas: 1})
 	directory := checkpoint.GetPaths(created.Replicas[0].Directory).State
@@ -198,8 +198,8 @@ func TestKnownIssueStartDeletesOtherFilesOnTheStatesVolume(t *testing.T) {
 	}
 	clustertest.StartAll(t, created)
 	for _, path := range paths {
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-			t.Errorf("the error for %s is %v, expected the known issue", path, err)
+		if _, err := os.Stat(path); err != nil {
+			t.Errorf("the error for %s is %v, expected the file to remain", path, err)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,19 +24,25 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// ListFiles returns the names in directory that belong to a store of format 1.
+// stagingName names the directory in which format 1 built tables.
+const stagingName = "staging"
+
+var fileNamePattern = regexp.MustCompile(`^(LOCK|\d+\.(sst|log)|(MANIFEST|OPTIONS)-\d+|marker\.(format-version|manifest)\.\d+\..+|(temporary|CURRENT)\.\d+\.dbtmp)$`)
+
+// ListFiles returns the names in directory that belong to a store of format 1. stagingName counts only beside
+// the others, because an operator may use it too, and comes first, so that an interrupted deletion still finds it.
 func ListFiles(fileSystem vfs.FS, directory string) ([]string, error) {
 	names, err := fileSystem.List(directory)
-	return slices.DeleteFunc(names, func(name string) bool { return !IsFileName(name) }), err
+	hasStaging := slices.Contains(names, stagingName)
+	names = slices.DeleteFunc(names, func(name string) bool { return !IsFileName(name) })
+	if hasStaging && len(names) > 0 {
+		names = slices.Insert(names, 0, stagingName)
+	}
+	return names, err
 }
 
-// IsFileName reports whether name is that of an entry of a store of format 1.
-func IsFileName(name string) bool {
-	hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
-	hasSuffix := func(suffix string) bool { return strings.HasSuffix(name, suffix) }
-	return slices.ContainsFunc([]string{"MANIFEST-", "OPTIONS-", "marker.", "LOCK", "staging"}, hasPrefix) ||
-		slices.ContainsFunc([]string{".sst", ".log", ".dbtmp"}, hasSuffix)
-}
+// IsFileName reports whether name is that of a file of a store of format 1.
+func IsFileName(name string) bool { return fileNamePattern.MatchString(name) }
 
 // CheckUnlocked returns an error if a process has a store of format 1 open in directory, which need not exist.
 func CheckUnlocked(fileSystem vfs.FS, directory string) error {
