@@ -2,8 +2,7 @@
 
 Every voter checks every write's Ed25519 signature. With curve25519-voi that took 22 to 28 µs of the 76 to 84 that one replica
 spent on a write. A [prototype](store-studies.md) had reached 4.5 to 7.5 µs with AVX-512 IFMA. `internal/protocol/batchverify` is
-its rewrite. The constant `isIFMAEnabled` in `internal/protocol/write/verifier.go` switches it, and may be true only after a review by
-someone other than the author.
+its rewrite. It was behind a switch until [an independent review](#review), and is now the default on those CPUs.
 
 ## Design
 
@@ -76,7 +75,7 @@ second. A voter among many gets most writes in blocks, where batches are large.
 
 The package does not use it. At 1,024 signatures, a profile has 44% in the sum of multiples, 38% in scalars (15% in SHA-512) and 17% in
 decompression. A cached key could save half of the last, 0.4 µs, where it saves voi 3.5. With every key cached, voi still takes 2.2 times as long at 128.
-With the switch on, the cache serves only batches below 8 and failed batches, so it no longer pays for its 1/128 of `memory` on these CPUs.
+With IFMA, the cache serves only batches below 8 and failed batches, so it no longer pays for its 1/128 of `memory` on these CPUs.
 It stays for the other CPUs.
 
 ## Tests
@@ -87,6 +86,33 @@ Field and point operations are compared with math/big, and verdicts with voi. No
 Of 14 defects that I put in on purpose, the tests caught 13. The other took the parity of x from limbs that were not canonical. It
 shows only if the limbs hold x + p, which a random point almost never causes and a chosen point with a small x does. Neither random
 tests nor coverage would find such an input, so `TestDecompressionOfPointsWithSmallX` constructs it.
+
+## Review
+
+A language model that had not written the package reviewed it. **That is no security audit.** It found no defect.
+
+| Subject | Method and result |
+|---|---|
+| Limb bounds and field arithmetic | `generator/field_test.go` executes the assembly symbolically, with an interval and a polynomial for each register. For all reduced inputs, no word wraps, no IFMA factor exceeds 52 bits, and each output is reduced and congruent to the right value. So every call chain is covered. It runs one iteration of the squaring loop, which writes no constant's register. It caught 6 of 6 deliberate defects |
+| Point formulas, decompression, recoding, coefficients, the cofactor, the identity test, padding and the hash input | Derived again by hand, and compared with voi's source. Padding points are B, and only the first has a scalar |
+| ABI | Leaf functions without a frame, which end in `VZEROUPPER` and use neither R14, R15, BP nor X15. Every vector instruction is in AVX-512F or IFMA, and package `cpu` checks that the OS saves the registers. The runtime cannot preempt assembly, and the longest call is 100 pairs of squarings |
+| Published vectors | 1,237 from voi's test data (ed25519vectors, Wycheproof, speccheck, ZIP-215 and sign.input), each in batches of 1, 8, 17, 149 and 150. The verdicts equal those of voi and of ed25519consensus 0.2.0 |
+| The sum of multiples | 4,000 sums equal those of filippo.io/edwards25519, with extreme digits, scalars near L, and repeated, opposite and non-canonical points, in a workspace of random bytes |
+| Pooled buffers and concurrency | 104,000 batches on 16 goroutines, a third of them invalid, under the CPU profiler's signals and constant garbage collection. A quarter followed a pooled verifier's overwrite with random bytes. All verdicts equal both libraries' |
+| Large batches | Up to 132,225 signatures, valid and with a fault at the start, middle and end |
+| The fuzzers, from an empty cache | 131,000 batches, 482,000 encodings and 13,700 seeds of field elements |
+
+The comparisons with the two other libraries ran in a separate module, so that the project does not depend on them.
+
+Most rejection tests flipped a bit, which also changes the hash, so a defective verifier rejects those too. `forgery_amd64_test.go` adds
+signatures that satisfy the equation of a verifier with a wrong sign, a re-encoded R or a skipped point. Its first version missed a verifier that
+ignored the sign bit, because that one rejected the valid rest of the batch.
+
+The `bench` command above, alternating binaries at a load average of 15 to 28: the replica used 1.48, 1.66 and 1.81 cores with voi, and
+1.34, 1.55 and 1.48 with IFMA. No call failed.
+
+The same review read `internal/store/batchsha` and found no defect: its frames, registers, feature detection and the duplicated idle lanes.
+Its fuzzer ran 1.2 million more inputs.
 
 ## Not built
 

@@ -14,6 +14,8 @@ import (
 
 func checkForgery(t *testing.T, forgery Signature) {
 	t.Helper()
+	// Alone too, because a defect may reject the valid signatures of a larger batch.
+	checkReplacements(t, 1, map[int]Signature{0: forgery}, false)
 	for _, size := range faultBatchSizes {
 		for _, index := range []int{0, laneCount, size - 1} {
 			checkReplacements(t, size, map[int]Signature{index: forgery}, false)

@@ -29,9 +29,7 @@ func newIFMAVerifier(t testing.TB, keyCacheBytes int64) *Verifier {
 	if !batchverify.IsSupported() {
 		t.Skip("the CPU lacks AVX-512 IFMA")
 	}
-	verifier := NewVerifier(verifierClusterID, keyCacheBytes)
-	verifier.usesIFMA = true
-	return verifier
+	return NewVerifier(verifierClusterID, keyCacheBytes)
 }
 
 func TestIFMAAcceptsValidBatchesWithoutVoi(t *testing.T) {
