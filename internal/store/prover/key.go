@@ -7,10 +7,11 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// getSide returns the child that key follows at a crit bit. Past its end, a key continues with zeros.
-func getSide(key []byte, bit int) int {
+// getSide returns the child that key follows at a crit bit. Past its end, either child leads to a closest entry, and it
+// follows defaultSide.
+func getSide(key []byte, bit, defaultSide int) int {
 	if bit >= 8*len(key) {
-		return 0
+		return defaultSide
 	}
 	return trie.GetBit(key, bit)
 }
@@ -46,7 +47,7 @@ type comparison struct {
 // the length of the longest label that key can be inside.
 func compareKey(key []byte, maxLabelBits int, label trie.Label, entryCount uint64) comparison {
 	if sharedBits := countSharedBits(key, label.Key); sharedBits < label.Bits {
-		return comparison{sharedBits: int32(sharedBits), isAfter: getSide(key, sharedBits) == 1}
+		return comparison{sharedBits: int32(sharedBits), isAfter: getSide(key, sharedBits, 0) == 1}
 	}
 	isLonger := 8*len(key) > label.Bits
 	if entryCount == 1 && isLonger {

@@ -196,7 +196,7 @@ func (p *Prover) Aggregate(destination []trie.Aggregate, name string, ranges []t
 	tree, firstSearch := p.getTree(name), len(p.searches.list)
 	for _, r := range ranges {
 		if !r.IsEmpty() && p.selectTree(name) != noNode {
-			p.searches.addBounds(tree.root, r)
+			p.searches.addBounds(tree.root, r, false)
 		}
 	}
 	defer p.searches.reset()

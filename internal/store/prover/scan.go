@@ -80,7 +80,7 @@ func (s *scanner) seek(path []scanStep, bound []byte) (_ []scanStep, current nod
 	for {
 		for current.GetType() == node.InnerType {
 			inner := current.GetInner()
-			side := getSide(bound, int(inner.Bit))
+			side := getSide(bound, int(inner.Bit), s.firstSide)
 			path = append(path, scanStep{inner: current, pending: inner.Children[1-s.firstSide].Load() & node.Reference((side^s.firstSide)-1)})
 			current = inner.Children[side].Load()
 		}

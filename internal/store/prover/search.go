@@ -1,6 +1,7 @@
 package prover
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/proofjoin/proofjoin/internal/store/node"
@@ -93,13 +94,20 @@ func (b *searchBatch) addKeys(root nodeIndex, keys [][]byte, parts trie.PartMask
 	}
 }
 
-// addBounds adds a search for the start of the non-empty range r, and one for its end.
-func (b *searchBatch) addBounds(root nodeIndex, r trie.Range) {
+// addBounds adds a search for the start of the non-empty range r, and one for its end. Past its end, each bound continues
+// toward the first entry of a scan in this direction. So both bounds of a prefix follow the path that the scan needs.
+func (b *searchBatch) addBounds(root nodeIndex, r trie.Range, descending bool) {
+	var padding uint64
+	if descending {
+		padding = math.MaxUint64
+	}
 	startBits, endBits := getMaxLabelBits(r.Start), getMaxLabelBits(r.End)
 	if b.add(r.Start, startBits, 0).node = root; startBits >= 0 {
 		b.addDescent(root, 1)
 	}
+	b.keys = binary.BigEndian.AppendUint64(b.keys, padding)
 	end := b.add(r.End, endBits, min(countSharedBits(r.Start, r.End), startBits, endBits))
+	b.keys = binary.BigEndian.AppendUint64(b.keys, padding)
 	end.node = root
 	end.isAfter = r.End == nil
 	if startBits >= 0 && endBits >= 0 {

@@ -33,7 +33,7 @@ func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
 	for reference := t.Root.Reference; reference != 0 && len(key) > 0; {
 		for reference.GetType() == node.InnerType {
 			inner := reference.GetInner()
-			reference = inner.Children[getSide(key, int(inner.Bit))].Load()
+			reference = inner.Children[getSide(key, int(inner.Bit), 0)].Load()
 		}
 		if reference.GetType() == node.FragmentType {
 			f := fragment.Get(reference)
@@ -127,7 +127,7 @@ func (t Tree) Aggregate(r trie.Range) (trie.Aggregate, error) {
 	}
 	v, root := t.startTraversal()
 	defer v.release()
-	v.searches.addBounds(root, r)
+	v.searches.addBounds(root, r, false)
 	if err := v.completeSearches(&v.searches); err != nil {
 		return trie.Aggregate{}, err
 	}

@@ -99,7 +99,7 @@ func (v *traversal) locateWindows(root nodeIndex, windows []engine.ScanWindow, d
 	b.reset()
 	for _, window := range windows {
 		if !isEmptyWindow(&window) {
-			b.addBounds(root, window.Range)
+			b.addBounds(root, window.Range, descending)
 		}
 	}
 	for {
