@@ -89,9 +89,7 @@ func (v *traversal) advanceSearches(b *searchBatch) {
 func (v *traversal) descendInnerNodes(b *searchBatch) {
 	v.atStubs = v.atStubs[:0]
 	for v.descending.count > 0 {
-		v.nodes = slices.Grow(v.nodes, len(v.descents))
 		v.stepDescents(b.keys)
-		v.prefetches.flush()
 		for _, index := range v.stopped.indexes[:v.stopped.count] {
 			switch d := &v.descents[index]; d.reference.GetType() {
 			case node.StubType:
@@ -116,50 +114,62 @@ func (v *traversal) descendInnerNodes(b *searchBatch) {
 	v.descentCount = 0
 }
 
-// maxSoleStepCount is the number of levels that a sole descent passes in one round, because nothing could overlap its misses.
-const maxSoleStepCount = 32
-
-// stepDescents moves each descent down one level, or to v.stopped if it has left the inner nodes or has to split. It calls
-// no function, so that its state stays in registers, and requires room in v.nodes.
+// stepDescents moves each descent down one level, or to v.stopped if it has left the inner nodes or has to split.
 func (v *traversal) stepDescents(keys []byte) {
-	stepCount, remainingCount := int(v.descending.count), uint8(0)
-	isSole := stepCount == 1
-	if isSole {
-		stepCount = maxSoleStepCount
+	count := int(v.descending.count)
+	v.descending.count = 0
+	// A sole descent takes many levels, because nothing could overlap its misses.
+	levelCount := 1
+	if count == 1 {
+		levelCount = maxSoleLevelCount
 	}
-	for step := range stepCount {
-		if isSole {
-			step, remainingCount = 0, 0
+	v.nodes = slices.Grow(v.nodes, count*levelCount)
+	for _, index := range v.descending.indexes[:count] {
+		if v.stepDescent(&v.descents[index], keys, levelCount) {
+			v.descending.add(index)
+		} else {
+			v.stopped.add(index)
 		}
-		index := v.descending.indexes[uint8(step)]
-		d := &v.descents[index]
-		inner := d.reference.GetInner()
-		if d.reference.GetType() != node.InnerType || int32(inner.Bit) >= d.sharedBits {
-			if v.stopped.add(index); isSole {
-				break
-			}
-			continue
-		}
-		v.descending.indexes[remainingCount] = index
-		remainingCount++
-		// Past the end of a key, either child leads to a closest entry.
+		v.prefetches.flushBatch()
+	}
+	v.prefetches.flush()
+}
+
+const maxSoleLevelCount = 8
+
+// stepDescent moves d down by up to levelCount new nodes, and reports whether it can continue. Visited nodes are in the CPU
+// cache, so it does not count them. It calls no function, so that its state stays in registers, and requires room in v.nodes.
+func (v *traversal) stepDescent(d *activeDescent, keys []byte, levelCount int) (canContinue bool) {
+	reference, index := d.reference, d.node
+	for reference.GetType() == node.InnerType {
+		inner := reference.GetInner()
 		bit := uint32(inner.Bit)
+		if int32(bit) >= d.sharedBits {
+			break
+		}
+		// Past the end of a key, either child leads to a closest entry.
 		side := keys[min(d.keyStart+bit>>3, d.keyEnd)] >> (^bit & 7) & 1
-		link := &v.nodes[d.node].children[side]
-		if child := *link; child != noNode {
-			d.node = child
-			d.reference = v.nodes[child].reference
+		link := &v.nodes[index].children[side]
+		if *link != noNode {
+			index = *link
+			reference = v.nodes[index].reference
 			continue
 		}
-		child, reference := len(v.nodes), inner.Children[side].Load()
+		child := len(v.nodes)
 		*link = nodeIndex(child)
+		reference = inner.Children[side].Load()
 		v.nodes = v.nodes[:child+1]
-		v.nodes[child].initialize(reference, d.node, bit)
-		d.node = nodeIndex(child)
-		d.reference = reference
+		v.nodes[child].initialize(reference, index, bit)
+		index = nodeIndex(child)
 		v.prefetches.addPair(slab.Address(reference), slab.Address(inner.Children[side^1].Load()), v.loadsNeighbors)
+		if levelCount--; levelCount == 0 {
+			canContinue = true
+			break
+		}
 	}
-	v.descending.count = remainingCount
+	d.reference = reference
+	d.node = index
+	return canContinue
 }
 
 // passStubs compares the descents with the labels of their stubs. Each ends, is blocked, or continues in the leaf.
