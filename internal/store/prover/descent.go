@@ -215,7 +215,7 @@ func (v *traversal) descendFragments(b *searchBatch) {
 			first.searchResult = searchResult{node: d.node, isInFragment: true}
 			v.followKey(f, b.keys[first.keyStart:], first)
 			if data := getItemData(f, int(first.itemIndex)); first.parts != 0 {
-				prefetchRange(getAddress(data), min(len(data), maxPrefetchedItemBytes))
+				slab.PrefetchRange(getAddress(data), min(len(data), maxPrefetchedItemBytes))
 			} else {
 				v.prefetches.add(getAddress(data))
 				v.prefetches.add(getAddress(data) + slab.Address(min(len(data), cacheLineBytes)-1))

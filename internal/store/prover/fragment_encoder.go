@@ -27,6 +27,9 @@ type pendingPosition struct {
 
 // appendFragment writes a fragment whose root is opened or is a small leaf.
 func (e *proofEncoder) appendFragment(f *fragment.Fragment, opened *openedFragment, labelBits int) error {
+	if isWhole := bits.OnesCount64(opened.positions[1]) == f.CountItems(); isWhole && opened.next == 0 && opened.revealedItems == opened.positions[1] {
+		return e.appendWholeFragment(f, opened.parts, labelBits)
+	}
 	positions := openedPositions{opened.positions[0], opened.positions[1], 0, math.MaxUint64}
 	position, start, end := f.GetRoot(), 0, f.CountItems()
 	nodeType := trie.InnerNode
@@ -63,7 +66,7 @@ func (e *proofEncoder) appendFragment(f *fragment.Fragment, opened *openedFragme
 			}
 			keyBytes := f.CountKeyBytes(start)
 			if e.writer.AppendLeaf(labelBits, data[:keyBytes], data[keyBytes:], e.prover.getRevealedParts(opened, start)); e.writer.Len() > e.maxBytes {
-				return fmt.Errorf("%w: expected at most %d bytes", engine.ErrProofTooLarge, e.maxBytes)
+				return e.newSizeError()
 			}
 		}
 		if depth == 0 {
@@ -76,6 +79,38 @@ func (e *proofEncoder) appendFragment(f *fragment.Fragment, opened *openedFragme
 		start, end = end, int(next.end)
 		nodeType = positions.getNodeType(position)
 	}
+}
+
+// appendWholeFragment is appendFragment for the middle of a scan, where each item is opened with the same parts.
+func (e *proofEncoder) appendWholeFragment(f *fragment.Fragment, parts trie.PartMask, labelBits int) error {
+	position := f.GetRoot()
+	for index := range f.CountItems() {
+		if index > 0 {
+			// The right child of the branch before an item starts with that item.
+			branch := f.GetBranch(index - 1)
+			labelBits = int(branch.Bit) + 1
+			position = branch.Children[1]
+		}
+		data, keyBytes := getItemData(f, index), f.CountKeyBytes(index)
+		for !position.IsItem() {
+			branch := f.GetBranch(position.GetIndex())
+			position = branch.Children[0]
+			e.writer.AppendInner(labelBits, int(branch.Bit), data, getOpenedPositionType(position), getOpenedPositionType(branch.Children[1]))
+			labelBits = int(branch.Bit) + 1
+		}
+		if e.writer.AppendLeaf(labelBits, data[:keyBytes], data[keyBytes:], parts); e.writer.Len() > e.maxBytes {
+			return e.newSizeError()
+		}
+	}
+	return nil
+}
+
+func getOpenedPositionType(position fragment.Position) trie.NodeType {
+	return trie.InnerNode + trie.NodeType(position.GetClass()&1)
+}
+
+func (e *proofEncoder) newSizeError() error {
+	return fmt.Errorf("%w: expected at most %d bytes", engine.ErrProofTooLarge, e.maxBytes)
 }
 
 // appendPrunedPosition writes position, which is above the items from start to end, exclusive.

@@ -81,7 +81,7 @@ func (v *traversal) descendCached(root node.Reference, keys [][]byte) []node.Ref
 					remainingCount += int(^next & node.Reference(node.FragmentType))
 				}
 			}
-			prefetchLines(lines[start:end])
+			slab.PrefetchLines(lines[start:end])
 		}
 		count = remainingCount
 	}
@@ -102,7 +102,7 @@ func findItems(references []node.Reference, keys [][]byte, entries []trie.Leaf) 
 			f := fragment.Get(references[index])
 			itemIndex := f.FindItem(keys[index])
 			data, keyBytes := getItemData(f, itemIndex), f.CountKeyBytes(itemIndex)
-			prefetchRange(getAddress(data), min(len(data), keyBytes+cacheLineBytes))
+			slab.PrefetchRange(getAddress(data), min(len(data), keyBytes+cacheLineBytes))
 			entries[index].Key, entries[index].Value = slices.Clip(data[:keyBytes]), data[keyBytes:]
 		}
 		if index := step - 2*distance; isSearched(index) && !bytes.Equal(entries[index].Key, keys[index]) {

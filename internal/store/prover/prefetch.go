@@ -43,7 +43,7 @@ func (q *prefetchQueue) addNode(reference node.Reference) {
 
 func (q *prefetchQueue) flush() {
 	if q.count > 0 {
-		prefetchLines(q.addresses[:q.count])
+		slab.PrefetchLines(q.addresses[:q.count])
 		q.count = 0
 	}
 }
@@ -58,8 +58,13 @@ func (q *prefetchQueue) flushBatch() {
 // prefetchSkeleton loads the branches and the slots of f, from startOffset on.
 func prefetchSkeleton(f *fragment.Fragment, startOffset int) {
 	if byteCount := fragment.CountSkeletonBytes(int(f.GetCount())) - startOffset; byteCount > 0 {
-		prefetchRange(slab.GetAddress(f)+slab.Address(startOffset), byteCount)
+		slab.PrefetchRange(slab.GetAddress(f)+slab.Address(startOffset), byteCount)
 	}
+}
+
+// prefetchAnySkeleton loads as much as the branches and the slots of any fragment take, without a wait for the header of f.
+func prefetchAnySkeleton(f *fragment.Fragment) {
+	slab.PrefetchRange(slab.GetAddress(f), fragment.CountSkeletonBytes(fragment.MaxItemCount))
 }
 
 func getAddress(data []byte) slab.Address { return slab.GetAddress(unsafe.SliceData(data)) }

@@ -60,7 +60,7 @@ func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range,
 	}
 	if len(runs) > 0 {
 		first := p.getRunData(&runs[0])
-		prefetchRange(getAddress(first), min(len(first), maxPrefetchedShareBytes))
+		slab.PrefetchRange(getAddress(first), min(len(first), maxPrefetchedShareBytes))
 	}
 	for runIndex := range runs {
 		r := &runs[runIndex]
@@ -75,7 +75,7 @@ func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range,
 		shareBytes := min(int(uint32(len(next))/uint32(end-start))+1, maxPrefetchedShareBytes)
 		for step := range end - start {
 			if len(next) > 0 {
-				prefetchRange(getAddress(next)+slab.Address(step*shareBytes), shareBytes)
+				slab.PrefetchRange(getAddress(next)+slab.Address(step*shareBytes), shareBytes)
 			}
 			index := start + step
 			if descending {

@@ -86,6 +86,7 @@ func (s *scanner) seek(path []scanStep, bound []byte) (_ []scanStep, current nod
 		}
 		if current.GetType() == node.FragmentType {
 			f := fragment.Get(current)
+			prefetchAnySkeleton(f)
 			index := f.FindItem(bound)
 			result = compareItem(bound, f, index)
 			if passedCount = countItemsBefore(f, index, result); s.firstSide == 1 {

@@ -37,12 +37,16 @@ func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
 		}
 		if reference.GetType() == node.FragmentType {
 			f := fragment.Get(reference)
+			prefetchAnySkeleton(f)
 			if foundKey, value := f.GetEntry(f.FindItem(key)); bytes.Equal(foundKey, key) {
 				return value, true, nil
 			}
 			break
 		}
 		stub := reference.GetStub()
+		if reference = stub.UseSubtree(); reference != 0 {
+			continue // The label would cost a cache miss.
+		}
 		if label := stub.GetLabel(); countSharedBits(key, label.Key) < label.Bits {
 			break
 		}
