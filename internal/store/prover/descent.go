@@ -31,8 +31,10 @@ type searchScratch struct {
 	descents     [256]activeDescent
 	descentCount uint8
 	// The lists hold the descents by their stage.
-	descending, stopped                    descentList
-	atStubs, atFragments, atItems, blocked []descent
+	descending, stopped           descentList
+	atStubs, atFragments, blocked []descent
+	// atItems holds the start and the end of each run of searches that has reached an item.
+	atItems [][2]uint32
 }
 
 // activeDescent is a descent with what a step reads.
@@ -99,11 +101,11 @@ func (v *traversal) descendInnerNodes(b *searchBatch) {
 				prefetchSkeleton(fragment.Get(d.reference), cacheLineBytes)
 				v.atFragments = append(v.atFragments, d.descent)
 			default:
-				bitCount := int32(d.reference.GetHeader().Bit) + 1
-				for rest := b.cutDescent(&d.descent, bitCount); rest.start < rest.end; {
-					next := rest
-					rest = b.cutDescent(&next, bitCount)
-					v.startDescent(b, &next)
+				bitCount, end := int32(d.reference.GetHeader().Bit)+1, d.end
+				d.end, d.sharedBits = b.findRunEnd(d.start, end, bitCount)
+				for next := (descent{node: d.node, end: d.end}); next.end < end; v.startDescent(b, &next) {
+					next.start = next.end
+					next.end, next.sharedBits = b.findRunEnd(next.start, end, bitCount)
 				}
 				v.descending.add(index)
 			}
@@ -192,7 +194,8 @@ func (v *traversal) passStubs(b *searchBatch) {
 				v.startDescent(b, &d)
 				break
 			}
-			if rest = b.cutDescent(&d, result.sharedBits+1); needsLeaf {
+			d.end, d.sharedBits = b.findRunEnd(d.start, d.end, result.sharedBits+1)
+			if rest.start = d.end; needsLeaf {
 				v.blocked = append(v.blocked, d)
 			}
 			first.searchResult = searchResult{node: d.node, comparison: result, stub: reference, isBlocked: needsLeaf}
@@ -209,10 +212,14 @@ const maxPrefetchedItemBytes = 1 << 10
 // descendFragments moves the descents to their items. It prefetches those, and the hashes beside their paths.
 func (v *traversal) descendFragments(b *searchBatch) {
 	v.atItems = v.atItems[:0]
-	for _, rest := range v.atFragments {
-		for f := v.getFragment(rest.node); rest.start < rest.end; {
-			d, first := rest, &b.list[rest.start]
-			first.searchResult = searchResult{node: d.node, isInFragment: true}
+	for index := range v.atFragments {
+		whole := &v.atFragments[index]
+		f := v.getFragment(whole.node)
+		for start := whole.start; start < whole.end; {
+			first := &b.list[start]
+			first.searchResult = searchResult{}
+			first.node = whole.node
+			first.isInFragment = true
 			v.followKey(f, b.keys[first.keyStart:], first)
 			if data := getItemData(f, int(first.itemIndex)); first.parts != 0 {
 				slab.PrefetchRange(getAddress(data), min(len(data), maxPrefetchedItemBytes))
@@ -221,8 +228,9 @@ func (v *traversal) descendFragments(b *searchBatch) {
 				v.prefetches.add(getAddress(data) + slab.Address(min(len(data), cacheLineBytes)-1))
 			}
 			v.prefetches.flushBatch()
-			rest = b.cutDescent(&d, int32(first.itemLabelBits))
-			v.atItems = append(v.atItems, d)
+			end, _ := b.findRunEnd(start, whole.end, int32(first.itemLabelBits))
+			v.atItems = append(v.atItems, [2]uint32{start, end})
+			start = end
 		}
 	}
 	v.prefetches.flush()
@@ -256,12 +264,13 @@ func (v *traversal) followKey(f *fragment.Fragment, key []byte, s *search) {
 
 // compareItems ends the descents that have reached their items.
 func (v *traversal) compareItems(b *searchBatch) {
-	for _, d := range v.atItems {
-		previous := &b.list[d.start]
-		itemKey := getItemKey(v.getFragment(d.node), int(previous.itemIndex))
-		for index := d.start; index < d.end; index++ {
+	for position := range v.atItems {
+		start, end := v.atItems[position][0], v.atItems[position][1]
+		previous := &b.list[start]
+		itemKey := getItemKey(v.getFragment(previous.node), int(previous.itemIndex))
+		for index := start; index < end; index++ {
 			s := &b.list[index]
-			if index > d.start {
+			if index > start {
 				if s.isRedundant = s.previousBits > previous.sharedBits; s.isRedundant {
 					continue
 				}

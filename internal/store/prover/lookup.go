@@ -46,46 +46,54 @@ type lookupScratch struct {
 	entries        []trie.Leaf
 	missingIndexes []int
 	references     [lookupGroupLength]node.Reference
+	// active holds the indexes of the descents that have not ended, and lines their next nodes.
+	active [lookupGroupLength]uint8
+	lines  [lookupGroupLength]slab.Address
 }
 
-// descendCached returns the fragment of each key, or the stub of its leaf if that is not cached. The descents advance in
-// lockstep.
-func (v *traversal) descendCached(root node.Reference, keys [][]byte) []node.Reference {
-	var active [lookupGroupLength]uint8
-	var lines [lookupGroupLength]slab.Address
+// descendCached returns the fragment of each key, or the stub of its leaf if that is not cached. The descents advance in lockstep.
+func (s *lookupScratch) descendCached(root node.Reference, keys [][]byte) []node.Reference {
 	count := 0
 	for index, key := range keys {
-		v.references[index] = root
+		s.references[index] = root
 		if len(key) > 0 && root.GetType() != node.FragmentType {
-			active[count] = uint8(index)
+			s.active[count] = uint8(index)
 			count++
 		}
 	}
 	for count > 0 {
-		const prefetchBatchLength = 8
 		remainingCount := 0
 		for start := 0; start < count; start += prefetchBatchLength {
 			end := min(start+prefetchBatchLength, count)
-			for position := start; position < end; position++ {
-				index := active[position%lookupGroupLength] % lookupGroupLength
-				var next node.Reference
-				if reference, key := v.references[index], keys[index]; reference.GetType() == node.StubType {
-					next = reference.GetStub().UseSubtree()
-				} else { // Past the end of the key, either child leads to a closest entry.
-					inner := reference.GetInner()
-					next = inner.Children[key[min(int(inner.Bit>>3), len(key)-1)]>>(^inner.Bit&7)&1].Load()
-				}
-				if lines[position%lookupGroupLength] = slab.Address(next); next != 0 {
-					v.references[index] = next
-					active[remainingCount%lookupGroupLength] = index
-					remainingCount += int(^next & node.Reference(node.FragmentType))
-				}
-			}
-			slab.PrefetchLines(lines[start:end])
+			remainingCount = s.stepLookups(keys, start, end, remainingCount)
+			slab.PrefetchLines(s.lines[start:end])
 		}
 		count = remainingCount
 	}
-	return v.references[:len(keys)]
+	return s.references[:len(keys)]
+}
+
+// stepLookups moves the active descents from start to end, exclusive, down one level. It appends those that continue to
+// the first remainingCount, and returns the new number. It calls no function, so that its state stays in registers.
+func (s *lookupScratch) stepLookups(keys [][]byte, start, end, remainingCount int) int {
+	for position := uint(start); position < uint(end); position++ {
+		index := s.active[position%lookupGroupLength] % lookupGroupLength
+		var next node.Reference
+		if reference := s.references[index]; reference.GetType() == node.StubType {
+			if next = reference.GetStub().UseSubtree(); next == 0 {
+				continue
+			}
+		} else { // Past the end of the key, either child leads to a closest entry.
+			inner, key := reference.GetInner(), keys[index]
+			bit := uint(inner.Bit)
+			next = inner.Children[uint(key[min(bit>>3, uint(len(key)-1))])>>(^bit&7)&1].Load()
+		}
+		s.lines[position%lookupGroupLength] = slab.Address(next)
+		s.references[index] = next
+		s.active[uint(remainingCount)%lookupGroupLength] = index
+		remainingCount += int(^next & node.Reference(node.FragmentType))
+	}
+	return remainingCount
 }
 
 // findItems sets the element of entries for each key that is in its fragment. Its three stages run a few keys apart.

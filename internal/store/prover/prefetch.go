@@ -10,6 +10,10 @@ import (
 
 const cacheLineBytes = 64
 
+// prefetchBatchLength is the number of prefetches that are worth a call. A longer burst would stall the processor until
+// memory has answered most of it.
+const prefetchBatchLength = 16
+
 // prefetchQueue collects addresses for the CPU cache, because a call of an assembly function costs more than a prefetch.
 // It is a ring, so that add has no branch. Of more addresses than it holds between two flushes, some are lost.
 type prefetchQueue struct {
@@ -48,9 +52,9 @@ func (q *prefetchQueue) flush() {
 	}
 }
 
-// flushBatch flushes once a call is worth its cost. A burst would stall the processor until memory has answered most of it.
+// flushBatch flushes a full batch.
 func (q *prefetchQueue) flushBatch() {
-	if q.count >= 16 {
+	if q.count >= prefetchBatchLength {
 		q.flush()
 	}
 }

@@ -43,17 +43,19 @@ type Prover struct {
 	hasReadDisk              bool
 
 	openedSet
-	encoder proofEncoder
-	parts   [][]byte
-	windows []engine.ScanWindow
+	encoder        proofEncoder
+	prefixPrefetch prefixPrefetch
+	parts          [][]byte
+	windows        []engine.ScanWindow
 	// collector is set during Scan.
 	collector entryCollector
 }
 
 var (
-	_ trie.Reader          = (*Prover)(nil)
-	_ trie.Prefetcher      = (*Prover)(nil)
-	_ trie.StreamingReader = (*Prover)(nil)
+	_ trie.Reader           = (*Prover)(nil)
+	_ trie.Prefetcher       = (*Prover)(nil)
+	_ trie.StreamingReader  = (*Prover)(nil)
+	_ trie.PrefixPrefetcher = (*Prover)(nil)
 )
 
 // Reset starts a new proof. Call Reset(nil) before a prover is pooled, so that it retains no leaves.
@@ -62,6 +64,7 @@ func (p *Prover) Reset(snapshot Snapshot) {
 	p.treeNames, p.selectedNames = p.treeNames[:0], p.selectedNames[:0]
 	p.loadedBytes = 0
 	p.hasReadDisk = false
+	p.prefixPrefetch.reference = 0
 	clear(p.parts)
 	p.parts = p.parts[:0]
 	if p.openedSet.reset(); p.beforeLoad == nil {

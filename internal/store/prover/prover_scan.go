@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -54,36 +55,47 @@ func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range,
 	if descending {
 		slices.Reverse(runs)
 	}
-	for index := range min(len(runs), fragmentLookaheadCount) {
-		p.prefetchRun(&runs[index])
+	for _, r := range runs[:min(len(runs), 2)] {
+		prefetchSkeleton(p.getFragment(r.node), 2*cacheLineBytes)
+	}
+	if len(runs) > 0 {
+		first := p.getRunData(&runs[0])
+		slab.PrefetchRange(getAddress(first), min(len(first), maxPrefetchedShareBytes))
 	}
 	for runIndex := range runs {
-		if ahead := runIndex + fragmentLookaheadCount; ahead < len(runs) {
-			p.prefetchRun(&runs[ahead])
-		}
 		r := &runs[runIndex]
 		f := p.getFragment(r.node)
 		start, end := int(r.start), int(min(r.end, f.GetCount()))
-		index, step := start, 1
-		if descending {
-			index, step = end-1, -1
+		// Each entry prefetches a share of the next fragment. A burst would stall the processor until memory has answered most of it.
+		var next []byte
+		if runIndex+1 < len(runs) {
+			next = p.getRunData(&runs[runIndex+1])
+			prefetchSkeleton(p.getFragment(runs[min(runIndex+2, len(runs)-1)].node), 2*cacheLineBytes)
 		}
-		for range end - start {
+		shareBytes := min(int(uint32(len(next))/uint32(end-start))+1, maxPrefetchedShareBytes)
+		for step := range end - start {
+			if len(next) > 0 {
+				slab.PrefetchRange(getAddress(next)+slab.Address(step*shareBytes), shareBytes)
+			}
+			index := start + step
+			if descending {
+				index = end - 1 - step
+			}
 			data, keyBytes := getItemData(f, index), f.CountKeyBytes(index)
 			visitor.VisitEntry(data[:keyBytes:keyBytes], data[keyBytes:])
-			index += step
+			if p.prefixPrefetch.reference != 0 {
+				p.prefixPrefetch.advance()
+			}
 		}
 		p.openItems(r.node, start, end, parts)
 	}
 	return err
 }
 
-// fragmentLookaheadCount is the number of fragments by which prefetches precede a scan.
-const fragmentLookaheadCount = 2
+const maxPrefetchedShareBytes = 4 << 10
 
-// prefetchRun loads a fragment, unless the run is one entry of it, as in a merge.
-func (v *traversal) prefetchRun(r *run) {
-	if r.end-r.start > 1 {
-		v.getFragment(r.node).Prefetch()
-	}
+// getRunData returns the keys and values of a run in a fragment.
+func (v *traversal) getRunData(r *run) []byte {
+	f := v.getFragment(r.node)
+	return f.GetItemsData(int(r.start), int(min(r.end, f.GetCount())))
 }

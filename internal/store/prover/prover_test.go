@@ -33,8 +33,12 @@ func describeEntries(entries []trie.Entry, parts trie.PartMask) string {
 	return string(description)
 }
 
+// newScan returns a scan that also prefetches a prefix, which must neither load nor select anything.
 func newScan(name string, r trie.Range, descending bool, limit int, parts trie.PartMask) read {
 	return func(reader trie.Reader) (string, error) {
+		if prefetcher, ok := reader.(trie.PrefixPrefetcher); ok {
+			prefetcher.PrefetchPrefix(name, r.End)
+		}
 		entries, err := reader.Scan(nil, name, r, descending, limit, parts)
 		return describeEntries(entries, parts), err
 	}

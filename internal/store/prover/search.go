@@ -118,14 +118,12 @@ func (b *searchBatch) addBounds(root nodeIndex, r trie.Range, descending bool) {
 	}
 }
 
-// cutDescent ends d before its first search that shares fewer than bitCount bits with the one before it, and returns the rest.
-func (b *searchBatch) cutDescent(d *descent, bitCount int32) (rest descent) {
-	end, sharedBits := d.start+1, int32(math.MaxInt32)
-	for ; end < d.end && b.list[end].previousBits >= bitCount; end++ {
+// findRunEnd returns the first search after start that shares fewer than bitCount bits with the one before it, or else
+// maxEnd, and the number of bits that the searches from start up to that one share.
+func (b *searchBatch) findRunEnd(start, maxEnd uint32, bitCount int32) (end uint32, sharedBits int32) {
+	sharedBits = math.MaxInt32
+	for end = start + 1; end < maxEnd && b.list[end].previousBits >= bitCount; end++ {
 		sharedBits = min(sharedBits, b.list[end].previousBits)
 	}
-	rest = descent{node: d.node, start: end, end: d.end, sharedBits: -1}
-	d.end = end
-	d.sharedBits = sharedBits
-	return rest
+	return end, sharedBits
 }

@@ -104,6 +104,9 @@ func (p *joinProver) prove(e *Executor, reader trie.StreamingReader, root *row) 
 		state := &p.states[step.number]
 		if state.pending, state.proven = state.pending[:0], state.proven[:0]; step != p.page {
 			state.prefix, state.hasPrefix = e.buildPrefix(step)
+			if prefetcher, ok := reader.(trie.PrefixPrefetcher); ok && state.hasPrefix && len(state.prefix) > 0 {
+				prefetcher.PrefetchPrefix(step.index.Tree, state.prefix)
+			}
 		}
 	}
 	s := scan{e, p.page.node, &e.states[0], p.page.descending != e.cursor.isBackward()}

@@ -64,6 +64,12 @@ type StreamingReader interface {
 	VisitScan(visitor EntryVisitor, tree string, r Range, descending bool, limit int, parts PartMask) error
 }
 
+// PrefixPrefetcher is a StreamingReader whose scan also overlaps the cache misses of later lookups.
+type PrefixPrefetcher interface {
+	// PrefetchPrefix announces that the next scan is followed by lookups of keys with prefix. It selects nothing.
+	PrefetchPrefix(tree string, prefix []byte)
+}
+
 // EntryVisitor receives the entries of a scan. Both arguments are valid as long as an Entry is.
 type EntryVisitor interface {
 	VisitEntry(key []byte, value Value)
