@@ -57,7 +57,7 @@ func (l *LocalCluster) Generate(ctx context.Context, options Options) (*Report, 
 func (l *LocalCluster) start(ctx context.Context, directory string, options *Options) (_ *cluster.Cluster, err error) {
 	initOptions := cluster.InitOptions{
 		Directory: filepath.Join(directory, "cluster"), Replicas: l.ReplicaCount, Settings: config.Settings{Memory: l.Memory},
-		Genesis: options.Dataset.Genesis, LinkState: true, Progress: options.Progress,
+		SchemaJSON: options.Dataset.GetSchemaJSON(), Genesis: options.Dataset.Genesis, LinkState: true, Progress: options.Progress,
 	}
 	if l.SchemaFile != "" {
 		if initOptions.SchemaJSON, err = configfile.Read(l.SchemaFile); err != nil {

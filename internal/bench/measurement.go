@@ -89,6 +89,8 @@ type measurement struct {
 	ResponseBytes, ProofBytes, VerifyNanoseconds histogram
 	// FirstReadProofBytes covers the first read of each session, and the Refresh fields a page that a session reads again.
 	RequestBytes, FirstReadProofBytes, RefreshRequestBytes, RefreshResponseBytes, RefreshProofBytes histogram
+	// These add the request and the response, for the first reads and the refreshes of unshared following timelines.
+	TimelineFirstBytes, TimelineRefreshBytes histogram
 }
 
 func newMeasurement(duration time.Duration) *measurement {
@@ -103,6 +105,8 @@ func newMeasurement(duration time.Duration) *measurement {
 		RefreshProofBytes:    newHistogram(fineFigures),
 		RefreshRequestBytes:  newHistogram(fineFigures),
 		RefreshResponseBytes: newHistogram(fineFigures),
+		TimelineFirstBytes:   newHistogram(fineFigures),
+		TimelineRefreshBytes: newHistogram(fineFigures),
 	}
 	for index := range m.Seconds {
 		m.Seconds[index] = newCallStatistics(coarseFigures)
@@ -128,6 +132,8 @@ func (m *measurement) merge(other *measurement) {
 	m.RefreshProofBytes.merge(other.RefreshProofBytes)
 	m.RefreshRequestBytes.merge(other.RefreshRequestBytes)
 	m.RefreshResponseBytes.merge(other.RefreshResponseBytes)
+	m.TimelineFirstBytes.merge(other.TimelineFirstBytes)
+	m.TimelineRefreshBytes.merge(other.TimelineRefreshBytes)
 }
 
 func (m *measurement) recordError(err error) {
@@ -146,9 +152,9 @@ type timedCall struct {
 // readCall is one finished feed request. Its own fields are set only if it succeeded.
 type readCall struct {
 	timedCall
-	postCount, requestBytes, responseBytes, proofBytes int
-	isFirstRead, isRefresh                             bool
-	rootAge, checkedRootAge, verifyTime                time.Duration
+	postCount, requestBytes, responseBytes, proofBytes  int
+	isFirstRead, isRefresh, isUnsharedFollowingTimeline bool
+	rootAge, checkedRootAge, verifyTime                 time.Duration
 }
 
 // window collects the measurement of the time from start until end. It is safe for concurrent use.
@@ -200,6 +206,11 @@ func (w *window) recordRead(call readCall) {
 			m.RefreshProofBytes.record(int64(call.proofBytes))
 			m.RefreshRequestBytes.record(int64(call.requestBytes))
 			m.RefreshResponseBytes.record(int64(call.responseBytes))
+		}
+		if call.isUnsharedFollowingTimeline && call.isFirstRead {
+			m.TimelineFirstBytes.record(int64(call.requestBytes + call.responseBytes))
+		} else if call.isUnsharedFollowingTimeline && call.isRefresh {
+			m.TimelineRefreshBytes.record(int64(call.requestBytes + call.responseBytes))
 		}
 	}
 	if call.outcome != succeeded || call.finished.Sub(call.scheduled) > latencyTarget {

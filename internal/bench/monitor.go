@@ -95,7 +95,7 @@ func (m *monitor) waitForPreload(ctx context.Context) {
 	}
 }
 
-// countDocuments returns the size of each social collection, from the most advanced of the first few replicas.
+// countDocuments returns the size of each generated collection, from the most advanced of the first few replicas.
 // It returns nil if none of them serves.
 func (m *monitor) countDocuments(ctx context.Context) map[string]int64 {
 	const maxAsked = 4
@@ -104,7 +104,7 @@ func (m *monitor) countDocuments(ctx context.Context) map[string]int64 {
 	for _, endpoint := range m.endpoints[:min(len(m.endpoints), maxAsked)] {
 		if status, err := cluster.FetchStatus(ctx, m.client, endpoint); err == nil && status.CertifiedHeight > height {
 			counts, height = map[string]int64{}, status.CertifiedHeight
-			for _, collection := range []string{"profiles", "posts", "likes", "moderation"} {
+			for _, collection := range []string{"profiles", "posts", "likes", "moderation", "follows"} {
 				counts[collection] = int64(status.Documents[collection])
 			}
 		}

@@ -34,6 +34,8 @@ type reader struct {
 	mutex sync.Mutex
 	// paused holds the sessions that continue, in the order in which they become ready.
 	paused []readSession
+	// followingSessionCounts maps a viewer to the number of sessions that have begun on its following timeline.
+	followingSessionCounts map[int]int
 }
 
 // readSession is a simulated user between two requests.
@@ -48,7 +50,7 @@ type readSession struct {
 }
 
 func newReader(g *generator, client *proofjoin.Client, arrivals *workload.Arrivals) *reader {
-	return &reader{generator: g, client: client, arrivals: arrivals, reads: g.Dataset.NewReads(g.Process)}
+	return &reader{generator: g, client: client, arrivals: arrivals, reads: g.Dataset.NewReads(g.Process), followingSessionCounts: map[int]int{}}
 }
 
 // checkDataset reads the newest dataset post, which no run deletes. Its ID and author depend on the seed and scale.
@@ -111,20 +113,33 @@ func (r *reader) takeSession(scheduled time.Time) readSession {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.paused) == 0 || r.paused[0].readyAt.After(scheduled) {
-		return readSession{session: r.client.NewSession(), request: r.reads.DrawSession(scheduled.Sub(r.start))}
+		request := r.reads.DrawSession(scheduled.Sub(r.start))
+		if request.Kind == reference.FollowingTimeline {
+			r.followingSessionCounts[request.Viewer]++
+		}
+		return readSession{session: r.client.NewSession(), request: request}
 	}
 	session := r.paused[0]
 	r.paused = r.paused[1:]
 	return session
 }
 
+// isUnsharedFollowingTimeline reports whether request reads a following timeline that only one session has begun.
+// All sessions share the client's proofs, so a second one would make the responses of both smaller than a device gets.
+func (r *reader) isUnsharedFollowingTimeline(request workload.Request) bool {
+	if request.Kind != reference.FollowingTimeline {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.followingSessionCounts[request.Viewer] == 1
+}
+
 func (r *reader) sendRead(ctx context.Context, scheduled time.Time, s readSession) {
 	var feed *social.Feed
 	err := errNotSent
 	if time.Since(scheduled) < r.Timeout {
-		query := feedcheck.NewFeedQuery(s.request.Query())
-		query.BypassJoinIndex = r.BypassJoinIndex
-		feed, err = social.ReadFeed(ctx, s.session, query)
+		feed, err = feedcheck.ReadFeed(ctx, s.session, s.request.Query(), r.BypassJoinIndex)
 	}
 	call := readCall{timedCall: r.finishCall(scheduled, err)}
 	if err != nil {
@@ -135,6 +150,7 @@ func (r *reader) sendRead(ctx context.Context, scheduled time.Time, s readSessio
 	call.postCount, call.responseBytes, call.proofBytes = feed.Len(), feed.ResponseBytes, feed.ProofBytes
 	isNewestPage := s.request.Before == workload.Position{}
 	call.requestBytes, call.isFirstRead, call.isRefresh = feed.RequestBytes, s.height == 0, isNewestPage && s.hasNewestPage
+	call.isUnsharedFollowingTimeline = r.isUnsharedFollowingTimeline(s.request)
 	s.hasNewestPage = s.hasNewestPage || isNewestPage
 	call.rootAge, call.checkedRootAge, call.verifyTime = call.finished.Sub(feed.RootTime), feed.CheckTime.Sub(feed.RootTime), feed.VerificationTime
 	r.window.Load().recordRead(call)
@@ -178,5 +194,5 @@ func (r *reader) continueSession(s readSession, feed *social.Feed, answered time
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.paused = append(r.paused, readSession{s.session, next, feed.Height, answered.Add(workload.SessionPause), s.hasNewestPage})
+	r.paused = append(r.paused, readSession{s.session, next, feed.Height, answered.Add(r.Dataset.Spec.Reads.GetSessionPause()), s.hasNewestPage})
 }

@@ -58,6 +58,10 @@ type Summary struct {
 	RefreshResponseBytesMean   float64 `json:"refresh_response_bytes_mean"`
 	RefreshResponseBytesMedian float64 `json:"refresh_response_bytes_median"`
 	RefreshProofBytesMean      float64 `json:"refresh_proof_bytes_mean"`
+	TimelineFirstCount         int64   `json:"timeline_first_count"`
+	TimelineFirstBytesMedian   float64 `json:"timeline_first_bytes_median"`
+	TimelineRefreshCount       int64   `json:"timeline_refresh_count"`
+	TimelineRefreshBytesMedian float64 `json:"timeline_refresh_bytes_median"`
 	VerifyMicrosecondsMedian   float64 `json:"verify_us_median"`
 	VerifyMicrosecondsP99      float64 `json:"verify_us_p99"`
 
@@ -153,6 +157,10 @@ func (s *Summary) setCallFigures(m *measurement) {
 	s.RequestBytesMean, s.RefreshCount = round(m.RequestBytes.mean()), m.RefreshResponseBytes.count()
 	s.RefreshRequestBytesMean, s.RefreshResponseBytesMean = round(m.RefreshRequestBytes.mean()), round(m.RefreshResponseBytes.mean())
 	s.RefreshResponseBytesMedian, s.RefreshProofBytesMean = m.RefreshResponseBytes.percentile(50), round(m.RefreshProofBytes.mean())
+	s.TimelineFirstCount = m.TimelineFirstBytes.count()
+	s.TimelineFirstBytesMedian = m.TimelineFirstBytes.percentile(50)
+	s.TimelineRefreshCount = m.TimelineRefreshBytes.count()
+	s.TimelineRefreshBytesMedian = m.TimelineRefreshBytes.percentile(50)
 	s.VerifyMicrosecondsMedian = m.VerifyNanoseconds.percentile(50) / 1000
 	s.VerifyMicrosecondsP99 = m.VerifyNanoseconds.percentile(99) / 1000
 

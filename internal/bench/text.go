@@ -29,6 +29,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 	writeRow("root age", "p50 %.0f ms, p99 %.0f ms, max %.0f ms", s.RootAgeP50Milliseconds, s.RootAgeP99Milliseconds, s.RootAgeMaxMilliseconds)
 	writeRow("response", "mean %.0f bytes, %.1f posts", s.ResponseBytesMean, s.PostsPerPage)
 	writeRow("refresh", "mean %.0f bytes, for a request of %.0f bytes", s.RefreshResponseBytesMean, s.RefreshRequestBytesMean)
+	if s.TimelineFirstCount+s.TimelineRefreshCount > 0 {
+		writeRow("following timeline", "median %.0f bytes for %d first reads and %.0f for %d refreshes, requests included",
+			s.TimelineFirstBytesMedian, s.TimelineFirstCount, s.TimelineRefreshBytesMedian, s.TimelineRefreshCount)
+	}
 	writeRow("proof bytes", "median %.0f, mean %.0f, p99 %.0f", s.ProofBytesMedian, s.ProofBytesMean, s.ProofBytesP99)
 	writeRow("verification", "median %.0f µs, p99 %.0f µs", s.VerifyMicrosecondsMedian, s.VerifyMicrosecondsP99)
 	writeRow("failures", "%d refused and %d timed out of %d calls; %d invalid responses; %d failed attempts",

@@ -13,6 +13,7 @@ import (
 )
 
 // NewFeedQuery returns the SDK's form of query. The subject of a liked-posts query must be its viewer.
+// The result names no timeline for a following timeline, which only [ReadFeed] reads.
 func NewFeedQuery(query reference.Query) social.FeedQuery {
 	feedQuery := social.FeedQuery{Viewer: query.Viewer, Limit: query.Limit}
 	switch query.Kind {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 )
 
 // PageKind selects the entries of a feed.
@@ -18,11 +19,13 @@ const (
 	AuthorTimeline
 	// LikedPosts lists the posts that a user likes, by like time.
 	LikedPosts
+	// FollowingTimeline lists the posts of the users whom a user follows, by creation time.
+	FollowingTimeline
 )
 
 // String returns the kind's name in a workload file.
 func (k PageKind) String() string {
-	return [...]string{"topic_timeline", "author_timeline", "liked_posts"}[k]
+	return [...]string{"topic_timeline", "author_timeline", "liked_posts", "following_timeline"}[k]
 }
 
 // Timeline is an ordered list of posts. Subject is a topic or a user ID.
@@ -81,18 +84,19 @@ type Page struct {
 // ReadFeed answers a query on the state after the block at height.
 func (m *Model) ReadFeed(height uint64, query Query) Page {
 	reader := feedReader{model: m, height: height, query: query}
-	reader.checkCertainty(query.Subject)
 	before := Position{Time: math.MaxInt64}
 	if query.Before != nil {
 		before = *query.Before
 	}
-	for position := range m.listPositions(query.Timeline, before) {
-		if len(reader.page.Entries) == query.Limit {
-			break
+	var newest []Position
+	if query.Kind == FollowingTimeline {
+		for _, author := range m.base.ListFollows(query.Subject) {
+			newest = reader.mergeTimeline(newest, Timeline{AuthorTimeline, author}, before)
 		}
-		if !reader.isListed(position) {
-			continue
-		}
+	} else {
+		newest = reader.mergeTimeline(nil, query.Timeline, before)
+	}
+	for _, position := range newest {
 		entry := Entry{Position: position, Post: reader.joinPost(position.PostID)}
 		if entry.Post != nil && entry.Post.Quote != "" {
 			entry.Quoted = reader.joinPost(entry.Post.Quote)
@@ -139,19 +143,36 @@ func (r *feedReader) checkCertainty(id string) {
 	}
 }
 
-// isListed reports whether the query's timeline has an entry at position, at the reader's height.
-func (r *feedReader) isListed(position Position) bool {
+// mergeTimeline returns the newest query.Limit positions among newest and the entries of timeline that are older
+// than before. newest and the result are sorted newest first.
+func (r *feedReader) mergeTimeline(newest []Position, timeline Timeline, before Position) []Position {
+	r.checkCertainty(timeline.Subject)
+	for position := range r.model.listPositions(timeline, before) {
+		index := sort.Search(len(newest), func(index int) bool { return newest[index].Compare(position) < 0 })
+		if index == r.query.Limit {
+			break
+		}
+		if r.isListed(timeline, position) {
+			newest = slices.Insert(newest, index, position)
+			newest = newest[:min(len(newest), r.query.Limit)]
+		}
+	}
+	return newest
+}
+
+// isListed reports whether timeline has an entry at position, at the reader's height.
+func (r *feedReader) isListed(timeline Timeline, position Position) bool {
 	r.checkCertainty(position.PostID)
-	if r.query.Kind == LikedPosts {
-		createdAt, found := r.model.likes.find(r.height, Like{r.query.Subject, position.PostID})
+	if timeline.Kind == LikedPosts {
+		createdAt, found := r.model.likes.find(r.height, Like{timeline.Subject, position.PostID})
 		return found && createdAt == position.Time
 	}
 	post, found := r.model.posts.find(r.height, position.PostID)
 	subject := post.Owner
-	if r.query.Kind == TopicTimeline {
+	if timeline.Kind == TopicTimeline {
 		subject = post.Topic
 	}
-	return found && post.CreatedAt == position.Time && subject == r.query.Subject
+	return found && post.CreatedAt == position.Time && subject == timeline.Subject
 }
 
 func (r *feedReader) joinPost(id string) *JoinedPost {

@@ -31,7 +31,9 @@ type Base interface {
 	FindLike(like Like) (createdAt int64, found bool)
 	FindModeration(post string) (label int64, found bool)
 	CountLikes(post string) int64
-	// ListTimeline yields the positions of a timeline that are older than before, newest first.
+	// ListFollows returns the distinct users whom owner follows. No write changes them.
+	ListFollows(owner string) []string
+	// ListTimeline yields the positions of a timeline that are older than before, newest first. Its kind is not FollowingTimeline.
 	ListTimeline(timeline Timeline, before Position) iter.Seq[Position]
 }
 
@@ -42,6 +44,7 @@ func (emptyBase) FindPost(string) (Post, bool)        { return Post{}, false }
 func (emptyBase) FindLike(Like) (int64, bool)         { return 0, false }
 func (emptyBase) FindModeration(string) (int64, bool) { return 0, false }
 func (emptyBase) CountLikes(string) int64             { return 0 }
+func (emptyBase) ListFollows(string) []string         { return nil }
 func (emptyBase) ListTimeline(Timeline, Position) iter.Seq[Position] {
 	return func(func(Position) bool) {}
 }

@@ -34,13 +34,15 @@ type Dataset struct {
 	Scale float64
 	// The scaled counts.
 	UserCount, PostCount, TopicCount int
+	// FollowerCount is the number of users who have follows, which are those of the lowest ranks.
+	FollowerCount int
 
 	likeCount, moderationCount        float64
 	historyMicroseconds               float64
 	firstPostNumber, postNumberStride PostNumber
 	// Each permutation maps a rank to an index.
-	users, topics, posts                           permutation
-	authorRanks, topicRanks, postRanks, likerRanks rankDistribution
+	users, topics, posts                                          permutation
+	authorRanks, topicRanks, postRanks, likerRanks, followedRanks rankDistribution
 }
 
 // Post is a dataset post without its text.
@@ -79,6 +81,10 @@ func NewDataset(spec *Spec, scale float64) (*Dataset, error) {
 	d.topicRanks = newRankDistribution(counts.TopicSkew, d.TopicCount)
 	d.postRanks = newRankDistribution(counts.LikedPostSkew, d.PostCount)
 	d.likerRanks = newRankDistribution(counts.LikerSkew, d.UserCount)
+	if counts.HasFollows() {
+		d.FollowerCount = max(1, int(scaleCount(counts.Follows.FollowerCount)))
+		d.followedRanks = newRankDistribution(counts.Follows.FollowedSkew, d.UserCount)
+	}
 	return d, nil
 }
 
@@ -165,28 +171,33 @@ func (d *Dataset) LikeTime(user, post int) int64 {
 	return postTime + int64(random.drawLogNormal(medianLikeDelay, recencySigma))%max(1, HistoryEnd-postTime)
 }
 
-// LikerGenerator lists the users who like a post. It holds one bit for each user and serves one goroutine.
-type LikerGenerator struct {
+// UserListGenerator lists the users who like a post, or whom a user follows. It holds one bit for each user and serves one goroutine.
+type UserListGenerator struct {
 	dataset *Dataset
 	// drawnRanks is a bit set that is empty between calls.
 	drawnRanks []uint64
-	likers     []int
+	users      []int
 }
 
-// NewLikerGenerator returns a generator of the dataset's likes.
-func (d *Dataset) NewLikerGenerator() *LikerGenerator {
-	return &LikerGenerator{dataset: d, drawnRanks: make([]uint64, d.UserCount/64+1)}
+// NewUserListGenerator returns a generator of the dataset's likes and follows.
+func (d *Dataset) NewUserListGenerator() *UserListGenerator {
+	return &UserListGenerator{dataset: d, drawnRanks: make([]uint64, d.UserCount/64+1)}
 }
 
 // ListLikers returns the distinct users who like a post. The slice is valid until the next call.
-func (g *LikerGenerator) ListLikers(post int) []int {
+func (g *UserListGenerator) ListLikers(post int) []int {
 	d := g.dataset
 	random := d.newStream(postLikes, uint64(post))
+	return g.drawDistinctUsers(&random, &d.likerRanks, d.drawLikeCount(&random, post))
+}
+
+// drawDistinctUsers draws count users, which is at most the dataset's, without replacement.
+func (g *UserListGenerator) drawDistinctUsers(random *stream, ranks *rankDistribution, count int) []int {
 	isDrawn := func(rank int) bool { return g.drawnRanks[rank/64]&(1<<(rank%64)) != 0 }
-	g.likers = g.likers[:0]
+	g.users = g.users[:0]
 	redraws, lowestFreeRank := 0, 0
-	for count := d.drawLikeCount(&random, post); len(g.likers) < count; {
-		rank := d.likerRanks.drawRank(&random)
+	for len(g.users) < count {
+		rank := ranks.drawRank(random)
 		if isDrawn(rank) {
 			if redraws++; redraws < maxRedraws {
 				continue
@@ -200,17 +211,17 @@ func (g *LikerGenerator) ListLikers(post int) []int {
 			redraws = 0
 		}
 		g.drawnRanks[rank/64] |= 1 << (rank % 64)
-		g.likers = append(g.likers, rank)
+		g.users = append(g.users, rank)
 	}
-	for index, rank := range g.likers {
+	for index, rank := range g.users {
 		g.drawnRanks[rank/64] = 0
-		g.likers[index] = d.users.apply(rank)
+		g.users[index] = g.dataset.users.apply(rank)
 	}
-	return g.likers
+	return g.users
 }
 
 // EstimateDocumentCount returns the approximate number of documents in the dataset's shards, accounts included.
 // It ignores the cap on the likes of a post, so it is too high for a small scale.
 func (d *Dataset) EstimateDocumentCount() int64 {
-	return int64(2*d.UserCount+d.PostCount) + int64(d.likeCount+d.moderationCount)
+	return int64(2*d.UserCount+d.PostCount) + int64(d.likeCount+d.moderationCount+d.estimateFollowCount())
 }

@@ -145,7 +145,7 @@ func TestLikersAreDistinctUnderAnySkew(t *testing.T) {
 		spec := Default()
 		spec.Dataset.LikerSkew = Skew{Exponent: exponent}
 		d := newTestDataset(t, spec, 0.01)
-		generator := d.NewLikerGenerator()
+		generator := d.NewUserListGenerator()
 		for rank := range 200 {
 			post := d.posts.apply(rank)
 			likers := slices.Compact(slices.Sorted(slices.Values(generator.ListLikers(post))))
@@ -163,7 +163,7 @@ func TestLikersAreDistinctUnderAnySkew(t *testing.T) {
 
 func TestIndexEqualsCopiedDataset(t *testing.T) {
 	d := newTestDataset(t, Default(), 0.01)
-	indexed, copied, generator := reference.NewModel(d.NewIndex()), reference.NewModel(nil), d.NewLikerGenerator()
+	indexed, copied, generator := reference.NewModel(d.NewIndex()), reference.NewModel(nil), d.NewUserListGenerator()
 	for user := range d.UserCount {
 		name, bio := d.Profile(user)
 		copied.PutProfile(0, UserID(user), reference.Profile{Name: name, Bio: bio})

@@ -34,7 +34,7 @@ func (d *Dataset) drawStoredPost(random *stream) (Write, bool) {
 }
 
 // drawStoredLike returns the deletion of a dataset like, or false if the drawn post has none. It draws the post in
-// proportion to its expected likes, and does not list its likers: [LikerGenerator.ListLikers] draws at least
+// proportion to its expected likes, and does not list its likers: [UserListGenerator.ListLikers] draws at least
 // likeCount ranks, and each of those is a liker.
 func (d *Dataset) drawStoredLike(random *stream) (Write, bool) {
 	post := d.posts.apply(d.postRanks.drawRank(random))

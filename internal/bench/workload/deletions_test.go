@@ -6,9 +6,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 )
 
-func loadOldDeletions(t *testing.T, scale float64) *Dataset {
+func loadBundledDataset(t *testing.T, name string, scale float64) *Dataset {
 	t.Helper()
-	spec, err := Load("../../../workloads/old-deletions.json")
+	spec, err := Load("../../../workloads/" + name + ".json")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -16,7 +16,7 @@ func loadOldDeletions(t *testing.T, scale float64) *Dataset {
 }
 
 func TestHistoryDeletionsRemoveStoredDocumentsOfEveryAge(t *testing.T) {
-	d := loadOldDeletions(t, 0.1)
+	d := loadBundledDataset(t, "old-deletions", 0.1)
 	model, writes := reference.NewModel(d.NewIndex()), d.NewWrites(Process{Count: 1}, 0)
 	const writeCount, periodCount = 50_000, 4
 	var shares [Moderate + 1][periodCount]float64
@@ -42,7 +42,7 @@ func TestHistoryDeletionsRemoveStoredDocumentsOfEveryAge(t *testing.T) {
 }
 
 func TestHistoryDeletionsFallBackOnceTheDatasetIsDeleted(t *testing.T) {
-	d := loadOldDeletions(t, 1e-9) // 10,000 posts and no likes
+	d := loadBundledDataset(t, "old-deletions", 1e-9) // 10,000 posts and no likes
 	writes := d.NewWrites(Process{Count: 1}, 0)
 	for range 10_000 {
 		if write := writes.drawUnlike(); write.Kind != Like {

@@ -22,7 +22,7 @@ func DeriveUserKey(adminKey ed25519.PrivateKey, user int) ed25519.PrivateKey {
 }
 
 // Genesis returns the dataset's documents, and an account for each user, as one shard for each core.
-// target must have the collections and fields of the social schema.
+// target must have the collections and fields of [Dataset.GetSchemaJSON].
 func (d *Dataset) Genesis(target *schema.Schema, adminKey ed25519.PrivateKey) ([]iter.Seq2[schema.Document, error], error) {
 	return d.Shards(target, adminKey, runtime.GOMAXPROCS(0))
 }
@@ -37,7 +37,7 @@ func (d *Dataset) Shards(target *schema.Schema, adminKey ed25519.PrivateKey, sha
 	shards := make([]iter.Seq2[schema.Document, error], shardCount)
 	for shard := range shards {
 		shards[shard] = func(yield func(schema.Document, error) bool) {
-			e, generator, isStopped := *template, d.NewLikerGenerator(), false
+			e, generator, isStopped := *template, d.NewUserListGenerator(), false
 			emit := func(target *fieldMapping, values ...schema.Value) {
 				isStopped = isStopped || !yield(e.encodeDocument(target, values...), nil)
 			}
@@ -46,6 +46,9 @@ func (d *Dataset) Shards(target *schema.Schema, adminKey ed25519.PrivateKey, sha
 				name, bio := d.Profile(user)
 				emit(e.accounts, id, codec.AppendPrefixed(nil, write.GetPublicKey(DeriveUserKey(adminKey, user)).String()))
 				emit(e.profiles, id, id, e.addString(name), e.addString(bio))
+				for _, followed := range generator.ListFollowedUsers(user) {
+					emit(e.follows, id, e.addString(UserID(followed)))
+				}
 			}
 			for post := d.PostCount * shard / shardCount; post < d.PostCount*(shard+1)/shardCount && !isStopped; post++ {
 				id, fields := e.addPostID(d.PostNumber(post)), d.Post(post)

@@ -23,9 +23,11 @@ type fieldMapping struct {
 type Encoder struct {
 	dataset                                      *Dataset
 	accounts, profiles, posts, likes, moderation *fieldMapping
-	arena                                        []byte
-	values                                       []schema.Value
-	layouts                                      map[writeShape]write.Layout
+	// follows is nil if the dataset has none.
+	follows *fieldMapping
+	arena   []byte
+	values  []schema.Value
+	layouts map[writeShape]write.Layout
 }
 
 // writeShape determines the collection of a generated write and the fields that have a value, and so its layout.
@@ -34,18 +36,23 @@ type writeShape struct {
 	hasQuote bool
 }
 
-// NewEncoder returns an encoder for target, which must have the collections and fields of the social schema.
+// NewEncoder returns an encoder for target, which must have the collections and fields of [Dataset.GetSchemaJSON].
 func (d *Dataset) NewEncoder(target *schema.Schema) (*Encoder, error) {
 	accounts, accountsErr := findMapping(target, schema.AccountsName, "owner", "keys")
 	profiles, profilesErr := findMapping(target, "profiles", "id", "owner", "name", "bio")
 	posts, postsErr := findMapping(target, "posts", "id", "owner", "topic", "text", "quote", "created_at")
 	likes, likesErr := findMapping(target, "likes", "owner", "post", "created_at")
 	moderation, moderationErr := findMapping(target, "moderation", "post", "label")
-	if err := errors.Join(accountsErr, profilesErr, postsErr, likesErr, moderationErr); err != nil {
+	var follows *fieldMapping
+	var followsErr error
+	if d.Spec.Dataset.HasFollows() {
+		follows, followsErr = findMapping(target, "follows", "owner", "target")
+	}
+	if err := errors.Join(accountsErr, profilesErr, postsErr, likesErr, moderationErr, followsErr); err != nil {
 		return nil, fmt.Errorf("the schema cannot hold a workload's dataset: %w", err)
 	}
 	return &Encoder{
-		dataset: d, accounts: accounts, profiles: profiles, posts: posts, likes: likes, moderation: moderation,
+		dataset: d, accounts: accounts, profiles: profiles, posts: posts, likes: likes, moderation: moderation, follows: follows,
 		layouts: map[writeShape]write.Layout{},
 	}, nil
 }

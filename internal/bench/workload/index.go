@@ -21,13 +21,13 @@ type Index struct {
 func (d *Dataset) NewIndex() *Index {
 	return &Index{
 		dataset: d,
-		topicPosts: d.buildPostLists(d.TopicCount, func(_ *LikerGenerator, post int, add func(int)) {
+		topicPosts: d.buildPostLists(d.TopicCount, func(_ *UserListGenerator, post int, add func(int)) {
 			add(d.Post(post).Topic)
 		}),
-		authorPosts: d.buildPostLists(d.UserCount, func(_ *LikerGenerator, post int, add func(int)) {
+		authorPosts: d.buildPostLists(d.UserCount, func(_ *UserListGenerator, post int, add func(int)) {
 			add(d.Post(post).Author)
 		}),
-		likedPosts: d.buildPostLists(d.UserCount, func(generator *LikerGenerator, post int, add func(int)) {
+		likedPosts: d.buildPostLists(d.UserCount, func(generator *UserListGenerator, post int, add func(int)) {
 			for _, user := range generator.ListLikers(post) {
 				add(user)
 			}
@@ -47,12 +47,12 @@ func (l *postLists) get(list int) []int32 { return l.posts[l.starts[list]:l.star
 const postsPerChunk = 1 << 12
 
 // buildPostLists calls assign once for each post. assign calls add with each list that holds the post.
-func (d *Dataset) buildPostLists(listCount int, assign func(generator *LikerGenerator, post int, add func(list int))) postLists {
+func (d *Dataset) buildPostLists(listCount int, assign func(generator *UserListGenerator, post int, add func(list int))) postLists {
 	// A chunk holds the lists of its posts in order, and endOfPost after those of each post.
 	const endOfPost = -1
 	chunks := make([][]int32, (d.PostCount+postsPerChunk-1)/postsPerChunk)
 	runInParallel(len(chunks), func(start, end int) {
-		generator := d.NewLikerGenerator()
+		generator := d.NewUserListGenerator()
 		var buffer []int32
 		add := func(list int) { buffer = append(buffer, int32(list)) }
 		for index := start; index < end; index++ {
@@ -155,6 +155,16 @@ func (x *Index) CountLikes(id string) int64 {
 		return 0
 	}
 	return int64(x.dataset.LikeCount(post))
+}
+
+// ListFollows implements [reference.Base].
+func (x *Index) ListFollows(owner string) (targets []string) {
+	if user, found := x.dataset.FindUser(owner); found {
+		for _, followed := range x.dataset.NewUserListGenerator().ListFollowedUsers(user) {
+			targets = append(targets, UserID(followed))
+		}
+	}
+	return targets
 }
 
 // ListTimeline implements [reference.Base].

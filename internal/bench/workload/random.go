@@ -25,6 +25,7 @@ const (
 	writeText
 	readArrivals
 	writeArrivals
+	userFollows
 )
 
 const (
@@ -114,18 +115,22 @@ func (s *stream) drawWeighted(weights []float64) int {
 	return drawn
 }
 
+func (s *stream) drawSize(size Size) int {
+	return int(max(1, min(math.Round(s.drawLogNormal(size.Median, size.Sigma)), size.Max)))
+}
+
 func (s *stream) drawText(size Size) string {
-	length := max(1, min(math.Round(s.drawLogNormal(size.Median, size.Sigma)), size.Max))
+	length := s.drawSize(size)
 	var buffer [512]byte
 	text := buffer[:0]
-	for len(text) < int(length) {
+	for len(text) < length {
 		random := s.drawBits()
 		for range 10 {
 			text = append(text, textAlphabet[random&63])
 			random >>= 6
 		}
 	}
-	return string(text[:int(length)])
+	return string(text[:length])
 }
 
 // rankDistribution is a Skew over count ranks. With c = 1 + offset_ratio*count and p = 1 - exponent, it evaluates

@@ -7,8 +7,13 @@ import (
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 )
 
-// SessionPause is the time from a session's answer until it is ready for its next request.
-const SessionPause = time.Second
+// GetSessionPause returns the time from a session's answer until it is ready for its next request.
+func (s *ReadSpec) GetSessionPause() time.Duration {
+	if s.SessionPauseSeconds == nil {
+		return time.Second
+	}
+	return time.Duration(*s.SessionPauseSeconds * float64(time.Second))
+}
 
 // Position is the sort key of a timeline entry. The zero value means no position.
 type Position struct {
@@ -19,7 +24,7 @@ type Position struct {
 // Request is one feed request.
 type Request struct {
 	Kind reference.PageKind
-	// Subject is a topic index or a user index. For a liked-posts page it equals Viewer.
+	// Subject is a topic index or a user index. For liked posts and a following timeline it equals Viewer.
 	Subject, Viewer int
 	PageSize        int
 	// Before, unless zero, restricts the page to older positions.
@@ -42,8 +47,8 @@ func (r Request) Query() reference.Query {
 
 // Reads draws the feed requests of one generator process. It is safe for concurrent use.
 type Reads struct {
-	dataset                              *Dataset
-	topicRanks, authorRanks, viewerRanks rankDistribution
+	dataset                                             *Dataset
+	topicRanks, authorRanks, viewerRanks, followerRanks rankDistribution
 
 	mutex  sync.Mutex
 	random stream
@@ -52,11 +57,12 @@ type Reads struct {
 // NewReads returns the read generator of a process.
 func (d *Dataset) NewReads(process Process) *Reads {
 	return &Reads{
-		dataset:     d,
-		topicRanks:  newRankDistribution(d.Spec.Reads.TopicSkew, d.TopicCount),
-		authorRanks: newRankDistribution(d.Spec.Reads.AuthorSkew, d.UserCount),
-		viewerRanks: newRankDistribution(d.Spec.Reads.ViewerSkew, d.UserCount),
-		random:      d.newProcessStream(readTraffic, process),
+		dataset:       d,
+		topicRanks:    newRankDistribution(d.Spec.Reads.TopicSkew, d.TopicCount),
+		authorRanks:   newRankDistribution(d.Spec.Reads.AuthorSkew, d.UserCount),
+		viewerRanks:   newRankDistribution(d.Spec.Reads.ViewerSkew, d.UserCount),
+		followerRanks: newRankDistribution(d.Spec.Reads.ViewerSkew, d.FollowerCount),
+		random:        d.newProcessStream(readTraffic, process),
 	}
 }
 
@@ -87,6 +93,9 @@ func (r *Reads) DrawSession(elapsed time.Duration) Request {
 	case reference.AuthorTimeline:
 		request.Subject = d.users.apply(d.rotateRank(r.authorRanks.drawRank(&random), d.UserCount, elapsed))
 	case reference.LikedPosts:
+		request.Subject = request.Viewer
+	case reference.FollowingTimeline:
+		request.Viewer = d.users.apply(r.followerRanks.drawRank(&random))
 		request.Subject = request.Viewer
 	}
 	if random.drawBernoulli(spec.Reads.HistoryStartProbability) {

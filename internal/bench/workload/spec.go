@@ -42,32 +42,35 @@ type DatasetSpec struct {
 	QuoteTarget      PostSelector `json:"quote_target"`
 	PostTextBytes    Size         `json:"post_text_bytes"`
 	ProfileTextBytes Size         `json:"profile_text_bytes"`
+	Follows          FollowSpec   `json:"follows,omitzero"`
 }
 
 // ReadSpec describes the feed requests.
 type ReadSpec struct {
-	Mix                     ReadMix `json:"mix"`
-	PageSizes               []int   `json:"page_sizes"`
-	TopicSkew               Skew    `json:"topic_skew"`
-	AuthorSkew              Skew    `json:"author_skew"`
-	ViewerSkew              Skew    `json:"viewer_skew"`
-	NextPageProbability     float64 `json:"next_page_probability"`
-	RefreshProbability      float64 `json:"refresh_probability"`
-	HistoryStartProbability float64 `json:"history_start_probability"`
-	RankRotationSeconds     float64 `json:"rank_rotation_seconds"`
-	MaxRootAgeMilliseconds  int64   `json:"max_root_age_ms"`
+	Mix                     ReadMix  `json:"mix"`
+	PageSizes               []int    `json:"page_sizes"`
+	TopicSkew               Skew     `json:"topic_skew"`
+	AuthorSkew              Skew     `json:"author_skew"`
+	ViewerSkew              Skew     `json:"viewer_skew"`
+	NextPageProbability     float64  `json:"next_page_probability"`
+	RefreshProbability      float64  `json:"refresh_probability"`
+	HistoryStartProbability float64  `json:"history_start_probability"`
+	RankRotationSeconds     float64  `json:"rank_rotation_seconds"`
+	MaxRootAgeMilliseconds  int64    `json:"max_root_age_ms"`
+	SessionPauseSeconds     *float64 `json:"session_pause_seconds,omitzero"`
 }
 
 // ReadMix holds the weight of each page kind.
 type ReadMix struct {
-	TopicTimeline  float64 `json:"topic_timeline"`
-	AuthorTimeline float64 `json:"author_timeline"`
-	LikedPosts     float64 `json:"liked_posts"`
+	TopicTimeline     float64 `json:"topic_timeline"`
+	AuthorTimeline    float64 `json:"author_timeline"`
+	LikedPosts        float64 `json:"liked_posts"`
+	FollowingTimeline float64 `json:"following_timeline,omitzero"`
 }
 
 // weights is indexed by reference.PageKind.
 func (m ReadMix) weights() []float64 {
-	return []float64{m.TopicTimeline, m.AuthorTimeline, m.LikedPosts}
+	return []float64{m.TopicTimeline, m.AuthorTimeline, m.LikedPosts, m.FollowingTimeline}
 }
 
 // WriteSpec describes the writes.
@@ -113,7 +116,7 @@ type Skew struct {
 	OffsetRatio float64 `json:"offset_ratio"`
 }
 
-// Size is a log-normal distribution of byte counts, clamped to 1..Max.
+// Size is a log-normal distribution of byte or follow counts, clamped to 1..Max.
 type Size struct {
 	Median float64 `json:"median"`
 	Sigma  float64 `json:"sigma"`

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -34,6 +35,8 @@ func TestParseAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 }
 
 func TestParseNamesFieldAndValue(t *testing.T) {
+	const followsFormat = `"follows": {"follower_count": %d, "follow_count": {"median": 5, "sigma": 1, "max": %d},
+		"followed_skew": {"exponent": 1, "offset_ratio": 0}}, "history_days"`
 	for _, test := range []struct{ original, replacement, expected string }{
 		{`"seed": 7321,`, ``, `field "seed": a value is required`},
 		{`"seed": 7321`, `"seed": null`, `field "seed": a value is required`},
@@ -54,6 +57,11 @@ func TestParseNamesFieldAndValue(t *testing.T) {
 		{`"like_target"`, `"history_unlike_probability": 2, "like_target"`, "writes.history_unlike_probability is 2"},
 		{`"like_target"`, `"history_delete_probability": -1, "like_target"`, "writes.history_delete_probability is -1"},
 		{`"like_target"`, `"history_delete_probability": null, "like_target"`, `field "writes.history_delete_probability": a value is required`},
+		{`"liked_posts": 7`, `"liked_posts": 7, "following_timeline": 1`, "reads.mix.following_timeline is 1, expected 0 without dataset.follows"},
+		{`"page_sizes"`, `"session_pause_seconds": 0, "page_sizes"`, "reads.session_pause_seconds is 0"},
+		{`"history_days"`, `"follows": {"follower_count": 1}, "history_days"`, `field "dataset.follows.follow_count": a value is required`},
+		{`"history_days"`, fmt.Sprintf(followsFormat, 100001, 9), "dataset.follows.follower_count is 100001"},
+		{`"history_days"`, fmt.Sprintf(followsFormat, 1, 10001), "dataset.follows.follow_count.max is 10001, expected <= 10000"},
 		{`"post_count": 2`, `"post_count": 1001`, "viral.post_count is 1001"},
 	} {
 		_, err := Parse([]byte(strings.Replace(workloads.Social, test.original, test.replacement, 1)))
@@ -80,11 +88,12 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		reads, writes, likers := d.NewReads(Process{Count: 1}), d.NewWrites(Process{Count: 1}, 1000), d.NewLikerGenerator()
+		reads, writes, likers := d.NewReads(Process{Count: 1}), d.NewWrites(Process{Count: 1}, 1000), d.NewUserListGenerator()
 		for index := range 200 {
 			elapsed := time.Duration(index) * time.Second
 			d.PostText(index)
 			likers.ListLikers(index)
+			likers.ListFollowedUsers(d.UserAtRank(index))
 			reads.DrawSession(elapsed).Query()
 			writes.RecordAcknowledgement(writes.DrawWrite(testStart, elapsed))
 		}

@@ -9,7 +9,8 @@ import (
 const (
 	maxPageSize = 100
 	// maxHistoryDays keeps every dataset timestamp after the year 1.
-	maxHistoryDays = 700_000
+	maxHistoryDays         = 700_000
+	maxSessionPauseSeconds = 86_400
 )
 
 // validator collects one error for each field that is out of range.
@@ -30,10 +31,10 @@ func (v *validator) checkSkew(field string, skew Skew) {
 	v.require(skew.OffsetRatio >= 0, field+".offset_ratio", skew.OffsetRatio, ">= 0")
 }
 
-func (v *validator) checkSize(field string, size Size) {
+func (v *validator) checkSize(field string, size Size, limit float64) {
 	v.require(size.Median >= 1 && size.Median <= size.Max, field+".median", size.Median, fmt.Sprintf("1 to max (%v)", size.Max))
 	v.require(size.Sigma >= 0, field+".sigma", size.Sigma, ">= 0")
-	v.require(size.Max <= maxTextBytes, field+".max", size.Max, fmt.Sprintf("<= %d", maxTextBytes))
+	v.require(size.Max <= limit, field+".max", size.Max, fmt.Sprintf("<= %.0f", limit))
 }
 
 func (v *validator) checkSelector(field string, selector PostSelector) {
@@ -50,6 +51,8 @@ func (s *Spec) validate() error {
 	v.require(s.Seed >= 0 && s.Seed < 1<<53, "seed", s.Seed, "0 to 2^53-1")
 	s.Dataset.validate(&v)
 	s.Reads.validate(&v)
+	v.require(s.Reads.Mix.FollowingTimeline == 0 || s.Dataset.HasFollows(), "reads.mix.following_timeline", s.Reads.Mix.FollowingTimeline,
+		"0 without dataset.follows")
 	s.Writes.validate(&v)
 	s.Viral.validate(&v)
 	return errors.Join(v.errors...)
@@ -70,8 +73,14 @@ func (s *DatasetSpec) validate(v *validator) {
 	v.checkSkew("dataset.liker_skew", s.LikerSkew)
 	v.checkProbability("dataset.quote_probability", s.QuoteProbability)
 	v.checkSelector("dataset.quote_target", s.QuoteTarget)
-	v.checkSize("dataset.post_text_bytes", s.PostTextBytes)
-	v.checkSize("dataset.profile_text_bytes", s.ProfileTextBytes)
+	v.checkSize("dataset.post_text_bytes", s.PostTextBytes, maxTextBytes)
+	v.checkSize("dataset.profile_text_bytes", s.ProfileTextBytes, maxTextBytes)
+	if s.HasFollows() {
+		v.require(s.Follows.FollowerCount >= 1 && s.Follows.FollowerCount <= s.UserCount, "dataset.follows.follower_count", s.Follows.FollowerCount,
+			fmt.Sprintf("1 to user_count (%d)", s.UserCount))
+		v.checkSize("dataset.follows.follow_count", s.Follows.FollowCount, MaxFollowCount)
+		v.checkSkew("dataset.follows.followed_skew", s.Follows.FollowedSkew)
+	}
 }
 
 func (s *ReadSpec) validate(v *validator) {
@@ -86,6 +95,9 @@ func (s *ReadSpec) validate(v *validator) {
 	v.checkProbability("reads.history_start_probability", s.HistoryStartProbability)
 	v.require(s.RankRotationSeconds >= 0, "reads.rank_rotation_seconds", s.RankRotationSeconds, ">= 0")
 	v.require(s.MaxRootAgeMilliseconds >= 1, "reads.max_root_age_ms", s.MaxRootAgeMilliseconds, ">= 1")
+	if pause := s.SessionPauseSeconds; pause != nil {
+		v.require(*pause > 0 && *pause <= maxSessionPauseSeconds, "reads.session_pause_seconds", *pause, fmt.Sprintf("> 0 and <= %d", maxSessionPauseSeconds))
+	}
 }
 
 func (s *WriteSpec) validate(v *validator) {
