@@ -169,6 +169,9 @@ func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOption
 			return err
 		}
 		options.Genesis = dataset.Genesis
+		if g.schemaPath == "" {
+			options.SchemaJSON = dataset.GetSchemaJSON()
+		}
 	}
 	return nil
 }

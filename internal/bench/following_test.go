@@ -53,6 +53,14 @@ func TestFollowingTimelinesAgreeWithTheModel(t *testing.T) {
 	}
 }
 
+func TestClusterInitAddsFollowsToTheDefaultSchema(t *testing.T) {
+	t.Parallel()
+	if _, err := runCommand(t, "cluster", "init", "--dir", filepath.Join(t.TempDir(), "cluster"), "--replicas", "1",
+		"--workload", "../../workloads/home-timeline.json", "--scale", "0.001"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestTimelineBytesCoverRequestAndResponseOfUnsharedSessions(t *testing.T) {
 	t.Parallel()
 	spec := loadSmallHomeTimeline(t)

@@ -62,6 +62,9 @@ func (l *loadFlags) createDataset() (_ *workload.Dataset, err error) {
 			return nil, err
 		}
 	}
+	if spec.Dataset.HasFollows() {
+		return nil, fmt.Errorf("workload %q has dataset.follows, expected one without: only bench checks following timelines", spec.Name)
+	}
 	return workload.NewDataset(spec, l.scale)
 }
 
