@@ -117,7 +117,7 @@ func TestEmptyDiskSyncsBeforeTheFirstCertificate(t *testing.T) {
 	f.requireAcknowledged(2)
 }
 
-// Releases before 57db603 stored neither certificates nor genesis_digest. This is the repair that CHANGELOG.md gives.
+// Releases before 57db603 stored neither certificates nor genesis_digest. This is the repair that docs/upgrading.md gives.
 func TestCopiedStateEndsTheHaltOfAnUpgradeWithoutACertifiedCheckpoint(t *testing.T) {
 	t.Parallel()
 	f := startWithoutCheckpoints(t, cluster.InitOptions{Replicas: 3, Quorum: 3})
