@@ -24,7 +24,11 @@ func (s *Session) DeleteAccount(ctx context.Context, key *Key, owner string) (he
 	if err != nil {
 		return 0, err
 	}
-	return s.WaitForAccountDeletion(ctx, owner)
+	height, err = s.WaitForAccountDeletion(ctx, owner)
+	if err != nil {
+		return 0, fmt.Errorf("account %q is deleted, but the wait for the removal of its documents failed: %w", owner, err)
+	}
+	return height, nil
 }
 
 // WaitForAccountDeletion returns a height at which the deleted account owner is proven to have no document left.
