@@ -167,7 +167,7 @@ func (s *source) loadLeaves(loads []leafLoad) error {
 
 // getBatchLength returns how many of loads share a buffer, which is on the Go heap until all of them are decoded.
 func getBatchLength(loads []leafLoad) int {
-	const targetBatchBytes = 256 << 10
+	const targetBatchBytes = 128 << 10 // With their padding, the reads then fit in the buffer that a segment.Reader keeps.
 	totalBytes := 1
 	for _, load := range loads {
 		totalBytes += load.location.GetLength()
