@@ -48,13 +48,18 @@ func (c *cache) getResidentBytes() int64 { return c.memory.GetUsedBytes() - c.re
 // getMaxUsedBytes returns the limit of all blocks. Memory joins its free blocks once they are a sixteenth of it.
 func (c *cache) getMaxUsedBytes() int64 { return c.limitBytes - c.limitBytes/16 }
 
-// getTargetBytes returns the size above which leaves are evicted. It is above that of the indexes, which cannot be evicted.
+// getTargetBytes returns the size above which leaves are evicted. It is above that of the indexes, which cannot be evicted,
+// without the deltas that the evictor can merge.
 func (c *cache) getTargetBytes() int64 {
-	return max(c.getMaxUsedBytes()-c.reserveBytes.Load(), c.indexBytes.Load()+c.limitBytes/64)
+	return max(c.getMaxUsedBytes()-c.reserveBytes.Load(), c.indexBytes.Load()-max(c.getExcessDeltaBytes(), 0)+c.limitBytes/64)
 }
 
 // getExcessBytes returns the size of the leaves that should be evicted, or at most 0.
 func (c *cache) getExcessBytes() int64 { return c.getResidentBytes() - c.getTargetBytes() }
+
+// getExcessDeltaBytes returns the size of the deltas that should be merged, or at most 0. Deltas stay in memory with their stubs, so
+// once they crowd out the leaves, they are worth a read and a write each.
+func (c *cache) getExcessDeltaBytes() int64 { return c.deltaBytes.Load() - c.limitBytes/4 }
 
 func (c *cache) evictIfNeeded() {
 	if c.getExcessBytes() > 0 {
@@ -92,8 +97,10 @@ func (c *cache) finishLoad(byteCount int64) {
 
 // estimateCachedBytes returns about the size of a cached leaf with sparse fragments.
 func estimateCachedBytes(stub *node.Stub) int64 {
-	const bytesPerEntry, bytesPerLeaf = 24, 128
-	return int64(stub.ByteCount) + bytesPerEntry*int64(stub.GetCount()) + bytesPerLeaf
+	// A long entry keeps two hashes, and a short one a share of those of its group.
+	const maxBytesPerEntry, minBytesPerEntry, bytesPerLeaf = 80, 24, 128
+	byteCount, entryCount := int64(stub.ByteCount), int64(stub.GetCount())
+	return byteCount + min(max(byteCount*3/4, minBytesPerEntry*entryCount), maxBytesPerEntry*entryCount) + bytesPerLeaf
 }
 
 // prefersSparse reports whether new fragments should be sparse. Dense ones save a proof microseconds, so they must not

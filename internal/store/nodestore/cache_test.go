@@ -149,7 +149,7 @@ func TestStoreIsFullWhileAnExpiredSnapshotIsPinned(t *testing.T) {
 	}
 }
 
-// TestCheckpointWritesOnlyWhatChanged has about 300 leaves in one partition.
+// TestCheckpointWritesOnlyWhatChanged has about 600 leaves in one partition.
 func TestCheckpointWritesOnlyWhatChanged(t *testing.T) {
 	g := newGenerator(1)
 	store, options := g.openNumbers(t, 0)
@@ -185,6 +185,21 @@ func TestCommitLargerThanTheCacheTakesBoundedMemory(t *testing.T) {
 	}
 	if usedBytes := store.cache.memory.GetUsedBytes(); usedBytes > cacheBytes || store.Latest().Root() != reference.Latest().Root() {
 		t.Errorf("root is %x with %d bytes in use, expected %x with at most %d", store.Latest().Root(), usedBytes, reference.Latest().Root(), cacheBytes)
+	}
+	checkAccounting(t, store)
+}
+
+// TestDeltasOfSlicedCommitsAreMerged commits in slices, which cache no leaf, so no eviction merges their deltas.
+func TestDeltasOfSlicedCommitsAreMerged(t *testing.T) {
+	const cacheBytes = 256 << 10
+	g := newGenerator(1)
+	store, _ := g.openNumbers(t, cacheBytes)
+	for range 10 {
+		g.putNumbers(t, store, g.Perm(numberCount)[:500])
+		requireNoError(t, store.evictor.evictLeaves(t.Context(), store.cache.getExcessBytes))
+	}
+	if deltaBytes := store.cache.deltaBytes.Load(); deltaBytes > cacheBytes/2 {
+		t.Errorf("the deltas have %d bytes, expected at most half of the cache's %d", deltaBytes, cacheBytes)
 	}
 	checkAccounting(t, store)
 }

@@ -18,7 +18,7 @@ import (
 // TestCleaningBoundsTheDisk rewrites random entries until many times the state has been written.
 func TestCleaningBoundsTheDisk(t *testing.T) {
 	const entryCount = 3000
-	g, store := newGenerator(1), openStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: 256 << 10, SegmentBytes: 64 << 10})
+	g, store := newGenerator(1), openStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: 2 << 20, SegmentBytes: 64 << 10})
 	random, body := rand.NewChaCha8([32]byte{}), make([]byte, 1000)
 	saveEntries := func(numbers []int) {
 		batch := store.NewBatch()

@@ -86,7 +86,7 @@ func (e *evictor) runStep(excessBytes int64, canWrite bool) (isFinished bool, er
 		}
 		return remainingBytes > 0
 	})
-	if canWrite && c.hasLargeDeltas() {
+	if canWrite && c.getExcessDeltaBytes() > 0 {
 		updates = e.appendDeltaMerges(updates, latest, min(excessBytes, maxStepBytes))
 	}
 	err = s.writeRecords(updates, s.evictedStream)
@@ -94,10 +94,6 @@ func (e *evictor) runStep(excessBytes int64, canWrite bool) (isFinished bool, er
 	s.cleaner.wake.Send()
 	return isFinished, err
 }
-
-// hasLargeDeltas reports whether the deltas, which stay in memory with their stubs, crowd out the leaves. They are then worth a read
-// and a write each.
-func (c *cache) hasLargeDeltas() bool { return c.deltaBytes.Load() > c.limitBytes/4 }
 
 // appendDeltaMerges appends updates for about leafBytes of uncached leaves whose deltas are above the mean.
 func (e *evictor) appendDeltaMerges(updates []leafUpdate, latest *Snapshot, leafBytes int64) []leafUpdate {

@@ -33,8 +33,12 @@ type Limits struct {
 }
 
 func getLimits(options engine.Options) Limits {
+	// The cache holds whole leaves, so a miss costs time and memory in proportion to their size. Leaves of twice this size halve
+	// the indexes, and take a quarter more CPU time; see journal/node-store.md.
+	defaults := Limits{Limits: node.GetDefaultLimits(), PartitionStubCount: 1024, MergedDeltaBytes: 512}
+	defaults.Leaf = node.SizeLimit{EntryCount: 128, ByteCount: 8 << 10}
 	limits, _ := options.EngineLimits.(Limits)
-	return cmp.Or(limits, Limits{Limits: node.GetDefaultLimits(), PartitionStubCount: 1024, MergedDeltaBytes: 512})
+	return cmp.Or(limits, defaults)
 }
 
 // Store is a durable sequence of snapshots. Its methods are safe for concurrent use.
