@@ -15,7 +15,7 @@ the models that led to this design, with the rejected ones.
 | Stub | A leaf's digest, label, location, delta and cached subtree. Inner nodes above stubs are the *index*, which stays in memory | `node` |
 | Leaf | A subtree of up to 256 entries and 16 KiB, which is one record on disk. In the cache it is inner nodes above fragments | `leaf` |
 | Delta | The insertions, deletions and changed parts since the record, by ordinal, up to 2 KiB | `leaf` |
-| Fragment | Up to 64 entries and 4 KiB with the nodes above them, packed | `fragment` |
+| Fragment | Up to 32 entries and 2 KiB with the nodes above them, packed; see [node-commit.md](node-commit.md) | `fragment` |
 | Partition | A subtree of the index with up to 1,024 stubs, the unit of a checkpoint | `indexlog` |
 
 ## Interfaces
