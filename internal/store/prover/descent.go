@@ -31,10 +31,8 @@ type searchScratch struct {
 	descents     [256]activeDescent
 	descentCount uint8
 	// The lists hold the descents by their stage.
-	descending, stopped           descentList
-	atStubs, atFragments, blocked []descent
-	// atItems holds the start and the end of each run of searches that has reached an item.
-	atItems [][2]uint32
+	descending, stopped                    descentList
+	atStubs, atFragments, atItems, blocked []descent
 }
 
 // activeDescent is a descent with what a step reads.
@@ -229,7 +227,7 @@ func (v *traversal) descendFragments(b *searchBatch) {
 			}
 			v.prefetches.flushBatch()
 			end, _ := b.findRunEnd(start, whole.end, int32(first.itemLabelBits))
-			v.atItems = append(v.atItems, [2]uint32{start, end})
+			v.atItems = append(v.atItems, descent{start: start, end: end})
 			start = end
 		}
 	}
@@ -265,7 +263,7 @@ func (v *traversal) followKey(f *fragment.Fragment, key []byte, s *search) {
 // compareItems ends the descents that have reached their items.
 func (v *traversal) compareItems(b *searchBatch) {
 	for position := range v.atItems {
-		start, end := v.atItems[position][0], v.atItems[position][1]
+		start, end := v.atItems[position].start, v.atItems[position].end
 		previous := &b.list[start]
 		itemKey := getItemKey(v.getFragment(previous.node), int(previous.itemIndex))
 		for index := start; index < end; index++ {

@@ -64,10 +64,8 @@ func (e *proofEncoder) appendTree(nameIndex int) (err error) {
 }
 
 func getOpenedType(reference node.Reference) trie.NodeType {
-	if reference.GetHeader().GetCount() == 1 {
-		return trie.LeafNode
-	}
-	return trie.InnerNode
+	// Only for a count of 1 does the subtraction wrap around. A branch could not be predicted.
+	return trie.InnerNode + trie.NodeType((reference.GetHeader().GetCount()-2)>>63)
 }
 
 // isSmallLeaf reports whether a node is one entry that a proof opens with its parent.
@@ -114,10 +112,14 @@ func (e *proofEncoder) appendNode(index nodeIndex) error {
 			}
 			continue
 		}
+		below := &p.witnesses[uint32(visited.opening)]
+		if visited.isWhole() {
+			return e.appendWholeSubtree(visited.reference, below.key, below.wholeParts, int(visited.labelBits))
+		}
 		inner := visited.reference.GetInner()
 		left, right, bit := inner.Children[0].Load(), inner.Children[1].Load(), int(inner.Bit)
 		leftType, rightType := e.getChildType(left, visited.children[0], bit+1), e.getChildType(right, visited.children[1], bit+1)
-		e.writer.AppendInner(int(visited.labelBits), bit, p.witnesses[uint32(visited.opening)], leftType, rightType)
+		e.writer.AppendInner(int(visited.labelBits), bit, below.key, leftType, rightType)
 		if leftType == trie.PrunedNode {
 			e.appendPruned(left)
 		} else if err := e.appendNode(p.visitChild(index, 0)); err != nil {
@@ -131,11 +133,29 @@ func (e *proofEncoder) appendNode(index nodeIndex) error {
 	}
 }
 
+// appendWholeSubtree writes a node of a leaf with all its entries. firstKey is the first of their keys, or nil.
+func (e *proofEncoder) appendWholeSubtree(reference node.Reference, firstKey []byte, parts trie.PartMask, labelBits int) error {
+	for reference.GetType() == node.InnerType {
+		if firstKey == nil {
+			firstKey = getFirstData(reference)
+		}
+		inner := reference.GetInner()
+		left, right := inner.Children[0].Load(), inner.Children[1].Load()
+		e.writer.AppendInner(labelBits, int(inner.Bit), firstKey, getOpenedType(left), getOpenedType(right))
+		labelBits = int(inner.Bit) + 1
+		if err := e.appendWholeSubtree(left, firstKey, parts, labelBits); err != nil {
+			return err
+		}
+		reference, firstKey = right, nil
+	}
+	return e.appendWholeFragment(fragment.Get(reference), parts, labelBits)
+}
+
 // loadSmallLeaves loads all missing small leaves of the proof in one round.
 func (s *openedSet) loadSmallLeaves() error {
 	for index := range nodeIndex(len(s.nodes)) {
 		visited := s.nodes[index]
-		if !visited.opening.opensLabel(int(visited.labelBits)) || visited.reference.GetType() != node.InnerType {
+		if !visited.opening.opensLabel(int(visited.labelBits)) || visited.reference.GetType() != node.InnerType || visited.isWhole() {
 			continue
 		}
 		inner := visited.reference.GetInner()

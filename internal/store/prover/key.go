@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -79,6 +80,14 @@ func countItemsBefore(f *fragment.Fragment, index int, result comparison) int {
 
 // getItemData returns the key of an item, followed by its value, so that trie.Writer.AppendInner can read whole words.
 func getItemData(f *fragment.Fragment, index int) []byte { return f.GetItemsData(index, index+1) }
+
+// getFirstData is getItemData for the first entry below a node of a leaf.
+func getFirstData(reference node.Reference) []byte {
+	for reference.GetType() == node.InnerType {
+		reference = reference.GetInner().Children[0].Load()
+	}
+	return getItemData(fragment.Get(reference), 0)
+}
 
 func getItemKey(f *fragment.Fragment, index int) []byte {
 	return getItemData(f, index)[:f.CountKeyBytes(index)]

@@ -2,6 +2,7 @@ package prover
 
 import (
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -15,11 +16,29 @@ func (o opening) opensLabel(labelBits int) bool { return int(o>>32) > labelBits 
 // openedSet is a traversal with the nodes that a proof opens.
 type openedSet struct {
 	traversal
-	// witnesses holds labels and keys of the tree at which reads have ended. A key may have further bytes.
-	witnesses [][]byte
+	witnesses []witness
+	// wholeSubtrees waits for AppendProof, because a later read may open a part of one with other parts.
+	wholeSubtrees []wholeSubtree
 	// fragments[0] is empty.
 	fragments []openedFragment
 }
+
+// witness belongs to the node at which a read has ended.
+type witness struct {
+	// key is a label or a key below the node, and may have further bytes.
+	key []byte
+	// wholeParts is what the proof reveals below a node for which visitedNode.isWhole holds.
+	wholeParts trie.PartMask
+}
+
+// wholeSubtree is an inner node of a leaf whose entries a scan has all read.
+type wholeSubtree struct {
+	node  nodeIndex
+	parts trie.PartMask
+}
+
+// isWhole reports whether all nodes below an opened inner node are opened. Any other read would have visited a child.
+func (n *visitedNode) isWhole() bool { return n.children == [2]nodeIndex{} }
 
 // openedFragment is what a proof opens in a fragment.
 type openedFragment struct {
@@ -38,6 +57,7 @@ func (s *openedSet) reset() {
 	s.loadsNeighbors = true
 	clear(s.witnesses)
 	s.witnesses = s.witnesses[:0]
+	s.wholeSubtrees = s.wholeSubtrees[:0]
 	s.fragments = append(s.fragments[:0], openedFragment{})
 }
 
@@ -47,9 +67,10 @@ func (s *openedSet) needsOpening(index nodeIndex, labelBits int) bool {
 }
 
 // setOpening opens the nodes on the path to index whose labels have at most labelBits bits.
-func (s *openedSet) setOpening(index nodeIndex, labelBits int, witness []byte) {
+func (s *openedSet) setOpening(index nodeIndex, labelBits int, key []byte) {
 	s.nodes[index].opening = opening(labelBits+1)<<32 | opening(len(s.witnesses))
-	s.witnesses = append(s.witnesses, witness)
+	s.witnesses = append(s.witnesses, witness{})
+	s.witnesses[len(s.witnesses)-1].key = key
 }
 
 // openFragment opens the path to the fragment at index, one of whose items has been compared.
@@ -120,6 +141,22 @@ func (s *openedSet) openItems(index nodeIndex, start, end int, parts trie.PartMa
 	s.revealParts(opened, items, parts)
 }
 
+// openSubtree opens all entries below a node of a leaf. It records only the nodes beside those that other reads have visited.
+func (s *openedSet) openSubtree(index nodeIndex, parts trie.PartMask) {
+	switch visited := &s.nodes[index]; {
+	case visited.reference.GetType() == node.FragmentType:
+		s.openItems(index, 0, s.getFragment(index).CountItems(), parts)
+	case visited.isWhole():
+		if s.needsOpening(index, int(visited.labelBits)) {
+			s.setOpening(index, int(visited.labelBits), getFirstData(visited.reference))
+		}
+		s.witnesses[uint32(visited.opening)].wholeParts |= parts
+	default:
+		s.openSubtree(s.visitChild(index, 0), parts)
+		s.openSubtree(s.visitChild(index, 1), parts)
+	}
+}
+
 // getItemPath returns the branches above the item at index.
 func getItemPath(f *fragment.Fragment, index int) (path uint64) {
 	for position := f.GetRoot(); !position.IsItem(); {
@@ -157,6 +194,9 @@ func (s *openedSet) getRevealedParts(opened *openedFragment, index int) (parts t
 
 // propagateOpenings gives each node the strongest opening of its subtree.
 func (s *openedSet) propagateOpenings() {
+	for _, whole := range s.wholeSubtrees {
+		s.openSubtree(whole.node, whole.parts)
+	}
 	for index := len(s.nodes) - 1; index > 0; index-- {
 		parent := &s.nodes[s.nodes[index].parent]
 		parent.opening = max(parent.opening, s.nodes[index].opening)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -52,25 +53,28 @@ func (p *Prover) openWindow(name string, window engine.ScanWindow, descending bo
 // VisitScan implements trie.StreamingReader.
 func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range, descending bool, limit int, parts trie.PartMask) error {
 	runs, err := p.openWindow(name, engine.ScanWindow{Range: r, Limit: limit}, descending)
+	if len(runs) == 0 {
+		return err
+	}
+	for _, index := range p.wholeNodes {
+		p.wholeSubtrees = append(p.wholeSubtrees, wholeSubtree{index, parts})
+	}
 	if descending {
 		slices.Reverse(runs)
 	}
-	for _, r := range runs[:min(len(runs), 2)] {
-		prefetchSkeleton(p.getFragment(r.node), 2*cacheLineBytes)
+	for index := range min(len(runs), 2) {
+		prefetchSkeleton(fragment.Get(runs[index].reference), 2*cacheLineBytes)
 	}
-	if len(runs) > 0 {
-		first := p.getRunData(&runs[0])
-		slab.PrefetchRange(getAddress(first), min(len(first), maxPrefetchedShareBytes))
-	}
+	first := runs[0].getData()
+	slab.PrefetchRange(getAddress(first), min(len(first), maxPrefetchedShareBytes))
 	for runIndex := range runs {
 		r := &runs[runIndex]
-		f := p.getFragment(r.node)
-		start, end := int(r.start), int(min(r.end, f.GetCount()))
+		f, start, end := r.clipToFragment()
 		// Each entry prefetches a share of the next fragment. A burst would stall the processor until memory has answered most of it.
 		var next []byte
 		if runIndex+1 < len(runs) {
-			next = p.getRunData(&runs[runIndex+1])
-			prefetchSkeleton(p.getFragment(runs[min(runIndex+2, len(runs)-1)].node), 2*cacheLineBytes)
+			next = runs[runIndex+1].getData()
+			prefetchSkeleton(fragment.Get(runs[min(runIndex+2, len(runs)-1)].reference), 2*cacheLineBytes)
 		}
 		shareBytes := min(int(uint32(len(next))/uint32(end-start))+1, maxPrefetchedShareBytes)
 		for step := range end - start {
@@ -87,15 +91,17 @@ func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range,
 				p.prefixPrefetch.advance()
 			}
 		}
-		p.openItems(r.node, start, end, parts)
+		if r.node != noNode {
+			p.openItems(r.node, start, end, parts)
+		}
 	}
-	return err
+	return nil
 }
 
 const maxPrefetchedShareBytes = 4 << 10
 
-// getRunData returns the keys and values of a run in a fragment.
-func (v *traversal) getRunData(r *run) []byte {
-	f := v.getFragment(r.node)
-	return f.GetItemsData(int(r.start), int(min(r.end, f.GetCount())))
+// getData returns the keys and values of a run in a fragment.
+func (r *run) getData() []byte {
+	f, start, end := r.clipToFragment()
+	return f.GetItemsData(start, end)
 }

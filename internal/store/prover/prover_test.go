@@ -121,6 +121,9 @@ func checkReads(t *testing.T, p *Prover, state *testState, reads ...read) {
 		if actual, expected := must(read(p)), must(read(state.model)); actual != expected {
 			t.Fatalf("read %d returned %s, expected %s", index, actual, expected)
 		}
+		if index == 3 {
+			must(p.AppendProof(nil)) // Reads may follow a proof.
+		}
 	}
 	if actual, expected := must(p.AppendProof(nil)), must(state.model.AppendProof(nil)); !bytes.Equal(actual, expected) {
 		t.Fatalf("the proof of %v is %x, expected %x", state.model.Selections, actual, expected)

@@ -26,9 +26,20 @@ type visitedNode struct {
 	parent   nodeIndex
 	// labelBits is the length of the node's label: its parent's crit bit plus 1, or 0 for a root.
 	labelBits uint16
-	// isMissing means that the stub was found without its subtree, and isRequested that it is in traversal.requests.
-	isMissing, isRequested bool
+	stubState stubState
 }
+
+// stubState says what a traversal has done with a stub.
+type stubState uint8
+
+const (
+	// missingStub was found without its subtree. The traversal loads it even if the writer has installed one since.
+	missingStub stubState = iota + 1
+	// requestedStub is missing, and in traversal.requests.
+	requestedStub
+	// enteredStub has been replaced by its subtree.
+	enteredStub
+)
 
 // initialize sets the fields one by one, because a composite literal would be built on the stack and copied.
 func (n *visitedNode) initialize(reference node.Reference, parent nodeIndex, parentBit uint32) {
@@ -116,19 +127,23 @@ func (v *traversal) getFragment(index nodeIndex) *fragment.Fragment {
 // traversal finds that it needs the disk.
 func (v *traversal) enterStub(index nodeIndex) bool {
 	visited := &v.nodes[index]
+	if visited.stubState == missingStub || visited.stubState == requestedStub {
+		return false
+	}
 	subtree := visited.reference.GetStub().UseSubtree()
-	if subtree == 0 || visited.isMissing {
-		visited.isMissing = true
+	if subtree == 0 {
+		visited.stubState = missingStub
 		return false
 	}
 	visited.reference = subtree
+	visited.stubState = enteredStub
 	return true
 }
 
 // requestLoad adds the missing stub at index to the next round of loads.
 func (v *traversal) requestLoad(index nodeIndex) {
-	if visited := &v.nodes[index]; !visited.isRequested {
-		visited.isRequested = true
+	if visited := &v.nodes[index]; visited.stubState == missingStub {
+		visited.stubState = requestedStub
 		v.requests = append(v.requests, index)
 	}
 }
@@ -137,7 +152,11 @@ func (v *traversal) findTree(index nodeIndex) *visitedTree {
 	for v.nodes[index].parent != noNode {
 		index = v.nodes[index].parent
 	}
-	return &v.trees[slices.IndexFunc(v.trees, func(tree visitedTree) bool { return tree.root == index })]
+	position := 0
+	for v.trees[position].root != index {
+		position++
+	}
+	return &v.trees[position]
 }
 
 // loadRequested replaces the requested stubs by their subtrees, in one round. It calls the sources of several trees concurrently.
@@ -156,7 +175,7 @@ func (v *traversal) loadRequested() error {
 		tree.requests = append(tree.requests, index)
 		tree.stubs = append(tree.stubs, stub)
 		tree.subtrees = append(tree.subtrees, 0)
-		v.nodes[index].isRequested = false
+		v.nodes[index].stubState = missingStub
 		byteCount += int(stub.ByteCount)
 	}
 	if v.requests = v.requests[:0]; v.beforeLoad != nil {
@@ -178,7 +197,7 @@ func (v *traversal) loadTree(tree *visitedTree) error {
 	}
 	for position, index := range tree.requests {
 		v.nodes[index].reference = tree.subtrees[position]
-		v.nodes[index].isMissing = false
+		v.nodes[index].stubState = enteredStub
 	}
 	return nil
 }

@@ -20,9 +20,10 @@ import (
 // results of Source are. It is safe for concurrent use if Source is.
 type Tree struct {
 	Root node.Root
-	// Source may return a subtree that has further stubs. It may be nil if every leaf stays cached.
+	// Source may be nil if every leaf stays cached.
 	Source node.Source
-	// IsView means that Source caches nothing and that scans are long. Scans then read ahead, and prefetches do nothing.
+	// IsView means that Source caches nothing, and may return a partition: a subtree with further stubs. Scans then read
+	// ahead, and prefetches do nothing.
 	IsView bool
 	// MaxPrefetchBytes, unless 0, lowers the maxBytes of PrefetchWindows to what the cache can keep.
 	MaxPrefetchBytes int

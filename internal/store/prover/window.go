@@ -75,8 +75,28 @@ func (v *traversal) computeAggregate(kind trie.Kind, startSearch, endSearch *sea
 
 // run is the entries of a node from the ordinal start to end, exclusive. end may exceed their number.
 type run struct {
-	node       nodeIndex
+	reference  node.Reference
 	start, end uint64
+	// node is noNode below one of windowScratch.wholeNodes.
+	node nodeIndex
+	// isInLeaf means that no stub is below the node.
+	isInLeaf bool
+}
+
+// appendRun sets the fields one by one, because a composite literal would be built on the stack and copied.
+func appendRun(runs []run, reference node.Reference, index nodeIndex, start, end uint64, isInLeaf bool) []run {
+	runs = append(runs, run{})
+	added := &runs[len(runs)-1]
+	added.reference, added.node = reference, index
+	added.start, added.end = start, end
+	added.isInLeaf = isInLeaf
+	return runs
+}
+
+// clipToFragment returns the fragment of r and the items of r in it.
+func (r *run) clipToFragment() (f *fragment.Fragment, start, end int) {
+	f = fragment.Get(r.reference)
+	return f, int(r.start), int(min(r.end, f.GetCount()))
 }
 
 // windowScratch holds the state of locateWindows.
@@ -85,6 +105,9 @@ type windowScratch struct {
 	bounds searchBatch
 	// runs holds the fragments of the windows, each window's in key order.
 	runs, nextRuns []run
+	// wholeNodes holds the largest inner nodes of leaves that lie wholly in a window. Most nodes of a page are below one,
+	// where they need no record of their own.
+	wholeNodes []nodeIndex
 	// reachesLastBound means that the last window has fewer entries than its limit.
 	reachesLastBound bool
 }
@@ -104,7 +127,7 @@ func (v *traversal) locateWindows(root nodeIndex, windows []engine.ScanWindow, d
 	}
 	for {
 		v.advanceSearches(b)
-		v.runs = v.runs[:0]
+		v.runs, v.wholeNodes = v.runs[:0], v.wholeNodes[:0]
 		bounds := b.list
 		for index := range windows {
 			if !isEmptyWindow(&windows[index]) {
@@ -113,7 +136,7 @@ func (v *traversal) locateWindows(root nodeIndex, windows []engine.ScanWindow, d
 			}
 		}
 		if maxBytes == noByteLimit {
-			v.splitRuns()
+			v.splitRuns(v.findTree(root).IsView)
 		} else {
 			v.requestRuns(descending, maxBytes)
 		}
@@ -156,30 +179,31 @@ func (v *traversal) locateWindow(window *engine.ScanWindow, descending bool, fir
 	if descending {
 		near, far = maxCount-far, maxCount-near
 	}
-	v.runs = append(v.runs, run{node: start.node, start: start.offset.Count + near, end: start.offset.Count + far})
+	v.runs = appendRun(v.runs, v.nodes[start.node].reference, start.node, start.offset.Count+near, start.offset.Count+far, false)
 }
 
 // splitRuns replaces v.runs by their fragments, one level in each round, so that the cache misses overlap. It requests the
 // leaves that are missing.
-func (v *traversal) splitRuns() {
+func (v *traversal) splitRuns(isView bool) {
 	for hasSplit := true; hasSplit; v.prefetches.flush() {
 		next := v.nextRuns[:0]
 		hasSplit = false
-		for _, r := range v.runs {
-			switch v.nodes[r.node].reference.GetType() {
-			case node.FragmentType:
-				next = append(next, r)
+		for index := range v.runs {
+			r := &v.runs[index]
+			switch {
+			case r.reference.GetType() == node.FragmentType:
+				next = append(next, *r)
 				continue
-			case node.InnerType:
+			case r.reference.GetType() == node.InnerType:
+				r.isInLeaf = r.isInLeaf || !isView && v.nodes[r.node].stubState == enteredStub
 				next = v.appendChildRuns(next, r)
-			default:
-				if !v.enterStub(r.node) {
-					v.requestLoad(r.node)
-					continue
-				}
+			case v.nodes[r.node].reference != r.reference || v.enterStub(r.node):
 				v.prefetches.addNode(v.nodes[r.node].reference)
-				next = append(next, r)
+				next = appendRun(next, v.nodes[r.node].reference, r.node, r.start, r.end, false)
+			default:
+				v.requestLoad(r.node)
 			}
+			v.prefetches.flushBatch()
 			hasSplit = true
 		}
 		v.runs, v.nextRuns = next, v.runs
@@ -187,14 +211,19 @@ func (v *traversal) splitRuns() {
 }
 
 // appendChildRuns appends the parts of r in the children of its inner node.
-func (v *traversal) appendChildRuns(runs []run, r run) []run {
-	inner := v.nodes[r.node].reference.GetInner()
+func (v *traversal) appendChildRuns(runs []run, r *run) []run {
+	inner := r.reference.GetInner()
 	left, right := inner.Children[0].Load(), inner.Children[1].Load()
 	v.prefetches.addNode(left)
 	v.prefetches.addNode(right)
-	v.prefetches.flushBatch()
 	if r.start == 0 && r.end >= inner.GetCount() {
-		return append(runs, run{v.visitChild(r.node, 0), 0, math.MaxUint64}, run{v.visitChild(r.node, 1), 0, math.MaxUint64})
+		if !r.isInLeaf {
+			return v.appendChildRun(v.appendChildRun(runs, r, 0, 0, math.MaxUint64), r, 1, 0, math.MaxUint64)
+		}
+		if r.node != noNode {
+			v.wholeNodes = append(v.wholeNodes, r.node)
+		}
+		return appendRun(appendRun(runs, left, noNode, 0, math.MaxUint64, true), right, noNode, 0, math.MaxUint64, true)
 	}
 	// The child that a bound has visited is in the CPU cache.
 	var leftCount uint64
@@ -204,27 +233,33 @@ func (v *traversal) appendChildRuns(runs []run, r run) []run {
 		leftCount = inner.GetCount() - right.GetHeader().GetCount()
 	}
 	if r.start < leftCount {
-		runs = append(runs, run{v.visitChild(r.node, 0), r.start, r.end})
+		runs = v.appendChildRun(runs, r, 0, r.start, r.end)
 	}
 	if r.end > leftCount {
-		runs = append(runs, run{v.visitChild(r.node, 1), max(r.start, leftCount) - leftCount, r.end - leftCount})
+		runs = v.appendChildRun(runs, r, 1, max(r.start, leftCount)-leftCount, r.end-leftCount)
 	}
 	return runs
 }
 
+func (v *traversal) appendChildRun(runs []run, parent *run, side int, start, end uint64) []run {
+	child := v.visitChild(parent.node, side)
+	return appendRun(runs, v.nodes[child].reference, child, start, end, parent.isInLeaf)
+}
+
 // requestRuns requests the missing leaves among the first maxBytes of v.runs.
 func (v *traversal) requestRuns(descending bool, maxBytes int) {
-	for _, r := range v.runs {
-		v.requestRun(r, descending, &maxBytes)
+	for index := range v.runs {
+		v.requestRun(&v.runs[index], descending, &maxBytes)
 	}
 }
 
 // requestRun requests the missing leaves of r in the scan's order, and subtracts each leaf, missing or not, from remainingBytes.
-func (v *traversal) requestRun(r run, descending bool, remainingBytes *int) {
+func (v *traversal) requestRun(r *run, descending bool, remainingBytes *int) {
 	if *remainingBytes <= 0 {
 		return
 	}
-	switch reference := v.nodes[r.node].reference; reference.GetType() {
+	r.reference = v.nodes[r.node].reference
+	switch reference := r.reference; reference.GetType() {
 	case node.FragmentType:
 		f := fragment.Get(reference)
 		*remainingBytes -= len(f.GetItemsData(0, f.CountItems()))
@@ -235,7 +270,7 @@ func (v *traversal) requestRun(r run, descending bool, remainingBytes *int) {
 			if descending {
 				index = len(children) - 1 - index
 			}
-			v.requestRun(children[index], descending, remainingBytes)
+			v.requestRun(&children[index], descending, remainingBytes)
 		}
 	default:
 		if v.enterStub(r.node) {
