@@ -76,7 +76,10 @@ func (p *Prover) newEntry(key []byte, value trie.Value) trie.Entry {
 	return trie.Entry{Key: key, Parts: p.parts[start:len(p.parts):len(p.parts)]}
 }
 
-// HasReadDisk implements trie.Prefetcher.
+// PrefersPrefetch implements trie.Prefetcher. Until a scan has waited for the disk, prefetching is a loss.
+func (p *Prover) PrefersPrefetch() bool { return p.HasReadDisk() }
+
+// HasReadDisk reports whether a read since Reset has waited for the disk.
 func (p *Prover) HasReadDisk() bool { return p.opened.hasReadDisk }
 
 // PrefetchScans implements trie.Prefetcher.

@@ -262,7 +262,9 @@ func BenchmarkEngines(b *testing.B) {
 		keys, pages, nodes := f.sampleKeys(treeName, 400_000), f.pages.Tree(treeName), f.nodes.GetQueryTree(treeName)
 		getKey := func(index int) []byte { return keys[index%len(keys)] }
 		getKeys := func(index int) [][]byte { return keys[index*1000%(len(keys)-1000):][:1000] }
-		compareEngines(b, name+"/Get", 10_000, func(index int) { pages.Get(getKey(index)) }, func(index int) { nodes.Get(getKey(index)) })
+		compareEngines(b, name+"/Get", 10_000,
+			func(index int) { _, _, _ = pages.Get(getKey(index)) },
+			func(index int) { _, _, _ = nodes.Get(getKey(index)) })
 		var values []trie.Value
 		compareEngines(b, name+"/GetAll_1000", 20,
 			func(index int) { values = must(pages.GetAll(values[:0], getKeys(index))) },
@@ -273,11 +275,11 @@ func BenchmarkEngines(b *testing.B) {
 			compareEngines(b, fmt.Sprint(name, "/ScanKeys_", limit), 10_000/min(limit, 100),
 				func(index int) {
 					remainingCount = limit
-					pages.ScanKeys(trie.Range{Start: getKey(index)}, false, 0, visit)
+					must(0, pages.ScanKeys(trie.Range{Start: getKey(index)}, false, 0, visit))
 				},
 				func(index int) {
 					remainingCount = limit
-					nodes.ScanKeys(trie.Range{Start: getKey(index)}, false, 0, visit)
+					must(0, nodes.ScanKeys(trie.Range{Start: getKey(index)}, false, 0, visit))
 				})
 		}
 	}

@@ -22,7 +22,7 @@ func (p *Prover) AppendProof(destination []byte) ([]byte, error) {
 	e.prover = p
 	e.maxBytes = cmp.Or(p.MaxProofBytes, math.MaxInt)
 	e.writer.HeldParts, e.writer.PacksBodies = p.HeldParts, p.PacksBodies
-	e.spans = append(e.spans[:0], make([]engine.TreeSpan, len(p.selectedNames))...)
+	e.spans = appendZeros(e.spans[:0], len(p.selectedNames))
 	return p.snapshot.GetDirectory().AppendProof(destination, &e.writer, p.selectedNames, e.appendTree)
 }
 

@@ -17,7 +17,7 @@ const lookupGroupLength = 64
 // records a path only for a key whose leaf is not cached.
 func (v *traversal) findEntries(root nodeIndex, keys [][]byte) error {
 	clear(v.entries)
-	v.entries = append(v.entries[:0], make([]trie.Leaf, len(keys))...)
+	v.entries = appendZeros(v.entries[:0], len(keys))
 	v.missingIndexes = v.missingIndexes[:0]
 	b := &v.bounds
 	b.reset()

@@ -66,9 +66,9 @@ func prefetchSkeleton(f *fragment.Fragment, startOffset int) {
 	}
 }
 
-// prefetchAnySkeleton loads as much as the branches and the slots of any fragment take, without a wait for the header of f.
-func prefetchAnySkeleton(f *fragment.Fragment) {
-	slab.PrefetchRange(slab.GetAddress(f), fragment.CountSkeletonBytes(fragment.MaxItemCount))
+// prefetchFullSkeleton loads as much as the branches and the slots of a full fragment take, without a wait for the header of f.
+func prefetchFullSkeleton(f *fragment.Fragment) {
+	slab.PrefetchRange(slab.GetAddress(f), fragment.CountSkeletonBytes(node.GetDefaultLimits().Fragment.EntryCount))
 }
 
 func getAddress(data []byte) slab.Address { return slab.GetAddress(unsafe.SliceData(data)) }

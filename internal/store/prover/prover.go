@@ -67,7 +67,7 @@ func (p *Prover) Reset(snapshot Snapshot) {
 	p.prefixPrefetch.reference = 0
 	clear(p.parts)
 	p.parts = p.parts[:0]
-	if p.openedSet.reset(); p.beforeLoad == nil {
+	if p.reset(); p.beforeLoad == nil {
 		p.beforeLoad = p.recordLoad
 	}
 }
@@ -115,7 +115,10 @@ func (p *Prover) newEntry(key []byte, value trie.Value) trie.Entry {
 	return trie.Entry{Key: key, Parts: p.parts[start:len(p.parts):len(p.parts)]}
 }
 
-// HasReadDisk implements trie.Prefetcher.
+// PrefersPrefetch implements trie.Prefetcher. Even in memory, a descent has many cache misses that only others can overlap.
+func (p *Prover) PrefersPrefetch() bool { return true }
+
+// HasReadDisk reports whether a read since Reset has waited for the disk.
 func (p *Prover) HasReadDisk() bool { return p.hasReadDisk }
 
 // PrefetchScans implements trie.Prefetcher.
@@ -157,7 +160,7 @@ func (p *Prover) runSearches() error {
 // Lookup implements trie.Reader.
 func (p *Prover) Lookup(destination []trie.Entry, name string, keys [][]byte, parts trie.PartMask) ([]trie.Entry, error) {
 	start, firstSearch := len(destination), len(p.searches.list)
-	destination = append(destination, make([]trie.Entry, len(keys))...)
+	destination = appendZeros(destination, len(keys))
 	if p.OmitsLookups {
 		return destination, p.lookUpUnselected(destination[start:], name, keys)
 	}

@@ -3,6 +3,7 @@ package prover
 import (
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -37,7 +38,9 @@ func (t Tree) ScanFrom(r trie.Range, descending bool, skipCount int, visit func(
 			current, passedCount = 0, 0
 		case current.GetType() == node.InnerType:
 			children := &current.GetInner().Children
-			current, path = children[s.firstSide].Load(), append(path, scanStep{pending: children[1-s.firstSide].Load()})
+			pending := children[1-s.firstSide].Load()
+			slab.PrefetchRange(slab.Address(pending), cacheLineBytes)
+			current, path = children[s.firstSide].Load(), append(path, scanStep{pending: pending})
 		case current.GetType() == node.StubType:
 			if !s.canOverlap(current.GetStub()) {
 				return nil
@@ -86,7 +89,7 @@ func (s *scanner) seek(path []scanStep, bound []byte) (_ []scanStep, current nod
 		}
 		if current.GetType() == node.FragmentType {
 			f := fragment.Get(current)
-			prefetchAnySkeleton(f)
+			prefetchFullSkeleton(f)
 			index := f.FindItem(bound)
 			result = compareItem(bound, f, index)
 			if passedCount = countItemsBefore(f, index, result); s.firstSide == 1 {

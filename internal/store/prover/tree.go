@@ -38,7 +38,7 @@ func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
 		}
 		if reference.GetType() == node.FragmentType {
 			f := fragment.Get(reference)
-			prefetchAnySkeleton(f)
+			prefetchFullSkeleton(f)
 			if foundKey, value := f.GetEntry(f.FindItem(key)); bytes.Equal(foundKey, key) {
 				return value, true, nil
 			}
@@ -68,6 +68,13 @@ func (t *Tree) getSubtree(stub *node.Stub) (node.Reference, error) {
 	return subtrees[0], err
 }
 
+// appendZeros is append with make, which allocates under the race detector.
+func appendZeros[T any](destination []T, count int) []T {
+	destination = slices.Grow(destination, count)[:len(destination)+count]
+	clear(destination[len(destination)-count:])
+	return destination
+}
+
 var traversals = sync.Pool{New: func() any { return new(traversal) }}
 
 // startTraversal returns a traversal of the non-empty tree t, and its root. The caller releases it.
@@ -85,7 +92,7 @@ func (v *traversal) release() {
 // GetAll appends the value of each of keys, or nil if it is absent. Unlike calls to Get, its cache misses and disk reads overlap.
 func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, error) {
 	if t.Root.Reference == 0 || len(keys) == 0 {
-		return append(destination, make([]trie.Value, len(keys))...), nil
+		return appendZeros(destination, len(keys)), nil
 	}
 	v, root := t.startTraversal()
 	defer v.release()

@@ -23,7 +23,7 @@ func (s scan) mergeStreams(limit int) error {
 	s.heads = s.heads[:0]
 	prefetcher, canPrefetch := s.reader.(trie.Prefetcher)
 	for streamIndex := range s.state.streams {
-		if canPrefetch && prefetcher.HasReadDisk() {
+		if canPrefetch && prefetcher.PrefersPrefetch() {
 			if err := s.prefetchHeads(prefetcher, s.state.streams[streamIndex:]); err != nil {
 				return err
 			}

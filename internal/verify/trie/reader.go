@@ -50,10 +50,10 @@ type Reader interface {
 	Select(tree string, r Range, descending bool, offset uint64) ([]byte, error)
 }
 
-// Prefetcher is a Reader whose disk reads overlap if it learns of several scans at once.
+// Prefetcher is a Reader whose disk reads or cache misses overlap if it learns of several scans at once.
 type Prefetcher interface {
-	// HasReadDisk reports whether a scan has waited for the disk. Until then, prefetching is a loss.
-	HasReadDisk() bool
+	// PrefersPrefetch reports whether PrefetchScans is worth its cost, which may change with each scan.
+	PrefersPrefetch() bool
 	// PrefetchScans announces a Scan of each range. It selects nothing.
 	PrefetchScans(tree string, ranges []Range, descending bool, limit int) error
 }
