@@ -107,6 +107,9 @@ func TestTimeFromRetiredVotersIsDiscardedAfterTheEpochChange(t *testing.T) {
 
 // A client chooses endpoints at random, and only some orders of choices make it prefer the removed replica.
 func TestRemovedReplicaDoesNotKeepAClientInItsEpoch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		sessions := make([]*proofjoin.Session, 32)
 		for index := range sessions {

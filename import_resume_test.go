@@ -325,6 +325,9 @@ func (n *faultyNetwork) importUntilFinished(lines []string) []string {
 
 // A line that is applied exactly once, in the order of the input, is neither lost nor overwrites an edit that followed it.
 func TestImportAppliesEachLineOnceUnderRandomFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulate(t, func(t *testing.T, cluster *fakeCluster) {

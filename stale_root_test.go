@@ -144,6 +144,9 @@ func TestRootsThatTakeTwoAndAHalfSecondsToCertifyAreServed(t *testing.T) {
 }
 
 func TestDefaultBoundNeedsOneExchangeInFiveMinutes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{PreferVerifiedRoot: true})
 		for range 310 {

@@ -27,6 +27,7 @@ func TestInvalidFeedQueriesAreRefused(t *testing.T) {
 }
 
 func TestFeedsOfTypedWrites(t *testing.T) {
+	clustertest.IncludeInShortMode(t)
 	client, adminKey := clustertest.OpenClient(t, clustertest.Start(t, cluster.InitOptions{Replicas: 1}), proofjoin.Options{})
 	session := client.NewSession()
 	receipt, err := session.Write(t.Context(), adminKey,

@@ -155,6 +155,9 @@ func TestKnownIssueExpensiveWritesAmongCheapOnesDelayACertificate(t *testing.T) 
 }
 
 func TestKnownIssueExpensiveWritesOfManyAccountsCauseRefusalsForOthers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	t.Parallel()
 	if refusedCount := simulateFlood(t, floodOptions{accountCount: 48, concurrency: 64}).refusedCount; refusedCount == 0 {
 		t.Error("the queue refused no write of another account, expected the known issue")
@@ -162,6 +165,9 @@ func TestKnownIssueExpensiveWritesOfManyAccountsCauseRefusalsForOthers(t *testin
 }
 
 func TestKnownIssueLargeWriteTimesOutBehindExpensiveWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	t.Parallel()
 	const callTimeout = 10 * time.Second
 	result := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64, duration: 180 * time.Second, hasLargeWrites: true})

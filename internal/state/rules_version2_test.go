@@ -69,6 +69,9 @@ func runVersion2AccountHistory(t *testing.T, seed int, onBlock func(state.Input,
 }
 
 func TestRulesVersion2GivesTheRootsOfItsRelease(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	// The release with rules version 2 computed these roots, and the work of all blocks.
 	for _, test := range []struct {
 		name       string

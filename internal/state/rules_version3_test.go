@@ -11,6 +11,9 @@ import (
 )
 
 func TestSchemaChangesOfRulesVersion3GiveTheRootsOfItsRelease(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	// The release with rules version 3 computed these roots, and the work of all blocks.
 	for seed, expected := range []string{
 		"942389e0534f6f19 526829", "22b70895aaac1986 581111", "10ddb16fe96bc207 519252", "fa0b1d1c60bcdf4a 502578",

@@ -263,6 +263,9 @@ func runChangeHistory(t *testing.T, seed int) (events map[string]bool) {
 }
 
 func TestSchemaChangesUnderWritesKeepThePublicTreesExact(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	var events sync.Map
 	t.Cleanup(func() {
 		for _, expected := range []any{

@@ -40,6 +40,9 @@ func (f *fixture) putQuotes(start, end int) {
 }
 
 func TestChangeWhosePublicSchemaOutgrowsTheLimitStopsNoBlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	const backfillBytes = len(`,"backfill":"running"`)
 	for name, edit := range map[string]func(*schema.CollectionDefinition){
 		"pins": func(posts *schema.CollectionDefinition) {

@@ -15,6 +15,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
 func requireNothingLeft(t *testing.T, s *shell, demoOutput string) {
@@ -58,6 +59,7 @@ func TestInterruptedDemoCleansUp(t *testing.T) {
 }
 
 func TestDocumentsThroughTheCommands(t *testing.T) {
+	clustertest.IncludeInShortMode(t)
 	t.Parallel()
 	s := startShell(t, cluster.InitOptions{})
 	s.run("account create $A ada --out ada.key --session s")

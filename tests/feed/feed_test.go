@@ -49,6 +49,7 @@ func TestRealDataMatchesModelAcrossRestart(t *testing.T) {
 }
 
 func TestIrregularRecordsMatchModelAcrossRestart(t *testing.T) {
+	clustertest.IncludeInShortMode(t)
 	records, path := generateIrregularRecords(t), filepath.Join(t.TempDir(), "records.jsonl")
 	model := reference.NewModel(nil)
 	if err := errors.Join(os.WriteFile(path, records, 0o600), model.ImportRecords(0, bytes.NewReader(records))); err != nil {

@@ -26,6 +26,7 @@ func withFrequentCheckpoints() cluster.InitOptions {
 }
 
 func TestKillingAllReplicasLosesNoAcknowledgedWrite(t *testing.T) {
+	clustertest.IncludeInShortMode(t)
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{})
 	for range 2 {

@@ -100,6 +100,7 @@ func TestIndexIsBackfilledUnderWritesAndAcrossACrash(t *testing.T) {
 }
 
 func TestExactlyOneOfConflictingWritesApplies(t *testing.T) {
+	clustertest.IncludeInShortMode(t)
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{})
 	f.changeCollection("profiles", func(profiles *schema.CollectionDefinition) {

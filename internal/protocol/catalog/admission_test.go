@@ -92,6 +92,9 @@ func suspendsConstraint(current, proposed indexPair) bool {
 }
 
 func TestChangeIsRefusedExactlyIfItSuspendsAFinishedConstraint(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	proposals := map[indexPair]*schema.Schema{}
 	for _, proposed := range listIndexPairs(notUnique, uniqueFinished) {
 		proposals[proposed] = proposed.buildSchema()

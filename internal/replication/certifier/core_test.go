@@ -61,6 +61,9 @@ func TestThousandVotersSurviveFailures(t *testing.T) {
 
 // A single block must be certified without the help of later ones, as at the end of an epoch.
 func TestLastBlockIsCertifiedAfterAnyMinorityFails(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	for _, count := range []int{4, 24, 60} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			t.Parallel()

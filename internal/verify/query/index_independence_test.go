@@ -126,6 +126,9 @@ func checkSameAnswer(variants []*fixture, r request) (first query.Result, answer
 }
 
 func TestIndexesDoNotChangeAnAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	coverage := map[string]int{}
 	for seed := range uint64(*schemaCount / 2) {
 		g := newVariantGenerator(seed)

@@ -96,6 +96,9 @@ func requireCoverage(t *testing.T, coverage map[string]int) {
 }
 
 func TestJoinProverEqualsExecutor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	var executor query.Executor
 	t.Run("random queries", func(t *testing.T) {
 		coverage := map[string]int{}

@@ -37,6 +37,9 @@ func requireNoLargerThanBypassed(t *testing.T, s *schema.Schema, m *feedBenchmar
 }
 
 func TestJoinIndexNeverEnlargesAProofOfAWorkload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	s, paths := must(schema.Parse([]byte(socialschema.JSON))), must(filepath.Glob("../../../workloads/*.json"))
 	if len(paths) == 0 {
 		t.Fatal("found no workload file")

@@ -18,6 +18,9 @@ import (
 var schemaCount = flag.Int("schemas", 50, "number of random schemas, each with 25 random queries")
 
 func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	coverage := map[string]int{}
 	for seed := range uint64(*schemaCount) {
 		g := querytest.NewGenerator(seed)

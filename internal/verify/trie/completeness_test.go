@@ -35,6 +35,9 @@ func TestMergedProofAnswersEachRead(t *testing.T) {
 }
 
 func TestEveryBoundAndLimitOnSmallTrees(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	for leafCount := range 17 {
 		tree := generateTree(rand.New(rand.NewPCG(uint64(leafCount), 3)), "tree", trie.Summed, leafCount)
 		prover, bounds := newProver(t, tree), [][]byte{nil, {0xff, 0xff, 0xff, 0xff}}

@@ -73,6 +73,9 @@ func (c *cluster) delayLinksOf(m *machine, delay time.Duration) {
 }
 
 func TestKnownIssueWritesOutrunTheCatchUpOfADistantVoter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	t.Parallel()
 	if c := rejoinUnderHeavyWrites(t, 500*time.Millisecond); !errors.Is(c.violation, errNoProgress) {
 		t.Errorf("the violation is %v, expected the known issue", c.violation)

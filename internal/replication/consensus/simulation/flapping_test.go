@@ -38,6 +38,9 @@ func measureFlappingLeader(t *testing.T, seed uint64, keys *keyring, stall, peri
 
 // Stalls below the election timeout keep the leader, which has one or two round trips between them.
 func TestFlappingLeaderKeepsUpWithTheWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	t.Parallel()
 	// The leader's queue refuses a write after maxWait.
 	const maxWait, ms = 1500 * time.Millisecond, time.Millisecond

@@ -31,6 +31,9 @@ func requireNoViolation(t *testing.T, c *cluster) {
 // startSteadyCluster returns a running cluster at a random point of its timers.
 func startSteadyCluster(t *testing.T, config options) *cluster {
 	t.Helper()
+	if config.voterCount > 5 && testing.Short() {
+		t.Skipf("%d voters are too slow for short mode", config.voterCount)
+	}
 	if *scheduleCount == 1 {
 		config.trace = os.Stdout
 	}
@@ -262,6 +265,9 @@ func TestDelayOfAllLinksKeepsRootsFresh(t *testing.T) {
 
 // The offered load is unlimited, and the leader's link is the bottleneck.
 func TestOverloadKeepsRootsFresh(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
 	for seed := *firstSeed; seed < *firstSeed+4; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkLinkOverload(t, seed) })
 	}

@@ -54,6 +54,9 @@ func runRandomSchedule(seed uint64, keys *keyring, bug seededBug, trace io.Write
 func TestMain(m *testing.M) {
 	// The live heap is tiny, so the default would collect almost continuously.
 	debug.SetGCPercent(600)
+	if flag.Parse(); testing.Short() {
+		*scheduleCount = min(*scheduleCount, 10)
+	}
 	os.Exit(m.Run())
 }
 

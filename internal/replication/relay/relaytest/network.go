@@ -68,9 +68,9 @@ type path struct {
 }
 
 // New starts count routers and runs them until their links are up. In short mode it skips a test
-// of more than 100 replicas.
+// of more than 30 replicas.
 func New(t testing.TB, count int, seed uint64) *Network {
-	if count > 100 && testing.Short() {
+	if count > 30 && testing.Short() {
 		t.Skipf("%d replicas take too long for short mode", count)
 	}
 	n := &Network{

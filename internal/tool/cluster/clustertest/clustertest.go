@@ -64,6 +64,7 @@ func GetExecutableExclusively(t testing.TB) string {
 
 func lockExecutable(t testing.TB, mode int) string {
 	t.Helper()
+	skipUnlessIncluded(t)
 	executable, err := buildExecutable()
 	if err != nil {
 		t.Fatalf("build cmd/proofjoin: %v", err)
