@@ -40,3 +40,23 @@ doubling the request to save 4 KB is a loss, and 32 is the best choice unless a 
 
 An exclusion with joins matches if any of them does, like the list of `exclude` itself, so one path serves both blocks and mutes. It must find at most one document
 for each key. Otherwise its limit of 1 would test an arbitrary one of several, and the answer would be silently wrong.
+
+## The benchmark
+
+No benchmark had this screen. `workloads/home-timeline.json` now does, with the command in [docs/workloads.md](../docs/workloads.md#the-following-timeline): 1 million users, 100 posts a second,
+pages of 30 with all joins of a feed, and a refresh after 60 s. One replica and the generator shared 4 vCPUs of a busy Intel guest. Medians in KB, for request and response together,
+of 394 to 496 first reads and 251 to 314 refreshes in each run. Each run compared about 1,300 answers with the model, and none was wrong.
+
+| Follows at the median | Runs | First read | Refresh | Client verification, ms |
+|---|---|--:|--:|--:|
+| 500, mostly of active authors (the file) | Seeds 7321, 2 and 3 | 249, 244, 250 | 188, 196, 199 | 2.2 to 2.3 |
+| 500, of uniformly drawn users | 1 | 248 | 159 | 2.2 |
+| 2,000, mostly of active authors, for 2,000 followers and with `max` 10,000 | 1 | 807 | 549 | 8.0 |
+
+A refresh's request averages 29 KB at 500 follows, and 69 KB at 2,000. Quiet follows make a first read no smaller, and a refresh only by a fifth.
+
+- **Only 5,000 users have follows.** Lists for all would be 640 million documents. By reasoning, the larger tree would add about 8 hashes to the path to one list, and nothing else.
+- **Sessions share one client, and so its proofs.** A second session of a viewer gets a delta for its first read, and gives the first session a newer base for its refresh. The timeline
+  figures therefore drop a viewer once it has a second session, which was about a sixth of the refreshes. A client for each session would avoid that, but needs its own connections and schema.
+- **The history ends on 2026-01-01, and live posts have the time of the run.** A design with time buckets sees an empty gap between them, and needs a warm-up as long as the buckets that it is to fill.
+- **Follows are static.** No write adds or removes one, so the model needs no versions of them.
