@@ -159,6 +159,15 @@ func TestChangedLeafKeepsItsRecordUntilItsDeltaIsFull(t *testing.T) {
 	}
 }
 
+func TestLeafWithoutAnEntryOfItsRecordIsUnsaved(t *testing.T) {
+	f := newDefaultFixture(t)
+	f.commit(newPut(1, "a"))
+	f.evictLeaves(isAlwaysTrue)
+	if stub := f.commit(convertToDeletions(listPuts(1, 2, 1, ""))[0], newPut(2, "a")).AddedStubs[0]; stub.GetLocation() != 0 {
+		t.Errorf("location is %d, expected 0", stub.GetLocation())
+	}
+}
+
 func TestNewStubsInheritTheUsageOfTheirLeaf(t *testing.T) {
 	const usage = 6
 	f := newDefaultFixture(t)
