@@ -103,8 +103,10 @@ I expected the reads of old nodes to matter most. Stores do: they retire in orde
 | Prefetching each fragment whole before the search in it | 24.3 |
 | Prefetching the paths again before they are copied | 24.0 |
 | Whole values in place of parts | 18.5 against 19.2 |
+| Prefetching the next batch's new blocks from inside the hash kernel, one line every two rounds, as the prototype does for its nodes. The sizes were predicted from the last batch | 29.5 and 30.0 against 28.3 and 28.8, with deltas |
 
-Not built: prefetching inside the hash kernel, as the prototype does, which could hide at most 3 µs; and filling the last hash batch of a level from the next level, about 0.5.
+Not built: filling the last hash batch of a level from the next level, which I estimate at 0.5 µs. What remains is spread over many functions, so the ratio of 2.8 probably needs
+another layout for the paths that are written often, such as the prototype's nodes.
 
 ## The size of a fragment
 
