@@ -50,6 +50,13 @@ func (s *slab[T]) reset() {
 // clone returns a copy of elements.
 func (s *slab[T]) clone(elements []T) []T { return append(s.allocate(len(elements))[:0], elements...) }
 
+// clearList empties a list that blocks reuse. It clears the whole capacity, because one pointer that a longer block has
+// left there would retain a whole chunk that slab.reset has dropped.
+func clearList[T any](list *[]T) {
+	clear((*list)[:cap(*list)])
+	*list = (*list)[:0]
+}
+
 // arena holds the memory of one block's execution. Nothing that outlives the block refers to it.
 type arena struct {
 	documentSlab  slab[document]

@@ -100,7 +100,8 @@ func newEntryWriter(index *schema.Index) *entryWriter {
 }
 
 func (w *entryWriter) reset() {
-	w.keys, w.documents = w.keys[:0], w.documents[:0]
+	clearList(&w.keys)
+	clearList(&w.documents)
 	clear(w.omissions)
 	w.keyMemory.reset()
 }
