@@ -87,6 +87,8 @@ func (v *traversal) reset() {
 	v.trees = v.trees[:0]
 	v.requests = v.requests[:0]
 	v.loadsNeighbors = false
+	// A server recovers from a panic, such as one between two stages, and reuses its prover.
+	v.descentCount, v.descending.count, v.stopped.count = 0, 0, 0
 	v.searches.reset()
 	v.bounds.reset()
 	clear(v.entries)
