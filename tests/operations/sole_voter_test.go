@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -120,9 +121,17 @@ func TestNewClusterRecoversTheDataOfASoleVoterThatCertifiedAFutureTime(t *testin
 	restartWithClockOffset := func(offset time.Duration) {
 		requireNoError(t, errors.Join(f.Replicas[0].Stop(), f.Replicas[0].SetFaults(config.Faults{ClockOffset: offset}), f.Replicas[0].Start()))
 	}
-	restartWithClockOffset(24 * time.Hour)
-	f.waitUntilVoting(0)
-	restartWithClockOffset(0)
-	f.waitForReason(0, "ahead of the clock")
+	// A stop between the commit of a block and its certificate leaves a future block to replay, which a backup refuses to omit.
+	clustertest.WaitUntil(t, "the last checkpoint has every committed block", func() error {
+		restartWithClockOffset(24 * time.Hour)
+		f.waitUntilVoting(0)
+		restartWithClockOffset(0)
+		f.waitForReason(0, "ahead of the clock")
+		status := f.waitForStatus(0, "has opened its state", func(status api.Status) bool { return status.ExecutedHeight > 0 })
+		if status.ExecutedHeight < status.CommittedHeight {
+			return fmt.Errorf("the executed height is %d, expected %d", status.ExecutedHeight, status.CommittedHeight)
+		}
+		return nil
+	})
 	f.startClusterFromBackup(f.takeBackup()).requireAcknowledged(0)
 }

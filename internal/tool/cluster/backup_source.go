@@ -32,7 +32,7 @@ func getKnownHeight(status api.Status) uint64 {
 // selectBackupSources returns the directories of the local replicas, the most advanced first, and the statuses
 // that all reachable members had at the start.
 func selectBackupSources(ctx context.Context, local *localMembers) (directories []string, statuses []api.Status) {
-	sources, statuses := waitForReplays(ctx, local)
+	sources, statuses := waitForReplays(func() ([]backupSource, []api.Status) { return fetchSourcesAndStatuses(ctx, local) })
 	var requiredHeight uint64
 	for _, status := range statuses {
 		requiredHeight = max(requiredHeight, getKnownHeight(status), status.LoggedWriteHeight)
@@ -49,20 +49,35 @@ func selectBackupSources(ctx context.Context, local *localMembers) (directories 
 	return directories, statuses
 }
 
-// waitForReplays returns the local replicas and the statuses of all members, once those without a leader have
-// executed their logs or make no progress. LoggedWriteHeight is incomplete before that.
-func waitForReplays(ctx context.Context, local *localMembers) ([]backupSource, []api.Status) {
-	var deadline time.Time
-	for minBacklog := uint64(math.MaxUint64); ; time.Sleep(heightPollInterval) {
-		var statuses []api.Status
-		sources := fetchBackupSources(ctx, local.current)
-		for _, source := range sources {
-			statuses = append(statuses, source.status)
+// fetchSourcesAndStatuses returns the local replicas, and the statuses of those and of all reachable members.
+func fetchSourcesAndStatuses(ctx context.Context, local *localMembers) (sources []backupSource, statuses []api.Status) {
+	sources = fetchBackupSources(ctx, local.current)
+	for _, source := range sources {
+		statuses = append(statuses, source.status)
+	}
+	for _, member := range fetchMemberStatuses(ctx, local.roster) {
+		if member.Status != nil {
+			statuses = append(statuses, *member.Status)
 		}
-		for _, member := range fetchMemberStatuses(ctx, local.roster) {
-			if member.Status != nil {
-				statuses = append(statuses, *member.Status)
-			}
+	}
+	return sources, statuses
+}
+
+// isOpeningState reports whether a replica has not yet opened the state from which it replays its log.
+func isOpeningState(status api.Status) bool {
+	return status.State == api.Starting && status.HasUnexaminedLog && status.ExecutedHeight == 0
+}
+
+// waitForReplays returns the result of fetch, once the members without a leader have opened their states and
+// executed their logs, or make no progress. LoggedWriteHeight is incomplete before that.
+func waitForReplays(fetch func() ([]backupSource, []api.Status)) ([]backupSource, []api.Status) {
+	var deadline time.Time
+	openDeadline := time.Now().Add(backupCatchUpTimeout)
+	for minBacklog := uint64(math.MaxUint64); ; time.Sleep(heightPollInterval) {
+		sources, statuses := fetch()
+		awaitsState := slices.ContainsFunc(statuses, isOpeningState) && !slices.ContainsFunc(statuses, isServingWithLeader)
+		if awaitsState && time.Now().Before(openDeadline) {
+			continue
 		}
 		var backlog uint64
 		for _, status := range statuses {
