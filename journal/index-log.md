@@ -3,7 +3,7 @@
 ## Problem
 
 The index of the [node store](node-store.md) is a stub for each leaf, with its delta, and inner nodes above those. It is always in memory, and a checkpoint must make one version of it durable while later
-commits run. A replica checkpoints every 1 to 4 s under load, to keep its replay short. Random writes reach every part of the index in that time, but few of its stubs: 6,000 writes/s change about 20,000 of 650,000 each second.
+commits run. A replica checkpoints every 1 to 4 s under load, to keep its replay short. Random writes reach every part of the index in that time, but few of its stubs: 6,000 writes/s change an estimated 20,000 of 650,000 each second.
 The page store rewrites its inner pages each time, which is 3 to 5 KB of each write.
 
 ## Design
@@ -46,7 +46,7 @@ The chain's own gain was not measured apart, because whole partitions were never
 
 ## Open
 
-- **The walk is in proportion to the index**, since random writes change every partition: about 0.5 µs a stub. At 2 billion documents that would be 10 s or more on four cores (extrapolated).
+- **The walk is in proportion to the index**, since random writes change every partition: roughly 0.5 µs a stub. At 2 billion documents that would be 10 s or more on four cores (extrapolated).
 - **The snapshot is pinned during that walk**, so nothing that later commits and evictions retire is freed, and commits wait once that fills the reserve. The page store frees those pages by their version, which nodes do not have.
   Both would end if the walk skipped unchanged subtrees inside a partition, for example by keeping the hashes of subtrees of about 16 stubs with the fingerprints.
 - The state lists every partition, and is rewritten whole: about 70 bytes and 8 for each record, or 10 to 20 MB at that size (calculated).

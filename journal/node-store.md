@@ -13,7 +13,7 @@ the models that led to this design, with the rejected ones.
 |---|---|---|
 | Inner node | Hash, count, sum, crit bit and two references, in 64 bytes | `node` |
 | Stub | A leaf's digest, label, location, delta and cached subtree. Inner nodes above stubs are the *index*, which stays in memory | `node` |
-| Leaf | A subtree of up to 256 entries and 16 KiB, which is one record on disk. In the cache it is inner nodes above fragments | `leaf` |
+| Leaf | A subtree of up to 128 entries and 8 KiB, which is one record on disk. In the cache it is inner nodes above fragments | `leaf` |
 | Delta | The insertions, deletions and changed parts since the record, by ordinal, up to 2 KiB | `leaf` |
 | Fragment | Up to 32 entries and 2 KiB with the nodes above them, packed; see [node-commit.md](node-commit.md) | `fragment` |
 | Partition | A subtree of the index with up to 1,024 stubs, the unit of a checkpoint | `indexlog` |
@@ -26,7 +26,8 @@ Imports run from the top of this table down. All packages are under `internal/st
 |---|---|---|
 | `store` | The API that the replica uses | Aliases of one engine: `pagestore`, or `nodestore` with the build tag of that name |
 | `nodestore` | Snapshots, batches, recycling, checkpoints, views, loads and transfers | The exported API of `pagestore`. It implements `node.Source` |
-| `indexlog` | The index on disk | Writes the partitions that changed; loads them; lists them for a view |
+| `indexlog` | The index on disk | Writes the stubs that changed; loads partitions; lists them for a view. See [index-log.md](index-log.md) |
+| `engine`, `transfer`, `storetest` | What both engines share | Options, errors, validation, pins and reader pools; manifests and chunks; random input and reference checks |
 | `nodetrie` | The commit of one tree, and the memory of its blocks | From a `node.Root`, changes, a version and the writer's `node.Source`, to the next root, the retired blocks, and the added and removed stubs. After an error the root is unchanged |
 | `prover` | Reads and proofs | `trie.Reader` and the reads of `store.Tree`, over `node.Root` values and a reader's `node.Source` |
 | `leaf` | Records and deltas | Encodes entries; extends a delta; decodes a record with its delta, and checks it against a stub |
@@ -42,30 +43,77 @@ Imports run from the top of this table down. All packages are under `internal/st
 | Where a node's type is | In the low bits of the reference to it | In the node, which costs a cache miss before a descent knows that it has ended |
 | The digest of a sibling | One header for inner nodes, stubs and fragments | A form for each, which adds a branch that cannot be predicted to each hash and each pruned node |
 | When a new or split leaf is written | By the next checkpoint or by its eviction. Until then its stub has no location and no delta | By the commit, so that every stub is evictable. A leaf at the end of `$results` or of a busy topic fills its delta in every block, and a full disk would fail commits |
-| How a checkpoint learns what changed | The commit lists the stubs that it added and removed, which it needs for recycling anyway | A mark on each saved node. A walk of the unmarked nodes cannot see a deleted leaf, nor one whose label has moved |
+| How a checkpoint learns what changed | It compares hashes with the previous checkpoint | Lists from the commits, and marks on nodes; see [index-log.md](index-log.md) |
 | Partitions at a restart | All are loaded, in parallel | On demand. The replay needs nearly the whole index, and every descent would have a fourth type to test |
 | Partitions in a view | A stub whose subtree has further stubs, so that readers need no other case | A second reader for views |
 
-## Build order
+## Status
 
-1. Nodes and whole fragments, all cached, with checkpoints of whole leaves and partitions. Roots and proofs equal those of `pagestore`, and feeds are no slower.
-2. Loads, eviction, cleaning, the purge of whole trees, views and state sync.
-3. Deltas, the log of index changes, footers and the migration. `pagestore` is then deleted, apart from its reader.
-4. Pruned fragments and adaptive eviction. A slot has five spare bits, for a pruned item and for an entry whose long parts are withheld.
-5. Independently: the purge by fingerprint, repair, sync by difference, incremental backups and the prefetch at a restart.
+| Step | State |
+|---|---|
+| 1. Nodes and whole fragments, checkpoints, views and transfers | Built. Roots, results, proofs and chunks equal those of `pagestore` in a differential test |
+| 2. Loads, eviction, cleaning, the purge of whole trees | Built. The cleaner has copied only 6 MB in a real replica, so its rate and its back pressure are not measured |
+| 3. Deltas, the log of index changes, footers, the migration | Built. No record has fingerprints yet. `pagestore` stays the default, and the migration reads through it |
+| 4. Pruned fragments and adaptive eviction | Not built. **The engine should not become the default before this.** A slot has five spare bits, for a pruned item and for an entry whose long parts are withheld |
+| 5. The purge by fingerprint, repair, sync by difference, incremental backups | Not built. A restart prefetches only the leaves that have a delta |
+
+## Choices made while building
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who caches a leaf that a reader has loaded | The reader, with one compare-and-swap of the stub's empty link. A commit removes only stubs whose link is set, so a late load cannot leak. A stub that is replaced while its link is empty is an *orphan*, whose subtree the recycler frees. All other changes of links are the writer's | A queue for the writer. A block executes while the previous one commits, so it would miss its prefetched leaves again, unless each miss also searched the queue |
+| What the evictor's clock passes over | A table of the cached leaves | The indexes, at first. With 4% of the leaves cached that took 11% of the CPU time; the table takes 3 to 5% under overload |
+| The credit of a changed leaf | That of its predecessor: 2.4 to 2.5 reads a write | A new one: 2.6 |
+| The size of a leaf | 128 entries and 8 KiB: 1.5 cores, 2.6 reads a write, 160 MB of index | 256 and 8 KiB: 1.7, 2.8 and 129. 256 and 16 KiB, as modelled: 1.9, 2.6 and 93. One run each, at 6,000 writes/s and 10 million documents. The model assumed pruning, so try the larger leaves again after step 4 |
+| A commit that is larger than the cache | Slices on private copies of the stubs, whose leaves are written and freed at once. An import with a setting of 128 MiB peaks at 185 MiB | Loading into the snapshot's stubs: 444 MiB |
+| How the cleaner finds live records | A sweep of the indexes, with exact live bytes for each segment. It merges deltas, and caches nothing | Reading the segments or their footers, which needs a search for each record, dead ones included. Not measured |
+| A leaf that a commit changes while the cleaner copies it | Its successor becomes unsaved | Trying again, which never ends for a leaf that every block changes |
+
+## Measurements
+
+One replica with `large-app.json`, on a shared 32-vCPU machine whose load average was 20 to 90, so CPU figures vary by a tenth.
+
+**In memory** (`bench --replicas 1 --scale 0.002 --memory 8GiB`, 10 to 12 s, 4 vCPUs with the generator, alternately), the engines do not differ measurably. The first pair of each row had leaves of 16 KiB.
+
+| Cores of the replica | Nodes | Pages |
+|---|---|---|
+| 8,000 writes/s and 100 feeds/s | 0.75, 0.71, 0.67, 0.70 | 0.90, 0.76, 0.71, 0.67 |
+| 2,500 feeds/s and 200 writes/s | 0.47, 0.48, 0.46 | 0.46, 0.45, 0.44 |
+
+**On disk** (`benchmarks/disk.sh`, 3 vCPUs, 750 feeds/s), each cell is the range of the intervals of 10 s in **one run** of 25 to 60 s. No run reached the steady state of cleaning.
+
+| Documents, `memory`, writes/s offered | Engine | Writes/s | Cores | Reads a write | KB a write |
+|---|---|--:|--:|--:|--:|
+| 29 million, 2,600 MiB, 6,000 | Nodes | 6,008 | 1.5 to 1.6 | 2.2 to 2.5 | 0.6 to 1.2 |
+| | Pages | 5,985 | 1.5 to 1.6 | 2.1 to 2.6 | 2.8 to 7.1 |
+| The same, 12,000 | Nodes | 11,982 | 2.4 to 2.7 | 2.2 to 2.6 | 1.2 to 2.0 |
+| | Pages | 12,034 | 2.3 to 2.6 | 1.9 to 2.2 | 5.5 to 9.5 |
+| 10 million, 1,100 MiB, 10,000 | Nodes | **6,573** | 2.5 to 2.9 | **3.5 to 7.3** | 1.7 to 2.6 |
+| | Pages | 9,948 | 2.3 to 2.5 | 2.9 | 8.8 to 12.4 |
+
+Read p99 was 57 ms against 44 at 6,000 writes/s, and 4.5 s against 2.1 at 12,000, where the generator's one vCPU may have been the limit. `Open` took 1.0 to 1.5 s against 0.2 s.
+A migration of 2 million documents took 6.6 s. That replica then took 4,000 writes/s for 100 s with no wrong answer among 500, was ready 3 s after `kill -9`, and passed `check`.
+
+**The bottleneck is the load of whole leaves**, at 44 to 55% of the CPU time. A load hashes every entry, and took about 50 µs for a leaf of 16 KiB, against about 14 µs for a page.
+
+**With a small cache, an overload sustains itself.** In the last row, the index took 187 MB and the reserve its limit, which left 200 MB for leaves. The likely cause is that the leaves of the blocks in progress exceed that, and are evicted
+before their use; no trace was taken. With leaves of 16 KiB, one of two runs collapsed in the same way at 6,000 writes/s. Smaller leaves were expected to end that, and did not.
+
+## Missing
+
+- Pruning. It shrinks what a miss caches and retires, and a load that hashes only the needed groups would cut its time. A reader cannot replace a pruned subtree with one compare-and-swap, because a commit may be deriving from it; that case needs the queue for the writer.
+- An evicted leaf waits for its snapshot to expire, though only the readers in progress can still hold it. Those leaves are most of the reserve (calculated).
+- The index takes 16 B a document with these leaves, and is never evicted. With less memory than that, the replica exceeds its setting.
+- A checkpoint's walk and pin grow with the index; see [index-log.md](index-log.md#open).
 
 ## Designs for the later steps
-
-**Replacement.** Only the writer installs, evicts or relocates a leaf. Between commits it swaps a link for one to a subtree of equal hash, and the recycler frees
-the old one once the snapshots up to the current one have expired. A reader that misses loads the leaf privately and queues it; the writer discards it if the stub's hash has changed.
-Stubs and deltas cannot be evicted, so memory is reserved before a load or a commit.
 
 **Pruning.** An idle leaf is cut to the paths that were used. A pruned item keeps its count in every tree, for the ordinals of a delta, and its sum in a summed one.
 A withheld part keeps its hash and length. A single small entry is never pruned, because a proof opens it. A reader that reaches either goes back to the stub and loads the leaf.
 
 **Purge.** A key does not find every old version of a document, because its former pins lie under other keys. So the footer of each segment lists its records, and maps a
 4-byte fingerprint of each document to those that hold a copy. A purge seals the segments, probes each footer, rewrites the live leaves that match, and writes every partition whole, because
-labels and deltas hold bytes of documents too. Once older snapshots and views have ended, it drops the older index log and zeroes the matching records. Checkpoints store the pending fingerprints.
+earlier records of the index hold labels and deltas with bytes of those documents. Once older snapshots and views have ended, it drops the older index log and zeroes the matching records. Checkpoints store the pending fingerprints.
 Trees without fingerprints are purged whole. Zeroed frames do not parse, so the cleaner reads footers.
 
 **Repair.** A stub has the label and the hash of a leaf whose record is damaged. The replica asks a peer for the entries under that tree, label and hash, never for a record, because
