@@ -3,6 +3,7 @@ package nodestore
 import (
 	"encoding/binary"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,7 +61,7 @@ func TestMissedLeafTakesOneRead(t *testing.T) {
 func TestCommitAfterPrefetchReadsNothing(t *testing.T) {
 	g := newGenerator(1)
 	store, _ := g.openNumbers(t, 0)
-	numbers := append(g.Perm(numberCount)[:50], numberCount)
+	numbers := slices.Concat(g.Perm(numberCount)[:50], []int{numberCount})
 	var keys [][]byte
 	for _, number := range numbers {
 		keys = append(keys, getNumberKey(number))

@@ -19,6 +19,9 @@ import (
 func TestCleaningBoundsTheDisk(t *testing.T) {
 	const entryCount = 3000
 	g, store := newGenerator(1), openStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: 2 << 20, SegmentBytes: 64 << 10})
+	// The test runs the evictor and the cleaner itself. A pass in the background would take its turn at a random time.
+	store.stopBackground()
+	store.workers.Wait()
 	random, body := rand.NewChaCha8([32]byte{}), make([]byte, 1000)
 	saveEntries := func(numbers []int) {
 		batch := store.NewBatch()
@@ -41,7 +44,7 @@ func TestCleaningBoundsTheDisk(t *testing.T) {
 			t.Fatalf("statistics are %+v, expected at most %d bytes on disk, twice the values", store.GetStatistics(), maxDiskBytes)
 		}
 	}
-	checkDisk(t, store)
+	checkDisk(t, reopenStore(t, store, store.options))
 }
 
 // TestViewRetainsOnlyItsSegments reads a view after all of its segments were cleaned and removed.
