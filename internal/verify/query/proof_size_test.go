@@ -40,7 +40,7 @@ func TestJoinIndexNeverEnlargesAProofOfAWorkload(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
-	s, paths := must(schema.Parse([]byte(socialschema.JSON))), must(filepath.Glob("../../../workloads/*.json"))
+	paths := must(filepath.Glob("../../../workloads/*.json"))
 	if len(paths) == 0 {
 		t.Fatal("found no workload file")
 	}
@@ -48,6 +48,7 @@ func TestJoinIndexNeverEnlargesAProofOfAWorkload(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			spec := must(workload.Load(path))
 			dataset := must(workload.NewDataset(spec, 2000/float64(spec.Dataset.PostCount)))
+			s := must(schema.Parse(dataset.GetSchemaJSON()))
 			m := &feedBenchmark{snapshot: loadSnapshot(t, s, must(dataset.Genesis(s, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))))}
 			m.drawFeeds(s, dataset.NewReads(workload.Process{Count: 1}), 500)
 			requireNoLargerThanBypassed(t, s, m)
