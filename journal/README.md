@@ -29,6 +29,12 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Studies for the node store](store-studies.md)
 - [Sharding, rejected for now](sharding.md)
 - [A store of nodes above fragments](node-store.md)
+- [The commit of nodes above fragments](node-commit.md)
+- [Reads and proofs over nodes and fragments](node-prover.md)
+- [Hashing in batches](batched-hashing.md)
+- [The record and the delta of a leaf](leaf-records.md)
+- [Preallocated segments, and their footers](segment-footers.md)
+- [The checkpoint of the node store](index-log.md)
 
 ## Execution and schemas
 
@@ -47,6 +53,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [An import's position is replicated state](import-position.md)
 - [A schema file names the revision that it was edited from](schema-revision.md)
 - [A write without a layout is refused](ambiguous-writes.md)
+- [Batch signatures with AVX-512 IFMA](batch-signatures.md)
 
 ## Replication
 
@@ -93,3 +100,5 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The history check](fault-check.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)
 - [Tests that had been eased](eased-tests.md)
+- [Workloads for comparing stores](disk-workloads.md)
+- [One upgrade guide, in the order of the work](upgrade-guide.md)
