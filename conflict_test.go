@@ -14,7 +14,7 @@ import (
 func (c *fakeCluster) serveOtherHistory() {
 	block := *c.getBlock(0)
 	block.header.Timestamp++
-	block.certify = func() []byte { return c.voters.Certify(block.header).Append(nil) }
+	block.certify = func() []byte { return c.getVoters().Certify(block.header).Append(nil) }
 	c.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
 		query := decode[api.QueryRequest](c.t, request.body)
 		query.Root.KnownHeight = 0
@@ -101,7 +101,7 @@ func TestWrongProofUnderAKnownHeightFetchesItsCertificate(t *testing.T) {
 		stateRoot := block.header.StateRoot
 		block.header = cluster.getBlock(requireName(t, session, "Ada").Height).header
 		block.header.StateRoot = stateRoot
-		block.certify = func() []byte { return cluster.voters.Certify(block.header).Append(nil) }
+		block.certify = func() []byte { return cluster.getVoters().Certify(block.header).Append(nil) }
 		cluster.intercept(func(request exchange) ([]byte, error) {
 			if request.path == api.ResultsPath {
 				return proveLookup(&block, decode[api.ResultsRequest](t, request.body))

@@ -16,7 +16,7 @@ import (
 func (c *fakeCluster) signAt(height uint64, timestamp time.Time) *fakeBlock {
 	forged := *c.getBlock(0)
 	forged.header.Height, forged.header.Timestamp = height, timestamp.UnixMicro()
-	encoded := c.voters.Certify(forged.header).Append(nil)
+	encoded := c.getVoters().Certify(forged.header).Append(nil)
 	forged.certify = func() []byte { return encoded }
 	return &forged
 }
@@ -74,7 +74,7 @@ func TestResponseInFlightUnderAKnownHeaderIsRefusedAfterTheEpochChange(t *testin
 
 func TestTimeFromRetiredVotersIsDiscardedAfterTheEpochChange(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		retired := cluster.voters
+		retired := cluster.getVoters()
 		cluster.changeVoters(6)
 		replayed := cluster.getBlock(0)
 		time.Sleep(time.Minute)

@@ -184,6 +184,13 @@ func (c *fakeCluster) changeVoters(voterCount int) {
 	c.produceBlock()
 }
 
+// getVoters returns the signers of the next block.
+func (c *fakeCluster) getVoters() *certificatetest.Voters {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.voters
+}
+
 // getBlock returns the block at height, or the newest if height is 0, or nil.
 func (c *fakeCluster) getBlock(height uint64) *fakeBlock {
 	c.mutex.Lock()

@@ -181,7 +181,7 @@ func TestForgedMetadataAndDowngradesFail(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.apply(putProfile("ada", "Ada"))
 		cluster.isHalted.Store(true)
-		header, voters := cluster.getBlock(0).header, cluster.voters
+		header, voters := cluster.getBlock(0).header, cluster.getVoters()
 		signedAs := func(edit func(*certificate.Header)) func(*api.ProofResponse) {
 			return func(response *api.ProofResponse) {
 				forged := voters.Certify(header)
@@ -321,7 +321,7 @@ func TestSnapshotReadsOneHeightWhateverItsAge(t *testing.T) {
 func TestClientFollowsEpochsAndRefusesRetiredVoters(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.apply(putProfile("ada", "Ada"))
-		retired := cluster.voters
+		retired := cluster.getVoters()
 		cluster.changeVoters(6)
 		cluster.changeVoters(2)
 		session := cluster.openSession(proofjoin.Options{})
@@ -342,10 +342,10 @@ func TestClientFollowsEpochsAndRefusesRetiredVoters(t *testing.T) {
 
 func TestTransitionWithoutAQuorumIsNotFollowed(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		first := cluster.voters
+		first := cluster.getVoters()
 		cluster.changeVoters(6)
 		last := cluster.getBlock(cluster.getBlock(0).header.Height - 1).header
-		forged := certificate.NewTransition(first.Certify(last, 0, 1), cluster.voters.Set).Append(nil)
+		forged := certificate.NewTransition(first.Certify(last, 0, 1), cluster.getVoters().Set).Append(nil)
 		cluster.interceptPath(api.EpochsPath, func(exchange) ([]byte, error) {
 			return (&api.EpochsResponse{Transitions: [][]byte{forged}}).Append(nil), nil
 		})
