@@ -64,7 +64,7 @@ func (f *faultInjector) delayTransition(ctx context.Context) {
 func (f *faultInjector) delayExecution(ctx context.Context, block *state.Block) {
 	faults := f.faults.Load()
 	cost := time.Duration(len(block.Writes)) * faults.WriteCost
-	if block.RunsJobs {
+	if block.JobAllowance > 0 {
 		cost += faults.StepCost
 	}
 	if cost > 0 {

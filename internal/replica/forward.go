@@ -2,21 +2,24 @@ package replica
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// maxBlockWriteBytes leaves room for the nonce roots and the lengths.
-const maxBlockWriteBytes = consensus.MaxPayloadBytes - state.MaxBlockNonceRootCount*trie.HashBytes - (flow.MaxBlockWriteCount+3)*binary.MaxVarintLen32
+// maxBlockWriteBytes leaves room for the nonce roots, the lengths and the allowances.
+const maxBlockWriteBytes = consensus.MaxPayloadBytes - state.MaxBlockNonceRootCount*trie.HashBytes - (2*flow.MaxBlockWriteCount+4)*binary.MaxVarintLen32
 
 // The first byte of a message of relay.ChannelWrites.
 const (
@@ -140,12 +143,21 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 		id, keyIndexes, content := readForwardedRequest(&reader)
 		if reader.Err() == nil && r.isLeader(r.leadership.Load().Status) {
 			r.nonceRoots.add(content.NonceRoots)
-			r.sendRefusals(r.queue.Add(time.Now(), flow.Origin{Replica: message.From, RequestID: id}, content.Writes, keyIndexes))
+			r.sendRefusals(r.queue.Add(time.Now(), flow.Origin{Replica: message.From, RequestID: id}, r.assignAllowances(content.Writes), keyIndexes))
 		}
 	}
 	if err := reader.Finish(); err != nil {
 		r.logger.Warn("ignored a malformed message about forwarded writes", "peer", message.From, "error", err)
 	}
+}
+
+// assignAllowances uses the schema of the newest root. A leader that has none yet assigns too little at worst, which costs a deferral.
+func (r *Replica) assignAllowances(writes [][]byte) flow.Batch {
+	current := &schema.Schema{}
+	if root := r.GetNewestRoot(); root != nil {
+		current = root.Schema
+	}
+	return flow.Batch{Writes: writes, Allowances: state.AssignAllowances(current, writes)}
 }
 
 // sendRefusals sends one message to each replica that has forwarded a refused write.
@@ -173,15 +185,16 @@ func (r *Replica) sendRefusals(refusals []flow.Refusal) {
 
 // buildPayload returns the payload of the next block, or nil if it is empty.
 func (r *Replica) buildPayload(targetBytes int) []byte {
-	writes, refusals := r.queue.TakeBlock(time.Now(), targetBytes, maxBlockWriteBytes)
+	batch, refusals := r.queue.TakeBlock(time.Now(), flow.BlockLimit{Bytes: targetBytes, Work: math.MaxInt64}, maxBlockWriteBytes)
 	r.sendRefusals(refusals)
-	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: writes}
+	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: batch.Writes, Allowances: batch.Allowances}
 	if targetBytes > 0 {
-		block.StepDivisor = r.jobPacer.startStep(time.Now(), int64(r.settings.Memory))
-		block.RunsJobs = block.StepDivisor != 0
+		if divisor := r.jobPacer.startStep(time.Now(), int64(r.settings.Memory)); divisor != 0 {
+			block.JobAllowance = state.WholeStepAllowance / work.Units(divisor)
+		}
 	}
 	r.faults.alterBlock(block)
-	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 && !block.RunsJobs {
+	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 && block.JobAllowance == 0 {
 		return nil
 	}
 	return block.Append(nil)

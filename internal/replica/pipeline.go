@@ -13,6 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/certifier"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -204,10 +205,10 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	p.checkpointer.addReplayTime(block.getBusyTime())
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	r.blockSizer.addBlock(block.content.Writes, effects)
-	r.jobPacer.addBlock(time.Now(), block.Timestamp, block.content.StepDivisor, effects.HasJobs)
+	r.jobPacer.addBlock(time.Now(), block.Timestamp, block.content.GetStepDivisor(), effects.HasJobs)
 	r.deletions.addBlock(r.logger, block.Height, effects)
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
-		r.queue.AddDeferred(time.Now(), effects.Deferred)
+		r.queue.AddDeferred(time.Now(), flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances})
 	}
 	if effects.Membership != nil {
 		if err := p.setChanges(effects.Membership); err != nil {

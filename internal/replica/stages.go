@@ -37,7 +37,7 @@ type checkedBlock struct {
 }
 
 func (b *checkedBlock) getInput() state.Input {
-	return state.Input{Height: b.Height, Timestamp: b.Timestamp, Rules: b.content.Rules, SkipsJobs: !b.content.RunsJobs, StepDivisor: b.content.StepDivisor, Writes: b.writes}
+	return b.content.GetInput(b.Height, b.Timestamp, b.writes)
 }
 
 // preparedBlock is a block, or a group of a large one, that has executed and awaits its commit.

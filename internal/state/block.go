@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
@@ -21,6 +23,14 @@ const (
 	MaxBlockNonceRootCount = 1 << 14
 )
 
+const (
+	// SharedAllowance is added to the allowances of a block's writes. An allowance covers the usual work of its
+	// operations, and a block of few writes has no others whose surplus would cover an unusual one.
+	SharedAllowance work.Units = 1 << 12
+	// WholeStepAllowance is the Block.JobAllowance of steps of the largest size, which change up to 8 MiB.
+	WholeStepAllowance work.Units = 1 << 17
+)
+
 // signatureBatchSize is the largest number of signatures in one batch verification. Larger batches
 // are barely faster, and one invalid signature makes its whole batch take single verifications.
 const signatureBatchSize = 1024
@@ -29,28 +39,56 @@ const signatureBatchSize = 1024
 type Block struct {
 	// Rules is the proposer's version. Append writes CurrentRulesVersion for 0.
 	Rules RulesVersion
-	// RunsJobs means that the block executes a step of each kind of job. Rules version 1 has no jobs.
-	RunsJobs bool
-	// StepDivisor divides the size of those steps, from RulesVersion3 on. 0 means 1.
-	StepDivisor uint8
+	// JobAllowance is the work that the block's steps of jobs may have together, or 0 if it runs none. Before RulesVersion4,
+	// the encoding holds only a divisor of WholeStepAllowance. Rules version 1 has no jobs.
+	JobAllowance work.Units
 	// NonceRoots are the roots of replicas' client nonces. The state machine ignores them.
 	NonceRoots []trie.Hash
 	// Writes are signed writes in wire form, which need not be valid.
 	Writes [][]byte
+	// Allowances is parallel to Writes. It is nil before RulesVersion4, and Append writes 0 for a missing element.
+	Allowances []work.Units
+}
+
+// GetAllowance returns the most work that the effects of b can have, jobs included. It is 0 for a block
+// without writes and jobs. The writes of a block before RulesVersion4 have no allowances, and add nothing.
+func (b *Block) GetAllowance() work.Units {
+	if len(b.Allowances) == 0 {
+		return b.JobAllowance
+	}
+	return b.JobAllowance + SharedAllowance + work.Sum(b.Allowances)
+}
+
+// GetInput returns the Input of b, whose writes VerifyWrites has parsed.
+func (b *Block) GetInput(height uint64, timestamp int64, writes []*write.Signed) Input {
+	input := Input{Height: height, Timestamp: timestamp, Rules: b.Rules, SkipsJobs: b.JobAllowance == 0, StepDivisor: b.GetStepDivisor(), Writes: writes}
+	if b.Rules >= RulesVersion4 {
+		input.Allowances, input.JobAllowance = b.Allowances, b.JobAllowance
+	}
+	return input
+}
+
+// GetStepDivisor returns the number by which JobAllowance divides a whole step, or 0 if b runs no jobs.
+func (b *Block) GetStepDivisor() uint8 {
+	if b.JobAllowance == 0 {
+		return 0
+	}
+	return uint8(min(max(WholeStepAllowance/b.JobAllowance, 1), math.MaxUint8))
 }
 
 // Append appends the encoding of b, which is within the limits of a block.
 func (b *Block) Append(destination []byte) []byte {
-	maxBytes := 2 + (2+len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
+	maxBytes := 1 + (3+2*len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
 	for _, data := range b.Writes {
 		maxBytes += len(data)
 	}
 	destination = slices.Grow(destination, maxBytes)
-	if destination = append(destination, byte(cmp.Or(b.Rules, CurrentRulesVersion))); b.Rules != RulesVersion1 {
-		destination = append(destination, 0)
-		if b.RunsJobs {
-			destination[len(destination)-1] = max(b.StepDivisor, 1)
-		}
+	rules := cmp.Or(b.Rules, CurrentRulesVersion)
+	destination = append(destination, byte(rules))
+	if rules >= RulesVersion4 {
+		destination = binary.AppendUvarint(destination, uint64(b.JobAllowance))
+	} else if rules != RulesVersion1 {
+		destination = append(destination, b.GetStepDivisor())
 	}
 	destination = binary.AppendUvarint(destination, uint64(len(b.NonceRoots)))
 	for index := range b.NonceRoots {
@@ -59,6 +97,13 @@ func (b *Block) Append(destination []byte) []byte {
 	destination = binary.AppendUvarint(destination, uint64(len(b.Writes)))
 	for _, data := range b.Writes {
 		destination = codec.AppendPrefixed(destination, data)
+	}
+	for index := 0; index < len(b.Writes) && rules >= RulesVersion4; index++ {
+		var allowance work.Units
+		if index < len(b.Allowances) {
+			allowance = b.Allowances[index]
+		}
+		destination = binary.AppendUvarint(destination, uint64(allowance))
 	}
 	return destination
 }
@@ -74,11 +119,14 @@ func ParseBlock(data []byte) (*Block, error) {
 	if block.Rules < RulesVersion1 {
 		reader.Failf("rules version is %d, expected %d to %d", block.Rules, RulesVersion1, CurrentRulesVersion)
 	}
-	if block.Rules != RulesVersion1 {
-		if block.StepDivisor = reader.ReadUint8(); block.Rules == RulesVersion2 && block.StepDivisor > 1 {
-			reader.Failf("flag for jobs is %d, expected 0 or 1", block.StepDivisor)
+	if block.Rules >= RulesVersion4 {
+		block.JobAllowance = readAllowance(&reader)
+	} else if block.Rules != RulesVersion1 {
+		if divisor := reader.ReadUint8(); block.Rules == RulesVersion2 && divisor > 1 {
+			reader.Failf("flag for jobs is %d, expected 0 or 1", divisor)
+		} else if divisor != 0 {
+			block.JobAllowance = WholeStepAllowance / work.Units(divisor) // GetStepDivisor inverts this for each divisor.
 		}
-		block.RunsJobs = block.StepDivisor != 0
 	}
 	block.NonceRoots = make([]trie.Hash, reader.ReadCount("number of nonce roots", min(MaxBlockNonceRootCount, reader.Remaining())))
 	for index := range block.NonceRoots {
@@ -92,10 +140,20 @@ func ParseBlock(data []byte) (*Block, error) {
 	for index := range block.Writes {
 		block.Writes[index] = reader.ReadPrefixed("write", maxWriteBytes)
 	}
+	if block.Rules >= RulesVersion4 {
+		block.Allowances = make([]work.Units, len(block.Writes))
+		for index := range block.Allowances {
+			block.Allowances[index] = readAllowance(&reader)
+		}
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
 	return block, nil
+}
+
+func readAllowance(reader *codec.Reader) work.Units {
+	return work.Units(reader.ReadCount("allowance", int(work.MaxAllowance)))
 }
 
 // VerifyWrites parses the writes of a block and verifies their signatures, on several

@@ -32,6 +32,11 @@ type floodResult struct {
 	maxLatency, maxLargeWriteTime time.Duration
 }
 
+func newBatch(s *schema.Schema, signed *write.Signed) flow.Batch {
+	writes := [][]byte{signed.Bytes}
+	return flow.Batch{Writes: writes, Allowances: state.AssignAllowances(s, writes)}
+}
+
 // simulateFlood runs a leader's queue and window and a machine in simulated time, with flood and 500 small puts per
 // second by 50 other accounts.
 func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
@@ -66,13 +71,13 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		}
 		signed := f.signWrite(owner, operations...)
 		signedWrites[string(signed.Bytes)] = signed
-		queue.Add(time.UnixMicro(f.timestamp), origin, [][]byte{signed.Bytes}, flow.KeyIndexes{})
+		queue.Add(time.UnixMicro(f.timestamp), origin, newBatch(s, signed), flow.KeyIndexes{})
 		return signed
 	}
 	type uncertifiedBlock struct {
 		timestamp       int64
 		certificateTime time.Duration
-		deferred        [][]byte
+		deferred        flow.Batch
 	}
 	var blocks []uncertifiedBlock
 	var executionEnd time.Duration
@@ -101,9 +106,9 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 			largeWrites, arrivals[signed] = append(largeWrites, signed), elapsed
 		}
 		for _, origin := range retries[elapsed] {
-			queue.Add(now, origin, [][]byte{largeWrites[origin.RequestID].Bytes}, flow.KeyIndexes{})
+			queue.Add(now, origin, newBatch(s, largeWrites[origin.RequestID]), flow.KeyIndexes{})
 		}
-		writes, refusals := queue.TakeBlock(now, window.GetBlockLimit(elapsed, interval), math.MaxInt)
+		batch, refusals := queue.TakeBlock(now, flow.BlockLimit{Bytes: window.GetBlockLimit(elapsed, interval), Work: math.MaxInt64}, math.MaxInt)
 		for _, refusal := range refusals {
 			switch refusal.Replica {
 			case floodOrigin.Replica:
@@ -115,7 +120,7 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 			}
 		}
 		input, byteCount := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion}, 0
-		for _, data := range writes {
+		for _, data := range batch.Writes {
 			input.Writes, byteCount = append(input.Writes, signedWrites[string(data)]), byteCount+len(data)
 		}
 		window.AddProposal(elapsed, f.timestamp, byteCount)
@@ -134,7 +139,7 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 				floodCount--
 			}
 		}
-		blocks, result.maxLatency = append(blocks, uncertifiedBlock{f.timestamp, executionEnd, effects.Deferred}), max(result.maxLatency, executionEnd-elapsed)
+		blocks, result.maxLatency = append(blocks, uncertifiedBlock{f.timestamp, executionEnd, flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances}}), max(result.maxLatency, executionEnd-elapsed)
 	}
 	t.Logf("%d puts were refused, the longest latency is %v, and the slowest large write took %v", result.refusedCount, result.maxLatency, result.maxLargeWriteTime)
 	return result

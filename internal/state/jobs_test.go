@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 )
 
 func TestStepDivisorDividesTheItemsOfAStep(t *testing.T) {
 	const postCount = 1000
-	countDeleted := func(divisor uint8) int {
+	countDeleted := func(divisor work.Units) int {
 		f := newDefaultFixture(t)
 		var posts []write.Operation
 		for index := range postCount {
@@ -18,12 +19,12 @@ func TestStepDivisorDividesTheItemsOfAStep(t *testing.T) {
 		}
 		f.expectStatus(write.Applied, "ann", posts...)
 		f.expectStatus(write.Applied, "ann", newDeleteAccount("ann"))
-		block, err := state.ParseBlock((&state.Block{RunsJobs: true, StepDivisor: divisor}).Append(nil))
+		block, err := state.ParseBlock((&state.Block{JobAllowance: state.WholeStepAllowance / divisor}).Append(nil))
 		if err != nil {
 			t.Fatal(err)
 		}
 		f.height, f.timestamp = f.height+1, f.timestamp+1
-		if _, _, err := f.machine.ExecuteBlock(state.Input{Height: f.height, Timestamp: f.timestamp, Rules: block.Rules, StepDivisor: block.StepDivisor}); err != nil {
+		if _, _, err := f.machine.ExecuteBlock(block.GetInput(f.height, f.timestamp, nil)); err != nil {
 			t.Fatal(err)
 		}
 		deletedCount := postCount - int(f.countLeaves("posts"))
@@ -38,7 +39,7 @@ func TestStepDivisorDividesTheItemsOfAStep(t *testing.T) {
 }
 
 func TestRulesVersion2HasNoStepDivisor(t *testing.T) {
-	if _, err := state.ParseBlock((&state.Block{Rules: state.RulesVersion2, RunsJobs: true, StepDivisor: 2}).Append(nil)); err == nil {
+	if _, err := state.ParseBlock((&state.Block{Rules: state.RulesVersion2, JobAllowance: state.WholeStepAllowance / 2}).Append(nil)); err == nil {
 		t.Error("a block of rules version 2 with step divisor 2 was parsed, expected an error")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
@@ -54,9 +55,14 @@ type Machine struct {
 type Effects struct {
 	// Outcomes has one element for each write of the block.
 	Outcomes []Outcome
-	// Deferred holds the writes that did not fit the block's work limit, in wire form. They have no
-	// result, and the leader proposes them again.
-	Deferred [][]byte
+	// Deferred holds the writes that did not fit their allowance or the block's work limit, in wire form. They have no
+	// result, and the leader proposes them again, with the parallel DeferredAllowances.
+	Deferred           [][]byte
+	DeferredAllowances []work.Units
+	// Work is that of the whole execution: the writes, the jobs and the discarded attempts.
+	Work work.Units
+	// MinJobAllowance, unless 0, is the Block.JobAllowance that a job needs, because its next item did not fit this block's.
+	MinJobAllowance work.Units
 	// Membership is the new membership document, or nil if it did not change.
 	Membership []byte
 	// Catalog is that of the snapshot.
@@ -129,10 +135,13 @@ type Input struct {
 	Timestamp int64
 	// Rules is Block.Rules, or 0 for a block without a payload.
 	Rules RulesVersion
-	// SkipsJobs is the opposite of Block.RunsJobs.
+	// SkipsJobs means that Block.JobAllowance is 0.
 	SkipsJobs bool
-	// StepDivisor is Block.StepDivisor.
+	// StepDivisor is Block.GetStepDivisor. 0 means 1.
 	StepDivisor uint8
+	// Allowances and JobAllowance are those of a Block of RulesVersion4. nil and 0 leave the writes and the jobs unmetered.
+	Allowances   []work.Units
+	JobAllowance work.Units
 	// Writes come from VerifyWrites.
 	Writes []*write.Signed
 }

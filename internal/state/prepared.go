@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
@@ -46,6 +47,8 @@ func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error 
 	if err := b.run(); err != nil {
 		return fmt.Errorf("execute block %d: %w", input.Height, err)
 	}
+	b.effects.DeferredAllowances = AssignAllowances(b.catalog.Active, b.effects.Deferred)
+	b.effects.Work = work.Sum(input.Allowances)/2 + input.JobAllowance/2
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.catalog, m.rules, m.jobKinds = b.effects.Catalog, input.Rules, b.jobKinds

@@ -130,6 +130,13 @@ func Validate(data []byte) error {
 	return cmp.Or(readSignature(&reader), layoutErr)
 }
 
+// VisitOperations passes the operations of the write in data to visit, up to the first malformed one, and retains none.
+func VisitOperations(data []byte, visit func(Operation)) {
+	reader := codec.NewReader(data)
+	readHeader(&reader, data)
+	readOperations(&reader, data, visit)
+}
+
 // readHeader reads what precedes the operations in data.
 func readHeader(reader *codec.Reader, data []byte) *Signed {
 	maxBytes := MaxBytes

@@ -1,6 +1,10 @@
 package flow
 
-import "math"
+import (
+	"math"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
+)
 
 const (
 	// recoverySequenceOffset puts the write of a recovery key first in its block. After a write of one of its
@@ -13,6 +17,7 @@ const (
 // entry is a write in a Queue.
 type entry struct {
 	data              []byte
+	allowance         work.Units
 	hash, accountHash uint64
 	isRecovery        bool
 	// The write is at index in request. duplicate links the other requests that wait for it.

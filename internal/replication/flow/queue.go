@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
@@ -59,6 +60,23 @@ type KeyIndexes struct {
 	Recovery []int
 }
 
+// Batch is writes in wire form, and the allowance of each.
+type Batch struct {
+	Writes     [][]byte
+	Allowances []work.Units
+}
+
+func (b *Batch) add(added *entry) {
+	b.Writes = append(b.Writes, added.data)
+	b.Allowances = append(b.Allowances, added.allowance)
+}
+
+// BlockLimit ends a block at the write with which it reaches either limit. If one is not positive, the block takes no write.
+type BlockLimit struct {
+	Bytes int
+	Work  work.Units
+}
+
 // Queue holds the writes that the leader will propose. It refuses by waiting time, so it needs no estimate
 // of the capacity. Losing its content is harmless, because replicas forward it again to the next leader.
 //
@@ -91,6 +109,7 @@ type termState struct {
 	byHash     map[uint64]*entry
 	accounts   map[uint64]accountState
 	byteCount  int
+	allowance  work.Units
 	// lastSequence numbers the entries. proposedOffset is the highest backlogOffset that has been proposed.
 	lastSequence, proposedOffset int64
 	// needsPriorityOrder means that the next block must be in order of priority, even if it takes every entry.
@@ -171,20 +190,21 @@ func (q *Queue) getStallCredit(now time.Time) time.Duration {
 }
 
 // Add queues the writes of a request, which it retains, and refuses those for which it has no memory.
-func (q *Queue) Add(now time.Time, origin Origin, writes [][]byte, keyIndexes KeyIndexes) []Refusal {
-	return q.addRequest(&request{origin: origin, arrival: now}, writes, keyIndexes)
+func (q *Queue) Add(now time.Time, origin Origin, batch Batch, keyIndexes KeyIndexes) []Refusal {
+	return q.addRequest(&request{origin: origin, arrival: now}, batch, keyIndexes)
 }
 
 // AddDeferred queues the writes that did not fit the work limit of their block, ahead of their class.
 // No refusal names them, so the retry of a client replaces one that is dropped.
-func (q *Queue) AddDeferred(now time.Time, writes [][]byte) {
-	q.addRequest(&request{arrival: now, isDeferred: true}, writes, KeyIndexes{})
+func (q *Queue) AddDeferred(now time.Time, batch Batch) {
+	q.addRequest(&request{arrival: now, isDeferred: true}, batch, KeyIndexes{})
 }
 
-func (q *Queue) addRequest(from *request, writes [][]byte, keyIndexes KeyIndexes) (refusals []Refusal) {
+func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (refusals []Refusal) {
+	writes := batch.Writes
 	entries := make([]entry, len(writes))
 	for index, data := range writes {
-		entries[index] = entry{data: data, hash: maphash.Bytes(q.seed, data), accountHash: maphash.Bytes(q.seed, write.PeekAccount(data)), request: from, index: index}
+		entries[index] = entry{data: data, allowance: batch.Allowances[index], hash: maphash.Bytes(q.seed, data), accountHash: maphash.Bytes(q.seed, write.PeekAccount(data)), request: from, index: index}
 	}
 	for _, index := range keyIndexes.Unauthorized {
 		entries[index].accountHash = maphash.Bytes(q.seed, nil) // No account has an empty name.
@@ -211,6 +231,7 @@ func (q *Queue) addRequest(from *request, writes [][]byte, keyIndexes KeyIndexes
 			refusals = append(refusals, Refusal{from.origin, index, account.byteCount > backlogBytes})
 		default:
 			account.byteCount, q.byteCount = account.byteCount+len(added.data), q.byteCount+len(added.data)
+			q.allowance += added.allowance
 			q.accounts[added.accountHash], q.byHash[added.hash], q.byArrival = account, added, append(q.byArrival, added)
 		}
 	}
@@ -262,10 +283,10 @@ func (q *Queue) setPriority(added *entry, maxAccountBytes int) {
 }
 
 // TakeBlock removes and returns the writes of the next block, and refuses those that have waited too long.
-// The writes exceed limitBytes by at most one write, and never exceed maxBytes.
-func (q *Queue) TakeBlock(now time.Time, limitBytes, maxBytes int) (writes [][]byte, refusals []Refusal) {
-	if limitBytes == 0 {
-		return nil, nil
+// The writes exceed limit by at most one write, and never exceed maxBytes.
+func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch Batch, refusals []Refusal) {
+	if limit.Bytes <= 0 || limit.Work <= 0 {
+		return Batch{}, nil
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -273,50 +294,53 @@ func (q *Queue) TakeBlock(now time.Time, limitBytes, maxBytes int) (writes [][]b
 		clear(q.proposed[1])
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
-	mayTakeAll := q.byteCount <= min(limitBytes, maxBytes) && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder
+	mayTakeAll := q.byteCount <= min(limit.Bytes, maxBytes) && q.allowance <= limit.Work && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder
 	q.endBacklogStall(now, !mayTakeAll)
 	if mayTakeAll {
-		writes = q.takeAll(now)
+		batch = q.takeAll(now)
 	} else {
 		// Some writes must wait or be refused, and the requests of the oldest would end before their certificate.
 		refusals = q.refuseOlder(now, burstWait+q.getStallCredit(now), refusals)
-		writes = q.takeByPriority(now, limitBytes, maxBytes)
+		batch = q.takeByPriority(now, limit, maxBytes)
 	}
 	if q.isOverloaded {
 		refusals = q.refuseOlder(now, overloadWait, refusals)
 		q.isOverloaded = now.Sub(q.lastOverload) < overloadPeriod
 	}
-	return writes, refusals
+	return batch, refusals
 }
 
 // takeAll keeps the order of arrival among accounts too.
-func (q *Queue) takeAll(now time.Time) [][]byte {
-	writes := make([][]byte, 0, len(q.byHash))
+func (q *Queue) takeAll(now time.Time) Batch {
+	writeCount := len(q.byHash)
+	batch := Batch{Writes: make([][]byte, 0, writeCount), Allowances: make([]work.Units, 0, writeCount)}
 	for _, queued := range q.byArrival {
 		if !queued.isRemoved() {
-			writes = append(writes, queued.data)
+			batch.add(queued)
 			q.recordProposal(now, queued)
 		}
 	}
-	q.byPriority, q.byArrival, q.byteCount = nil, nil, 0
+	q.byPriority, q.byArrival, q.byteCount, q.allowance = nil, nil, 0, 0
 	// New maps, because clearing those that a stall has grown would take as long for every later block.
-	q.byHash, q.accounts = make(map[uint64]*entry, len(writes)), make(map[uint64]accountState, len(writes))
-	return writes
+	q.byHash, q.accounts = make(map[uint64]*entry, writeCount), make(map[uint64]accountState, writeCount)
+	return batch
 }
 
-func (q *Queue) takeByPriority(now time.Time, limitBytes, maxBytes int) (writes [][]byte) {
+func (q *Queue) takeByPriority(now time.Time, limit BlockLimit, maxBytes int) (batch Batch) {
 	q.needsPriorityOrder = false
-	for byteCount := 0; len(q.byPriority) > 0 && len(writes) < MaxBlockWriteCount && byteCount < limitBytes; {
+	var allowance work.Units
+	for byteCount := 0; len(q.byPriority) > 0 && len(batch.Writes) < MaxBlockWriteCount && byteCount < limit.Bytes && allowance < limit.Work; {
 		next := q.byPriority[0]
 		if byteCount += len(next.data); byteCount > maxBytes {
 			break
 		}
-		writes = append(writes, next.data)
+		batch.add(next)
+		allowance += next.allowance
 		q.recordProposal(now, next)
 		next.request.isStarted, q.proposedOffset = true, max(q.proposedOffset, next.backlogOffset)
 		q.remove(next, false)
 	}
-	return writes
+	return batch
 }
 
 func (q *Queue) recordProposal(now time.Time, proposed *entry) {
@@ -366,6 +390,7 @@ func (q *Queue) remove(removed *entry, isRefused bool) {
 	delete(q.byHash, removed.hash)
 	account := q.accounts[removed.accountHash]
 	account.byteCount, q.byteCount = account.byteCount-len(removed.data), q.byteCount-len(removed.data)
+	q.allowance -= removed.allowance
 	if removed.backlogOffset == 0 {
 		account.nonBacklogCount--
 	}

@@ -10,12 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
 const (
 	testWriteBytes = 256
+	testWriteWork  = 256
 	testInterval   = 100 * ms
 )
 
@@ -46,6 +48,19 @@ func encodeWrites(names ...string) (writes [][]byte) {
 	return writes
 }
 
+// newBatch gives each of writes an allowance in proportion to its size.
+func newBatch(writes [][]byte) Batch {
+	batch := Batch{Writes: writes}
+	for _, data := range writes {
+		batch.Allowances = append(batch.Allowances, work.Units(len(data))*testWriteWork/testWriteBytes)
+	}
+	return batch
+}
+
+func limitWrites(writeCount int) BlockLimit {
+	return BlockLimit{Bytes: math.MaxInt, Work: work.Units(writeCount) * testWriteWork}
+}
+
 // listNames returns the names of count writes that start with prefix, in ascending order.
 func listNames(prefix string, count int) []string {
 	names := make([]string, count)
@@ -56,7 +71,7 @@ func listNames(prefix string, count int) []string {
 }
 
 func (d *queueDriver) addRequest(names ...string) {
-	d.Add(d.now, Origin{RequestID: uint64(len(d.requests))}, encodeWrites(names...), KeyIndexes{})
+	d.Add(d.now, Origin{RequestID: uint64(len(d.requests))}, newBatch(encodeWrites(names...)), KeyIndexes{})
 	d.requests = append(d.requests, names)
 }
 
@@ -65,9 +80,9 @@ func (d *queueDriver) addRequest(names ...string) {
 func (d *queueDriver) takeAfter(delay time.Duration, writeCount int) (proposed, refused []string) {
 	d.now = d.now.Add(delay)
 	d.ReportCertificate(d.now)
-	var writes [][]byte
-	writes, d.lastRefusals = d.TakeBlock(d.now, writeCount*testWriteBytes, math.MaxInt)
-	for _, data := range writes {
+	var batch Batch
+	batch, d.lastRefusals = d.TakeBlock(d.now, limitWrites(writeCount), math.MaxInt)
+	for _, data := range batch.Writes {
 		proposed = append(proposed, strings.TrimRight(string(data[len(write.PeekSigner(data)):]), "\x00"))
 	}
 	for _, refusal := range d.lastRefusals {
@@ -95,7 +110,7 @@ func TestQueueKeepsOrderAndProposesAWriteOnce(t *testing.T) {
 	d.addRequest("a", "b", "a", "c")
 	d.requireBlock(t, 0, 10, "a", "b", "c")
 	d.addRequest("b", "d")
-	d.AddDeferred(d.now, encodeWrites("c"))
+	d.AddDeferred(d.now, newBatch(encodeWrites("c")))
 	d.requireBlock(t, 0, 10, "c", "d")
 	d.requireBlock(t, duplicatePeriod, 10)
 	d.addRequest("b")
@@ -277,7 +292,7 @@ func TestSmallBacklogOfAnAccountEndsWithARefusal(t *testing.T) {
 func TestDeferredWritesOfOneAccountFollowTheWritesOfOthers(t *testing.T) {
 	d, deferred := newQueueDriver(), listNames("flooder/", 2*backlogBytes/testWriteBytes)
 	d.addRequest("user")
-	d.AddDeferred(d.now, encodeWrites(deferred...))
+	d.AddDeferred(d.now, newBatch(encodeWrites(deferred...)))
 	d.addRequest("flooder/later")
 	d.requireBlock(t, testInterval, 1000, slices.Concat([]string{"user"}, deferred, []string{"flooder/later"})...)
 }
@@ -292,7 +307,7 @@ func listLargeAccounts() (names []string) {
 
 func TestLargeDeferredWritesOfManyAccountsFollowOnlySmallWrites(t *testing.T) {
 	d, deferred, large := newQueueDriver(), listLargeAccounts(), listNames("large/", 2*backlogBytes/testWriteBytes)
-	d.AddDeferred(d.now, encodeWrites(append(deferred, "small")...))
+	d.AddDeferred(d.now, newBatch(encodeWrites(append(deferred, "small")...)))
 	d.addRequest(large...)
 	d.waitWithClosedWindow(overloadPeriod)
 	d.addRequest("0/later", "user")
@@ -302,7 +317,7 @@ func TestLargeDeferredWritesOfManyAccountsFollowOnlySmallWrites(t *testing.T) {
 func TestDeferredWritesPrecedeAQueuedWriteOfTheirAccount(t *testing.T) {
 	d, deferred := newQueueDriver(), listLargeAccounts()
 	d.addRequest("0/later")
-	d.AddDeferred(d.now, encodeWrites(deferred...))
+	d.AddDeferred(d.now, newBatch(encodeWrites(deferred...)))
 	d.requireBlock(t, 0, 1000, slices.Insert(deferred, slices.Index(deferred, "1/0000"), "0/later")...)
 }
 
@@ -315,10 +330,11 @@ func TestQueueAndItsBlocksAreBounded(t *testing.T) {
 			data := make([]byte, writeBytes)
 			binary.BigEndian.PutUint64(data, uint64(number))
 			data[1] = 6 // The length of the account's name, which is the rest of the number.
-			refusedCount += len(q.Add(now, Origin{}, [][]byte{data}, KeyIndexes{}))
+			refusedCount += len(q.Add(now, Origin{}, newBatch([][]byte{data}), KeyIndexes{}))
 		}
 		for writes := [][]byte{nil}; len(writes) > 0; takenCount += len(writes) {
-			if writes, _ = q.TakeBlock(now, math.MaxInt, maxBlockBytes); len(writes) > MaxBlockWriteCount || len(writes)*writeBytes > maxBlockBytes {
+			batch, _ := q.TakeBlock(now, BlockLimit{math.MaxInt, math.MaxInt64}, maxBlockBytes)
+			if writes = batch.Writes; len(writes) > MaxBlockWriteCount || len(writes)*writeBytes > maxBlockBytes {
 				t.Fatalf("block has %d writes of %d bytes, expected at most %d writes and %d bytes", len(writes), writeBytes, MaxBlockWriteCount, maxBlockBytes)
 			}
 		}
@@ -376,13 +392,13 @@ func BenchmarkQueue(b *testing.B) {
 						writes[index][1], number = 8, number+1
 						binary.BigEndian.PutUint64(writes[index][2:], number)
 					}
-					q.Add(now, Origin{}, writes, KeyIndexes{})
+					q.Add(now, Origin{}, newBatch(writes), KeyIndexes{})
 				}
 			}
 			addWrites(backlogCount)
 			for b.Loop() {
 				addWrites(blockWriteCount)
-				q.TakeBlock(now, blockWriteCount*testWriteBytes, math.MaxInt)
+				q.TakeBlock(now, limitWrites(blockWriteCount), math.MaxInt)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*blockWriteCount), "ns/write")
 		})
@@ -395,7 +411,7 @@ func TestUnauthorizedWritesAreNoBacklogOfTheAccountThatTheyName(t *testing.T) {
 	for index := range forged {
 		indexes = append(indexes, index)
 	}
-	d.Add(d.now, Origin{}, encodeWrites(forged...), KeyIndexes{Unauthorized: indexes})
+	d.Add(d.now, Origin{}, newBatch(encodeWrites(forged...)), KeyIndexes{Unauthorized: indexes})
 	d.addRequest("ann/1")
 	d.requireBlock(t, 0, 1, "ann/1")
 }
@@ -407,9 +423,9 @@ func TestRecoveryKeyPrecedesEveryWriteOfItsAccount(t *testing.T) {
 				d := newQueueDriver()
 				d.addRequest(listNames("ann/flood", floodCount)...)
 				if deferred != nil {
-					d.AddDeferred(d.now, encodeWrites(deferred...))
+					d.AddDeferred(d.now, newBatch(encodeWrites(deferred...)))
 				}
-				d.Add(d.now, Origin{}, encodeWrites("ann/recovery"), KeyIndexes{Recovery: []int{0}})
+				d.Add(d.now, Origin{}, newBatch(encodeWrites("ann/recovery")), KeyIndexes{Recovery: []int{0}})
 				if proposed, _ := d.takeAfter(0, blockWriteCount); proposed[0] != "ann/recovery" {
 					t.Errorf("after %d writes and the deferred %q, a block of %d starts with %q, expected the recovery", floodCount, deferred, blockWriteCount, proposed[0])
 				}
@@ -425,7 +441,7 @@ func TestBacklogOfARecoveryKeyDelaysNoOtherAccount(t *testing.T) {
 	for index := range 4 * backlogBytes / testWriteBytes {
 		names, keyIndexes.Recovery = append(names, fmt.Sprintf("ann/%d/recovery", index)), append(keyIndexes.Recovery, index)
 	}
-	d.Add(d.now, Origin{}, encodeWrites(names...), keyIndexes)
+	d.Add(d.now, Origin{}, newBatch(encodeWrites(names...)), keyIndexes)
 	d.addRequest("bob/1")
 	d.requireBlock(t, 0, 1, "bob/1")
 }
@@ -436,7 +452,7 @@ func TestBacklogsLeaveMemoryForOtherAccounts(t *testing.T) {
 	for _, account := range []string{"a/", "b/", "c/"} {
 		d.addRequest(listNames(account, 2000)...)
 	}
-	if refusals := d.Add(d.now, Origin{}, encodeWrites("other"), KeyIndexes{}); len(refusals) > 0 {
+	if refusals := d.Add(d.now, Origin{}, newBatch(encodeWrites("other")), KeyIndexes{}); len(refusals) > 0 {
 		t.Fatalf("refusals are %v, expected none", refusals)
 	}
 }
@@ -447,7 +463,7 @@ func TestOneAccountGetsHalfOfTheQueue(t *testing.T) {
 	for number := range fittingCount {
 		data := make([]byte, write.MaxBytes)
 		data[len(data)-1] = byte(number)
-		queuedCount += 1 - len(q.Add(time.Now(), Origin{}, [][]byte{data}, KeyIndexes{}))
+		queuedCount += 1 - len(q.Add(time.Now(), Origin{}, newBatch([][]byte{data}), KeyIndexes{}))
 	}
 	if queuedCount != fittingCount/2 {
 		t.Errorf("the account queued %d writes, expected %d", queuedCount, fittingCount/2)
