@@ -1,13 +1,8 @@
-//go:build nodestore
+//go:build !pagestore
 
 package store
 
 import "github.com/proofjoin/proofjoin/internal/store/nodestore"
-
-// The build tag nodestore selects the node store. With data larger than memory, it writes about a quarter of the bytes. It is
-// off because it caches whole leaves: it reads up to a sixth more, saves no CPU time, and with a cache below 1 GB takes a third fewer
-// writes under overload. Turn it on to measure or to develop it, on data that can be replaced: it migrates a directory, and the
-// page store cannot open that again. See journal/node-store.md.
 
 // The types of the node store.
 //

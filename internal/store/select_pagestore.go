@@ -1,10 +1,13 @@
-//go:build !nodestore
+//go:build pagestore
 
 package store
 
 import "github.com/proofjoin/proofjoin/internal/store/pagestore"
 
-// The types of the default engine.
+// The build tag pagestore selects the engine of the releases bbfbd88 and 57db603. It is off because it writes several times the bytes.
+// Turn it on only to compare the engines: it cannot open a directory of the node store. See journal/node-store.md.
+
+// The types of the page store.
 //
 //nolint:revive // The aliased types have the documentation.
 type (
@@ -20,7 +23,7 @@ type (
 	Importer   = pagestore.Importer
 )
 
-// The constructors of the default engine.
+// The constructors of the page store.
 var (
 	Open        = pagestore.Open
 	NewLoader   = pagestore.NewLoader

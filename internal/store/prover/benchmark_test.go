@@ -1,4 +1,4 @@
-//go:build !nodestore
+//go:build pagestore
 
 package prover_test
 
