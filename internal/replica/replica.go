@@ -83,6 +83,7 @@ type Replica struct {
 	leaderReads leaderReadLimit
 	nonces      nonceBatcher
 	forwarded   forwardedRequests
+	shed        shedWrites
 
 	rosterFollower *rosterFollower
 	// quorumTimestamp is that of the newest certificate, which may be ahead of this replica's execution.

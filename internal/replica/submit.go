@@ -24,6 +24,7 @@ type submission interface {
 	// isFinished is called for each new window, which has a root.
 	isFinished(*windowState) (bool, error)
 	// getContent returns what still has to be put in a block, and the indexes of its unauthorized and recovery writes.
+	// A submission that only waits returns nil.
 	getContent() (*state.Block, flow.KeyIndexes)
 	// markRefused receives indexes of the writes that getContent returned last.
 	markRefused(indexes []int)
@@ -31,8 +32,8 @@ type submission interface {
 
 // forwardUntilFinished forwards submitted once to each leader, until it is finished or timeout has
 // passed, and returns the newest root. A message that is lost without a leader change is left to the
-// client's hedge: a resend here would add to the load exactly when the cluster is slow.
-func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Duration) (*Root, error) {
+// client's hedge: a resend here would add to the load exactly when the cluster is slow. It calls onForward after each forwarding.
+func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Duration, onForward func()) (*Root, error) {
 	start := time.Now()
 	ticker := time.NewTicker(leaderTimeout)
 	defer ticker.Stop()
@@ -53,9 +54,12 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 		}
 		if leader.HasLeader && leader != forwardedUnder {
 			r.forwarded.close(request)
-			content, keyIndexes := submitted.getContent()
-			request, forwardedUnder = r.forwarded.open(content.Writes, keyIndexes), leader
-			r.forwardRequest(leader.Leader, request, content)
+			forwardedUnder = leader
+			if content, keyIndexes := submitted.getContent(); content != nil {
+				request = r.forwarded.open(content.Writes, keyIndexes)
+				r.forwardRequest(leader.Leader, request, content)
+				onForward()
+			}
 		}
 		// The content has been forwarded, so a client that knows no other replica gets its result from a retry.
 		if lag := time.UnixMicro(r.quorumTimestamp.Load()).Sub(newest.Header.Time()); lag > maxSubmitLag {
@@ -73,7 +77,8 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 
 // SubmitWrites has the encoded writes, which it retains, put in a block. It returns their result keys
 // and the newest root, once that decides every write that is not refused or api.WriteWaitSeconds have passed.
-func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, error) {
+// It calls onForward each time that it sends the writes to a leader, which is after all its own checks.
+func (r *Replica) SubmitWrites(encoded [][]byte, onForward func()) ([]write.ResultKey, *Root, error) {
 	newest := r.GetNewestRoot()
 	if newest == nil {
 		return nil, nil, r.refuseAsUnavailable()
@@ -95,8 +100,9 @@ func (r *Replica) SubmitWrites(encoded [][]byte) ([]write.ResultKey, *Root, erro
 	if !r.gate.Admit(time.Now(), authorized) {
 		return nil, nil, refuseAsOverloaded()
 	}
-	submitted := &writeSubmission{pending: admitted}
-	root, err := r.forwardUntilFinished(submitted, submitTimeout)
+	r.shed.remove(keys)
+	submitted := &writeSubmission{pending: admitted, shed: &r.shed}
+	root, err := r.forwardUntilFinished(submitted, submitTimeout, onForward)
 	r.gate.AddResults(time.Now(), submitted.decided)
 	if err == nil && submitted.refusedCount > 0 && submitted.refusedCount == len(encoded) {
 		err = refuseAsOverloaded()
@@ -115,6 +121,7 @@ type writeSubmission struct {
 	forwarded    []*pendingWrite
 	decided      [][]byte
 	refusedCount int
+	shed         *shedWrites
 }
 
 type pendingWrite struct {
@@ -161,6 +168,7 @@ func (s *writeSubmission) markRefused(indexes []int) {
 		if !s.forwarded[index].isRefused {
 			s.forwarded[index].isRefused = true
 			s.refusedCount++
+			s.shed.add(s.forwarded[index].key)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"time"
 
@@ -28,6 +27,9 @@ func (s *server) handleResults(r *request) error {
 			return api.Refusef(api.BadRequest, "result key %d has %d bytes, expected %d", index, len(key), write.ResultKeyBytes)
 		}
 		r.read.resultKeys[index] = write.ResultKey(key)
+	}
+	if decoded.Waits {
+		return s.waitForReceipt(r)
 	}
 	return s.admitRead(r)
 }
@@ -106,33 +108,6 @@ func (s *server) executeRead(r *request) error {
 		return s.parkWaiter(r)
 	}
 	return err
-}
-
-func (s *server) handleWrite(r *request) error {
-	knownHeight, keys, root, err := s.submitWrites(r)
-	if r.releaseBody(); err != nil {
-		return err
-	}
-	r.read.Root, r.read.isResults, r.read.resultKeys = api.RootSelector{MinHeight: root.Header.Height, KnownHeight: knownHeight}, true, keys
-	if err := s.proveSmall(r, root); !errors.Is(err, errLargeRead) {
-		return err
-	}
-	return s.proveLarge(r)
-}
-
-func (s *server) submitWrites(r *request) (knownHeight uint64, _ []write.ResultKey, _ *replica.Root, _ error) {
-	// The replica retains the writes.
-	if r.bodyReservation == nil {
-		r.body = bytes.Clone(r.body)
-	} else if !r.bodyReservation.shrink(cap(r.body), writeUsage) {
-		return 0, nil, nil, api.Refusef(api.Overloaded, "the body's memory went to a smaller request")
-	}
-	var decoded api.WriteRequest
-	if err := decoded.Decode(r.body); err != nil {
-		return 0, nil, nil, refuseMalformed(err)
-	}
-	keys, root, err := s.replica.SubmitWrites(decoded.Writes)
-	return decoded.KnownHeight, keys, root, err
 }
 
 func (s *server) handleNonce(r *request) error {

@@ -127,6 +127,7 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.replica.Run(running) })
 	s.maxWaiterCount = limit.maxCount / waiterConnectionDivisor
+	s.maxSubmissionCount = int64(limit.maxCount)
 	// The waiters of connections that are still open must be released after the replica has stopped too.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -199,6 +200,10 @@ func (s *server) drain(listener net.Listener) {
 	time.Sleep(time.Duration(s.settings.DrainDelay))
 	listener.Close()
 	s.closeConnections(func(c *connection) bool { return c.idleDeadline.Load() != 0 })
+	// A submission ends within api.WriteWaitSeconds. Until then, a change of leader needs this replica to forward it again.
+	for s.submissionCount.Load() > 0 {
+		time.Sleep(acceptPause)
+	}
 }
 
 // closeConnections aborts each connection once it matches, and waits until none is open.

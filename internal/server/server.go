@@ -57,6 +57,10 @@ type server struct {
 	startTime                  time.Time
 	maxWaiterCount             int
 	isDraining                 atomic.Bool
+	// submissionCount requests to api.SubmitPath have writes without a result. They need no connection, so
+	// maxSubmissionCount is the limit that the connections set for api.WritePath.
+	submissionCount    atomic.Int64
+	maxSubmissionCount int64
 }
 
 // route is one path of the binary API. Its handler sets the response, or returns the cause of a refusal.
@@ -75,7 +79,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 		transfers: newBudget(settings.GetTransferBytes(), max(1, runtime.GOMAXPROCS(0)/2)), unsentResponses: newBudget(settings.GetSmallReadBytes(), 0),
 	}
 	for path, handle := range map[string]func(*request) error{
-		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
+		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.SubmitPath: s.handleSubmit, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
 		api.EndpointsPath: s.handleEndpoints, api.ChangesPath: s.handleChanges, api.WaitPath: s.handleWait, api.PositionsPath: s.handlePositions,
 	} {
 		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath}, path), metrics.newRouteMetrics(path)}
@@ -84,6 +88,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Reads that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
 	metrics.registerGauge("waiting_requests", "Requests that wait for a change.", func() int64 { return int64(served.GetWaiters().GetWaiterCount()) })
+	metrics.registerGauge("open_submissions", "Acknowledged uploads whose writes have no result yet.", s.submissionCount.Load)
 	metrics.registerGauge("transfer_bytes", "Memory of large requests, and of responses that wait for their clients.", func() int64 {
 		return s.transfers.getUsedBytes() + s.unsentResponses.getUsedBytes()
 	})

@@ -67,6 +67,9 @@ func TestBadRequestsGetTypedRefusals(t *testing.T) {
 		"unknown write version":     {api.WritePath, encodeWrite([]byte{write.LayoutVersion + 1}), api.UpgradeRequired},
 		"write without a layout":    {api.WritePath, encodeWrite(withoutLayout.Bytes), api.UpgradeRequired},
 		"write for another cluster": {api.WritePath, encodeWrite(foreign.Bytes), api.BadRequest},
+		"malformed submission":      {api.SubmitPath, encodeWrite([]byte{write.Version, 0xff}), api.BadRequest},
+		"foreign submission":        {api.SubmitPath, encodeWrite(foreign.Bytes), api.BadRequest},
+		"wait at a fixed height":    {api.ResultsPath, (&api.ResultsRequest{Root: api.RootSelector{Height: 1}, Waits: true}).Append(nil), api.BadRequest},
 		"short result key":          {api.ResultsPath, (&api.ResultsRequest{Keys: [][]byte{{1}}}).Append(nil), api.BadRequest},
 	} {
 		t.Run(name, func(t *testing.T) { requireRefusal(t, endpoint+test.path, test.body, test.expected) })

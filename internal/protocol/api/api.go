@@ -34,6 +34,8 @@ const (
 	QueryPath = "/v1/query"
 	// WritePath answers the POST of a WriteRequest with a ProofResponse.
 	WritePath = "/v1/write"
+	// SubmitPath answers the POST of a WriteRequest with the version byte, once the replica has forwarded the writes.
+	SubmitPath = "/v1/submit"
 	// ResultsPath answers the POST of a ResultsRequest with a ProofResponse.
 	ResultsPath = "/v1/results"
 	// NoncePath answers the POST of a NonceRequest with a NonceResponse.

@@ -27,6 +27,7 @@ func listMessages() []message {
 		&api.QueryRequest{Root: root, SchemaHash: trie.Hash{1}, Template: []byte("{}"), Arguments: []byte{1}, Cursor: []byte{2}},
 		&api.WriteRequest{KnownHeight: 9, Writes: list},
 		&api.ResultsRequest{Root: root, Keys: list},
+		&api.ResultsRequest{Root: api.RootSelector{KnownHeight: 7}, Keys: list, Waits: true},
 		&api.ChangesRequest{Root: root, Request: changes.Request{After: changes.Position{Height: 3, Sequence: 9}, Collections: []string{"a"}, OmitsDocuments: true, Limit: 200}},
 		&api.WaitRequest{Timeout: api.MaxWaitTimeout, Template: []byte("{}"), Arguments: []byte{1}, Cursor: []byte{2}, Collections: []string{"a", "b"}},
 		&api.PositionsRequest{Root: root, SchemaHash: trie.Hash{1}, Account: "admin"},

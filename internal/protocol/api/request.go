@@ -176,11 +176,17 @@ type ResultsRequest struct {
 	Root RootSelector
 	// Keys holds keys of the tree of results.
 	Keys [][]byte
+	// Waits makes the replica wait for the results as for a WriteRequest. Root then has no Height, PreferKnown or Lease.
+	Waits bool
 }
 
 // Append appends the encoding of r.
 func (r *ResultsRequest) Append(destination []byte) []byte {
-	return appendList(r.Root.append(append(destination, Version)), r.Keys)
+	destination = appendList(r.Root.append(append(destination, Version)), r.Keys)
+	if r.Waits {
+		destination = append(destination, 1)
+	}
+	return destination
 }
 
 // Decode sets r from data, and reuses the memory of r.Keys.
@@ -189,6 +195,16 @@ func (r *ResultsRequest) Decode(data []byte) error {
 	return decodeMessage(data, &reader, func() {
 		r.Root = readRootSelector(&reader)
 		r.Keys = readList(r.Keys[:0], &reader, "result key", MaxWriteCount, trie.MaxKeyBytes)
+		r.Waits = reader.Remaining() > 0
+		if !r.Waits {
+			return
+		}
+		if value := reader.ReadUint8(); value != 1 {
+			reader.Failf("the wait byte is %d, expected 1", value)
+		}
+		if r.Root.Height != 0 || r.Root.PreferKnown || r.Root.Lease {
+			reader.Failf("a request that waits for results must select the newest root, without a lease")
+		}
 	})
 }
 

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica"
+)
+
+var errTooManySubmissions = api.Refusef(api.Overloaded, "the replica has as many unfinished submissions as max_connections allows")
+
+// handleWrite is handleSubmit and waitForReceipt in one request.
+func (s *server) handleWrite(r *request) error {
+	decoded, err := r.decodeWrites()
+	if err != nil {
+		return err
+	}
+	keys, root, err := s.replica.SubmitWrites(decoded.Writes, func() {})
+	if r.releaseBody(); err != nil {
+		return err
+	}
+	r.read = read{isResults: true, resultKeys: keys}
+	r.read.Root.KnownHeight = decoded.KnownHeight
+	return s.proveReceipt(r, root)
+}
+
+// handleSubmit returns once the writes are forwarded or refused. The submission outlives the request, and keeps the
+// reservation of its body.
+func (s *server) handleSubmit(r *request) error {
+	decoded, err := r.decodeWrites()
+	if err != nil {
+		return err
+	}
+	if s.submissionCount.Add(1) > s.maxSubmissionCount {
+		s.submissionCount.Add(-1)
+		return errTooManySubmissions
+	}
+	bodyReservation := r.bodyReservation
+	r.bodyReservation = nil
+	// The request receives only the first outcome.
+	outcomes := make(chan error, 1)
+	sendOutcome := func(err error) {
+		select {
+		case outcomes <- err:
+		default:
+		}
+	}
+	go func() {
+		_, _, err := s.replica.SubmitWrites(decoded.Writes, func() { sendOutcome(nil) })
+		bodyReservation.release()
+		s.submissionCount.Add(-1)
+		sendOutcome(err)
+	}()
+	r.response.body = []byte{api.Version}
+	return <-outcomes
+}
+
+// decodeWrites returns writes that the replica may retain for as long as r.bodyReservation is held.
+func (r *request) decodeWrites() (decoded api.WriteRequest, err error) {
+	if r.bodyReservation == nil {
+		r.body = bytes.Clone(r.body)
+	} else if err := r.protectBody(); err != nil {
+		return decoded, err
+	}
+	if err := decoded.Decode(r.body); err != nil {
+		return decoded, refuseMalformed(err)
+	}
+	return decoded, nil
+}
+
+// protectBody keeps a large body from being evicted as stalled while the request waits for a block.
+func (r *request) protectBody() error {
+	if r.bodyReservation != nil && !r.bodyReservation.shrink(cap(r.body), writeUsage) {
+		return api.Refusef(api.Overloaded, "the body's memory went to a smaller request")
+	}
+	return nil
+}
+
+// waitForReceipt proves r.read.resultKeys once they are decided. Like a write, it bypasses the queue of reads, so that
+// an overload of reads fails no write.
+func (s *server) waitForReceipt(r *request) error {
+	r.connection.leaveLoop()
+	if err := r.protectBody(); err != nil {
+		return err
+	}
+	if _, err := s.replica.WaitForResults(r.read.resultKeys); err != nil {
+		return err
+	}
+	root, err := s.selectRoot(r)
+	if err != nil {
+		return err
+	}
+	return s.proveReceipt(r, root)
+}
+
+func (s *server) proveReceipt(r *request, root *replica.Root) error {
+	r.read.Root.MinHeight = root.Header.Height
+	if err := s.proveSmall(r, root); !errors.Is(err, errLargeRead) {
+		return err
+	}
+	return s.proveLarge(r)
+}
