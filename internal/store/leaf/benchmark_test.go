@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"unsafe"
@@ -100,23 +102,18 @@ func BenchmarkLeaves(b *testing.B) {
 func benchmarkTree(b *testing.B, name string, kind trie.Kind, leaves [][]trie.Leaf) {
 	var encoder leaf.Encoder
 	var heap node.HeapAllocator
-	var samples [][]trie.Leaf
-	var stubs []*node.Stub
+	var samples []node.Reference
 	var records [][]byte
 	builder := fragment.Builder{Allocator: &heap, Kind: kind, Limit: node.GetDefaultLimits().Fragment, AllowsSparse: true}
 	entryCount, recordBytes := 0, 0
 	for index, entries := range leaves {
-		record := encoder.EncodeRecord(nil, name, entries)
+		subtree := builder.BuildSubtree(entries)
+		record := encoder.EncodeRecord(nil, name, subtree)
 		entryCount += len(entries)
 		recordBytes += len(record)
 		if index%(1+len(leaves)/maxSampleCount) == 0 {
-			samples = append(samples, entries)
+			samples = append(samples, subtree)
 			records = append(records, record)
-			stubs = append(stubs, node.NewStub(&heap, &node.StubContent{
-				Digest:    builder.BuildSubtree(entries).GetHeader().GetDigest(),
-				Label:     node.GetSharedLabel(entries[0].Key, entries[len(entries)-1].Key),
-				ByteCount: uint32(node.CountBytes(entries)),
-			}))
 		}
 	}
 	b.Run("encode", func(b *testing.B) {
@@ -128,16 +125,42 @@ func benchmarkTree(b *testing.B, name string, kind trie.Kind, leaves [][]trie.Le
 		b.ReportMetric(float64(entryCount)/float64(len(leaves)), "entries/leaf")
 		b.ReportMetric(float64(recordBytes)/float64(entryCount), "B/entry")
 	})
-	b.Run("decode", func(b *testing.B) {
-		var decoder leaf.Decoder
-		allocator := new(reusingAllocator)
-		builder.Allocator = allocator
-		for index := 0; b.Loop(); index++ {
-			allocator.wordCount = 0
-			if _, err := decoder.DecodeLeaf(stubs[index%len(stubs)], records[index%len(stubs)], &builder); err != nil {
-				b.Fatal(err)
-			}
+	for _, editCount := range []int{0, 4, 16} {
+		var editedStubs []*node.Stub
+		builder.Allocator = &heap
+		for index, sample := range samples {
+			editedStubs = append(editedStubs, newEditedStub(&builder, fragment.AppendEntries(nil, sample), editCount, uint64(index)))
 		}
+		b.Run(fmt.Sprint("decode/edits=", editCount), func(b *testing.B) {
+			var decoder leaf.Decoder
+			allocator := new(reusingAllocator)
+			builder.Allocator = allocator
+			for index := 0; b.Loop(); index++ {
+				allocator.wordCount = 0
+				if _, err := decoder.DecodeLeaf(editedStubs[index%len(records)], records[index%len(records)], &builder); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	runtime.KeepAlive(&heap)
+}
+
+// newEditedStub returns the stub of entries with a delta that appends a part to editCount random ones.
+func newEditedStub(builder *fragment.Builder, entries []trie.Leaf, editCount int, seed uint64) *node.Stub {
+	var edits []leaf.Edit
+	ordinals := rand.New(rand.NewPCG(seed, 0)).Perm(len(entries))[:min(editCount, len(entries))]
+	for _, ordinal := range slices.Sorted(slices.Values(ordinals)) {
+		previous := entries[ordinal].Value
+		value := trie.AppendValue(nil, append(previous.AppendParts(nil), trie.NewPart([]byte{1}))...)
+		entries[ordinal].Value = value
+		edits = append(edits, leaf.Edit{Type: leaf.Update, Ordinal: ordinal, Value: value, ChangedParts: leaf.FindChangedParts(previous, value)})
+	}
+	return node.NewStub(builder.Allocator, &node.StubContent{
+		Digest:    builder.BuildSubtree(entries).GetHeader().GetDigest(),
+		Label:     node.GetSharedLabel(entries[0].Key, entries[len(entries)-1].Key),
+		Delta:     leaf.ExtendDelta(nil, nil, edits),
+		ByteCount: uint32(node.CountBytes(entries)),
 	})
 }
 

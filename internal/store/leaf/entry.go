@@ -9,13 +9,18 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// This file has the keys and the patches that records and deltas share.
+// This file has the keys and the patches of deltas. A key is the number of bytes shared with the previous key, and a string of
+// the rest. A patch is a trie.PartMask, and a string for each part in it, which it replaces.
+
+func countSharedBytes(previousKey, key []byte) int {
+	if bit := trie.FindCritBit(previousKey, key); bit >= 0 {
+		return bit / 8
+	}
+	return min(len(previousKey), len(key))
+}
 
 func appendKey(destination, previousKey, key []byte) []byte {
-	sharedBytes := min(len(previousKey), len(key))
-	if bit := trie.FindCritBit(previousKey, key); bit >= 0 {
-		sharedBytes = bit / 8
-	}
+	sharedBytes := countSharedBytes(previousKey, key)
 	return codec.AppendPrefixed(binary.AppendUvarint(destination, uint64(sharedBytes)), key[sharedBytes:])
 }
 
@@ -61,10 +66,29 @@ func appendPatch(destination []byte, value trie.Value, mask trie.PartMask) []byt
 	return destination
 }
 
-// partList is a value during its decoding. Only the elements of data that are in mask are defined, and none of those is empty.
+// partList is a value during its update. Only the elements of parts that are in mask are defined, and none of those is empty.
+// A long part may lack its hash.
 type partList struct {
-	data [trie.MaxPartCount][]byte
-	mask trie.PartMask
+	parts [trie.MaxPartCount]trie.Part
+	mask  trie.PartMask
+}
+
+// setStoredValue sets p to a value of a record, which it then aliases, and reports whether that is well formed.
+func (p *partList) setStoredValue(value []byte) bool {
+	p.mask = 0
+	for index, offset := 0, 0; offset < len(value); index++ {
+		start, end := findStoredPart(value, offset)
+		if end > len(value) || index == trie.MaxPartCount {
+			return false
+		}
+		if p.parts[index] = (trie.Part{Data: value[start:end]}); end-start >= minHashedPartBytes {
+			p.parts[index].Hash = (*trie.Hash)(value[start-trie.HashBytes:])
+		}
+		if offset = end; end > start {
+			p.mask |= 1 << index
+		}
+	}
+	return true
 }
 
 func readPartMask(reader *codec.Reader) trie.PartMask {
@@ -80,7 +104,7 @@ func (p *partList) applyPatch(reader *codec.Reader) {
 	mask := readPartMask(reader)
 	for p.mask |= mask; mask != 0; mask &= mask - 1 {
 		index := bits.TrailingZeros32(uint32(mask))
-		if p.data[index] = reader.ReadPrefixed("part", trie.MaxPartBytes); len(p.data[index]) == 0 {
+		if p.parts[index] = (trie.Part{Data: reader.ReadPrefixed("part", trie.MaxPartBytes)}); len(p.parts[index].Data) == 0 {
 			p.mask &^= 1 << index
 		}
 	}

@@ -29,6 +29,7 @@ func (a *countingAllocator) Allocate(byteCount int) unsafe.Pointer {
 // fixture is a leaf with a record and a delta.
 type fixture struct {
 	kind          trie.Kind
+	allowsSparse  bool
 	entries       []trie.Leaf
 	record, delta []byte
 	allocator     countingAllocator
@@ -36,11 +37,13 @@ type fixture struct {
 }
 
 func newFixture(kind trie.Kind, entries []trie.Leaf) *fixture {
-	return &fixture{kind: kind, entries: entries, record: new(Encoder).EncodeRecord(nil, "posts", entries)}
+	f := &fixture{kind: kind, entries: entries, allowsSparse: true}
+	f.record = new(Encoder).EncodeRecord(nil, "posts", f.newBuilder().BuildSubtree(entries))
+	return f
 }
 
 func (f *fixture) newBuilder() *fragment.Builder {
-	return &fragment.Builder{Allocator: &f.allocator, Kind: f.kind, Limit: node.GetDefaultLimits().Fragment}
+	return &fragment.Builder{Allocator: &f.allocator, Kind: f.kind, Limit: node.GetDefaultLimits().Fragment, AllowsSparse: f.allowsSparse}
 }
 
 // newStub returns the stub of f.entries with delta.
@@ -57,6 +60,32 @@ func isSameEntry(a, b trie.Leaf) bool {
 	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value)
 }
 
+func getBlock(subtree node.Reference, byteCount int) []byte {
+	return unsafe.Slice((*byte)(subtree.GetPointer()), byteCount)
+}
+
+func isSameSubtree(a, b node.Reference) bool {
+	if a.GetType() != b.GetType() {
+		return false
+	}
+	if a.GetType() == node.FragmentType {
+		return bytes.Equal(getBlock(a, fragment.Get(a).GetAllocatedBytes()), getBlock(b, fragment.Get(b).GetAllocatedBytes()))
+	}
+	x, y := a.GetInner(), b.GetInner()
+	return x.Header == y.Header && isSameSubtree(x.Children[0].Load(), y.Children[0].Load()) && isSameSubtree(x.Children[1].Load(), y.Children[1].Load())
+}
+
+// decodeEntries fails the test unless DecodeEntries gives f.entries or ErrCorrupt. DecodeLeaf must not panic, whatever it gives.
+func (f *fixture) decodeEntries(t *testing.T, stub *node.Stub, record []byte) error {
+	t.Helper()
+	_, loadErr := f.decoder.DecodeLeaf(stub, record, f.newBuilder())
+	entries, err := f.decoder.DecodeEntries(stub, record, f.kind)
+	if err != nil && !errors.Is(err, segment.ErrCorrupt) || err == nil && (loadErr != nil || !slices.EqualFunc(entries, f.entries, isSameEntry)) {
+		t.Fatalf("DecodeEntries returned %d entries (%v) and DecodeLeaf %v, expected the %d of the model or ErrCorrupt", len(entries), err, loadErr, len(f.entries))
+	}
+	return err
+}
+
 // decode fails the test unless record gives f.entries, or ErrCorrupt with nothing allocated.
 func (f *fixture) decode(t *testing.T, stub *node.Stub, record []byte) error {
 	t.Helper()
@@ -69,6 +98,9 @@ func (f *fixture) decode(t *testing.T, stub *node.Stub, record []byte) error {
 		return err
 	}
 	stub.Subtree.Store(subtree)
+	if !isSameSubtree(subtree, f.newBuilder().BuildSubtree(f.entries)) {
+		t.Fatal("the blocks of the leaf differ from those that a builder makes of the model")
+	}
 	entries, err := nodetest.CheckTree(node.Root{Reference: stub.GetReference(), Kind: f.kind, ByteCount: uint64(stub.ByteCount)}, nil)
 	if err != nil || !slices.EqualFunc(entries, f.entries, isSameEntry) {
 		t.Fatalf("the leaf has %d entries (%v), expected the %d of the model", len(entries), err, len(f.entries))
@@ -141,6 +173,7 @@ func TestRecordWithDeltaEqualsModel(t *testing.T) {
 			t.Fatalf("seed %d: header is %v (%v), expected posts and label %v", seed, header, err, label)
 		}
 		for range 12 {
+			f.allowsSparse = random.IntN(4) > 0
 			f.requireDecoding(t)
 			label := f.newStub(nil).GetLabel()
 			if bit := trie.FindCritBit(label.Key, header.Label.Key); CanKeepDelta(f.delta, len(f.entries)) && bit >= 0 && bit < min(label.Bits, header.Label.Bits) {
@@ -160,7 +193,7 @@ func TestLargestEntryIsDecoded(t *testing.T) {
 	small := newFixture(trie.Plain, []trie.Leaf{{Key: []byte{1}, Value: trie.NewValue(part[:100])}})
 	small.decoder = f.decoder
 	small.requireDecoding(t)
-	if byteCount := cap(small.decoder.data) + cap(small.decoder.list); byteCount > 2*maxRetainedBytes {
+	if byteCount := cap(small.decoder.merger.tree.Data) + cap(small.decoder.list); byteCount > 2*maxRetainedBytes {
 		t.Fatalf("the decoder keeps %d bytes after a small leaf, expected at most %d", byteCount, 2*maxRetainedBytes)
 	}
 }
@@ -199,24 +232,27 @@ func TestCanKeepDelta(t *testing.T) {
 	}
 }
 
-// Damage to the header or to a deleted entry changes no data, so decode accepts either result.
+// Damage to the header or to a deleted entry changes no data, so either result is accepted. A load leaves damage to a
+// record to the checksum of its frame, so this gives DecodeLeaf only damaged deltas, and DecodeEntries both.
 func TestDamageNeverGivesWrongData(t *testing.T) {
 	errorCount, attemptCount := 0, 0
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		f, universe := generateFixture(random, 16)
-		f.editRandomly(random, universe, 4)
+		f, universe := generateFixture(random, []int{16, 40}[seed%2])
+		f.editRandomly(random, universe, []int{4, 12}[seed%2])
 		stub := f.newStub(f.delta)
-		for _, damaged := range [][]byte{f.record, stub.GetDelta()} {
+		flipEachByte := func(damaged []byte, decode func(*testing.T, *node.Stub, []byte) error) {
 			for offset := range damaged {
 				flip := byte(1) << random.IntN(8)
 				damaged[offset] ^= flip
-				if attemptCount++; f.decode(t, stub, f.record) != nil {
+				if attemptCount++; decode(t, stub, f.record) != nil {
 					errorCount++
 				}
 				damaged[offset] ^= flip
 			}
 		}
+		flipEachByte(f.record, f.decodeEntries)
+		flipEachByte(stub.GetDelta(), f.decode)
 		for length := range f.record {
 			if f.decode(t, stub, f.record[:length:length]) == nil {
 				t.Fatalf("seed %d: %d of the record's %d bytes were accepted", seed, length, len(f.record))
@@ -226,6 +262,56 @@ func TestDamageNeverGivesWrongData(t *testing.T) {
 	}
 	if errorCount < attemptCount/2 {
 		t.Fatalf("%d of %d flips were refused, expected most", errorCount, attemptCount)
+	}
+}
+
+// Each other version of a leaf is a record with a valid checksum, as a write to a wrong location leaves it.
+func TestRecordOfAnotherVersionNeverGivesWrongData(t *testing.T) {
+	errorCount := 0
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		f, universe := generateFixture(random, 100)
+		// The other version keeps the count and the bytes, so that only a hash differs.
+		index := random.IntN(len(f.entries))
+		parts := f.entries[index].Value.AppendData(nil)
+		if len(parts) == 0 {
+			continue
+		}
+		parts[len(parts)-1] = bytes.Repeat([]byte{3}, len(parts[len(parts)-1]))
+		otherEntries := slices.Clone(f.entries)
+		otherEntries[index].Value = trie.NewValue(parts...)
+		f.editRandomly(random, universe, 30)
+		if f.decode(t, f.newStub(f.delta), newFixture(f.kind, otherEntries).record) != nil {
+			errorCount++
+		}
+	}
+	if errorCount < 100 {
+		t.Fatalf("%d records were refused, expected at least 100", errorCount)
+	}
+}
+
+// A load that hashed an unchanged group, or a long part, would refuse these records.
+func TestLoadUsesStoredHashes(t *testing.T) {
+	random := rand.New(rand.NewPCG(0, 4))
+	for _, partBytes := range []int{16, minHashedPartBytes} {
+		entries := make([]trie.Leaf, 64)
+		for index := range entries {
+			part := make([]byte, partBytes)
+			for offset := range part {
+				part[offset] = byte(random.Uint32())
+			}
+			entries[index] = trie.Leaf{Key: []byte{byte(2 * index)}, Value: trie.NewValue(part)}
+		}
+		f := newFixture(trie.Counted, entries)
+		f.entries = slices.Insert(slices.Clone(entries), 1, trie.Leaf{Key: []byte{1}})
+		stub := f.newStub(ExtendDelta(nil, nil, []Edit{{Type: Insertion, Ordinal: 1, Key: []byte{1}}}))
+		f.record[bytes.Index(f.record, entries[40].Value.GetPart(0).Data[4:12])]++
+		if _, err := f.decoder.DecodeLeaf(stub, f.record, f.newBuilder()); err != nil {
+			t.Errorf("parts of %d bytes: DecodeLeaf returned %v, expected it to use the stored hash", partBytes, err)
+		}
+		if f.decodeEntries(t, stub, f.record) == nil {
+			t.Errorf("parts of %d bytes: DecodeEntries accepted a changed part", partBytes)
+		}
 	}
 }
 
@@ -249,15 +335,16 @@ func TestStubThatDiffersIsRefused(t *testing.T) {
 func TestDecoderMemoryIsBounded(t *testing.T) {
 	f := newFixture(trie.Plain, []trie.Leaf{{Key: []byte{1}}})
 	stub := f.newStub(nil)
-	// Each further entry of 6 bytes would take a whole key.
-	expanding, key := []byte{plainFormat, 0, 0}, make([]byte, trie.MaxKeyBytes)
+	// Each further entry of a few bytes would take a whole key.
+	expanding, key := []byte{plainFormat, 0, 0, 0}, make([]byte, trie.MaxKeyBytes)
+	var lengths entryLengths
 	for index := range 1 << 16 {
 		previous := slices.Clone(key)
 		key[len(key)-2] = byte(index >> 8)
 		key[len(key)-1] = byte(index)
-		expanding = append(appendKey(expanding, previous[:min(index, 1)*len(key)], key), 0)
+		expanding = appendRecordEntry(expanding, previous[:min(index, 1)*len(key)], trie.Leaf{Key: key}, &lengths)
 	}
-	for _, record := range [][]byte{expanding, {compressedFormat, 0, 0, 0xff, 0xff, 0xff, 0xff, 0x07}} {
+	for _, record := range [][]byte{expanding, {compressedFormat, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0x07}} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		err := f.decode(t, stub, record)
@@ -282,7 +369,7 @@ func FuzzDecodeLeaf(fuzzer *testing.F) {
 	fuzzer.Fuzz(func(t *testing.T, seed uint8, record, delta []byte) {
 		f := generate(seed)
 		_, headerErr := ParseHeader(record)
-		if err := f.decode(t, f.newStub(delta[:min(len(delta), 1<<15)]), record); err == nil && headerErr != nil {
+		if err := f.decodeEntries(t, f.newStub(delta[:min(len(delta), 1<<15)]), record); err == nil && headerErr != nil {
 			t.Fatalf("a record was accepted whose header has the error %v", headerErr)
 		}
 	})

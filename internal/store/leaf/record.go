@@ -1,15 +1,19 @@
 // Package leaf encodes the record of a leaf on disk, and the delta that a stub keeps of the changes since that record.
 //
-// A record holds no hash. A load hashes every byte of the entries and compares the result with the stub, so no damage to
-// a record or a delta can give wrong data. See journal/leaf-records.md.
+// A record holds the hashes of groups of short entries and those of long parts. A load hashes what the delta has changed and
+// all above the groups, and compares the result with the stub. So the checksum of a record's frame detects damage to it, and
+// the stub a wrong record or delta. See journal/leaf-records.md.
 package leaf
 
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"unsafe"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
@@ -18,21 +22,37 @@ import (
 
 // Numbers are uvarints, and strings have their length before them.
 //
-//	record  a format byte, the tree's name, the label's length in bits, the label's bytes, and a list
-//	list    a key and a patch for each entry, compressed with S2 in compressedFormat
-//	key     the number of bytes shared with the previous key, and a string of the rest
-//	patch   a trie.PartMask, and a string for each part in it. It replaces those parts, here of the empty value
+//	record  a format byte, the tree's name, the label's length in bits, the label's bytes, groups, hashes and a list
+//	groups  a string with one byte for each group of consecutive entries: their number, plus hashedGroupFlag if it has a hash
+//	hashes  those of the groups
+//	list    the entries, as record_entry.go describes them, compressed with S2 in compressedFormat
 //
 // Other records in the same segments start with other bytes.
 const (
 	plainFormat      = 'l'
 	compressedFormat = 'L'
 
+	hashedGroupFlag = 0x80
+
 	// maxListBytes exceeds the list of the largest entry, which is the largest leaf.
 	maxListBytes = (trie.MaxPartCount + 1) * trie.MaxPartBytes
 	// maxRetainedBytes is the capacity of the largest buffer that outlives the next call.
 	maxRetainedBytes = 256 << 10
 )
+
+// minHashedGroupCount is the size of the smallest group whose hash a record stores.
+const minHashedGroupCount = 3
+
+// recordBody is all that follows the header of a record, which it aliases.
+type recordBody struct {
+	groups      []byte
+	groupHashes []trie.Hash
+	list        []byte
+}
+
+func parseGroup(group byte) (entryCount int, hasHash bool) {
+	return int(group &^ hashedGroupFlag), group&hashedGroupFlag != 0
+}
 
 // Header tells the cleaner and a purge where the stub of a record is. If the record is live, its stub is among those of
 // Tree whose labels overlap Label. That is nearly always one stub, but a delta can lengthen or shorten its label.
@@ -53,7 +73,7 @@ func ParseHeader(record []byte) (Header, error) {
 	return header, wrapCorruption(err)
 }
 
-func splitRecord(record []byte) (header Header, list []byte, err error) {
+func splitRecord(record []byte) (header Header, body recordBody, err error) {
 	reader := codec.NewReader(record)
 	if format := reader.ReadUint8(); !IsRecord(record) {
 		reader.Failf("format is %#x, expected %#x or %#x", format, plainFormat, compressedFormat)
@@ -61,8 +81,22 @@ func splitRecord(record []byte) (header Header, list []byte, err error) {
 	header.Tree = reader.ReadPrefixed("tree name", trie.MaxTreeNameBytes)
 	header.Label.Bits = reader.ReadCount("label length", 8*trie.MaxKeyBytes)
 	header.Label.Key = reader.ReadBytes((header.Label.Bits + 7) / 8)
-	list = reader.ReadBytes(reader.Remaining())
-	return header, list, reader.Err()
+	body.groups = reader.ReadPrefixed("groups", math.MaxUint16)
+	hashCount := 0
+	for _, group := range body.groups {
+		entryCount, hasHash := parseGroup(group)
+		if hasHash {
+			hashCount++
+		}
+		if entryCount == 0 || hasHash && entryCount > fragment.MaxGroupCount {
+			reader.Failf("a group has %d entries, expected 1 to %d", entryCount, fragment.MaxGroupCount)
+		}
+	}
+	if hashes := reader.ReadBytes(hashCount * trie.HashBytes); len(hashes) > 0 {
+		body.groupHashes = unsafe.Slice((*trie.Hash)(hashes), hashCount)
+	}
+	body.list = reader.ReadBytes(reader.Remaining())
+	return header, body, reader.Err()
 }
 
 func wrapCorruption(err error) error {
@@ -81,20 +115,28 @@ func resetBuffer(buffer []byte, capacity int) []byte {
 }
 
 // Encoder holds the buffers of EncodeRecord. The zero value is ready for use. It is not safe for concurrent use.
-type Encoder struct{ compressed []byte }
+type Encoder struct {
+	compressed []byte
+	entries    []trie.Leaf
+	groups     []fragment.Group
+}
 
-// EncodeRecord appends the record of the leaf of tree that has entries, which are sorted and not empty.
-func (e *Encoder) EncodeRecord(destination []byte, tree string, entries []trie.Leaf) []byte {
+// EncodeRecord appends the record of a whole cached leaf of tree. It hashes nothing.
+func (e *Encoder) EncodeRecord(destination []byte, tree string, subtree node.Reference) []byte {
+	e.entries = fragment.AppendEntries(e.entries[:0], subtree)
+	entries := e.entries
+	defer clear(entries)
 	formatOffset := len(destination)
 	label := node.GetSharedLabel(entries[0].Key, entries[len(entries)-1].Key)
 	destination = codec.AppendPrefixed(append(destination, plainFormat), tree)
 	destination = label.AppendMinimum(binary.AppendUvarint(destination, uint64(label.Bits)))
+	destination = e.appendGroups(destination, subtree)
 
 	listOffset := len(destination)
 	var previousKey []byte
+	var lengths entryLengths
 	for _, entry := range entries {
-		destination = appendKey(destination, previousKey, entry.Key)
-		destination = appendPatch(destination, entry.Value, findPresentParts(entry.Value))
+		destination = appendRecordEntry(destination, previousKey, entry, &lengths)
 		previousKey = entry.Key
 	}
 	list := destination[listOffset:]
@@ -104,4 +146,25 @@ func (e *Encoder) EncodeRecord(destination []byte, tree string, entries []trie.L
 	}
 	destination[formatOffset] = compressedFormat
 	return append(destination[:listOffset], e.compressed...)
+}
+
+func isHashStored(group fragment.Group) bool {
+	return group.Hash != nil && group.EntryCount >= minHashedGroupCount
+}
+
+func (e *Encoder) appendGroups(destination []byte, subtree node.Reference) []byte {
+	e.groups = fragment.AppendGroups(e.groups[:0], subtree)
+	defer clear(e.groups)
+	destination = binary.AppendUvarint(destination, uint64(len(e.groups)))
+	for _, group := range e.groups {
+		if destination = append(destination, byte(group.EntryCount)); isHashStored(group) {
+			destination[len(destination)-1] |= hashedGroupFlag
+		}
+	}
+	for _, group := range e.groups {
+		if isHashStored(group) {
+			destination = append(destination, group.Hash[:]...)
+		}
+	}
+	return destination
 }

@@ -24,15 +24,15 @@ type leafBuilder struct {
 	arena   engine.Arena
 	lastKey []byte
 	writer  leafWriter
-	// hasher builds each leaf only for its digest.
-	hasher fragment.Builder
+	// builder builds each leaf only for its hashes.
+	builder fragment.Builder
 	// hasFailedWrite separates a fault of the disk from one of the input.
 	hasFailedWrite bool
 }
 
 func newLeafBuilder(treeName string, kind trie.Kind, limit node.SizeLimit, stream *segment.Stream, addLeaf func(indexlog.Leaf) error) *leafBuilder {
 	b := &leafBuilder{treeName: treeName, stream: stream, addLeaf: addLeaf}
-	b.hasher = fragment.Builder{Kind: kind, Limit: node.GetDefaultLimits().Fragment, AllowsSparse: true}
+	b.builder = fragment.Builder{Kind: kind, Limit: node.GetDefaultLimits().Fragment, AllowsSparse: true}
 	b.cutter = cutter[trie.Leaf]{limit: limit, emit: b.writeLeaf}
 	return b
 }
@@ -56,20 +56,17 @@ func (b *leafBuilder) finishSubtree() error {
 }
 
 func (b *leafBuilder) writeLeaf(entries []trie.Leaf) error {
-	location, err := b.writer.writeEntries(b.stream, b.treeName, entries)
+	b.builder.Allocator = new(node.HeapAllocator)
+	subtree := b.builder.BuildSubtree(entries)
+	location, err := b.writer.writeSubtree(b.stream, b.treeName, subtree)
 	if err != nil {
 		b.hasFailedWrite = true
 		return err
 	}
 	label := node.GetSharedLabel(entries[0].Key, entries[len(entries)-1].Key)
 	return b.addLeaf(indexlog.Leaf{Location: location, Subtree: transfer.Subtree{
-		ID: record.AppendID(nil, label.Key, label.Bits), Digest: b.hashEntries(entries), ByteCount: uint64(node.CountBytes(entries)),
+		ID: record.AppendID(nil, label.Key, label.Bits), Digest: subtree.GetHeader().GetDigest(), ByteCount: uint64(node.CountBytes(entries)),
 	}})
-}
-
-func (b *leafBuilder) hashEntries(entries []trie.Leaf) trie.Digest {
-	b.hasher.Allocator = new(node.HeapAllocator)
-	return b.hasher.BuildSubtree(entries).GetHeader().GetDigest()
 }
 
 // indexBuilder writes the partitions of sorted leaves, in bounded memory.

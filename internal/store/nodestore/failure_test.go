@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/leaf"
+	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -211,7 +214,9 @@ func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
 // TestWrongRecordIsCorruption gives a stub records with valid checksums.
 func TestWrongRecordIsCorruption(t *testing.T) {
 	key := []byte("key")
-	wrong := new(leaf.Encoder).EncodeRecord(nil, "plain", []trie.Leaf{{Key: key, Value: trie.NewValue([]byte("wrong"))}})
+	builder := fragment.Builder{Allocator: new(node.HeapAllocator)}
+	wrong := new(leaf.Encoder).EncodeRecord(nil, "plain", builder.BuildSubtree([]trie.Leaf{{Key: key, Value: trie.NewValue([]byte("wrong"))}}))
+	runtime.KeepAlive(builder.Allocator)
 	for _, content := range [][]byte{wrong, {9}} {
 		store := loadStore(t, newSmallOptions(), storetest.Model{{string(key): trie.NewValue([]byte("right"))}})
 		location, err := store.hotStream.Append(content, 0)

@@ -43,10 +43,18 @@ func (r *leafReader) readRecords(s *Store, readers *engine.ReaderPool, locations
 	return r.records.Read(s.segments, locations)
 }
 
+// decodeOnHeap returns the leaf of stub for a caller that writes it again. It is valid until the next call or release.
+func (r *leafReader) decodeOnHeap(s *Store, kind trie.Kind, stub *node.Stub, content []byte) (node.Reference, error) {
+	r.builder.Allocator = new(node.HeapAllocator)
+	r.builder.Kind = kind
+	r.builder.Limit = s.limits.Fragment
+	r.builder.AllowsSparse = true
+	return r.decoder.DecodeLeaf(stub, content, &r.builder)
+}
+
 // leafWriter has the buffers with which one goroutine encodes leaves and partitions.
 type leafWriter struct {
 	encoder leaf.Encoder
-	entries []trie.Leaf
 	content []byte
 	index   indexlog.Writer
 	leaves  []indexlog.Leaf
@@ -58,7 +66,6 @@ var leafWriters = sync.Pool{New: func() any { return new(leafWriter) }}
 func takeLeafWriter() *leafWriter { return leafWriters.Get().(*leafWriter) }
 
 func (w *leafWriter) release() {
-	clear(w.entries[:cap(w.entries)])
 	clear(w.leaves)
 	w.index.Stream = nil
 	w.arena.Reset()
@@ -67,11 +74,6 @@ func (w *leafWriter) release() {
 
 // writeSubtree appends the record of a cached leaf.
 func (w *leafWriter) writeSubtree(stream *segment.Stream, treeName string, subtree node.Reference) (segment.Location, error) {
-	w.entries = fragment.AppendEntries(w.entries[:0], subtree)
-	return w.writeEntries(stream, treeName, w.entries)
-}
-
-func (w *leafWriter) writeEntries(stream *segment.Stream, treeName string, entries []trie.Leaf) (segment.Location, error) {
-	w.content = w.encoder.EncodeRecord(w.content[:0], treeName, entries)
+	w.content = w.encoder.EncodeRecord(w.content[:0], treeName, subtree)
 	return stream.Append(w.content, engine.GetTreeTag(treeName))
 }

@@ -68,9 +68,9 @@ func (s *Store) writeBatch(updates []*leafUpdate, stream *segment.Stream) (err e
 			update.location, err = stream.Append(contents[index], engine.GetTreeTag(update.tree.name))
 			continue
 		}
-		var entries []trie.Leaf
-		if entries, err = reader.decoder.DecodeEntries(update.stub, contents[index], update.tree.kind); err == nil {
-			update.location, err = writer.writeEntries(stream, update.tree.name, entries)
+		var subtree node.Reference
+		if subtree, err = reader.decodeOnHeap(s, update.tree.kind, update.stub, contents[index]); err == nil {
+			update.location, err = writer.writeSubtree(stream, update.tree.name, subtree)
 		}
 	}
 	return err

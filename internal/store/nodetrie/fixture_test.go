@@ -112,7 +112,7 @@ func (f *fixture) listStubs() []*node.Stub { return appendStubs(nil, f.getLatest
 
 // writeRecord returns the location of a new record with the entries of the leaf subtree.
 func (f *fixture) writeRecord(subtree node.Reference) segment.Location {
-	f.records = append(f.records, new(leaf.Encoder).EncodeRecord(nil, "t", fragment.AppendEntries(nil, subtree)))
+	f.records = append(f.records, new(leaf.Encoder).EncodeRecord(nil, "t", subtree))
 	return segment.Location(len(f.records))
 }
 
