@@ -110,7 +110,7 @@ another layout for the paths that are written often, such as the prototype's nod
 
 ## The size of a fragment
 
-One replay of all variants, in which the page store took 31.4 µs and 530 B a document. Feeds are from `BenchmarkEngines` of package `prover`, over the page store's time.
+One replay of all variants, in which the page store took 31.4 µs and 530 B a document. Feeds are from the former `BenchmarkEngines` of package `prover`, over the page store's time.
 
 | Entries, KiB | µs a write, sparse; dense | KB retired a write | B a document | A feed's proof |
 |---|---|---|---|---|

@@ -142,6 +142,14 @@ func (p *pair) crash() {
 	p.close()
 	p.nodeOptions = p.drawOptions()
 	p.nodeOptions.FS = disk
+	if p.IntN(2) == 0 { // The node store migrates the files of the page store instead.
+		p.nodeOptions.FS = vfs.NewCrashableMem()
+		_, err := vfs.Clone(p.pageOptions.FS, p.nodeOptions.FS, "store", "store", vfs.CloneSync)
+		requireNoError(p.t, err)
+		root, err := p.nodeOptions.FS.OpenDir("")
+		requireNoError(p.t, err)
+		requireNoError(p.t, errors.Join(root.Sync(), root.Close()))
+	}
 	p.open()
 	if p.IntN(2) == 0 {
 		requireNoError(p.t, p.nodes.Preload(p.t.Context()))

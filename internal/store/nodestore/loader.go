@@ -121,7 +121,7 @@ func (l *Loader) finishTrees(metadata []byte) (*indexlog.State, error) {
 			state.Trees = append(state.Trees, tree.result)
 		}
 	}
-	return state, l.segments.Seal()
+	return state, l.segments.FinishStreams()
 }
 
 // Finish ends all trees, writes the checkpoint and returns its root.

@@ -1,40 +1,28 @@
 package nodestore
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
+	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/formatv1"
-	"github.com/proofjoin/proofjoin/internal/store/pagestore"
+	"github.com/proofjoin/proofjoin/internal/store/formatv2"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // openSegments opens the files in directory, and first migrates a store of an earlier format that it finds there.
 func openSegments(directory string, options engine.Options) (*segment.Set, error) {
-	open := func() (*segment.Set, error) {
-		return segment.Open(directory, segment.Options{FS: options.FS, Format: segment.NodeFormat, Logger: options.Logger, SegmentBytes: options.SegmentBytes})
+	if err := formatv1.CheckUnlocked(options.FS, directory); err != nil {
+		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}
-	var segments *segment.Set
-	err := engine.ErrUnknownVersion
-	if !hasFormat1Only(options.FS, directory) {
-		segments, err = open()
-	}
-	if errors.Is(err, engine.ErrUnknownVersion) {
-		if err := migrate(directory, options); err != nil {
-			return nil, err
-		}
-		options.OnLock = nil // The page store has called it.
-		segments, err = open()
-	}
+	segments, err := segment.Open(directory, segment.Options{FS: options.FS, Format: segment.NodeFormat, Logger: options.Logger, SegmentBytes: options.SegmentBytes})
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}
@@ -43,69 +31,157 @@ func openSegments(directory string, options engine.Options) (*segment.Set, error
 			return nil, errors.Join(err, segments.Close())
 		}
 	}
+	m := migration{directory: directory, options: options, segments: segments}
+	if err := m.run(); err != nil {
+		return nil, errors.Join(fmt.Errorf("migrate store %q: %w", directory, err), segments.RemoveUncommitted())
+	}
 	return segments, nil
 }
 
-// hasFormat1Only reports whether directory has files of format 1 and no manifest, so that segment.Open would take it for empty.
-// One that cannot be listed fails there.
-func hasFormat1Only(fileSystem vfs.FS, directory string) bool {
-	names, _ := fileSystem.List(directory)
-	return slices.ContainsFunc(names, formatv1.IsFileName) && !slices.Contains(names, segment.ManifestName)
+// migration rewrites a store of format 1 or 2 in its own directory.
+//
+// The new segments are written beside the old files. One replacement of the manifest changes the format, once the entries have given
+// the old root, and only then are the old files removed. So a migration that is interrupted starts again, or finishes the removal.
+type migration struct {
+	directory string
+	options   engine.Options
+	segments  *segment.Set
 }
 
-// migrationBytesPerTree covers the buffers of one tree that is being migrated. The cache is empty meanwhile.
-const migrationBytesPerTree = 16 << 20
-
-// migrate rewrites the page store in directory, which calls Options.OnLock and migrates format 1 itself.
-//
-// The new segments are written beside the old ones. One replacement of the manifest changes the format and drops the old
-// segments, once the root is the same. So a migration that is interrupted leaves the page store whole, and starts again.
-func migrate(directory string, options engine.Options) (err error) {
-	old, err := pagestore.Open(directory, options)
+// run does nothing to a store that has NodeFormat and no file of format 1.
+func (m *migration) run() error {
+	format1Names, err := formatv1.ListFiles(m.options.FS, m.directory)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, old.Close()) }()
-	start, segments := time.Now(), old.GetSegments()
-	options.Logger.Info("migrating the store from format 2", "directory", directory)
+	switch hasState := len(m.segments.GetState()) > 0; {
+	case hasState && m.segments.GetOpenedFormat() == segment.PageFormat:
+		err = m.migrateFormat2()
+	case !hasState && len(format1Names) > 0:
+		err = m.migrateFormat1()
+	}
+	for index := 0; index < len(format1Names) && err == nil; index++ {
+		err = m.options.FS.RemoveAll(m.options.FS.PathJoin(m.directory, format1Names[index]))
+	}
+	return err
+}
+
+// newWorkerGroup returns a group whose buffers fit in the cache, which is empty during a migration.
+func (m *migration) newWorkerGroup() (*errgroup.Group, context.Context) {
+	const bytesPerWorker = 16 << 20
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(max(min(2*runtime.GOMAXPROCS(0), int(m.options.CacheBytes/bytesPerWorker)), 1)) // Half of them may wait for the disk.
+	return group, ctx
+}
+
+// replaceState commits the trees that copyTrees has loaded, in place of all present segments, if they have the root of state.
+func (m *migration) replaceState(format int, state *formatv1.State, copyTrees func(*Loader) error) error {
+	start := time.Now()
+	m.options.Logger.Info(fmt.Sprintf("migrating the store from format %d", format), "directory", m.directory)
 	var oldSegments []uint32
-	for _, info := range segments.ListSealed() {
+	for _, info := range m.segments.ListSealed() {
 		oldSegments = append(oldSegments, info.Number)
 	}
-	if segments.StartMigration(); len(segments.GetState()) == 0 {
-		err = segments.Commit(nil, oldSegments)
-	} else {
-		err = copyTrees(old, newLoader(segments, options), oldSegments, options)
+	loader := newLoader(m.segments, m.options)
+	if err := copyTrees(loader); err != nil {
+		return err
 	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("migrate store %q from format 2: %w", directory, err), segments.RemoveUncommitted())
+	if err := loader.finishExpecting(state.ComputeRoot(), engine.ErrCorrupt, state.Metadata, oldSegments); err != nil {
+		return err
 	}
-	options.Logger.Info("migrated the store", "duration", time.Since(start))
+	for _, number := range oldSegments {
+		m.segments.Release(number)
+	}
+	m.options.Logger.Info("migrated the store", "duration", time.Since(start))
 	return nil
 }
 
-func copyTrees(old *pagestore.Store, loader *Loader, oldSegments []uint32, options engine.Options) error {
-	view, err := old.OpenView()
+// classifyEntryError marks the error of a stored entry that builder has refused as damage.
+func classifyEntryError(builder *leafBuilder, err error) error {
+	if err != nil && !builder.hasFailedWrite {
+		return fmt.Errorf("%w: %w", engine.ErrCorrupt, err)
+	}
+	return err
+}
+
+func (m *migration) migrateFormat1() error {
+	old, err := formatv1.Open(m.options.FS, m.directory)
 	if err != nil {
 		return err
 	}
-	defer view.Close()
-	var group errgroup.Group
-	group.SetLimit(max(min(runtime.GOMAXPROCS(0), int(options.CacheBytes/migrationBytesPerTree)), 1))
-	for _, tree := range view.Snapshot().ListTrees() {
-		group.Go(func() error {
-			return loader.LoadTree(tree.Name, tree.Kind, func(add func(key []byte, value trie.Value) error) error {
-				var addErr error
-				scanErr := view.Tree(tree.Name).Scan(trie.Range{}, false, func(key []byte, value trie.Value) bool {
-					addErr = add(key, value)
-					return addErr == nil
-				})
-				return cmp.Or(scanErr, addErr)
-			})
-		})
-	}
-	if err := group.Wait(); err != nil {
+	defer old.Close()
+	data, err := old.ReadState()
+	if err != nil || len(data) == 0 {
 		return err
 	}
-	return loader.finishExpecting(view.Root(), engine.ErrCorrupt, view.Metadata(), oldSegments)
+	if data[0] != 1 {
+		return fmt.Errorf("%w: version is %d, expected 1", engine.ErrUnknownVersion, data[0])
+	}
+	state, err := formatv1.DecodeState(data[1:])
+	if err != nil {
+		return err
+	}
+	return m.replaceState(1, state, func(loader *Loader) error {
+		group, _ := m.newWorkerGroup()
+		for _, tree := range state.Trees {
+			group.Go(func() error {
+				target := loader.Tree(tree.Name, tree.Kind)
+				if err := old.VisitEntries(tree.Name, func(key []byte, value trie.Value) error {
+					return classifyEntryError(target.leaves, target.Add(key, value))
+				}); err != nil {
+					return err
+				}
+				return target.finish()
+			})
+		}
+		return group.Wait()
+	})
+}
+
+func (m *migration) migrateFormat2() error {
+	state, err := formatv1.DecodeState(m.segments.GetState())
+	if err != nil {
+		return err
+	}
+	return m.replaceState(2, state, func(loader *Loader) error { return m.copyFormat2(state, newRunWriter(loader)) })
+}
+
+// copyFormat2 cuts the trees into subtrees of the size of a chunk, and copies those in parallel.
+func (m *migration) copyFormat2(state *formatv1.State, runs *runWriter) error {
+	readers := sync.Pool{New: func() any { return &formatv2.Reader{Segments: m.segments} }}
+	lister := formatv2.Reader{Segments: m.segments}
+	group, ctx := m.newWorkerGroup()
+	runCount := 0
+	for _, tree := range state.Trees {
+		subtrees, err := lister.ListSubtrees(tree, m.options.ChunkBytes)
+		if err != nil {
+			return errors.Join(fmt.Errorf("tree %q: %w", tree.Name, err), group.Wait())
+		}
+		for _, subtree := range subtrees {
+			if ctx.Err() != nil {
+				return group.Wait()
+			}
+			number := runCount
+			runCount++
+			group.Go(func() error {
+				reader := readers.Get().(*formatv2.Reader)
+				defer readers.Put(reader)
+				return runs.writeRun(number, tree.Name, tree.Kind, func(run *leafRun) error { return copySubtree(reader, subtree, run) })
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func copySubtree(reader *formatv2.Reader, subtree formatv2.Page, run *leafRun) error {
+	if err := reader.VisitEntries(subtree, func(key []byte, value trie.Value) error {
+		err := engine.CheckKey(key)
+		if err == nil {
+			err = run.builder.addEntry(key, value)
+		}
+		return classifyEntryError(run.builder, err)
+	}); err != nil {
+		return fmt.Errorf("tree %q: %w", run.treeName, err)
+	}
+	return run.builder.finishSubtree()
 }

@@ -9,17 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
-	"github.com/proofjoin/proofjoin/internal/store/pagestore"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 var (
-	treeBytes    = flag.Int("tree-bytes", 100<<20, "length of the keys and values of a benchmark's tree")
-	isSparse     = flag.Bool("sparse", true, "make fragments of short entries sparse")
-	runsBaseline = flag.Bool("baseline", true, "also commit each block to pagestore")
+	treeBytes = flag.Int("tree-bytes", 100<<20, "length of the keys and values of a benchmark's tree")
+	isSparse  = flag.Bool("sparse", true, "make fragments of short entries sparse")
 )
 
 const benchmarkKeyBytes = 32
@@ -86,74 +83,44 @@ func measureCPUTime(b *testing.B, total *time.Duration, action func() error) {
 	*total += getTime() - start
 }
 
-// benchmarkTrees is one tree in both engines. Each keeps one older snapshot.
-type benchmarkTrees struct {
+// benchmarkTree is one tree that keeps one older snapshot.
+type benchmarkTree struct {
 	memory  *nodetrie.Memory
 	writer  *nodetrie.Writer
 	latest  nodetrie.Result
 	version uint32
-	pages   *pagestore.Store
 
-	nodeTime, pageTime time.Duration
-	retiredBytes       int64
+	nodeTime     time.Duration
+	retiredBytes int64
 }
 
-func (t *benchmarkTrees) commit(b *testing.B, changes []nodetrie.Change) {
+func (t *benchmarkTree) commit(b *testing.B, changes []nodetrie.Change) {
 	measureCPUTime(b, &t.nodeTime, func() (err error) {
 		t.retiredBytes += t.memory.Free(t.latest.Retired.Blocks)
 		t.version++
 		t.latest, err = t.writer.Commit(t.latest.Root, changes, t.version, nil)
 		return err
 	})
-	if !*runsBaseline {
-		return
-	}
-	measureCPUTime(b, &t.pageTime, func() error {
-		t.pages.ExpireBefore(t.pages.Latest())
-		batch := t.pages.NewBatch()
-		tree := batch.Tree("t", trie.Plain)
-		for _, change := range changes {
-			if change.IsDeleted {
-				tree.Delete(change.Key)
-			} else {
-				tree.PutParts(change.Key, change.Parts)
-			}
-		}
-		_, err := batch.Commit()
-		return err
-	})
-	var roots []trie.TreeRoot
-	if root := t.latest.Root; root.Reference != 0 {
-		roots = append(roots, trie.TreeRoot{Name: "t", Digest: root.GetHeader().GetDigest()})
-	}
-	if actual, expected := trie.NewDirectory(roots).Root(), t.pages.Latest().Root(); actual != expected {
-		b.Fatalf("root is %x, expected %x", actual, expected)
-	}
 }
 
-// BenchmarkCommit makes each commit of a pattern in this package and in pagestore, and reports their CPU times. One iteration
+// BenchmarkCommit makes each commit of a pattern, and reports its CPU time. One iteration
 // is 400,000 changes, or fewer large or single ones. BenchmarkExecute of package state has the blocks of a workload.
 func BenchmarkCommit(b *testing.B) {
 	for _, p := range patterns {
 		b.Run(p.name, func(b *testing.B) {
-			pages, err := pagestore.Open(b.TempDir(), engine.Options{CacheBytes: 16 << 30})
-			if err != nil {
-				b.Fatal(err)
-			}
-			defer pages.Close()
 			memory := nodetrie.NewMemory(16 << 30)
-			trees := benchmarkTrees{memory: memory, writer: nodetrie.NewWriter(memory, nodetrie.Options{Limits: node.GetDefaultLimits(), AllowsSparse: *isSparse}), pages: pages}
+			tree := benchmarkTree{memory: memory, writer: nodetrie.NewWriter(memory, nodetrie.Options{Limits: node.GetDefaultLimits(), AllowsSparse: *isSparse})}
 			entryCount := *treeBytes / (benchmarkKeyBytes + p.valueBytes)
 			changes, parts := make([]nodetrie.Change, entryCount), p.newParts(0)
 			for number := range changes {
 				changes[number] = p.newChange(number, false, parts)
 			}
 			for group := range slices.Chunk(changes, 50_000) {
-				trees.commit(b, group)
+				tree.commit(b, group)
 			}
-			trees.commit(b, nil)
-			trees.retiredBytes = 0
-			trees.nodeTime, trees.pageTime = 0, 0
+			tree.commit(b, nil)
+			tree.retiredBytes = 0
+			tree.nodeTime = 0
 			changes = make([]nodetrie.Change, p.changeCount)
 			index := 0
 			for b.Loop() {
@@ -164,12 +131,11 @@ func BenchmarkCommit(b *testing.B) {
 						changes[position] = p.newChange(number, isDeleted, parts)
 						index++
 					}
-					trees.commit(b, changes)
+					tree.commit(b, changes)
 				}
 			}
-			b.ReportMetric(float64(trees.nodeTime)/float64(index), "node-ns/change")
-			b.ReportMetric(float64(trees.pageTime)/float64(index), "page-ns/change")
-			b.ReportMetric(float64(trees.retiredBytes)/float64(index), "retired-B/change")
+			b.ReportMetric(float64(tree.nodeTime)/float64(index), "node-ns/change")
+			b.ReportMetric(float64(tree.retiredBytes)/float64(index), "retired-B/change")
 			b.ReportMetric(float64(memory.GetUsedBytes())/float64(memory.GetTotalBytes()), "used/total")
 		})
 	}

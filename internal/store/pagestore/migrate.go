@@ -88,6 +88,3 @@ func migrateFormat1(directory string, options Options, segments *segment.Set) er
 	options.Logger.Info("migrated the store", "duration", time.Since(start))
 	return nil
 }
-
-// GetSegments returns the files of s, for its migration to another engine. s writes nothing while it has no commit or checkpoint.
-func (s *Store) GetSegments() *segment.Set { return s.segments }

@@ -20,7 +20,7 @@ import (
 func copyFormat1(t *testing.T) *vfs.MemFS {
 	t.Helper()
 	memory := vfs.NewCrashableMem()
-	_, err := vfs.Clone(vfs.Default, memory, "testdata/format-1", "store", vfs.CloneSync)
+	_, err := vfs.Clone(vfs.Default, memory, "../nodestore/testdata/cc41a0b", "store", vfs.CloneSync)
 	requireNoError(t, err)
 	root, err := memory.OpenDir("")
 	requireNoError(t, err)

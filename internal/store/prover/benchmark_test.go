@@ -1,5 +1,3 @@
-//go:build pagestore
-
 package prover_test
 
 import (
@@ -11,16 +9,14 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
-	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
-	"github.com/proofjoin/proofjoin/internal/store/pagestore"
 	"github.com/proofjoin/proofjoin/internal/store/prover"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -31,7 +27,7 @@ import (
 var (
 	workloadPath       = flag.String("workload", "../../../workloads/large-app.json", "workload file")
 	workloadScale      = flag.Float64("scale", 0.0002, "scale of the workload")
-	storeDirectory     = flag.String("store", "", "directory that keeps the page store of the workload between runs")
+	storeDirectory     = flag.String("store", "", "directory that keeps the store of the workload between runs")
 	allowsSparse       = flag.Bool("sparse", false, "make the fragments of short entries sparse")
 	fragmentEntryCount = flag.Int("fragment-entries", node.GetDefaultLimits().Fragment.EntryCount, "limit of a fragment")
 	fragmentBytes      = flag.Int("fragment-bytes", node.GetDefaultLimits().Fragment.ByteCount, "limit of a fragment")
@@ -44,7 +40,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// nodeSnapshot is a cached copy of a snapshot of the page store.
+// nodeSnapshot is a cached copy of a snapshot of a store, with the fragments that the flags select.
 type nodeSnapshot struct {
 	roots     map[string]node.Root
 	directory *trie.Directory
@@ -54,18 +50,18 @@ func (s *nodeSnapshot) GetQueryTree(name string) prover.Tree { return prover.Tre
 
 func (s *nodeSnapshot) GetDirectory() *trie.Directory { return s.directory }
 
-func copySnapshot(b *testing.B, pages *pagestore.Snapshot) *nodeSnapshot {
+func copySnapshot(b *testing.B, stored *store.Snapshot) *nodeSnapshot {
 	options := nodetrie.Options{Limits: node.GetDefaultLimits(), AllowsSparse: *allowsSparse}
 	options.Limits.Fragment = node.SizeLimit{EntryCount: *fragmentEntryCount, ByteCount: *fragmentBytes}
 	memory := nodetrie.NewMemory(32 << 30)
 	b.Cleanup(memory.Discard)
 	writer, copied := nodetrie.NewWriter(memory, options), &nodeSnapshot{roots: map[string]node.Root{}}
 	var roots []trie.TreeRoot
-	for _, size := range pages.ListTrees() {
+	for _, size := range stored.ListTrees() {
 		root := node.Root{Kind: size.Kind}
 		var changes []nodetrie.Change
 		remainingCount := size.EntryCount
-		must(0, pages.Tree(size.Name).Scan(trie.Range{}, false, func(key []byte, value trie.Value) bool {
+		must(0, stored.Tree(size.Name).Scan(trie.Range{}, false, func(key []byte, value trie.Value) bool {
 			changes = append(changes, nodetrie.Change{Key: key, Value: value})
 			if remainingCount--; len(changes) == 10_000 || remainingCount == 0 {
 				result := must(writer.Commit(root, changes, 0, nil))
@@ -89,15 +85,14 @@ type request struct {
 	base              *delta.Base
 }
 
-// fixture holds the state of a workload in both engines.
+// fixture holds the state of a workload.
 type fixture struct {
 	schema  *schema.Schema
 	dataset *workload.Dataset
-	pages   *pagestore.Snapshot
+	stored  *store.Snapshot
 	nodes   *nodeSnapshot
 
 	executor                   query.Executor
-	pageProver, pageTierReader pagestore.Prover
 	nodeProver, nodeTierReader prover.Prover
 	encoder                    delta.Encoder
 	response                   []byte
@@ -113,10 +108,10 @@ func newFixture(b *testing.B) *fixture {
 		shards := must(f.dataset.Genesis(f.schema, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
 		must(bulkload.Load(b.Context(), directory, f.schema, shards, bulkload.Options{}))
 	}
-	store := must(pagestore.Open(directory, engine.Options{CacheBytes: 32 << 30}))
-	b.Cleanup(func() { store.Close() })
-	f.pages = must(store.Latest(), store.Preload(b.Context()))
-	f.nodes = copySnapshot(b, f.pages)
+	opened := must(store.Open(directory, store.Options{CacheBytes: 32 << 30}))
+	b.Cleanup(func() { opened.Close() })
+	f.stored = must(opened.Latest(), opened.Preload(b.Context()))
+	f.nodes = copySnapshot(b, f.stored)
 	f.nodeTierReader.OmitsLookups = true
 	return f
 }
@@ -128,15 +123,7 @@ func (f *fixture) getHeldParts(r *request) trie.HeldParts {
 	return f.encoder.Reset(&r.base.Fingerprints)
 }
 
-func (f *fixture) proveWithPages(r *request) []byte {
-	f.pageProver.Reset(f.pages)
-	f.pageTierReader.Reset(f.pages)
-	f.executor.TierReader, f.pageProver.PacksBodies, f.pageProver.HeldParts = &f.pageTierReader, true, f.getHeldParts(r)
-	f.response = must(f.pageProver.AppendProof(must(f.response[:0], f.executor.Prove(r.plan, r.arguments, r.cursor, &f.pageProver))))
-	return f.response
-}
-
-func (f *fixture) proveWithNodes(r *request) []byte {
+func (f *fixture) prove(r *request) []byte {
 	f.nodeProver.Reset(f.nodes)
 	f.nodeTierReader.Reset(f.nodes)
 	f.executor.TierReader, f.nodeProver.PacksBodies, f.nodeProver.HeldParts = &f.nodeTierReader, true, f.getHeldParts(r)
@@ -161,7 +148,7 @@ func (f *fixture) drawFeeds(feedCount int) (feeds []request) {
 			if before := drawn.Before; before != nil {
 				r.cursor = query.NewCursor(schema.String.AppendComponent(schema.AppendInt(nil, before.Time), schema.NewString(before.PostID)))
 			}
-			must(0, proof.Verify(f.proveWithPages(&r), f.pages.Root()))
+			must(0, proof.Verify(f.prove(&r), f.stored.Root()))
 			page, idField := must(f.executor.Execute(r.plan, r.arguments, r.cursor, &proof)).Page(), "id"
 			if drawn.Kind == reference.LikedPosts {
 				idField = "post"
@@ -180,7 +167,7 @@ func (f *fixture) drawFeeds(feedCount int) (feeds []request) {
 // sampleKeys returns about count keys of a tree, in random order.
 func (f *fixture) sampleKeys(name string, count int) (keys [][]byte) {
 	random, entryCount := rand.New(rand.NewPCG(1, 0)), int(f.nodes.roots[name].GetHeader().GetCount())
-	must(0, f.pages.Tree(name).Scan(trie.Range{}, false, func(key []byte, _ trie.Value) bool {
+	must(0, f.stored.Tree(name).Scan(trie.Range{}, false, func(key []byte, _ trie.Value) bool {
 		if random.IntN(entryCount) < count {
 			keys = append(keys, key)
 		}
@@ -193,36 +180,17 @@ func (f *fixture) sampleKeys(name string, count int) (keys [][]byte) {
 	return keys
 }
 
-// compareEngines times an operation on both engines, in alternating batches that are longer than the CPU's private caches last.
-func compareEngines(b *testing.B, name string, batchLength int, withPages, withNodes func(index int)) {
+// timeOperation calls operation with increasing indexes.
+func timeOperation(b *testing.B, name string, operation func(index int)) {
 	b.Run(name, func(b *testing.B) {
-		var durations [2]time.Duration
-		count := 0
-		for ; b.Loop(); count += batchLength {
-			for engineIndex, operation := range []func(int){withPages, withNodes} {
-				start := time.Now()
-				for index := range batchLength {
-					operation(count + index)
-				}
-				durations[engineIndex] += time.Since(start)
-			}
+		for index := 0; b.Loop(); index++ {
+			operation(index)
 		}
-		b.ReportMetric(0, "ns/op")
-		b.ReportMetric(durations[0].Seconds()*1e6/float64(count), "pages-µs")
-		b.ReportMetric(durations[1].Seconds()*1e6/float64(count), "nodes-µs")
-		b.ReportMetric(float64(durations[1])/float64(durations[0]), "ratio")
 	})
 }
 
-func (f *fixture) compareProofs(b *testing.B, name string, batchLength int, requests []request) {
-	for index := range requests[:min(len(requests), 1000)] {
-		if expected := bytes.Clone(f.proveWithPages(&requests[index])); !bytes.Equal(f.proveWithNodes(&requests[index]), expected) {
-			b.Fatalf("%s %d: the proof of %d bytes differs from the page store's of %d", name, index, len(f.response), len(expected))
-		}
-	}
-	compareEngines(b, name, batchLength,
-		func(index int) { f.proveWithPages(&requests[index%len(requests)]) },
-		func(index int) { f.proveWithNodes(&requests[index%len(requests)]) })
+func (f *fixture) timeProofs(b *testing.B, name string, requests []request) {
+	timeOperation(b, name, func(index int) { f.prove(&requests[index%len(requests)]) })
 }
 
 // drawListQueries returns queries of template, each with listLength values of the first key component of keys.
@@ -238,49 +206,40 @@ func (f *fixture) drawListQueries(template string, keys [][]byte, listLength int
 	return requests
 }
 
-// BenchmarkEngines compares the reads of this package with those of the page store, on a state in memory.
-func BenchmarkEngines(b *testing.B) {
+// BenchmarkReads times the reads of this package, on a state in memory.
+func BenchmarkReads(b *testing.B) {
 	f := newFixture(b)
 	feeds := f.drawFeeds(8000)
-	f.compareProofs(b, "feed", 200, feeds)
+	f.timeProofs(b, "feed", feeds)
 	for index := range feeds[:2000] {
-		feeds[index].base = delta.NewHeldProof(bytes.Clone(f.proveWithPages(&feeds[index])), nil).NewRefreshBase()
+		feeds[index].base = delta.NewHeldProof(bytes.Clone(f.prove(&feeds[index])), nil).NewRefreshBase()
 	}
-	f.compareProofs(b, "refresh", 200, feeds[:2000])
+	f.timeProofs(b, "refresh", feeds[:2000])
 
 	getTreeName := func(collection string) string { return must(f.schema.FindCollection(collection)).Primary().Tree }
 	postsTree, likesTree := getTreeName("posts"), getTreeName("likes")
 	const merge = `{"collection":"posts","where":[{"field":"owner","op":"in","parameter":"list"}],"order_by":["created_at"],"descending":true,"limit":30}`
 	for _, authorCount := range []int{50, 500} {
-		f.compareProofs(b, fmt.Sprint("merge_", authorCount), 10_000/authorCount, f.drawListQueries(merge, f.sampleKeys(getTreeName("profiles"), 100_000), authorCount))
+		f.timeProofs(b, fmt.Sprint("merge_", authorCount), f.drawListQueries(merge, f.sampleKeys(getTreeName("profiles"), 100_000), authorCount))
 	}
 	const count = `{"bypass_join_index":true,"collection":"posts","where":[{"field":"id","op":"in","parameter":"list"}],
 		"join":[{"name":"likes","collection":"likes","where":[{"field":"post","parent":"id"}],"count":true}]}`
-	f.compareProofs(b, "counts_100", 100, f.drawListQueries(count, f.sampleKeys(postsTree, 200_000), 100))
+	f.timeProofs(b, "counts_100", f.drawListQueries(count, f.sampleKeys(postsTree, 200_000), 100))
 
 	for name, treeName := range map[string]string{"posts": postsTree, "likes": likesTree} {
-		keys, pages, nodes := f.sampleKeys(treeName, 400_000), f.pages.Tree(treeName), f.nodes.GetQueryTree(treeName)
+		keys, nodes := f.sampleKeys(treeName, 400_000), f.nodes.GetQueryTree(treeName)
 		getKey := func(index int) []byte { return keys[index%len(keys)] }
 		getKeys := func(index int) [][]byte { return keys[index*1000%(len(keys)-1000):][:1000] }
-		compareEngines(b, name+"/Get", 10_000,
-			func(index int) { _, _, _ = pages.Get(getKey(index)) },
-			func(index int) { _, _, _ = nodes.Get(getKey(index)) })
+		timeOperation(b, name+"/Get", func(index int) { _, _, _ = nodes.Get(getKey(index)) })
 		var values []trie.Value
-		compareEngines(b, name+"/GetAll_1000", 20,
-			func(index int) { values = must(pages.GetAll(values[:0], getKeys(index))) },
-			func(index int) { values = must(nodes.GetAll(values[:0], getKeys(index))) })
+		timeOperation(b, name+"/GetAll_1000", func(index int) { values = must(nodes.GetAll(values[:0], getKeys(index))) })
 		for _, limit := range []int{1, 1000} {
 			remainingCount := 0
 			visit := func([]byte) bool { remainingCount--; return remainingCount > 0 }
-			compareEngines(b, fmt.Sprint(name, "/ScanKeys_", limit), 10_000/min(limit, 100),
-				func(index int) {
-					remainingCount = limit
-					must(0, pages.ScanKeys(trie.Range{Start: getKey(index)}, false, 0, visit))
-				},
-				func(index int) {
-					remainingCount = limit
-					must(0, nodes.ScanKeys(trie.Range{Start: getKey(index)}, false, 0, visit))
-				})
+			timeOperation(b, fmt.Sprint(name, "/ScanKeys_", limit), func(index int) {
+				remainingCount = limit
+				must(0, nodes.ScanKeys(trie.Range{Start: getKey(index)}, false, 0, visit))
+			})
 		}
 	}
 }

@@ -70,9 +70,11 @@ func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
 
 func (s *Set) parseManifest(data []byte) ([]manifestEntry, []byte, error) {
 	reader := codec.NewReader(data)
-	if version := Format(reader.ReadUint8()); version != s.format && (version != PageFormat || !s.isMigrating) {
+	version := Format(reader.ReadUint8())
+	if version < PageFormat || version > s.format {
 		return nil, nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, version, s.format)
 	}
+	s.openedFormat = min(s.openedFormat, version)
 	entries := make([]manifestEntry, reader.ReadCount("segment count", reader.Remaining()))
 	for index := range entries {
 		entries[index] = manifestEntry{uint32(reader.ReadCount("segment number", maxSegmentCount-1)), int64(reader.ReadCount("segment length", 1<<offsetBitCount)), reader.ReadUint64()}

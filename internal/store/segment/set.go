@@ -25,10 +25,10 @@ type Set struct {
 	fs        vfs.FS
 	directory string
 	format    Format
-	// isMigrating means that the manifest may still have PageFormat.
-	isMigrating bool
-	lock        io.Closer
-	logger      *slog.Logger
+	// openedFormat is that of the manifest that Open found or created. The next commit replaces it by format.
+	openedFormat Format
+	lock         io.Closer
+	logger       *slog.Logger
 	// loggedFallbacks has the messages of logFallback.
 	loggedFallbacks sync.Map
 	// fixedSegmentBytes, unless 0, replaces the length at which a stream starts another segment.
@@ -68,7 +68,7 @@ type Options struct {
 }
 
 // Open locks directory and opens its segments as of the last commit, or creates an empty set. It returns
-// ErrUnknownVersion for another format.
+// ErrUnknownVersion for a later format.
 func Open(directory string, options Options) (*Set, error) {
 	// Every segment stays open, and a growing set has about 6.5 × segmentsPerSet of them before their length
 	// reaches its maximum. Clients may take half of the limit, and a retained commit can double the set.
@@ -78,7 +78,7 @@ func Open(directory string, options Options) (*Set, error) {
 		return nil, fmt.Errorf("read the limit of open files: %w", err)
 	}
 	s := &Set{
-		fs: options.FS, directory: directory, format: options.Format, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		fs: options.FS, directory: directory, format: options.Format, openedFormat: options.Format, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		fixedSegmentBytes: options.SegmentBytes, segmentsPerSet: int64(min(max(openFiles.Cur/openFilesDivisor, 1), maxSegmentsPerSet)),
 	}
 	s.files.Store(new([]*file))
@@ -101,12 +101,9 @@ func Open(directory string, options Options) (*Set, error) {
 	return s, nil
 }
 
-// StartMigration gives NodeFormat to the next segments and to the next commit, which must remove all present segments. s has
-// PageFormat, and nothing has been appended to it or is being read.
-func (s *Set) StartMigration() {
-	s.format = NodeFormat
-	s.isMigrating = true
-}
+// GetOpenedFormat returns the format in which Open found s. If that precedes Options.Format, then the segments that it found are only for
+// a migration to read, and the next commit must remove them.
+func (s *Set) GetOpenedFormat() Format { return s.openedFormat }
 
 // logFallback logs message if err is set, once for each message.
 func (s *Set) logFallback(message string, err error) {

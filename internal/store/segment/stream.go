@@ -76,6 +76,16 @@ func (s *Set) Seal() error {
 	return nil
 }
 
+// FinishStreams calls Finish on every stream.
+func (s *Set) FinishStreams() error {
+	for _, stream := range s.listStreams() {
+		if err := stream.Finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Finish writes every record of s, ends its segment and frees its buffers.
 func (s *Stream) Finish() error {
 	err := s.flush(true)

@@ -59,21 +59,28 @@ func AppendTree(manifest []byte, name string, kind trie.Kind, subtrees []Subtree
 	return TreeRecord{name, kind, list.Bytes}.Append(manifest)
 }
 
+// ReadSubtree reads the start of the payload of an item whose key is id. The result aliases id.
+func ReadSubtree(id []byte, payload *codec.Reader) Subtree {
+	subtree := Subtree{ID: id}
+	payload.ReadInto(subtree.Hash[:])
+	subtree.Height = uint16(payload.ReadCount("height", math.MaxUint16))
+	subtree.Count = payload.ReadUvarint()
+	subtree.ByteCount = uint64(payload.ReadCount("bytes", math.MaxInt))
+	subtree.Sum = payload.ReadVarint()
+	if !record.IsValidID(id) {
+		payload.Failf("subtree id %x is invalid", id)
+	}
+	return subtree
+}
+
 func readSubtrees(data []byte) ([]Subtree, error) {
 	var subtrees []Subtree
 	var list record.Reader
 	for list.Reset(data); list.Next(); {
-		subtree, payload := Subtree{ID: bytes.Clone(list.Key)}, codec.NewReader(list.Payload)
-		payload.ReadInto(subtree.Hash[:])
-		subtree.Height = uint16(payload.ReadCount("height", math.MaxUint16))
-		subtree.Count = payload.ReadUvarint()
-		subtree.ByteCount = uint64(payload.ReadCount("bytes", math.MaxInt))
-		subtree.Sum = payload.ReadVarint()
+		payload := codec.NewReader(list.Payload)
+		subtree := ReadSubtree(bytes.Clone(list.Key), &payload)
 		if err := payload.Finish(); err != nil {
 			return nil, err
-		}
-		if !record.IsValidID(subtree.ID) {
-			return nil, fmt.Errorf("subtree id %x is invalid", subtree.ID)
 		}
 		if len(subtrees) > 0 {
 			previous := subtrees[len(subtrees)-1].ID
