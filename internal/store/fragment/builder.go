@@ -25,6 +25,7 @@ type Builder struct {
 	old      *Fragment
 	keepsOld bool
 	plan     plan
+	items    itemList
 }
 
 // BuildSubtree returns inner nodes above fragments with a copy of entries, which is not empty.

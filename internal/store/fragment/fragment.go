@@ -1,4 +1,4 @@
-// Package fragment packs the lowest levels of a tree: up to 64 entries, with the nodes above them, in one immutable block.
+// Package fragment packs the lowest levels of a tree: up to 64 entries, with the nodes above them, in one block.
 //
 // A node of its own for each entry would take 64 bytes beside a like of 40, and a cache miss for each level. In a
 // fragment it takes 4 bytes, and a proof is encoded in place. See journal/node-store.md.
@@ -58,6 +58,7 @@ type Fragment struct {
 	byteCount uint32
 	itemCount uint8
 	root      Position
+	usage
 }
 
 const (
@@ -144,7 +145,7 @@ func (f *Fragment) ComputeDigest(kind trie.Kind, position Position, start, end i
 	if hash := f.FindHash(position); hash != nil {
 		return trie.Digest{Hash: *hash, Aggregate: f.ComputeAggregate(kind, start, end)}
 	}
-	key, value := f.GetEntry(start)
+	key, value := f.GetEntry(f.findFirstEntry(start))
 	if position.IsItem() {
 		return hashEntry(kind, key, value)
 	}
@@ -160,10 +161,22 @@ func hashEntry(kind trie.Kind, key []byte, value trie.Value) trie.Digest {
 
 // ComputeAggregate returns the aggregate of the items from start to end, exclusive.
 func (f *Fragment) ComputeAggregate(kind trie.Kind, start, end int) trie.Aggregate {
-	total := trie.Aggregate{Count: uint64(end - start)}
-	for index := start; kind == trie.Summed && index < end; index++ {
-		key, _ := f.GetEntry(index)
-		total.Sum += trie.GetWeight(key)
+	if kind != trie.Summed && f.GetCount() == uint64(f.itemCount) {
+		return trie.Aggregate{Count: uint64(end - start)}
+	}
+	return f.addAggregates(kind, start, end)
+}
+
+func (f *Fragment) addAggregates(kind trie.Kind, start, end int) (total trie.Aggregate) {
+	for index := start; index < end; index++ {
+		var item trie.Aggregate
+		if key, _ := f.GetEntry(index); len(key) > 0 {
+			item = trie.GetLeafAggregate(kind, key)
+		} else {
+			item = f.getPrunedAggregate(index)
+		}
+		total.Count += item.Count
+		total.Sum += item.Sum
 	}
 	return total
 }

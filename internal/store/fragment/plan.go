@@ -71,7 +71,7 @@ func (p *plan) planSpan(old span, changes Changes) stepIndex {
 		if change.IsDeleted {
 			return noStep
 		}
-		p.runs[p.runCount] = run{change: change, start: p.itemCount, itemCount: 1}
+		p.runs[p.runCount] = run{change: change, oldStart: old.start, start: p.itemCount, itemCount: 1}
 		p.runCount++
 		p.itemCount++
 		index := p.addStep(span{itemFlag | Position(p.itemCount-1), p.itemCount - 1, p.itemCount}, nil)

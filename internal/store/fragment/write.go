@@ -24,6 +24,7 @@ func (p *plan) writeItems(f *Fragment, byteCount int) {
 	f.byteCount = uint32(byteCount)
 	f.itemCount = p.itemCount
 	f.root = p.steps[p.stepCount-1].position
+	p.inheritUsage(f)
 	block, offset := f.getBlock(), p.getDataOffset()
 	for _, r := range p.runs[:p.runCount] {
 		if r.change != nil {
@@ -88,7 +89,7 @@ func (p *plan) writeNodes(f *Fragment, kind trie.Kind, scheduler *nodehash.Sched
 		s := &steps[index]
 		s.digest = nodehash.Operand{Hash: s.oldHash, Aggregate: trie.Aggregate{Count: uint64(s.countItems())}}
 		if kind == trie.Summed {
-			s.digest.Sum = f.ComputeAggregate(kind, int(s.start), int(s.end)).Sum
+			s.digest.Sum = f.addAggregates(kind, int(s.start), int(s.end)).Sum
 		}
 		if s.oldHash != nil {
 			// The runs have copied every hash that both masks select, but neither selects that of its root.

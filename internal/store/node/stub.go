@@ -17,8 +17,9 @@ const stubFixedBytes = int(unsafe.Sizeof(Stub{}))
 // A stub without a location is unsaved: it has no delta, and its Subtree must stay until a checkpoint or an eviction
 // has written the record. So a commit writes nothing, and a leaf that every block changes is written once a checkpoint.
 //
-// Any goroutine may fill an empty Subtree, also during a commit. So a commit removes a stub only once its Subtree is set,
-// and leaves it set: a late load then finds the link taken, and cannot attach memory that nothing would retire.
+// Any goroutine may fill an empty Subtree, also during a commit. So a commit leaves the Subtree of a removed stub set: a
+// late load then finds the link taken, and cannot attach memory that nothing would retire. A stub that is removed with an empty
+// Subtree is an orphan, whose late load the store frees.
 type Stub struct {
 	Header
 	// Subtree is the cached leaf, or 0. It has no stub below it.
@@ -29,6 +30,9 @@ type Stub struct {
 	// ByteCount is the total length of the leaf's keys and values.
 	ByteCount uint32
 	location  atomic.Uint64
+	// Pruned is a fragment with some paths of the leaf, or 0. It serves searches while Subtree is 0, so a load takes no link
+	// from a commit. Only a stub with a location has one. The store sets and clears it between commits.
+	Pruned Link
 	// Version is that of the snapshot whose commit made the stub, which tells a checkpoint whether the previous one has it.
 	Version    uint32
 	deltaBytes uint16
@@ -53,6 +57,7 @@ type StubContent struct {
 	// Label is the longest prefix that the leaf's keys share, which is the whole key of a single entry.
 	Label     trie.Label
 	Subtree   Reference
+	Pruned    Reference
 	Location  segment.Location
 	Delta     []byte
 	ByteCount uint32
@@ -67,6 +72,7 @@ func NewStub(allocator Allocator, content *StubContent) *Stub {
 	stub.SetDigest(&content.Digest)
 	stub.Bit = uint16(content.Label.Bits)
 	stub.Subtree.Initialize(content.Subtree)
+	stub.Pruned.Initialize(content.Pruned)
 	*(*segment.Location)(unsafe.Pointer(&stub.location)) = content.Location // As in Link.Initialize.
 	*(*uint32)(unsafe.Pointer(&stub.Usage)) = content.Usage
 	content.Label.AppendMinimum(stub.GetLabel().Key[:0])

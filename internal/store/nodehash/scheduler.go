@@ -5,6 +5,7 @@
 package nodehash
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/node"
@@ -132,7 +133,7 @@ func (s *Scheduler) InitializeInner(inner *node.Inner, key []byte, bit, side int
 	return Subtree{node.NewReference(&inner.Header, node.InnerType), level}
 }
 
-// AddStub schedules the copy of the hash of stub's cached leaf, which has this level, to stub.
+// AddStub schedules the copy of the hash of stub's whole or pruned leaf, which has this level, to stub.
 func (s *Scheduler) AddStub(stub *node.Stub, level Level) {
 	jobs := s.getJobs(level)
 	jobs.stubs = append(jobs.stubs, stub)
@@ -146,7 +147,7 @@ func (s *Scheduler) Flush(kind trie.Kind) {
 		s.queues.addInners(kind, jobs.inners)
 		s.queues.flush()
 		for _, stub := range jobs.stubs {
-			CopyHash(&stub.Hash, &stub.Subtree.Load().GetHeader().Hash)
+			CopyHash(&stub.Hash, &cmp.Or(stub.Subtree.Load(), stub.Pruned.Load()).GetHeader().Hash)
 		}
 		jobs.inners = jobs.inners[:0]
 		jobs.stubs = jobs.stubs[:0]

@@ -116,6 +116,9 @@ func (c *checker) checkStub(stub *node.Stub) trie.Digest {
 	if label.Bits != expected.Bits || !slices.Equal(label.Key, expected.AppendMinimum(nil)) {
 		c.failf("a stub has label %x of %d bits, expected %d bits of %x", label.Key, label.Bits, expected.Bits, expected.Key)
 	}
+	if pruned := stub.Pruned.Load(); pruned != 0 {
+		c.checkPrunedLeaf(stub, fragment.Get(pruned), entries)
+	}
 	if byteCount := node.CountBytes(entries); int(stub.ByteCount) != byteCount {
 		c.failf("stub %x has %d bytes, expected %d", label.Key, stub.ByteCount, byteCount)
 	}

@@ -44,6 +44,7 @@ func newCommit(w *Writer) *commit {
 // run applies each of the sorted passes in turn.
 func (c *commit) run(root node.Root, version uint32, source node.Source, passes ...[]*Change) (Result, error) {
 	c.version = version
+	c.router.version = version
 	c.builder.Kind = root.Kind
 	c.result.Root = root
 	defer c.reset()
@@ -64,6 +65,7 @@ func (c *commit) run(root node.Root, version uint32, source node.Source, passes 
 		Retired:      BlockList{slices.Clone(c.result.Retired.Blocks), c.result.Retired.ByteCount},
 		AddedStubs:   slices.Clone(c.result.AddedStubs),
 		RemovedStubs: slices.Clone(c.result.RemovedStubs),
+		Orphans:      slices.Clone(c.result.Orphans),
 		allocated:    slices.Clone(c.allocator.Allocated),
 	}, nil
 }
@@ -74,6 +76,7 @@ func (c *commit) reset() {
 	c.result.Retired = BlockList{Blocks: c.result.Retired.Blocks[:0]}
 	c.result.AddedStubs = c.result.AddedStubs[:0]
 	c.result.RemovedStubs = c.result.RemovedStubs[:0]
+	c.result.Orphans = c.result.Orphans[:0]
 	c.recentStubs = c.recentStubs[:0]
 }
 

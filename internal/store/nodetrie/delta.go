@@ -23,20 +23,26 @@ func (b *deltaBuffers) extendDelta(old *node.Stub, changes fragment.Changes, ent
 	if location == 0 {
 		return 0, nil
 	}
+	delta := b.appendEdits(old, old.Subtree.Load(), changes)
+	// Only a deletion can remove the record's last entry, for which CanKeepDelta reads the whole delta.
+	if len(delta) > leaf.MaxDeltaBytes || hasShrinkage(changes) && !leaf.CanKeepDelta(delta, entryCount) {
+		return 0, nil
+	}
+	return location, delta
+}
+
+// appendEdits returns the delta of old followed by changes. subtree is its whole or pruned leaf.
+func (b *deltaBuffers) appendEdits(old *node.Stub, subtree node.Reference, changes fragment.Changes) []byte {
 	b.edits = slices.Grow(b.edits[:0], len(changes))
 	edits := b.edits[:len(changes)]
 	for index := range changes {
-		setEdit(&edits[index], old.Subtree.Load(), &changes[index])
+		setEdit(&edits[index], subtree, &changes[index])
 	}
 	b.delta = leaf.ExtendDelta(b.delta[:0], old.GetDelta(), edits)
-	// Only a deletion can remove the record's last entry, for which CanKeepDelta reads the whole delta.
-	if len(b.delta) > leaf.MaxDeltaBytes || hasShrinkage(changes) && !leaf.CanKeepDelta(b.delta, entryCount) {
-		return 0, nil
-	}
-	return location, b.delta
+	return b.delta
 }
 
-// setEdit sets edit to change, which applies to the cached leaf subtree.
+// setEdit sets edit to change, which applies to the whole or pruned leaf subtree.
 func setEdit(edit *leaf.Edit, subtree node.Reference, change *fragment.Change) {
 	*edit = leaf.Edit{Type: leaf.Insertion, Key: change.Key, Value: change.Value}
 	for subtree.GetType() == node.InnerType && int32(subtree.GetInner().Bit) < change.Bit {
@@ -51,7 +57,7 @@ func setEdit(edit *leaf.Edit, subtree node.Reference, change *fragment.Change) {
 	}
 	f := fragment.Get(subtree)
 	index := f.CountItemsBefore(change)
-	if edit.Ordinal += index; change.IsDeleted {
+	if edit.Ordinal += int(f.ComputeAggregate(trie.Plain, 0, index).Count); change.IsDeleted {
 		edit.Type = leaf.Deletion
 	} else if change.Bit == fragment.NoBit {
 		_, oldValue := f.GetEntry(index)

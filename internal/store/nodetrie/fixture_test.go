@@ -2,6 +2,7 @@ package nodetrie_test
 
 import (
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -53,6 +54,8 @@ type fixture struct {
 	// loadCounts has the number of leaves of each call of LoadSubtrees, which returns loadError.
 	loadCounts []int
 	loadError  error
+	// prunedChangeCount is the number of pruned leaves that commits have changed without a load.
+	prunedChangeCount int
 }
 
 func newFixture(t *testing.T, kind trie.Kind, options nodetrie.Options) *fixture {
@@ -140,6 +143,24 @@ func (f *fixture) evictLeaves(isEvicted func() bool) {
 	}
 }
 
+// pruneLeaves replaces each cached leaf by its marked paths, after marking those of keys.
+func (f *fixture) pruneLeaves(keys ...[]byte) {
+	root := f.getLatest().root
+	for _, key := range keys {
+		if stub := nodetrie.FindStub(root, key); stub != nil && stub.Subtree.Load() != 0 {
+			nodetest.MarkPath(stub.Subtree.Load(), key)
+		}
+	}
+	builder := fragment.Builder{Allocator: f.memory, Kind: root.Kind}
+	for _, stub := range f.listStubs() {
+		if subtree := stub.Subtree.Load(); subtree != 0 {
+			f.getLatest().retired.AddSubtree(stub.Pruned.Load())
+			stub.Pruned.Store(builder.Prune(subtree, math.MaxInt))
+		}
+	}
+	f.evictLeaves(func() bool { return true })
+}
+
 func (f *fixture) mustCommit(changes []nodetrie.Change) nodetrie.Result {
 	f.Helper()
 	result, err := f.writer.Commit(f.getLatest().root, changes, f.version+1, f)
@@ -154,6 +175,7 @@ func (f *fixture) commit(changes ...nodetrie.Change) nodetrie.Result {
 	f.Helper()
 	old, oldStubs, result := f.getLatest(), f.listStubs(), f.mustCommit(changes)
 	f.version++
+	f.prunedChangeCount += len(result.Orphans)
 	f.retire(result.Retired)
 	f.snapshots = append(f.snapshots, &snapshot{root: result.Root, model: applyToModel(old.model, changes)})
 	f.checkSnapshot(f.getLatest())

@@ -17,10 +17,13 @@ func (c *commit) canAbsorb(stub *node.Stub, changes fragment.Changes) bool {
 	return stub.Subtree.Load() != 0 && c.limits.Leaf.IsWithin(int(stub.GetCount())+entryGrowth, int(stub.ByteCount)+byteGrowth)
 }
 
-// updateLeaf returns the part of the index that replaces old, whose leaf is cached.
+// updateLeaf returns the part of the index that replaces old, whose whole or pruned leaf is cached.
 func (c *commit) updateLeaf(old *node.Stub, changes fragment.Changes) nodehash.Subtree {
 	slab.PrefetchRange(slab.GetAddress(old), old.GetAllocatedBytes()) // Its delta is read last.
 	c.removeStub(old)
+	if old.Subtree.Load() == 0 {
+		return c.updatePrunedLeaf(old, changes)
+	}
 	subtree := c.updateSubtree(old.Subtree.Load(), changes, leafLayer)
 	if subtree.Reference == 0 {
 		return subtree
@@ -80,10 +83,15 @@ func getLabel(subtree node.Reference, key []byte) trie.Label {
 
 // addStub returns a new stub for the leaf subtree, which holds key. It completes content from those.
 func (c *commit) addStub(subtree nodehash.Subtree, key []byte, content *node.StubContent) nodehash.Subtree {
-	content.Digest.Count = subtree.GetHeader().GetCount() // The scheduler sets the hash.
-	content.Digest.Sum = subtree.GetHeader().Sum
 	content.Label = getLabel(subtree.Reference, key)
 	content.Subtree = subtree.Reference
+	return c.newStub(subtree, content)
+}
+
+// newStub returns the stub of content, whose whole or pruned leaf is subtree.
+func (c *commit) newStub(subtree nodehash.Subtree, content *node.StubContent) nodehash.Subtree {
+	content.Digest.Count = subtree.GetHeader().GetCount() // The scheduler sets the hash.
+	content.Digest.Sum = subtree.GetHeader().Sum
 	content.Version = c.version
 	content.Usage |= node.UsedFlag
 	stub := node.NewStub(&c.allocator, content)
@@ -94,6 +102,7 @@ func (c *commit) addStub(subtree nodehash.Subtree, key []byte, content *node.Stu
 
 func (c *commit) removeStub(stub *node.Stub) {
 	c.result.Retired.Add(stub.GetReference())
+	c.result.Retired.AddSubtree(stub.Pruned.Load())
 	c.result.RemovedStubs = append(c.result.RemovedStubs, stub)
 	if stub.Version == c.version {
 		c.recentStubs = append(c.recentStubs, stub)

@@ -55,5 +55,6 @@ func (l *BlockList) AddSubtree(subtree node.Reference) {
 		l.AddSubtree(subtree.GetInner().Children[1].Load())
 	case node.StubType:
 		l.AddSubtree(subtree.GetStub().Subtree.Load())
+		l.AddSubtree(subtree.GetStub().Pruned.Load())
 	}
 }

@@ -21,12 +21,16 @@ const (
 // router finds where changes meet a tree, and loads the leaves that they need.
 type router struct {
 	leafLimit node.SizeLimit
+	// version is that of the commit's new stubs.
+	version uint32
 	descents
 	batch fragment.Changes
 	// data holds the keys of batch, and the values that were given as parts.
 	data []byte
 	// fragments has those that are closest to the keys of batch, in order.
 	fragments []node.Reference
+	// prunedStub is the last stub of batch whose pruned leaf takes its changes, or nil.
+	prunedStub *node.Stub
 }
 
 // findLabelBit returns the first bit in which key differs from the label of stub, or fragment.NoBit.
@@ -38,16 +42,19 @@ func findLabelBit(stub *node.Stub, key []byte) int {
 	return fragment.NoBit
 }
 
-// needsLoad reports whether change, whose descent is c, has to read a leaf that is not cached. A key outside the label
+// needsLoad reports whether the first of changes, whose descent is c, has to read a leaf that is not cached. A key outside the label
 // needs that only to join the leaf, for which it must be its sibling and find room.
-func (r *router) needsLoad(root node.Reference, c *cursor, change *Change) bool {
+func (r *router) needsLoad(root node.Reference, c *cursor, changes []*Change) bool {
 	if c.reference.GetType() != node.StubType {
 		return false
 	}
-	stub := c.reference.GetStub()
+	stub, change := c.reference.GetStub(), changes[0]
 	bit := findLabelBit(stub, change.Key)
 	if bit == fragment.NoBit {
-		return true
+		return !r.canChangePrunedLeaf(stub, changes)
+	}
+	if stub.Version == r.version && stub.Pruned.Load() != 0 {
+		return false
 	}
 	_, parentBit := findStub(root, change.Key)
 	isSibling := !change.IsDeleted && bit > parentBit
@@ -70,10 +77,10 @@ func (c *Change) countBytes() int {
 func (r *router) loadLeaves(root node.Reference, changes []*Change, source node.Source) error {
 	var stubs []*node.Stub
 	isListed := map[*node.Stub]bool{}
-	for group := range slices.Chunk(changes, groupLength) {
-		cursors := r.descend(root, group)
+	for ; len(changes) > 0; changes = changes[min(groupLength, len(changes)):] {
+		cursors := r.descend(root, changes)
 		for index := range cursors {
-			if current := &cursors[index]; r.needsLoad(root, current, group[index]) && !isListed[current.reference.GetStub()] {
+			if current := &cursors[index]; r.needsLoad(root, current, changes[index:]) && !isListed[current.reference.GetStub()] {
 				isListed[current.reference.GetStub()] = true
 				stubs = append(stubs, current.reference.GetStub())
 			}
@@ -93,14 +100,15 @@ func (r *router) routeBatch(root node.Reference, changes []*Change, source node.
 	r.batch = r.batch[:0]
 	r.data = r.data[:0]
 	r.fragments = r.fragments[:0]
-	for count < len(changes) && len(r.fragments) < maxBatchFragmentCount && len(r.batch) < maxBatchLength && len(r.data) < maxBatchBytes {
+	r.prunedStub = nil
+	for count < len(changes) && (r.hasRoom() || r.continuesPrunedLeaf(changes[count])) {
 		cursors, err := r.descendAndLoad(root, changes[count:], source)
 		if err != nil {
 			return 0, err
 		}
 		findClosestItems(cursors)
 		group := changes[count:][:len(cursors)]
-		for index := 0; index < len(group) && len(r.data) < maxBatchBytes; index++ {
+		for index := 0; index < len(group) && (len(r.data) < maxBatchBytes || r.continuesPrunedLeaf(group[index])); index++ {
 			if ahead := index + prefetchDistance; ahead < len(group) {
 				group[ahead].prefetchValue()
 			}
@@ -113,12 +121,16 @@ func (r *router) routeBatch(root node.Reference, changes []*Change, source node.
 	return count, nil
 }
 
+func (r *router) hasRoom() bool {
+	return len(r.fragments) < maxBatchFragmentCount && len(r.batch) < maxBatchLength && len(r.data) < maxBatchBytes
+}
+
 // descendAndLoad is descend, after which no cursor needs a load. Only when it meets a leaf that is not cached does it search
 // the later changes for others, so a cached tree takes one descent.
 func (r *router) descendAndLoad(root node.Reference, changes []*Change, source node.Source) ([]cursor, error) {
 	cursors := r.descend(root, changes)
 	for index := range cursors {
-		if r.needsLoad(root, &cursors[index], changes[index]) {
+		if r.needsLoad(root, &cursors[index], changes[index:]) {
 			if err := r.loadLeaves(root, changes, source); err != nil {
 				return nil, err
 			}
@@ -142,10 +154,14 @@ func (r *router) routeChange(change *Change, c *cursor) error {
 	if change.IsDeleted {
 		byteGrowth = 0
 	}
-	switch c.reference.GetType() {
-	case node.StubType:
-		bit = findLabelBit(c.reference.GetStub(), change.Key)
-	case node.FragmentType:
+	if c.reference.GetType() == node.StubType {
+		if bit = findLabelBit(c.reference.GetStub(), key); bit == fragment.NoBit {
+			r.prunedStub = c.reference.GetStub()
+			c.reference = r.prunedStub.Pruned.Load()
+			c.itemIndex, _ = fragment.Get(c.reference).FindEntry(key)
+		}
+	}
+	if c.reference.GetType() == node.FragmentType {
 		oldKey, oldValue := fragment.Get(c.reference).GetEntry(c.itemIndex)
 		if bit = trie.FindCritBit(oldKey, change.Key); bit < 0 && len(oldKey) == len(key) {
 			bit = fragment.NoBit

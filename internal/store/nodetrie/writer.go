@@ -64,6 +64,8 @@ type Result struct {
 	Retired BlockList
 	// AddedStubs has the stubs that only Root reaches, and RemovedStubs those that only the old root reaches, in any order.
 	AddedStubs, RemovedStubs []*node.Stub
+	// Orphans has the removed stubs whose pruned leaves were changed. Retired lacks a Subtree that a reader gives to one.
+	Orphans []*node.Stub
 
 	allocated []Block
 }

@@ -192,11 +192,14 @@ func (v *traversal) passStubs(b *searchBatch) {
 				v.startDescent(b, &d)
 				break
 			}
-			d.end, d.sharedBits = b.findRunEnd(d.start, d.end, result.sharedBits+1)
-			if rest.start = d.end; needsLeaf {
+			first.searchResult = searchResult{node: d.node, comparison: result, stub: reference, isBlocked: needsLeaf}
+			if needsLeaf && (result.isInside || !v.precedesCommit) {
+				v.searchPrunedLeaf(first, b.getKey(first))
+			}
+			d.end, d.sharedBits = b.findRunEnd(d.start, d.end, first.sharedBits+1)
+			if rest.start = d.end; first.isBlocked {
 				v.blocked = append(v.blocked, d)
 			}
-			first.searchResult = searchResult{node: d.node, comparison: result, stub: reference, isBlocked: needsLeaf}
 			for index := d.start + 1; index < d.end; index++ {
 				b.list[index].isRedundant = true
 			}
@@ -219,6 +222,7 @@ func (v *traversal) descendFragments(b *searchBatch) {
 			first.node = whole.node
 			first.isInFragment = true
 			v.followKey(f, b.keys[first.keyStart:], first)
+			f.MarkUsed(int(first.itemIndex))
 			if data := getItemData(f, int(first.itemIndex)); first.parts != 0 {
 				slab.PrefetchRange(getAddress(data), min(len(data), maxPrefetchedItemBytes))
 			} else {
@@ -275,9 +279,7 @@ func (v *traversal) compareItems(b *searchBatch) {
 				s.searchResult = previous.searchResult
 				previous = s
 			}
-			key := b.getKey(s)
-			s.comparison = compareKey(key, -1, trie.Label{Key: itemKey, Bits: 8 * len(itemKey)}, 1)
-			s.isFound = len(key) == len(itemKey) && int(s.sharedBits) == 8*len(key)
+			s.compareWithEntry(b.getKey(s), itemKey)
 		}
 	}
 }
@@ -287,6 +289,6 @@ func (v *traversal) getFoundEntry(s *search) ([]byte, trie.Value) {
 	if !s.isFound {
 		return nil, nil
 	}
-	data := getItemData(v.getFragment(s.node), int(s.itemIndex))
+	data := getItemData(v.getSearchFragment(s), int(s.itemIndex))
 	return data[:s.keyBytes:s.keyBytes], data[s.keyBytes:]
 }

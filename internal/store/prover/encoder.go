@@ -17,6 +17,10 @@ func (p *Prover) AppendProof(destination []byte) ([]byte, error) {
 	if p.searches.reset(); err != nil {
 		return destination, err
 	}
+	defer p.restoreStubs()
+	if err := p.openDeferred(); err != nil {
+		return destination, err
+	}
 	p.propagateOpenings()
 	e := &p.encoder
 	e.prover = p

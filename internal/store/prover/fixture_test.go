@@ -27,6 +27,7 @@ type testStub struct {
 	stub *node.Stub
 	// subtrees holds two layouts of the content.
 	subtrees [2]node.Reference
+	pruned   [4]node.Reference
 	// first and last are its smallest and its largest key, and labelBits is the length of its label in a proof.
 	first, last []byte
 	labelBits   int
@@ -114,6 +115,7 @@ func (t *testTree) buildIndex(l layout, entries []trie.Leaf, labelBits int) node
 		added.subtrees, added.isPartition = [2]node.Reference{subtree, subtree}, true
 	case l.leaf.CanHold(entries):
 		added.subtrees = [2]node.Reference{l.builders[0].BuildSubtree(entries), l.builders[1].BuildSubtree(entries)}
+		added.pruned = buildPrunedLeaves(l.builders[0], entries)
 	default:
 		bit, split := node.FindSplit(entries)
 		left, right := t.buildIndex(l, entries[:split], bit+1), t.buildIndex(l, entries[split:], bit+1)

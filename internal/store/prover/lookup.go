@@ -109,6 +109,7 @@ func findItems(references []node.Reference, keys [][]byte, entries []trie.Leaf) 
 		if index := step - distance; isSearched(index) {
 			f := fragment.Get(references[index])
 			itemIndex := f.FindItem(keys[index])
+			f.MarkUsed(itemIndex)
 			data, keyBytes := getItemData(f, itemIndex), f.CountKeyBytes(itemIndex)
 			slab.PrefetchRange(getAddress(data), min(len(data), keyBytes+cacheLineBytes))
 			entries[index].Key, entries[index].Value = slices.Clip(data[:keyBytes]), data[keyBytes:]

@@ -19,6 +19,8 @@ type openedSet struct {
 	witnesses []witness
 	// wholeSubtrees waits for AppendProof, because a later read may open a part of one with other parts.
 	wholeSubtrees []wholeSubtree
+	// deferred holds the searches that have ended in pruned leaves.
+	deferred searchBatch
 	// fragments[0] is empty.
 	fragments []openedFragment
 }
@@ -58,6 +60,7 @@ func (s *openedSet) reset() {
 	clear(s.witnesses)
 	s.witnesses = s.witnesses[:0]
 	s.wholeSubtrees = s.wholeSubtrees[:0]
+	s.deferred.reset()
 	s.fragments = append(s.fragments[:0], openedFragment{})
 }
 
@@ -86,6 +89,10 @@ func (s *openedSet) openFragment(index nodeIndex, itemIndex int) *openedFragment
 
 // openSearch opens the nodes whose labels the key of an ended search starts with, or that its bound is inside.
 func (s *openedSet) openSearch(b *searchBatch, ended *search) {
+	if ended.isInPrunedLeaf {
+		s.deferOpening(b.getKey(ended), ended)
+		return
+	}
 	labelBits, visited, itemIndex := ended.countOpenedBits(), &s.nodes[ended.node], int(ended.itemIndex)
 	if labelBits < int(visited.labelBits) {
 		if s.needsOpening(ended.node, labelBits) {

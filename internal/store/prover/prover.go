@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
-	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -231,6 +230,8 @@ func (p *Prover) Select(name string, r trie.Range, descending bool, offset uint6
 		return nil, err
 	}
 	p.openItems(runs[0].node, int(runs[0].start), int(runs[0].start)+1, 0)
-	key, _ := fragment.Get(p.nodes[runs[0].node].reference).GetEntry(int(runs[0].start))
+	f := p.getFragment(runs[0].node)
+	f.MarkScanned()
+	key, _ := f.GetEntry(int(runs[0].start))
 	return key, nil
 }

@@ -70,6 +70,7 @@ func (p *Prover) VisitScan(visitor trie.EntryVisitor, name string, r trie.Range,
 	for runIndex := range runs {
 		r := &runs[runIndex]
 		f, start, end := r.clipToFragment()
+		f.MarkScanned()
 		// Each entry prefetches a share of the next fragment. A burst would stall the processor until memory has answered most of it.
 		var next []byte
 		if runIndex+1 < len(runs) {

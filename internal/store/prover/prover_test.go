@@ -184,6 +184,7 @@ func TestEveryBoundAndLimitOfSmallTrees(t *testing.T) {
 			for _, end := range bounds {
 				r := trie.Range{Start: start, End: end}
 				state.cacheLeaves(random, 0.5)
+				tree.pruneLeaves(random)
 				checkReads(t, &p, state, newAggregate("t", r))
 				for count := range len(tree.listEntries(r, false)) + 2 {
 					for _, descending := range []bool{false, true} {
@@ -209,6 +210,7 @@ func TestReadsDuringConcurrentEviction(t *testing.T) {
 		writer.Go(func() {
 			for !isDone.Load() {
 				state.trees[writerRandom.IntN(len(state.trees))].cacheLeaves(writerRandom, 0.5)
+				state.trees[writerRandom.IntN(len(state.trees))].pruneLeaves(writerRandom)
 			}
 		})
 		for range 20 {

@@ -90,6 +90,7 @@ func (s *scanner) seek(path []scanStep, bound []byte) (_ []scanStep, current nod
 		if current.GetType() == node.FragmentType {
 			f := fragment.Get(current)
 			prefetchFullSkeleton(f)
+			f.MarkScanned()
 			index := f.FindItem(bound)
 			result = compareItem(bound, f, index)
 			if passedCount = countItemsBefore(f, index, result); s.firstSide == 1 {
@@ -139,6 +140,7 @@ func (s *scanner) canOverlap(stub *node.Stub) bool {
 func (s *scanner) visitItems(f *fragment.Fragment, passedCount int, visit func(key []byte, value trie.Value) bool) bool {
 	firstStep := passedCount + int(s.skipCount)
 	s.skipCount = 0
+	f.MarkScanned()
 	for step := firstStep; step < f.CountItems(); step++ {
 		var key []byte
 		var value trie.Value

@@ -32,6 +32,8 @@ type searchResult struct {
 	itemLabelBits uint16
 	itemIndex     uint8
 	isInFragment  bool
+	// isInPrunedLeaf means that the fragment is the pruned leaf of the stub at node. path and itemLabelBits are then not set.
+	isInPrunedLeaf bool
 	// isFound means that the item has the key of the search.
 	isFound   bool
 	isBlocked bool
@@ -41,6 +43,12 @@ type searchResult struct {
 
 // countOpenedBits returns the length of the longest label that s opens, or -1.
 func (s *search) countOpenedBits() int { return int(min(s.sharedBits, s.maxLabelBits)) }
+
+// compareWithEntry ends s, whose key is key, at the entry with entryKey.
+func (s *search) compareWithEntry(key, entryKey []byte) {
+	s.comparison = compareKey(key, -1, trie.Label{Key: entryKey, Bits: 8 * len(entryKey)}, 1)
+	s.isFound = len(key) == len(entryKey) && int(s.sharedBits) == 8*len(key)
+}
 
 // descent is a run of adjacent searches that have followed the same path so far. The keys of one query often share long
 // prefixes, such as those of a user's likes, and then a run costs little more than one search.

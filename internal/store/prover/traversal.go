@@ -58,6 +58,10 @@ type traversal struct {
 	// loadsNeighbors makes a search load each leaf whose label in a proof it starts with, because a proof opens that leaf's
 	// root. Otherwise it loads only a leaf that may hold its key.
 	loadsNeighbors bool
+	// precedesCommit makes a search load the whole leaf that its key is beside, which a commit needs to widen the label.
+	precedesCommit bool
+	// prunedLeaves holds those of the missing stubs.
+	prunedLeaves map[nodeIndex]node.Reference
 	// requests holds the stubs that the next call of loadRequested replaces.
 	requests []nodeIndex
 	// beforeLoad, unless nil, is called before each round of loads, which its error cancels.
@@ -87,6 +91,8 @@ func (v *traversal) reset() {
 	v.trees = v.trees[:0]
 	v.requests = v.requests[:0]
 	v.loadsNeighbors = false
+	v.precedesCommit = false
+	clear(v.prunedLeaves)
 	// A server recovers from a panic, such as one between two stages, and reuses its prover.
 	v.descentCount, v.descending.count, v.stopped.count = 0, 0, 0
 	v.searches.reset()

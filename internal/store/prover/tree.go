@@ -39,10 +39,9 @@ func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
 		if reference.GetType() == node.FragmentType {
 			f := fragment.Get(reference)
 			prefetchFullSkeleton(f)
-			if foundKey, value := f.GetEntry(f.FindItem(key)); bytes.Equal(foundKey, key) {
-				return value, true, nil
-			}
-			break
+			index := f.FindItem(key)
+			f.MarkUsed(index)
+			return getValue(f, index, key)
 		}
 		stub := reference.GetStub()
 		if reference = stub.UseSubtree(); reference != 0 {
@@ -51,11 +50,22 @@ func (t Tree) Get(key []byte) (value trie.Value, found bool, err error) {
 		if label := stub.GetLabel(); countSharedBits(key, label.Key) < label.Bits {
 			break
 		}
+		if f, index := findInPrunedLeaf(stub.Pruned.Load(), key); f != nil {
+			return getValue(f, index, key)
+		}
 		if reference, err = t.getSubtree(stub); err != nil {
 			break
 		}
 	}
 	return nil, false, err
+}
+
+// getValue returns the result of Get for a key whose closest entry is at index.
+func getValue(f *fragment.Fragment, index int, key []byte) (trie.Value, bool, error) {
+	if foundKey, value := f.GetEntry(index); bytes.Equal(foundKey, key) {
+		return value, true, nil
+	}
+	return nil, false, nil
 }
 
 // getSubtree returns the leaf of stub, and waits for it if it is not cached.
@@ -117,12 +127,16 @@ func (t Tree) Prefetch(keys [][]byte) error {
 	for chunk := range slices.Chunk(keys, prefetchKeyCount) {
 		v, root := t.startTraversal()
 		v.loadsNeighbors = true
+		v.precedesCommit = true
 		for group := range slices.Chunk(chunk, lookupGroupLength) {
-			for index, reference := range v.descendCached(t.Root.Reference, group) {
+			references := v.descendCached(t.Root.Reference, group)
+			for index, reference := range references {
 				if reference.GetType() == node.StubType {
 					v.searches.addKeys(root, group[index:index+1], 0)
 				}
 			}
+			v.entries = appendZeros(v.entries[:0], len(group))
+			findItems(references, group, v.entries) // It marks the paths, which a leaf keeps if it is pruned before the commit.
 		}
 		err := v.completeSearches(&v.searches)
 		if v.release(); err != nil {

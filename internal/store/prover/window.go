@@ -26,7 +26,7 @@ func (v *traversal) findCut(kind trie.Kind, s *search) cut {
 	reference := v.nodes[result.node].reference
 	switch header := reference.GetHeader(); {
 	case s.isInFragment && result.node == s.node:
-		f := fragment.Get(reference)
+		f := v.getSearchFragment(s)
 		result.offset = f.ComputeAggregate(kind, 0, countItemsBefore(f, int(s.itemIndex), s.comparison))
 	case s.isInside:
 		result.unknownCount = header.GetCount()
