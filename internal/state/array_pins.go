@@ -75,10 +75,10 @@ func (e *execution) findOmissions(c *collection, w *entryWriter) {
 		}
 	}
 	hasStoredPins := make([]bool, len(keys))
-	e.addWorkBytes(e.runLookups(lookups{
+	e.runChargedLookups(documents, lookups{
 		treeName: w.index.Tree, maxValueBytes: getMaxValueBytes(w.index), keys: keys,
 		visit: func(index int, value trie.Value) { hasStoredPins[index] = hasPins(value.AppendParts(nil)) },
-	}))
+	})
 	for index, d := range documents {
 		w.omissions[d] = pinOmission{!hasStoredPins[index], w.omissions[d].isCurrentOmitted}
 	}

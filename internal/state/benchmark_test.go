@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica/heap"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -57,7 +58,11 @@ func openDataset(b *testing.B, name string, listShards func(*schema.Schema) ([]b
 			b.Fatal(err)
 		}
 	}
-	s := schematest.Parse(b, string(schemaText))
+	return openSchemaDataset(b, string(schemaText), name, listShards)
+}
+
+func openSchemaDataset(b *testing.B, schemaText, name string, listShards func(*schema.Schema) ([]bulkload.Shard, error)) *fixture {
+	s := schematest.Parse(b, schemaText)
 	directory := filepath.Join(cmp.Or(*benchmarkData, b.TempDir()), fmt.Sprintf("%x-%s", s.Hash[:4], name))
 	if _, err := os.Stat(directory); err != nil {
 		shards, err := listShards(s)
@@ -143,6 +148,9 @@ func (f *fixture) generateBlocks(dataset *workload.Dataset, blockCount, writeCou
 			f.Fatal(err)
 		}
 	}
+	for index := range blocks {
+		blocks[index].Allowances = state.AssignAllowances(f.loadCatalog().Active, blocks[index].Writes)
+	}
 	return blocks
 }
 
@@ -179,19 +187,18 @@ func BenchmarkExecute(b *testing.B) {
 }
 
 func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
-	var cpuTime, commitTime time.Duration
-	workBytes, loadCount := 0, int64(0)
+	var cpuTime time.Duration
+	var total executionTotals
+	var loadCount int64
 	b.ReportAllocs()
 	for b.Loop() {
 		b.StopTimer()
 		blocks := f.generateBlocks(dataset, warmUpBlockCount+*measuredBlockCount, *blockWriteCount)
-		f.executeUnverified(blocks[:warmUpBlockCount])
+		f.executeUnverified(blocks[:warmUpBlockCount], &executionTotals{})
 		b.StartTimer()
 		startCPUTime, startLoadCount := getProcessCPUTime(b), f.store.GetStatistics().PageLoadCount
 		pprof.Do(b.Context(), pprof.Labels("phase", "measured"), func(context.Context) {
-			addedBytes, addedTime := f.executeUnverified(blocks[warmUpBlockCount:])
-			workBytes += addedBytes
-			commitTime += addedTime
+			f.executeUnverified(blocks[warmUpBlockCount:], &total)
 		})
 		cpuTime += getProcessCPUTime(b) - startCPUTime
 		loadCount += f.store.GetStatistics().PageLoadCount - startLoadCount
@@ -199,15 +206,25 @@ func measureBlocks(b *testing.B, f *fixture, dataset *workload.Dataset) {
 	writeCount := float64(b.N * *measuredBlockCount * *blockWriteCount)
 	b.ReportMetric(float64(cpuTime.Microseconds())/writeCount, "cpu-µs/write")
 	if !*shouldOverlap {
-		b.ReportMetric(float64(commitTime.Microseconds())/writeCount, "commit-µs/write")
+		b.ReportMetric(float64(total.commitTime.Microseconds())/writeCount, "commit-µs/write")
 	}
-	b.ReportMetric(float64(workBytes)/writeCount, "work-B/write")
+	b.ReportMetric(float64(total.workBytes)/writeCount, "work-B/write")
+	b.ReportMetric(float64(total.work)/writeCount, "units/write")
+	b.ReportMetric(float64(total.allowance)/writeCount, "allowance/write")
+	b.ReportMetric(float64(total.deferredCount), "deferred")
 	b.ReportMetric(float64(loadCount)/writeCount, "loads/write")
 	b.ReportMetric(writeCount/b.Elapsed().Seconds(), "writes/s")
 }
 
-// executeUnverified returns the work of blocks, and the CPU time that the process took during their commits.
-func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int, commitTime time.Duration) {
+type executionTotals struct {
+	workBytes, deferredCount int
+	work, allowance          work.Units
+	// commitTime is the CPU time that the process took during commits.
+	commitTime time.Duration
+}
+
+// executeUnverified executes blocks, and adds to total. It drops deferred writes.
+func (f *fixture) executeUnverified(blocks []state.Block, total *executionTotals) {
 	var commit errgroup.Group
 	waitForCommit := func() {
 		if err := commit.Wait(); err != nil {
@@ -217,14 +234,16 @@ func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int, commit
 	commitGroup := func(group *state.PreparedGroup) error {
 		startCPUTime := getProcessCPUTime(f)
 		snapshot, effects, err := f.machine.Commit(group)
-		commitTime += getProcessCPUTime(f) - startCPUTime
+		total.commitTime += getProcessCPUTime(f) - startCPUTime
 		if effects == nil {
 			return err
 		}
 		f.store.ExpireBefore(snapshot)
-		workBytes += effects.WorkBytes
+		total.workBytes += effects.WorkBytes
+		total.work += effects.Work
+		total.deferredCount += len(effects.Deferred)
 		for _, outcome := range effects.Outcomes {
-			if outcome.Result.Status != write.Applied {
+			if outcome.Result.Status != write.Applied && total.deferredCount == 0 {
 				return fmt.Errorf("status is %v, expected applied: %w", outcome.Result.Status, outcome.Reason)
 			}
 		}
@@ -236,7 +255,8 @@ func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int, commit
 			writes[index], _ = write.Parse(data)
 		}
 		f.height, f.timestamp = f.height+1, f.timestamp+blockInterval.Microseconds()
-		input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes}
+		input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: cmp.Or(f.rules, state.CurrentRulesVersion), Writes: writes, Allowances: block.Allowances}
+		total.allowance += block.GetAllowance()
 		if err := f.machine.Prepare(input, func(group *state.PreparedGroup) error {
 			waitForCommit()
 			commit.Go(func() error { return commitGroup(group) })
@@ -249,7 +269,6 @@ func (f *fixture) executeUnverified(blocks []state.Block) (workBytes int, commit
 		}
 	}
 	waitForCommit()
-	return workBytes, commitTime
 }
 
 // BenchmarkWrittenBytes counts the bytes of the log and of three checkpoints, each after -blocks blocks. Rules
@@ -274,7 +293,7 @@ func BenchmarkWrittenBytes(b *testing.B) {
 				for _, block := range interval {
 					logBytes += len(block.Append(nil))
 				}
-				f.executeUnverified(interval)
+				f.executeUnverified(interval, &executionTotals{})
 				if err := f.store.Checkpoint(f.store.Latest(), nil); err != nil {
 					b.Fatal(err)
 				}

@@ -24,10 +24,10 @@ type checkInput struct {
 }
 
 // runCheck returns the result of check, which must depend only on input. The caller has added at least workBytes to
-// the group's work, so the first write of a block never gets errCheckLimit. The result is nil if the group has failed.
+// the group's work, so the first write of a block never gets errCheckLimit. The result is nil if the group has failed or the write is over its allowance.
 func (e *execution) runCheck(input checkInput, workBytes int, check func() error) error {
 	result, isCached := e.checks.results[input]
-	if isCached || e.err != nil {
+	if isCached || e.err != nil || e.meter.isWriteOverAllowance() {
 		return result
 	}
 	if e.rules >= RulesVersion3 && workBytes > e.checks.remainingWorkBytes && !e.mayExceedCheckLimit {
@@ -47,6 +47,7 @@ func (e *execution) checkPattern(pattern *schema.Pattern, value schema.Value) er
 	if e.rules < RulesVersion3 {
 		check = pattern.CheckWithRegexp
 	}
+	e.addTicks(workBytes * (patternStepTicks - 1))
 	if e.addWorkBytes(workBytes); len(value) == 0 {
 		return check(value) // checkInput does not distinguish an absent value from an empty one.
 	}
@@ -55,6 +56,7 @@ func (e *execution) checkPattern(pattern *schema.Pattern, value schema.Value) er
 }
 
 func (e *execution) validateKey(key write.PublicKey) error {
+	e.addTicks(keyTicks)
 	// The work of an account's signing keys also covers its recovery key.
 	return e.runCheck(checkInput{value: string(key[:])}, keyValidationWork*WorkUnitBytes/2, key.Validate)
 }

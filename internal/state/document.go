@@ -33,6 +33,8 @@ type document struct {
 	// tombstone is nil until requestTombstone.
 	tombstone         *document
 	isLoaded, isDirty bool
+	// payer is charged for the document's derived changes.
+	payer payer
 	// isRequired means that the work includes the read of the document.
 	isRequired bool
 	// isCharged means, under RulesVersion1, that the block's work includes the rewrites for a change of an embedded count.
@@ -199,6 +201,11 @@ func (e *execution) setBody(d *document, body []byte, values []schema.Value) {
 		return
 	}
 	e.recordUndo(d)
+	if d.isDirty && d.hasBodyChanged() {
+		e.meter.addShare(d.payer, e.meter.payer)
+	} else {
+		d.payer = e.meter.payer
+	}
 	previous := d.current
 	d.current = version{body: body, values: values}
 	d.markDirty()

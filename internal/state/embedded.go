@@ -48,6 +48,7 @@ func (e *execution) updateEmbedded() {
 func (e *execution) listEmbeddedChanges() {
 	addChange := func(embedded *schema.Embedded, source *document, targetKey []byte, delta int64) {
 		if targetKey != nil {
+			e.meter.payer = source.payer
 			target := e.requireDocument(e.getCollection(embedded.Collection), targetKey)
 			target.markDirty()
 			e.embeddedChanges = append(e.embeddedChanges, embeddedChange{embedded, source, target, delta})
@@ -90,7 +91,7 @@ func (e *execution) loadEmbeddedOfAbsent(c *collection, documents []*document) {
 			lists[number].treeName, lists[number].maxValueBytes = source.Tree, getMaxValueBytes(source)
 		}
 	}
-	e.addWorkBytes(e.runLookups(lists...))
+	e.runChargedLookups(documents, lists...)
 }
 
 // writeCountsOfAbsent maintains the tree of the count in part; see Embedded.GetCountsTree.
@@ -99,6 +100,7 @@ func (e *execution) writeCountsOfAbsent(c *collection, part int, treeName string
 		if d.stored.body != nil && d.current.body != nil {
 			continue
 		}
+		e.meter.payer = d.payer
 		var stored, current []byte
 		if d.stored.body == nil {
 			stored = d.stored.parts[part].Data

@@ -43,20 +43,48 @@ func (e *execution) listEntryChanges() {
 		return
 	}
 	var workBytes atomic.Int64
-	remainingBytes := int64(e.getRemainingWorkBytes())
+	remainingBytes := int64(e.maxWorkBytes - e.getWorkBytes())
 	e.runWriters(func(c *collection, writer *entryWriter) {
 		const documentsPerCheck = 16
+		writer.meter = newMeter(len(e.meter.ticks), e.meter.getRemainingTicks())
+		writer.meter.isComplete = true
 		for documents := range slices.Chunk(c.dirty, documentsPerCheck) {
 			chunkBytes := 0
 			for _, d := range documents {
-				chunkBytes += writer.addChanges(d)
+				chunkBytes += e.addMeteredChanges(writer, d)
 			}
 			if workBytes.Add(int64(chunkBytes)) > remainingBytes {
 				return
 			}
 		}
 	})
-	e.addWorkBytes(int(workBytes.Load()))
+	// Above the limit, where each writer stopped depends on their timing, so their meters must decide nothing.
+	if e.workBytes += int(workBytes.Load()); workBytes.Load() > remainingBytes {
+		e.recordError(errWorkLimit)
+		return
+	}
+	e.meter.isComplete = true
+	for _, c := range e.collections {
+		for _, writer := range c.writers {
+			if len(c.dirty) > 0 {
+				e.meter.addEntries(&writer.meter)
+			}
+		}
+	}
+}
+
+// addMeteredChanges is addChanges, and charges the meter of w. Once w alone has caused an overrun, it only
+// looks for further payers that exceed their allowances, and skips those that already do.
+func (e *execution) addMeteredChanges(w *entryWriter, d *document) (workBytes int) {
+	m := &w.meter
+	if m.getRemainingTicks() < 0 && (e.jobKind != 0 || e.meter.ticks[d.payer]+m.ticks[d.payer] > toTicks(e.budget.allowances[e.start+int(d.payer)])) {
+		m.isComplete = false
+		return 0
+	}
+	entryCount := len(w.keys)
+	workBytes = w.addChanges(d)
+	m.chargePayer(d.payer, workBytes+(len(w.keys)-entryCount)*entryTicks)
+	return workBytes
 }
 
 // runWriters calls run concurrently for each index of each collection that has a dirty document.
@@ -84,6 +112,8 @@ type entryWriter struct {
 	documents []*document
 	// omissions has the documents that are too large for pins in an array index; see MaxArrayPinBytes.
 	omissions map[*document]pinOmission
+	// meter has the work of keys.
+	meter meter
 
 	keyMemory               slab[byte]
 	storedKeys, currentKeys keyBuilder

@@ -9,6 +9,5 @@ func (m *Machine) MeasureBlock(input Input) (*Effects, int, error) {
 		return err
 	}
 	err := b.run()
-	b.effects.DeferredAllowances = AssignAllowances(b.catalog.Active, b.effects.Deferred)
 	return b.effects, b.operationWorkBytes, err
 }

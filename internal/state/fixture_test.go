@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
@@ -49,6 +50,10 @@ type fixture struct {
 	jobRandom *rand.Rand
 	// skipsJobs makes all blocks skip them.
 	skipsJobs bool
+	// getAllowance, unless nil, meters the writes of each block.
+	getAllowance func(*write.Signed) work.Units
+	// jobAllowance, unless 0, meters the jobs. minJobAllowance raises it for one step, as a leader does.
+	jobAllowance, minJobAllowance work.Units
 	// onBlock, if not nil, receives each executed block.
 	onBlock func(state.Input, *state.Effects)
 }
@@ -142,9 +147,18 @@ func (f *fixture) executeBlock(writes ...*write.Signed) *state.Effects {
 	if f.jobRandom != nil && input.Rules >= state.RulesVersion3 {
 		input.StepDivisor = uint8(f.height % 3)
 	}
+	for index := 0; index < len(writes) && f.getAllowance != nil; index++ {
+		input.Allowances = append(input.Allowances, f.getAllowance(writes[index]))
+	}
+	if f.jobAllowance != 0 && !input.SkipsJobs {
+		input.JobAllowance = max(f.jobAllowance, f.minJobAllowance)
+	}
 	snapshot, effects, err := f.machine.ExecuteBlock(input)
 	if err != nil {
 		f.Fatal(err)
+	}
+	if !input.SkipsJobs {
+		f.minJobAllowance = effects.MinJobAllowance
 	}
 	if f.onBlock != nil {
 		f.onBlock(input, effects)

@@ -83,6 +83,9 @@ func (e *execution) updateCopies() {
 				tier = GetTier(c.Collection, d.key, max(tier, pinTiers[d]), func(index int) []byte { return d.current.parts[index].Data })
 			}
 			if tier != storedTier || tier != 0 && index < len(c.writers[0].keys) {
+				if e.resetPayer(); d != nil {
+					e.meter.payer = d.payer
+				}
 				e.writeCopy(c, keys[index], d, storedTier, tier)
 			}
 		}
@@ -116,11 +119,13 @@ func (e *execution) writeCopy(c *collection, key []byte, d *document, storedTier
 	if storedTier != 0 && storedTier != tier {
 		e.scratch = append(append(e.scratch[:0], storedTier), key...)
 		e.addWorkBytes(c.copies.addChange(e.scratch, nil))
+		e.addEntryTicks(1)
 	}
 	var encodedTier []byte
 	if tier != 0 {
 		e.scratch = append(append(e.scratch[:0], tier), key...)
 		e.addWorkBytes(c.copies.addChange(e.scratch, d) + getValueBytes(d.current.parts[:c.copies.index.PartCount]))
+		e.addEntryTicks(1)
 		encodedTier = e.byteSlab.clone(e.scratch[:1])
 	}
 	if tier != storedTier {
@@ -160,6 +165,9 @@ func (e *execution) samplePinTiers(c *collection) (targets []*document, tiers ma
 		r := next.referrers
 		tier := GetPinTier(next.pin.Pin, uint64(max(next.referrerCount+len(r.added)-len(r.removed), 0)))
 		if target := e.loadDocument(c, r.targetKey); tier != 0 && target.current.body != nil {
+			if !target.isDirty {
+				target.payer = r.payer
+			}
 			target.markDirty()
 			targets, tiers[target] = append(targets, target), max(tiers[target], tier)
 		}

@@ -43,6 +43,9 @@ type blockExecution struct {
 	remainingWorkBytes, failedGroupCount int
 	// operationWorkBytes is the work of all groups before deriveChanges; see operationWorkFactor.
 	operationWorkBytes int
+	budget             budget
+	// spentTicks is the work so far, with that of discarded attempts. jobTicks is that of the committed steps.
+	spentTicks, jobTicks int
 	// checks is shared by all groups, including the discarded ones.
 	checks checkCache
 	// accountWorkBytes is nil until the block is split; see chargeAccounts.
@@ -67,6 +70,8 @@ type group struct {
 	// jobKind, if not 0, makes the group a step of jobs, without writes. An itemLimit of 0 selects the stored one, over stepDivisor.
 	jobKind                jobKind
 	itemLimit, stepDivisor int
+	// maxStepTicks is what remains of the block's JobAllowance, or 0 for an unmetered step.
+	maxStepTicks int
 	// skipsStep makes a group of the schema job only read its position.
 	skipsStep bool
 	// defersDeletion makes a step leave the document of its single item to a later step.
@@ -198,6 +203,7 @@ func isSingleDeletion(signed *write.Signed) bool {
 func (b *blockExecution) executeWithoutLimit(g group) error {
 	remainingWorkBytes := b.remainingWorkBytes
 	g.maxWorkBytes = math.MaxInt
+	g.maxStepTicks = 0
 	err := b.executeGroup(g)
 	b.remainingWorkBytes = remainingWorkBytes
 	return err

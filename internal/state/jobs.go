@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -115,7 +116,7 @@ func (b *blockExecution) skipJobs() error {
 	return prepared.err
 }
 
-// runStep retries with fewer items while the work is too far above its target. A single item has no limit, except
+// runStep retries with fewer items while the work is too far above its target. A single item has no limit but the allowance, except
 // that a deletion above MaxDeletionBytes waits until an arrayPinsJob or a schema change has made it smaller.
 func (b *blockExecution) runStep(kind jobKind) error {
 	step, maxItemBytes := group{jobKind: kind, maxWorkBytes: jobWorkFactor * b.machine.options.getStepWorkBytes()}, math.MaxInt
@@ -123,8 +124,12 @@ func (b *blockExecution) runStep(kind jobKind) error {
 	if b.Rules >= RulesVersion3 && (kind == accountJob || kind == ownerScanJob || finishesDeletions) {
 		maxItemBytes = step.maxWorkBytes + MaxDeletionBytes
 	}
-	if step.stepDivisor = max(int(b.StepDivisor), 1); b.Rules >= RulesVersion3 {
-		// The leader chooses the divisor by the time of the last step, so the next must not have much more work.
+	if step.stepDivisor = max(int(b.StepDivisor), 1); b.Rules >= RulesVersion4 && b.JobAllowance > 0 {
+		step.maxStepTicks = max(toTicks(b.JobAllowance)-b.jobTicks, 1)
+		step.stepDivisor = max((toTicks(WholeStepAllowance)+step.maxStepTicks/2)/step.maxStepTicks, 1)
+	}
+	if b.Rules >= RulesVersion3 {
+		// A leader with little memory chooses small steps, which must not be much larger than it expects.
 		step.maxWorkBytes = 2 * b.machine.options.getStepWorkBytes() / step.stepDivisor
 	}
 	for {
@@ -135,8 +140,13 @@ func (b *blockExecution) runStep(kind jobKind) error {
 			return nil
 		}
 		itemLimit, lastDeletion := prepared.itemLimit, prepared.lastDeletion
-		if err := b.submitGroup(prepared); !errors.Is(err, errWorkLimit) {
+		err := b.submitGroup(prepared)
+		isOverrun := errors.Is(err, errOverrun)
+		if !isOverrun && !errors.Is(err, errWorkLimit) {
 			return err
+		}
+		if isOverrun && step.itemLimit == 1 {
+			return b.deferStep(kind, prepared.meter.totalTicks)
 		}
 		if step.itemLimit == 1 {
 			if b.effects.BlockedDeletion = lastDeletion; kind == schemaJob {
@@ -149,6 +159,15 @@ func (b *blockExecution) runStep(kind jobKind) error {
 			step.maxWorkBytes = maxItemBytes
 		}
 	}
+}
+
+// deferStep omits a step whose single item has exceeded the allowance after measuredTicks, and asks the leader for more.
+func (b *blockExecution) deferStep(kind jobKind, measuredTicks int) error {
+	b.effects.MinJobAllowance = max(b.effects.MinJobAllowance, min(toUnits(b.jobTicks+partialGrowth*measuredTicks), work.MaxAllowance))
+	if kind == schemaJob {
+		return b.skipJobs()
+	}
+	return nil
 }
 
 func (o *Options) getStepWorkBytes() int { return o.getMaxGroupBytes() / jobWorkDivisor }
@@ -176,6 +195,9 @@ func (e *execution) executeStep() {
 	e.deriveChanges()
 	if itemCount := e.itemLimit - remainingItemCount; itemCount > 0 {
 		nextLimit := min(itemCount*e.options.getStepWorkBytes()/e.getWorkBytes(), itemCount*jobWorkFactor*e.stepDivisor)
+		if e.maxStepTicks != 0 {
+			nextLimit = min(nextLimit, itemCount*toTicks(WholeStepAllowance/2)/e.meter.totalTicks)
+		}
 		if remainingItemCount > 0 {
 			nextLimit = e.itemLimit * e.stepDivisor // The jobs ended before they measured the limit.
 		}
@@ -198,6 +220,7 @@ func (e *execution) scanItems(j *job, treeName string, keys trie.Range, visit fu
 		}
 		j.remainingItemCount--
 		e.addWorkBytes(readOverheadBytes + len(value))
+		e.addTicks(readTicks)
 		visit(key, value)
 		return true
 	}))

@@ -30,6 +30,8 @@ type Options struct {
 	ChangeMembership func(stored, request []byte, keepsSoleVoter bool) ([]byte, error)
 	// MaxBlockWork replaces DefaultMaxBlockWork unless it is 0.
 	MaxBlockWork int
+	// SharedAllowance replaces the constant unless it is 0.
+	SharedAllowance work.Units
 }
 
 func (o *Options) getMaxGroupBytes() int { return o.MaxBlockWork * WorkUnitBytes }

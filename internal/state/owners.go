@@ -29,6 +29,7 @@ func (e *execution) checkOwnerHasNoDocuments(author *author, owner string) *reje
 // hasDocumentOfOwner reports whether owner, which has no account, had a document of c before the group or has gained one in it.
 // Without an index by owner, a document that it has since lost counts too.
 func (e *execution) hasDocumentOfOwner(c *collection, owner string) bool {
+	e.addTicks(readTicks)
 	if e.addWorkBytes(WorkUnitBytes); c.ownersWithoutAccount[owner] {
 		return true
 	}

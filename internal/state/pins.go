@@ -30,12 +30,18 @@ func (e *execution) updatePins() {
 func (e *execution) updatePin(p *pin) {
 	for _, d := range p.source.dirty {
 		if d.havePartsChanged(0, 1) || d.isBackfilled && p.source.isBuildingPins || p.Parent != nil && d.havePartsChanged(p.source.corePartCount, p.Parent.Part+1) {
+			e.meter.payer = d.payer
 			e.moveReferrer(p, d)
 		}
 	}
 	for _, d := range p.target.dirty {
 		if d.havePartsChanged(0, 1) || d.current.body != nil && d.havePartsChanged(1, p.target.corePartCount) {
-			e.getChangedReferrers(p, d.key).hasTargetChanged = true
+			e.meter.payer = d.payer
+			r := e.getChangedReferrers(p, d.key)
+			// A changed target rewrites all its pins, and a new referrer only one.
+			e.meter.addShare(d.payer, r.payer)
+			r.hasTargetChanged = true
+			r.payer = d.payer
 		}
 	}
 	for _, r := range p.changed {
@@ -43,11 +49,17 @@ func (e *execution) updatePin(p *pin) {
 		if !r.hasTargetChanged {
 			r.skipCount = max(p.Limit-len(r.added), 0)
 		}
+		e.meter.chargePayer(r.payer, readTicks)
 	}
 	var changes []pinChange
 	for groups := range slices.Chunk(p.changed, maxScannedKeyCount/p.Limit) {
+		if e.checkOverrun(); e.err != nil {
+			return
+		}
 		e.scanReferrers(p, groups)
 		for _, r := range groups {
+			e.meter.payer = r.payer
+			e.addTicks(len(r.stored) * scannedKeyTicks)
 			if changes = e.appendPinChanges(changes, p, r); e.err != nil {
 				return
 			}
@@ -80,10 +92,10 @@ func (e *execution) loadStoredPins(c *collection, documents []*document) {
 		}
 		keys[index] = e.byteSlab.clone(builder.buildKeys(c.PinIndex, d, &d.stored)[0])
 	}
-	e.addWorkBytes(e.runLookups(lookups{
+	e.runChargedLookups(documents, lookups{
 		treeName: c.PinIndex.Tree, maxValueBytes: getMaxValueBytes(c.PinIndex), keys: keys,
 		visit: func(index int, value trie.Value) { value.AppendParts(documents[index].stored.parts[:0]) },
-	}))
+	})
 }
 
 // setTarget makes d pin target along p, or stop pinning if target is nil.

@@ -1,11 +1,11 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
-	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
@@ -47,8 +47,6 @@ func (m *Machine) Prepare(input Input, submit func(*PreparedGroup) error) error 
 	if err := b.run(); err != nil {
 		return fmt.Errorf("execute block %d: %w", input.Height, err)
 	}
-	b.effects.DeferredAllowances = AssignAllowances(b.catalog.Active, b.effects.Deferred)
-	b.effects.Work = work.Sum(input.Allowances)/2 + input.JobAllowance/2
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.catalog, m.rules, m.jobKinds = b.effects.Catalog, input.Rules, b.jobKinds
@@ -60,14 +58,14 @@ func (m *Machine) newBlockExecution(input Input) *blockExecution {
 	defer m.mutex.Unlock()
 	b := &blockExecution{
 		Input: input, machine: m, catalog: m.catalog, effects: &Effects{Outcomes: make([]Outcome, len(input.Writes)), Catalog: m.catalog},
-		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(), jobKinds: m.jobKinds,
+		remainingWorkBytes: BlockWorkFactor * m.options.getMaxGroupBytes(), jobKinds: m.jobKinds, budget: newBudget(&input, cmp.Or(m.options.SharedAllowance, SharedAllowance)),
 	}
 	b.checks = checkCache{results: map[checkInput]error{}, remainingWorkBytes: b.getMaxUnsplitBytes()}
 	return b
 }
 
-// prepareGroup executes g on the result of all submitted groups. The caller submits or releases the result.
-func (b *blockExecution) prepareGroup(g group) *PreparedGroup {
+// prepareAttempt executes g on the result of all submitted groups. The caller submits or releases the result.
+func (b *blockExecution) prepareAttempt(g group) *PreparedGroup {
 	m := b.machine
 	previous := m.acquirePending()
 	if previous == nil {
@@ -123,10 +121,18 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	if b.remainingWorkBytes -= g.getWorkBytes(); b.accountWorkBytes != nil {
 		b.chargeAccounts(g.group, g.getWorkBytes())
 	}
+	if g.jobKind == 0 {
+		b.budget.remainingTicks -= g.meter.totalTicks
+	} else {
+		b.jobTicks += g.meter.totalTicks
+	}
+	b.spentTicks += g.meter.entryTicks
+	b.effects.Work = toUnits(b.spentTicks)
 	b.jobKinds |= g.changedJobKinds
 	b.effects.HasJobs = b.jobKinds != 0
 	b.effects.WorkBytes += g.getWorkBytes()
 	b.effects.Deferred = append(b.effects.Deferred, g.effects.Deferred...)
+	b.effects.DeferredAllowances = append(b.effects.DeferredAllowances, g.effects.DeferredAllowances...)
 	if g.nextScan != nil {
 		b.scan = *g.nextScan
 	}

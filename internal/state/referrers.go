@@ -36,6 +36,8 @@ type referrers struct {
 	// hasTargetChanged means that the parts that a pin copies have changed.
 	hasTargetChanged bool
 	isListed         bool
+	// payer is charged for the changes of the referrers' pins.
+	payer payer
 }
 
 type referrer struct {
@@ -62,7 +64,9 @@ func (e *execution) getChangedReferrers(p *pin, targetKey []byte) *referrers {
 	r := e.getReferrers(p, targetKey)
 	if !r.isListed {
 		r.isListed, p.changed = true, append(p.changed, r)
+		r.payer = e.meter.payer
 	}
+	e.meter.addShare(r.payer, e.meter.payer)
 	return r
 }
 
@@ -80,7 +84,7 @@ func (e *execution) scanReferrers(p *pin, groups []*referrers) {
 	var group errgroup.Group
 	var slabMutex sync.Mutex
 	startChunks(&group, len(windows), func(start, end int) error {
-		err := tree.PrefetchWindows(windows[start:end], true, e.maxWorkBytes)
+		err := tree.PrefetchWindows(windows[start:end], true, min(e.maxWorkBytes, e.meter.maxTicks))
 		buffer := make([][]byte, 0, p.Limit)
 		for index := start; index < end && err == nil; index++ {
 			r, window := groups[index], &windows[index]

@@ -50,7 +50,8 @@ func (e *execution) claimValues(index *schema.Index, d *document) (holder *docum
 		// A repeated claim needs no search, but building and recording its key takes most of the time.
 		e.addUniqueWork(WorkUnitBytes)
 		e.claimCount++
-		if e.addWorkBytes(readOverheadBytes + len(key)); e.err != nil {
+		e.addTicks(claimTicks)
+		if e.addWorkBytes(readOverheadBytes + len(key)); e.err != nil || e.meter.isWriteOverAllowance() {
 			return nil
 		}
 		prefix := index.GetDeclaredPrefix(key)

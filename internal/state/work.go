@@ -29,13 +29,17 @@ var errWorkLimit = errors.New("the writes exceed the work limit")
 
 func (e *execution) getWorkBytes() int { return e.work*WorkUnitBytes + e.workBytes }
 
-func (e *execution) getRemainingWorkBytes() int { return e.maxWorkBytes - e.getWorkBytes() }
+// getRemainingWorkBytes returns the number of bytes above which the attempt fails, by its size or by its allowances.
+func (e *execution) getRemainingWorkBytes() int {
+	return min(e.maxWorkBytes-e.getWorkBytes(), e.meter.getRemainingTicks())
+}
 
 // addWorkBytes adds to the work. Under RulesVersion1 it has no effect on the outcome.
 func (e *execution) addWorkBytes(byteCount int) {
-	if e.workBytes += byteCount; e.getRemainingWorkBytes() < 0 {
+	if e.workBytes += byteCount; e.getWorkBytes() > e.maxWorkBytes {
 		e.recordError(errWorkLimit)
 	}
+	e.addTicks(byteCount)
 }
 
 // chargeNamedDocument adds the work of an operation that names d, and may hash or copy its body.
@@ -45,15 +49,22 @@ func (e *execution) chargeNamedDocument(d *document) {
 	} else {
 		d.isRequired = true
 		e.addWorkBytes(len(d.primaryValue))
+		e.addTicks(readTicks)
 	}
 }
 
 // requireDocument is requestDocument for a document whose read is work. It is usable after loadRequired.
 func (e *execution) requireDocument(c *collection, key []byte) *document {
 	d := e.requestDocument(c, key)
+	if d.isDirty {
+		e.meter.addShare(d.payer, e.meter.payer)
+	} else {
+		d.payer = e.meter.payer
+	}
 	if !d.isRequired {
 		d.isRequired, e.required = true, append(e.required, d)
 		e.addWorkBytes(readOverheadBytes)
+		e.addTicks(readTicks)
 	}
 	return d
 }
@@ -66,11 +77,14 @@ func (e *execution) loadRequired() bool {
 	for _, d := range e.required {
 		d.collection.requested = append(d.collection.requested, d)
 	}
+	e.checkOverrun()
 	e.loadRequested() // It stops early only when the documents that it has read exceed the limit.
 	for _, d := range e.required {
+		e.meter.payer = d.payer
 		e.addWorkBytes(len(d.primaryValue))
 	}
 	e.required = e.required[:0]
+	e.checkOverrun()
 	return e.err == nil
 }
 

@@ -21,6 +21,7 @@ func (e *execution) readRuleDocument(c *collection, key []byte) *document {
 	if !d.isRequired {
 		d.isRequired = true
 		e.addWorkBytes(len(d.primaryValue))
+		e.addTicks(readTicks)
 	}
 	return d
 }

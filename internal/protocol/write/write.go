@@ -131,10 +131,12 @@ func Validate(data []byte) error {
 }
 
 // VisitOperations passes the operations of the write in data to visit, up to the first malformed one, and retains none.
-func VisitOperations(data []byte, visit func(Operation)) {
+// It returns the number of writes that the write supersedes.
+func VisitOperations(data []byte, visit func(Operation)) (supersededCount int) {
 	reader := codec.NewReader(data)
-	readHeader(&reader, data)
+	header := readHeader(&reader, data)
 	readOperations(&reader, data, visit)
+	return len(header.Supersedes)
 }
 
 // readHeader reads what precedes the operations in data.
