@@ -14,7 +14,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -143,21 +142,12 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 		id, keyIndexes, content := readForwardedRequest(&reader)
 		if reader.Err() == nil && r.isLeader(r.leadership.Load().Status) {
 			r.nonceRoots.add(content.NonceRoots)
-			r.sendRefusals(r.queue.Add(time.Now(), flow.Origin{Replica: message.From, RequestID: id}, r.assignAllowances(content.Writes), keyIndexes))
+			r.sendRefusals(r.queue.Add(time.Now(), flow.Origin{Replica: message.From, RequestID: id}, r.allowances.assignToWrites(content.Writes), keyIndexes))
 		}
 	}
 	if err := reader.Finish(); err != nil {
 		r.logger.Warn("ignored a malformed message about forwarded writes", "peer", message.From, "error", err)
 	}
-}
-
-// assignAllowances uses the schema of the newest root. A leader that has none yet assigns too little at worst, which costs a deferral.
-func (r *Replica) assignAllowances(writes [][]byte) flow.Batch {
-	current := &schema.Schema{}
-	if root := r.GetNewestRoot(); root != nil {
-		current = root.Schema
-	}
-	return flow.Batch{Writes: writes, Allowances: state.AssignAllowances(current, writes)}
 }
 
 // sendRefusals sends one message to each replica that has forwarded a refused write.
@@ -193,6 +183,7 @@ func (r *Replica) buildPayload(targetBytes int) []byte {
 			block.JobAllowance = state.WholeStepAllowance / work.Units(divisor)
 		}
 	}
+	block.JobAllowance = r.allowances.raiseJobAllowance(block.JobAllowance)
 	r.faults.alterBlock(block)
 	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 && block.JobAllowance == 0 {
 		return nil

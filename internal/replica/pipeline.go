@@ -206,6 +206,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	r.blockSizer.addBlock(block.content.Writes, effects)
 	r.jobPacer.addBlock(time.Now(), block.Timestamp, block.content.GetStepDivisor(), effects.HasJobs)
+	r.allowances.addBlock(block.content, effects)
 	r.deletions.addBlock(r.logger, block.Height, effects)
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.queue.AddDeferred(time.Now(), flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances})

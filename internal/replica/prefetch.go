@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,12 +20,11 @@ func (p *pipeline) startPrefetch(group *errgroup.Group, block *checkedBlock) {
 	if p.store.IsResident() || len(p.unprepared) <= 1 && len(block.writes) <= maxPrefetchCount*prefetchWriteCount {
 		return
 	}
-	for writes := range slices.Chunk(block.writes, prefetchWriteCount) {
+	for start := 0; start < len(block.writes); start += prefetchWriteCount {
 		if !p.store.CanFitCommit() {
 			return // The block loads its own pages. Waiting for space would also hold back the next blocks.
 		}
-		input, pending := block.getInput(), block.prefetches
-		input.Writes = writes
+		input, pending := block.getInput().SelectWrites(start, min(start+prefetchWriteCount, len(block.writes))), block.prefetches
 		pending.Add(1)
 		group.Go(func() error {
 			defer pending.Done()

@@ -78,6 +78,7 @@ type Replica struct {
 	queue       *flow.Queue
 	blockSizer  blockSizer
 	jobPacer    jobPacer
+	allowances  allowanceAssigner
 	deletions   deletionMonitor
 	nonceRoots  pendingNonceRoots
 	leaderReads leaderReadLimit

@@ -148,6 +148,14 @@ type Input struct {
 	Writes []*write.Signed
 }
 
+// SelectWrites returns input with only the writes from start to end, exclusive.
+func (input Input) SelectWrites(start, end int) Input {
+	if input.Writes = input.Writes[start:end]; input.Allowances != nil {
+		input.Allowances = input.Allowances[start:end]
+	}
+	return input
+}
+
 // Execute is ExecuteBlock for a block of CurrentRulesVersion.
 func (m *Machine) Execute(height uint64, timestamp int64, writes []*write.Signed) (*store.Snapshot, *Effects, error) {
 	return m.ExecuteBlock(Input{Height: height, Timestamp: timestamp, Rules: CurrentRulesVersion, Writes: writes})
