@@ -3,11 +3,13 @@ package state_test
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -41,12 +43,16 @@ func newBatch(s *schema.Schema, signed *write.Signed) flow.Batch {
 // second by 50 other accounts.
 func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 	const (
-		// workDivisor scales down the array and the work limit. At full scale, a replica took 4 to 6 ms for each MiB.
+		// workDivisor scales down the array, the work limit and the allowances that execution gives to the flood.
+		// At full scale, a replica took 4 to 6 ms for each MiB.
 		workDivisor, timePerMiB            = 16, 6 * time.Millisecond
 		interval                           = 20 * time.Millisecond
 		accountCount, putsPerInterval      = 50, 10
 		floodUpdateCount, largeUpdateCount = 149, 200
-		largeWriteInterval, retryDelay     = 200 * time.Millisecond, 500 * time.Millisecond
+		// No refusal names a deferred write that the queue drops, so its request ends after requestTimeout.
+		requestTimeout                 = 3 * time.Second
+		windowWork, blockWork          = 700_000, 175_000
+		largeWriteInterval, retryDelay = 200 * time.Millisecond, 500 * time.Millisecond
 	)
 	s := schematest.Parse(t, `{"version": 1, "collections": [{"name": "users", "primary_key": ["id"], "write": {"owner_field": "owner"},
 		"indexes": [{"name": "by_alias", "fields": ["aliases", "rank"], "unique": true}], "fields": [{"name": "id", "type": "int"},
@@ -56,10 +62,10 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 	for number := range accountCount + flood.accountCount {
 		accounts = append(accounts, (&write.Account{Owner: fmt.Sprint(number), Keys: derivePublicKeys(fmt.Sprint(number))}).Encode(s))
 	}
-	f := newFixture(t, s, state.Options{MaxBlockWork: state.DefaultMaxBlockWork / workDivisor}, accounts...)
+	f := newFixture(t, s, state.Options{MaxBlockWork: state.DefaultMaxBlockWork / workDivisor, SharedAllowance: state.SharedAllowance / workDivisor}, accounts...)
 	f.executeBlock()
-	start, queue, window := time.UnixMicro(f.timestamp), flow.NewQueue(math.MaxInt), flow.NewWindow(0, interval, flow.Estimate{})
-	floodOrigin, signedWrites := flow.Origin{Replica: 1}, map[string]*write.Signed{}
+	start, queue := time.UnixMicro(f.timestamp), flow.NewQueue(math.MaxInt)
+	signedWrites := map[string]*write.Signed{}
 	addWrite := func(origin flow.Origin, owner string, elementCount, updateCount int) *write.Signed {
 		id, aliases := int(f.writeCount), make([]string, elementCount)
 		for index := range aliases {
@@ -75,27 +81,35 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		return signed
 	}
 	type uncertifiedBlock struct {
-		timestamp       int64
+		allowance       work.Units
 		certificateTime time.Duration
 		deferred        flow.Batch
 	}
 	var blocks []uncertifiedBlock
 	var executionEnd time.Duration
-	// The request id of a large write is its index in largeWrites.
-	const largeWriteReplica = 2
-	var largeWrites []*write.Signed
+	// The request id of a write is its index in floodWrites or in largeWrites.
+	const floodReplica, largeWriteReplica = 1, 2
+	var floodWrites, largeWrites []*write.Signed
 	arrivals, retries := map[*write.Signed]time.Duration{}, map[time.Duration][]flow.Origin{}
-	floodCount := 0
+	floodArrivals := map[*write.Signed]time.Duration{}
+	getScale := func(data []byte) work.Units {
+		if len(signedWrites[string(data)].Operations) == 1+floodUpdateCount {
+			return workDivisor
+		}
+		return 1
+	}
 	for elapsed := interval; elapsed < cmp.Or(flood.duration, 20*time.Second); elapsed += interval {
 		now := start.Add(elapsed)
 		f.height, f.timestamp = f.height+1, now.UnixMicro()
 		for ; len(blocks) > 0 && blocks[0].certificateTime <= elapsed; blocks = blocks[1:] {
 			queue.AddDeferred(now, blocks[0].deferred)
 			queue.ReportCertificate(now)
-			window.AddCertificate(elapsed, interval, blocks[0].timestamp)
 		}
-		for ; floodCount < flood.concurrency; floodCount++ {
-			addWrite(floodOrigin, fmt.Sprint(accountCount+f.writeCount%flood.accountCount), aliasCount/workDivisor, floodUpdateCount)
+		maps.DeleteFunc(floodArrivals, func(_ *write.Signed, arrival time.Duration) bool { return elapsed-arrival > requestTimeout })
+		for len(floodArrivals) < flood.concurrency {
+			origin := flow.Origin{Replica: floodReplica, RequestID: uint64(len(floodWrites))}
+			signed := addWrite(origin, fmt.Sprint(accountCount+f.writeCount%flood.accountCount), aliasCount/workDivisor, floodUpdateCount)
+			floodWrites, floodArrivals[signed] = append(floodWrites, signed), elapsed
 		}
 		for range putsPerInterval {
 			addWrite(flow.Origin{}, fmt.Sprint(f.writeCount%accountCount), 0, 0)
@@ -108,23 +122,26 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		for _, origin := range retries[elapsed] {
 			queue.Add(now, origin, newBatch(s, largeWrites[origin.RequestID]), flow.KeyIndexes{})
 		}
-		batch, refusals := queue.TakeBlock(now, flow.BlockLimit{Bytes: window.GetBlockLimit(elapsed, interval), Work: math.MaxInt64}, math.MaxInt)
+		var freeWork work.Units = windowWork
+		for _, block := range blocks {
+			freeWork -= block.allowance
+		}
+		batch, refusals := queue.TakeBlock(now, flow.BlockLimit{Bytes: math.MaxInt, Work: min(freeWork, blockWork)}, math.MaxInt)
 		for _, refusal := range refusals {
 			switch refusal.Replica {
-			case floodOrigin.Replica:
-				floodCount--
+			case floodReplica:
+				delete(floodArrivals, floodWrites[refusal.RequestID])
 			case largeWriteReplica:
 				retries[elapsed+retryDelay] = append(retries[elapsed+retryDelay], refusal.Origin)
 			default:
 				result.refusedCount++
 			}
 		}
-		input, byteCount := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion}, 0
-		for _, data := range batch.Writes {
-			input.Writes, byteCount = append(input.Writes, signedWrites[string(data)]), byteCount+len(data)
+		input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion}
+		for index, data := range batch.Writes {
+			input.Writes = append(input.Writes, signedWrites[string(data)])
+			input.Allowances = append(input.Allowances, batch.Allowances[index]/getScale(data))
 		}
-		window.AddProposal(elapsed, f.timestamp, byteCount)
-		window.AddCommit(elapsed, interval, f.timestamp)
 		effects, workBytes, err := f.machine.MeasureBlock(input)
 		if err != nil {
 			t.Fatal(err)
@@ -135,48 +152,48 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 			case outcome.Result.Status != write.Applied:
 			case isLarge:
 				result.maxLargeWriteTime = max(result.maxLargeWriteTime, executionEnd-arrival)
-			case len(input.Writes[index].Operations) > 1:
-				floodCount--
+				delete(arrivals, input.Writes[index])
+			default:
+				delete(floodArrivals, input.Writes[index])
 			}
 		}
-		blocks, result.maxLatency = append(blocks, uncertifiedBlock{f.timestamp, executionEnd, flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances}}), max(result.maxLatency, executionEnd-elapsed)
+		for index, data := range effects.Deferred {
+			effects.DeferredAllowances[index] *= getScale(data)
+		}
+		blocks, result.maxLatency = append(blocks, uncertifiedBlock{work.Sum(batch.Allowances), executionEnd, flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances}}), max(result.maxLatency, executionEnd-elapsed)
+	}
+	for _, arrival := range arrivals { // A write that never applies has taken at least this long.
+		result.maxLargeWriteTime = max(result.maxLargeWriteTime, executionEnd-arrival)
 	}
 	t.Logf("%d puts were refused, the longest latency is %v, and the slowest large write took %v", result.refusedCount, result.maxLatency, result.maxLargeWriteTime)
 	return result
 }
 
-func TestExpensiveWritesOfOneAccountCauseNoRefusalForOthers(t *testing.T) {
-	t.Parallel()
-	if refusedCount := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64}).refusedCount; refusedCount > 0 {
-		t.Errorf("the queue refused %d writes of other accounts, expected 0", refusedCount)
+// checkPromises checks that no small write was refused, and that each block and each large write met its limit.
+func (r floodResult) checkPromises(t *testing.T) {
+	const maxLatency, callTimeout = 3 * time.Second, 10 * time.Second
+	if r.refusedCount > 0 || r.maxLatency > maxLatency || r.maxLargeWriteTime > callTimeout {
+		t.Errorf("the result is %+v, expected no refusal, a latency of at most %v, and at most %v for a large write", r, maxLatency, callTimeout)
 	}
 }
 
-func TestKnownIssueExpensiveWritesAmongCheapOnesDelayACertificate(t *testing.T) {
+func TestExpensiveWritesOfOneAccountNeitherDelayNorRefuseOthers(t *testing.T) {
 	t.Parallel()
-	if maxLatency := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64}).maxLatency; maxLatency <= 3*time.Second {
-		t.Errorf("the longest latency is %v, expected the known issue", maxLatency)
-	}
+	simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64}).checkPromises(t)
 }
 
-func TestKnownIssueExpensiveWritesOfManyAccountsCauseRefusalsForOthers(t *testing.T) {
+func TestExpensiveWritesOfManyAccountsNeitherDelayNorRefuseOthers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
 	t.Parallel()
-	if refusedCount := simulateFlood(t, floodOptions{accountCount: 48, concurrency: 64}).refusedCount; refusedCount == 0 {
-		t.Error("the queue refused no write of another account, expected the known issue")
-	}
+	simulateFlood(t, floodOptions{accountCount: 48, concurrency: 64}).checkPromises(t)
 }
 
-func TestKnownIssueLargeWriteTimesOutBehindExpensiveWrites(t *testing.T) {
+func TestLargeWriteIsTimelyBehindExpensiveWrites(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
 	t.Parallel()
-	const callTimeout = 10 * time.Second
-	result := simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64, duration: 180 * time.Second, hasLargeWrites: true})
-	if result.maxLargeWriteTime <= callTimeout {
-		t.Errorf("the slowest large write took %v, expected the known issue", result.maxLargeWriteTime)
-	}
+	simulateFlood(t, floodOptions{accountCount: 1, concurrency: 64, duration: 180 * time.Second, hasLargeWrites: true}).checkPromises(t)
 }

@@ -10,7 +10,7 @@ const (
 	// recoverySequenceOffset puts the write of a recovery key first in its block. After a write of one of its
 	// account's signing keys, execution could defer it with the rest of the account.
 	recoverySequenceOffset = math.MinInt64
-	// deferredSequenceOffset puts a deferred write ahead of all others that were forwarded.
+	// deferredSequenceOffset puts a deferred write ahead of the forwarded ones with its backlogOffset.
 	deferredSequenceOffset = math.MinInt64 / 2
 )
 
@@ -25,7 +25,7 @@ type entry struct {
 	index     int
 	duplicate *entry
 	// Entries are proposed in order of backlogOffset and then of sequence. backlogOffset is 0 if the account
-	// had no backlog, and otherwise grows with the bytes that the account had queued before.
+	// had no backlog, and otherwise grows with the work that the account had queued before.
 	backlogOffset, sequence int64
 	// heapIndex is -1 once the entry has been removed.
 	heapIndex int

@@ -1,8 +1,10 @@
 package flow
 
 import (
+	"cmp"
 	"container/heap"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,11 +17,11 @@ const (
 	MaxBlockWriteCount = 1 << 14
 	// entryOverheadBytes is the memory that a queued write takes beside its data.
 	entryOverheadBytes = 192
-	// backlogBytes is the size of its queued writes above which an account has a backlog.
-	// After a pause every busy account has that much, and a request waits for the last of its writes. So unless
-	// a write was refused or deferred within overloadPeriod, the account must also have 1/backlogShareDivisor of the queue.
-	backlogBytes        = 8 << 10
-	backlogShareDivisor = 4
+	// backlogWork is the allowance of its queued writes above which an account has a backlog: that of about 60 likes.
+	// After a pause every busy account has that much, and a request waits for the last of its writes. So unless a write was
+	// refused within overloadPeriod, the account must also have 1/backlogShareDivisor of the queue, or one write of backlogWork.
+	backlogWork         work.Units = 1 << 13
+	backlogShareDivisor            = 4
 
 	// burstWait is how long a write may wait for a block. It absorbs a pause or a load that starts.
 	burstWait = 1500 * time.Millisecond
@@ -85,7 +87,7 @@ type BlockLimit struct {
 //   - A write is queued once and keeps its position, however many requests bring it.
 //   - The writes of an account are proposed in order of arrival, unless one is refused or deferred.
 //     Those of its recovery key count as another account's.
-//   - An account with a backlog gets only the capacity that the others leave, in equal shares of bytes with
+//   - An account with a backlog gets only the capacity that the others leave, in equal shares of work with
 //     other backlogs. Its refusals shorten no other account's wait.
 //   - An account's write is queued only if that leaves as many bytes free as the account had queued before.
 //
@@ -118,16 +120,15 @@ type termState struct {
 	proposed      [2]map[uint64]struct{}
 	proposedSince time.Time
 	// lastOverload is the time of the last refusal that was not IsAccountOnly.
-	isOverloaded                            bool
-	lastOverload, lastRefusal, lastDeferral time.Time
+	isOverloaded              bool
+	lastOverload, lastRefusal time.Time
 	// lastBacklogProposal is when a block last took a write of a backlog. endBacklogStall resets it to zero.
 	lastBacklogProposal time.Time
 }
 
 type accountState struct {
 	byteCount int
-	// nonBacklogCount is the number of its entries whose backlogOffset is 0.
-	nonBacklogCount int
+	allowance work.Units
 	// nextOffset is the backlogOffset of the account's next write. It is 0 if the account has no backlog.
 	nextOffset int64
 }
@@ -194,7 +195,7 @@ func (q *Queue) Add(now time.Time, origin Origin, batch Batch, keyIndexes KeyInd
 	return q.addRequest(&request{origin: origin, arrival: now}, batch, keyIndexes)
 }
 
-// AddDeferred queues the writes that did not fit the work limit of their block, ahead of their class.
+// AddDeferred queues the writes that their block has deferred, with their new allowances, ahead of the others of their accounts.
 // No refusal names them, so the retry of a client replaces one that is dropped.
 func (q *Queue) AddDeferred(now time.Time, batch Batch) {
 	q.addRequest(&request{arrival: now, isDeferred: true}, batch, KeyIndexes{})
@@ -218,7 +219,6 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 	for index := range entries {
 		added := &entries[index]
 		if from.isDeferred {
-			q.lastDeferral = from.arrival
 			delete(q.proposed[0], added.hash)
 			delete(q.proposed[1], added.hash)
 		}
@@ -227,25 +227,45 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 		case q.isProposed(added.hash):
 		case first != nil:
 			added.data, added.duplicate, first.duplicate = nil, first.duplicate, added
+			if from.isDeferred {
+				q.raiseAllowance(first, added.allowance) // After a change of leader, the write has also been forwarded again.
+			}
 		case account.byteCount+len(added.data) > q.maxBytes-q.byteCount-len(q.byHash)*entryOverheadBytes:
-			refusals = append(refusals, Refusal{from.origin, index, account.byteCount > backlogBytes})
+			refusals = append(refusals, Refusal{from.origin, index, account.allowance > backlogWork})
 		default:
 			account.byteCount, q.byteCount = account.byteCount+len(added.data), q.byteCount+len(added.data)
+			account.allowance += added.allowance
 			q.allowance += added.allowance
 			q.accounts[added.accountHash], q.byHash[added.hash], q.byArrival = account, added, append(q.byArrival, added)
 		}
 	}
 	// The whole request counts toward a backlog, so that its first writes do not pass for a small account's.
-	maxAccountBytes := backlogBytes
+	maxAccountWork := backlogWork
 	if from.arrival.Sub(q.lastRefusal) >= overloadPeriod {
-		maxAccountBytes = max(backlogBytes, q.byteCount/backlogShareDivisor)
+		maxAccountWork = max(backlogWork, q.allowance/backlogShareDivisor)
 	}
 	for _, added := range q.byArrival[firstIndex:] {
-		q.setPriority(added, maxAccountBytes)
+		q.lastSequence++
+		if added.sequence = q.lastSequence; from.isDeferred {
+			added.sequence += deferredSequenceOffset
+		} else {
+			q.setPriority(added, maxAccountWork)
+		}
 		heap.Push(&q.byPriority, added)
+	}
+	if from.isDeferred && len(entries) > 0 {
+		q.reorderAccounts(entries)
 	}
 	q.needsPriorityOrder = q.needsPriorityOrder || from.isDeferred || len(keyIndexes.Recovery) > 0
 	return refusals
+}
+
+func (q *Queue) raiseAllowance(queued *entry, allowance work.Units) {
+	increase, account := max(allowance-queued.allowance, 0), q.accounts[queued.accountHash]
+	queued.allowance += increase
+	account.allowance += increase
+	q.allowance += increase
+	q.accounts[queued.accountHash] = account
 }
 
 func (q *Queue) isProposed(hash uint64) bool {
@@ -255,31 +275,44 @@ func (q *Queue) isProposed(hash uint64) bool {
 }
 
 // setPriority is start-time fair queuing among the accounts with a backlog.
-func (q *Queue) setPriority(added *entry, maxAccountBytes int) {
-	q.lastSequence++
-	added.sequence = q.lastSequence
+func (q *Queue) setPriority(added *entry, maxAccountWork work.Units) {
 	account := q.accounts[added.accountHash]
-	// A deferred write with a backlog would follow the entries in nonBacklogCount, which could supersede it.
-	if added.request.arrival.Sub(q.lastDeferral) < overloadPeriod && account.nonBacklogCount == 0 {
-		maxAccountBytes = backlogBytes
-	}
-	hasBacklog := account.byteCount > maxAccountBytes || account.nextOffset != 0
-	switch {
-	case added.request.isDeferred:
-		added.sequence += deferredSequenceOffset
-		if hasBacklog {
-			added.backlogOffset, account.nextOffset = 1, max(account.nextOffset, 1)
-		}
-	case hasBacklog:
+	added.backlogOffset = 0
+	if account.nextOffset != 0 || account.allowance > maxAccountWork || added.allowance > backlogWork {
 		added.backlogOffset = max(account.nextOffset, q.proposedOffset+1)
-		account.nextOffset = added.backlogOffset + int64(len(added.data))
-	case added.isRecovery:
+		account.nextOffset = added.backlogOffset + int64(added.allowance)
+		q.accounts[added.accountHash] = account
+	} else if added.isRecovery {
 		added.sequence += recoverySequenceOffset
 	}
-	if added.backlogOffset == 0 {
-		account.nonBacklogCount++
+}
+
+// reorderAccounts gives new priorities to all entries of the accounts of deferred. Their deferred writes come first, and their
+// later ones move back by as much work. So a deferral neither lets a write be overtaken nor gives an account more than its share.
+func (q *Queue) reorderAccounts(deferred []entry) {
+	firstOffsets := map[uint64]int64{}
+	for index := range deferred {
+		firstOffsets[deferred[index].accountHash] = 0
 	}
-	q.accounts[added.accountHash] = account
+	var moved []*entry
+	for _, queued := range q.byPriority {
+		if first, isMoved := firstOffsets[queued.accountHash]; isMoved {
+			if moved = append(moved, queued); first == 0 || queued.backlogOffset != 0 && queued.backlogOffset < first {
+				firstOffsets[queued.accountHash] = queued.backlogOffset
+			}
+		}
+	}
+	for accountHash, first := range firstOffsets {
+		if account, isQueued := q.accounts[accountHash]; isQueued {
+			account.nextOffset = first
+			q.accounts[accountHash] = account
+		}
+	}
+	slices.SortFunc(moved, func(a, b *entry) int { return cmp.Compare(a.sequence, b.sequence) })
+	for _, queued := range moved {
+		q.setPriority(queued, backlogWork)
+	}
+	heap.Init(&q.byPriority)
 }
 
 // TakeBlock removes and returns the writes of the next block, and refuses those that have waited too long.
@@ -391,10 +424,8 @@ func (q *Queue) remove(removed *entry, isRefused bool) {
 	account := q.accounts[removed.accountHash]
 	account.byteCount, q.byteCount = account.byteCount-len(removed.data), q.byteCount-len(removed.data)
 	q.allowance -= removed.allowance
-	if removed.backlogOffset == 0 {
-		account.nonBacklogCount--
-	}
-	if isRefused && account.byteCount <= backlogBytes {
+	account.allowance -= removed.allowance
+	if isRefused && account.allowance <= backlogWork {
 		account.nextOffset = 0
 	}
 	if account.byteCount == 0 {

@@ -18,7 +18,9 @@ import (
 const (
 	testWriteBytes = 256
 	testWriteWork  = 256
-	testInterval   = 100 * ms
+	// backlogWriteCount is the most writes that are no backlog.
+	backlogWriteCount = int(backlogWork / testWriteWork)
+	testInterval      = 100 * ms
 )
 
 // queueDriver calls a Queue as a leader does, in simulated time. A write's name is "account/suffix".
@@ -225,7 +227,7 @@ func TestWithoutARefusalOnlyADominantAccountWaitsForTheOthers(t *testing.T) {
 }
 
 func TestOneAccountGetsOnlyTheCapacityThatOthersLeave(t *testing.T) {
-	const blockWriteCount = backlogBytes / testWriteBytes / 2
+	const blockWriteCount = backlogWriteCount / 2
 	d, refusedCount := newQueueDriver(), 0
 	lastFlooded := ""
 	for number := range 50 {
@@ -290,35 +292,75 @@ func TestSmallBacklogOfAnAccountEndsWithARefusal(t *testing.T) {
 
 // A block's work limit defers the writes at its end.
 func TestDeferredWritesOfOneAccountFollowTheWritesOfOthers(t *testing.T) {
-	d, deferred := newQueueDriver(), listNames("flooder/", 2*backlogBytes/testWriteBytes)
+	d, deferred := newQueueDriver(), listNames("flooder/", 2*backlogWriteCount)
 	d.addRequest("user")
 	d.AddDeferred(d.now, newBatch(encodeWrites(deferred...)))
 	d.addRequest("flooder/later")
 	d.requireBlock(t, testInterval, 1000, slices.Concat([]string{"user"}, deferred, []string{"flooder/later"})...)
 }
 
-// listLargeAccounts returns over backlogBytes of writes for each of 8 accounts, so none has a quarter of them.
+// listLargeAccounts returns over backlogWork of writes for each of 8 accounts, so none has a quarter of them.
 func listLargeAccounts() (names []string) {
 	for account := range 8 {
-		names = append(names, listNames(fmt.Sprint(account, "/"), 2*backlogBytes/testWriteBytes)...)
+		names = append(names, listNames(fmt.Sprint(account, "/"), 2*backlogWriteCount)...)
 	}
 	return names
 }
 
-func TestLargeDeferredWritesOfManyAccountsFollowOnlySmallWrites(t *testing.T) {
-	d, deferred, large := newQueueDriver(), listLargeAccounts(), listNames("large/", 2*backlogBytes/testWriteBytes)
+// listInTurns returns the writes of listLargeAccounts in the order in which their accounts take turns.
+func listInTurns() []string {
+	return slices.SortedStableFunc(slices.Values(listLargeAccounts()), func(a, b string) int { return strings.Compare(a[1:], b[1:]) })
+}
+
+func TestLargeDeferredWritesOfManyAccountsFollowSmallWritesAndTakeTurns(t *testing.T) {
+	d, deferred := newQueueDriver(), listLargeAccounts()
 	d.AddDeferred(d.now, newBatch(encodeWrites(append(deferred, "small")...)))
-	d.addRequest(large...)
 	d.waitWithClosedWindow(overloadPeriod)
 	d.addRequest("0/later", "user")
-	d.requireBlock(t, 0, 2+len(deferred), slices.Concat([]string{"small", "user"}, deferred)...)
+	d.requireBlock(t, 0, 1000, slices.Concat([]string{"small", "user"}, listInTurns(), []string{"0/later"})...)
 }
 
 func TestDeferredWritesPrecedeAQueuedWriteOfTheirAccount(t *testing.T) {
-	d, deferred := newQueueDriver(), listLargeAccounts()
+	d := newQueueDriver()
 	d.addRequest("0/later")
-	d.AddDeferred(d.now, newBatch(encodeWrites(deferred...)))
-	d.requireBlock(t, 0, 1000, slices.Insert(deferred, slices.Index(deferred, "1/0000"), "0/later")...)
+	d.AddDeferred(d.now, newBatch(encodeWrites(listLargeAccounts()...)))
+	d.requireBlock(t, 0, 1000, append(listInTurns(), "0/later")...)
+}
+
+// newExpensiveBatch gives each of names the allowance of writeCount ordinary writes.
+func newExpensiveBatch(writeCount int, names ...string) Batch {
+	return Batch{encodeWrites(names...), slices.Repeat([]work.Units{work.Units(writeCount) * testWriteWork}, len(names))}
+}
+
+func TestSmallExpensiveWritesOfManyAccountsFollowCheapOnes(t *testing.T) {
+	d := newQueueDriver()
+	d.Add(d.now, Origin{}, newExpensiveBatch(backlogWriteCount+1, listNames("", 48)...), KeyIndexes{})
+	d.addRequest("user")
+	d.requireBlock(t, 0, 2, "user", "0000")
+}
+
+func TestBacklogsShareWorkAndADeferralGainsNone(t *testing.T) {
+	for _, isDeferred := range []bool{false, true} {
+		d, cheap, expensive := newQueueDriver(), listNames("ann/", 1000), newExpensiveBatch(100, listNames("bob/", 10)...)
+		if d.addRequest(cheap...); isDeferred {
+			d.AddDeferred(d.now, expensive)
+		} else {
+			d.Add(d.now, Origin{}, expensive, KeyIndexes{})
+		}
+		proposed, _ := d.takeAfter(0, 600)
+		if count := len(slices.DeleteFunc(proposed, func(name string) bool { return name < "bob" })); count != 3 {
+			t.Errorf("with isDeferred %v, a block of 600 has %d writes of 100, expected 3", isDeferred, count)
+		}
+	}
+}
+
+func TestDeferralRaisesTheAllowanceOfAWriteThatWasForwardedAgain(t *testing.T) {
+	d, deferred := newQueueDriver(), newExpensiveBatch(100, "a")
+	d.addRequest("a")
+	d.AddDeferred(d.now, deferred)
+	if batch, _ := d.TakeBlock(d.now, limitWrites(1), math.MaxInt); !slices.Equal(batch.Allowances, deferred.Allowances) || d.allowance != 0 {
+		t.Errorf("the block has the allowances %v and %d remain, expected %v and 0", batch.Allowances, d.allowance, deferred.Allowances)
+	}
 }
 
 func TestQueueAndItsBlocksAreBounded(t *testing.T) {
@@ -406,7 +448,7 @@ func BenchmarkQueue(b *testing.B) {
 }
 
 func TestUnauthorizedWritesAreNoBacklogOfTheAccountThatTheyName(t *testing.T) {
-	d, forged := newQueueDriver(), listNames("ann/forged", 4*backlogBytes/testWriteBytes)
+	d, forged := newQueueDriver(), listNames("ann/forged", 4*backlogWriteCount)
 	var indexes []int
 	for index := range forged {
 		indexes = append(indexes, index)
@@ -417,7 +459,7 @@ func TestUnauthorizedWritesAreNoBacklogOfTheAccountThatTheyName(t *testing.T) {
 }
 
 func TestRecoveryKeyPrecedesEveryWriteOfItsAccount(t *testing.T) {
-	for _, floodCount := range []int{1, 4 * backlogBytes / testWriteBytes} {
+	for _, floodCount := range []int{1, 4 * backlogWriteCount} {
 		for _, deferred := range [][]string{nil, {"ann/deferred"}} {
 			for _, blockWriteCount := range []int{1, 2 * (floodCount + 2)} {
 				d := newQueueDriver()
@@ -438,7 +480,7 @@ func TestBacklogOfARecoveryKeyDelaysNoOtherAccount(t *testing.T) {
 	d := newQueueDriver()
 	var names []string
 	var keyIndexes KeyIndexes
-	for index := range 4 * backlogBytes / testWriteBytes {
+	for index := range 4 * backlogWriteCount {
 		names, keyIndexes.Recovery = append(names, fmt.Sprintf("ann/%d/recovery", index)), append(keyIndexes.Recovery, index)
 	}
 	d.Add(d.now, Origin{}, newBatch(encodeWrites(names...)), keyIndexes)
