@@ -16,9 +16,12 @@ import (
 // errIdle means that no request has started. It is a temporary net.Error, after which crypto/tls can read on.
 var errIdle = os.ErrDeadlineExceeded
 
-// connection is a client's connection. One goroutine at a time owns it; others may only call abort.
+// connection is a client's TCP connection, or an HTTP/2 stream, which is served and limited as a connection that has
+// one request. One goroutine at a time owns it; others may only call abort.
 type connection struct {
-	socket *socket
+	// http2Stream is set in place of socket, stream and tlsConnection.
+	http2Stream *http2Stream
+	socket      *socket
 	// stream is socket, or tlsConnection above records above socket.
 	stream        net.Conn
 	tlsConnection *tls.Conn
@@ -38,6 +41,9 @@ type connection struct {
 	// peer is the address of the other end, which may be a proxy, and client its prefix.
 	peer   netip.Addr
 	client netip.Prefix
+	// extraWeight is the memory that it takes beyond that of an HTTP/1.1 connection, in such connections. It does
+	// not change while the connection is in a connectionSet.
+	extraWeight int
 	// isEvicted belongs to the connectionSet.
 	isEvicted bool
 }
@@ -90,9 +96,28 @@ func (c *connection) isBetweenRequests() bool {
 func (c *connection) beginClientWait() {
 	c.leaveLoop()
 	c.waitStart.Store(time.Now().UnixNano())
+	if c.http2Stream != nil {
+		c.http2Stream.parent.addBusyStreams(-1)
+	}
 }
 
-func (c *connection) endClientWait() { c.waitStart.Store(0) }
+func (c *connection) endClientWait() {
+	c.waitStart.Store(0)
+	if c.http2Stream != nil {
+		c.http2Stream.parent.addBusyStreams(1)
+	}
+}
+
+func (c *connection) getWeight() int { return 1 + c.extraWeight }
+
+// extendReadDeadline ignores an error, which fails the next read too.
+func (c *connection) extendReadDeadline(deadline time.Time) {
+	if c.http2Stream != nil {
+		_ = c.http2Stream.controller.SetReadDeadline(deadline)
+	} else {
+		_ = c.socket.SetDeadline(deadline)
+	}
+}
 
 // leaveLoop must precede any wait or long computation for the connection.
 func (c *connection) leaveLoop() {
@@ -115,7 +140,9 @@ func (c *connection) appendRecords(output *[]byte, parts ...[]byte) (err error) 
 // abort makes the owner's reads, writes and waits fail. It does not block.
 func (c *connection) abort() {
 	// The socket is first, so that the owner cannot send the client a refusal that blames the request.
-	c.socket.shutDown()
+	if c.http2Stream == nil {
+		c.socket.shutDown()
+	}
 	c.cancel()
 }
 
@@ -132,13 +159,13 @@ func (c *connection) close() {
 	c.socket.Close()
 }
 
-// connectionSet holds the open connections.
+// connectionSet holds the open connections. All its counts are weighted.
 type connectionSet struct {
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
-	// evictedCount of the connections are about to close. clientCounts counts the others.
-	evictedCount int
-	clientCounts map[netip.Prefix]int
+	// evictedCount of the openCount connections are about to close. clientCounts counts the others.
+	openCount, evictedCount int
+	clientCounts            map[netip.Prefix]int
 }
 
 func newConnectionSet() *connectionSet {
@@ -149,29 +176,31 @@ func (s *connectionSet) add(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.connections[c] = struct{}{}
-	s.clientCounts[c.client]++
+	s.openCount += c.getWeight()
+	s.clientCounts[c.client] += c.getWeight()
 }
 
 func (s *connectionSet) remove(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.openCount -= c.getWeight()
 	if delete(s.connections, c); c.isEvicted {
-		s.evictedCount--
+		s.evictedCount -= c.getWeight()
 	} else {
-		s.decrementClientCount(c.client)
+		s.decrementClientCount(c)
 	}
 }
 
-func (s *connectionSet) decrementClientCount(client netip.Prefix) {
-	if s.clientCounts[client]--; s.clientCounts[client] == 0 {
-		delete(s.clientCounts, client)
+func (s *connectionSet) decrementClientCount(c *connection) {
+	if s.clientCounts[c.client] -= c.getWeight(); s.clientCounts[c.client] == 0 {
+		delete(s.clientCounts, c.client)
 	}
 }
 
 func (s *connectionSet) getCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.connections)
+	return s.openCount
 }
 
 func (s *connectionSet) abortAll(matches func(*connection) bool) {

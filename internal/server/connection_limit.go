@@ -18,7 +18,7 @@ const (
 )
 
 // connectionLimit shares a number of connections among clients. It limits no client while any is free, so
-// a load balancer can have them all. Only the goroutine that accepts connections may use it.
+// a load balancer can have them all. The mutex of the connections guards it.
 type connectionLimit struct {
 	connections        *connectionSet
 	maxCount           int
@@ -39,29 +39,43 @@ func newConnectionLimit(connections *connectionSet, maxCount int, getQueuedReadC
 
 // isFull reports whether no connection should be accepted, from any client.
 func (l *connectionLimit) isFull() bool {
-	openCount := l.connections.getCount()
-	return openCount > l.maxCount+l.maxCount/evictedShareDivisor || openCount >= l.maxCount && l.excessCount >= overloadAcceptCount &&
-		time.Now().Before(l.excessEnd) && l.getQueuedReadCount() > l.maxCount/overloadShareDivisor
+	queuedReadCount := l.getQueuedReadCount()
+	l.connections.mutex.Lock()
+	defer l.connections.mutex.Unlock()
+	isOverloaded := l.connections.openCount >= l.maxCount && queuedReadCount > l.maxCount/overloadShareDivisor
+	return l.hasTooManyEvictions() || isOverloaded && l.excessCount >= overloadAcceptCount && time.Now().Before(l.excessEnd)
 }
 
-// admit reports whether client may add a connection. At the limit, it may if it evicts another.
+// hasTooManyEvictions needs the mutex of the connections.
+func (l *connectionLimit) hasTooManyEvictions() bool {
+	return l.connections.openCount > l.maxCount+l.maxCount/evictedShareDivisor
+}
+
+// admit reports whether client may add a connection. At the limit, it may if it evicts others.
 func (l *connectionLimit) admit(now time.Time, client netip.Prefix) bool {
 	s := l.connections
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.connections)-s.evictedCount < l.maxCount {
+	if s.evictedCount > 0 && l.hasTooManyEvictions() {
+		return false
+	}
+	if s.openCount-s.evictedCount < l.maxCount {
 		return true
 	}
 	if l.excessCount++; !now.Before(l.excessEnd) {
 		l.excessCount, l.excessEnd = 1, now.Add(time.Second)
 	}
-	victim := l.selectVictim(now, client)
-	if victim != nil {
-		victim.isEvicted, s.evictedCount = true, s.evictedCount+1
-		s.decrementClientCount(victim.client)
+	for s.openCount-s.evictedCount >= l.maxCount {
+		victim := l.selectVictim(now, client)
+		if victim == nil {
+			return false
+		}
+		victim.isEvicted = true
+		s.evictedCount += victim.getWeight()
+		s.decrementClientCount(victim)
 		victim.abort()
 	}
-	return victim != nil
+	return true
 }
 
 // selectVictim needs the mutex of the connections, and may return nil. It prefers the client with the most
@@ -81,7 +95,7 @@ func (l *connectionLimit) selectVictim(now time.Time, client netip.Prefix) (vict
 		}
 		// A request on a slow link waits for refusalDelay between its packets. If its client's retry could then
 		// evict the next such request, few would finish.
-		isEvictable := count > counts[client]+1 || c.client == client && c.isBetweenRequests() && wait >= refusalDelay || wait >= stallTimeout
+		isEvictable := count > counts[client]+c.getWeight() || c.client == client && c.isBetweenRequests() && wait >= refusalDelay || wait >= stallTimeout
 		if isEvictable && (count > maxCount || count == maxCount && wait > maxWait) {
 			victim, maxCount, maxWait = c, count, wait
 		}

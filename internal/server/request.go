@@ -20,6 +20,9 @@ import (
 // smallBodyBytes limits the headers of a request. A body of up to that size needs no reservation.
 const smallBodyBytes = 8 << 10
 
+// unknownLength is the content length, in both fasthttp and net/http, of a body that declares none.
+const unknownLength = -1
+
 // errMalformedHTTP replaces the errors of fasthttp. They quote the input, with the headers that a proxy has added,
 // and possibly the request of the proxy's next client.
 var errMalformedHTTP = api.Refusef(api.BadRequest, "the request line, the headers or the trailers are not valid HTTP/1.1, which needs one Host and at most one length")
@@ -125,7 +128,6 @@ func (r *request) awaitStart() error {
 
 // readBody reserves a large body in transfers as it arrives. An error is an *api.Refusal.
 func (r *request) readBody(transfers *budget) (err error) {
-	const chunkedLength = -1
 	length := r.header.ContentLength()
 	if length > api.MaxRequestBytes {
 		return api.Refusef(api.TooLarge, "the body has %d bytes, expected at most %d", length, api.MaxRequestBytes)
@@ -134,10 +136,18 @@ func (r *request) readBody(transfers *budget) (err error) {
 		_, _ = io.WriteString(r.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // An error fails the read too.
 	}
 	switch {
-	case length == chunkedLength:
-		if err = r.readUpload(transfers, httputil.NewChunkedReader(r.reader), api.MaxRequestBytes+1, false); err == nil {
+	case length == unknownLength:
+		var source io.Reader = r.reader
+		isChunked := r.connection.http2Stream == nil
+		if isChunked {
+			source = httputil.NewChunkedReader(r.reader)
+		}
+		if err = r.readUpload(transfers, source, api.MaxRequestBytes+1, false); err == nil {
 			return api.Refusef(api.TooLarge, "the body has more than %d bytes", api.MaxRequestBytes)
 		} else if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		if err == nil && isChunked {
 			err = r.readTrailer()
 		}
 		if err == nil && r.bodyReservation != nil {
@@ -169,11 +179,12 @@ func (r *request) readUpload(transfers *budget, source io.Reader, maxBytes int, 
 	for r.body = make([]byte, 0, smallBodyBytes); len(r.body) < maxBytes; {
 		if len(r.body) == cap(r.body) {
 			start := time.Now()
+			c.extendReadDeadline(r.arrival.Add(readTimeout + maxQueueTimeout)) // A stream's deadline is final once it has passed.
 			if err := r.growBody(transfers, start.Add(maxQueueTimeout-queueTime), body); err != nil {
 				return err
 			}
 			queueTime += time.Since(start)
-			_ = c.socket.SetDeadline(r.arrival.Add(readTimeout + queueTime)) // An error fails the read too.
+			c.extendReadDeadline(r.arrival.Add(readTimeout + queueTime))
 		}
 		chunkEnd := min(cap(r.body), (len(r.body)/transferChunkBytes+1)*transferChunkBytes)
 		count, err := source.Read(r.body[len(r.body):chunkEnd])

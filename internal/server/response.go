@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"math/bits"
 	"net/http"
 	"slices"
 	"strconv"
@@ -15,20 +16,24 @@ import (
 type response struct {
 	statusCode  int
 	contentType string
-	// extraHeaders holds complete header lines, and header is the buffer of all that precedes the body.
-	extraHeaders, header []byte
-	body                 []byte
-	// A small proof is in the buffer of exchange. A large one is in mapping, which reservation covers.
+	// header is the buffer of all that precedes the body in HTTP/1.1.
+	extraHeaders []headerField
+	header, body []byte
+	// A small proof is in the buffer of exchange, or in buffer, which is from bodyBuffers. A large one is in mapping,
+	// which reservation covers.
+	buffer      *[]byte
 	exchange    *exchange
 	mapping     []byte
 	reservation *reservation
 }
 
+type headerField struct{ name, value string }
+
 // recordBuffers holds buffers of type *[]byte.
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (r *response) addHeader(name, value string) {
-	r.extraHeaders = append(append(append(append(r.extraHeaders, name...), ": "...), value...), "\r\n"...)
+	r.extraHeaders = append(r.extraHeaders, headerField{name, value})
 }
 
 func (r *response) setText(statusCode int, text string) {
@@ -38,6 +43,10 @@ func (r *response) setText(statusCode int, text string) {
 func (r *response) releaseBody() {
 	if r.exchange != nil {
 		r.exchange.release()
+	}
+	if r.buffer != nil {
+		bodyBuffers[bits.TrailingZeros(uint(cap(*r.buffer)))].Put(r.buffer)
+		r.buffer = nil
 	}
 	if r.mapping != nil {
 		_ = unix.Munmap(r.mapping) // It fails only for memory that is not a mapping.
@@ -52,13 +61,16 @@ func (r *response) reset() {
 }
 
 func (r *response) buildHeader() {
-	if r.statusCode != http.StatusNoContent {
-		r.addHeader("Content-Type", r.contentType)
-		r.extraHeaders = append(strconv.AppendInt(append(r.extraHeaders, "Content-Length: "...), int64(len(r.body)), 10), "\r\n"...)
-	}
 	header := append(strconv.AppendInt(append(r.header[:0], "HTTP/1.1 "...), int64(r.statusCode), 10), ' ')
 	header = append(append(header, http.StatusText(r.statusCode)...), "\r\n"...)
-	r.header = append(append(header, r.extraHeaders...), "\r\n"...)
+	if r.statusCode != http.StatusNoContent {
+		r.addHeader("Content-Type", r.contentType)
+		header = append(strconv.AppendInt(append(header, "Content-Length: "...), int64(len(r.body)), 10), "\r\n"...)
+	}
+	for _, field := range r.extraHeaders {
+		header = append(append(append(append(header, field.name...), ": "...), field.value...), "\r\n"...)
+	}
+	r.header = append(header, "\r\n"...)
 }
 
 // sendResponse sends a small response with one system call if the socket's buffer has room for it. What has

@@ -120,20 +120,18 @@ func configureGarbageCollector(ctx context.Context, settings config.Settings) {
 // run keeps the replica running until the open requests, which may wait for a block, have ended.
 func (s *server) run(ctx context.Context, clients clientListener, adminListener net.Listener) error {
 	adminServer := s.newAdminServer()
-	limit := newConnectionLimit(s.connections, s.settings.MaxConnections, s.loop.getQueueLength)
-	limited := &limitedListener{clientListener: clients, isFull: limit.isFull}
+	limited := &limitedListener{clientListener: clients, isFull: s.limit.isFull}
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return s.replica.Run(running) })
-	s.maxWaiterCount = limit.maxCount / waiterConnectionDivisor
-	s.maxSubmissionCount = int64(limit.maxCount)
 	// The waiters of connections that are still open must be released after the replica has stopped too.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	go s.releaseWaiters(serving)
 	s.loop.wake()
-	group.Go(func() error { return s.acceptConnections(limited, limit) })
+	group.Go(func() error { return s.acceptConnections(limited) })
+	group.Go(s.http2.serve)
 	group.Go(func() error { return s.checkTimeouts(running) })
 	group.Go(func() error {
 		if err := adminServer.Serve(adminListener); !errors.Is(err, http.ErrServerClosed) {
@@ -148,6 +146,7 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	}
 	stop()
 	limited.Close()
+	s.http2.stop()
 	adminServer.Close()
 	err := group.Wait()
 	s.closeConnections(func(*connection) bool { return true })
@@ -158,7 +157,7 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	return nil
 }
 
-func (s *server) acceptConnections(listener *limitedListener, limit *connectionLimit) error {
+func (s *server) acceptConnections(listener *limitedListener) error {
 	for {
 		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -166,7 +165,7 @@ func (s *server) acceptConnections(listener *limitedListener, limit *connectionL
 		} else if err != nil {
 			return err
 		}
-		if !limit.admit(time.Now(), clientaddress.GetRemotePrefix(accepted)) {
+		if !s.limit.admit(time.Now(), clientaddress.GetRemotePrefix(accepted)) {
 			_ = accepted.(*net.TCPConn).SetLinger(0) // The close is then a reset. An error leaves it an ordinary one.
 			accepted.Close()
 			continue
@@ -199,6 +198,7 @@ func (s *server) drain(listener net.Listener) {
 	s.replica.Retire()
 	time.Sleep(time.Duration(s.settings.DrainDelay))
 	listener.Close()
+	s.http2.stop()
 	s.closeConnections(func(c *connection) bool { return c.idleDeadline.Load() != 0 })
 	// A submission ends within api.WriteWaitSeconds. Until then, a change of leader needs this replica to forward it again.
 	for s.submissionCount.Load() > 0 {

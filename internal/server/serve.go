@@ -18,6 +18,10 @@ func (s *server) openConnection(c *connection) {
 		return
 	}
 	c.waitStart.CompareAndSwap(0, time.Now().UnixNano()) // A handshake has ended the wait.
+	if c.tlsConnection != nil && c.tlsConnection.ConnectionState().NegotiatedProtocol == http2Protocol {
+		s.openHTTP2Connection(c)
+		return
+	}
 	s.serveConnection(c)
 }
 
@@ -58,8 +62,14 @@ func (s *server) startRequest(r *request) {
 	c := r.connection
 	c.idleDeadline.Store(0)
 	c.endClientWait()
-	r.arrival, r.response.statusCode, r.response.contentType = time.Now(), http.StatusOK, api.ContentType
-	err := errors.Join(c.socket.SetDeadline(r.arrival.Add(readTimeout)), r.readHeader())
+	r.arrival = time.Now()
+	s.dispatchRequest(r, errors.Join(c.socket.SetDeadline(r.arrival.Add(readTimeout)), r.readHeader()))
+}
+
+// dispatchRequest is the first stage that both protocols share. err is that of the header.
+func (s *server) dispatchRequest(r *request, err error) {
+	c := r.connection
+	r.response.statusCode, r.response.contentType = http.StatusOK, api.ContentType
 	if err == nil {
 		r.identifyClient(s.trustedProxies)
 		if origin := r.header.Peek("Origin"); len(origin) > 0 {
@@ -98,12 +108,19 @@ func (s *server) handleRequest(r *request) {
 func (s *server) finishRequest(r *request, cause error) {
 	c := r.connection
 	if cause != nil {
-		if code := s.refuse(r, cause); r.route != nil {
-			r.route.metrics.recordRefusal(code)
-		}
+		s.refuse(r, cause)
 	} else if r.route != nil {
 		r.route.metrics.recordAnswer(len(r.response.body), time.Since(r.arrival))
 	}
+	if c.http2Stream != nil {
+		s.passResponse(r)
+	} else {
+		s.finishHTTP1Request(r)
+	}
+}
+
+func (s *server) finishHTTP1Request(r *request) {
+	c := r.connection
 	isLast := r.hasUnreadInput || r.header.ConnectionClose() || s.isDraining.Load()
 	if isLast {
 		r.response.addHeader("Connection", "close")

@@ -46,6 +46,8 @@ type server struct {
 	metrics        *metrics
 	routes         map[string]*route
 	connections    *connectionSet
+	limit          *connectionLimit
+	http2          *http2Server
 	loop           *eventLoop
 	plans          query.Cache
 	sharedProofs   sharedProofCache
@@ -55,12 +57,10 @@ type server struct {
 	// small response that the kernel has not taken.
 	transfers, unsentResponses *budget
 	startTime                  time.Time
-	maxWaiterCount             int
 	isDraining                 atomic.Bool
 	// submissionCount requests to api.SubmitPath have writes without a result. They need no connection, so
-	// maxSubmissionCount is the limit that the connections set for api.WritePath.
-	submissionCount    atomic.Int64
-	maxSubmissionCount int64
+	// this has the limit that the connections set for api.WritePath.
+	submissionCount atomic.Int64
 }
 
 // route is one path of the binary API. Its handler sets the response, or returns the cause of a refusal.
@@ -85,8 +85,11 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath}, path), metrics.newRouteMetrics(path)}
 	}
 	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
+	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
+	s.http2 = newHTTP2Server(s.serveHTTP2Stream, logger)
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Reads that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
+	metrics.registerGauge("connections", "The used part of max_connections.", func() int64 { return int64(s.connections.getCount()) })
 	metrics.registerGauge("waiting_requests", "Requests that wait for a change.", func() int64 { return int64(served.GetWaiters().GetWaiterCount()) })
 	metrics.registerGauge("open_submissions", "Acknowledged uploads whose writes have no result yet.", s.submissionCount.Load)
 	metrics.registerGauge("transfer_bytes", "Memory of large requests, and of responses that wait for their clients.", func() int64 {
@@ -142,12 +145,14 @@ func (s *server) allowOrigin(r *request, origin string) {
 	}
 }
 
-// refuse replaces the response with the refusal for err, and returns its code.
-func (s *server) refuse(r *request, err error) api.Code {
+// refuse replaces the response with the refusal for err.
+func (s *server) refuse(r *request, err error) {
 	refusal := s.toRefusal(err)
 	r.response.releaseBody()
 	r.response.statusCode, r.response.body = refusal.Code.HTTPStatus(), refusal.Append(nil)
-	return refusal.Code
+	if r.route != nil {
+		r.route.metrics.recordRefusal(refusal.Code)
+	}
 }
 
 // checkDeclinable sends the clients that have a choice to other replicas while execution lags.

@@ -171,10 +171,26 @@ func (s *socket) shutDown() {
 	}
 }
 
+// moveToRuntime closes s, and returns the same TCP connection in the Go runtime's poller.
+func (s *socket) moveToRuntime() (net.Conn, error) {
+	s.unregister()
+	file := os.NewFile(uintptr(s.descriptor), "")
+	defer file.Close()
+	// The registration would outlast the descriptor, because FileConn duplicates it.
+	if err := unix.EpollCtl(s.poller.descriptor, unix.EPOLL_CTL_DEL, int(s.descriptor), nil); err != nil {
+		return nil, err
+	}
+	return net.FileConn(file)
+}
+
+func (s *socket) unregister() {
+	s.poller.mutex.Lock()
+	defer s.poller.mutex.Unlock()
+	delete(s.poller.sockets, s.descriptor)
+}
+
 // Close implements net.Conn.
 func (s *socket) Close() error {
-	s.poller.mutex.Lock()
-	delete(s.poller.sockets, s.descriptor)
-	s.poller.mutex.Unlock()
+	s.unregister()
 	return unix.Close(int(s.descriptor))
 }

@@ -64,6 +64,8 @@ func (s *socket) trySend(first, second []byte) (sentBytes int, err error) {
 	return sentBytes, errors.Join(controlErr, err)
 }
 
+func (s *socket) moveToRuntime() (net.Conn, error) { return s.TCPConn, s.SetDeadline(time.Time{}) }
+
 func (s *socket) park() bool { return false }
 
 func (s *socket) shutDown() { _, _ = s.CloseRead(), s.CloseWrite() }

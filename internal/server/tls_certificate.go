@@ -52,6 +52,7 @@ func (c *tlsCertificate) newConfig() *tls.Config {
 	}
 	return &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil },
+		NextProtos:     []string{http2Protocol, "http/1.1", "http/1.0"},
 		// A client needs the whole response to verify it, so small records would only add overhead.
 		DynamicRecordSizingDisabled: true,
 	}

@@ -59,7 +59,11 @@ func (s *server) parkWaiter(r *request) error {
 		r.response.body, r.arrival = []byte{api.Version}, time.Now()
 		go s.finishRequest(r, cause)
 	}
-	if err := s.replica.GetWaiters().Add(time.Now(), waiter, s.maxWaiterCount); err != nil {
+	maxWaiterCount := s.limit.maxCount / waiterConnectionDivisor
+	if r.connection.http2Stream != nil {
+		maxWaiterCount /= http2ConnectionWeight + http2StreamWeight
+	}
+	if err := s.replica.GetWaiters().Add(time.Now(), waiter, maxWaiterCount); err != nil {
 		r.connection.worker = current
 		return api.Refusef(api.Overloaded, "%v", err)
 	}

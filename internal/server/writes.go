@@ -32,7 +32,7 @@ func (s *server) handleSubmit(r *request) error {
 	if err != nil {
 		return err
 	}
-	if s.submissionCount.Add(1) > s.maxSubmissionCount {
+	if s.submissionCount.Add(1) > int64(s.limit.maxCount) {
 		s.submissionCount.Add(-1)
 		return errTooManySubmissions
 	}

@@ -1,18 +1,15 @@
 package operations
 
 import (
-	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
@@ -33,21 +30,29 @@ type flood struct {
 }
 
 // startOneCoreFixture returns a cluster with generated data in which replica 0 has one processor.
-func startOneCoreFixture(t testing.TB, scale float64) *fixture {
+func startOneCoreFixture(t testing.TB, scale float64, used protocol) *oneCoreFixture {
 	dataset, err := workload.NewDataset(workload.Default(), scale)
 	requireNoError(t, err)
-	created := clustertest.Init(t, cluster.InitOptions{Genesis: dataset.Genesis, Settings: config.Settings{Memory: 1 << 30}})
+	settings, scheme := config.Settings{Memory: 1 << 30}, "http://"
+	var tlsConfig *tls.Config
+	if used != plainHTTP1 {
+		settings.Memory = 4 << 30 // HTTP/2 connections take more.
+		settings.TLSCertificateFile, tlsConfig = clustertest.CreateTLSFile(t)
+		settings.TLSKeyFile, scheme = settings.TLSCertificateFile, "https://"
+	}
+	created := clustertest.Init(t, cluster.InitOptions{Genesis: dataset.Genesis, Settings: settings})
 	created.Replicas[0] = cluster.NewProcess(created.Replicas[0].Directory, cluster.StartOptions{Executable: clustertest.GetExecutable(t), Environment: []string{"GOMAXPROCS=1"}})
 	clustertest.StartAll(t, created)
-	return newFixture(t, created, proofjoin.Options{Endpoints: []string{"http://" + loadConfig(t, created.Replicas[0]).ClientListen}})
+	address := loadConfig(t, created.Replicas[0]).ClientListen
+	return &oneCoreFixture{newFixture(t, created, proofjoin.Options{Endpoints: []string{scheme + address}, TLSConfig: tlsConfig}), used, address, tlsConfig}
 }
 
 // startFlood opens the connections to replica 0. Each sends a request every interval, or as soon
 // after that as its last one has been answered. Any outcome but an answer or Overloaded fails the test.
-func (f *fixture) startFlood(connectionCount int, interval time.Duration) (_ *flood, stop func()) {
+func (f *oneCoreFixture) startFlood(connectionCount int, interval time.Duration) (_ *flood, stop func()) {
 	dataSchema, err := schema.Parse([]byte(socialschema.JSON))
 	requireNoError(f.t, err)
-	address, started := loadConfig(f.t, f.Replicas[0]).ClientListen, &flood{}
+	started := &flood{}
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	stop = func() {
@@ -62,12 +67,9 @@ func (f *fixture) startFlood(connectionCount int, interval time.Duration) (_ *fl
 		}}.Append(nil)
 		requireNoError(f.t, err)
 		body := request.Append(nil)
-		connection, err := net.Dial("tcp", address)
-		requireNoError(f.t, err)
-		context.AfterFunc(ctx, func() { connection.Close() })
+		send := f.openConnection(ctx)
 		group.Go(func() {
-			encoded := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", api.QueryPath, len(body), body)
-			if err := started.sendRequests(connection, encoded, interval); ctx.Err() == nil {
+			if err := started.sendRequests(send, body, interval); ctx.Err() == nil {
 				f.t.Errorf("connection %d: %v", number, err)
 			}
 		})
@@ -75,35 +77,33 @@ func (f *fixture) startFlood(connectionCount int, interval time.Duration) (_ *fl
 	return started, stop
 }
 
-func (f *flood) sendRequests(connection net.Conn, request []byte, interval time.Duration) error {
-	reader := bufio.NewReaderSize(connection, 512)
-	var header fasthttp.ResponseHeader
+func (f *flood) sendRequests(send sendFunc, body []byte, interval time.Duration) error {
 	for time.Sleep(rand.N(interval + 1)); ; {
 		start := time.Now()
-		if _, err := connection.Write(request); err != nil {
+		statusCode, err := send(api.QueryPath, body)
+		if err != nil {
 			return err
 		}
-		if err := header.Read(reader); err != nil {
-			return err
-		}
-		if _, err := io.CopyN(io.Discard, reader, int64(header.ContentLength())); err != nil {
-			return err
-		}
-		switch header.StatusCode() {
-		case fasthttp.StatusOK:
+		switch statusCode {
+		case http.StatusOK:
 			f.answeredCount.Add(1)
 			f.answerNanoseconds.Add(int64(time.Since(start)))
 		case api.Overloaded.HTTPStatus():
 			f.refusedCount.Add(1)
 		default:
-			return fmt.Errorf("status is %d, expected an answer or Overloaded", header.StatusCode())
+			return fmt.Errorf("status is %d, expected an answer or Overloaded", statusCode)
 		}
 		time.Sleep(interval - time.Since(start))
 	}
 }
 
 func TestFloodedReplicaKeepsCertifying(t *testing.T) {
-	f := startOneCoreFixture(t, 0.005)
+	t.Run(string(plainHTTP1), func(t *testing.T) { testFloodedReplicaKeepsCertifying(t, plainHTTP1) })
+	t.Run(string(http2), func(t *testing.T) { testFloodedReplicaKeepsCertifying(t, http2) })
+}
+
+func testFloodedReplicaKeepsCertifying(t *testing.T, used protocol) {
+	f := startOneCoreFixture(t, 0.005, used)
 	// With replica 1 gone, every block needs the flooded replica's vote and signature.
 	requireNoError(t, f.Replicas[1].Stop())
 	flooded, _ := f.startFlood(1000, 0)
@@ -122,7 +122,7 @@ type floodMeasurement struct {
 	meanLatency                                                                 time.Duration
 }
 
-func (f *fixture) measureFlood(connectionCount int, interval time.Duration) (measured floodMeasurement) {
+func (f *oneCoreFixture) measureFlood(connectionCount int, interval time.Duration) (measured floodMeasurement) {
 	const warmUp, duration = 2 * time.Second, 4 * time.Second
 	flooded, stop := f.startFlood(connectionCount, interval)
 	defer stop()
@@ -149,8 +149,14 @@ func (f *fixture) measureFlood(connectionCount int, interval time.Duration) (mea
 // BenchmarkOverload measures a one-core replica's capacity with 16 connections, and then its goodput
 // while many connections together try to send three times that.
 func BenchmarkOverload(b *testing.B) {
-	f := startOneCoreFixture(b, 0.05)
-	for _, connectionCount := range []int{1000, 4000} {
+	b.Run(string(plainHTTP1), func(b *testing.B) { benchmarkOverload(b, plainHTTP1, 1000, 4000) })
+	// 2,000 connections with a stream each take three quarters of the limit.
+	b.Run(string(http2), func(b *testing.B) { benchmarkOverload(b, http2, 1000, 2000) })
+}
+
+func benchmarkOverload(b *testing.B, used protocol, connectionCounts ...int) {
+	f := startOneCoreFixture(b, 0.05, used)
+	for _, connectionCount := range connectionCounts {
 		b.Run(fmt.Sprint("connections=", connectionCount), func(b *testing.B) {
 			for b.Loop() {
 				capacity := f.measureFlood(16, 0)

@@ -15,8 +15,8 @@ import (
 // MinMemory is the smallest accepted value of Settings.Memory.
 const MinMemory = 128 << 20
 
-// connectionBytes is the memory of a client connection whose request waits.
-const connectionBytes = 16 << 10
+// ConnectionBytes is the memory of a client connection whose request waits.
+const ConnectionBytes = 16 << 10
 
 // Settings are the tunable values of a replica. A zero field selects the
 // default, and replicas of one cluster may differ in any but BlockInterval.
@@ -63,7 +63,7 @@ func (s Settings) WithDefaults() Settings {
 	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(30*time.Second))
 	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(time.Minute))
 	s.PurgeInterval = cmp.Or(s.PurgeInterval, Duration(6*time.Hour))
-	s.MaxConnections = cmp.Or(s.MaxConnections, int(s.Memory/16/connectionBytes))
+	s.MaxConnections = cmp.Or(s.MaxConnections, int(s.Memory/16/ConnectionBytes))
 	return s
 }
 
@@ -85,7 +85,7 @@ func (s Settings) GetSharedProofBytes() int64 { return int64(min(s.Memory/128, 1
 
 // GetServerBytes returns the share of Memory that the client API uses at most. It needs the defaults.
 func (s Settings) GetServerBytes() int64 {
-	return s.GetTransferBytes() + 2*s.GetSmallReadBytes() + s.GetSharedProofBytes() + int64(s.MaxConnections)*connectionBytes
+	return s.GetTransferBytes() + 2*s.GetSmallReadBytes() + s.GetSharedProofBytes() + int64(s.MaxConnections)*ConnectionBytes
 }
 
 // GetPeerBufferBytes returns the limit of each cache and queue of messages between replicas. The smallest holds a largest block.
