@@ -2,7 +2,6 @@ package proofjoin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,9 +29,6 @@ const (
 	maxBatchCount = 1024
 	maxBatchBytes = 1<<20 - 4<<10
 )
-
-// errPending is the failure of an attempt whose response proves that a write has not executed yet.
-var errPending = errors.New("no block includes the write yet")
 
 // submission is one effort, of at most Options.Timeout, to get the result of a write.
 type submission struct {
@@ -92,7 +88,7 @@ func (b *writeBatcher) handleTimer() {
 
 // getBatchDelay requires the mutex.
 func (b *writeBatcher) getBatchDelay(now time.Time) time.Duration {
-	if b.client.writePool.IsSaturated() {
+	if b.client.pool.IsSaturated(failover.Write) {
 		return maxBatchDelay
 	}
 	var meanAge time.Duration
@@ -158,9 +154,10 @@ func listUnfinished(batch []*submission) []*submission {
 
 func isTooLarge(err error) bool { return hasRefusalCode(err, api.TooLarge) }
 
-// requestResults finishes the submissions whose results it gets. Each attempt sends the writes that still lack one.
+// requestResults finishes the submissions whose results it gets. Each attempt is for the writes that still lack one.
+// A small write takes one request, whose hedge costs no more than a hedged wait would. A large one is uploaded once.
 func (c *Client) requestResults(ctx context.Context, batch []*submission) error {
-	call := failover.Request{Path: api.WritePath, OnFailure: func(_, worst *failover.Failure) {
+	call := failover.Request{Class: failover.Write, Path: api.WritePath, OnFailure: func(_, worst *failover.Failure) {
 		for _, delayed := range batch {
 			delayed.failure.Store(worst)
 		}
@@ -168,27 +165,18 @@ func (c *Client) requestResults(ctx context.Context, batch []*submission) error 
 	if len(batch) > 1 {
 		call.HasFallback = isTooLarge
 	}
-	for _, submitted := range batch {
-		call.LargestWriteBytes = max(call.LargestWriteBytes, len(submitted.write.data))
-	}
-	// The first attempt follows the pool's own choice, which spreads the load.
-	isRepeated := false
-	call.Suggest = func() []failover.Responder {
-		if !isRepeated {
-			return nil
-		}
-		return c.listResponders()
+	encode := encodeWrites
+	if slices.ContainsFunc(batch, func(s *submission) bool { return len(s.write.data) > failover.LargeBytes }) {
+		call.Path, encode = api.ResultsPath, encodeResultWait
+		call.Upload = func() []byte { return encodeWrites(listUnfinished(batch), 0) }
 	}
 	call.Prepare = func() ([]byte, failover.Verifier) {
-		isRepeated = true
-		sent := listUnfinished(batch)
-		known := c.trust.GetNewest()
-		request := api.WriteRequest{KnownHeight: getHeight(known), Writes: make([][]byte, len(sent))}
+		sent, known := listUnfinished(batch), c.trust.GetNewest()
 		keys := make([]write.ResultKey, len(sent))
 		for index, unfinished := range sent {
-			request.Writes[index], keys[index] = unfinished.write.data, write.ResultKey(unfinished.write.id)
+			keys[index] = write.ResultKey(unfinished.write.id)
 		}
-		return request.Append(nil), func(response *failover.Response) error {
+		return encode(sent, getHeight(known)), func(response *failover.Response) error {
 			workspace := newWorkspace()
 			defer workspace.release()
 			header, err := c.verifyResponse(response.Body(), known, &workspace.proof)
@@ -203,11 +191,27 @@ func (c *Client) requestResults(ctx context.Context, batch []*submission) error 
 			return finishSubmissions(sent, results, header.Height)
 		}
 	}
-	response, err := c.call(ctx, c.writePool, call)
+	response, err := c.call(ctx, call)
 	if err == nil {
 		response.Release()
 	}
 	return err
+}
+
+func encodeWrites(sent []*submission, knownHeight uint64) []byte {
+	request := api.WriteRequest{KnownHeight: knownHeight, Writes: make([][]byte, len(sent))}
+	for index, unfinished := range sent {
+		request.Writes[index] = unfinished.write.data
+	}
+	return request.Append(nil)
+}
+
+func encodeResultWait(sent []*submission, knownHeight uint64) []byte {
+	request := api.ResultsRequest{Root: api.RootSelector{KnownHeight: knownHeight}, Keys: make([][]byte, len(sent)), Waits: true}
+	for index, unfinished := range sent {
+		request.Keys[index] = unfinished.write.id[:]
+	}
+	return request.Append(nil)
 }
 
 // finishSubmissions needs no fresh root: a result, or an expiry, is final under any certified one.
@@ -223,7 +227,7 @@ func finishSubmissions(sent []*submission, results []write.Result, height uint64
 		}
 	}
 	if pendingCount > 0 {
-		return failover.Fail(failover.Behind, fmt.Errorf("%w: %d of %d are pending at height %d", errPending, pendingCount, len(sent), height))
+		return failover.Fail(failover.Pending, fmt.Errorf("no block includes the write yet: %d of %d are pending at height %d", pendingCount, len(sent), height))
 	}
 	return nil
 }

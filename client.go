@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 	"runtime"
@@ -39,13 +38,7 @@ const (
 )
 
 const (
-	// A read is hedged early enough to hide a replica that has lost power. A write takes a block.
-	minReadHedgeDelay    = 30 * time.Millisecond
-	minWriteHedgeDelay   = 750 * time.Millisecond
-	writeOverloadBackoff = 500 * time.Millisecond
-	// writeInFlightFactor scales Options.MaxInFlight for write requests, which each last a block or two.
-	writeInFlightFactor = 4
-	dialTimeout         = 5 * time.Second
+	dialTimeout = 5 * time.Second
 	// maxWriteLifetime leaves room for the error of the client's estimate of cluster time.
 	maxWriteLifetime = write.MaxLifetime - 2*confirmationAge
 )
@@ -60,7 +53,7 @@ type Options struct {
 	ActiveEndpoints int
 	// MaxInFlight limits the concurrent read requests, and so the connections, to one endpoint.
 	// Further calls wait in a queue. Raise it if rate times round trip comes near it.
-	// While requests have been silent for 2 s, up to four more start in each second.
+	// A request that replaces a lost one may exceed it.
 	MaxInFlight int
 	// MaxAge is the freshness bound of new sessions.
 	MaxAge time.Duration
@@ -110,14 +103,8 @@ type Options struct {
 // Client holds what all sessions of a process share: connections, verified certificates, the
 // schema, query plans and the estimate of cluster time. It is safe for concurrent use.
 type Client struct {
-	options Options
-	// Reads and writes have separate pools, because a replica that is cut off still serves reads.
-	readPool, writePool *failover.Pool
-	// clockPool carries nonces, which take as long as writes but must not queue behind them.
-	clockPool *failover.Pool
-	epochPool *failover.Pool
-	// waitPool carries the requests that wait for a change, which have neither hedges nor a limit.
-	waitPool       *failover.Pool
+	options        Options
+	pool           *failover.Pool
 	trust          *trust.Store
 	time           freshness.Estimator
 	schema         atomic.Pointer[schemaCache]
@@ -191,36 +178,17 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	}
 	config := failover.Config{
 		Endpoints: options.Endpoints, ActiveCount: options.ActiveEndpoints, Transport: options.Transport,
-		MaxInFlight: options.MaxInFlight, MinHedgeDelay: minReadHedgeDelay, MaxAttempts: options.MaxAttempts,
+		MaxInFlight: options.MaxInFlight, MaxAttempts: options.MaxAttempts,
 	}
 	if config.Transport == nil {
-		client.ownTransport = newTransport(options.TLSConfig, (1+writeInFlightFactor)*options.MaxInFlight)
+		client.ownTransport = newTransport(&options)
 		config.Transport = client.ownTransport
 	}
 	if options.OnFailure != nil {
 		config.OnFailure = func(failure *failover.Failure) { options.OnFailure(failure.Endpoint, classifyFailure(failure)) }
 	}
-	// A wait is silent until a change, which says nothing about the connections.
-	waitConfig := config
-	config.Transport = failover.MonitorSilence(config.Transport)
 	client.background, client.cancelBackground = context.WithCancel(context.Background())
-	if client.readPool, err = failover.NewPool(client.background, config); err == nil {
-		client.epochPool, err = failover.NewPool(client.background, config)
-	}
-	if err == nil {
-		waitConfig.MaxAttempts, waitConfig.MaxInFlight = 1, math.MaxInt32
-		client.waitPool, err = failover.NewPool(client.background, waitConfig)
-	}
-	if err == nil {
-		config.MinHedgeDelay = minWriteHedgeDelay
-		client.clockPool, err = failover.NewPool(client.background, config)
-	}
-	if err == nil {
-		config.MaxInFlight = writeInFlightFactor * options.MaxInFlight
-		config.OverloadBackoff = writeOverloadBackoff
-		client.writePool, err = failover.NewPool(client.background, config)
-	}
-	if err != nil {
+	if client.pool, err = failover.NewPool(client.background, config); err != nil {
 		client.Close()
 		return nil, err
 	}
@@ -260,13 +228,18 @@ func (o *Options) applyDefaults(cluster *manifest.Manifest) error {
 	return nil
 }
 
-func newTransport(tlsConfig *tls.Config, connectionCount int) *http.Transport {
+// newTransport speaks HTTP/2 where an endpoint's TLS offers it. An upload on a slow link delays the answer to a ping, so
+// a connection counts as dead only once no call could use it.
+func newTransport(options *Options) *http.Transport {
+	timeout := max(options.Timeout, DefaultTimeout)
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		TLSClientConfig:     tlsConfig,
+		TLSClientConfig:     options.TLSConfig.Clone(),
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: timeout, PingTimeout: timeout, WriteByteTimeout: timeout / 2},
 		TLSHandshakeTimeout: DefaultTimeout,
 		// Concurrent calls each need a connection; keeping them all avoids reconnecting under load.
-		MaxIdleConnsPerHost:    connectionCount,
+		MaxIdleConnsPerHost:    (1 + failover.WriteSlotFactor) * options.MaxInFlight,
 		IdleConnTimeout:        50 * time.Second,
 		MaxResponseHeaderBytes: 64 << 10,
 	}
@@ -289,9 +262,9 @@ func (c *Client) Close() {
 	}
 }
 
-// call runs request on pool, and gives its error a class.
-func (c *Client) call(ctx context.Context, pool *failover.Pool, request failover.Request) (*failover.Response, error) {
-	response, err := pool.Call(ctx, request)
+// call runs request, and gives its error a class.
+func (c *Client) call(ctx context.Context, request failover.Request) (*failover.Response, error) {
+	response, err := c.pool.Call(ctx, request)
 	if err == nil {
 		c.refreshEndpointsIfDue()
 	}
@@ -314,7 +287,7 @@ func classifyFailure(failure *failover.Failure) error {
 	switch {
 	case failure.Kind == failover.Overloaded:
 		return fmt.Errorf("%w: %w: %w", ErrUnavailable, ErrOverloaded, failure)
-	case failure.Kind == failover.Unreachable:
+	case failure.Kind == failover.Unreachable || failure.Kind == failover.Pending:
 	case failure.Kind == failover.Invalid || failure.Kind == failover.Unmatched:
 		class = ErrInvalidProof
 	case failure.Kind == failover.Incompatible || isRefusal && refusal.Code == api.UpgradeRequired:
@@ -323,7 +296,7 @@ func classifyFailure(failure *failover.Failure) error {
 		class = ErrNotRetained
 	case failure.Kind == failover.Refused:
 		class = ErrInvalidRequest
-	case !errors.Is(failure, errPending):
+	default:
 		class = ErrStaleRoot
 	}
 	if errors.Is(failure, class) {

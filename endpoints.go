@@ -52,7 +52,7 @@ func (c *Client) postponeEndpointRefresh(epoch uint64) {
 // refreshEndpoints stays due after a failure, unless the replicas refuse the request, as those that lack the path do.
 func (c *Client) refreshEndpoints(ctx context.Context) error {
 	f, epoch := c.follower, c.trust.GetSigners().Epoch()
-	accepted, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EndpointsPath, Suggest: c.listResponders, Prepare: func() ([]byte, failover.Verifier) {
+	accepted, err := c.call(ctx, failover.Request{Class: failover.Background, Path: api.EndpointsPath, Prepare: func() ([]byte, failover.Verifier) {
 		known := c.trust.GetNewest()
 		request := api.EndpointsRequest{Root: api.RootSelector{MinHeight: max(getHeight(known), f.height), KnownHeight: getHeight(known)}}
 		return request.Append(nil), func(reply *failover.Response) error {
@@ -73,10 +73,7 @@ func (c *Client) refreshEndpoints(ctx context.Context) error {
 				return rejectResponse(err)
 			}
 			f.height = header.Height
-			for _, pool := range []*failover.Pool{c.readPool, c.writePool, c.clockPool, c.epochPool, c.waitPool} {
-				err = errors.Join(err, pool.SetEndpoints(endpoints, memberCount))
-			}
-			return err
+			return c.pool.SetEndpoints(endpoints, memberCount)
 		}
 	}})
 	if err == nil && len(f.knownGenesis) == 0 {
@@ -103,8 +100,8 @@ func (c *Client) fetchGenesisLists(ctx context.Context, firstSource string) {
 	var calls sync.WaitGroup
 	for _, index := range rand.Perm(len(targets))[:targetCount] {
 		calls.Go(func() {
-			// waitPool makes one attempt, so no other endpoint can answer. The next refresh repeats a failed call.
-			reply, err := c.waitPool.Call(ctx, failover.Request{Path: api.EndpointsPath, Preferred: targets[index], Prepare: func() ([]byte, failover.Verifier) {
+			// With one attempt, no other endpoint can answer. The next refresh repeats a failed call.
+			reply, err := c.pool.Call(ctx, failover.Request{Class: failover.Background, MaxAttempts: 1, Path: api.EndpointsPath, Preferred: targets[index], Prepare: func() ([]byte, failover.Verifier) {
 				return new(api.EndpointsRequest).Append(nil), func(*failover.Response) error { return nil }
 			}})
 			var response api.EndpointsResponse
@@ -117,10 +114,4 @@ func (c *Client) fetchGenesisLists(ctx context.Context, firstSource string) {
 		})
 	}
 	calls.Wait()
-}
-
-// listResponders returns the endpoints that last responded to a read and to a write. The pools of the background
-// tasks send too few requests to know which endpoints are dead.
-func (c *Client) listResponders() []failover.Responder {
-	return []failover.Responder{c.readPool.GetLastResponder(), c.writePool.GetLastResponder()}
 }

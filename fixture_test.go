@@ -71,6 +71,8 @@ type exchange struct {
 	body []byte
 }
 
+func (e exchange) hasWrites() bool { return e.path == api.WritePath || e.path == api.SubmitPath }
+
 type interceptor func(exchange) ([]byte, error)
 
 // simulate runs test against a new cluster of four replicas.
@@ -226,6 +228,16 @@ func (c *fakeCluster) interceptPath(path string, function interceptor) {
 	})
 }
 
+// interceptWrites is interceptPath for both paths that carry writes.
+func (c *fakeCluster) interceptWrites(function interceptor) {
+	c.intercept(func(request exchange) ([]byte, error) {
+		if request.hasWrites() {
+			return function(request)
+		}
+		return c.serve(request)
+	})
+}
+
 func (c *fakeCluster) countRequests(path string) int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -267,8 +279,11 @@ func (c *fakeCluster) serve(request exchange) ([]byte, error) {
 		return c.serveQuery(decode[api.QueryRequest](c.t, request.body))
 	case api.WritePath:
 		return c.serveWrites(request.ctx, decode[api.WriteRequest](c.t, request.body))
+	case api.SubmitPath:
+		c.propose(decode[api.WriteRequest](c.t, request.body).Writes)
+		return []byte{api.Version}, nil
 	case api.ResultsPath:
-		return proveLookup(c.getBlock(0), decode[api.ResultsRequest](c.t, request.body))
+		return c.serveResults(request.ctx, decode[api.ResultsRequest](c.t, request.body))
 	case api.PositionsPath:
 		return provePositions(c.getBlock(0), decode[api.PositionsRequest](c.t, request.body))
 	case api.NoncePath:
@@ -405,6 +420,25 @@ func (c *fakeCluster) serveWrites(ctx context.Context, request *api.WriteRequest
 		return nil, err
 	}
 	return proveResults(c.getBlock(0), request.KnownHeight, getResultKeys(c.t, request.Writes)...)
+}
+
+func (c *fakeCluster) serveResults(ctx context.Context, request *api.ResultsRequest) ([]byte, error) {
+	for end := time.Now().Add(api.WriteWaitSeconds * time.Second); request.Waits && time.Now().Before(end) && c.hasPendingResult(request.Keys); {
+		if err := sleep(ctx, 10*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	return proveLookup(c.getBlock(0), request)
+}
+
+func (c *fakeCluster) hasPendingResult(keys [][]byte) bool {
+	var prover store.Prover
+	block := c.getBlock(0)
+	prover.Reset(block.snapshot)
+	return slices.ContainsFunc(keys, func(key []byte) bool {
+		results, err := write.ReadResults(&prover, []write.ResultKey{write.ResultKey(key)}, block.header.Timestamp)
+		return err == nil && results[0].Status == write.Pending
+	})
 }
 
 func (c *fakeCluster) serveNonce(ctx context.Context, nonce [32]byte) ([]byte, error) {

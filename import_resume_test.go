@@ -45,7 +45,7 @@ func (c *fakeCluster) killImportAtWrite(lines []string, requestNumber int32) (wr
 	defer cancel()
 	var requestCount atomic.Int32
 	c.intercept(func(request exchange) ([]byte, error) {
-		if request.path == api.WritePath && requestCount.Add(1) == requestNumber {
+		if request.hasWrites() && requestCount.Add(1) == requestNumber {
 			writes = decode[api.WriteRequest](c.t, request.body).Writes
 			cancel()
 		}
@@ -188,7 +188,7 @@ func (n *faultyNetwork) serve(request exchange) ([]byte, error) {
 	if n.isKilled.Load() || n.drawNumber(10) == 0 {
 		return nil, io.ErrUnexpectedEOF
 	}
-	if request.path != api.WritePath {
+	if !request.hasWrites() {
 		return c.serve(request)
 	}
 	decoded := decode[api.WriteRequest](c.t, request.body)
@@ -215,6 +215,9 @@ func (n *faultyNetwork) serve(request exchange) ([]byte, error) {
 			time.Sleep(delay)
 			c.propose([][]byte{data})
 		})
+	}
+	if request.path == api.SubmitPath {
+		return []byte{api.Version}, nil
 	}
 	if err := sleep(request.ctx, blockInterval+time.Millisecond); err != nil || n.isKilled.Load() || n.drawNumber(6) == 0 {
 		return nil, io.ErrUnexpectedEOF

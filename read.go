@@ -153,7 +153,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		}
 	}
 	for {
-		if _, err := c.call(ctx, c.readPool, call); err != nil && (scope.snapshot != nil || scope.isForWrite) {
+		if _, err := c.call(ctx, call); err != nil && (scope.snapshot != nil || scope.isForWrite) {
 			return nil, err
 		} else if err != nil {
 			return nil, c.explainShortBound(err, scope.maxAge)

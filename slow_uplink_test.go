@@ -1,7 +1,6 @@
 package proofjoin_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -26,7 +25,7 @@ func (c *fakeCluster) limitUplink(bytesPerSecond int) {
 		}
 		return err
 	}
-	c.interceptPath(api.WritePath, func(request exchange) ([]byte, error) {
+	c.interceptWrites(func(request exchange) ([]byte, error) {
 		if err := upload(request); err != nil {
 			return nil, err
 		}
@@ -53,7 +52,7 @@ func TestLargeWriteAppliesAlthoughASocketBufferHidesItsUpload(t *testing.T) {
 func TestLargeBatchOfSmallWritesLeavesASilentReplicaWithinThreeSeconds(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		var hasIgnoredBatch atomic.Bool
-		cluster.interceptPath(api.WritePath, func(request exchange) ([]byte, error) {
+		cluster.interceptWrites(func(request exchange) ([]byte, error) {
 			if len(request.body) >= 64<<10 && !hasIgnoredBatch.Swap(true) {
 				return nil, sleep(request.ctx, time.Hour)
 			}
@@ -76,37 +75,82 @@ func TestLargeBatchOfSmallWritesLeavesASilentReplicaWithinThreeSeconds(t *testin
 	})
 }
 
-// A request below 64 KiB is hedged as if its replica were silent, and the copies share the uplink.
-func TestKnownIssueHedgesTimeOutAWriteOnASlowUplink(t *testing.T) {
+// Copies of the write would share the uplink, and none would arrive in time.
+func TestWriteIsUploadedOnceOnASlowUplink(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.limitUplink(12_500)
-		operations := createPostsOfSize(60_000)
-		_, err := cluster.openSession(singleAttempt()).Write(t.Context(), cluster.admin, operations...)
+		_, err := cluster.openSession(proofjoin.Options{}).Write(t.Context(), cluster.admin, createPostsOfSize(60_000)...)
 		requireSuccess(t, err)
-		_, err = cluster.openSession(proofjoin.Options{}).Write(t.Context(), cluster.admin, operations...)
-		if _, isUnknown := errors.AsType[*proofjoin.UnknownOutcomeError](err); !isUnknown {
-			t.Errorf("the hedged write has error %v; if the known issue is fixed, remove it and this test", err)
-		}
+		cluster.requireUploadCount(1)
 	})
 }
 
-// The first attempt counts as uploading for half of the timeout, which leaves time for three hedges.
-func TestKnownIssueLargeWriteTimesOutAfterFourSilentAttempts(t *testing.T) {
+func (c *fakeCluster) requireUploadCount(expected int) {
+	c.t.Helper()
+	if count := c.countRequests(api.SubmitPath) + c.countRequests(api.WritePath); count != expected {
+		c.t.Errorf("the write was uploaded %d times, expected %d", count, expected)
+	}
+}
+
+func TestLargeWriteOutlastsFourSilentAttempts(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
-		writeAfterSilence := func(totalBytes int) error {
+		for _, totalBytes := range []int{50_000, 90_000, 200_000} {
 			var requestCount atomic.Int32
-			cluster.interceptPath(api.WritePath, func(request exchange) ([]byte, error) {
+			cluster.interceptWrites(func(request exchange) ([]byte, error) {
 				if requestCount.Add(1) <= 4 {
 					return nil, sleep(request.ctx, time.Hour)
 				}
 				return cluster.serve(request)
 			})
 			_, err := cluster.openSession(proofjoin.Options{}).Write(t.Context(), cluster.admin, createPostsOfSize(totalBytes)...)
-			return err
+			requireSuccess(t, err)
 		}
-		requireSuccess(t, writeAfterSilence(50_000))
-		if err := writeAfterSilence(90_000); !errors.Is(err, proofjoin.ErrUnknownOutcome) {
-			t.Errorf("the large write has error %v; if the known issue is fixed, remove it and this test", err)
-		}
+	})
+}
+
+// The first upload is acknowledged. The first wait for its receipt goes to the same replica.
+func TestAcknowledgedUploadIsRepeatedOnlyIfItIsLost(t *testing.T) {
+	refuseAsOverloaded := func(exchange) ([]byte, error) { return nil, api.Refusef(api.Overloaded, "shed") }
+	for name, test := range map[string]struct {
+		isForwarded bool
+		// serveFirstWait is nil for an honest answer.
+		serveFirstWait interceptor
+		uploadCount    int
+		maxLatency     time.Duration
+	}{
+		"the replica dies after forwarding":       {true, refuseConnection, 1, time.Second},
+		"the replica is silent after forwarding":  {true, hang, 1, time.Second},
+		"the replica dies before forwarding":      {false, refuseConnection, 2, 4 * time.Second},
+		"the replica is silent before forwarding": {false, hang, 2, 5 * time.Second},
+		"the leader loses the write":              {false, nil, 2, 4 * time.Second},
+		"the leader sheds the write":              {false, refuseAsOverloaded, 2, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				var uploadCount, waitCount atomic.Int32
+				cluster.intercept(func(request exchange) ([]byte, error) {
+					if request.path == api.SubmitPath && uploadCount.Add(1) == 1 && !test.isForwarded {
+						return []byte{api.Version}, nil
+					}
+					if request.path == api.ResultsPath && waitCount.Add(1) == 1 && test.serveFirstWait != nil {
+						return test.serveFirstWait(request)
+					}
+					return cluster.serve(request)
+				})
+				start := time.Now()
+				_, err := cluster.openSession(proofjoin.Options{}).Write(t.Context(), cluster.admin, createPostsOfSize(60_000)...)
+				requireSuccess(t, err)
+				if cluster.requireUploadCount(test.uploadCount); time.Since(start) > test.maxLatency {
+					t.Errorf("the write took %v of simulated time, expected at most %v", time.Since(start), test.maxLatency)
+				}
+			})
+		})
+	}
+}
+
+func TestLargeWriteNeedsOneAttempt(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		_, err := cluster.openSession(singleAttempt()).Write(t.Context(), cluster.admin, createPostsOfSize(60_000)...)
+		requireSuccess(t, err)
 	})
 }

@@ -44,7 +44,7 @@ func (c *Client) verifyCertificate(data []byte) (*certificate.Header, error) {
 		}
 		return err
 	})
-	return nil, &failover.PrematureError{Err: err, IsVerifiable: isReached}
+	return nil, err
 }
 
 // verifyResponse decodes a ProofResponse into proof and returns its authenticated header, which is of
@@ -82,7 +82,7 @@ func (c *Client) fetchOmittedCertificate(endpoint string, height uint64) {
 	}
 	prepare := func() ([]byte, failover.Verifier) { return request.Append(nil), verify }
 	c.certificateTask.start(c.background, epochTaskInterval, epochTaskTimeout, func(ctx context.Context) error {
-		response, err := c.call(ctx, c.epochPool, failover.Request{Path: api.ResultsPath, Preferred: endpoint, Prepare: prepare})
+		response, err := c.call(ctx, failover.Request{Class: failover.Background, Path: api.ResultsPath, Preferred: endpoint, Prepare: prepare})
 		if err == nil {
 			response.Release()
 		}
@@ -105,10 +105,10 @@ func rejectResponse(err error) error {
 }
 
 // followEpochs fetches one page of transitions. A replica that was removed may have none, so it asks
-// others until one has. The certificate that started the task may be a lie, so the task has its own
-// pool, whose penalties do not divert reads.
+// others until one has. The certificate that started the task may be a lie, and the penalties of
+// failover.Background do not divert reads.
 func (c *Client) followEpochs(ctx context.Context) error {
-	_, err := c.call(ctx, c.epochPool, failover.Request{Path: api.EpochsPath, Suggest: c.listResponders, Prepare: func() ([]byte, failover.Verifier) {
+	_, err := c.call(ctx, failover.Request{Class: failover.Background, Path: api.EpochsPath, Prepare: func() ([]byte, failover.Verifier) {
 		signers := c.trust.GetSigners()
 		request := api.EpochsRequest{Epoch: signers.Epoch()}
 		return request.Append(nil), func(reply *failover.Response) error {

@@ -78,7 +78,7 @@ func (w *changeWaiter) waitForChange(ctx context.Context, height uint64, hasChan
 	attempt, cancel := context.WithTimeout(ctx, c.options.MaxWait+waitMargin)
 	defer cancel()
 	start := time.Now()
-	response, err := c.waitPool.Call(attempt, failover.Request{Path: api.WaitPath, Prepare: func() ([]byte, failover.Verifier) {
+	response, err := c.pool.Call(attempt, failover.Request{Class: failover.Background, MaxAttempts: 1, Path: api.WaitPath, Prepare: func() ([]byte, failover.Verifier) {
 		return w.request.Append(nil), func(*failover.Response) error { return nil }
 	}})
 	if err == nil {

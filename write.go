@@ -313,7 +313,7 @@ func (c *Client) fetchResult(ctx context.Context, id WriteID) (result write.Resu
 			return cmp.Or(c.checkFreshness(ctx, header, DefaultMaxAge), checkExpiry(write.ResultKey(id), header.Timestamp))
 		}
 	}
-	_, err = c.call(ctx, c.readPool, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnFailure: c.newClockWatcher()})
+	_, err = c.call(ctx, failover.Request{Path: api.ResultsPath, Prepare: prepare, OnFailure: c.newClockWatcher()})
 	return result, height, err
 }
 

@@ -62,7 +62,7 @@ func (s *shell) killImportBeforeReceipt(line string) {
 	signalExecution := sync.OnceFunc(func() { close(executed) })
 	command := s.newCommand("import $A input --endpoints", s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
 		response := httptest.NewRecorder()
-		if replica.ServeHTTP(response, request); request.URL.Path == api.WritePath {
+		if replica.ServeHTTP(response, request); request.URL.Path == api.WritePath || request.URL.Path == api.ResultsPath {
 			if export, _, _ := runCommand(s.newCommand("export $C")); strings.Contains(export, line) {
 				signalExecution()
 				<-request.Context().Done()

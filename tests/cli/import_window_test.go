@@ -43,7 +43,7 @@ func peekBody(request *http.Request) []byte {
 // isBatchRequest reports whether request writes documents, and not only the position of an import.
 func isBatchRequest(request *http.Request) bool {
 	var decoded api.WriteRequest
-	if request.URL.Path != api.WritePath || decoded.Decode(peekBody(request)) != nil {
+	if request.URL.Path != api.WritePath && request.URL.Path != api.SubmitPath || decoded.Decode(peekBody(request)) != nil {
 		return false
 	}
 	signed, err := write.Parse(decoded.Writes[0])

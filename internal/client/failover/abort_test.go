@@ -20,7 +20,7 @@ func TestAbandonedAttemptResetsItsConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	pool, err := failover.NewPool(t.Context(), failover.Config{
+	pool, err := newPool(t.Context(), failover.Config{
 		Endpoints: []string{"http://" + listener.Addr().String()}, Transport: new(http.Transport), MaxInFlight: 1, MaxAttempts: 1,
 	})
 	if err != nil {

@@ -83,33 +83,62 @@ func (f *fleet) setFault(count int, fault behavior) {
 	}
 }
 
-func newFleet(t *testing.T, replicaCount, activeCount int) (*fleet, *failover.Pool) {
-	return newConfiguredFleet(t, replicaCount, failover.Config{ActiveCount: activeCount, MinHedgeDelay: 30 * time.Millisecond})
+func newFleet(t *testing.T, replicaCount, activeCount int) (*fleet, *classPool) {
+	return newConfiguredFleet(t, replicaCount, failover.Config{ActiveCount: activeCount})
 }
 
-// newWriteFleet is newFleet with the delays of a pool for writes.
-func newWriteFleet(t *testing.T, replicaCount int) (*fleet, *failover.Pool) {
-	return newConfiguredFleet(t, replicaCount, failover.Config{ActiveCount: replicaCount, MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond})
+// classPool gives all its calls one class.
+type classPool struct {
+	*failover.Pool
+	class failover.Class
 }
 
-func newConfiguredFleet(t *testing.T, replicaCount int, config failover.Config) (*fleet, *failover.Pool) {
+func newPool(ctx context.Context, config failover.Config) (*classPool, error) {
+	pool, err := failover.NewPool(ctx, config)
+	return &classPool{Pool: pool}, err
+}
+
+func (p *classPool) Call(ctx context.Context, request failover.Request) (*failover.Response, error) {
+	request.Class = p.class
+	return p.Pool.Call(ctx, request)
+}
+
+func newWriteFleet(t *testing.T, replicaCount int) (*fleet, *classPool) {
+	return newClassFleet(t, replicaCount, failover.Write, failover.Config{ActiveCount: replicaCount})
+}
+
+func newConfiguredFleet(t *testing.T, replicaCount int, config failover.Config) (*fleet, *classPool) {
+	return newClassFleet(t, replicaCount, failover.Read, config)
+}
+
+// newClassFleet gives each endpoint maxInFlight slots for reads or for writes.
+func newClassFleet(t *testing.T, replicaCount int, class failover.Class, config failover.Config) (*fleet, *classPool) {
 	replicas := new(fleet)
 	replicas.setFault(0, nil)
 	config.MaxInFlight, config.Transport = maxInFlight, replicas
+	if class == failover.Write {
+		config.MaxInFlight /= failover.WriteSlotFactor
+	}
 	for index := range replicaCount {
 		config.Endpoints = append(config.Endpoints, fmt.Sprint("http://r", index))
 	}
-	pool, err := failover.NewPool(t.Context(), config)
+	pool, err := newPool(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
+	pool.class = class
 	return replicas, pool
 }
 
-func call(ctx context.Context, pool *failover.Pool, preferred string) error {
+func call(ctx context.Context, pool *classPool, preferred string) error {
+	_, err := fetchResponse(ctx, pool, preferred)
+	return err
+}
+
+func fetchResponse(ctx context.Context, pool *classPool, preferred string) (*failover.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := pool.Call(ctx, failover.Request{Path: api.QueryPath, Preferred: preferred, Prepare: func() ([]byte, failover.Verifier) {
+	return pool.Call(ctx, failover.Request{Path: api.QueryPath, Preferred: preferred, Prepare: func() ([]byte, failover.Verifier) {
 		return []byte("request"), func(response *failover.Response) error {
 			if string(response.Body()) != "valid" {
 				return failover.Fail(failover.Invalid, errors.New("wrong body"))
@@ -117,11 +146,10 @@ func call(ctx context.Context, pool *failover.Pool, preferred string) error {
 			return nil
 		}
 	}})
-	return err
 }
 
 // offerLoad starts a call every millisecond. It returns the number that failed and the longest latency.
-func offerLoad(ctx context.Context, pool *failover.Pool, callCount int) (failureCount int, maxLatency time.Duration) {
+func offerLoad(ctx context.Context, pool *classPool, callCount int) (failureCount int, maxLatency time.Duration) {
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
 	for range callCount {
@@ -315,7 +343,7 @@ func TestLiarBehindALoadBalancerIsLeft(t *testing.T) {
 		}
 		balancer.Start()
 		defer balancer.Close()
-		pool, err := failover.NewPool(t.Context(), failover.Config{MaxInFlight: maxInFlight, Endpoints: []string{balancer.URL}, Transport: balancer.Client().Transport, MinHedgeDelay: callTimeout})
+		pool, err := newPool(t.Context(), failover.Config{MaxInFlight: maxInFlight, Endpoints: []string{balancer.URL}, Transport: balancer.Client().Transport})
 		for index := 0; index < 20 && err == nil; index++ {
 			err = call(t.Context(), pool, "")
 		}
@@ -336,7 +364,7 @@ func (endlessTransport) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestEndlessResponseIsCutOff(t *testing.T) {
-	pool, err := failover.NewPool(t.Context(), failover.Config{MaxInFlight: maxInFlight, Endpoints: []string{"http://r0"}, Transport: endlessTransport{}, MaxAttempts: 1})
+	pool, err := newPool(t.Context(), failover.Config{MaxInFlight: maxInFlight, Endpoints: []string{"http://r0"}, Transport: endlessTransport{}, MaxAttempts: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -369,7 +397,7 @@ func TestSilentEndpointIsAvoidedByCallsWithAShortTimeout(t *testing.T) {
 	})
 }
 
-func TestKnownIssueInvalidResponseEndsOtherAttemptsOfAnHTTP2Connection(t *testing.T) {
+func TestInvalidResponseSparesOtherAttemptsOfAnHTTP2Connection(t *testing.T) {
 	t.Parallel()
 	var requestCount atomic.Int32
 	received, released := make(chan struct{}), make(chan struct{})
@@ -383,7 +411,7 @@ func TestKnownIssueInvalidResponseEndsOtherAttemptsOfAnHTTP2Connection(t *testin
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	pool, err := failover.NewPool(t.Context(), failover.Config{Endpoints: []string{server.URL}, Transport: server.Client().Transport, MaxInFlight: 2, MaxAttempts: 1})
+	pool, err := newPool(t.Context(), failover.Config{Endpoints: []string{server.URL}, Transport: server.Client().Transport, MaxInFlight: 2, MaxAttempts: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -395,8 +423,8 @@ func TestKnownIssueInvalidResponseEndsOtherAttemptsOfAnHTTP2Connection(t *testin
 			t.Error("a call accepted an empty response")
 		}
 	})
-	if call(t.Context(), pool, "") == nil {
-		t.Error("the concurrent attempt succeeded, expected the known issue")
+	if err := call(t.Context(), pool, ""); err != nil {
+		t.Errorf("the concurrent attempt has error %v, expected none", err)
 	}
 }
 
@@ -432,10 +460,11 @@ func TestCallLeavesStoppedEndpointsWhileAllAreAvoidedForInvalidResponses(t *test
 		time.Sleep(honestLatency)
 		replicas.setFault(0, nil)
 		for range 4 {
-			if err := call(t.Context(), pool, ""); err != nil {
+			response, err := fetchResponse(t.Context(), pool, "")
+			if err != nil {
 				t.Fatal(err)
 			}
-			replicas.faults[strings.TrimPrefix(pool.GetLastResponder().Endpoint, "http://")] = answerAfter(0, "", errors.New("connection refused"))
+			replicas.faults[strings.TrimPrefix(response.Endpoint, "http://")] = answerAfter(0, "", errors.New("connection refused"))
 		}
 	})
 }

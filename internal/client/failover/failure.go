@@ -2,7 +2,6 @@ package failover
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
@@ -19,8 +18,10 @@ const (
 	// Outdated means that the response was right for its request, but the caller's needs have
 	// changed since. The endpoint is not at fault.
 	Outdated
-	// Behind means that the replica has no acceptable root or result yet.
+	// Behind means that the replica has no acceptable root yet.
 	Behind
+	// Pending means that the response proves that a write has not executed yet.
+	Pending
 	// Unmatched means that a delta failed verification. Two colliding fingerprints also cause that, so the
 	// endpoint is avoided only briefly.
 	Unmatched
@@ -31,7 +32,11 @@ const (
 	// Refused means that the replica claims that no retry can succeed. One replica may lie, so a
 	// call fails with this kind only once several agree.
 	Refused
+	// declined means that the replica has used its permission to refuse the request as busy, which is no failure.
+	declined
 )
+
+func (k Kind) isDishonest() bool { return k == Invalid || k == Incompatible }
 
 // Failure is the error of one attempt, and of a call whose attempts all failed.
 type Failure struct {
@@ -50,19 +55,6 @@ func (f *Failure) Error() string { return fmt.Sprintf("%s: %v", f.Endpoint, f.Er
 // Unwrap returns the cause.
 func (f *Failure) Unwrap() error { return f.Err }
 
-// PrematureError is the cause of a failure whose response the client cannot verify yet. Once IsVerifiable
-// returns true, the call's next attempt goes to the same endpoint, because all others may be dead.
-type PrematureError struct {
-	Err          error
-	IsVerifiable func() bool
-}
-
-// Error implements error.
-func (e *PrematureError) Error() string { return e.Err.Error() }
-
-// Unwrap returns the cause.
-func (e *PrematureError) Unwrap() error { return e.Err }
-
 func classifyRefusal(code api.Code) Kind {
 	switch code {
 	case api.BadRequest, api.TooLarge, api.UpgradeRequired, api.NotRetained:
@@ -73,18 +65,5 @@ func classifyRefusal(code api.Code) Kind {
 		return Overloaded
 	default:
 		return Unreachable
-	}
-}
-
-// getPenalty returns how long to avoid an endpoint that has failed failureCount times before.
-func (k Kind) getPenalty(failureCount int) time.Duration {
-	factor := time.Duration(1) << min(failureCount, 4)
-	switch k {
-	case Invalid, Incompatible:
-		return 30 * time.Second * factor
-	case Unreachable, Refused, Unmatched:
-		return 250 * time.Millisecond * factor
-	default:
-		return 100 * time.Millisecond * factor
 	}
 }

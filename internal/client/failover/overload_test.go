@@ -201,6 +201,11 @@ func TestQueuedWritesAreSentOldestFirst(t *testing.T) {
 func TestWritesAreNotHedgedWhileOthersQueueAndAReplicaMayHoldThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newWriteFleet(t, 1)
+		// This latency sets the hedge delay to 1 s.
+		replicas.setFault(1, answerAfter(time.Second/3+1, "valid", nil))
+		if err := call(t.Context(), pool, ""); err != nil {
+			t.Fatal(err)
+		}
 		var requestCount, finishedCount atomic.Int64
 		replicas.setFault(1, func(request *http.Request) (string, error) {
 			requestCount.Add(1)
@@ -225,26 +230,28 @@ func TestWritesAreNotHedgedWhileOthersQueueAndAReplicaMayHoldThem(t *testing.T) 
 	})
 }
 
-// In order of arrival, each call would take 250 ms. See journal/bugs/power-loss-of-ten-voters.md.
-func TestKnownIssueNewestFirstQueueStarvesReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		replicas, pool := newFleet(t, 1, 1)
-		replicas.setFault(1, answerAfter(50*time.Millisecond, "valid", nil))
-		end := time.Now().Add(callTimeout + 2*time.Second)
-		var failureCount atomic.Int64
-		var workers sync.WaitGroup
-		for range 5 * maxInFlight {
-			workers.Go(func() {
-				for time.Now().Before(end) {
-					if call(t.Context(), pool, "") != nil {
-						failureCount.Add(1)
+// In order of arrival, each call takes 250 or 500 ms.
+func TestQueueStarvesNoWorker(t *testing.T) {
+	for _, workerCount := range []int{5 * maxInFlight, 10 * maxInFlight} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 1, 1)
+			replicas.setFault(1, answerAfter(50*time.Millisecond, "valid", nil))
+			end := time.Now().Add(callTimeout + 2*time.Second)
+			var failureCount atomic.Int64
+			var workers sync.WaitGroup
+			for range workerCount {
+				workers.Go(func() {
+					for time.Now().Before(end) {
+						if call(t.Context(), pool, "") != nil {
+							failureCount.Add(1)
+						}
 					}
-				}
-			})
-			time.Sleep(time.Microsecond)
-		}
-		if workers.Wait(); failureCount.Load() == 0 {
-			t.Error("no call failed, expected the known issue")
-		}
-	})
+				})
+				time.Sleep(time.Microsecond)
+			}
+			if workers.Wait(); failureCount.Load() > 0 {
+				t.Errorf("%d calls of %d workers failed, expected none", failureCount.Load(), workerCount)
+			}
+		})
+	}
 }

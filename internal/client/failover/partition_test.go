@@ -1,7 +1,6 @@
 package failover_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -57,22 +56,26 @@ func checkReadsFailWithSilentEndpoints(t *testing.T, lostCount int, serviceTime 
 	}
 }
 
-// The backoff after each slow refusal leaves time for about 8 of the 60 endpoints. See journal/bugs/failures-after-a-partition.md.
-func TestKnownIssueSlowLaggingEndpointsTimeOutAFirstCall(t *testing.T) {
-	const maxClientCount = 10_000 // About one call in 300 fails.
-	var err error
-	for count := 0; count < maxClientCount && err == nil; count++ {
-		synctest.Test(t, func(t *testing.T) {
-			replicas, pool := newConfiguredFleet(t, 60, failover.Config{ActiveCount: 4, MinHedgeDelay: 750 * time.Millisecond})
-			replicas.setFault(60, answerAfter(time.Second, "valid", nil))
-			for index := range 29 {
-				replicas.faults[fmt.Sprint("r", index)] = refuseAsLaggingAfter(time.Second)
-			}
-			err = call(t.Context(), pool, "")
-		})
-	}
-	if failure, isFailure := errors.AsType[*failover.Failure](err); !isFailure || failure.Kind != failover.Behind {
-		t.Errorf("error is %v, expected one of %d first calls to fail with kind Behind", err, maxClientCount)
+// A backoff after each slow refusal would leave time for about 8 of the 60 endpoints, and fail one call in 300.
+func TestFirstCallOutlastsSlowLaggingEndpoints(t *testing.T) {
+	const clientCount = 10_000
+	for _, refusalLatency := range []time.Duration{time.Second, 3 * time.Second} {
+		failureCount := 0
+		for range clientCount {
+			synctest.Test(t, func(t *testing.T) {
+				replicas, pool := newClassFleet(t, 60, failover.Background, failover.Config{ActiveCount: 4})
+				replicas.setFault(60, answerAfter(time.Second, "valid", nil))
+				for index := range 29 {
+					replicas.faults[fmt.Sprint("r", index)] = refuseAsLaggingAfter(refusalLatency)
+				}
+				if call(t.Context(), pool, "") != nil {
+					failureCount++
+				}
+			})
+		}
+		if t.Logf("refusals after %v: %d of %d first calls failed", refusalLatency, failureCount, clientCount); failureCount > clientCount/1000 {
+			t.Error("expected at most 0.1%")
+		}
 	}
 }
 

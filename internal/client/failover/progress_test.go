@@ -73,7 +73,7 @@ func (l *slowLink) RoundTrip(request *http.Request) (*http.Response, error) {
 func runOnLink(t *testing.T, link *slowLink, test func(t *testing.T, call func(requestBytes int) time.Duration)) {
 	synctest.Test(t, func(t *testing.T) {
 		link.occupied = make(chan struct{}, 1)
-		pool, err := failover.NewPool(t.Context(), failover.Config{
+		pool, err := newPool(t.Context(), failover.Config{
 			Endpoints: []string{"http://r0", "http://r1", "http://r2", "http://r3"}, ActiveCount: 1, MaxInFlight: maxInFlight, Transport: link,
 		})
 		if err != nil {

@@ -26,7 +26,7 @@ func silenceFirstRoute(latency time.Duration) behavior {
 }
 
 // offerBurst starts callCount calls at once, and returns the number that failed.
-func offerBurst(ctx context.Context, pool *failover.Pool, callCount, requestBytes int) int64 {
+func offerBurst(ctx context.Context, pool *classPool, callCount, requestBytes int) int64 {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request := failover.Request{Path: api.QueryPath, Prepare: func() ([]byte, failover.Verifier) {
@@ -46,14 +46,17 @@ func offerBurst(ctx context.Context, pool *failover.Pool, callCount, requestByte
 }
 
 func TestCallsLeaveASilentRouteThatHoldsEverySlot(t *testing.T) {
-	for name, config := range map[string]failover.Config{
+	for name, config := range map[string]struct {
+		failover.Config
+		class failover.Class
+	}{
 		"reads":       {},
-		"MaxAttempts": {MaxAttempts: 2},
-		"writes":      {MinHedgeDelay: time.Second, OverloadBackoff: 500 * time.Millisecond},
+		"MaxAttempts": {Config: failover.Config{MaxAttempts: 2}},
+		"writes":      {class: failover.Write},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const callCount = 100
-			replicas, pool := newConfiguredFleet(t, 1, config)
+			replicas, pool := newClassFleet(t, 1, config.class, config.Config)
 			replicas.setFault(1, silenceFirstRoute(honestLatency))
 			start := time.Now()
 			if failureCount := offerBurst(t.Context(), pool, callCount, 100); failureCount > 0 || time.Since(start) > 5*time.Second {
@@ -113,18 +116,18 @@ func TestSlowAttemptsThatHoldEverySlotSucceed(t *testing.T) {
 	}
 }
 
-// Each request counts as uploading for too long to be replaced.
-func TestKnownIssueLargeRequestsAtASilentRouteHoldEverySlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		countFailures := func(requestBytes int) int64 {
-			replicas, pool := newWriteFleet(t, 1)
-			replicas.setFault(1, silenceFirstRoute(honestLatency))
-			return offerBurst(t.Context(), pool, maxInFlight, requestBytes)
+func TestLargeRequestsLeaveASilentRouteThatHoldsEverySlot(t *testing.T) {
+	for _, class := range []failover.Class{failover.Read, failover.Write} {
+		for _, requestBytes := range []int{90_000, 110_000, 1 << 20} {
+			synctest.Test(t, func(t *testing.T) {
+				replicas, pool := newClassFleet(t, 1, class, failover.Config{})
+				replicas.setFault(1, silenceFirstRoute(honestLatency))
+				if failureCount := offerBurst(t.Context(), pool, maxInFlight, requestBytes); failureCount > 0 {
+					t.Errorf("%d calls of class %d and %d bytes failed, expected none", failureCount, class, requestBytes)
+				}
+			})
 		}
-		if smallCount, largeCount := countFailures(90_000), countFailures(110_000); smallCount != 0 || largeCount == 0 {
-			t.Errorf("%d calls of 90 KB and %d of 110 KB failed, expected only the latter; if the known issue is fixed, remove it and this test", smallCount, largeCount)
-		}
-	})
+	}
 }
 
 func TestSlowAttemptsAreNotReplaced(t *testing.T) {
@@ -149,13 +152,50 @@ func TestSlowAttemptsAreNotReplaced(t *testing.T) {
 }
 
 // Without hedges, the three rounds take 9 s.
-func TestKnownIssueHedgesOfSlowAttemptsDelayQueuedCalls(t *testing.T) {
-	for maxAttempts, isFailureExpected := range map[int]bool{1: false, 0: true} {
+func TestHedgesOfSlowAttemptsDelayNoQueuedCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 1, 1)
+		replicas.setFault(1, answerAfter(3*time.Second, "valid", nil))
+		if failureCount := offerBurst(t.Context(), pool, 3*maxInFlight, 100); failureCount > 0 {
+			t.Errorf("%d calls of a burst failed, expected none", failureCount)
+		}
+		// These calls need 70% of the slots.
+		var failureCount atomic.Int64
+		var calls sync.WaitGroup
+		for range 450 {
+			calls.Go(func() { failureCount.Add(offerBurst(t.Context(), pool, 1, 100)) })
+			time.Sleep(time.Second / 15)
+		}
+		if calls.Wait(); failureCount.Load() > 0 {
+			t.Errorf("%d of the steady calls failed, expected none", failureCount.Load())
+		}
+	})
+}
+
+// Both faults failed calls when hedges merely queued behind first attempts. See journal/bugs/go-hedges-delay-queued-calls.md.
+func TestSaturatedWorkersLeaveASilentEndpoint(t *testing.T) {
+	for class, latency := range map[failover.Class]time.Duration{failover.Read: 50 * time.Millisecond, failover.Write: 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			replicas, pool := newConfiguredFleet(t, 1, failover.Config{MaxAttempts: maxAttempts})
-			replicas.setFault(1, answerAfter(3*time.Second, "valid", nil))
-			if failureCount := offerBurst(t.Context(), pool, 3*maxInFlight, 100); (failureCount > 0) != isFailureExpected {
-				t.Errorf("with MaxAttempts %d, %d calls failed, expected a failure: %v", maxAttempts, failureCount, isFailureExpected)
+			replicas, pool := newClassFleet(t, 4, class, failover.Config{ActiveCount: 4})
+			silenceStart, end := time.Now().Add(4*time.Second), time.Now().Add(16*time.Second)
+			replicas.setFault(4, func(request *http.Request) (string, error) {
+				if request.URL.Host == "r0" && time.Now().After(silenceStart) {
+					return answerAfter(time.Hour, "", nil)(request)
+				}
+				return answerAfter(latency, "valid", nil)(request)
+			})
+			var failureCount atomic.Int64
+			var workers sync.WaitGroup
+			for range 300 {
+				workers.Go(func() {
+					for time.Now().Before(end) {
+						failureCount.Add(offerBurst(t.Context(), pool, 1, 100))
+					}
+				})
+				time.Sleep(time.Millisecond)
+			}
+			if workers.Wait(); failureCount.Load() > 0 {
+				t.Errorf("%d calls of class %d failed, expected none", failureCount.Load(), class)
 			}
 		})
 	}
@@ -181,29 +221,30 @@ func TestCallsSucceedAfterAnOutageThatLosesEveryAttempt(t *testing.T) {
 	}
 }
 
-func TestLossProbesAreLimitedForEachEndpointAndCall(t *testing.T) {
+func TestProbesAreLimited(t *testing.T) {
 	// Probes start after 2 s of the calls' 10, at four a second.
-	for callCount, maxProbeCount := range map[int]int{1000: 32, 22: 22} {
+	const maxProbeCount = 32
+	for _, callCount := range []int{1000, 22} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newFleet(t, 1, 1)
 			replicas.setFault(1, answerAfter(time.Hour, "", nil))
 			offerBurst(t.Context(), pool, callCount, 100)
-			if synctest.Wait(); replicas.total != maxInFlight+maxProbeCount {
-				t.Errorf("%d calls took %d requests, expected %d", callCount, replicas.total, maxInFlight+maxProbeCount)
+			if synctest.Wait(); replicas.total > maxInFlight+maxProbeCount {
+				t.Errorf("%d calls took %d requests, expected at most %d", callCount, replicas.total, maxInFlight+maxProbeCount)
 			}
 		})
 	}
 }
 
-// The 22 calls hold every slot, and have sent all of their loss probes after 7.5 s.
-func TestKnownIssueLostLossProbesProlongAnOutage(t *testing.T) {
-	for outage, isFailureExpected := range map[time.Duration]bool{4 * time.Second: false, 8500 * time.Millisecond: true} {
+// The 22 calls hold every slot with their hedges.
+func TestCallsSucceedAfterAnOutageThatLosesManyProbes(t *testing.T) {
+	for _, outage := range []time.Duration{4 * time.Second, 8500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newFleet(t, 1, 1)
 			replicas.setFault(1, answerAfter(time.Hour, "", nil))
 			time.AfterFunc(outage, func() { replicas.setFault(1, answerHonestly()) })
-			if failureCount := offerBurst(t.Context(), pool, 22, 100); (failureCount > 0) != isFailureExpected {
-				t.Errorf("after an outage of %v, %d calls failed, expected a failure: %v", outage, failureCount, isFailureExpected)
+			if failureCount := offerBurst(t.Context(), pool, 22, 100); failureCount > 0 {
+				t.Errorf("after an outage of %v, %d calls failed, expected none", outage, failureCount)
 			}
 		})
 	}

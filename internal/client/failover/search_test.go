@@ -14,9 +14,15 @@ import (
 
 // If almost half of many endpoints are silent, over 0.1% of the calls begin with nine of those.
 func TestCallOutlastsElevenSilentEndpoints(t *testing.T) {
-	for _, hedgeDelay := range []time.Duration{30 * time.Millisecond, 750 * time.Millisecond, 2 * time.Second} {
+	// Three times the latency is the first hedge delay, from its minimum of 30 ms to its maximum of 2 s.
+	for _, latency := range []time.Duration{honestLatency, 100 * time.Millisecond, 200 * time.Millisecond, 250 * time.Millisecond, 400 * time.Millisecond, 600 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			replicas, pool := newConfiguredFleet(t, 60, failover.Config{ActiveCount: 4, MinHedgeDelay: hedgeDelay})
+			replicas, pool := newConfiguredFleet(t, 60, failover.Config{ActiveCount: 4})
+			replicas.setFault(60, answerAfter(latency, "valid", nil))
+			if err := call(t.Context(), pool, ""); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
 			var requestCount atomic.Int64
 			replicas.setFault(60, func(request *http.Request) (string, error) {
 				if requestCount.Add(1) <= 11 {
@@ -25,7 +31,7 @@ func TestCallOutlastsElevenSilentEndpoints(t *testing.T) {
 				return answerAfter(time.Second, "valid", nil)(request)
 			})
 			if err := call(t.Context(), pool, ""); err != nil {
-				t.Errorf("MinHedgeDelay %v: error is %v after %d requests, expected none", hedgeDelay, err, requestCount.Load())
+				t.Errorf("latency %v: error is %v after %d requests, expected none", latency, err, requestCount.Load())
 			}
 		})
 	}

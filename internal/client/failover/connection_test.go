@@ -1,13 +1,13 @@
 package failover_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,33 +16,31 @@ import (
 	"github.com/proofjoin/proofjoin/internal/client/failover"
 )
 
-// partlyDroppedTransport sends every other request on a connection that a NAT has dropped.
-type partlyDroppedTransport struct{ requestCount, closeCount atomic.Int32 }
+// partlyDroppedTransport has one live connection and droppedCount idle ones that a NAT has dropped. It sends every other
+// request on the live one.
+type partlyDroppedTransport struct{ requestCount, droppedCount atomic.Int32 }
 
 func (p *partlyDroppedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if p.requestCount.Add(1)%2 == 0 {
+	if p.requestCount.Add(1)%2 == 0 && p.droppedCount.Add(-1) >= 0 {
 		<-request.Context().Done()
 		return nil, request.Context().Err()
 	}
-	return &http.Response{Body: http.NoBody}, nil
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("valid"))}, nil
 }
 
-func (p *partlyDroppedTransport) CloseIdleConnections() { p.closeCount.Add(1) }
+func (p *partlyDroppedTransport) CloseIdleConnections() { p.droppedCount.Store(0) }
 
-func TestKnownIssueLiveConnectionHidesDroppedOnes(t *testing.T) {
+func TestDroppedConnectionsAreClosedBesideALiveOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport := &partlyDroppedTransport{}
-		monitor := failover.MonitorSilence(transport)
-		for range 20 {
-			go func() {
-				if response, err := monitor.RoundTrip(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)); err == nil {
-					response.Body.Close()
-				}
-			}()
+		transport.droppedCount.Store(300)
+		pool, err := newPool(t.Context(), failover.Config{Endpoints: []string{"http://r0"}, MaxInFlight: maxInFlight, Transport: transport})
+		for index := 0; index < 20 && err == nil; index++ {
+			err = call(t.Context(), pool, "")
 			time.Sleep(500 * time.Millisecond)
 		}
-		if count := transport.closeCount.Load(); count > 0 {
-			t.Errorf("the idle connections were closed %d times, expected the known issue", count)
+		if count := transport.droppedCount.Load(); err != nil || count > 0 {
+			t.Errorf("error is %v and %d dropped connections remain, expected none", err, count)
 		}
 	})
 }
@@ -75,7 +73,7 @@ func (l pipeListener) dialConnection(context.Context, string, string) (net.Conn,
 
 // newHTTP2Pool returns a pool whose endpoints answer after firstLatency on the first connection of each, and after
 // laterLatency on the others.
-func newHTTP2Pool(t *testing.T, endpointCount int, firstLatency, laterLatency time.Duration) *failover.Pool {
+func newHTTP2Pool(t *testing.T, endpointCount int, firstLatency, laterLatency time.Duration) *classPool {
 	type latencyKey struct{}
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
@@ -95,11 +93,11 @@ func newHTTP2Pool(t *testing.T, endpointCount int, firstLatency, laterLatency ti
 	}
 	go func() { _ = server.Serve(listener) }()
 	transport := &http.Transport{Protocols: &protocols, DialContext: listener.dialConnection}
-	config := failover.Config{Transport: failover.MonitorSilence(transport), MaxInFlight: maxInFlight, ActiveCount: endpointCount}
+	config := failover.Config{Transport: transport, MaxInFlight: maxInFlight, ActiveCount: endpointCount}
 	for index := range endpointCount {
 		config.Endpoints = append(config.Endpoints, fmt.Sprint("http://r", index))
 	}
-	pool, err := failover.NewPool(t.Context(), config)
+	pool, err := newPool(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -148,7 +146,7 @@ func (c *droppableConnection) Write(data []byte) (int, error) {
 // This test uses real time, because a wait for net/http's write mutex stops the clock of synctest.
 func TestKnownIssueHTTP2ConnectionWithAFullSendBufferIsNotReplaced(t *testing.T) {
 	t.Parallel()
-	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "valid") }))
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	t.Cleanup(server.Close)
@@ -161,20 +159,18 @@ func TestKnownIssueHTTP2ConnectionWithAFullSendBufferIsNotReplaced(t *testing.T)
 		connections <- connection
 		return connection, err
 	}
-	transport := failover.MonitorSilence(base)
-	sendRequest := func(transport http.RoundTripper, bodyBytes int) {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, bytes.NewReader(make([]byte, bodyBytes)))
-		if response, err := transport.RoundTrip(request); err == nil {
-			_ = response.Body.Close()
-		}
+	pool, err := newPool(t.Context(), failover.Config{Endpoints: []string{server.URL}, MaxInFlight: maxInFlight, Transport: base})
+	if err == nil {
+		err = call(t.Context(), pool, "")
 	}
-	sendRequest(transport, 100)
+	if err != nil {
+		t.Fatal(err)
+	}
 	(<-connections).isDropped.Store(true)
-	// The upload does not start the silence timer, so the first request after it never has Request.Close set.
-	go sendRequest(base, 60_000)
+	go offerBurst(t.Context(), pool, 1, 60_000)
 	<-blocked.Done()
 	for range 8 {
-		go sendRequest(transport, 100)
+		go offerBurst(t.Context(), pool, 1, 100)
 		time.Sleep(500 * time.Millisecond)
 	}
 	if len(connections) > 0 {

@@ -1,0 +1,61 @@
+package failover
+
+import "slices"
+
+// chooseTarget returns the endpoint of the call's next attempt, which may have no free slot.
+func (c *call) chooseTarget(now instant) *endpoint {
+	if c.preferred != nil && len(c.attempts)%2 == 0 && c.table.hasFreeSlot(c.preferred, c.class) {
+		return c.preferred
+	}
+	// Most first attempts spread the load. A silent endpoint costs an upload seconds, and other calls wait for a
+	// nonce or an epoch, so those go where the last response came from.
+	if spreadsLoad := c.class != Background || c.request.MaxAttempts == 1; spreadsLoad && len(c.attempts) == 0 && c.request.Upload == nil {
+		if active := c.table.chooseActive(c.class, now); active != nil {
+			return active
+		}
+	}
+	var best *endpoint
+	var bestRank rank
+	for _, candidate := range c.table.endpoints {
+		if next := c.rankEndpoint(candidate, now); best == nil || slices.Compare(next[:], bestRank[:]) < 0 {
+			best, bestRank = candidate, next
+		}
+	}
+	return best
+}
+
+// rank orders the endpoints for one call, lexicographically and the best first.
+type rank [6]int64
+
+func (c *call) rankEndpoint(target *endpoint, now instant) rank {
+	return rank{
+		c.countUses(target, now),
+		toInteger(!target.isHealthy(c.class, now)),
+		toInteger(!c.table.hasFreeSlot(target, c.class)),
+		int64(max(target.health[Read].avoidUntil, target.health[c.class].avoidUntil, now)),
+		toInteger(target.busyUntil > now),
+		-int64(target.responseTime),
+	}
+}
+
+func toInteger(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// countUses counts the call's attempts at target, except the failures from which target has evidently recovered.
+// The call would otherwise try every dead endpoint before it returns to the only live one.
+func (c *call) countUses(target *endpoint, now instant) (useCount int64) {
+	for _, earlier := range c.attempts {
+		if earlier.target != target {
+			continue
+		}
+		isTransient := earlier.hasFailedAs(Unreachable) || earlier.hasFailedAs(Behind)
+		if hasRecovered := isTransient && target.responseTime > earlier.endTime && target.isHealthy(c.class, now); !hasRecovered {
+			useCount++
+		}
+	}
+	return useCount
+}

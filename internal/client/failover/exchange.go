@@ -1,0 +1,150 @@
+package failover
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+)
+
+// maxPooledBytes limits both the buffers that are reused and what a Content-Length allocates.
+const maxPooledBytes = 1 << 20
+
+// ErrUnknownPath is the cause of a failure with status 404.
+var ErrUnknownPath = errors.New("HTTP status 404")
+
+var responsePool = sync.Pool{New: func() any { return new(Response) }}
+
+// Response is the body of a response with status 200.
+type Response struct {
+	// Endpoint is the base URL that answered.
+	Endpoint string
+	body     bytes.Buffer
+}
+
+// Body returns the bytes of the response, which are valid until Release.
+func (r *Response) Body() []byte { return r.body.Bytes() }
+
+// Release lets a later attempt reuse the response's memory. Calling it is optional.
+func (r *Response) Release() {
+	if r.body.Cap() <= maxPooledBytes {
+		r.body.Reset()
+		responsePool.Put(r)
+	}
+}
+
+// address is the driver's part of an endpoint.
+type address struct {
+	name    string
+	baseURL *url.URL
+	// retireTime is when an attempt last found the endpoint's connection silent. Pool.mutex guards it.
+	retireTime instant
+	// isRetiring makes the next request the last on its connection. That replaces an HTTP/2 connection, which a busy
+	// client never leaves idle, without ending its other streams.
+	isRetiring atomic.Bool
+}
+
+// exchange is the HTTP request of an attempt. Its goroutine sets the last four fields, and then hands it to the call.
+type exchange struct {
+	*attempt
+	pool             *Pool
+	verify           Verifier
+	maxResponseBytes int64
+	// isLongPoll means that the replica holds the request, so its silence says nothing about the connection.
+	isLongPoll    bool
+	cancel        context.CancelFunc
+	connection    atomic.Pointer[net.Conn]
+	hasEnded      atomic.Bool
+	isMultiplexed bool
+	response      *Response
+	err           *Failure
+}
+
+func (e *exchange) run(ctx context.Context, path string, body []byte) {
+	defer e.hasEnded.Store(true)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { e.connection.Store(&info.Conn) },
+	})
+	requestURL := *e.target.baseURL
+	requestURL.Path = strings.TrimSuffix(requestURL.Path, "/") + path
+	requestURL.RawQuery = "route=" + strconv.FormatUint(uint64(e.route), 16)
+	if e.isDeclinable {
+		requestURL.RawQuery += "&" + api.DeclinableParameter
+	}
+	openBody := func() io.ReadCloser { return io.NopCloser(bytes.NewReader(body)) }
+	request := http.Request{
+		Method: http.MethodPost, URL: &requestURL, ContentLength: int64(len(body)), Body: openBody(),
+		GetBody: func() (io.ReadCloser, error) { return openBody(), nil },
+		// Empty values send neither header. The key lets net/http resend on a stale idle connection.
+		Header: http.Header{"User-Agent": nil, "Idempotency-Key": nil},
+		Close:  e.closeSuspectConnections(),
+	}
+	e.response, e.err = e.roundTrip(request.WithContext(ctx))
+}
+
+func (e *exchange) roundTrip(request *http.Request) (*Response, *Failure) {
+	reply, err := e.pool.config.Transport.RoundTrip(request)
+	if err != nil {
+		return nil, &Failure{Kind: Unreachable, Err: err}
+	}
+	defer reply.Body.Close()
+	defer e.progressTime.Store(0)
+	e.isMultiplexed = reply.ProtoMajor > 1
+	response := responsePool.Get().(*Response)
+	response.body.Grow(int(min(max(reply.ContentLength, 0), maxPooledBytes)) + bytes.MinRead)
+	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, e}, e.maxResponseBytes+1))
+	if err == nil && length > api.MaxResponseBytes {
+		err = fmt.Errorf("response exceeds %d bytes", api.MaxResponseBytes)
+	} else if err == nil && length > e.maxResponseBytes {
+		err = ErrResponseLimit
+	}
+	if err == nil && reply.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	defer response.Release()
+	var refusal api.Refusal
+	switch {
+	case err != nil:
+		return nil, &Failure{Kind: Unreachable, Err: err}
+	case refusal.Decode(response.Body()) == nil:
+		if refusal.Code == api.Busy && e.isDeclinable {
+			return nil, &Failure{Kind: declined, Err: &refusal}
+		}
+		return nil, &Failure{Kind: classifyRefusal(refusal.Code), Err: &refusal}
+	case reply.StatusCode == http.StatusNotFound:
+		return nil, &Failure{Kind: Unreachable, Err: ErrUnknownPath}
+	case reply.StatusCode == http.StatusRequestEntityTooLarge:
+		return nil, &Failure{Kind: Refused, Err: api.Refusef(api.TooLarge,
+			"HTTP status 413: the request has %d bytes, which exceeds the body limit of a proxy, such as nginx's client_max_body_size", request.ContentLength)}
+	case reply.StatusCode == http.StatusTooManyRequests:
+		return nil, &Failure{Kind: Overloaded, Err: fmt.Errorf("HTTP status %d", reply.StatusCode)}
+	default:
+		return nil, &Failure{Kind: Unreachable, Err: fmt.Errorf("HTTP status %d", reply.StatusCode)}
+	}
+}
+
+// progressReader records in an attempt when its response advances.
+type progressReader struct {
+	io.Reader
+	exchange *exchange
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if count > 0 {
+		r.exchange.receivedBytes.Add(int64(count))
+		r.exchange.progressTime.Store(int64(r.exchange.pool.readClock()))
+	}
+	return count, err
+}

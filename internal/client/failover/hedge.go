@@ -1,0 +1,67 @@
+package failover
+
+import "slices"
+
+// hedge returns a hedge that starts now, or else the time at which it should be called again. The call has a pending attempt.
+func (c *call) hedge(now instant) (*attempt, instant) {
+	isDownloading := c.keepFurthestDownload(now)
+	paidTime, freeTime := c.getHedgeTimes()
+	if now < paidTime && c.countPending() == 1 {
+		return nil, paidTime
+	} else if now < paidTime {
+		return nil, min(paidTime, now+pollInterval)
+	}
+	l, target := &c.table.lanes[c.class], c.chooseTarget(now)
+	quietTime := c.attempts[slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.isPending })].getQuietTime()
+	hasSlot := c.table.hasFreeSlot(target, c.class)
+	switch {
+	case isDownloading, c.hedgeBase.isLarge() && c.countPending() >= maxLargeAttemptCount:
+	case now < freeTime && (!hasSlot || l.queue.Len() > 0 || !c.table.spendBudget()):
+		// While calls queue, an attempt is slow because of the load.
+	case hasSlot || l.newestAcceptedStart > quietTime && now >= quietTime+lossTimeout:
+		// If a later request has been answered, the attempt is lost and not slow, so its hedge needs no slot.
+		if c.hedgeDelay = min(2*c.hedgeDelay, silenceTimeout); hasSlot {
+			target.health[c.class].slotCount++
+		}
+		return c.startAttempt(&attempt{target: target, route: c.table.newRoute(), holdsSlot: hasSlot}, now), 0
+	case now >= quietTime+silenceTimeout && now >= l.nextProbeTime:
+		// Nothing else can find that out if lost attempts hold every slot.
+		l.nextProbeTime = now + probeInterval
+		return c.startAttempt(&attempt{target: target, route: c.table.newRoute(), isProbe: true}, now), 0
+	}
+	return nil, now + pollInterval
+}
+
+// getHedgeTimes returns when the next hedge may start if the budget pays for it, and when it needs no budget.
+func (c *call) getHedgeTimes() (paidTime, freeTime instant) {
+	base := c.hedgeBase
+	if base.isLarge() {
+		freeTime = min(base.start+base.getUploadTime()+c.hedgeDelay, base.transferDeadline)
+		return freeTime, freeTime
+	}
+	paidTime, freeTime = base.start+c.hedgeDelay, base.start+max(c.hedgeDelay, lossTimeout)
+	isSearching := base.start-c.start >= 2*silenceTimeout && c.preferred == nil && c.countPending() < min(maxSearchWidth, len(c.table.endpoints))
+	if isSearching {
+		paidTime = min(paidTime, base.start+searchInterval)
+	}
+	return paidTime, freeTime
+}
+
+// keepFurthestDownload reports whether a response is advancing. A hedge can start before the first byte of a response,
+// and two responses would share the client's link, so it cancels all but the one that has come furthest.
+func (c *call) keepFurthestDownload(now instant) (isDownloading bool) {
+	var furthest *attempt
+	for _, other := range c.attempts {
+		if !other.isPending || !other.isAdvancing(now) || now >= other.transferDeadline {
+			continue
+		}
+		if furthest == nil || other.receivedBytes.Load() > furthest.receivedBytes.Load() {
+			furthest, other = other, furthest
+		}
+		if other != nil {
+			other.isPending = false
+			other.cancelAfter(0)
+		}
+	}
+	return furthest != nil
+}
