@@ -1,7 +1,7 @@
 // Package indexlog keeps the index of each tree on disk: the stubs, with their deltas. Inner nodes are rebuilt from those.
 //
 // An index is cut into partitions, which are subtrees of a bounded number of stubs. A partition is a chain of records: one
-// with all its stubs, and one for each later checkpoint that found it changed. The state of a checkpoint lists the
+// with all its stubs, and later ones with the changes that checkpoints found. The state of a checkpoint lists the
 // partitions. See journal/index-log.md.
 package indexlog
 
@@ -43,12 +43,10 @@ type Partition struct {
 	// Records is the chain, oldest first.
 	Records []segment.Location
 
-	// The remaining fields are not stored. Writer.WritePartition and Partition.SetLeaves set them.
-
-	// fingerprints identifies each leaf, in order, so that the next record can refer to the unchanged ones.
-	fingerprints []uint64
-	// leafSegments is the sorted set of the segments that hold the leaves' records.
-	leafSegments []uint32
+	// The remaining fields are not stored. Writer.WritePiece and Partition.Summarize set them.
+	summary summary
+	// changeBytes is the size of the records that were written after the first, consolidated ones included.
+	changeBytes int
 }
 
 // ListSubtrees returns the subtree of each partition.
@@ -81,14 +79,17 @@ func (s *State) FindTree(name string) Tree {
 // MeasureSegments has a key for each segment that s needs. Its value is the size of the partitions' own records in it.
 func (s *State) MeasureSegments() map[uint32]int64 {
 	recordBytes := map[uint32]int64{}
-	var hasLeaf []bool // Each partition may name hundreds of segments, which is too slow for a map.
+	var hasLeaf []bool // A map is too slow for each stub.
 	for _, tree := range s.Trees {
 		for _, partition := range tree.Partitions {
 			for _, location := range partition.Records {
 				recordBytes[location.GetSegment()] += int64(location.GetLength())
 			}
-			for _, number := range partition.leafSegments {
-				hasLeaf = append(hasLeaf, make([]bool, max(int(number)+1-len(hasLeaf), 0))...)
+			for _, stub := range partition.summary.stubs {
+				number := int(stub.getSegment())
+				if number >= len(hasLeaf) {
+					hasLeaf = append(hasLeaf, make([]bool, number+1-len(hasLeaf))...)
+				}
 				hasLeaf[number] = true
 			}
 		}

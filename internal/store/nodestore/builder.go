@@ -78,7 +78,7 @@ type indexBuilder struct {
 }
 
 func newIndexBuilder(treeName string, kind trie.Kind, maxStubCount int, stream *segment.Stream) *indexBuilder {
-	b := &indexBuilder{tree: indexlog.Tree{Name: treeName, Kind: kind}, writer: indexlog.Writer{Stream: stream}}
+	b := &indexBuilder{tree: indexlog.Tree{Name: treeName, Kind: kind}, writer: indexlog.Writer{Streams: indexlog.Streams{First: stream}}}
 	b.cutter = cutter[indexlog.Leaf]{limit: node.SizeLimit{EntryCount: maxStubCount}, emit: b.writePartition}
 	return b
 }
@@ -96,7 +96,7 @@ func (b *indexBuilder) addLeaf(next indexlog.Leaf) error {
 }
 
 func (b *indexBuilder) writePartition(leaves []indexlog.Leaf) error {
-	partition, err := b.writer.WritePartition(b.tree.Name, combineLeaves(b.tree.Kind, leaves), leaves, nil)
+	partition, err := b.writer.WriteLeaves(b.tree.Name, combineLeaves(b.tree.Kind, leaves), leaves)
 	b.tree.Partitions = append(b.tree.Partitions, partition)
 	return err
 }

@@ -154,17 +154,19 @@ func TestStoreIsFullWhileAnExpiredSnapshotIsPinned(t *testing.T) {
 func TestCheckpointWritesOnlyWhatChanged(t *testing.T) {
 	g := newGenerator(1)
 	store, options := g.openNumbers(t, 0)
-	chainLengths := map[int]bool{}
+	chainLength, maxChainLength := 1, 1
 	for range 20 {
 		g.putNumbers(t, store, []int{g.IntN(numberCount)})
 		requireNoError(t, store.Checkpoint(store.Latest(), nil))
 		records := store.saved.Load().Trees[0].Partitions[0].Records
-		if chainLengths[len(records)] = true; len(records) > 1 && records[len(records)-1].GetLength() > 5*bodyBytes {
+		if len(records) > chainLength && records[len(records)-1].GetLength() > 5*bodyBytes {
 			t.Fatalf("the record of one change has %d bytes, expected at most %d", records[len(records)-1].GetLength(), 5*bodyBytes)
 		}
+		chainLength = len(records)
+		maxChainLength = max(maxChainLength, chainLength)
 	}
-	if !chainLengths[1] || !chainLengths[10] {
-		t.Errorf("the chain had the lengths %v, expected it to grow and to start again", chainLengths)
+	if maxChainLength < 10 || chainLength == maxChainLength {
+		t.Errorf("the chain has length %d after at most %d, expected it to grow to 10 and to shrink", chainLength, maxChainLength)
 	}
 	root, writtenBytes := store.Latest().Root(), store.GetStatistics().WrittenBytes
 	if requireNoError(t, store.Checkpoint(store.Latest(), nil)); store.GetStatistics().WrittenBytes != writtenBytes {

@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,8 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
-	"github.com/proofjoin/proofjoin/internal/store/record"
-	"github.com/proofjoin/proofjoin/internal/store/transfer"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
 // NeedsCheckpoint reports whether much disk space or a purge waits for a checkpoint, or whether a
@@ -90,24 +90,30 @@ func (c *checkpoint) appendRecords() error {
 	}
 	defer pin.Release()
 	c.listEmptySegments()
-	isObsolete := func(number uint32) bool { return int(number) < len(c.isObsolete) && c.isObsolete[number] }
+	differ := &indexlog.Differ{MaxStubCount: c.store.limits.PartitionStubCount, IsObsolete: c.isObsolete}
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(getBackgroundWorkerCount() + 1) // One more waits for the disk.
-	for _, tree := range c.snapshot.sortTrees() {
-		differ := indexlog.NewDiffer(c.store.saved.Load().FindTree(tree.name), c.store.limits.PartitionStubCount, isObsolete)
-		subtrees := differ.ListSubtrees(tree.root.Load())
-		partitions := make([]*indexlog.Partition, len(subtrees))
-		c.state.Trees = append(c.state.Trees, indexlog.Tree{Name: tree.name, Kind: tree.kind, Partitions: partitions})
-		for index, subtree := range subtrees {
-			if partitions[index] = differ.FindUnchanged(subtree); partitions[index] == nil && ctx.Err() == nil {
+	trees := c.snapshot.sortTrees()
+	// results has the partitions of each piece of each tree.
+	results := make([][][]*indexlog.Partition, len(trees))
+	for treeIndex, tree := range trees {
+		pieces := differ.AppendPieces(nil, tree.root.Load(), c.store.saved.Load().FindTree(tree.name).Partitions)
+		results[treeIndex] = make([][]*indexlog.Partition, len(pieces))
+		for index, piece := range pieces {
+			if differ.CanKeepBase(piece) {
+				results[treeIndex][index] = []*indexlog.Partition{piece.Base}
+			} else if ctx.Err() == nil {
 				group.Go(func() (err error) {
-					partitions[index], err = c.writePartition(tree, subtree, differ)
+					results[treeIndex][index], err = c.writePiece(tree, piece, differ)
 					return err
 				})
 			}
 		}
 	}
 	err = group.Wait()
+	for index, tree := range trees {
+		c.state.Trees = append(c.state.Trees, indexlog.Tree{Name: tree.name, Kind: tree.kind, Partitions: slices.Concat(results[index]...)})
+	}
 	c.store.applyUpdates(c.savedLeaves) // After an error too, so that the next attempt does not append them again.
 	return err
 }
@@ -123,32 +129,27 @@ func (c *checkpoint) listEmptySegments() {
 	}
 }
 
-func (c *checkpoint) writePartition(tree *treeState, subtree node.Reference, differ *indexlog.Differ) (*indexlog.Partition, error) {
+// writePiece writes the changed stubs of piece, and the leaves of those that are unsaved.
+func (c *checkpoint) writePiece(tree *treeState, piece indexlog.Piece, differ *indexlog.Differ) ([]*indexlog.Partition, error) {
 	writer := takeLeafWriter()
 	defer writer.release()
 	var saved []leafUpdate
 	defer func() { c.addSavedLeaves(saved) }()
-	leaves := writer.leaves[:0]
-	for _, stub := range listStubs(subtree) {
+	savedLocations := map[*node.Stub]segment.Location{}
+	writer.index.Streams = c.store.indexStreams
+	return writer.index.WritePiece(tree.name, differ, piece, func(stub *node.Stub) (segment.Location, error) {
 		// In this order, because an eviction sets the location before it clears the subtree.
 		cached := stub.Subtree.Load()
-		location := stub.GetLocation()
-		if location == 0 {
-			var err error
-			if location, err = writer.writeSubtree(c.store.hotStream, tree.name, cached); err != nil {
-				return nil, err
-			}
+		if location := stub.GetLocation(); location != 0 || savedLocations[stub] != 0 {
+			return cmp.Or(location, savedLocations[stub]), nil
+		}
+		location, err := writer.writeSubtree(c.store.hotStream, tree.name, cached)
+		if err == nil {
+			savedLocations[stub] = location
 			saved = append(saved, leafUpdate{tree: tree.treeKey, stub: stub, location: location})
 		}
-		label := stub.GetLabel()
-		id := record.AppendID(writer.arena.Allocate(len(label.Key)+1), label.Key, label.Bits)
-		leaves = append(leaves, indexlog.Leaf{
-			Subtree: transfer.Subtree{ID: id, Digest: stub.GetDigest(), ByteCount: uint64(stub.ByteCount)}, Location: location, Delta: stub.GetDelta(),
-		})
-	}
-	writer.leaves = leaves
-	writer.index.Stream = c.store.indexStream
-	return writer.index.WritePartition(tree.name, subtree.GetHeader().GetDigest(), leaves, differ.FindBase(leaves))
+		return location, err
+	})
 }
 
 // addSavedLeaves gives the stubs their records in batches. A stub that gets its record early lets more commits extend a delta.

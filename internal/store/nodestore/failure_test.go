@@ -112,7 +112,7 @@ func isSegmentSync(op errorfs.Op) bool {
 	return op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, ".segment")
 }
 
-func reopenStore(t *testing.T, store *Store, options engine.Options) *Store {
+func reopenStore(t testing.TB, store *Store, options engine.Options) *Store {
 	t.Helper()
 	requireNoError(t, store.Close())
 	return openStore(t, options)

@@ -80,7 +80,7 @@ func (g generator) drawOptions() engine.Options {
 	return engine.Options{
 		FS:           vfs.NewCrashableMem(),
 		CacheBytes:   []int64{1, 60 << 10, 1 << 30}[g.IntN(3)],
-		EngineLimits: []Limits{newLimits(1, 2, 1, 1), newLimits(3, 200, 2, 3), newLimits(8, 2000, 3, 40), newLimits(40, 3000, 16, 5), {}}[g.IntN(5)],
+		EngineLimits: []Limits{newLimits(1, 2, 1, 1), newLimits(3, 200, 2, 3), newLimits(8, 2000, 3, 40), newLimits(40, 3000, 16, 5), newLimits(2, 2000, 2, 150), {}}[g.IntN(6)],
 		ChunkBytes:   []uint64{1, 500, 5000, 0}[g.IntN(4)],
 		SegmentBytes: []int64{2000, 20 << 10, 0}[g.IntN(3)],
 	}

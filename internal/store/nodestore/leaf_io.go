@@ -57,8 +57,6 @@ type leafWriter struct {
 	encoder leaf.Encoder
 	content []byte
 	index   indexlog.Writer
-	leaves  []indexlog.Leaf
-	arena   engine.Arena
 }
 
 var leafWriters = sync.Pool{New: func() any { return new(leafWriter) }}
@@ -66,9 +64,7 @@ var leafWriters = sync.Pool{New: func() any { return new(leafWriter) }}
 func takeLeafWriter() *leafWriter { return leafWriters.Get().(*leafWriter) }
 
 func (w *leafWriter) release() {
-	clear(w.leaves)
-	w.index.Stream = nil
-	w.arena.Reset()
+	w.index.Streams = indexlog.Streams{}
 	leafWriters.Put(w)
 }
 

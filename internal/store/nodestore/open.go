@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -27,7 +28,8 @@ func Open(directory string, options engine.Options) (*Store, error) {
 	}
 	s := &Store{
 		options: options, limits: getLimits(options), segments: segments,
-		indexStream: segments.NewStream(), hotStream: segments.NewStream(), evictedStream: segments.NewStream(), coldStream: segments.NewStream(),
+		indexStreams: indexlog.Streams{First: segments.NewStream(), Later: segments.NewStream()},
+		hotStream:    segments.NewStream(), evictedStream: segments.NewStream(), coldStream: segments.NewStream(),
 		commitReaders: engine.NewReaderPool(4), prefetchReaders: engine.NewReaderPool(5), proverReaders: engine.NewReaderPool(4),
 		viewReaders: engine.NewReaderPool(2), backgroundReaders: engine.NewReaderPool(2),
 	}
@@ -81,10 +83,11 @@ func (s *Store) loadIndex() error {
 
 func (s *Store) loadPartition(kind trie.Kind, partition *indexlog.Partition) (subtree node.Reference, err error) {
 	err = s.readPartition(s.commitReaders, partition, func(leaves []indexlog.Leaf) error {
-		partition.SetLeaves(leaves)
 		allocator := &slab.HeapCache{Heap: s.cache.memory}
 		defer allocator.ReturnSpareBlocks()
-		subtree, err = partition.BuildPartition(allocator, kind, leaves)
+		if subtree, err = partition.BuildPartition(allocator, kind, leaves); err == nil {
+			partition.Summarize(subtree, leaves)
+		}
 		return err
 	})
 	if err == nil {
@@ -93,7 +96,9 @@ func (s *Store) loadPartition(kind trie.Kind, partition *indexlog.Partition) (su
 	return subtree, err
 }
 
-// readPartition calls visit with the leaves of partition, whose deltas are valid during that call.
+var partitionDecoders = sync.Pool{New: func() any { return new(indexlog.Decoder) }}
+
+// readPartition calls visit with the leaves of partition, which are valid during that call.
 func (s *Store) readPartition(readers *engine.ReaderPool, partition *indexlog.Partition, visit func([]indexlog.Leaf) error) error {
 	reader := takeLeafReader()
 	defer reader.release()
@@ -101,7 +106,9 @@ func (s *Store) readPartition(readers *engine.ReaderPool, partition *indexlog.Pa
 	if err != nil {
 		return err
 	}
-	leaves, err := partition.DecodeLeaves(contents)
+	decoder := partitionDecoders.Get().(*indexlog.Decoder)
+	defer partitionDecoders.Put(decoder)
+	leaves, err := decoder.DecodeLeaves(partition, contents)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,8 @@ type Store struct {
 	segments *segment.Set
 	// Records with similar lifetimes share a stream: partitions, the cached leaves that a checkpoint saves, evicted
 	// leaves, and leaves that outlived a segment.
-	indexStream, hotStream, evictedStream, coldStream *segment.Stream
+	indexStreams                         indexlog.Streams
+	hotStream, evictedStream, coldStream *segment.Stream
 	// Each kind of reader has its own limit, so that neither a burst of queries nor background work delays the others.
 	commitReaders, prefetchReaders, proverReaders, viewReaders, backgroundReaders *engine.ReaderPool
 

@@ -1,0 +1,120 @@
+package indexlog
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// summary is what a later checkpoint must know of a saved partition, so that it can refer to the unchanged stubs without visiting them.
+// It takes about 14 bytes a stub, and is immutable.
+type summary struct {
+	// stubFingerprints and stubs have an element for each stub, in key order.
+	stubFingerprints []uint64
+	stubs            []savedStub
+	// nodeFingerprints and nodes have one for each inner node above at least minNodeStubCount stubs, in postorder.
+	nodeFingerprints []uint64
+	nodes            []savedNode
+}
+
+// minNodeStubCount trades the memory of a summary against the unchanged stubs that are visited beside each changed one.
+const minNodeStubCount = 16
+
+// savedStub has the 20-bit number of the segment with the leaf's record, and below that the stub's origin: its ordinal in the first record
+// of the chain, or noOrigin if a later record has it.
+type savedStub uint32
+
+const (
+	originBitCount = 12
+	// noOrigin also bounds Differ.MaxStubCount.
+	noOrigin = 1<<originBitCount - 1
+)
+
+func newSavedStub(segmentNumber uint32, origin int) savedStub {
+	return savedStub(segmentNumber)<<originBitCount | savedStub(origin)
+}
+
+func (s savedStub) getSegment() uint32 { return uint32(s >> originBitCount) }
+func (s savedStub) getOrigin() int     { return int(s & noOrigin) }
+func (s savedStub) lacksOrigin() bool  { return s.getOrigin() == noOrigin }
+
+// savedNode is above the stubs from start to end, exclusive, whose leaves have byteCount bytes of keys and values.
+type savedNode struct {
+	start, end int32
+	byteCount  uint64
+}
+
+// fingerprintSeed is secret, so that no client can give two subtrees the same fingerprint.
+var fingerprintSeed = maphash.MakeSeed()
+
+// computeFingerprint omits a stub's delta: any delta that leads from the same record to the same hash will do. An inner node has location 0.
+func computeFingerprint(header *node.Header, location segment.Location) uint64 {
+	var identity [trie.HashBytes + 8]byte
+	binary.LittleEndian.PutUint64(identity[copy(identity[:], header.Hash[:]):], uint64(location))
+	return maphash.Bytes(fingerprintSeed, identity[:])
+}
+
+func (s *summary) reset() {
+	*s = summary{s.stubFingerprints[:0], s.stubs[:0], s.nodeFingerprints[:0], s.nodes[:0]}
+}
+
+func (s *summary) clone() summary {
+	return summary{slices.Clone(s.stubFingerprints), slices.Clone(s.stubs), slices.Clone(s.nodeFingerprints), slices.Clone(s.nodes)}
+}
+
+func (s *summary) addStub(fingerprint uint64, stub savedStub) {
+	s.stubFingerprints = append(s.stubFingerprints, fingerprint)
+	s.stubs = append(s.stubs, stub)
+}
+
+// addNode adds inner, which is above the stubs from start on, unless those are few.
+func (s *summary) addNode(inner *node.Inner, start int, byteCount uint64) {
+	if len(s.stubs)-start >= minNodeStubCount {
+		s.nodeFingerprints = append(s.nodeFingerprints, computeFingerprint(&inner.Header, 0))
+		s.nodes = append(s.nodes, savedNode{int32(start), int32(len(s.stubs)), byteCount})
+	}
+}
+
+// copySubtree adds the node of source at nodeIndex, with all that is below it.
+func (s *summary) copySubtree(source *summary, nodeIndex int) {
+	root, firstIndex := source.nodes[nodeIndex], nodeIndex
+	for firstIndex > 0 && source.nodes[firstIndex-1].start >= root.start {
+		firstIndex--
+	}
+	shift := int32(len(s.stubs)) - root.start
+	for _, copied := range source.nodes[firstIndex : nodeIndex+1] {
+		s.nodes = append(s.nodes, savedNode{copied.start + shift, copied.end + shift, copied.byteCount})
+	}
+	s.nodeFingerprints = append(s.nodeFingerprints, source.nodeFingerprints[firstIndex:nodeIndex+1]...)
+	s.stubFingerprints = append(s.stubFingerprints, source.stubFingerprints[root.start:root.end]...)
+	s.stubs = append(s.stubs, source.stubs[root.start:root.end]...)
+}
+
+// Summarize prepares a decoded partition for later checkpoints. subtree is the result of BuildPartition for leaves.
+func (p *Partition) Summarize(subtree node.Reference, leaves []Leaf) {
+	var built summary
+	built.stubFingerprints = make([]uint64, 0, len(leaves))
+	built.stubs = make([]savedStub, 0, len(leaves))
+	var visit func(subtree node.Reference) (byteCount uint64)
+	visit = func(subtree node.Reference) (byteCount uint64) {
+		start := len(built.stubs)
+		if subtree.GetType() == node.StubType {
+			leaf := &leaves[start]
+			built.addStub(computeFingerprint(subtree.GetHeader(), leaf.Location), newSavedStub(leaf.Location.GetSegment(), leaf.origin))
+			return leaf.ByteCount
+		}
+		inner := subtree.GetInner()
+		byteCount = visit(inner.Children[0].Load()) + visit(inner.Children[1].Load())
+		built.addNode(inner, start, byteCount)
+		return byteCount
+	}
+	visit(subtree)
+	p.summary = built
+	for _, location := range p.Records[1:] {
+		p.changeBytes += location.GetLength()
+	}
+}
