@@ -130,7 +130,7 @@ func (s *Store) IsFull(base *Snapshot) bool {
 	}
 	isDelayed := s.recycler.recycleExpired(base.version)
 	s.cache.evictIfNeeded()
-	return !s.CanFitCommit() && (isDelayed || s.cache.getExcessBytes() > 0)
+	return !s.CanFitCommit() && (isDelayed || s.cache.getExcessBytes() > 0 && s.cache.leaves.hasLeaf())
 }
 
 // ExpectCommits declares that the caller keeps committing. That changes nothing in this engine, whose cleaner caches

@@ -21,7 +21,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-var faultSeedCount = flag.Uint64("fault-seeds", 4, "the number of seeds of TestConcurrentFaults")
+var faultSeedCount = flag.Uint64("fault-seeds", 12, "the number of seeds of TestConcurrentFaults")
 
 var errInjectedRead = errors.New("injected read error")
 

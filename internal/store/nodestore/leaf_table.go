@@ -112,3 +112,10 @@ func (t *leafTable) advanceHand(visit func(tree treeKey, stub *node.Stub) bool) 
 	}
 	return isFinished
 }
+
+// hasLeaf reports whether the evictor has anything to evict. The late loads of orphans count as resident too, and only commits free those.
+func (t *leafTable) hasLeaf() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.slots) > len(t.freeIndexes)
+}
