@@ -34,7 +34,7 @@ type cleaner struct {
 }
 
 // garbageRatio is the size of the dead records over that of the live ones, above which segments are cleaned. A lower ratio
-// saves disk space and costs writes; see journal/state-store.md.
+// saves disk space and costs writes; see journal/node-cleaner.md.
 const garbageRatio = 0.35
 
 // getMinGarbageBytes returns the dead bytes that a small store keeps, because its segments mostly die by themselves.
@@ -42,7 +42,7 @@ func (c *cleaner) getMinGarbageBytes() int64 { return min(c.store.cache.limitByt
 
 // getPassBytes bounds the records that one pass copies, which exist twice until a checkpoint.
 func (c *cleaner) getPassBytes() int64 {
-	return max(c.store.segments.GetStatistics().DiskBytes/16, c.getMinGarbageBytes())
+	return max(c.store.segments.GetStatistics().DiskBytes/32, c.getMinGarbageBytes())
 }
 
 func (c *cleaner) needsCheckpoint() bool {
@@ -50,7 +50,7 @@ func (c *cleaner) needsCheckpoint() bool {
 }
 
 func (c *cleaner) hasMuchWaiting() bool {
-	return c.waitingBytes.Load() > max(c.getMinGarbageBytes(), c.store.segments.GetStatistics().DiskBytes/8)
+	return c.waitingBytes.Load() > max(c.getMinGarbageBytes(), c.store.segments.GetStatistics().DiskBytes/32)
 }
 
 func (c *cleaner) countOtherWrites() int64 {

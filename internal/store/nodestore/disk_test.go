@@ -96,3 +96,38 @@ func TestCleanerFreesTheRecordOfAChangingLeaf(t *testing.T) {
 	newGenerator(0).checkSnapshot(t, store.Latest(), expected)
 	checkAccounting(t, store)
 }
+
+// TestWritesGrowTheDiskByAtMostHalf checkpoints only when the store asks for it, and counts the files that wait for that.
+func TestWritesGrowTheDiskByAtMostHalf(t *testing.T) {
+	const entryCount, valueBytes, maxGrowthFactor = 16_000, 1000, 1.5
+	g, store := newGenerator(1), openStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: entryCount * valueBytes / 10, SegmentBytes: 64 << 10})
+	store.stopBackground()
+	store.workers.Wait()
+	random, body := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+	writeEntries := func(count int, getNumber func(index int) int) {
+		batch := store.NewBatch()
+		for index := range count {
+			_, _ = random.Read(body)
+			batch.Tree("tree", trie.Plain).Put(getNumberKey(getNumber(index)), trie.NewValue(body))
+		}
+		snapshot, err := batch.Commit()
+		requireNoError(t, err)
+		store.ExpireBefore(snapshot)
+		store.recycler.recycleExpired(0)
+		store.cleaner.releaseExpired()
+		requireNoError(t, evictLeaves(t.Context(), store, 0))
+		requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, store.cleaner.getMinGarbageBytes()))
+		if store.NeedsCheckpoint() {
+			requireNoError(t, store.Checkpoint(snapshot, nil))
+		}
+	}
+	writeEntries(entryCount, func(index int) int { return index })
+	loadedBytes, peakBytes := store.GetStatistics().DiskBytes, int64(0)
+	for range 600 {
+		writeEntries(20, func(int) int { return g.IntN(entryCount) })
+		peakBytes = max(peakBytes, store.GetStatistics().DiskBytes)
+	}
+	if statistics := store.GetStatistics(); float64(peakBytes) > maxGrowthFactor*float64(loadedBytes) || statistics.CleanedBytes < loadedBytes {
+		t.Errorf("the files grew from %d to %d bytes, and %d were cleaned, expected a factor of at most %v and more than their size", loadedBytes, peakBytes, statistics.CleanedBytes, maxGrowthFactor)
+	}
+}
