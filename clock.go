@@ -132,6 +132,8 @@ type freshnessRequest struct {
 	sendTime time.Duration
 	// exchange, unless nil, runs beside the attempt.
 	exchange *taskRun
+	// hasFasterRetry means that the response is large, and that a retry would be a delta of it.
+	hasFasterRetry bool
 }
 
 // requestFreshness asks for a root that will pass confirmFreshness. If no existing root can, it sends a nonce and asks for
@@ -178,6 +180,9 @@ func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Heade
 		case c.isProvenFresh(header, evidence, maxAge):
 			c.recordFreshRead(header, evidence, maxAge, transit)
 			return nil
+		case isAsRequested && request.hasFasterRetry && !c.needsExchange(evidence) && reliesOnTimestamps(evidence, maxAge, 0):
+			// The download has taken the time, and a delta will pass without a new exchange.
+			return failover.Fail(failover.Outdated, newAgeError(header, evidence, maxAge))
 		case ageErr != nil && (!isAsRequested || !evidence.IsSynchronized || evidence.GetUncertainty() == 0):
 			// No exchange can help: the replica has ignored the request, or the wall clock alone refuses the root.
 			return rejectResponse(ageErr)
@@ -188,8 +193,7 @@ func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Heade
 		case isAsRequested && request.exchange != nil && !hasExchanged:
 			awaitExchange(ctx, request.exchange, maxAge)
 		default:
-			err := fmt.Errorf("%w: height %d may be %v old, expected at most %v", ErrStaleRoot,
-				header.Height, time.UnixMicro(evidence.Estimate).Sub(header.Time())+evidence.GetUncertainty(), maxAge)
+			err := newAgeError(header, evidence, maxAge)
 			if !isAsRequested {
 				return rejectResponse(err)
 			}
@@ -204,6 +208,11 @@ func (c *Client) confirmFreshness(ctx context.Context, header *certificate.Heade
 			return failover.Fail(failover.Outdated, err)
 		}
 	}
+}
+
+func newAgeError(header *certificate.Header, evidence freshness.Evidence, maxAge time.Duration) error {
+	return fmt.Errorf("%w: height %d may be %v old, expected at most %v", ErrStaleRoot,
+		header.Height, time.UnixMicro(evidence.Estimate).Sub(header.Time())+evidence.GetUncertainty(), maxAge)
 }
 
 // recordFreshRead prepares the proof of the next read.

@@ -20,8 +20,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
-var errOvertaken = errors.New("a concurrent call raised the session")
-
 // Querier is a source of verified answers: a *Session or a *Snapshot.
 type Querier interface {
 	Query(ctx context.Context, query Query) (*Result, error)
@@ -140,15 +138,20 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		}
 	}
 	var result *Result
+	// isBaseOutdated means that the call has verified and cached a newer proof than base, which it could not deliver.
+	// A full response would age or be overtaken again.
+	var isBaseOutdated, hasRefreshed bool
 	call.Prepare = func() ([]byte, failover.Verifier) {
-		attempt := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load(), base: base}
+		if isBaseOutdated && request.Root.AcceptsCompact {
+			base, isBaseOutdated, hasRefreshed = c.proofs.FindBase(page), false, true
+		}
+		attempt := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load(), base: base, isRefresh: hasRefreshed}
 		if isCached {
 			attempt.page = &page
 		}
 		return attempt.encodeRequest(), func(response *failover.Response) (err error) {
-			if result, err = attempt.verify(ctx, response); errors.Is(err, errOvertaken) && request.Root.AcceptsCompact {
-				base = c.proofs.FindBase(page) // A full response would be overtaken again.
-			}
+			result, err = attempt.verify(ctx, response)
+			isBaseOutdated = isBaseOutdated || attempt.isProofCached
 			return err
 		}
 	}
@@ -205,6 +208,8 @@ type readAttempt struct {
 	requestBytes int
 	// page, unless nil, is the key under which the proof is cached.
 	page *proofcache.Key
+	// isRefresh means that base is an earlier answer of the same call.
+	isRefresh, isProofCached bool
 	// proof and heldParts are the expanded response, once it is verified.
 	proof     []byte
 	heldParts []trie.LongPart
@@ -328,8 +333,9 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	}
 	result.VerificationTime = time.Since(start)
 	if a.page != nil && err == nil {
-		a.client.proofs.Add(*a.page, a.proof, a.heldParts, result.answer.SharesProofAcrossPages())
+		a.isProofCached = a.client.proofs.Add(*a.page, a.proof, a.heldParts, result.answer.SharesProofAcrossPages())
 	}
+	a.freshness.hasFasterRetry = a.isProofCached && a.request.Root.AcceptsCompact && !a.isRefresh && result.ResponseBytes > failover.LargeBytes
 	if err := a.acceptHeader(ctx, header); err != nil {
 		return nil, err
 	}
@@ -368,7 +374,7 @@ func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Head
 		isAccepted = a.scope.isForWrite || session.raiseHeight(header.Height)
 	}
 	if !isAccepted {
-		return failover.Fail(failover.Outdated, fmt.Errorf("%w: %w from height %d to %d", ErrStaleRoot, errOvertaken, header.Height, session.Height()))
+		return failover.Fail(failover.Outdated, fmt.Errorf("%w: a concurrent call raised the session from height %d to %d", ErrStaleRoot, header.Height, session.Height()))
 	}
 	return nil
 }

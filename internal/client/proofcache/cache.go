@@ -112,15 +112,15 @@ func (c *Cache) findEntry(key Key) *entry {
 	return found
 }
 
-// Add copies the proof of the page key, which trie.Proof.Verify has accepted with heldParts.
-func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart, isSharedAcrossPages bool) {
+// Add copies the proof of the page key, which trie.Proof.Verify has accepted with heldParts, unless it is too large.
+func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart, isSharedAcrossPages bool) (isAdded bool) {
 	sizeClass := (len(proof) + sizeClassBytes - 1) / sizeClassBytes
 	sizeBytes := entryOverheadBytes + len(key.query.template) + len(key.query.arguments) + len(key.cursor) + sizeClass*sizeClassBytes
 	for index := range heldParts {
 		sizeBytes += partOverheadBytes + heldParts[index].Len()
 	}
 	if sizeBytes > min(maxEntryBytes, c.capacityBytes) {
-		return
+		return false
 	}
 	added := acquireEntry(sizeClass)
 	added.key, added.sizeBytes, added.proof, added.heldParts = key, sizeBytes, append(added.proof[:0], proof...), heldParts
@@ -135,6 +135,7 @@ func (c *Cache) Add(key Key, proof []byte, heldParts []trie.LongPart, isSharedAc
 	}
 	element := c.order.PushBack(added)
 	c.pages[key], c.newestPages[key.query] = element, element
+	return true
 }
 
 // Remove drops what FindBase returns for key.
