@@ -180,6 +180,7 @@ func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer) error {
 // publish makes base with the results of trees the latest snapshot. The caller holds writerMutex.
 func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 	states := maps.Clone(base.trees)
+	var replacedBytes int64
 	for _, tree := range trees {
 		if result := &tree.result; len(tree.changes) > 0 {
 			if result.Root.Reference == 0 {
@@ -190,6 +191,7 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 			s.cache.leaves.recordChanges(tree.treeKey, result.AddedStubs, result.RemovedStubs)
 			s.accountStubs(result.AddedStubs, result.RemovedStubs, base.version+1)
 			s.recycler.retire(result.Retired, result.orphans)
+			replacedBytes += result.Retired.ByteCount
 			s.recordEvictions(result.evictedCount)
 		}
 		tree.releaseBuffers()
@@ -199,6 +201,6 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 	next.version = base.version + 1
 	next.supersededBytes = base.supersededBytes + retiredBytes
 	s.latest.Store(next)
-	s.cache.recordCommit(time.Now(), retiredBytes)
+	s.cache.recordCommit(time.Now(), replacedBytes, s.recycler.getTurnoverBytes())
 	return next
 }

@@ -17,7 +17,10 @@ type cache struct {
 	limitBytes int64
 	// retiredBytes is the size of the blocks that the recycler holds, and indexBytes that of the latest indexes.
 	retiredBytes, indexBytes atomic.Int64
-	reserveBytes             atomic.Int64
+	// heldBytes is the part of retiredBytes that waits only for a checkpoint.
+	heldBytes atomic.Int64
+	// turnoverBytes is the recent peak of what is allocated between the eviction of a leaf and the reuse of its memory.
+	turnoverBytes atomic.Int64
 	// stubCount and deltaBytes describe the latest indexes.
 	stubCount, deltaBytes atomic.Int64
 	leaves                leafTable
@@ -38,7 +41,7 @@ func (c *cache) initialize(limitBytes int64) {
 	c.limitBytes = limitBytes
 	c.leaves.treeIndexes = map[treeKey]uint32{}
 	c.wakeEvictor = engine.NewSignal()
-	c.reserveBytes.Store(limitBytes / 8) // A replica may start under load.
+	c.turnoverBytes.Store(limitBytes / 8) // A replica may start under load.
 	c.commitTime = time.Now()
 }
 
@@ -51,7 +54,7 @@ func (c *cache) getMaxUsedBytes() int64 { return c.limitBytes - c.limitBytes/16 
 // getTargetBytes returns the size above which leaves are evicted. It is above that of the indexes, which cannot be evicted,
 // without the deltas that the evictor can merge.
 func (c *cache) getTargetBytes() int64 {
-	return max(c.getMaxUsedBytes()-c.reserveBytes.Load(), c.indexBytes.Load()-max(c.getExcessDeltaBytes(), 0)+c.limitBytes/64)
+	return max(c.getMaxUsedBytes()-c.getReserveBytes(), c.indexBytes.Load()-max(c.getExcessDeltaBytes(), 0)+c.limitBytes/64)
 }
 
 // getExcessBytes returns the size of the leaves that should be evicted, or at most 0.
@@ -67,16 +70,20 @@ func (c *cache) evictIfNeeded() {
 	}
 }
 
-// reserveHalfLife spans several checkpoints, during which old snapshots hold the most.
-const reserveHalfLife = 2 * time.Minute
+// getReserveBytes returns the memory that the latest trees leave to old snapshots. That grows with the write rate and not with the
+// cache. The upper bound keeps a slow reader or checkpoint from emptying the cache.
+func (c *cache) getReserveBytes() int64 {
+	return min(c.heldBytes.Load()+c.turnoverBytes.Load()+c.limitBytes/64, c.limitBytes*2/5, 1<<30+c.limitBytes/32)
+}
 
-// recordCommit takes the size of the blocks that a commit has retired. What old snapshots hold grows with the write rate and not
-// with the cache, so the reserve follows its recent peak. The upper bound keeps a slow reader from emptying the cache.
-func (c *cache) recordCommit(now time.Time, replacedBytes int64) {
+// turnoverHalfLife spans many blocks, whose sizes vary.
+const turnoverHalfLife = 5 * time.Second
+
+// recordCommit takes the size of the blocks that a commit has replaced, and the result of recycler.getTurnoverBytes.
+func (c *cache) recordCommit(now time.Time, replacedBytes, turnoverBytes int64) {
 	c.commitBytes.Store(max(replacedBytes, c.commitBytes.Load()*3/4))
-	decayedBytes := int64(float64(c.reserveBytes.Load()) * math.Exp2(-float64(now.Sub(c.commitTime))/float64(reserveHalfLife)))
-	neededBytes := c.retiredBytes.Load() + replacedBytes + c.limitBytes/64
-	c.reserveBytes.Store(min(max(decayedBytes, neededBytes), c.limitBytes*2/5, 1<<30+c.limitBytes/32))
+	decayedBytes := int64(float64(c.turnoverBytes.Load()) * math.Exp2(-float64(now.Sub(c.commitTime))/float64(turnoverHalfLife)))
+	c.turnoverBytes.Store(max(decayedBytes, turnoverBytes+replacedBytes))
 	c.commitTime = now
 	c.evictIfNeeded()
 }

@@ -81,14 +81,13 @@ type checkpoint struct {
 	savedLeaves []leafUpdate
 }
 
-// appendRecords writes the unsaved leaves and the changed partitions of the snapshot, and fills the state. The snapshot is pinned
-// meanwhile, so nothing that later commits retire is freed.
+// appendRecords writes the unsaved leaves and the changed partitions of the snapshot, and fills the state. Nothing that later commits
+// retire is freed meanwhile.
 func (c *checkpoint) appendRecords() error {
-	pin, err := c.snapshot.Pin()
-	if err != nil {
+	if err := c.store.recycler.holdIndex(c.snapshot); err != nil {
 		return err
 	}
-	defer pin.Release()
+	defer c.store.recycler.releaseIndex()
 	c.listEmptySegments()
 	differ := &indexlog.Differ{MaxStubCount: c.store.limits.PartitionStubCount, IsObsolete: c.isObsolete}
 	group, ctx := errgroup.WithContext(context.Background())
@@ -110,7 +109,7 @@ func (c *checkpoint) appendRecords() error {
 			}
 		}
 	}
-	err = group.Wait()
+	err := group.Wait()
 	for index, tree := range trees {
 		c.state.Trees = append(c.state.Trees, indexlog.Tree{Name: tree.name, Kind: tree.kind, Partitions: slices.Concat(results[index]...)})
 	}
@@ -131,6 +130,11 @@ func (c *checkpoint) listEmptySegments() {
 
 // writePiece writes the changed stubs of piece, and the leaves of those that are unsaved.
 func (c *checkpoint) writePiece(tree *treeState, piece indexlog.Piece, differ *indexlog.Differ) ([]*indexlog.Partition, error) {
+	_, pin, err := c.store.pinLatest() // For the unsaved leaves; see recycler.holdIndex.
+	if err != nil {
+		return nil, err
+	}
+	defer pin.Release()
 	writer := takeLeafWriter()
 	defer writer.release()
 	var saved []leafUpdate

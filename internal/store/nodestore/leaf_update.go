@@ -89,9 +89,15 @@ func (s *Store) applyUpdates(updates []leafUpdate) {
 	s.recordEvictions(len(changes.evicted) + len(changes.orphans))
 	s.writerMutex.Unlock()
 	// Listing the blocks misses the CPU cache for each, and the next commit need not wait for that.
-	for _, subtree := range changes.evicted {
-		changes.retired.AddSubtree(subtree)
+	var leaves nodetrie.BlockList
+	for _, evicted := range changes.evicted {
+		if s.recycler.canRetireLeaf(evicted.stub) {
+			leaves.AddSubtree(evicted.subtree)
+		} else {
+			changes.retired.AddSubtree(evicted.subtree)
+		}
 	}
+	s.recycler.retireLeaves(leaves)
 	s.recycler.retire(changes.retired, changes.orphans)
 }
 
@@ -107,9 +113,14 @@ func (s *Store) recordEvictions(count int) {
 type linkChanges struct {
 	store   *Store
 	latest  *Snapshot
-	evicted []node.Reference
+	evicted []evictedLeaf
 	retired nodetrie.BlockList
 	orphans []*node.Stub
+}
+
+type evictedLeaf struct {
+	stub    *node.Stub
+	subtree node.Reference
 }
 
 func (c *linkChanges) applyUpdate(update *leafUpdate) {
@@ -130,7 +141,7 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 	isIdle := update.stub.Usage.Load()&node.UsedFlag == 0
 	if subtree := stub.Subtree.Load(); update.evicts && isIdle && subtree != 0 && stub.GetLocation() != 0 {
 		c.store.cache.leaves.evictLeaf(stub)
-		c.evicted = append(c.evicted, subtree)
+		c.evicted = append(c.evicted, evictedLeaf{stub, subtree})
 	}
 }
 

@@ -1,0 +1,66 @@
+package nodestore
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+)
+
+// expireAll frees what the snapshots before a new one retain, as far as no hold needs it.
+func (g generator) expireAll(t *testing.T, store *Store) {
+	t.Helper()
+	g.putNumbers(t, store, nil)
+	store.recycler.recycleExpired(0)
+}
+
+func TestEvictedLeavesAreFreedDuringACheckpoint(t *testing.T) {
+	g := newGenerator(1)
+	store, _ := g.openNumbers(t, 64<<20)
+	requireNoError(t, store.Preload(t.Context()))
+	requireNoError(t, store.recycler.holdIndex(store.Latest()))
+	requireNoError(t, evictLeaves(t.Context(), store, 0))
+	if g.expireAll(t, store); store.cache.memory.GetUsedBytes() > 1<<20 {
+		t.Errorf("%d bytes are in use, expected less than 1 MiB of the 5 MB of entries", store.cache.memory.GetUsedBytes())
+	}
+	store.recycler.releaseIndex()
+	checkAccounting(t, store)
+}
+
+// TestHoldKeepsUnsavedLeavesWhoseSuccessorsAreEvicted changes one entry of a leaf, so that its versions share fragments.
+func TestHoldKeepsUnsavedLeavesWhoseSuccessorsAreEvicted(t *testing.T) {
+	g := newGenerator(1)
+	store := openStore(t, newSmallOptions())
+	g.putNumbers(t, store, g.Perm(100))
+	stub := nodetrie.FindStub(store.Latest().trees["numbers"].getRoot(), getNumberKey(7))
+	copyValues := func() (values []byte) {
+		for _, entry := range fragment.AppendEntries(nil, stub.Subtree.Load()) {
+			values = append(values, entry.Value...)
+		}
+		return values
+	}
+	expected := copyValues()
+	requireNoError(t, store.recycler.holdIndex(store.Latest()))
+	g.putNumbers(t, store, []int{7})
+	requireNoError(t, evictLeaves(t.Context(), store, 0))
+	if g.expireAll(t, store); !bytes.Equal(copyValues(), expected) {
+		t.Errorf("the held leaf has the values %x, expected %x", copyValues(), expected)
+	}
+	store.recycler.releaseIndex()
+	checkAccounting(t, store)
+}
+
+// TestEvictionsDoNotEnlargeTheReserve evicts every leaf while nothing is loaded, so the freed memory has no use.
+func TestEvictionsDoNotEnlargeTheReserve(t *testing.T) {
+	g := newGenerator(1)
+	store, _ := g.openNumbers(t, 64<<20)
+	requireNoError(t, store.Preload(t.Context()))
+	g.expireAll(t, store)
+	store.cache.commitTime = time.Time{} // The initial reserve has decayed.
+	requireNoError(t, evictLeaves(t.Context(), store, 0))
+	if g.putNumbers(t, store, nil); store.cache.turnoverBytes.Load() > 100<<10 {
+		t.Errorf("turnoverBytes is %d after evictions of %d bytes, expected about 0", store.cache.turnoverBytes.Load(), store.cache.retiredBytes.Load())
+	}
+}
