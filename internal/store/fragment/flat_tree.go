@@ -31,7 +31,8 @@ type FlatTree struct {
 	Entries     []FlatEntry
 	GroupHashes []trie.Hash
 
-	builder *Builder
+	builder   *Builder
+	scheduler nodehash.Scheduler
 	// children has those of each branch, and hashes those of the nodes that ComputeDigest has visited, by flatNode.
 	children  [][2]flatNode
 	hashes    []trie.Hash
@@ -89,28 +90,35 @@ func (t *FlatTree) getChildren(s flatSpan) (left, right flatSpan) {
 
 // linkBranches sets t.children and t.root. The shape is the Cartesian tree of the crit bits of adjacent keys.
 func (t *FlatTree) linkBranches() {
+	// Comparing popCount elements at once replaces a loop whose length could not be predicted.
+	const popCount = 4
 	count := len(t.Entries)
 	t.children = slices.Grow(t.children[:0], count)[:count]
-	t.stack = slices.Grow(t.stack[:0], count+1)[:count+1]
-	children, stack, top := t.children, t.stack, 0
+	t.stack = slices.Grow(t.stack[:0], count+popCount)[:count+popCount]
+	children, stack, top := t.children, t.stack, popCount-1
 	// The element after the last branch is the parent of the root, and has a lower bit than any.
-	stack[0] = stackedBranch{bit: -1, node: flatNode(2*count - 1)}
+	for index := range popCount {
+		stack[index] = stackedBranch{bit: -1, node: flatNode(2*count - 1)}
+	}
 	children[count-1][1] = 0
 	for index, entry := range t.Entries[1:] {
-		added, left := flatNode(2*index+1), flatNode(2*index)
-		for ; stack[top].bit > int32(entry.Bit); top-- {
-			left = stack[top].node
+		added, bit := flatNode(2*index+1), int32(entry.Bit)
+		// The left child is the last element that is popped, or else the previous entry.
+		stack[top+1].node = added - 1
+		for poppedCount := popCount; poppedCount == popCount; top -= poppedCount {
+			upper := (*[popCount]stackedBranch)(stack[top+1-popCount:])
+			poppedCount = -int((bit-upper[0].bit)>>31 + (bit-upper[1].bit)>>31 + (bit-upper[2].bit)>>31 + (bit-upper[3].bit)>>31)
 		}
 		children[stack[top].node.getIndex()][1] = added
-		children[index][0] = left
-		children[index][1] = added + 1
 		top++
-		stack[top] = stackedBranch{int32(entry.Bit), added}
+		children[index] = [2]flatNode{stack[top].node, added + 1}
+		stack[top].bit = bit
+		stack[top].node = added
 	}
 	t.root = flatSpan{children[count-1][1], 0, count}
 }
 
-// ComputeDigest returns the digest of the entries, with the settings and the scheduler of builder, which Build then uses too.
+// ComputeDigest returns the digest of the entries, with the settings of builder, which Build then uses too.
 func (t *FlatTree) ComputeDigest(builder *Builder) trie.Digest {
 	t.builder = builder
 	t.linkBranches()
@@ -118,7 +126,7 @@ func (t *FlatTree) ComputeDigest(builder *Builder) trie.Digest {
 	t.fragments = t.fragments[:0]
 	var root nodehash.Operand
 	t.scheduleHash(t.root, nil, &root)
-	builder.Scheduler.Flush(builder.Kind)
+	t.scheduler.Flush(builder.Kind)
 	return trie.Digest{Hash: *root.Hash, Aggregate: root.Aggregate}
 }
 
@@ -135,7 +143,7 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 	if count == 1 {
 		key, value := t.GetEntry(s.start)
 		result.Sum = trie.GetLeafAggregate(b.Kind, key).Sum
-		result.Level = b.Scheduler.AddEntry(result.Hash, key, value)
+		result.Level = t.scheduler.AddEntry(result.Hash, key, value)
 		return
 	}
 	if isKnown := int(first.GroupCount) == count; isKnown && owner != nil && owner.isSparse {
@@ -152,7 +160,7 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 		owner.hashMasks[0] |= uint64(left.node&1)<<((left.node.getIndex()-owner.start)&63) | uint64(right.node&1)<<((right.node.getIndex()-owner.start)&63)
 	}
 	result.Sum = leftDigest.Sum + rightDigest.Sum
-	result.Level = b.Scheduler.AddInner(result.Hash, t.Data[first.Offset:], int(t.Entries[right.start].Bit), &leftDigest, &rightDigest)
+	result.Level = t.scheduler.AddInner(result.Hash, t.Data[first.Offset:], int(t.Entries[right.start].Bit), &leftDigest, &rightDigest)
 }
 
 func (t *FlatTree) scheduleFragment(s flatSpan, result *nodehash.Operand) {

@@ -41,7 +41,7 @@ const (
 )
 
 // minHashedGroupCount is the size of the smallest group whose hash a record stores.
-const minHashedGroupCount = 3
+const minHashedGroupCount = 2
 
 // recordBody is all that follows the header of a record, which it aliases.
 type recordBody struct {

@@ -15,22 +15,34 @@ import (
 
 // leafReader has the buffers with which one goroutine reads and decodes a batch of records.
 type leafReader struct {
-	records   segment.Reader
-	decoder   leaf.Decoder
+	records segment.Reader
+	// decoder is held only from the end of a read, so each processor keeps using one whose buffers are in its cache.
+	decoder   *leaf.Decoder
 	builder   fragment.Builder
 	allocator slab.HeapCache
 	locations []segment.Location
 }
 
-var leafReaders = sync.Pool{New: func() any { return new(leafReader) }}
+var (
+	leafReaders  = sync.Pool{New: func() any { return new(leafReader) }}
+	leafDecoders = sync.Pool{New: func() any { return new(leaf.Decoder) }}
+)
 
 func takeLeafReader() *leafReader { return leafReaders.Get().(*leafReader) }
 
 func (r *leafReader) release() {
 	r.records.Trim()
+	r.releaseDecoder()
 	r.builder.Allocator = nil
 	r.allocator.Heap = nil
 	leafReaders.Put(r)
+}
+
+func (r *leafReader) releaseDecoder() {
+	if r.decoder != nil {
+		leafDecoders.Put(r.decoder)
+		r.decoder = nil
+	}
 }
 
 // readRecords returns the records at up to segment.MaxBatchLength locations. They are valid until the next call.
@@ -38,9 +50,12 @@ func (r *leafReader) readRecords(s *Store, readers *engine.ReaderPool, locations
 	if len(locations) == 0 {
 		return nil, nil
 	}
+	r.releaseDecoder()
 	readers.Acquire(len(locations))
 	defer readers.Release(len(locations))
-	return r.records.Read(s.segments, locations)
+	contents, err := r.records.Read(s.segments, locations)
+	r.decoder = leafDecoders.Get().(*leaf.Decoder)
+	return contents, err
 }
 
 // decodeOnHeap returns the leaf of stub for a caller that writes it again. It is valid until the next call or release.
