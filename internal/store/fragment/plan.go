@@ -8,10 +8,10 @@ import (
 )
 
 // A sparse fragment stores only the hashes of the branches whose parent has more than sparseGroupCount items. It suits
-// entries of up to maxShortEntryBytes on average, which would otherwise be no larger than their two hashes.
+// entries of up to maxShortEntryBytes on average, to which their two hashes would add at least half.
 const (
 	sparseGroupCount   = 8
-	maxShortEntryBytes = 96
+	maxShortEntryBytes = 128
 )
 
 // plan describes a new fragment before it has memory, because its size depends on which hashes it stores. The work is
