@@ -11,9 +11,9 @@ import (
 )
 
 type metrics struct {
-	commitSeconds                                                                  prometheus.Histogram
-	verificationSeconds, executionSeconds, certificationSeconds, checkpointSeconds prometheus.Histogram
-	forwardedWrites, refusedWrites, executedWrites, recoveries, stateSyncs         prometheus.Counter
+	commitSeconds                                                                          prometheus.Histogram
+	verificationSeconds, executionSeconds, certificationSeconds, checkpointSeconds         prometheus.Histogram
+	forwardedWrites, refusedWrites, executedWrites, deferredWrites, recoveries, stateSyncs prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, r *Replica) *metrics {
@@ -34,6 +34,7 @@ func newMetrics(registerer prometheus.Registerer, r *Replica) *metrics {
 		forwardedWrites:      newCounter("writes_forwarded_total", "Writes sent to the leader."),
 		refusedWrites:        newCounter("writes_refused_total", "Forwarded writes that the replica refused as leader."),
 		executedWrites:       newCounter("writes_executed_total", "Writes in executed blocks."),
+		deferredWrites:       newCounter("writes_deferred_total", "Writes that an executed block left to a later one, for their work."),
 		recoveries:           newCounter("recoveries_total", "Restarts from disk after an error."),
 		stateSyncs:           newCounter("state_syncs_total", "Completed state syncs."),
 	}

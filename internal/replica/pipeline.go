@@ -207,6 +207,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	r.blockSizer.addBlock(block.content.Writes, effects)
 	r.jobPacer.addBlock(time.Now(), block.Timestamp, block.content.GetStepDivisor(), effects.HasJobs)
 	r.allowances.addBlock(block.content, effects)
+	r.metrics.deferredWrites.Add(float64(len(effects.Deferred)))
 	r.deletions.addBlock(r.logger, block.Height, effects)
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.queue.AddDeferred(time.Now(), flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances})

@@ -118,7 +118,7 @@ func BenchmarkWorkUnit(b *testing.B) {
 		b.Run(kind.name, func(b *testing.B) {
 			var cpuTime time.Duration
 			var totalWork, totalAllowance work.Units
-			writeCount := 1
+			writeCount, totalWriteCount := 1, 0
 			for b.Loop() {
 				writes := make([][]byte, writeCount)
 				for position := range writes {
@@ -135,13 +135,14 @@ func BenchmarkWorkUnit(b *testing.B) {
 					b.Fatalf("write %d was not applied: %v", index, effects.Outcomes[index].Reason)
 				}
 				totalWork += effects.Work
+				totalWriteCount += writeCount
 				totalAllowance += work.Sum(state.AssignAllowances(f.loadCatalog().Active, writes))
 				writeCount = max(writeCount*blockWork/int(effects.Work), 1)
 			}
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(float64(cpuTime.Microseconds())/float64(totalWork), "µs/unit")
 			b.ReportMetric(float64(totalAllowance)/float64(totalWork), "allowance/work")
-			b.ReportMetric(blockWork/float64(writeCount), "units/write")
+			b.ReportMetric(float64(totalWork)/float64(totalWriteCount), "units/write")
 		})
 	}
 }

@@ -144,6 +144,7 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 		g.workspace = &workspace{}
 		return b.submit(g)
 	}
+	g.dropUnchangedDocuments()
 	m.mutex.Lock()
 	m.pending = append(m.pending, g)
 	m.mutex.Unlock()

@@ -21,8 +21,8 @@ func measureLiveBytes() int {
 	return int(statistics.HeapAlloc)
 }
 
-// A replica prepares one block while it commits the previous one. Each holds all that it has read, whatever the size of the cache.
-func TestKnownIssueReadsOfTwoBlocksExceedASmallMemory(t *testing.T) {
+// A replica prepares one block while it commits the previous one. Neither may hold what it has only read.
+func TestExecutedBlocksHoldNoUnchangedDocuments(t *testing.T) {
 	const documentCount, textBytes, cacheBytes = 500, 128_000, 4 << 20
 	f, disk := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{}), vfs.NewMem()
 	var checks []write.Operation
@@ -49,7 +49,7 @@ func TestKnownIssueReadsOfTwoBlocksExceedASmallMemory(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if heldBytes := measureLiveBytes() - initialBytes; heldBytes < documentCount*textBytes*3/2 {
-		t.Errorf("the blocks hold %d bytes, expected the known issue of about %d", heldBytes, 2*documentCount*textBytes)
+	if heldBytes := measureLiveBytes() - initialBytes; heldBytes > 2*cacheBytes {
+		t.Errorf("the blocks hold %d bytes, expected at most %d", heldBytes, 2*cacheBytes)
 	}
 }

@@ -22,5 +22,5 @@
 
 **Cost.** A round whose records average over 16 KiB has fewer disk reads in flight. The imports took 3.2 to 4.0 s, and 4.1 s before.
 
-**Open.** Consecutive writes that each check 500 such documents reached 254 and 274 MiB. One block holds its 64 MB until its commit, while the next reads as much.
-The work limit is the same on all replicas, so it cannot follow `memory`. `TestKnownIssueReadsOfTwoBlocksExceedASmallMemory` shows it. Waiting for the commit in a small replica has not been tried.
+**Later.** Consecutive writes that each check 500 such documents reached 254 and 274 MiB. One block holds its 64 MB until its commit, while the next reads as much.
+The work limit is the same on all replicas, so it cannot follow `memory`. [An executed block now drops what it has only read](../metering.md#memory-of-two-blocks).
