@@ -12,20 +12,35 @@ import (
 type ReaderPool struct {
 	reads      *semaphore.Weighted
 	batchCount int
+	// scheduler is nil unless a ReadScheduler has made the pool. isUrgent is then true for its query pool.
+	scheduler *ReadScheduler
+	isUrgent  bool
 }
 
 // NewReaderPool returns a pool for the reads of batchCount full batches.
 func NewReaderPool(batchCount int) *ReaderPool {
-	return &ReaderPool{semaphore.NewWeighted(int64(batchCount * segment.MaxBatchLength)), batchCount}
+	return &ReaderPool{reads: semaphore.NewWeighted(int64(batchCount * segment.MaxBatchLength)), batchCount: batchCount}
 }
 
 // GetBatchCount returns the argument of NewReaderPool.
 func (p *ReaderPool) GetBatchCount() int { return p.batchCount }
 
-// Acquire waits until readCount reads may start.
+// Acquire waits until readCount reads, at most segment.MaxBatchLength, may start.
 func (p *ReaderPool) Acquire(readCount int) {
 	_ = p.reads.Acquire(context.Background(), int64(readCount)) // It fails only with its context.
+	if p.isUrgent {
+		p.scheduler.addInProgress(1, 0)
+	} else if p.scheduler != nil {
+		p.scheduler.startReads(readCount)
+	}
 }
 
-// Release ends readCount reads.
-func (p *ReaderPool) Release(readCount int) { p.reads.Release(int64(readCount)) }
+// Release ends the readCount reads of one call of Acquire.
+func (p *ReaderPool) Release(readCount int) {
+	if p.isUrgent {
+		p.scheduler.addInProgress(-1, 0)
+	} else if p.scheduler != nil {
+		p.scheduler.addInProgress(0, -readCount)
+	}
+	p.reads.Release(int64(readCount))
+}

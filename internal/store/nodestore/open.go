@@ -26,12 +26,13 @@ func Open(directory string, options engine.Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	reads := new(engine.ReadScheduler)
 	s := &Store{
 		options: options, limits: getLimits(options), segments: segments,
 		indexStreams: indexlog.Streams{First: segments.NewStream(), Later: segments.NewStream()},
 		hotStream:    segments.NewStream(), evictedStream: segments.NewStream(), coldStream: segments.NewStream(),
-		commitReaders: engine.NewReaderPool(4), prefetchReaders: engine.NewReaderPool(5), proverReaders: engine.NewReaderPool(4),
-		viewReaders: engine.NewReaderPool(2), backgroundReaders: engine.NewReaderPool(2),
+		commitReaders: reads.NewPool(4), prefetchReaders: reads.NewPool(5), proverReaders: reads.NewQueryPool(4),
+		viewReaders: reads.NewPool(2), backgroundReaders: reads.NewPool(2),
 	}
 	s.cache.initialize(options.CacheBytes)
 	s.recycler.cache = &s.cache

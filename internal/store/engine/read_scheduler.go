@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+)
+
+// The limit of the reads in progress that are not for queries. The minimum keeps queries from stopping the commits.
+const (
+	maxReadCount = 8 * segment.MaxBatchLength
+	minReadCount = 2 * segment.MaxBatchLength
+)
+
+// ReadScheduler gives queries priority at the disk. A saturated disk delays each read in proportion to all reads in progress, and
+// has no priorities of its own. So each query that waits for the disk lowers the limit of the other reads by a batch. While the
+// disk is fast, few queries wait, and the others keep the deep queue that hides their own waits for a processor.
+// See journal/node-cache.md. The zero value is ready for use.
+type ReadScheduler struct {
+	mutex sync.Mutex
+	// queryCount counts the batches of queries in progress, and readCount the other reads.
+	queryCount, readCount int
+	// waiters is in order of arrival.
+	waiters []readWaiter
+}
+
+type readWaiter struct {
+	readCount int
+	started   chan struct{}
+}
+
+// NewQueryPool is NewReaderPool for the reads that have priority.
+func (s *ReadScheduler) NewQueryPool(batchCount int) *ReaderPool {
+	pool := s.NewPool(batchCount)
+	pool.isUrgent = true
+	return pool
+}
+
+// NewPool is NewReaderPool for reads that yield to those of queries.
+func (s *ReadScheduler) NewPool(batchCount int) *ReaderPool {
+	pool := NewReaderPool(batchCount)
+	pool.scheduler = s
+	return pool
+}
+
+func (s *ReadScheduler) canStartLocked(readCount int) bool {
+	return s.readCount+readCount <= max(maxReadCount-s.queryCount*segment.MaxBatchLength, minReadCount)
+}
+
+// startReads waits until readCount reads are within the limit, and counts them.
+func (s *ReadScheduler) startReads(readCount int) {
+	s.mutex.Lock()
+	if len(s.waiters) == 0 && s.canStartLocked(readCount) {
+		s.readCount += readCount
+		s.mutex.Unlock()
+		return
+	}
+	started := make(chan struct{})
+	s.waiters = append(s.waiters, readWaiter{readCount, started})
+	s.mutex.Unlock()
+	<-started
+}
+
+// addInProgress changes the counts, and starts the waiters that are then within the limit.
+func (s *ReadScheduler) addInProgress(queryCount, readCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queryCount += queryCount
+	s.readCount += readCount
+	for ; len(s.waiters) > 0 && s.canStartLocked(s.waiters[0].readCount); s.waiters = s.waiters[1:] {
+		s.readCount += s.waiters[0].readCount
+		close(s.waiters[0].started)
+	}
+}

@@ -1,0 +1,47 @@
+package engine
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+)
+
+func TestQueriesLowerTheLimitOfOtherReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchCount, queryCount = 10, 20
+		var scheduler ReadScheduler
+		queries, others := scheduler.NewQueryPool(1), scheduler.NewPool(batchCount)
+		for range queryCount {
+			queries.Acquire(1)
+		}
+		var startedCount atomic.Int64
+		for range batchCount {
+			go func() {
+				others.Acquire(segment.MaxBatchLength)
+				startedCount.Add(1)
+			}()
+		}
+		checkStarted := func(condition string, expected int64) {
+			t.Helper()
+			if synctest.Wait(); startedCount.Load() != expected {
+				t.Errorf("%d batches have started %s, expected %d", startedCount.Load(), condition, expected)
+			}
+		}
+		checkStarted("beside many queries", 2)
+		for range queryCount - 3 {
+			queries.Release(1)
+		}
+		checkStarted("beside 3 queries", 5)
+		for range 3 {
+			queries.Release(1)
+		}
+		checkStarted("without queries", 8)
+		queries.Acquire(1) // A query does not wait for the others.
+		queries.Release(1)
+		others.Release(segment.MaxBatchLength)
+		others.Release(segment.MaxBatchLength)
+		checkStarted("after 2 have ended", batchCount)
+	})
+}
