@@ -1,6 +1,6 @@
 # Backpressure on writes
 
-The [last section](#one-window-one-queue-one-refusal) describes today's design. The others describe cc41a0b and how it came about.
+[execution-credit.md](execution-credit.md) has replaced the window. The [last section](#one-window-one-queue-one-refusal) describes it as of 57db603, with today's queue and gate. The others describe cc41a0b and how it came about.
 
 ## Problem
 

@@ -2,27 +2,21 @@ package replica
 
 import (
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/protocol/work"
-	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
-
-// maxBlockWriteBytes leaves room for the nonce roots, the lengths and the allowances.
-const maxBlockWriteBytes = consensus.MaxPayloadBytes - state.MaxBlockNonceRootCount*trie.HashBytes - (2*flow.MaxBlockWriteCount+4)*binary.MaxVarintLen32
 
 // The first byte of a message of relay.ChannelWrites.
 const (
-	// kindRequest goes to the leader. It has a request id of 8 bytes, the number and the indexes of the
+	// kindRequest goes to the leader. It has a request id of 8 bytes, the milliseconds until the call's deadline or 0, the number and the indexes of the
 	// unauthorized writes as uvarints, the same for the writes of recovery keys, and a state.Block.
 	kindRequest = iota
 	// kindRefusal answers it only if the leader will not propose a write. For each flow.Refusal, it has the
@@ -40,6 +34,8 @@ type forwardedRequest struct {
 	id         uint64
 	writes     [][]byte
 	keyIndexes flow.KeyIndexes
+	// deadline is that of the client's call, or zero.
+	deadline time.Time
 	// hasRefusals is signaled when refusedIndexes, which forwardedRequests.mutex guards, has grown.
 	hasRefusals    chan struct{}
 	refusedIndexes []int
@@ -102,6 +98,11 @@ func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, conte
 // encode returns a message of kindRequest. content holds the writes of f.
 func (f *forwardedRequest) encode(content *state.Block) []byte {
 	payload := binary.BigEndian.AppendUint64([]byte{kindRequest}, f.id)
+	var timeoutMilliseconds int64
+	if !f.deadline.IsZero() {
+		timeoutMilliseconds = max(time.Until(f.deadline).Milliseconds(), 1)
+	}
+	payload = binary.AppendUvarint(payload, uint64(timeoutMilliseconds))
 	for _, indexes := range [][]int{f.keyIndexes.Unauthorized, f.keyIndexes.Recovery} {
 		payload = binary.AppendUvarint(payload, uint64(len(indexes)))
 		for _, index := range indexes {
@@ -112,8 +113,12 @@ func (f *forwardedRequest) encode(content *state.Block) []byte {
 }
 
 // readForwardedRequest reads the content of a message of kindRequest. The results are valid unless reader has failed.
-func readForwardedRequest(reader *codec.Reader) (id uint64, keyIndexes flow.KeyIndexes, content *state.Block) {
-	id, maxIndex := reader.ReadUint64(), -1
+func readForwardedRequest(reader *codec.Reader) (origin flow.Origin, keyIndexes flow.KeyIndexes, content *state.Block) {
+	origin.RequestID = reader.ReadUint64()
+	if milliseconds := reader.ReadCount("timeout", int(api.MaxCallTimeout.Milliseconds())); milliseconds > 0 {
+		origin.Deadline = time.Now().Add(time.Duration(milliseconds) * time.Millisecond)
+	}
+	maxIndex := -1
 	for _, indexes := range []*[]int{&keyIndexes.Unauthorized, &keyIndexes.Recovery} {
 		for range reader.ReadCount("number of write indexes", min(state.MaxBlockWriteCount, reader.Remaining())) {
 			index := reader.ReadCount("write index", state.MaxBlockWriteCount)
@@ -126,7 +131,7 @@ func readForwardedRequest(reader *codec.Reader) (id uint64, keyIndexes flow.KeyI
 	} else if maxIndex >= len(content.Writes) {
 		reader.Failf("write index is %d, expected less than %d", maxIndex, len(content.Writes))
 	}
-	return id, keyIndexes, content
+	return origin, keyIndexes, content
 }
 
 // receiveForwarded handles relay.ChannelWrites.
@@ -139,10 +144,11 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 		}
 		r.forwarded.addRefusals(&reader, &r.gate)
 	case kindRequest:
-		id, keyIndexes, content := readForwardedRequest(&reader)
+		origin, keyIndexes, content := readForwardedRequest(&reader)
+		origin.Replica = message.From
 		if reader.Err() == nil && r.isLeader(r.leadership.Load().Status) {
 			r.nonceRoots.add(content.NonceRoots)
-			r.sendRefusals(r.queue.Add(time.Now(), flow.Origin{Replica: message.From, RequestID: id}, r.allowances.assignToWrites(content.Writes), keyIndexes))
+			r.sendRefusals(r.queue.Add(time.Now(), origin, r.allowances.assignToWrites(content.Writes), keyIndexes))
 		}
 	}
 	if err := reader.Finish(); err != nil {
@@ -171,22 +177,4 @@ func (r *Replica) sendRefusals(refusals []flow.Refusal) {
 		*payload = binary.AppendUvarint(binary.BigEndian.AppendUint64(*payload, refusal.RequestID), code)
 	}
 	r.network.Send(messages...)
-}
-
-// buildPayload returns the payload of the next block, or nil if it is empty.
-func (r *Replica) buildPayload(targetBytes int) []byte {
-	batch, refusals := r.queue.TakeBlock(time.Now(), flow.BlockLimit{Bytes: targetBytes, Work: math.MaxInt64}, maxBlockWriteBytes)
-	r.sendRefusals(refusals)
-	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: batch.Writes, Allowances: batch.Allowances}
-	if targetBytes > 0 {
-		if divisor := r.jobPacer.startStep(time.Now(), int64(r.settings.Memory)); divisor != 0 {
-			block.JobAllowance = state.WholeStepAllowance / work.Units(divisor)
-		}
-	}
-	block.JobAllowance = r.allowances.raiseJobAllowance(block.JobAllowance)
-	r.faults.alterBlock(block)
-	if len(block.Writes) == 0 && len(block.NonceRoots) == 0 && block.JobAllowance == 0 {
-		return nil
-	}
-	return block.Append(nil)
 }

@@ -5,8 +5,10 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -73,10 +75,23 @@ func TestForwardedRequestCarriesItsKeyIndexes(t *testing.T) {
 			_, request := openTestRequest()
 			request.keyIndexes = expected
 			reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
-			id, indexes, content := readForwardedRequest(&reader)
-			if err := reader.Finish(); (err == nil) != isValid || id != request.id || !reflect.DeepEqual(indexes, expected) || len(content.Writes) != 2 {
+			origin, indexes, content := readForwardedRequest(&reader)
+			if err := reader.Finish(); (err == nil) != isValid || origin != (flow.Origin{RequestID: request.id}) || !reflect.DeepEqual(indexes, expected) || len(content.Writes) != 2 {
 				t.Errorf("indexes %+v of 2 writes were read as %+v with error %v, expected validity %v", expected, indexes, err, isValid)
 			}
 		}
 	}
+}
+
+func TestForwardedRequestCarriesItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for timeout, expected := range map[time.Duration]time.Duration{-time.Second: time.Millisecond, api.MaxCallTimeout: api.MaxCallTimeout} {
+			_, request := openTestRequest()
+			request.deadline = time.Now().Add(timeout)
+			reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
+			if origin, _, _ := readForwardedRequest(&reader); reader.Finish() != nil || time.Until(origin.Deadline) != expected {
+				t.Errorf("a timeout of %v was read as %v with error %v, expected %v", timeout, time.Until(origin.Deadline), reader.Err(), expected)
+			}
+		}
+	})
 }

@@ -191,7 +191,7 @@ func TestIntakeMemoryFollowsTheSizeOfARequest(t *testing.T) {
 		if !test.isValid {
 			usedBytes = int64(after.TotalAlloc - before.TotalAlloc)
 		}
-		if maxBytes := 4 * sumLengths(encoded); (err == nil) != test.isValid || usedBytes > maxBytes {
+		if maxBytes := 4 * int64(len(slices.Concat(encoded...))); (err == nil) != test.isValid || usedBytes > maxBytes {
 			t.Errorf("%s: the request has error %v and takes %d bytes, expected at most %d", name, err, usedBytes, maxBytes)
 		}
 	}

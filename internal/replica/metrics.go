@@ -53,6 +53,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	if p := c.replica.pipeline.Load(); p != nil {
 		store = p.store.GetStatistics()
 	}
+	pace := c.replica.flowWindow.GetPace()
 	change := cmp.Or(status.SchemaChange, &api.SchemaChange{})
 	toNumber := map[bool]float64{true: 1}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
@@ -73,6 +74,8 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"clock_offset_seconds", "Difference between this clock and the leader's.", gauge, status.ClockOffsetSeconds},
 		{"clock_uncertainty_seconds", "Greatest error of clock_offset_seconds: half the round trip to the leader.", gauge, status.ClockUncertaintySeconds},
 		{"missing_signers", "Voters in no recent certificate.", gauge, float64(len(status.MissingSigners))},
+		{"write_capacity_units_per_second", "Allowance that the quorum reports to execute. Only the leader has all reports.", gauge, pace.QuorumCost.GetRate()},
+		{"write_pace_units_per_second", "Allowance to which the leader limits its blocks for lagging voters, or 0.", gauge, pace.MinCost.GetRate()},
 		{"schema_change_tasks", "Unfinished tasks of a schema change.", gauge, float64(len(change.Running) + len(change.Pending))},
 		{"schema_change_scanned_items", "Documents or entries that its current scan has passed.", gauge, float64(change.ScannedItems)},
 		{"schema_change_remaining_items", "Documents or entries that remain in its current scan.", gauge, float64(change.RemainingItems)},

@@ -24,10 +24,6 @@ const syncRetryDelay = 250 * time.Millisecond
 // retireTimeout bounds the wait for a successor, after which an election is no slower.
 const retireTimeout = time.Second
 
-// The leader's blocks take at most this share of its memory setting. The execution of a write, and the pages that it
-// replaces, take about 200 times its size until its block is certified, and several blocks are in progress at once.
-const blockMemoryDivisor = 4096
-
 // openStoreOfLastRestore is openStore for a data directory that follows the roster's last restore, and marks it so.
 func (r *Replica) openStoreOfLastRestore() (*openedStore, error) {
 	roster := r.roster.Load()
@@ -79,13 +75,13 @@ func (r *Replica) runNode(ctx context.Context) error {
 	}
 	nodeConfig := consensus.Config{
 		ListFastPeers: r.network.ListFastPeers, Directory: r.paths.Log, Self: r.config.Index, Send: r.faults.wrapSend(r.network.Send),
-		AlterTimestamp: r.faults.alterTimestamp, BuildPayload: r.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
+		AlterTimestamp: r.faults.alterTimestamp, BuildPayload: r.builder.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
-		GetMaxBlockBytes: func() int { return r.blockSizer.limitBlockBytes(int(r.settings.Memory / blockMemoryDivisor)) },
-		GetMinHeight:     func() uint64 { return r.roster.Load().GetLastEpochEndHeight() },
-		LostVoters:       r.config.LostVoters,
-		ListSources:      r.listSyncSources,
-		Committed:        committed,
+		Pacer:        &r.builder,
+		GetMinHeight: func() uint64 { return r.roster.Load().GetLastEpochEndHeight() },
+		LostVoters:   r.config.LostVoters,
+		ListSources:  r.listSyncSources,
+		Committed:    committed,
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position

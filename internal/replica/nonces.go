@@ -70,7 +70,7 @@ func (r *Replica) ProveNonce(nonce [32]byte) (*api.NonceResponse, error) {
 
 func (r *Replica) submitNonces(batch *nonceBatch) error {
 	batch.set = api.NewNonceSet(batch.nonces)
-	_, err := r.forwardUntilFinished(batch, nonceTimeout, func() {})
+	_, err := r.forwardUntilFinished(batch, nonceTimeout, time.Time{}, func() {})
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ type pipeline struct {
 	skipsSignatures atomic.Bool
 
 	machine *state.Machine
+	timer   flow.ExecutionTimer
 
 	// Only the goroutine of commitBlocks uses these. They describe the state after the last block.
 	position   consensus.Position
@@ -128,7 +129,6 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore, certifi
 	if committed := node.GetStatus().Timestamp; committed != 0 {
 		r.queue.ReportCertificate(time.UnixMicro(committed)) // The downtime of a restart may be a stall of the cluster.
 	}
-	r.jobPacer.cancelStep()
 	p.updateSignatureChecks()
 	p.checkpointer.setStored(opened.metadata.Certificate, p.position, p.chain)
 	if p.machine, err = state.NewMachine(p.store, state.Options{ClusterID: roster.ClusterID, ChangeMembership: roster.Genesis.AppendChange}); err != nil {
@@ -149,8 +149,7 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore, certifi
 			timestamp := verified.Header.Timestamp
 			r.quorumTimestamp.Store(timestamp)
 			r.queue.ReportCertificate(time.Now())
-			r.jobPacer.addCertificate(time.Now(), timestamp)
-			node.ReportCertified(timestamp)
+			r.flowWindow.AddCertificate(time.Now(), timestamp)
 		},
 	})
 	return p, err
@@ -204,8 +203,10 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	r.metrics.commitSeconds.Observe(block.commitTime.Seconds())
 	p.checkpointer.addReplayTime(block.getBusyTime())
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
-	r.blockSizer.addBlock(block.content.Writes, effects)
-	r.jobPacer.addBlock(time.Now(), block.Timestamp, block.content.GetStepDivisor(), effects.HasJobs)
+	if getTimedWork(block.content) > 0 {
+		p.timer.FinishBlock(time.Now(), effects.Work)
+	}
+	r.builder.hasJobs.Store(effects.HasJobs)
 	r.allowances.addBlock(block.content, effects)
 	r.metrics.deferredWrites.Add(float64(len(effects.Deferred)))
 	r.deletions.addBlock(r.logger, block.Height, effects)
@@ -222,6 +223,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	if err != nil {
 		return err
 	}
+	r.signers.Store(nextSigners)
 	schemaChange, err := readSchemaChange(snapshot, effects.Catalog)
 	if err != nil {
 		return err

@@ -38,6 +38,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/store/diskread"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // recoveryDelay is the pause before the replica restarts after an error, such as a full disk.
@@ -76,8 +77,9 @@ type Replica struct {
 	intake      *intake
 	gate        flow.Gate
 	queue       *flow.Queue
-	blockSizer  blockSizer
-	jobPacer    jobPacer
+	flowWindow  flow.Window
+	reports     flow.Collector
+	builder     blockBuilder
 	allowances  allowanceAssigner
 	deletions   deletionMonitor
 	nonceRoots  pendingNonceRoots
@@ -87,6 +89,8 @@ type Replica struct {
 	shed        shedWrites
 
 	rosterFollower *rosterFollower
+	// signers is the set that signs the next block that this replica executes.
+	signers atomic.Pointer[certificate.SignerSet]
 	// quorumTimestamp is that of the newest certificate, which may be ahead of this replica's execution.
 	quorumTimestamp atomic.Int64
 	// hasTriedSync means that the replica has not caught up since its last attempt of a state sync. The
@@ -146,6 +150,7 @@ func New(options Options) (*Replica, error) {
 	}
 	roster.Version = membership.RosterVersion // It tells the member commands which release runs.
 	r.roster.Store(roster)
+	r.builder.replica = r
 	r.rosterFollower = newRosterFollower(r)
 	r.settledChangeCount = roster.GetSettledChangeCount()
 	r.leadership.Store(&leadership{replaced: make(chan struct{})})
@@ -156,6 +161,7 @@ func New(options Options) (*Replica, error) {
 	if r.genesis, err = checkpoint.NewChain(roster); err != nil {
 		return nil, err
 	}
+	r.signers.Store(r.genesis.GetSigners())
 	if r.network, err = r.newNetwork(roster, options.PeerListener); err != nil {
 		return nil, err
 	}
@@ -188,7 +194,8 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 					r.network.Send(certifier.PassOn(r.config.Index, message)...)
 				}
 			},
-			relay.ChannelWrites: r.receiveForwarded,
+			relay.ChannelWrites:  r.receiveForwarded,
+			relay.ChannelReports: r.receiveReports,
 		},
 		CallHandlers: map[relay.Channel]relay.CallHandler{
 			relay.ChannelSync: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
@@ -212,6 +219,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	background.Go(func() { r.intake.run(ctx) })
 	r.network.Start()
 	defer r.network.Close()
+	background.Go(func() { r.exchangeReports(ctx) })
 
 	for {
 		err := r.runNode(ctx)
@@ -261,7 +269,9 @@ func (r *Replica) setLeadership(status consensus.Status) {
 	previous := r.leadership.Swap(&leadership{status, make(chan struct{})})
 	if previous.Term != status.Term || !r.isLeader(status) {
 		r.queue.Clear()
-		r.jobPacer.cancelStep()
+	}
+	if r.isLeader(previous.Status) && !r.isLeader(status) {
+		r.flowWindow.EndTerm()
 	}
 	close(previous.replaced)
 }

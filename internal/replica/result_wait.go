@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
@@ -46,7 +47,7 @@ func (s *shedWrites) remove(keys []write.ResultKey) bool {
 // WaitForResults is the wait of SubmitWrites, for writes that any replica has received or will receive.
 func (r *Replica) WaitForResults(keys []write.ResultKey) (*Root, error) {
 	wait := &resultWait{pending: keys, shed: &r.shed}
-	root, err := r.forwardUntilFinished(wait, submitTimeout, func() {})
+	root, err := r.forwardUntilFinished(wait, submitTimeout, time.Time{}, func() {})
 	if err == nil && wait.shedCount > 0 && wait.shedCount == len(keys) {
 		err = refuseAsOverloaded()
 	}

@@ -82,6 +82,10 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 				content = &state.Block{}
 			}
 		}
+		allowance := getTimedWork(content)
+		if p.replica.flowWindow.AddCommitted(block.Timestamp, allowance); allowance > 0 {
+			p.timer.StartBlock(time.Now(), allowance)
+		}
 		if len(content.Writes) > 0 && !sendUnlessDone(ctx, p.unprepared, struct{}{}) {
 			return nil
 		}

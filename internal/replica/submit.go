@@ -33,7 +33,8 @@ type submission interface {
 // forwardUntilFinished forwards submitted once to each leader, until it is finished or timeout has
 // passed, and returns the newest root. A message that is lost without a leader change is left to the
 // client's hedge: a resend here would add to the load exactly when the cluster is slow. It calls onForward after each forwarding.
-func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Duration, onForward func()) (*Root, error) {
+// callDeadline, unless zero, is when the client stops waiting, after all its retries.
+func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Duration, callDeadline time.Time, onForward func()) (*Root, error) {
 	start := time.Now()
 	ticker := time.NewTicker(leaderTimeout)
 	defer ticker.Stop()
@@ -57,6 +58,7 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 			forwardedUnder = leader
 			if content, keyIndexes := submitted.getContent(); content != nil {
 				request = r.forwarded.open(content.Writes, keyIndexes)
+				request.deadline = callDeadline
 				r.forwardRequest(leader.Leader, request, content)
 				onForward()
 			}
@@ -78,7 +80,8 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 // SubmitWrites has the encoded writes, which it retains, put in a block. It returns their result keys
 // and the newest root, once that decides every write that is not refused or api.WriteWaitSeconds have passed.
 // It calls onForward each time that it sends the writes to a leader, which is after all its own checks.
-func (r *Replica) SubmitWrites(encoded [][]byte, onForward func()) ([]write.ResultKey, *Root, error) {
+// The leader proposes none after callDeadline, unless that is zero.
+func (r *Replica) SubmitWrites(encoded [][]byte, callDeadline time.Time, onForward func()) ([]write.ResultKey, *Root, error) {
 	newest := r.GetNewestRoot()
 	if newest == nil {
 		return nil, nil, r.refuseAsUnavailable()
@@ -102,7 +105,7 @@ func (r *Replica) SubmitWrites(encoded [][]byte, onForward func()) ([]write.Resu
 	}
 	r.shed.remove(keys)
 	submitted := &writeSubmission{pending: admitted, shed: &r.shed}
-	root, err := r.forwardUntilFinished(submitted, submitTimeout, onForward)
+	root, err := r.forwardUntilFinished(submitted, submitTimeout, callDeadline, onForward)
 	r.gate.AddResults(time.Now(), submitted.decided)
 	if err == nil && submitted.refusedCount > 0 && submitted.refusedCount == len(encoded) {
 		err = refuseAsOverloaded()

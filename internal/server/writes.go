@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica"
@@ -12,11 +13,11 @@ var errTooManySubmissions = api.Refusef(api.Overloaded, "the replica has as many
 
 // handleWrite is handleSubmit and waitForReceipt in one request.
 func (s *server) handleWrite(r *request) error {
-	decoded, err := r.decodeWrites()
+	decoded, deadline, err := r.decodeWrites()
 	if err != nil {
 		return err
 	}
-	keys, root, err := s.replica.SubmitWrites(decoded.Writes, func() {})
+	keys, root, err := s.replica.SubmitWrites(decoded.Writes, deadline, func() {})
 	if r.releaseBody(); err != nil {
 		return err
 	}
@@ -28,7 +29,7 @@ func (s *server) handleWrite(r *request) error {
 // handleSubmit returns once the writes are forwarded or refused. The submission outlives the request, and keeps the
 // reservation of its body.
 func (s *server) handleSubmit(r *request) error {
-	decoded, err := r.decodeWrites()
+	decoded, deadline, err := r.decodeWrites()
 	if err != nil {
 		return err
 	}
@@ -47,7 +48,7 @@ func (s *server) handleSubmit(r *request) error {
 		}
 	}
 	go func() {
-		_, _, err := s.replica.SubmitWrites(decoded.Writes, func() { sendOutcome(nil) })
+		_, _, err := s.replica.SubmitWrites(decoded.Writes, deadline, func() { sendOutcome(nil) })
 		bodyReservation.release()
 		s.submissionCount.Add(-1)
 		sendOutcome(err)
@@ -56,17 +57,31 @@ func (s *server) handleSubmit(r *request) error {
 	return <-outcomes
 }
 
-// decodeWrites returns writes that the replica may retain for as long as r.bodyReservation is held.
-func (r *request) decodeWrites() (decoded api.WriteRequest, err error) {
+// decodeWrites returns writes that the replica may retain for as long as r.bodyReservation is held, and the deadline of their call.
+func (r *request) decodeWrites() (decoded api.WriteRequest, deadline time.Time, err error) {
 	if r.bodyReservation == nil {
 		r.body = bytes.Clone(r.body)
 	} else if err := r.protectBody(); err != nil {
-		return decoded, err
+		return decoded, deadline, err
 	}
 	if err := decoded.Decode(r.body); err != nil {
-		return decoded, refuseMalformed(err)
+		return decoded, deadline, refuseMalformed(err)
 	}
-	return decoded, nil
+	deadline, err = r.getCallDeadline()
+	return decoded, deadline, err
+}
+
+// getCallDeadline returns zero for a request without api.TimeoutParameter.
+func (r *request) getCallDeadline() (time.Time, error) {
+	arguments := r.uri.QueryArgs()
+	if !arguments.Has(api.TimeoutParameter) {
+		return time.Time{}, nil
+	}
+	milliseconds, err := arguments.GetUint(api.TimeoutParameter)
+	if err != nil {
+		return time.Time{}, api.Refusef(api.BadRequest, "the parameter %s is malformed, expected a whole number of milliseconds", api.TimeoutParameter)
+	}
+	return time.Now().Add(time.Duration(min(int64(milliseconds), api.MaxCallTimeout.Milliseconds())) * time.Millisecond), nil
 }
 
 // protectBody keeps a large body from being evicted as stalled while the request waits for a block.

@@ -16,12 +16,15 @@ import (
 	"github.com/proofjoin/proofjoin/social"
 )
 
+// overloadWriteCost is the time of a write on the fastest quorum.
+const overloadWriteCost = 2 * time.Millisecond
+
 // startWriteOverload keeps more writes in flight than the replicas execute in a second, until the test ends.
-// Replica 3 has a quarter of the capacity of the others.
-func startWriteOverload(t *testing.T) *fixture {
-	const writeCost, writerCount = 2 * time.Millisecond, 600
+// A write takes slowWriteCost on replica 3.
+func startWriteOverload(t *testing.T, slowWriteCost time.Duration) *fixture {
+	const writerCount = 600
 	f := startFixture(t, cluster.InitOptions{})
-	for index, cost := range []time.Duration{writeCost, writeCost, writeCost, 4 * writeCost} {
+	for index, cost := range []time.Duration{overloadWriteCost, overloadWriteCost, overloadWriteCost, slowWriteCost} {
 		requireNoError(t, f.Replicas[index].SetFaults(config.Faults{WriteCost: cost}))
 	}
 	var writers sync.WaitGroup
@@ -50,9 +53,39 @@ func (f *fixture) readWithNewClient(ctx context.Context, options proofjoin.Optio
 	return err
 }
 
-// The fastest quorum sets the write rate, so a slower voter keeps falling behind, and fails reads until each state sync.
+// Without pacing, replica 3 would fall behind by 0.4 s in each second.
+func TestSlowerVoterKeepsServingReadsInAWriteOverload(t *testing.T) {
+	const maxRootAge = 3 * time.Second
+	f := startWriteOverload(t, overloadWriteCost*8/5)
+	clustertest.WaitUntil(t, "the slower voter executes 15 s of writes", func() error {
+		status := f.waitForStatus(3, "reports", func(api.Status) bool { return true })
+		if status.RootAgeSeconds > maxRootAge.Seconds() {
+			t.Fatalf("the slower voter's root is %.1f s old, expected at most %v", status.RootAgeSeconds, maxRootAge)
+		}
+		requireNoError(t, f.readWithNewClient(t.Context(), proofjoin.Options{Endpoints: []string{f.getEndpoint(3)}}))
+		if count := f.fetchCounter(3, "writes_executed_total"); count < 4500 {
+			return fmt.Errorf("it has executed %d", count)
+		}
+		return nil
+	})
+}
+
+func TestStuckVoterDoesNotLimitTheWrites(t *testing.T) {
+	f := startWriteOverload(t, time.Hour)
+	clustertest.WaitUntil(t, "the quorum executes writes", func() error {
+		if count := f.fetchCounter(0, "writes_executed_total"); count < 3000 {
+			return fmt.Errorf("it has executed %d", count)
+		}
+		return nil
+	})
+	if pace := f.fetchCounter(f.findLeader(), "write_pace_units_per_second"); pace != 0 {
+		t.Errorf("the leader limits its blocks to %d units a second, expected no limit", pace)
+	}
+}
+
+// The leader gives up at most half of the quorum's capacity, so this voter keeps falling behind, and fails reads until each state sync.
 func TestKnownIssueWriteOverloadStopsTheReadsOfASlowerVoter(t *testing.T) {
-	f := startWriteOverload(t)
+	f := startWriteOverload(t, 4*overloadWriteCost)
 	clustertest.WaitUntil(t, "the slower voter fails a read", func() error {
 		if status := f.waitForStatus(3, "reports", func(api.Status) bool { return true }); status.RootAgeSeconds < 2 {
 			return fmt.Errorf("its root is only %.1f s old", status.RootAgeSeconds)

@@ -84,6 +84,9 @@ func (d *driver) send(started *attempt) {
 		} else {
 			body, sent.verify = request.Prepare()
 		}
+		if path == api.WritePath || path == api.SubmitPath {
+			sent.callDeadline, _ = d.ctx.Deadline()
+		}
 		var ctx context.Context
 		ctx, sent.cancel = context.WithCancel(d.pool.ctx)
 		go func() {

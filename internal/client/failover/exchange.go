@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
@@ -62,7 +63,9 @@ type exchange struct {
 	verify           Verifier
 	maxResponseBytes int64
 	// isLongPoll means that the replica holds the request, so its silence says nothing about the connection.
-	isLongPoll    bool
+	isLongPoll bool
+	// callDeadline is zero unless the request carries writes.
+	callDeadline  time.Time
 	cancel        context.CancelFunc
 	connection    atomic.Pointer[net.Conn]
 	hasEnded      atomic.Bool
@@ -81,6 +84,9 @@ func (e *exchange) run(ctx context.Context, path string, body []byte) {
 	requestURL.RawQuery = "route=" + strconv.FormatUint(uint64(e.route), 16)
 	if e.isDeclinable {
 		requestURL.RawQuery += "&" + api.DeclinableParameter
+	}
+	if !e.callDeadline.IsZero() {
+		requestURL.RawQuery += "&" + api.TimeoutParameter + "=" + strconv.FormatInt(max(time.Until(e.callDeadline).Milliseconds(), 0), 10)
 	}
 	openBody := func() io.ReadCloser { return io.NopCloser(bytes.NewReader(body)) }
 	request := http.Request{

@@ -7,6 +7,8 @@
 // refusal as a hint about where and when to retry.
 package api
 
+import "time"
+
 import (
 	"encoding/binary"
 	"errors"
@@ -25,8 +27,15 @@ const Version = 1
 const ContentType = "application/octet-stream"
 
 // DeclinableParameter in the query string allows a replica to refuse a request as Busy. It ignores
-// the rest of the query string, which is for load balancers.
+// unknown parameters, which are for load balancers.
 const DeclinableParameter = "declinable"
+
+// TimeoutParameter in the query string of a WriteRequest gives the milliseconds until the client's call times out.
+// The leader drops the writes that it has not proposed by then.
+const TimeoutParameter = "timeout"
+
+// MaxCallTimeout replaces a longer TimeoutParameter. No write is valid for longer.
+const MaxCallTimeout = time.Minute
 
 // The paths that a replica serves.
 const (

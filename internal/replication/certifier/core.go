@@ -55,10 +55,7 @@ type Output struct {
 	// Certificates are verified, are in ascending order of height, and certify exactly headers that
 	// were passed to Executed. Heights may be skipped.
 	Certificates []*certificate.Certificate
-	// QuorumTimestamp, unless 0, is that of a new highest verified certificate, whose header this
-	// replica need not have executed.
-	QuorumTimestamp int64
-	// QuorumCertificate is that certificate, or nil.
+	// QuorumCertificate, unless nil, is a new highest verified certificate, whose header this replica need not have executed.
 	QuorumCertificate *certificate.Certificate
 	// Warnings describe invalid messages, which were ignored.
 	Warnings []error
@@ -213,7 +210,7 @@ func (c *Core) acceptCertificate(verified *certificate.Certificate) {
 	height := verified.Header.Height
 	if height > c.certifiedHeight {
 		c.certifiedHeight, c.voter.waitingSince = height, time.Time{}
-		c.output.QuorumTimestamp, c.output.QuorumCertificate = verified.Header.Timestamp, verified
+		c.output.QuorumCertificate = verified
 	}
 	if c.last != nil && height <= c.last.header.Height {
 		c.matchCertificate(verified)

@@ -42,8 +42,8 @@ type CoreConfig struct {
 	// item. If targetBytes is 0, it has only small items that must not wait.
 	// Only a leader calls it. It must not block.
 	BuildPayload func(targetBytes int) []byte
-	// GetMaxBlockBytes, unless nil, returns a positive limit of targetBytes. It must not block.
-	GetMaxBlockBytes func() int
+	// Pacer, unless nil, limits the payloads further than the leader's uplink does.
+	Pacer Pacer
 	// BlockInterval is the time between blocks with payloads, from TickInterval
 	// to MaxBlockInterval. Zero selects it by the number of replicas. It must be
 	// equal on all replicas.
@@ -228,8 +228,6 @@ func (c *Core) handleLeaderMessage(m *message) {
 		c.leaderID, c.catchUp.target = makeRaftID(m.peer, m.fromIncarnation), max(c.catchUp.target, m.senderCommit)
 		if m.kind == kindHeartbeat {
 			c.leaderClock.addHeartbeat(m.term, clockSample{rawOffset: c.now.getClockOffset(m.clock), pathRoundTrip: m.pathRoundTrip})
-			c.proposer.estimate = m.estimate
-			c.proposer.estimate.Time = c.now.Monotonic
 		}
 	}
 	if !isDelivered || !isStorable || !c.isAddressee(m) {

@@ -48,7 +48,6 @@ func (s *scriptedFollowers) commitBlocks(count uint64) {
 			s.t.Fatalf("leader has height %d, expected %d", s.core.position.Height, height)
 		}
 		s.now = Time{Monotonic: s.now.Monotonic + TickInterval, Wall: s.now.Wall + TickInterval.Microseconds()}
-		s.core.ReportCertified(s.now.Wall)
 		s.core.ReportExecuted(s.now.Wall)
 		s.core.Tick(s.now)
 		for s.exchangeMessages() {

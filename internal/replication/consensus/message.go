@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
@@ -78,8 +77,6 @@ type message struct {
 	// clock is the wall clock of a leader or a candidate, in microseconds.
 	clock int64
 	token uint64
-	// estimate is that of the leader's window, in a heartbeat. Its Time is not sent.
-	estimate flow.Estimate
 	// roundTrip and pathRoundTrip are those of an incoming relay.Message.
 	roundTrip, pathRoundTrip time.Duration
 	// entries follow entry.
@@ -90,9 +87,6 @@ func (m *message) encode(self uint32) relay.Message {
 	payload := appendUvarints(append(make([]byte, 0, 40), messageVersion, byte(m.kind)),
 		uint64(m.fromIncarnation), uint64(m.toIncarnation), m.term, m.entry.Term, m.entry.Index, m.commit,
 		encodeBool(m.reject), m.rejectHint, m.senderCommit, uint64(m.clock), m.token, encodeBool(m.isUnconfirmed), encodeBool(m.isForHandover))
-	if m.kind == kindHeartbeat {
-		payload = appendUvarints(payload, m.estimate.BytesPerSecond, m.estimate.UncertifiedBytes, uint64(m.estimate.Delay), uint64(m.estimate.SaturationTime))
-	}
 	var bodies [][]byte
 	for _, entry := range m.entries {
 		payload = appendUvarints(payload, entry.GetTerm(), uint64(entry.GetType()))
@@ -116,12 +110,6 @@ func decodeMessage(input relay.Message) (message, error) {
 		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),
 		senderCommit: reader.ReadUvarint(), clock: int64(reader.ReadUvarint()), token: reader.ReadUvarint(),
 		isUnconfirmed: reader.ReadCount("unconfirmed flag", 1) == 1, isForHandover: reader.ReadCount("handover flag", 1) == 1,
-	}
-	if m.kind == kindHeartbeat {
-		m.estimate = flow.Estimate{
-			BytesPerSecond: reader.ReadUvarint(), UncertifiedBytes: reader.ReadUvarint(),
-			Delay: time.Duration(reader.ReadUvarint()), SaturationTime: time.Duration(reader.ReadUvarint()),
-		}
 	}
 	if m.kind < kindQuery && (m.term == 0 || m.fromIncarnation == 0) {
 		reader.Failf("raft message has term %d and incarnation %d, expected both above 0", m.term, m.fromIncarnation)

@@ -53,8 +53,8 @@ type Config struct {
 	BuildPayload func(targetBytes int) []byte
 	// OnStatus, if not nil, is called when the phase, role or leader changes.
 	OnStatus func(Status)
-	// GetMaxBlockBytes is CoreConfig.GetMaxBlockBytes.
-	GetMaxBlockBytes func() int
+	// Pacer is CoreConfig.Pacer.
+	Pacer Pacer
 	// BlockInterval is CoreConfig.BlockInterval.
 	BlockInterval time.Duration
 	// Retention defaults to DefaultRetention.
@@ -127,7 +127,7 @@ func Open(config Config) (*Node, error) {
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
 		ListFastPeers: config.ListFastPeers, ListSources: config.ListSources, Committed: config.Committed,
-		GetMaxBlockBytes: config.GetMaxBlockBytes, GetMinHeight: config.GetMinHeight, LostVoters: config.LostVoters,
+		Pacer: config.Pacer, GetMinHeight: config.GetMinHeight, LostVoters: config.LostVoters,
 	}, log, n.readClocks())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -203,17 +203,6 @@ func (n *Node) Restore(position Position, sources ...uint32) {
 	defer n.mutex.Unlock()
 	n.cursor, n.needsStateSync = position, false
 	n.queueCall(func(core *Core) { core.Restore(position, sources...) })
-}
-
-// ReportCertified is Core.ReportCertified. A leader that never gets this call
-// soon proposes only empty blocks.
-func (n *Node) ReportCertified(timestamp int64) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.queueCall(func(core *Core) {
-		core.setTime(n.readClocks()) // The last reading may be older than the latency that this measures.
-		core.ReportCertified(timestamp)
-	})
 }
 
 // SetAwaitsCertificate is Core.SetAwaitsCertificate.

@@ -30,7 +30,6 @@ type testCluster struct {
 	genesis      Position
 	replicas     [4]testReplica
 	payloadCount atomic.Int64
-	paddingBytes atomic.Int64
 }
 
 type testReplica struct {
@@ -95,7 +94,7 @@ func (c *testCluster) startNode(index uint32, checkpoint Position) *Node {
 			if targetBytes == 0 {
 				return nil
 			}
-			return fmt.Appendf(make([]byte, c.paddingBytes.Load()), "payload %d;", c.payloadCount.Add(1))
+			return fmt.Appendf(nil, "payload %d;", c.payloadCount.Add(1))
 		},
 		Send: func(messages ...relay.Message) {
 			for _, message := range messages {
@@ -129,16 +128,13 @@ func (c *testCluster) readBlock(index uint32) (Block, error) {
 	return c.getNode(index).NextBlock(ctx)
 }
 
-// executeBlocks reads count blocks on replica 0, and certifies each everywhere.
+// executeBlocks reads count blocks on replica 0.
 func (c *testCluster) executeBlocks(count int) (blocks []Block) {
 	c.t.Helper()
 	for range count {
 		block, err := c.readBlock(0)
 		requireNoError(c.t, err)
 		blocks = append(blocks, block)
-		for index := range uint32(len(c.replicas)) {
-			c.getNode(index).ReportCertified(block.Timestamp)
-		}
 	}
 	return blocks
 }
@@ -198,32 +194,6 @@ func TestReplicasReadTheSameBlocksAcrossRestarts(t *testing.T) {
 		c.requireBlocks(2, blocks[10:])
 		c.requireBlocks(3, c.executeBlocks(40))
 		c.requireIncarnation(3, 1)
-	})
-}
-
-func TestLeaderProposesEmptyBlocksWhileCertificatesLag(t *testing.T) {
-	runClusterTest(t, func(c *testCluster) {
-		var isCertifying atomic.Bool
-		c.paddingBytes.Store(16 << 10)
-		for index := range uint32(len(c.replicas)) {
-			go func() {
-				for block, err := c.readBlock(index); err == nil; block, err = c.readBlock(index) {
-					if isCertifying.Load() {
-						c.getNode(index).ReportCertified(block.Timestamp)
-					}
-				}
-			}()
-		}
-		for _, expectsPayloads := range []bool{true, false, true} {
-			isCertifying.Store(expectsPayloads)
-			time.Sleep(3 * time.Second)
-			payloadCount, height := c.payloadCount.Load(), c.getNode(0).GetStatus().Height
-			time.Sleep(10 * time.Second)
-			count, blockCount := c.payloadCount.Load()-payloadCount, c.getNode(0).GetStatus().Height-height
-			if (count > 0) != expectsPayloads || blockCount < 30 {
-				t.Fatalf("leader built %d payloads in %d blocks, expected at least 30 blocks and payloads: %t", count, blockCount, expectsPayloads)
-			}
-		}
 	})
 }
 

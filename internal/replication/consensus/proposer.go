@@ -9,21 +9,28 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 )
 
 // maxUncommittedEntries bounds the leader's entries beyond its position.
 const maxUncommittedEntries = 16
 
+// Pacer limits a leader's payloads to what the application can execute. Its methods must not block.
+type Pacer interface {
+	// HasRoom reports whether the next payload may have items that cost execution.
+	HasRoom() bool
+	// HasBacklog reports whether the last call of BuildPayload may have left items. The next block then follows as soon as it has room.
+	HasBacklog() bool
+	// AddProposal receives the timestamp of each block that is proposed with the last result of BuildPayload.
+	AddProposal(timestamp int64)
+}
+
 // proposer is the leader's state. Times are monotonic.
 type proposer struct {
 	nextHeartbeat, nextBlock, lastBlock time.Duration
-	window                              flow.Window
+	window                              uplinkWindow
 	sampler                             acknowledgementSampler
 	quorumCheck                         quorumCheck
-	// estimate is the last that this replica has sent as a leader, or received from one.
-	estimate flow.Estimate
 	// isBacklogged means that the window limited the last payload.
 	isBacklogged bool
 	// lastTimestamp is that which the last proposed block has once it is committed.
@@ -33,13 +40,6 @@ type proposer struct {
 	barrier uint64
 	change  Change
 	joins   map[uint32]join
-}
-
-// ReportCertified gives the timestamp of the newest block that a quorum has
-// certified, whether or not this replica has executed it. A leader limits its
-// payloads by these reports, so its own execution does not limit the cluster.
-func (c *Core) ReportCertified(timestamp int64) {
-	c.proposer.window.AddCertificate(c.now.Monotonic, c.getBlockInterval(), timestamp)
 }
 
 // ProposeChange makes this replica propose change whenever it leads, until the
@@ -64,7 +64,7 @@ func (c *Core) setLeading(isLeader bool) {
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins, p.sampler = c.disk.last.Index+1, map[uint32]join{}, acknowledgementSampler{}
-	p.window, p.lastTimestamp = flow.NewWindow(c.now.Monotonic, c.getBlockInterval(), p.estimate), 0
+	p.window, p.lastTimestamp = uplinkWindow{}, 0
 }
 
 // advanceDeadline returns the deadline one interval after deadline, skipping
@@ -85,9 +85,9 @@ func (c *Core) tickLeader() {
 		c.raft.node.Tick()
 	}
 	c.processReady()
-	p.window.AddCommit(now, c.getBlockInterval(), c.position.Timestamp)
-	if p.isBacklogged && c.getBlockLimit() > 0 {
-		// The window alone paces a backlog, so that the interval limits no throughput.
+	p.window.update(now, c.position.Timestamp)
+	if c.hasBacklog() && c.getBlockLimit() > 0 {
+		// The windows alone pace a backlog, so that the interval limits no throughput.
 		p.nextBlock = min(p.nextBlock, now)
 	}
 	if !c.raft.isLeader || c.tickHandover() || now < p.nextBlock || c.disk.last.Index >= c.position.Index+maxUncommittedEntries {
@@ -102,39 +102,43 @@ func (c *Core) tickLeader() {
 	}
 }
 
-// getBlockLimit returns the window's limit, or 0 until the term's first commit in a large cluster. Urgent messages
+func (c *Core) hasBacklog() bool {
+	return c.proposer.isBacklogged || c.config.Pacer != nil && c.config.Pacer.HasBacklog()
+}
+
+// getBlockLimit returns the uplink's limit if the Pacer has room, and 0 until the term's first commit in a large cluster. Urgent messages
 // cost its leader several times the copies, which would delay the entries that the quorum lacks.
 func (c *Core) getBlockLimit() int {
 	if c.replicaCount > relay.MaxUndividedReplicas && c.position.Term < c.disk.state.Term {
 		return 0
 	}
-	return c.proposer.window.GetBlockLimit(c.now.Monotonic, c.getBlockInterval())
+	if c.config.Pacer != nil && !c.config.Pacer.HasRoom() {
+		return 0
+	}
+	return c.proposer.window.getBlockLimit()
 }
 
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
 	block := command{kind: commandBlock, timestamp: c.now.Wall}
 	targetBytes := min(c.getBlockLimit(), MaxPayloadBytes)
-	if c.config.GetMaxBlockBytes != nil {
-		targetBytes = min(targetBytes, c.config.GetMaxBlockBytes())
-	}
 	block.payload = c.config.BuildPayload(targetBytes)
 	p.isBacklogged = len(block.payload) >= targetBytes
 	if len(block.payload) > MaxPayloadBytes {
 		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.payload), MaxPayloadBytes))
 		return
 	}
+	// Without room, each interval has a block: a voter signs no late one with nonces, so only an empty one may get a certificate.
 	if len(block.payload) > 0 || targetBytes == 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
 		minTimestamp := max(p.lastTimestamp, c.position.Timestamp) + 1
 		if c.config.AlterTimestamp != nil {
 			block.timestamp = c.config.AlterTimestamp(block.timestamp, minTimestamp)
 		}
 		p.lastBlock, p.lastTimestamp = c.now.Monotonic, max(block.timestamp, minTimestamp)
-		writeBytes := len(block.payload)
-		if targetBytes == 0 {
-			writeBytes = 0 // The payload has only items that cost no execution.
+		p.window.addProposal(p.lastTimestamp, len(block.payload))
+		if c.config.Pacer != nil {
+			c.config.Pacer.AddProposal(p.lastTimestamp)
 		}
-		p.window.AddProposal(c.now.Monotonic, p.lastTimestamp, writeBytes)
 		c.fail(c.raft.node.Propose(block.encode()))
 	}
 }

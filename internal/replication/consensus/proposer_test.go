@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-func TestLeaderProposesABacklogAsSoonAsEachBlockIsCertified(t *testing.T) {
-	const firstLimitBytes = 32 << 10
-	s, backlogBytes, blockSizes := electLeader(t, 4), 160<<10, []int{}
+func TestLeaderProposesABacklogAsSoonAsEachBlockHasRoom(t *testing.T) {
+	const firstLimitBytes = 65 << 10
+	s, backlogBytes, blockSizes := electLeader(t, 4), 320<<10, []int{}
 	s.core.config.BuildPayload = func(targetBytes int) []byte {
 		size := min(targetBytes, backlogBytes)
 		backlogBytes, blockSizes = backlogBytes-size, append(blockSizes, size)

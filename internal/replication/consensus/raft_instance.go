@@ -249,8 +249,6 @@ func (c *Core) deliver(m *raftpb.Message) {
 		if outgoing.entry.Term, err = c.raft.storage.Term(outgoing.commit); err != nil {
 			outgoing.commit = 0 // The follower is behind the in-memory window.
 		}
-		c.proposer.estimate = c.proposer.window.GetEstimate(c.now.Monotonic)
-		outgoing.estimate = c.proposer.estimate
 		fallthrough
 	case kindAppend, kindPreVote, kindVote, kindTimeoutNow:
 		outgoing.clock, outgoing.senderCommit, outgoing.isForHandover = c.now.Wall, c.position.Index, c.election.MustHandOver()

@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 // Phase is a replica's progress in recovery.
 type Phase string
 
@@ -38,6 +40,8 @@ type Status struct {
 	Incarnation uint32
 	// ReplicaCount includes the non-voters.
 	ReplicaCount int
+	// BlockInterval is CoreConfig.BlockInterval, or its default for ReplicaCount.
+	BlockInterval time.Duration
 	// CommitIndex, Height and Timestamp describe the last entry that is
 	// committed and durable on this replica.
 	CommitIndex uint64
@@ -54,6 +58,7 @@ func (c *Core) GetStatus() Status {
 		Phase: PhaseActive, Voter: member.Role == RoleVoter, Term: c.disk.state.Term, Incarnation: c.disk.state.Incarnation,
 		CommitIndex: c.position.Index, Height: c.position.Height, Timestamp: c.position.Timestamp, ReplicaCount: c.replicaCount,
 		ClockFault: c.getClockFault(), LostVoterWarning: c.getLostVoterWarning(), IsSoleVoter: c.isSoleVoter(), ChangeCount: c.position.Membership.ChangeCount,
+		BlockInterval: c.getBlockInterval(),
 	}
 	switch {
 	case member.Role == RoleNone && member.Incarnation > 0:

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/work"
 )
@@ -24,14 +25,25 @@ type entry struct {
 	request   *request
 	index     int
 	duplicate *entry
-	// Entries are proposed in order of backlogOffset and then of sequence. backlogOffset is 0 if the account
+	// Entries are proposed in order of backlogOffset, rank and sequence. backlogOffset is 0 if the account
 	// had no backlog, and otherwise grows with the work that the account had queued before.
-	backlogOffset, sequence int64
+	// rank is Queue.getRank, and never decreases within an account. It is 0 with either sequence offset.
+	backlogOffset, rank, sequence int64
 	// heapIndex is -1 once the entry has been removed.
 	heapIndex int
 }
 
 func (e *entry) isRemoved() bool { return e.heapIndex < 0 }
+
+// hasExpired reports whether every request for e has a deadline before now.
+func (e *entry) hasExpired(now time.Time) bool {
+	for waiting := e; waiting != nil; waiting = waiting.duplicate {
+		if deadline := waiting.request.origin.Deadline; deadline.IsZero() || !deadline.Before(now) {
+			return false
+		}
+	}
+	return true
+}
 
 // entryHeap implements heap.Interface.
 type entryHeap []*entry
@@ -40,7 +52,13 @@ func (h entryHeap) Len() int { return len(h) }
 
 func (h entryHeap) Less(first, second int) bool {
 	a, b := h[first], h[second]
-	return a.backlogOffset < b.backlogOffset || (a.backlogOffset == b.backlogOffset && a.sequence < b.sequence)
+	switch {
+	case a.backlogOffset != b.backlogOffset:
+		return a.backlogOffset < b.backlogOffset
+	case a.rank != b.rank:
+		return a.rank < b.rank
+	}
+	return a.sequence < b.sequence
 }
 
 func (h entryHeap) Swap(first, second int) {

@@ -97,7 +97,7 @@ func listInterruptions() (scenarios []scenario) {
 	for _, delay := range []time.Duration{4 * ms, 450 * ms, 650 * ms} {
 		scenarios = append(scenarios, scenario{fmt.Sprintf("elections with a delay of %v", delay), modelResult{maxWait: 3 * time.Second}, func(random *rand.Rand) clusterModel {
 			return clusterModel{
-				start: changeTime, end: 40 * time.Second, getLoad: newConstant(150.0), getCapacity: newConstant(5000.0), getDelay: newConstant(delay), writeBytes: 2700,
+				start: changeTime, end: 40 * time.Second, getLoad: newConstant(150.0), getCapacity: newConstant(5000.0), getDelay: newConstant(delay),
 				interruptions: drawSeries(random, election, 1500*ms, time.Second, 10),
 			}
 		}})
@@ -111,7 +111,7 @@ func listInterruptions() (scenarios []scenario) {
 			}})
 		}
 	}
-	for _, links := range []flappingLinks{{750 * ms, 300 * ms, 100 * ms}, {850 * ms, 700 * ms, 200 * ms}} {
+	for _, links := range []flappingLinks{{750 * ms, 300 * ms, 100 * ms}, {850 * ms, 700 * ms, 200 * ms}, {850 * ms, 100 * ms, 20 * ms}} {
 		scenarios = append(scenarios, scenario{fmt.Sprintf("link stalls of %v that are %v apart", links.stall, links.gap), modelResult{maxWait: links.stall + modelMaxWait}, links.newModel})
 	}
 	return append(scenarios, scenario{"disks on which every commit stalls", modelResult{rate: 0.9 * 2000}, func(random *rand.Rand) clusterModel {
@@ -119,7 +119,7 @@ func listInterruptions() (scenarios []scenario) {
 			start: 30 * time.Second, end: time.Minute, getLoad: newConstant(2000.0), getCapacity: newConstant(modelCapacity), getDelay: newConstant(600 * ms),
 			interruptions: interruptions{kind: linkStall, start: drawDuration(random, 0, 400*ms), duration: 400 * ms, count: 160},
 		}
-	}}, scenario{"elections accumulate no backlog of expensive writes", modelResult{maxLatency: 5 * time.Second}, newExpensiveOverloadWithElections}, scenario{"slowdown by 2.5 after link stalls in an overload", modelResult{maxLatency: 3 * time.Second}, func(random *rand.Rand) clusterModel {
+	}}, scenario{"elections accumulate no backlog of expensive writes", modelResult{maxLatency: 3 * time.Second}, newExpensiveOverloadWithElections}, scenario{"slowdown by 2.5 after link stalls in an overload", modelResult{maxLatency: 3 * time.Second}, func(random *rand.Rand) clusterModel {
 		stalls := drawSeries(random, linkStall, 850*ms, 700*ms, 4)
 		return clusterModel{
 			start: changeTime, end: 30 * time.Second, getLoad: newPulse(time.Second, endTime, 500.0, 0), emptyBlockCost: 3 * ms, interruptions: stalls,
@@ -130,5 +130,14 @@ func listInterruptions() (scenarios []scenario) {
 			start: changeTime, end: time.Minute, getLoad: newPulse(time.Second, endTime, 250.0, 0), getCapacity: newConstant(100.0), emptyBlockCost: 10 * ms,
 			interruptions: drawSeries(random, voterPause, 1100*ms, time.Second, 20),
 		}
+	}}, scenario{"short terms below the capacity", modelResult{maxWait: 1500*ms + modelMaxWait}, func(random *rand.Rand) clusterModel {
+		return clusterModel{
+			start: changeTime, end: 40 * time.Second, getLoad: newConstant(150.0), getCapacity: newConstant(500.0), getDelay: newConstant(300 * ms),
+			interruptions: drawSeries(random, election, 1500*ms, 400*ms, 10),
+		}
+	}}, scenario{"link stalls with short gaps near the capacity", modelResult{maxLatency: 3 * time.Second}, func(random *rand.Rand) clusterModel {
+		model := flappingLinks{800 * ms, 300 * ms, 10 * ms}.newModel(random)
+		model.getLoad, model.getCapacity, model.getPause = newConstant(4500.0), newConstant(5000.0), newPauses(random, 200*ms, 500*ms)
+		return model
 	}})
 }

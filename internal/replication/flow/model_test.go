@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 )
 
 const (
-	modelWriteBytes = 180
+	// modelWriteAllowance is that of a write of the social workload.
+	modelWriteAllowance = 150
 	// tickInterval and idleInterval are those of package consensus.
 	tickInterval = 20 * time.Millisecond
 	idleInterval = 250 * time.Millisecond
@@ -35,8 +38,9 @@ type clusterModel struct {
 	cleanupShare float64
 	// extraStageCount stages precede execution. Each takes 15 ms and half to one and a half times as long as execution.
 	extraStageCount int
-	// writeBytes, unless 0, replaces modelWriteBytes.
-	writeBytes int
+	// hasExpensiveWrites means that the capacity changes with the work of the writes, which their allowances show.
+	// Otherwise it changes with the speed of the voters, also for the blocks that have been proposed.
+	hasExpensiveWrites bool
 	// isLoadSmooth means that each tick has the same number of arrivals.
 	isLoadSmooth  bool
 	interruptions interruptions
@@ -57,28 +61,95 @@ type modelBatch struct {
 	writeCount int
 }
 
+// modelVoter feeds an ExecutionTimer with the blocks of the model, and carries its reports to the leader.
+type modelVoter struct {
+	timer           ExecutionTimer
+	starts, ends    []modelEvent
+	reports         []modelReport
+	nextReport      time.Duration
+	lastReportDelay time.Duration
+}
+
+// modelEvent happens to the block that was proposed at proposed.
+type modelEvent struct {
+	proposed, time time.Duration
+	allowance      work.Units
+}
+
+type modelReport struct {
+	arrival time.Duration
+	report  Report
+}
+
+func toTime(elapsed time.Duration) time.Time { return time.Unix(0, 0).Add(elapsed) }
+
+// execute passes the events up to now to the timer, and the started blocks to window.
+func (v *modelVoter) execute(now time.Duration, window *Window) {
+	for {
+		switch {
+		case len(v.ends) > 0 && v.ends[0].time <= now && (len(v.starts) == 0 || v.ends[0].time < v.starts[0].time):
+			v.timer.FinishBlock(toTime(v.ends[0].time), v.ends[0].allowance)
+			v.ends = v.ends[1:]
+		case len(v.starts) > 0 && v.starts[0].time <= now:
+			if v.starts[0].allowance > 0 {
+				v.timer.StartBlock(toTime(v.starts[0].time), v.starts[0].allowance)
+			}
+			window.AddCommitted(v.starts[0].proposed.Microseconds(), v.starts[0].allowance)
+			v.starts = v.starts[1:]
+		default:
+			return
+		}
+	}
+}
+
+// exchangeReports sends a report if one is due, and delivers those that have arrived. A report takes half the delay of
+// a certificate, and one more interval for each relay of a large cluster.
+func (m clusterModel) exchangeReports(now, interval time.Duration, voter *modelVoter, window *Window) {
+	if reportInterval := GetReportInterval(interval); now >= voter.nextReport {
+		relayCount := min(int((interval-80*ms)/(40*ms)), 3)
+		arrival := m.interruptions.getResumeTime(now + voter.lastReportDelay + time.Duration(relayCount)*reportInterval)
+		voter.reports = append(voter.reports, modelReport{arrival, NewReport(voter.timer.GetCost(toTime(now)), 0)})
+		voter.nextReport = now + reportInterval
+	}
+	for ; len(voter.reports) > 0 && voter.reports[0].arrival <= now; voter.reports = voter.reports[1:] {
+		window.SetPace(Pace{QuorumCost: voter.reports[0].report.getCost()}, interval)
+	}
+}
+
+// getWriteAllowance returns the allowance of a write that is proposed at now.
+func (m clusterModel) getWriteAllowance(now time.Duration) work.Units {
+	if m.hasExpensiveWrites {
+		return work.Units(modelWriteAllowance * modelCapacity / m.getCapacity(now))
+	}
+	return modelWriteAllowance
+}
+
 // run calls a Window as the leader does.
 func (m clusterModel) run(random *rand.Rand) (result modelResult) {
-	type event struct{ proposed, time time.Duration }
-	var commits, certificates []event
+	var certificates []modelEvent
 	var queue, taken []modelBatch
 	stageEnds := make([]time.Duration, m.extraStageCount)
 	var latencyCounts [500]int // by tick
-	var nextBlock, lastBlock, lastCommitted, checked, executed, certified time.Duration
+	var nextBlock, lastBlock, checked, executed, certified time.Duration
 	interval, isBacklogged, totalCount := cmp.Or(m.interval, 100*time.Millisecond), false, 0
-	writeBytes := cmp.Or(m.writeBytes, modelWriteBytes)
-	window := NewWindow(0, interval, Estimate{BytesPerSecond: uint64(m.getLoad(0)) * uint64(writeBytes)})
+	window, voter := &Window{}, &modelVoter{}
+	if m.getLoad(0) > 0 {
+		// The load has begun before the model, so the voters have measured a block.
+		allowance := m.getWriteAllowance(0) * work.Units(m.getLoad(0)*interval.Seconds())
+		voter.timer.StartBlock(toTime(-time.Duration(m.getLoad(0)/m.getCapacity(0)*float64(interval))), allowance)
+		voter.timer.FinishBlock(toTime(0), allowance)
+		window.SetPace(Pace{QuorumCost: voter.timer.GetCost(toTime(0))}, interval)
+	}
 	for now := tickInterval; now < m.end; now += tickInterval {
 		isInterrupted := m.interruptions.getResumeTime(now) > now
 		if m.interruptions.kind == election && !isInterrupted && m.interruptions.getResumeTime(now-tickInterval) > now-tickInterval {
-			window = NewWindow(now, interval, window.GetEstimate(now-m.interruptions.duration))
+			window.EndTerm()
+			nextBlock, lastBlock = now, now-idleInterval
 		}
-		for ; len(commits) > 0 && commits[0].time <= now; commits = commits[1:] {
-			lastCommitted = commits[0].proposed
-		}
-		window.AddCommit(now, interval, lastCommitted.Microseconds())
+		voter.execute(now, window)
+		m.exchangeReports(now, interval, voter, window)
 		for ; len(certificates) > 0 && certificates[0].time <= now; certificates = certificates[1:] {
-			window.AddCertificate(certificates[0].time, interval, certificates[0].proposed.Microseconds())
+			window.AddCertificate(toTime(certificates[0].time), certificates[0].proposed.Microseconds())
 		}
 		variation := 2 * random.Float64()
 		if m.isLoadSmooth {
@@ -87,10 +158,11 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		if count := int(variation*m.getLoad(now)*tickInterval.Seconds() + random.Float64()); count > 0 {
 			queue = append(queue, modelBatch{now, count})
 		}
-		if isInterrupted && m.interruptions.kind == election || now < nextBlock && (!isBacklogged || window.GetBlockLimit(now, interval) == 0) {
+		limit, writeAllowance := window.GetBlockLimit(toTime(now)), m.getWriteAllowance(now)
+		if isInterrupted && m.interruptions.kind == election || now < nextBlock && (!isBacklogged || limit == 0) {
 			continue
 		}
-		maxCount := (window.GetBlockLimit(now, interval) + writeBytes - 1) / writeBytes
+		maxCount := int((limit + writeAllowance - 1) / writeAllowance)
 		writeCount, refusedCount := 0, 0
 		// Forwarded writes do not reach the leader while its links stall.
 		lastArrival := now
@@ -111,18 +183,19 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 			}
 		}
 		nextBlock, isBacklogged = now+interval, writeCount == maxCount
-		if writeCount == 0 && !isBacklogged && now+interval/2 < lastBlock+idleInterval {
+		if writeCount == 0 && now+interval/2 < lastBlock+idleInterval {
 			continue
 		}
 		lastBlock = now
-		window.AddProposal(now, now.Microseconds(), writeCount*writeBytes)
+		allowance := work.Units(writeCount) * writeAllowance
+		window.AddProposal(toTime(now), now.Microseconds(), allowance, false)
 
 		delay := 4 * time.Millisecond
 		if m.getDelay != nil {
 			delay = m.getDelay(now)
 		}
 		committed := m.interruptions.getRoundTripEnd(now + 3*time.Millisecond)
-		commits = append(commits, event{now, committed})
+		voter.starts, voter.lastReportDelay = append(voter.starts, modelEvent{now, committed, allowance}), delay/2
 		checked = max(checked, committed) + time.Duration(writeCount)*12*time.Microsecond
 		prepared := checked
 		for stage := range stageEnds {
@@ -133,11 +206,18 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		if executed = max(executed, prepared); m.getPause != nil {
 			executed += m.getPause(executed)
 		}
-		executionTime := time.Duration(float64(writeCount)/m.getCapacity(executed)*float64(time.Second)) + m.blockCost*time.Duration(min(writeCount, 1))
+		capacityTime := executed
+		if m.hasExpensiveWrites {
+			capacityTime = now
+		}
+		executionTime := time.Duration(float64(writeCount)/m.getCapacity(capacityTime)*float64(time.Second)) + m.blockCost*time.Duration(min(writeCount, 1))
 		if writeCount == 0 {
 			executionTime = m.emptyBlockCost
 		}
 		executed = m.interruptions.getExecutionEnd(executed, executionTime)
+		if allowance > 0 {
+			voter.ends = append(voter.ends, modelEvent{now, executed, allowance})
+		}
 		signed := m.interruptions.getRoundTripEnd(executed + delay)
 		if signed > executed+delay {
 			signed += drawDuration(random, 0, 60*ms)
@@ -146,7 +226,7 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		if m.cleanupShare > 0 {
 			executed += time.Duration(random.Float64() * m.cleanupShare * float64(executionTime))
 		}
-		certificates = append(certificates, event{now, certified})
+		certificates = append(certificates, modelEvent{now, certified, allowance})
 		if now < m.start {
 			continue
 		}

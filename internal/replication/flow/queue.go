@@ -34,6 +34,8 @@ const (
 	// time, so a load of up to 95% of the capacity recovers from a stall without a refusal.
 	minStall, maxStall = time.Second, 7 * time.Second
 	stallDecayDivisor  = 20
+	// callTimeout is the default of the SDKs. A call with less time left has probably waited elsewhere for the difference.
+	callTimeout = 10 * time.Second
 	// duplicatePeriod is the least time after its proposal for which a write is ignored if it arrives again.
 	// A replica that has executed a write does not forward it.
 	duplicatePeriod = 5 * time.Second
@@ -43,6 +45,8 @@ const (
 type Origin struct {
 	Replica   uint32
 	RequestID uint64
+	// Deadline is when the client's call times out, or zero if it has not said so.
+	Deadline time.Time
 }
 
 // Refusal says that the leader will not propose the write at Index in the request of Origin.
@@ -83,7 +87,8 @@ type BlockLimit struct {
 // of the capacity. Losing its content is harmless, because replicas forward it again to the next leader.
 //
 // Invariants:
-//   - Until Clear, every write of a request is either proposed or refused to that request, and not both.
+//   - Until Clear, every write of a request is either proposed or refused to that request, and not both. One
+//     whose calls have all timed out is dropped instead.
 //   - A write is queued once and keeps its position, however many requests bring it.
 //   - The writes of an account are proposed in order of arrival, unless one is refused or deferred.
 //     Those of its recovery key count as another account's.
@@ -122,8 +127,6 @@ type termState struct {
 	// lastOverload is the time of the last refusal that was not IsAccountOnly.
 	isOverloaded              bool
 	lastOverload, lastRefusal time.Time
-	// lastBacklogProposal is when a block last took a write of a backlog. endBacklogStall resets it to zero.
-	lastBacklogProposal time.Time
 }
 
 type accountState struct {
@@ -131,6 +134,8 @@ type accountState struct {
 	allowance work.Units
 	// nextOffset is the backlogOffset of the account's next write. It is 0 if the account has no backlog.
 	nextOffset int64
+	// lastRank is the highest rank of its entries.
+	lastRank int64
 }
 
 // request is shared by the writes that arrived together.
@@ -164,25 +169,10 @@ func (q *Queue) ReportCertificate(now time.Time) {
 	defer q.mutex.Unlock()
 	gap := now.Sub(q.lastCertificate)
 	if gap >= minStall && !q.lastCertificate.IsZero() {
-		q.addStall(now, gap)
+		q.stallCredit, q.stallEnd = min(max(gap, q.getStallCredit(now)), maxStall), now
 	}
 	if gap > 0 {
 		q.lastCertificate = now
-	}
-}
-
-func (q *Queue) addStall(now time.Time, duration time.Duration) {
-	q.stallCredit, q.stallEnd = min(max(duration, q.getStallCredit(now)), maxStall), now
-}
-
-// endBacklogStall counts the time since lastBacklogProposal as a stall, at the first block after minStall. The window
-// counts bytes, so a backlog of expensive writes can occupy it for seconds while certificates continue. That wait is
-// no overload, because the other accounts had no queued write at that proposal.
-func (q *Queue) endBacklogStall(now time.Time, mayRefuse bool) {
-	if gap := now.Sub(q.lastBacklogProposal); gap >= minStall && !q.lastBacklogProposal.IsZero() {
-		if q.lastBacklogProposal = (time.Time{}); mayRefuse {
-			q.addStall(now, gap)
-		}
 	}
 }
 
@@ -215,7 +205,7 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	firstIndex := len(q.byArrival)
+	firstIndex, rank := len(q.byArrival), q.getRank(from)
 	for index := range entries {
 		added := &entries[index]
 		if from.isDeferred {
@@ -235,6 +225,10 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 		default:
 			account.byteCount, q.byteCount = account.byteCount+len(added.data), q.byteCount+len(added.data)
 			account.allowance += added.allowance
+			if !from.isDeferred {
+				account.lastRank = max(account.lastRank, rank)
+				added.rank = account.lastRank
+			}
 			q.allowance += added.allowance
 			q.accounts[added.accountHash], q.byHash[added.hash], q.byArrival = account, added, append(q.byArrival, added)
 		}
@@ -258,6 +252,21 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 	}
 	q.needsPriorityOrder = q.needsPriorityOrder || from.isDeferred || len(keyIndexes.Recovery) > 0
 	return refusals
+}
+
+// getRank returns the time from which a request counts as waiting. After an outage the retries arrive in any order, and
+// the calls that began first would time out behind later ones. So a request moves ahead by the age of its call, up to the
+// length of the outage. An overload ends that credit, so a short timeout gains nothing while writes are refused.
+func (q *Queue) getRank(from *request) int64 {
+	if from.origin.Deadline.IsZero() {
+		return from.arrival.UnixNano()
+	}
+	outage := q.getStallCredit(from.arrival)
+	if gap := from.arrival.Sub(q.lastCertificate); gap >= minStall && !q.isOverloaded {
+		outage = max(outage, min(gap, maxStall)) // It has not ended yet.
+	}
+	age := max(callTimeout-from.origin.Deadline.Sub(from.arrival), 0)
+	return from.arrival.Add(-min(age, outage)).UnixNano()
 }
 
 func (q *Queue) raiseAllowance(queued *entry, allowance work.Units) {
@@ -284,6 +293,7 @@ func (q *Queue) setPriority(added *entry, maxAccountWork work.Units) {
 		q.accounts[added.accountHash] = account
 	} else if added.isRecovery {
 		added.sequence += recoverySequenceOffset
+		added.rank = 0
 	}
 }
 
@@ -328,7 +338,6 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
 	mayTakeAll := q.byteCount <= min(limit.Bytes, maxBytes) && q.allowance <= limit.Work && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder
-	q.endBacklogStall(now, !mayTakeAll)
 	if mayTakeAll {
 		batch = q.takeAll(now)
 	} else {
@@ -349,8 +358,7 @@ func (q *Queue) takeAll(now time.Time) Batch {
 	batch := Batch{Writes: make([][]byte, 0, writeCount), Allowances: make([]work.Units, 0, writeCount)}
 	for _, queued := range q.byArrival {
 		if !queued.isRemoved() {
-			batch.add(queued)
-			q.recordProposal(now, queued)
+			q.propose(now, queued, &batch)
 		}
 	}
 	q.byPriority, q.byArrival, q.byteCount, q.allowance = nil, nil, 0, 0
@@ -364,23 +372,27 @@ func (q *Queue) takeByPriority(now time.Time, limit BlockLimit, maxBytes int) (b
 	var allowance work.Units
 	for byteCount := 0; len(q.byPriority) > 0 && len(batch.Writes) < MaxBlockWriteCount && byteCount < limit.Bytes && allowance < limit.Work; {
 		next := q.byPriority[0]
-		if byteCount += len(next.data); byteCount > maxBytes {
+		if byteCount+len(next.data) > maxBytes {
 			break
 		}
-		batch.add(next)
-		allowance += next.allowance
-		q.recordProposal(now, next)
-		next.request.isStarted, q.proposedOffset = true, max(q.proposedOffset, next.backlogOffset)
+		if q.propose(now, next, &batch) {
+			byteCount += len(next.data)
+			allowance += next.allowance
+			next.request.isStarted, q.proposedOffset = true, max(q.proposedOffset, next.backlogOffset)
+		}
 		q.remove(next, false)
 	}
 	return batch
 }
 
-func (q *Queue) recordProposal(now time.Time, proposed *entry) {
-	q.proposed[0][proposed.hash] = struct{}{}
-	if proposed.backlogOffset != 0 {
-		q.lastBacklogProposal = now
+// propose adds taken to batch, unless all its calls have timed out. Its execution would only delay those that can still succeed.
+func (q *Queue) propose(now time.Time, taken *entry, batch *Batch) (isProposed bool) {
+	if taken.hasExpired(now) {
+		return false
 	}
+	batch.add(taken)
+	q.proposed[0][taken.hash] = struct{}{}
+	return true
 }
 
 // refuseOlder refuses the writes that have waited longer than maxWait. overloadWait spares a request that

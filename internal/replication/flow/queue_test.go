@@ -511,21 +511,3 @@ func TestOneAccountGetsHalfOfTheQueue(t *testing.T) {
 		t.Errorf("the account queued %d writes, expected %d", queuedCount, fittingCount/2)
 	}
 }
-
-func TestWaitBehindABacklogIsNoOverloadButALongerWaitIs(t *testing.T) {
-	const floodCount, stall = 100, 2500 * ms
-	for _, blockWriteCount := range []int{floodCount - 1, floodCount} {
-		d := newQueueDriver()
-		d.addRequest(listNames("flooder/", floodCount)...)
-		d.takeAfter(0, blockWriteCount)
-		others := listNames("", 100)
-		d.addRequest(others...)
-		d.waitWithClosedWindow(stall)
-		for _, name := range others[:burstWait/testInterval] {
-			d.requireBlock(t, testInterval, 1, name)
-		}
-		if _, refused := d.takeAfter(testInterval, 1); !slices.Contains(refused, others[len(others)-1]) {
-			t.Errorf("the refused writes are %q, expected all that have waited for over %v", refused, stall+burstWait)
-		}
-	}
-}

@@ -2,286 +2,164 @@
 // no clock. It has one of each part:
 //
 //   - The leader's Queue is the only place where a write waits for capacity.
-//   - The leader's Window limits the writes that are proposed and not yet certified.
+//   - Each voter's ExecutionTimer measures its Cost, and Collectors carry the Reports to the leader.
+//   - The leader's Window limits the estimated execution time of the blocks that are not yet certified.
 //   - A Refusal, which only the Queue issues, ends the wait of a write. Each replica's Gate repeats the
 //     recent refusals to new requests, before their signatures cost any CPU time.
 //
-// journal/write-backpressure.md names the scenario that fails without each rule.
+// journal/execution-credit.md has the alternatives and their results.
 package flow
 
 import (
-	"math"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 )
 
 const (
-	// The horizon has room for queueIntervals block intervals of execution, of at least minInterval each.
-	queueIntervals = 3.5
-	minInterval    = 100 * time.Millisecond
-	// maxHorizon leaves time for a read within the promised 3 seconds.
-	maxHorizon = 2500 * time.Millisecond
-	// maxPipelineDelay is the most delay that is assumed without a measurement. The stages of a loaded block,
-	// from the log's sync to the commit of the state, overlap only within the horizon that results, 750 ms.
-	maxPipelineDelay = 250 * time.Millisecond
-	// minProbeDistance is how long after a payload an empty block must be proposed to measure the delay. It
-	// exceeds the interval of the heartbeats with which a follower may learn of a commit.
-	minProbeDistance = 150 * time.Millisecond
-	// The bounds of the rate, in bytes per second.
-	minRate, maxRate = 40 << 10, 64 << 20
-	// doublingTime is the shortest time in which the rate doubles.
-	doublingTime = 100 * time.Millisecond
-	// saturationPeriod is how long the quorum counts as saturated after a payload has waited for execution. It
-	// outlasts the longest stalls that count as recurring, and the time between them.
-	saturationPeriod = 2 * maxHorizon
-	// maxTrackedBlocks bounds the memory of a leader whose blocks get no certificate.
-	maxTrackedBlocks = 1024
+	// windowTime plus one block interval is the estimated execution time that may be uncertified. The quorum stays busy
+	// while links and disks add up to about 500 ms, and can become 3 times slower within the promised 3 s.
+	windowTime = 700 * time.Millisecond
+	// windowBlockCount blocks fill the window: one in each stage of execution, and one on its way. Larger blocks are cheaper for each write.
+	windowBlockCount = 4
+	// minBlockWork is the least limit of a block. A fixed cost looks like a high Cost, and smaller blocks would only raise that further.
+	minBlockWork work.Units = 1 << 12
+	// maxStepPause keeps an outage during a step from stopping the jobs for as long again.
+	maxStepPause = 10 * time.Second
 )
 
-// Window limits the payload bytes that are proposed and not certified to rate × horizon.
+// Window is the rule by which a leader proposes work: the allowances of the uncertified blocks, at the Cost that the
+// quorum reports, take at most windowTime and one block interval.
 //
-// The rate is what a quorum has recently certified, so it is the lower of the load and the capacity,
-// whether execution, the disks or the links limit that. It never anticipates spare capacity: a committed
-// block cannot be withdrawn, so if execution becomes k times slower than the load, the last block in the
-// window takes k horizons.
+// A committed block cannot be withdrawn, so the leader must know its time beforehand. The allowances bound the work, and
+// the reports give the speed. Neither depends on how long a certificate takes, so slow links, stalls and elections need no rule.
+// The newest Cost applies to all uncertified blocks, so a quorum that slows down closes the window with its next report.
 //
-// The horizon is the delay of links and disks and their recurring stalls, which no smaller window would shorten, plus room for a queue.
-// Stalls get no room while the quorum is saturated, because the queue would take it.
+// A step of jobs is work like any other. It follows the certificate of the last step after a pause as long as that took, so
+// jobs leave half of the time to writes and reads.
 //
 // Invariants:
-//   - A block limit fits the window, and is 0 while a payload is older than 1.25 horizons.
-//   - After two overdue payloads that show a lower capacity, the rate is that capacity, however high it was.
-//   - With no uncertified payload, also of the previous term, the block limit is positive.
-//   - Only an empty block that waited for no payload raises the delay above maxPipelineDelay, so a queue
-//     cannot enlarge the window that admitted it beyond that.
-//   - While the quorum is saturated, a stall counts neither as a delay nor as a higher rate.
+//   - A new leader proposes no work until it knows the uncertified blocks of earlier terms, from its execution or from a certificate.
+//   - With no uncertified work and no lagging voter, the limit of a block is positive.
 //
-// Times are monotonic. A Window belongs to one term, and is not safe for concurrent use.
+// Every replica keeps one, since any may lead next. The zero Window is ready for concurrent use.
 type Window struct {
-	// rate is in bytes per second.
-	rate  float64
-	delay time.Duration
-	// overdueRate is the bytes per second at which the quorum executed the last certified payloads, or 0 unless they were overdue.
-	overdueRate float64
-	// blocks are uncertified, oldest first, and byteCount is the sum of their payloads.
-	blocks    []proposedBlock
-	byteCount int
-	// inheritedBytes were uncertified at the end of the previous term. They occupy the window until a block of this term is certified.
-	inheritedBytes int
-	// queueStart is when the oldest uncertified payload became the oldest.
-	queueStart time.Duration
-	// last is the newest certified block, and lastPayload the newest of those with a payload.
-	last, lastPayload certifiedBlock
-	stalls            commitStalls
-	hasCertificate    bool
-	// saturationEnd is the end of the last saturationPeriod.
-	saturationEnd time.Duration
+	mutex sync.Mutex
+	pace  Pace
+	// interval is the block interval.
+	interval time.Duration
+	// blocks have work and no certificate.
+	blocks []uncertifiedBlock
+	// lastRead is the timestamp of the newest block that execution has taken from the log, and lastCertified that of the newest certificate.
+	lastRead, lastCertified int64
+	// termStart is the timestamp of the first block that this replica has proposed in its term, or 0.
+	termStart int64
+	// pacedUntil is when a voter at Pace.MinCost would finish the proposed blocks.
+	pacedUntil time.Time
+	// stepTimestamp identifies the uncertified block with a step, or is 0. stepProposal is when that was proposed.
+	stepTimestamp          int64
+	stepProposal, nextStep time.Time
 }
 
-type proposedBlock struct {
-	timestamp    int64
-	proposalTime time.Duration
-	// queuedBytes is byteCount plus that of the blocks that were uncertified at its proposal, on which the
-	// quorum could work from queueStart on.
-	byteCount, queuedBytes int
-	queueStart             time.Duration
-	// commitTime is getUnstalledTime at its commit.
-	commitTime time.Duration
-	// firstProposal is the proposalTime of the oldest payload in queuedBytes.
-	firstProposal time.Duration
+type uncertifiedBlock struct {
+	timestamp int64
+	work      work.Units
 }
 
-type certifiedBlock struct{ proposalTime, certificateTime time.Duration }
-
-// Estimate is the state of a Window that outlasts its term. A leader sends it to the followers, so an election
-// neither enlarges nor shrinks the window.
-type Estimate struct {
-	BytesPerSecond, UncertifiedBytes uint64
-	Delay                            time.Duration
-	// SaturationTime is what remains of the saturationPeriod.
-	SaturationTime time.Duration
-	// Time is when this replica took or received the estimate.
-	Time time.Duration
+// SetPace replaces the result of the reports.
+func (w *Window) SetPace(pace Pace, blockInterval time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pace, w.interval = pace, blockInterval
 }
 
-// NewWindow continues from the estimate of the previous leader, which may be zero or out of range.
-func NewWindow(now, interval time.Duration, previous Estimate) Window {
-	w := Window{delay: min(max(previous.Delay, 0), maxHorizon), last: certifiedBlock{now, now}, lastPayload: certifiedBlock{now, now}}
-	w.rate = min(max(float64(previous.BytesPerSecond), w.getMinRate(interval)), maxRate)
-	// The quorum executes during the election, although nobody collects its signatures.
-	remainingBytes := float64(previous.UncertifiedBytes) - float64(previous.BytesPerSecond)*(now-previous.Time).Seconds()
-	w.inheritedBytes = int(min(max(remainingBytes, 0), w.rate*maxHorizon.Seconds()))
-	w.saturationEnd = now + min(max(previous.SaturationTime, 0), saturationPeriod)
-	return w
+// GetPace returns the last argument of SetPace.
+func (w *Window) GetPace() Pace {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.pace
 }
 
-// GetEstimate returns the input of the next leader's NewWindow.
-func (w *Window) GetEstimate(now time.Duration) Estimate {
-	estimate := Estimate{uint64(w.rate), uint64(w.byteCount + w.inheritedBytes), w.delay, max(w.saturationEnd-now, 0), now}
-	if w.rate <= minRate && !w.hasCertificate {
-		// Nothing shows that the quorum executes at this rate, so each election could add a window to its backlog.
-		estimate.BytesPerSecond = 0
-	}
-	return estimate
+// EndTerm forgets this replica's proposals that its execution has not reached, because they may never commit.
+func (w *Window) EndTerm() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.blocks = slices.DeleteFunc(w.blocks, func(block uncertifiedBlock) bool { return block.timestamp > w.lastRead })
+	w.termStart, w.stepTimestamp = 0, 0
 }
 
-func getQueueTime(interval time.Duration) time.Duration {
-	return time.Duration(queueIntervals * float64(max(interval, minInterval)))
-}
-
-func (w *Window) getHorizon(interval time.Duration) time.Duration {
-	return w.getHorizonForStall(interval, w.stalls.recurring)
-}
-
-// getHorizonForStall triples a long delay, because it varies and because the rate grows only by the surplus in each round trip.
-func (w *Window) getHorizonForStall(interval, stall time.Duration) time.Duration {
-	return min(max(max(w.delay, stall)+getQueueTime(interval), 3*w.delay), maxHorizon)
-}
-
-func (w *Window) isOverdue(latency, interval time.Duration) bool {
-	return latency > w.getHorizon(interval)*5/4
-}
-
-// getOldestPayloadAge returns 0 if every payload of this term is certified.
-func (w *Window) getOldestPayloadAge(now time.Duration) time.Duration {
-	if oldest := slices.IndexFunc(w.blocks, func(block proposedBlock) bool { return block.byteCount > 0 }); oldest >= 0 {
-		return now - w.blocks[oldest].proposalTime
-	}
-	return 0
-}
-
-// GetBlockLimit returns the payload bytes of the next block, which may exceed them by one write. Behind other
-// payloads it is 0 or a fifth to a quarter of the window: smaller blocks would spend the capacity on their fixed
-// costs, and larger ones would not overlap their stages. While it is 0, the leader must propose an empty block
-// in each interval.
-func (w *Window) GetBlockLimit(now, interval time.Duration) int {
-	stall := w.stalls.recurring
-	if now < w.saturationEnd {
-		stall = 0
-	}
-	windowBytes := int(w.rate * w.getHorizonForStall(interval, stall).Seconds())
-	switch freeBytes := windowBytes - w.byteCount - w.inheritedBytes; {
-	case freeBytes == windowBytes:
-		// This lets the rate double. A block of most of a long horizon would pass through the stages alone.
-		return max(int(w.rate*getQueueTime(interval).Seconds())*2/3, windowBytes/4)
-	case freeBytes < windowBytes/5 || w.isOverdue(w.getOldestPayloadAge(now), interval):
+// GetBlockLimit returns the allowance of the next block, which may exceed it by one write, or 0 while no block has room.
+func (w *Window) GetBlockLimit(now time.Time) work.Units {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	knowsEarlierTerms := w.termStart != 0 && max(w.lastRead, w.lastCertified) >= w.termStart
+	if !knowsEarlierTerms || now.Before(w.pacedUntil.Add(-w.interval)) {
 		return 0
-	default:
-		return min(freeBytes, windowBytes/4)
 	}
-}
-
-// AddProposal records a block with byteCount bytes of writes. Timestamps must increase.
-func (w *Window) AddProposal(now time.Duration, timestamp int64, byteCount int) {
-	w.stalls.addProposal(now, timestamp)
-	if w.byteCount == 0 {
-		w.queueStart = now
+	cost := w.pace.QuorumCost
+	if cost == 0 {
+		cost = initialCost
 	}
-	if byteCount > 0 || len(w.blocks) < maxTrackedBlocks {
-		firstProposal := now - w.getOldestPayloadAge(now)
-		w.byteCount += byteCount
-		w.blocks = append(w.blocks, proposedBlock{timestamp, now, byteCount, w.byteCount, w.queueStart, 0, firstProposal})
+	freeWork := cost.getWork(windowTime + w.interval)
+	blockLimit := max(freeWork/windowBlockCount, minBlockWork)
+	for _, block := range w.blocks {
+		freeWork -= block.work
 	}
-}
-
-// AddCommit reports that the blocks up to timestamp are committed.
-func (w *Window) AddCommit(now, interval time.Duration, timestamp int64) {
-	previous := w.stalls.committedTimestamp
-	w.stalls.addCommit(now, getQueueTime(interval), timestamp)
-	for index, block := range w.blocks {
-		if previous < block.timestamp && block.timestamp <= timestamp {
-			w.blocks[index].commitTime = w.getUnstalledTime(now, interval)
-		}
-	}
-}
-
-// getUnstalledTime reads a clock that stops during each stall.
-func (w *Window) getUnstalledTime(now, interval time.Duration) time.Duration {
-	return now - w.stalls.getStalledTime(now, getQueueTime(interval))
-}
-
-// isDistorted reports whether a stall has affected a sample from start until now, and a larger window would only lengthen the queue.
-func (w *Window) isDistorted(start, now, interval time.Duration) bool {
-	return now < w.saturationEnd && w.stalls.hasStalledSince(start, now, getQueueTime(interval))
-}
-
-// AddCertificate releases the blocks up to timestamp, and takes a sample of the delay and of the rate.
-func (w *Window) AddCertificate(now, interval time.Duration, timestamp int64) {
-	if len(w.blocks) == 0 || w.blocks[0].timestamp > timestamp {
-		return
-	}
-	w.AddCommit(now, interval, timestamp)
-	w.inheritedBytes, w.hasCertificate = 0, true
-	var newest proposedBlock
-	var commitTime time.Duration
-	queuedBytes, queueStart, previous := w.byteCount, w.queueStart, w.lastPayload
-	for ; len(w.blocks) > 0 && w.blocks[0].timestamp <= timestamp; w.blocks = w.blocks[1:] {
-		if newest = w.blocks[0]; newest.byteCount > 0 {
-			commitTime = newest.commitTime
-			w.byteCount, w.queueStart, w.lastPayload = w.byteCount-newest.byteCount, now, certifiedBlock{newest.proposalTime, now}
-		}
-	}
-	w.updateDelay(now, interval, newest)
-	if certifiedBytes := queuedBytes - w.byteCount; certifiedBytes > 0 {
-		// Slow links and disks take less than half of the horizon from a commit to its certificate.
-		if w.getUnstalledTime(now, interval)-commitTime > max(getQueueTime(interval), w.getHorizonForStall(interval, 0)/2) {
-			w.saturationEnd = now + saturationPeriod
-		}
-		w.limitRate(now, interval, previous, float64(certifiedBytes)/(now-queueStart).Seconds())
-	}
-	w.updateRate(now, interval, newest)
-	w.last = certifiedBlock{newest.proposalTime, now}
-}
-
-func (w *Window) updateDelay(now, interval time.Duration, newest proposedBlock) {
-	latency, distance := now-newest.proposalTime, newest.proposalTime-w.lastPayload.proposalTime
-	// An empty block that waited behind a payload is certified soon after it, however much later it was proposed.
-	// Work that a payload leaves behind also separates the two, but not the empty blocks that follow it.
-	hasKeptDistance := func(earlier certifiedBlock) bool {
-		return now-earlier.certificateTime > (newest.proposalTime-earlier.proposalTime)/2
-	}
-	isMeasurement := distance >= minProbeDistance && hasKeptDistance(w.lastPayload) && w.last != w.lastPayload && hasKeptDistance(w.last)
 	switch {
-	case latency < w.delay:
-		w.delay = (w.delay + latency) / 2
-	case isMeasurement && !w.isDistorted(newest.proposalTime, now, interval):
-		w.delay = min(latency, maxHorizon)
-	case newest.byteCount == 0 || (w.delay < maxPipelineDelay && latency > w.getHorizon(interval)*3/4):
-		w.delay += (min(latency, maxPipelineDelay) - w.delay) / 8
+	case len(w.blocks) == 0:
+		return blockLimit
+	case freeWork < blockLimit*3/4:
+		return 0 // Waiting for more room keeps the blocks large.
 	}
+	return min(blockLimit, freeWork)
 }
 
-// limitRate takes the bytes per second of the payloads that have been certified since previous. After a pause or a
-// longer delay, a second overdue payload falls no further behind than the first. If it does, the two measure the capacity.
-func (w *Window) limitRate(now, interval time.Duration, previous certifiedBlock, certifiedRate float64) {
-	if !w.isOverdue(now-w.lastPayload.proposalTime, interval) {
-		w.overdueRate = 0
+// IsStepDue reports whether the next block that has room may run a step of jobs.
+func (w *Window) IsStepDue(now time.Time) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.stepTimestamp == 0 && !now.Before(w.nextStep)
+}
+
+// AddProposal records each block that this replica proposes. allowance is that of its writes and its step.
+func (w *Window) AddProposal(now time.Time, timestamp int64, allowance work.Units, hasStep bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.termStart == 0 {
+		w.termStart = timestamp
+	}
+	if allowance == 0 {
 		return
 	}
-	if w.overdueRate > 0 && now-previous.certificateTime > 2*(w.lastPayload.proposalTime-previous.proposalTime) {
-		w.rate = min(w.rate, max(w.overdueRate, certifiedRate))
+	w.blocks = append(w.blocks, uncertifiedBlock{timestamp, blockWork + allowance})
+	// The cap keeps one write with a huge allowance from stopping the cluster for a minority.
+	pacedTime := min(w.pace.MinCost.getTime(blockWork+allowance), windowTime)
+	w.pacedUntil = slices.MaxFunc([]time.Time{w.pacedUntil, now}, time.Time.Compare).Add(pacedTime)
+	if hasStep {
+		w.stepTimestamp, w.stepProposal = timestamp, now
 	}
-	w.overdueRate = certifiedRate
 }
 
-func (w *Window) updateRate(now, interval time.Duration, newest proposedBlock) {
-	sampleTime := max(now-newest.queueStart, interval, minInterval)
-	if w.isDistorted(newest.firstProposal, now, interval) {
-		// A stall also delays certificates, so the quorum may have executed some of these bytes before queueStart.
-		sampleTime = max(sampleTime, newest.proposalTime-newest.firstProposal)
+// AddCommitted records each block that this replica's execution takes from the log.
+func (w *Window) AddCommitted(timestamp int64, allowance work.Units) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isOwnProposal := w.termStart != 0 && timestamp >= w.termStart
+	if allowance > 0 && timestamp > max(w.lastRead, w.lastCertified) && !isOwnProposal {
+		w.blocks = append(w.blocks, uncertifiedBlock{timestamp, blockWork + allowance})
 	}
-	sample := float64(newest.queuedBytes) / sampleTime.Seconds()
-	// Certificates that arrive together count as one round trip.
-	grown := w.rate * math.Exp2(float64(now-max(newest.proposalTime, w.last.certificateTime))/float64(doublingTime))
-	// The time between proposals excludes a pause of the replicas, which is no fall of the load.
-	decayed := w.rate * math.Exp(-float64(newest.proposalTime-w.last.proposalTime)/float64(3*w.getHorizon(interval)))
-	w.rate = max(min(sample, grown, maxRate), decayed, w.getMinRate(interval))
+	w.lastRead = max(w.lastRead, timestamp)
 }
 
-func (w *Window) getMinRate(interval time.Duration) float64 {
-	if w.delay > maxPipelineDelay {
-		return minRate
+// AddCertificate releases the blocks up to timestamp, whether or not this replica has executed them.
+func (w *Window) AddCertificate(now time.Time, timestamp int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.lastCertified = max(w.lastCertified, timestamp)
+	w.blocks = slices.DeleteFunc(w.blocks, func(block uncertifiedBlock) bool { return block.timestamp <= timestamp })
+	if w.stepTimestamp != 0 && w.stepTimestamp <= timestamp {
+		w.stepTimestamp, w.nextStep = 0, now.Add(min(now.Sub(w.stepProposal), maxStepPause))
 	}
-	// An assumed delay does not enlarge the smallest window, whose writes may be expensive.
-	return minRate * (float64(getQueueTime(interval)) / float64(w.getHorizon(interval)))
 }

@@ -1,226 +1,131 @@
 package flow
 
 import (
-	"cmp"
-	"fmt"
 	"math"
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 )
 
+// At testCost, the window holds testWindowWork.
 const (
-	ms = time.Millisecond
-	// modelCapacity is the writes per second of healthy replicas.
-	modelCapacity = 35_000.0
-	// changeTime is when the conditions of a model change, and endTime is after its end.
-	changeTime, endTime = 10 * time.Second, time.Hour
+	testCost       Cost       = 1000
+	testWindowWork work.Units = 800_000
 )
 
-// scenario is a model with limits for its worst seed. A limit of 0 does not apply. maxWait and p99 allow no refusal.
-type scenario struct {
-	name     string
-	limits   modelResult
-	newModel func(*rand.Rand) clusterModel
+// newOpenWindow returns the window of a leader whose first block, at timestamp 1, is certified.
+func newOpenWindow(pace Pace) *Window {
+	window := &Window{}
+	window.SetPace(pace, testInterval)
+	window.AddProposal(toTime(0), 1, 0, false)
+	window.AddCertificate(toTime(0), 1)
+	return window
 }
 
-// listSlowdowns returns scenarios in which execution suddenly becomes slower than the load. They protect
-// the promise that a stored write is under a signed root within 3 seconds.
-func listSlowdowns() (scenarios []scenario) {
-	const lightLoad = 350.0
-	for _, slowdown := range []struct {
-		factor     float64
-		maxLatency time.Duration
-	}{{3.5, 2 * time.Second}, {6, 3 * time.Second}} {
-		factor, limits := slowdown.factor, modelResult{maxLatency: slowdown.maxLatency}
-		for _, load := range []float64{lightLoad, 3000, 10_000} {
-			scenarios = append(scenarios, scenario{fmt.Sprintf("slowdown by %v at %v writes per second", factor, load), limits, func(random *rand.Rand) clusterModel {
-				slowdownTime := drawDuration(random, changeTime, changeTime+time.Second)
-				return clusterModel{end: 25 * time.Second, getLoad: newConstant(load), getCapacity: newPulse(slowdownTime, endTime, load/factor, modelCapacity)}
-			}})
+func TestWindowClosesWithoutCertificates(t *testing.T) {
+	for _, blockWork := range []work.Units{1, 10_000, math.MaxInt64} {
+		window, total := newOpenWindow(Pace{QuorumCost: testCost}), work.Units(0)
+		for now := testInterval; now < 10*time.Minute; now += testInterval {
+			window.AddProposal(toTime(now), now.Microseconds(), min(window.GetBlockLimit(toTime(now)), blockWork), false)
 		}
-		scenarios = append(scenarios, scenario{fmt.Sprintf("slowdown by %v during a burst", factor), limits, func(random *rand.Rand) clusterModel {
-			slowdownTime := drawDuration(random, changeTime, changeTime+400*ms)
-			return clusterModel{
-				end: 25 * time.Second, getLoad: newPulse(changeTime, changeTime+100*ms, 11*lightLoad, lightLoad),
-				getCapacity: newPulse(slowdownTime, endTime, lightLoad/factor, modelCapacity),
-			}
-		}}, scenario{fmt.Sprintf("slowdown by %v after slow links have recovered", factor), limits, func(random *rand.Rand) clusterModel {
-			slowdownTime := drawDuration(random, changeTime+2*time.Second, changeTime+3*time.Second)
-			return clusterModel{
-				start: slowdownTime, end: 25 * time.Second, getLoad: newConstant(3000.0), getDelay: newPulse(time.Second, changeTime, time.Second, 4*ms),
-				getCapacity: newPulse(slowdownTime, endTime, 3000/factor, modelCapacity),
-			}
-		}}, scenario{fmt.Sprintf("slowdown by %v just after an overload", factor), limits, func(random *rand.Rand) clusterModel {
-			slowdownTime := changeTime + drawDuration(random, 30*ms, 600*ms)
-			return clusterModel{start: changeTime, end: 25 * time.Second, getLoad: newConstant(lightLoad), getCapacity: newPulse(changeTime, slowdownTime, modelCapacity, lightLoad/factor)}
-		}})
-	}
-	// The earlier load leaves a rate at which one block would take the whole queue.
-	for _, earlierLoad := range []float64{1400, 10_000} {
-		scenarios = append(scenarios, scenario{fmt.Sprintf("slowdown by 3 just after a load of %v", earlierLoad), modelResult{maxLatency: 3 * time.Second}, func(random *rand.Rand) clusterModel {
-			slowdownTime := changeTime + drawDuration(random, 200*ms, 600*ms)
-			return clusterModel{
-				end: 25 * time.Second, getLoad: newPulse(0, changeTime, earlierLoad, 100), getCapacity: newPulse(slowdownTime, endTime, 100.0/3, modelCapacity),
-				emptyBlockCost: 3 * ms,
-			}
-		}})
-	}
-	return append(scenarios, scenario{"overload by writes of 25 ms each", modelResult{maxLatency: 2200 * ms}, func(*rand.Rand) clusterModel {
-		return clusterModel{end: time.Minute, getLoad: newPulse(time.Second, endTime, 100.0, 0), getCapacity: newConstant(40.0)}
-	}}, scenario{"from 1s after a slowdown by 3", modelResult{maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
-		return clusterModel{start: changeTime + time.Second, end: time.Minute, getLoad: newConstant(3 * 555.0), getCapacity: newPulse(changeTime, endTime, 555, modelCapacity)}
-	}}, scenario{"new leader of an overloaded cluster", modelResult{maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
-		return clusterModel{end: changeTime, getLoad: newPulse(tickInterval, 6*tickInterval, 20*lightLoad, lightLoad), getCapacity: newConstant(lightLoad / 3.5)}
-	}})
-}
-
-// listOverloads returns scenarios in which the window must keep the replicas busy and the latency short.
-func listOverloads() (scenarios []scenario) {
-	// These are 0.2, 2 and 20 MB/s. The model checks at most 83,000 signatures a second, so the last has larger writes.
-	for capacity, writeBytes := range map[float64]int{1100: 180, 11_000: 180, 75_000: 270} {
-		scenarios = append(scenarios, scenario{fmt.Sprintf("overload at a capacity of %v", capacity), modelResult{rate: 0.95 * capacity, maxLatency: time.Second}, func(*rand.Rand) clusterModel {
-			return clusterModel{
-				interval: 120 * ms, start: changeTime, end: 30 * time.Second, writeBytes: writeBytes,
-				getLoad: newPulse(time.Second, endTime, 10*capacity, 0), getCapacity: newConstant(capacity), getDelay: newConstant(20 * ms),
-			}
-		}})
-	}
-	return append(scenarios, scenario{"overload after slow links have recovered", modelResult{rate: 0.95 * 5000, maxLatency: time.Second}, func(*rand.Rand) clusterModel {
-		return clusterModel{start: 20 * time.Second, end: 30 * time.Second, getLoad: newConstant(10_000.0), getCapacity: newConstant(5000.0), getDelay: newPulse(time.Second, changeTime, time.Second, 4*ms)}
-	}}, scenario{"overload of a long pipeline", modelResult{rate: 0.75 * 20_000, maxLatency: 1200 * ms}, func(*rand.Rand) clusterModel {
-		return clusterModel{start: changeTime, end: 30 * time.Second, getLoad: newConstant(25_000.0), getCapacity: newConstant(20_000.0), extraStageCount: 2, getDelay: newConstant(40 * ms)}
-	}}, scenario{"overload with a wait for memory after each block", modelResult{rate: 0.9 * 8000, maxLatency: 2 * time.Second}, func(*rand.Rand) clusterModel {
-		return clusterModel{start: changeTime, end: 30 * time.Second, getLoad: newConstant(20_000.0), getCapacity: newConstant(16_000.0), cleanupShare: 2}
-	}}, scenario{"overload with pauses", modelResult{rate: 0.88 * 5000, maxLatency: 1500 * ms}, func(random *rand.Rand) clusterModel {
-		// The pauses take 9% of the time on average.
-		return clusterModel{start: changeTime, end: 90 * time.Second, getLoad: newConstant(10_000.0), getCapacity: newConstant(5000.0), getPause: newPauses(random, 200*ms, 500*ms)}
-	}})
-}
-
-// listDelays returns scenarios with enough capacity, in which the window must not hold writes back for long.
-func listDelays() []scenario {
-	scenarios := []scenario{
-		{"checkpoints", modelResult{maxWait: 700 * ms}, func(random *rand.Rand) clusterModel {
-			return clusterModel{getLoad: newConstant(26_000.0), getPause: newPauses(random, 200*ms, 500*ms)}
-		}},
-		{"stalls of 1s", modelResult{maxWait: 1200 * ms}, func(random *rand.Rand) clusterModel {
-			return clusterModel{getLoad: newConstant(20_000.0), getPause: newPauses(random, 900*ms, time.Second)}
-		}},
-		{"a disk whose speed varies", modelResult{p99: time.Second}, func(random *rand.Rand) clusterModel {
-			return clusterModel{getLoad: newConstant(20_000.0), getCapacity: newVaryingCapacity(random, 16_000, 50_000), blockCost: 15 * ms}
-		}},
-		{"a long pipeline on a disk whose speed varies", modelResult{p99: time.Second}, func(random *rand.Rand) clusterModel {
-			return clusterModel{getLoad: newConstant(20_000.0), getCapacity: newVaryingCapacity(random, 26_000, 50_000), extraStageCount: 2, getDelay: newConstant(40 * ms)}
-		}},
-		{"blocks with a high fixed cost", modelResult{maxWait: time.Second}, func(*rand.Rand) clusterModel {
-			return clusterModel{getLoad: newConstant(5000.0), blockCost: 120 * ms}
-		}},
-		{"a load that starts", modelResult{maxWait: 600 * ms}, func(*rand.Rand) clusterModel {
-			return clusterModel{getLoad: newPulse(changeTime, endTime, 30_000.0, 0)}
-		}},
-		{"a load that starts on a large cluster", modelResult{maxWait: time.Second}, func(random *rand.Rand) clusterModel {
-			getDelay := func(time.Duration) time.Duration { return drawDuration(random, 50*ms, 150*ms) }
-			return clusterModel{interval: 120 * ms, getLoad: newPulse(changeTime, endTime, 20_000.0, 0), getDelay: getDelay}
-		}},
-		{"execution that becomes late", modelResult{maxWait: 1200 * ms}, func(random *rand.Rand) clusterModel {
-			return clusterModel{getLoad: newConstant(350.0), getDelay: newPulse(changeTime, endTime, drawDuration(random, 400*ms, 900*ms), 4*ms)}
-		}},
-		{"links that become slow", modelResult{maxWait: 1200 * ms}, func(*rand.Rand) clusterModel {
-			return clusterModel{getLoad: newConstant(5000.0), getDelay: newPulse(changeTime, endTime, 800*ms, 4*ms)}
-		}},
-		{"1,000 voters", modelResult{maxWait: time.Second}, func(random *rand.Rand) clusterModel {
-			getDelay := func(time.Duration) time.Duration { return drawDuration(random, 500*ms, 1200*ms) }
-			return clusterModel{interval: 500 * ms, getLoad: newConstant(5000.0), getCapacity: newConstant(8000.0), getDelay: getDelay}
-		}},
-		{"certificates of 0.5s to 1.5s", modelResult{rate: 0.95 * 5500}, func(random *rand.Rand) clusterModel {
-			getDelay := func(now time.Duration) time.Duration {
-				return newPulse(time.Second, endTime, drawDuration(random, 500*ms, 1500*ms), 20*ms)(now)
-			}
-			return clusterModel{interval: 120 * ms, start: 30 * time.Second, end: time.Minute, getLoad: newConstant(5500.0), getCapacity: newConstant(11_000.0), getDelay: getDelay, isLoadSmooth: true}
-		}},
-		{"new leader with late execution", modelResult{maxWait: modelMaxWait}, func(random *rand.Rand) clusterModel {
-			return clusterModel{start: 1, end: changeTime, getLoad: newPulse(tickInterval, 6*tickInterval, 11*350.0, 350), getDelay: newConstant(drawDuration(random, 300*ms, 900*ms))}
-		}},
-	}
-	for index, listed := range scenarios {
-		scenarios[index].newModel = func(random *rand.Rand) clusterModel {
-			model := listed.newModel(random)
-			if model.start, model.end = cmp.Or(model.start, changeTime), cmp.Or(model.end, 30*time.Second); model.getCapacity == nil {
-				model.getCapacity = newConstant(modelCapacity)
-			}
-			return model
+		for _, block := range window.blocks {
+			total += block.work
 		}
-	}
-	return scenarios
-}
-
-// runSeeds returns the worst value of each field over seedCount runs.
-func (s scenario) runSeeds(seedCount uint64) modelResult {
-	worst := modelResult{rate: math.Inf(1)}
-	for seed := range seedCount {
-		random := rand.New(rand.NewPCG(seed, 1))
-		result := s.newModel(random).run(random)
-		worst = modelResult{
-			min(worst.rate, result.rate), max(worst.maxLatency, result.maxLatency), max(worst.maxWait, result.maxWait), max(worst.p99, result.p99),
-			max(worst.refusedCount, result.refusedCount),
+		if total < testWindowWork*3/4 || total > testWindowWork*101/100 {
+			t.Errorf("blocks of %d: %d units were proposed without a certificate, expected three quarters to all of %d", blockWork, total, testWindowWork)
 		}
-	}
-	return worst
-}
-
-func TestWindowScenarios(t *testing.T) {
-	for _, current := range slices.Concat(listSlowdowns(), listOverloads(), listDelays(), listInterruptions()) {
-		t.Run(current.name, func(t *testing.T) {
-			worst, limits := current.runSeeds(100), current.limits
-			exceeds := func(value, limit time.Duration) bool { return limit != 0 && value > limit }
-			if t.Logf("%+v", worst); worst.rate < limits.rate || exceeds(worst.maxLatency, limits.maxLatency) || exceeds(worst.maxWait, limits.maxWait) ||
-				exceeds(worst.p99, limits.p99) || (limits.maxWait+limits.p99 != 0 && worst.refusedCount > 0) {
-				t.Errorf("expected the limits %+v", limits)
-			}
-		})
-	}
-}
-
-func TestWindowClosesWhileACertificateIsOverdue(t *testing.T) {
-	const interval, smallBytes = 100 * ms, 1000
-	window, proposedCount := NewWindow(0, interval, Estimate{BytesPerSecond: maxRate}), 0
-	for now := interval; now < time.Hour; now += interval {
-		byteCount := min(window.GetBlockLimit(now, interval), smallBytes)
-		window.AddProposal(now, now.Microseconds(), byteCount)
-		proposedCount += byteCount / smallBytes
-	}
-	if proposedCount < 4 || proposedCount > 10 || len(window.blocks) > maxTrackedBlocks {
-		t.Errorf("%d payloads were proposed without a certificate and %d blocks are tracked, expected 4 to 10 and at most %d", proposedCount, len(window.blocks), maxTrackedBlocks)
-	}
-	if window.AddCertificate(time.Hour, interval, math.MaxInt64); window.GetBlockLimit(time.Hour, interval) <= 0 {
-		t.Error("the window is closed without an uncertified payload")
-	}
-}
-
-// The estimate comes from a peer.
-func TestWindowLimitsAnEstimateThatIsOutOfRange(t *testing.T) {
-	for _, estimate := range []Estimate{{math.MaxUint64, math.MaxUint64, math.MaxInt64, math.MaxInt64, 0}, {0, math.MaxUint64, math.MinInt64, math.MinInt64, 0}} {
-		window := NewWindow(0, minInterval, estimate)
-		window.AddProposal(0, 1, 0)
-		window.AddCertificate(ms, minInterval, 1)
-		if limit := window.GetBlockLimit(ms, minInterval); limit <= 0 || limit > maxRate {
-			t.Errorf("%+v: the block limit after one certificate is %d, expected 1 to %d", estimate, limit, maxRate)
+		if window.AddCertificate(toTime(time.Hour), math.MaxInt64); window.GetBlockLimit(toTime(time.Hour)) <= 0 {
+			t.Errorf("blocks of %d: the window is closed without uncertified work", blockWork)
 		}
 	}
 }
 
-func TestPauseJustAfterAnElectionIsNoDelayOfASaturatedQuorum(t *testing.T) {
-	previous := NewWindow(0, minInterval, Estimate{})
-	previous.AddProposal(0, 1, 10_000)
-	previous.AddCommit(ms, minInterval, 1)
-	previous.AddCertificate(700*ms, minInterval, 1)
-	window := NewWindow(2000*ms, minInterval, previous.GetEstimate(800*ms))
-	window.AddProposal(2000*ms, 2, 0)
-	window.AddCertificate(2010*ms, minInterval, 2)
-	window.AddProposal(2250*ms, 3, 0)
-	if window.AddCertificate(3400*ms, minInterval, 3); window.delay > maxPipelineDelay {
-		t.Errorf("the delay is %v, expected at most %v", window.delay, maxPipelineDelay)
+func TestWindowHasRoomForOneBlockAtAnyCost(t *testing.T) {
+	for _, cost := range []Cost{0, math.MaxInt64} {
+		if limit := newOpenWindow(Pace{QuorumCost: NewReport(cost, 0).getCost()}).GetBlockLimit(toTime(0)); limit < minBlockWork {
+			t.Errorf("the limit at a cost of %v is %d, expected at least %d", cost, limit, minBlockWork)
+		}
+	}
+}
+
+func TestNewLeaderCountsTheBlocksOfEarlierTerms(t *testing.T) {
+	window, now := newOpenWindow(Pace{QuorumCost: testCost}), toTime(0)
+	requireRoom := func(when string, isExpected bool) {
+		t.Helper()
+		if limit := window.GetBlockLimit(now); limit > 0 != isExpected {
+			t.Fatalf("%s, the limit is %d, expected room: %t", when, limit, isExpected)
+		}
+	}
+	window.AddProposal(now, 100, testWindowWork, true) // It never commits.
+	window.EndTerm()
+	window.AddCommitted(2, testWindowWork/2)
+	window.AddProposal(now, 10, 0, false)
+	requireRoom("before execution reaches the new term", false)
+	window.AddCommitted(3, testWindowWork/2)
+	window.AddCommitted(10, 0)
+	requireRoom("with a full window of the earlier term", false)
+	window.AddCertificate(now, 2)
+	requireRoom("after half of that is certified", true)
+	window.AddProposal(now, 11, testWindowWork/4, false)
+	window.AddCommitted(11, testWindowWork/4)
+	requireRoom("after an own block has committed", true)
+	if !window.IsStepDue(now) {
+		t.Error("no step is due after the last one was lost")
+	}
+}
+
+// A leader without a state, or with a late execution, reads no block.
+func TestCertificateOpensTheWindowOfALaggingLeader(t *testing.T) {
+	window := &Window{}
+	window.AddProposal(toTime(0), 10, 0, false)
+	if window.AddCertificate(toTime(0), 10); window.GetBlockLimit(toTime(0)) <= 0 {
+		t.Error("the window is closed after the first certificate of the term")
+	}
+}
+
+func TestMinCostLimitsTheRate(t *testing.T) {
+	const duration, minCost = time.Minute, 2 * testCost
+	window, total := newOpenWindow(Pace{testCost, minCost}), work.Units(0)
+	for now := tickInterval; now < duration; now += tickInterval {
+		limit := window.GetBlockLimit(toTime(now))
+		total += limit
+		window.AddProposal(toTime(now), now.Microseconds(), limit, false)
+		window.AddCertificate(toTime(now), now.Microseconds())
+	}
+	if expected := minCost.getWork(duration); total < expected*98/100 || total > expected*102/100 {
+		t.Errorf("%d units were proposed, expected %d", total, expected)
+	}
+}
+
+// A step that is slower than the block interval must not make execution fall behind the log.
+func TestJobStepsTakeAtMostHalfOfTheTime(t *testing.T) {
+	const duration = time.Minute
+	for _, stepTime := range []time.Duration{10 * ms, 130 * ms, 2 * time.Second} {
+		window := newOpenWindow(Pace{QuorumCost: testCost})
+		var busyTime, proposed, certified time.Duration
+		for now := ms; now < duration; now += ms {
+			if now == certified {
+				window.AddCertificate(toTime(now), proposed.Microseconds())
+			}
+			if now%testInterval == 0 && window.IsStepDue(toTime(now)) {
+				if now < certified {
+					t.Fatalf("a step of %v starts at %v, expected none before the last one's certificate at %v", stepTime, now, certified)
+				}
+				window.AddProposal(toTime(now), now.Microseconds(), minBlockWork, true)
+				busyTime, proposed, certified = busyTime+stepTime, now, now+stepTime
+			}
+		}
+		if minTime := duration / (2*stepTime + testInterval) * stepTime; busyTime < minTime || busyTime > duration/2 {
+			t.Errorf("steps of %v took %v, expected %v to %v", stepTime, busyTime, minTime, duration/2)
+		}
+	}
+}
+
+func TestJobsContinueSoonAfterAnOutageDuringAStep(t *testing.T) {
+	window := newOpenWindow(Pace{QuorumCost: testCost})
+	window.AddProposal(toTime(0), 2, minBlockWork, true)
+	if window.AddCertificate(toTime(time.Hour), 2); !window.IsStepDue(toTime(time.Hour + maxStepPause)) {
+		t.Errorf("no step is due %v after the outage", maxStepPause)
 	}
 }

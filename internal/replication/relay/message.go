@@ -34,6 +34,7 @@ const (
 	ChannelStatus
 	ChannelSync
 	ChannelMembership
+	ChannelReports
 )
 
 // Message is a datagram from one replica to another. Neither the sender nor a receiver may modify

@@ -46,6 +46,7 @@ type process struct {
 	core      *consensus.Core
 	retention *consensus.Retention
 	router    *relay.Router
+	pacer     *pacer
 	// certifier is nil while the application has no state.
 	certifier *certifier.Core
 
@@ -79,6 +80,7 @@ func (c *cluster) startProcess(m *machine) {
 		return
 	}
 	p := &process{cluster: c, machine: m, state: m.disk.checkpoint, retention: consensus.NewRetention(logRetention)}
+	p.pacer = &pacer{getTime: p.getMonotonicTime}
 	logger := c.newLogger(m.index)
 	var err error
 	if p.log, err = consensus.OpenLog(m.disk.files, logDirectory, logger); err != nil {
@@ -86,7 +88,7 @@ func (c *cluster) startProcess(m *machine) {
 		return
 	}
 	p.core, err = consensus.NewCore(consensus.CoreConfig{
-		Self: m.index, Checkpoint: p.state.position, BuildPayload: c.buildPayload, GetMinHeight: func() uint64 { return m.epochEndHeight },
+		Self: m.index, Checkpoint: p.state.position, BuildPayload: p.pacer.wrapBuildPayload(c.buildPayload), Pacer: p.pacer, GetMinHeight: func() uint64 { return m.epochEndHeight },
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 2)), Logger: logger, ListFastPeers: func() []uint32 { return p.router.ListFastPeers() },
 		ListSources: func() []uint32 {
 			return slices.DeleteFunc(p.core.GetPosition().Membership.ListReplicas(consensus.RoleVoter), func(voter uint32) bool { return voter == m.index })
@@ -284,6 +286,7 @@ func (p *process) flushConsensus() {
 	previous := p.status
 	p.status = p.core.GetStatus()
 	c.checkStatus(p, previous)
+	p.pacer.setStatus(p.isLeader(), p.status.BlockInterval)
 	if p.status.Phase != previous.Phase || p.status.HasLeader != previous.HasLeader || p.status.Leader != previous.Leader {
 		p.inputs |= inputCertifier
 	}
@@ -312,6 +315,7 @@ func (p *process) executeBlocks() {
 			PreviousHash: p.state.header.Hash(), NextSignerSetHash: p.state.signers.Hash(), NonceRoot: getNonceRoot(block.Payload),
 		}
 		c.checkBlock(p, block)
+		p.pacer.window.AddCommitted(block.Timestamp, getAllowance(block.Payload))
 		p.uncertified = append(p.uncertified, p.state)
 		p.inputs |= inputCertifier
 		p.certifier.Executed(p.state.header, p.state.signers, block.IsLate)
@@ -361,9 +365,8 @@ func (p *process) flushCertifier() {
 			p.inputs |= inputConsensus
 		}
 	}
-	if output.QuorumTimestamp != 0 {
-		p.inputs |= inputConsensus
-		p.core.ReportCertified(output.QuorumTimestamp)
+	if verified := output.QuorumCertificate; verified != nil {
+		p.pacer.window.AddCertificate(p.getMonotonicTime(), verified.Header.Timestamp)
 	}
 	p.certifierDeadline = output.Deadline
 }

@@ -182,6 +182,7 @@ func TestSlowLeaderKeepsTheTimeLimits(t *testing.T) {
 func TestLateBlocksWithNoncesGetNoCertificate(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: *firstSeed, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
 	leader := c.findLeader()
+	c.payloadBytes = 100 // Each interval has a block with a nonce.
 	// Block time falls behind while the leader's clock is wrong only by what the voters tolerate.
 	leader.stampOffset = -1900 * time.Millisecond
 	c.runFor(3 * time.Second)

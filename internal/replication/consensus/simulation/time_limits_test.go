@@ -137,7 +137,7 @@ func TestVotesAvoidASilentRelay(t *testing.T) {
 
 // These seeds are the slowest of the first 1,000. See journal/bugs/silent-relay-kept-its-routes.md.
 func TestKnownIssueFailoverToABareQuorumCanExceedTheLimit(t *testing.T) {
-	if duration := measureSlowestSeed(t, "bare_quorum_after_slow_links", 683, 560, 923, 23); duration <= failoverLimit {
+	if duration := measureSlowestSeed(t, "bare_quorum_after_slow_links", 209, 44, 911); duration <= failoverLimit {
 		t.Errorf("every failover took at most %v, expected the known issue", duration)
 	}
 }
@@ -158,7 +158,7 @@ func TestStatelessRelaysDelayNoCertificate(t *testing.T) {
 
 // A busy voter wins the election, and must be replaced too. See journal/bugs/failovers-above-the-limit.md.
 func TestKnownIssueBusyMinorityCanExceedTheLimit(t *testing.T) {
-	if duration := measureSlowestSeed(t, "busy_minority", 199, 181, 545); duration <= readLimit {
+	if duration := measureSlowestSeed(t, "busy_minority", 689, 837, 111); duration <= readLimit {
 		t.Errorf("every seed took at most %v, expected the known issue", duration)
 	}
 }
@@ -178,7 +178,7 @@ func TestKnownIssueFailoverOnSlowDisksExceedsTheLimit(t *testing.T) {
 
 // A voter accepts blocks of the slow leader between a pre-vote and its vote. See journal/bugs/failovers-above-the-limit.md.
 func TestKnownIssueSlowLinksAtTheLargestMinorityCanExceedTheLimit(t *testing.T) {
-	if duration := measureSlowestSeed(t, "slow_leader", 1089, 1254, 2867); duration <= readLimit {
+	if duration := measureSlowestSeed(t, "slow_leader", 3458, 4472); duration <= readLimit {
 		t.Errorf("every seed took at most %v, expected the known issue", duration)
 	}
 }

@@ -1,0 +1,179 @@
+package flow
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+const (
+	// A report rounds its cost up to one of levelsPerDoubling levels for each power of 2, from minCost to about 17 s.
+	levelsPerDoubling, levelCount = 16, 40 * 16
+	minCost                       = 1.0 / 64
+	// lifetimeIntervals is the number of report intervals after which a silent voter no longer counts as live.
+	lifetimeIntervals = 10
+
+	// laggingTime is how far a voter may be behind the newest certificate before the leader slows down for it. With the
+	// window, that keeps its root well within a client's freshness bound.
+	laggingTime = 500 * time.Millisecond
+	// recoveringTime is the lag from which it serves no reads anyway: api.MaxReadyRootAge.
+	recoveringTime = 4 * time.Second
+	// The leader does not slow down for the slowest 1/ignoredVoterDivisor of the live voters.
+	ignoredVoterDivisor = 10
+	// pacedShare is the part of a lagging voter's time that new blocks may take. It catches up in the rest.
+	pacedShare = 0.75
+	// maxSlowdown bounds what a minority can cost the cluster, as a factor of the quorum's cost.
+	maxSlowdown = 2
+)
+
+// progress is a voter's position relative to the newest certificate.
+type progress uint8
+
+const (
+	current progress = iota
+	lagging
+	recovering
+)
+
+// Report is what a voter says about its execution. Voters with equal reports are counted together.
+type Report struct {
+	level    int
+	progress progress
+}
+
+// NewReport returns the report of a voter whose newest executed block is lag older than the newest certified one.
+func NewReport(cost Cost, lag time.Duration) Report {
+	report := Report{level: int(min(math.Ceil(levelsPerDoubling*math.Log2(max(float64(cost)/minCost, 1))), levelCount-1))}
+	switch {
+	case lag > recoveringTime:
+		report.progress = recovering
+	case lag > laggingTime:
+		report.progress = lagging
+	}
+	return report
+}
+
+func (r Report) getCost() Cost { return Cost(minCost * math.Exp2(float64(r.level)/levelsPerDoubling)) }
+
+// Histogram counts the voters that have sent each Report. Its size depends on how much they differ, not on their number.
+type Histogram map[Report]int
+
+// listReports returns the keys, fastest first.
+func (h Histogram) listReports() []Report {
+	return slices.SortedFunc(maps.Keys(h), func(a, b Report) int { return a.getCode() - b.getCode() })
+}
+
+const progressCount = int(recovering) + 1
+
+func (r Report) getCode() int { return r.level*progressCount + int(r.progress) }
+
+// Append appends two uvarints for each report: its level and progress, and its count.
+func (h Histogram) Append(destination []byte) []byte {
+	for _, report := range h.listReports() {
+		destination = binary.AppendUvarint(binary.AppendUvarint(destination, uint64(report.getCode())), uint64(h[report]))
+	}
+	return destination
+}
+
+// ReadHistogram reads the rest of reader. It ignores all but the first maxVoterCount voters.
+func ReadHistogram(reader *codec.Reader, maxVoterCount int) Histogram {
+	histogram := Histogram{}
+	for reader.Remaining() > 0 && reader.Err() == nil {
+		code := reader.ReadCount("report", levelCount*progressCount-1)
+		if count := min(reader.ReadCount("number of voters", math.MaxUint16), maxVoterCount); count > 0 {
+			histogram[Report{code / progressCount, progress(code % progressCount)}] += count
+			maxVoterCount -= count
+		}
+	}
+	return histogram
+}
+
+// Pace is what the leader concludes from the reports.
+type Pace struct {
+	// QuorumCost is that of the slowest voter that a certificate needs. It sizes the window.
+	QuorumCost Cost
+	// MinCost, unless 0, limits the rate: each unit that is proposed delays the next block by this time.
+	MinCost Cost
+}
+
+// GetPace returns the Pace for the live voters in h, of which quorum must sign a block.
+//
+// While over a tenth of them lag, the leader proposes pacedShare of what the slowest other one executes. One that recovers counts as no
+// slower than the quorum, because a cold cache is no reason to refuse writes. One that is over maxSlowdown times slower,
+// or stuck, would lag in any case and is ignored. So whatever a minority reports, MinCost is at most maxSlowdown times QuorumCost.
+func (h Histogram) GetPace(quorum int) Pace {
+	pace, liveCount := Pace{QuorumCost: initialCost}, 0
+	reports := h.listReports()
+	for _, report := range reports {
+		if liveCount < quorum {
+			pace.QuorumCost = report.getCost()
+		}
+		liveCount += h[report]
+	}
+	var laggingCosts []Cost
+	maxCost := maxSlowdown * pace.QuorumCost
+	for _, report := range reports {
+		if cost := report.getCost(); report.progress != current && cost <= maxCost {
+			if report.progress == recovering {
+				cost = min(cost, pace.QuorumCost)
+			}
+			laggingCosts = append(laggingCosts, slices.Repeat([]Cost{cost}, h[report])...)
+		}
+	}
+	if index := len(laggingCosts) - 1 - liveCount/ignoredVoterDivisor; index >= 0 {
+		slices.Sort(laggingCosts)
+		pace.MinCost = min(laggingCosts[index]/pacedShare, maxCost)
+	}
+	return pace
+}
+
+// GetReportInterval returns how often each voter reports. A large cluster has long block intervals because its packets are expensive.
+func GetReportInterval(blockInterval time.Duration) time.Duration {
+	return max(blockInterval/2, 100*time.Millisecond)
+}
+
+// Collector holds the histograms of a replica's children in the leader's relay tree. Each replica sends their sum with its
+// own report to its parent, once in each interval. So the leader receives one message from each child, however many voters there are.
+//
+// The zero Collector is ready for concurrent use.
+type Collector struct {
+	mutex    sync.Mutex
+	children map[uint32]subtree
+}
+
+type subtree struct {
+	leader    uint32
+	histogram Histogram
+	arrival   time.Time
+}
+
+// Add replaces the histogram of child, which has sent it toward leader.
+func (c *Collector) Add(now time.Time, child, leader uint32, histogram Histogram) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.children == nil {
+		c.children = map[uint32]subtree{}
+	}
+	c.children[child] = subtree{leader, histogram, now}
+}
+
+// Sum returns the total of the recent histograms for leader. Those for another one belong to another tree, and could contain this replica.
+func (c *Collector) Sum(now time.Time, leader uint32, interval time.Duration) Histogram {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.children, func(_ uint32, child subtree) bool { return now.Sub(child.arrival) > lifetimeIntervals*interval })
+	total := Histogram{}
+	for _, child := range c.children {
+		if child.leader == leader {
+			for report, count := range child.histogram {
+				total[report] += count
+			}
+		}
+	}
+	return total
+}

@@ -1,0 +1,92 @@
+package flow
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+func TestPaceFollowsTheQuorumAndLaggingVoters(t *testing.T) {
+	const lag, outage = time.Second, time.Minute
+	normal, slower, stuck := NewReport(testCost, 0), NewReport(1.2*testCost, lag), NewReport(1000*testCost, lag)
+	for name, test := range map[string]struct {
+		histogram Histogram
+		quorum    int
+		expected  Pace
+	}{
+		"no report":                  {Histogram{}, 3, Pace{QuorumCost: initialCost}},
+		"a dead voter":               {Histogram{normal: 3}, 3, Pace{QuorumCost: testCost}},
+		"a slower one that keeps up": {Histogram{normal: 3, NewReport(1.5*testCost, 0): 1}, 3, Pace{QuorumCost: testCost}},
+		"a slower one that lags":     {Histogram{normal: 3, slower: 1}, 3, Pace{testCost, 1.6 * testCost}},
+		"one at the bound":           {Histogram{normal: 3, NewReport(1.9*testCost, lag): 1}, 3, Pace{testCost, 2 * testCost}},
+		"a cold one that recovers":   {Histogram{normal: 3, NewReport(1.9*testCost, outage): 1}, 3, Pace{testCost, testCost / 0.75}},
+		"a stuck one":                {Histogram{normal: 3, stuck: 1}, 3, Pace{QuorumCost: testCost}},
+		"a slow one that is needed":  {Histogram{normal: 2, NewReport(9*testCost, 0): 1}, 3, Pace{QuorumCost: 9 * testCost}},
+		"a tenth of 1,000 lag":       {Histogram{normal: 900, slower: 100}, 501, Pace{QuorumCost: testCost}},
+		"more of 1,000 lag":          {Histogram{normal: 899, slower: 101}, 501, Pace{testCost, 1.6 * testCost}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pace := test.histogram.GetPace(test.quorum)
+			requireCost(t, pace.QuorumCost, test.expected.QuorumCost)
+			requireCost(t, pace.MinCost+1, test.expected.MinCost+1)
+		})
+	}
+}
+
+func TestNoReportOfAMinorityThrottlesWithoutBound(t *testing.T) {
+	random, honest := rand.New(rand.NewPCG(1, 1)), NewReport(testCost, 0)
+	for range 10_000 {
+		quorum := 3 + random.IntN(30)
+		histogram := Histogram{honest: quorum}
+		for range random.IntN(quorum) {
+			histogram[Report{random.IntN(levelCount), progress(random.IntN(progressCount))}]++
+		}
+		if pace := histogram.GetPace(quorum); pace.QuorumCost != honest.getCost() || pace.MinCost > maxSlowdown*honest.getCost() {
+			t.Fatalf("the pace of %v is %+v, expected the honest cost, and at most %d times that", histogram, pace, maxSlowdown)
+		}
+	}
+}
+
+func TestHistogramOfAThousandVotersIsSmall(t *testing.T) {
+	random, histogram := rand.New(rand.NewPCG(1, 1)), Histogram{}
+	for range 1000 {
+		histogram[NewReport(testCost*Cost(math.Exp2(2*random.Float64())), drawDuration(random, 0, time.Second))]++
+	}
+	encoded := histogram.Append(nil)
+	reader := codec.NewReader(encoded)
+	if decoded := ReadHistogram(&reader, 1000); reader.Finish() != nil || !maps.Equal(decoded, histogram) || len(encoded) > 256 {
+		t.Errorf("%d bytes decode to %v with the error %v, expected at most 256 and %v", len(encoded), decoded, reader.Err(), histogram)
+	}
+}
+
+func TestReadHistogramLimitsItsInput(t *testing.T) {
+	fast := NewReport(testCost, 0)
+	reader := codec.NewReader(Histogram{fast: 60_000, NewReport(math.MaxFloat32, time.Hour): 5}.Append(nil))
+	if decoded := ReadHistogram(&reader, 2); reader.Finish() != nil || !maps.Equal(decoded, Histogram{fast: 2}) {
+		t.Errorf("the histogram is %v with the error %v, expected 2 voters", decoded, reader.Err())
+	}
+	for _, malformed := range [][]byte{{1}, Histogram{{level: levelCount}: 1}.Append(nil)} {
+		reader = codec.NewReader(malformed)
+		if ReadHistogram(&reader, 2); reader.Err() == nil {
+			t.Errorf("%x has no error, expected one", malformed)
+		}
+	}
+}
+
+func TestCollectorSumsTheRecentHistogramsOfOneTree(t *testing.T) {
+	var collector Collector
+	report := NewReport(testCost, 0)
+	collector.Add(toTime(0), 1, 0, Histogram{report: 1})
+	now := toTime((lifetimeIntervals + 1) * testInterval)
+	collector.Add(now, 2, 0, Histogram{report: 2})
+	collector.Add(now, 2, 0, Histogram{report: 4})
+	collector.Add(now, 3, 0, Histogram{report: 8})
+	collector.Add(now, 4, 9, Histogram{report: 16})
+	if total := collector.Sum(now, 0, testInterval); total[report] != 12 {
+		t.Errorf("the sum is %v, expected 12 voters", total)
+	}
+}
