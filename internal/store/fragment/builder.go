@@ -93,7 +93,7 @@ func (b *Builder) buildFragment(old span, changes Changes, itemCount, dataBytes 
 		b.Scheduler.Flush(b.Kind)
 	}
 	p := &b.plan
-	p.reset(b.old, b.AllowsSparse && (b.old == nil || hasShortEntries(itemCount, dataBytes)))
+	p.reset(b.old, b.AllowsSparse && hasShortEntries(itemCount, dataBytes))
 	p.finish(p.planSpan(old, changes))
 	byteCount := p.getDataOffset() + dataBytes
 	f := (*Fragment)(b.Allocator.Allocate(byteCount))

@@ -165,7 +165,7 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 
 func (t *FlatTree) scheduleFragment(s flatSpan, result *nodehash.Operand) {
 	count := s.end - s.start
-	t.fragments = append(t.fragments, flatFragment{flatSpan: s, isSparse: t.builder.AllowsSparse})
+	t.fragments = append(t.fragments, flatFragment{flatSpan: s, isSparse: t.builder.AllowsSparse && hasShortEntries(count, t.countBytes(s))})
 	added := &t.fragments[len(t.fragments)-1]
 	t.scheduleHash(s, added, result)
 	added.sum = result.Sum

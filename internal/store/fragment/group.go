@@ -25,6 +25,9 @@ func AppendGroups(destination []Group, subtree node.Reference) []Group {
 		return AppendGroups(AppendGroups(destination, children[0].Load()), children[1].Load())
 	}
 	f := Get(subtree)
+	if !hasShortEntries(f.CountItems(), f.CountBytes()) {
+		return append(destination, Group{EntryCount: f.CountItems()})
+	}
 	return f.appendGroups(destination, f.getRootSpan())
 }
 
