@@ -67,6 +67,7 @@ func wrapLeafError(stub *node.Stub, err error) error {
 
 // decode sets d.merger.tree, and compares it with stub.
 func (d *Decoder) decode(stub *node.Stub, record []byte, builder *fragment.Builder) error {
+	defer func() { d.merger.tree.GroupHashes = nil }() // It aliases record.
 	_, body, err := splitRecord(record)
 	if err == nil && record[0] == compressedFormat {
 		body.list, err = d.expandList(body.list)

@@ -60,6 +60,9 @@ func (m *entryMerger) merge(body *recordBody, delta []byte, maxCount, maxBytes i
 		err = m.copyEntries(math.MaxInt)
 	}
 	m.hasher.Flush()
+	// They would keep the record of a large entry alive.
+	m.list, m.groups = nil, nil
+	clear(m.parts.parts[:])
 	if err != nil {
 		return fmt.Errorf("entry %d of the record: %w", m.ordinal, err)
 	}

@@ -40,9 +40,6 @@ const (
 	maxRetainedBytes = 256 << 10
 )
 
-// minHashedGroupCount is the size of the smallest group whose hash a record stores.
-const minHashedGroupCount = 2
-
 // recordBody is all that follows the header of a record, which it aliases.
 type recordBody struct {
 	groups      []byte
@@ -148,8 +145,9 @@ func (e *Encoder) EncodeRecord(destination []byte, tree string, subtree node.Ref
 	return append(destination[:listOffset], e.compressed...)
 }
 
+// isHashStored is false for a single entry, whose hash no sparse fragment has.
 func isHashStored(group fragment.Group) bool {
-	return group.Hash != nil && group.EntryCount >= minHashedGroupCount
+	return group.Hash != nil && group.EntryCount > 1
 }
 
 func (e *Encoder) appendGroups(destination []byte, subtree node.Reference) []byte {
