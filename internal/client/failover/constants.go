@@ -5,7 +5,7 @@ import "time"
 // docs/spec/transport.md has the rules that use these constants, and the TypeScript SDK has the same values.
 const (
 	// The first hedge starts after hedgeLatencyFactor times the average latency, in which a new sample has the weight
-	// 1/latencyWeight. initialHedgeDelay applies before the first sample, and includes connection setup.
+	// 1/latencyWeight. initialHedgeDelay applies before the first sample.
 	hedgeLatencyFactor = 3
 	latencyWeight      = 16
 	initialHedgeDelay  = 300 * time.Millisecond

@@ -39,10 +39,14 @@ func (c *call) getHedgeTimes() (paidTime, freeTime instant) {
 		freeTime = min(base.start+base.getUploadTime()+c.hedgeDelay, base.transferDeadline)
 		return freeTime, freeTime
 	}
-	paidTime, freeTime = base.start+c.hedgeDelay, base.start+max(c.hedgeDelay, lossTimeout)
-	isSearching := base.start-c.start >= 2*silenceTimeout && c.preferred == nil && c.countPending() < min(maxSearchWidth, len(c.table.endpoints))
-	if isSearching {
-		paidTime = min(paidTime, base.start+searchInterval)
+	delay := c.hedgeDelay
+	if base.target.responseTime == 0 {
+		// With TCP and TLS, the first request to an endpoint takes three round trips.
+		delay = max(delay, min(hedgeLatencyFactor*delay, minBlockHedgeDelay))
+	}
+	paidTime, freeTime = base.start+delay, base.start+max(delay, lossTimeout)
+	if maySearch := c.preferred == nil && c.countPending() < min(maxSearchWidth, len(c.table.endpoints)); maySearch {
+		paidTime = min(paidTime, max(base.start, c.start+2*silenceTimeout)+searchInterval)
 	}
 	return paidTime, freeTime
 }

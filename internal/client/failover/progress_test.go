@@ -119,8 +119,11 @@ func TestTricklingReplicaCostsOneCallHalfOfItsTime(t *testing.T) {
 }
 
 func TestHedgeThatPrecedesTheFirstByteDoesNotShareTheLink(t *testing.T) {
-	link := &slowLink{responseBytes: 1 << 20, roundTrip: 400 * time.Millisecond}
+	link := &slowLink{responseBytes: 1, roundTrip: 100*time.Millisecond - 2*chunkTime}
 	runOnLink(t, link, func(t *testing.T, call func(int) time.Duration) {
+		call(100) // It sets the hedge delay to 300 ms.
+		link.responseBytes, link.roundTrip = 1<<20, 400*time.Millisecond
+		link.requestCount.Store(0)
 		limit := link.roundTrip + time.Duration(link.responseBytes/chunkBytes)*chunkTime*5/4
 		if duration := call(100); duration > limit || link.requestCount.Load() != 2 {
 			t.Errorf("the call took %d requests and %v of simulated time, expected 2 and at most %v", link.requestCount.Load(), duration, limit)
