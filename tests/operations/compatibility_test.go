@@ -16,17 +16,17 @@ import (
 	"github.com/proofjoin/proofjoin/social"
 )
 
-// releasedDirectory holds a cluster directory and a backup in format version 1, with keys that protect
+// releasedDirectories has a cluster directory and a backup of each release, named by its rules version, with keys that protect
 // nothing. Every later version must open them, so a release adds a directory and never rewrites one.
-const releasedDirectory = "testdata/version-1"
+var releasedDirectories = []string{"testdata/version-1", "testdata/version-2", "testdata/version-3"}
 
 // releasedProfileCount profiles are in the checkpoint and in the backup, and as many only in the log.
 const releasedProfileCount = 20
 
-var shouldWriteReleased = flag.Bool("write-released", false, "rewrite "+releasedDirectory+", which is right only before its release")
+var newReleasedDirectory = flag.String("write-released", "", "write the directory of the next release to this path")
 
 // writeReleasedDirectory saves a crashed replica that has passed an epoch.
-func writeReleasedDirectory(t *testing.T) {
+func writeReleasedDirectory(t *testing.T, releasedDirectory string) {
 	created := clustertest.Init(t, cluster.InitOptions{Replicas: 2, Settings: config.Settings{CheckpointInterval: config.Duration(time.Hour)}})
 	// A replica does not execute blocks from its future, so these are older than any test machine's clock.
 	offset := time.Until(time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC))
@@ -49,12 +49,12 @@ func writeReleasedDirectory(t *testing.T) {
 	requireNoError(t, errors.Join(
 		os.RemoveAll(f.Replicas[1].Directory), os.Remove(filepath.Join(f.Replicas[0].Directory, config.FaultsFileName)),
 		os.Remove(filepath.Join(f.Replicas[0].Directory, cluster.LogFileName)),
-		os.RemoveAll(releasedDirectory), os.CopyFS(releasedDirectory, os.DirFS(f.Directory)),
+		os.CopyFS(releasedDirectory, os.DirFS(f.Directory)),
 	))
 }
 
 // openReleasedDirectory returns a stopped copy of the released cluster, on free ports.
-func openReleasedDirectory(t *testing.T) *cluster.Cluster {
+func openReleasedDirectory(t *testing.T, releasedDirectory string) *cluster.Cluster {
 	opened := clustertest.Init(t, cluster.InitOptions{Replicas: 1})
 	free := loadConfig(t, opened.Replicas[0])
 	requireNoError(t, errors.Join(os.RemoveAll(opened.Directory), os.CopyFS(opened.Directory, os.DirFS(releasedDirectory))))
@@ -84,18 +84,22 @@ func requireReleasedData(t *testing.T, opened *cluster.Cluster, profileCount int
 
 func TestReleasedFormatsStillOpen(t *testing.T) {
 	t.Parallel()
-	if *shouldWriteReleased {
-		writeReleasedDirectory(t)
+	if *newReleasedDirectory != "" {
+		writeReleasedDirectory(t, *newReleasedDirectory)
 	}
-	t.Run("data directory", func(t *testing.T) {
-		opened := openReleasedDirectory(t)
-		requireContains(t, mustRunCommand(t, "check", "--dir", opened.Replicas[0].Directory), "voters of epoch 1 signed")
-		requireReleasedData(t, opened, 2*releasedProfileCount)
-	})
-	t.Run("backup", func(t *testing.T) {
-		opened := openReleasedDirectory(t)
-		requireNoError(t, os.RemoveAll(opened.Replicas[0].DataDirectory()))
-		mustRunCommand(t, "restore", "--dir", opened.Directory, filepath.Join(opened.Directory, "backup"))
-		requireReleasedData(t, opened, releasedProfileCount)
-	})
+	for _, directory := range releasedDirectories {
+		t.Run(filepath.Base(directory)+"/data directory", func(t *testing.T) {
+			t.Parallel()
+			opened := openReleasedDirectory(t, directory)
+			requireContains(t, mustRunCommand(t, "check", "--dir", opened.Replicas[0].Directory), "voters of epoch 1 signed")
+			requireReleasedData(t, opened, 2*releasedProfileCount)
+		})
+		t.Run(filepath.Base(directory)+"/backup", func(t *testing.T) {
+			t.Parallel()
+			opened := openReleasedDirectory(t, directory)
+			requireNoError(t, os.RemoveAll(opened.Replicas[0].DataDirectory()))
+			mustRunCommand(t, "restore", "--dir", opened.Directory, filepath.Join(opened.Directory, "backup"))
+			requireReleasedData(t, opened, releasedProfileCount)
+		})
+	}
 }
