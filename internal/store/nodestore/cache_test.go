@@ -75,7 +75,11 @@ func TestCommitAfterPrefetchReadsNothing(t *testing.T) {
 
 func TestPreloadReadsAllLeavesOnlyIfTheyFit(t *testing.T) {
 	for cacheBytes, fits := range map[int64]bool{2 << 20: false, 64 << 20: true} {
-		store, _ := newGenerator(1).openNumbers(t, cacheBytes)
+		g := newGenerator(1)
+		store, options := g.openNumbers(t, cacheBytes)
+		g.putNumbers(t, store, []int{1}) // A leaf with a delta is no exception.
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		store = reopenStore(t, store, options)
 		requireNoError(t, store.Preload(t.Context()))
 		if loadCount := store.GetStatistics().PageLoadCount; store.IsResident() != fits || (loadCount > 0) != fits {
 			t.Errorf("a cache of %d bytes has IsResident %t after %d loads, expected %t", cacheBytes, store.IsResident(), loadCount, fits)

@@ -7,11 +7,13 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/node"
 )
 
-// Preload reads all leaves if they fit in the cache. Otherwise it reads those with a delta, which were in use before the
-// restart. It only saves later reads and commits their latency, so run it in the background.
+// Preload reads all leaves if they fit in the cache, and otherwise none: nothing on disk tells which were in use; see
+// journal/index-log.md. It only saves later reads and commits their latency, so run it in the background.
 func (s *Store) Preload(ctx context.Context) error {
 	// Sparse fragments take about half as much again as their keys and values.
-	loadsAll := int64(s.Latest().stateBytes)*3/2+s.cache.indexBytes.Load() < s.cache.getTargetBytes()
+	if int64(s.Latest().stateBytes)*3/2+s.cache.indexBytes.Load() >= s.cache.getTargetBytes() {
+		return nil
+	}
 	evictionCount := s.evictor.evictionCount.Load()
 	var position sweep
 	for isFinished := false; !isFinished; {
@@ -20,21 +22,20 @@ func (s *Store) Preload(ctx context.Context) error {
 		}
 		var isComplete bool
 		var err error
-		if isFinished, isComplete, err = s.preloadStep(&position, loadsAll); err != nil || ctx.Err() != nil {
+		if isFinished, isComplete, err = s.preloadStep(&position); !isComplete || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		}
-		loadsAll = loadsAll && isComplete
 	}
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
-	if loadsAll && s.evictor.evictionCount.Load() == evictionCount {
+	if s.evictor.evictionCount.Load() == evictionCount {
 		s.cache.isComplete.Store(true)
 	}
 	return nil
 }
 
 // preloadStep reports whether the sweep has ended, and whether each leaf that it has read is now cached in the latest trees.
-func (s *Store) preloadStep(position *sweep, loadsAll bool) (isFinished, isComplete bool, err error) {
+func (s *Store) preloadStep(position *sweep) (isFinished, isComplete bool, err error) {
 	latest, pin, err := s.pinLatest()
 	if err != nil {
 		return false, false, err
@@ -43,7 +44,7 @@ func (s *Store) preloadStep(position *sweep, loadsAll bool) (isFinished, isCompl
 	stubs := map[*treeState][]*node.Stub{}
 	remainingBytes := min(4*maxStepBytes, s.cache.limitBytes/64)
 	isFinished = position.advance(latest, allTags, func(tree *treeState, stub *node.Stub) bool {
-		if stub.Subtree.Load() == 0 && (loadsAll || len(stub.GetDelta()) > 0) {
+		if stub.Subtree.Load() == 0 {
 			stubs[tree] = append(stubs[tree], stub)
 			remainingBytes -= estimateCachedBytes(stub)
 		}
