@@ -166,7 +166,7 @@ func TestOpenedDirectoryHasAVersionThatEarlierReleasesRefuse(t *testing.T) {
 		"check": func(t *testing.T, released *cluster.Cluster) { mustRunCommand(t, "check", "--dir", released.Directory) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			released := openReleasedDirectory(t)
+			released := openReleasedDirectory(t, releasedDirectories[0])
 			open(t, released)
 			var roster struct{ Version int }
 			content, err := os.ReadFile(filepath.Join(released.Replicas[0].Directory, membership.RosterFileName))

@@ -153,7 +153,7 @@ func TestEveryDirectoryMayBeAVolume(t *testing.T) {
 
 func TestReleasedDirectoryMigratesOnVolumes(t *testing.T) {
 	runWithVolumes(t, func(t *testing.T, volumes volumeSet) {
-		released := openReleasedDirectory(t)
+		released := openReleasedDirectory(t, releasedDirectories[0])
 		paths := checkpoint.GetPaths(released.Replicas[0].Directory)
 		for _, path := range []string{paths.State, paths.Log} {
 			requireNoError(t, os.Rename(path, path+".moved"))
