@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica/watch"
@@ -32,8 +29,6 @@ type checkedBlock struct {
 	checkTime time.Duration
 	// hasSkippedSignatures means that only the privileged writes were checked.
 	hasSkippedSignatures bool
-	// prefetches counts the block's running prefetches.
-	prefetches *sync.WaitGroup
 }
 
 func (b *checkedBlock) getInput() state.Input {
@@ -58,9 +53,6 @@ func (b *preparedBlock) getBusyTime() time.Duration {
 }
 
 func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) error {
-	var prefetches errgroup.Group
-	prefetches.SetLimit(maxPrefetchCount)
-	defer func() { _ = prefetches.Wait() }() // They return no error.
 	gate := preloadGate{deadline: time.Now().Add(maxReplayTime)}
 	for {
 		block, err := p.node.NextBlock(ctx)
@@ -94,7 +86,6 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		checked.checkTime = time.Since(start)
 		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
 		gate.waitForPreload(ctx, p, &checked)
-		p.startPrefetch(&prefetches, &checked)
 		if !sendUnlessDone(ctx, output, checked) {
 			return nil
 		}
@@ -135,7 +126,6 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 			p.parseWrites(&block.checkedBlock) // The replica has become a voter since.
 		}
 		start := time.Now()
-		block.prefetches.Wait()
 		block.changedKeys = p.replica.waiters.NewKeySet(time.Now())
 		err := p.machine.Prepare(block.getInput(), func(group *state.PreparedGroup) error {
 			if block.changedKeys != nil {

@@ -36,8 +36,8 @@ type Options struct {
 
 func (o *Options) getMaxGroupBytes() int { return o.MaxBlockWork * WorkUnitBytes }
 
-// Machine executes blocks on a store, of which it is the only writer. One call of Prepare, one of
-// Commit and any number of Prefetch may run at the same time.
+// Machine executes blocks on a store, of which it is the only writer. One call of Prepare and one of
+// Commit may run at the same time.
 type Machine struct {
 	store   *store.Store
 	options Options
@@ -49,8 +49,8 @@ type Machine struct {
 	jobKinds jobKindSet
 	// pending holds the submitted groups that are neither empty nor committed, oldest first.
 	pending []*PreparedGroup
-	// workspaces and prefetchWorkspaces are free. Each keeps the memory of its largest recent use, and prefetches are small.
-	workspaces, prefetchWorkspaces []*workspace
+	// workspaces are free. Each keeps the memory of its largest recent use.
+	workspaces []*workspace
 }
 
 // Effects is what a replica must know about an executed block, beyond its snapshot.
@@ -146,14 +146,6 @@ type Input struct {
 	JobAllowance work.Units
 	// Writes come from VerifyWrites.
 	Writes []*write.Signed
-}
-
-// SelectWrites returns input with only the writes from start to end, exclusive.
-func (input Input) SelectWrites(start, end int) Input {
-	if input.Writes = input.Writes[start:end]; input.Allowances != nil {
-		input.Allowances = input.Allowances[start:end]
-	}
-	return input
 }
 
 // Execute is ExecuteBlock for a block of CurrentRulesVersion.

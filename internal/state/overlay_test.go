@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -75,10 +74,7 @@ func TestOverlappedBlocksGiveTheRootsOfSequentialOnes(t *testing.T) {
 // replayOverlapped commits each group during the next one if isConcurrent, and after it otherwise.
 func (f *fixture) replayOverlapped(blocks []recordedBlock, isConcurrent bool) {
 	commitPending := func() error { return nil }
-	var prefetches sync.WaitGroup
-	defer prefetches.Wait()
-	for index, block := range blocks {
-		prefetches.Go(func() { f.machine.Prefetch(blocks[min(index+2, len(blocks)-1)].input) })
+	for _, block := range blocks {
 		if err := f.machine.Prepare(block.input, func(group *state.PreparedGroup) error {
 			if commitEarlier := commitPending; group.IsEmpty() {
 				commitPending = func() error { return errors.Join(commitEarlier(), f.commitAndCompare(group, block)) }

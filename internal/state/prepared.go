@@ -35,7 +35,7 @@ func (g *PreparedGroup) IsEmpty() bool { return g.isEmpty }
 // GetBase returns the snapshot that g pins until its commit, unless it IsEmpty.
 func (g *PreparedGroup) GetBase() *store.Snapshot { return g.snapshot.base }
 
-// Prepare executes a block, with all its disk reads, and passes each group to submit. The groups go to
+// Prepare executes a block, with the disk reads that its results need, and passes each group to submit. The groups go to
 // Commit in order, which may run on another goroutine. Unless a group IsEmpty, submit must return only after
 // the commits of all groups before it.
 // An invalid write is never an error. After an error of Prepare or Commit, the store may hold a part of a
@@ -69,17 +69,13 @@ func (b *blockExecution) prepareAttempt(g group) *PreparedGroup {
 	m := b.machine
 	previous := m.acquirePending()
 	if previous == nil {
-		return b.executeOnLatest(g, view{}) // The group's own commit then reads the leaves of its changes as fast.
+		return b.executeOnLatest(g, view{})
 	}
 	defer m.release(previous)
 	if previous.overlay == nil {
 		previous.overlay = newOverlay(previous.workspace)
 	}
-	prepared := b.executeOnLatest(g, view{overlay: previous.overlay})
-	if prepared.err == nil && prepared.getWorkBytes() <= b.remainingWorkBytes && !m.store.IsResident() {
-		prepared.prefetchChanges()
-	}
-	return prepared
+	return b.executeOnLatest(g, view{overlay: previous.overlay})
 }
 
 // executeOnLatest executes g on the store's latest snapshot, which becomes the base of snapshot.
@@ -90,7 +86,7 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 		snapshot.base = m.store.Latest()
 		prepared.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
 	}
-	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog, snapshot))
+	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog))
 	prepared.execution = e
 	switch {
 	case g.skipsStep:
@@ -165,20 +161,13 @@ func (m *Machine) acquirePending() *PreparedGroup {
 	return m.pending[0]
 }
 
-func (m *Machine) getFreeWorkspaces(snapshot view) *[]*workspace {
-	if snapshot.isPrefetch {
-		return &m.prefetchWorkspaces
-	}
-	return &m.workspaces
-}
-
-func (m *Machine) takeWorkspace(c *catalog.Catalog, snapshot view) *workspace {
+func (m *Machine) takeWorkspace(c *catalog.Catalog) *workspace {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for list := m.getFreeWorkspaces(snapshot); len(*list) > 0; {
-		last := len(*list) - 1
-		free := (*list)[last]
-		if *list = slices.Delete(*list, last, last+1); free.catalog == c {
+	for len(m.workspaces) > 0 {
+		last := len(m.workspaces) - 1
+		free := m.workspaces[last]
+		if m.workspaces = slices.Delete(m.workspaces, last, last+1); free.catalog == c {
 			return free
 		}
 	}
@@ -212,8 +201,7 @@ func (m *Machine) release(g *PreparedGroup) {
 	g.pin.Release()
 	if g.documentSlab.usedCount*slabChunkLength <= maxReusedDocumentCount {
 		g.reset()
-		list := m.getFreeWorkspaces(g.snapshot)
-		*list = append(*list, g.workspace)
+		m.workspaces = append(m.workspaces, g.workspace)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -128,6 +129,9 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if b.base.version == math.MaxUint32-1 {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
+	if !s.IsResident() {
+		b.prefetchLeaves()
+	}
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
 	if latest := s.Latest(); latest != b.base {
@@ -151,6 +155,33 @@ func (b *Batch) Commit() (*Snapshot, error) {
 		return nil, err
 	}
 	return s.publish(b.base, trees), nil
+}
+
+// prefetchLeaves loads the leaves that b changes before its commit takes writerMutex, for which the evictor would wait. It
+// leaves errors to the commit, and also the leaves beyond an eighth of the cache, for whose next versions that reserves memory.
+func (b *Batch) prefetchLeaves() {
+	pin, err := b.base.Pin() // The base of a stale batch may have expired.
+	if err != nil {
+		return
+	}
+	defer pin.Release()
+	var budgetBytes atomic.Int64
+	budgetBytes.Store(b.base.store.cache.limitBytes / 8)
+	var group sync.WaitGroup
+	for _, tree := range b.trees {
+		group.Go(func() {
+			keys := make([][]byte, len(tree.changes))
+			for index := range tree.changes {
+				keys[index] = tree.changes[index].Key
+			}
+			reader, source := Tree{b.base, tree.base.state, prefetchRead}.open()
+			defer source.release()
+			source.requiresCache = true
+			source.budgetBytes = &budgetBytes
+			_ = reader.Prefetch(keys)
+		})
+	}
+	group.Wait()
 }
 
 func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {

@@ -5,8 +5,10 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -66,7 +68,7 @@ func TestCommitAfterPrefetchReadsNothing(t *testing.T) {
 	for _, number := range numbers {
 		keys = append(keys, getNumberKey(number))
 	}
-	requireNoError(t, store.Latest().GetPrefetchTree("numbers").Prefetch(keys))
+	requireNoError(t, store.Latest().Tree("numbers").Prefetch(keys))
 	readCount := store.GetStatistics().ReadCount
 	if g.putNumbers(t, store, numbers); store.GetStatistics().ReadCount != readCount {
 		t.Errorf("the commit took %d disk reads, expected 0", store.GetStatistics().ReadCount-readCount)
@@ -209,4 +211,27 @@ func TestDeltasOfSlicedCommitsAreMerged(t *testing.T) {
 		t.Errorf("the deltas have %d bytes, expected at most half of the cache's %d", deltaBytes, cacheBytes)
 	}
 	checkAccounting(t, store)
+}
+
+// TestCommitLoadsItsLeavesBeforeItBlocksTheEvictor holds writerMutex, as the evictor does while it changes links.
+func TestCommitLoadsItsLeavesBeforeItBlocksTheEvictor(t *testing.T) {
+	store, _ := newGenerator(1).openNumbers(t, 0)
+	batch := store.NewBatch()
+	for _, number := range []int{0, numberCount / 2, numberCount - 1} {
+		batch.Tree("numbers", trie.Counted).Delete(getNumberKey(number))
+	}
+	store.writerMutex.Lock()
+	var commit errgroup.Group
+	commit.Go(func() error {
+		_, err := batch.Commit()
+		return err
+	})
+	for deadline := time.Now().Add(time.Minute); store.leafLoadCount.Load() < 3 && time.Now().Before(deadline); {
+		runtime.Gosched()
+	}
+	earlyCount := store.leafLoadCount.Load()
+	store.writerMutex.Unlock()
+	if requireNoError(t, commit.Wait()); earlyCount != 3 || store.leafLoadCount.Load() != 3 {
+		t.Errorf("the commit loaded %d leaves, %d of them before it took writerMutex, expected 3 and 3", store.leafLoadCount.Load(), earlyCount)
+	}
 }

@@ -77,10 +77,6 @@ func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
 // Tree returns the tree with this name, which is empty if it does not exist.
 func (s *Snapshot) Tree(name string) Tree { return Tree{s, s.trees[name], executionRead} }
 
-// GetPrefetchTree is Tree for reads ahead of a commit. They do not queue with those for which a commit waits,
-// and they fail unless Store.CanFitCommit, because they would evict the leaves of earlier prefetches before their use.
-func (s *Snapshot) GetPrefetchTree(name string) Tree { return Tree{s, s.trees[name], prefetchRead} }
-
 // CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.
 func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found bool, err error) {
 	pin, err := s.Pin()

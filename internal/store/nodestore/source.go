@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,7 @@ const (
 	sliceRead
 	// executionRead precedes a commit that is likely to need the same leaf, so it may take the memory that is meant to be free.
 	executionRead
+	// prefetchRead is executionRead for Batch.prefetchLeaves. Its many reads must not delay the dependent ones of the next execution.
 	prefetchRead
 	queryRead
 	backgroundRead
@@ -41,6 +43,8 @@ type source struct {
 	purpose  readPurpose
 	// requiresCache makes a load fail with errCacheFull if it cannot be cached, which would make a prefetch useless.
 	requiresCache bool
+	// budgetBytes, unless nil, is the size that this and other sources may still load. Beyond it, a load fails with errCacheFull.
+	budgetBytes *atomic.Int64
 	// unlisted has the stubs that are in no snapshot, and so must stay out of the leafTable.
 	unlisted map[*node.Stub]bool
 	// reservedBytes is the reservation of a commitRead, which lasts until release.
@@ -76,8 +80,8 @@ func (s *source) getReaders() *engine.ReaderPool {
 	switch {
 	case s.snapshot.view != nil:
 		return store.viewReaders
-	case s.purpose == prefetchRead:
-		return store.prefetchReaders
+	case s.purpose == executionRead:
+		return store.executionReaders
 	case s.purpose == queryRead:
 		return store.proverReaders
 	case s.purpose == backgroundRead:
@@ -93,7 +97,7 @@ func (s *source) getMaxUsedBytes() int64 {
 		return 0
 	case s.purpose == commitRead || s.purpose == sliceRead:
 		return math.MaxInt64
-	case s.purpose == executionRead:
+	case s.purpose == executionRead || s.purpose == prefetchRead:
 		return cache.limitBytes
 	default:
 		return cache.getMaxUsedBytes()
@@ -110,9 +114,6 @@ type leafLoad struct {
 // LoadSubtrees implements node.Source.
 func (s *source) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) error {
 	store, view := s.snapshot.store, s.snapshot.view
-	if s.purpose == prefetchRead && !store.CanFitCommit() {
-		return errCacheFull
-	}
 	if view != nil && view.isClosed() {
 		return engine.ErrClosed
 	}
@@ -125,6 +126,9 @@ func (s *source) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) err
 		} else if subtrees[index] = stub.Subtree.Load(); subtrees[index] == 0 {
 			loads = append(loads, leafLoad{stub, stub.GetLocation(), &subtrees[index]})
 		}
+	}
+	if s.budgetBytes != nil && s.budgetBytes.Add(-estimateLoadBytes(loads)) < 0 {
+		return errCacheFull
 	}
 	if s.purpose == commitRead && len(loads) > 0 {
 		byteCount := 2 * estimateLoadBytes(loads)

@@ -107,12 +107,12 @@ func (t Tree) PrefetchWindows(windows []engine.ScanWindow, descending bool, maxB
 	return t.runPrefetch(func(reader prover.Tree) error { return reader.PrefetchWindows(windows, descending, maxBytes) })
 }
 
-// runPrefetch stops when the cache has no space. That is an error only for a tree of GetPrefetchTree.
+// runPrefetch stops when the cache has no space. That is no error.
 func (t Tree) runPrefetch(prefetch func(prover.Tree) error) error {
 	reader, source := t.open()
 	defer source.release()
 	source.requiresCache = true
-	if err := prefetch(reader); !errors.Is(err, errCacheFull) || t.purpose == prefetchRead {
+	if err := prefetch(reader); !errors.Is(err, errCacheFull) {
 		return err
 	}
 	return nil
