@@ -25,7 +25,7 @@ func (c *call) chooseTarget(now instant) *endpoint {
 }
 
 // rank orders the endpoints for one call, lexicographically and the best first.
-type rank [6]int64
+type rank [7]int64
 
 func (c *call) rankEndpoint(target *endpoint, now instant) rank {
 	return rank{
@@ -34,8 +34,14 @@ func (c *call) rankEndpoint(target *endpoint, now instant) rank {
 		toInteger(!c.table.hasFreeSlot(target, c.class)),
 		int64(max(target.health[Read].avoidUntil, target.health[c.class].avoidUntil, now)),
 		toInteger(target.busyUntil > now),
+		toInteger(c.isBeingSearched(target, now)),
 		-int64(target.responseTime),
 	}
+}
+
+// isBeingSearched makes the calls that search divide the endpoints among them, because the budget would not take each call through all.
+func (c *call) isBeingSearched(target *endpoint, now instant) bool {
+	return now-c.start >= 2*silenceTimeout && target.health[c.class].slotCount > 0 && target.responseTime < c.start
 }
 
 func toInteger(condition bool) int64 {

@@ -5,7 +5,7 @@ import "slices"
 // hedge returns a hedge that starts now, or else the time at which it should be called again. The call has a pending attempt.
 func (c *call) hedge(now instant) (*attempt, instant) {
 	isDownloading := c.keepFurthestDownload(now)
-	paidTime, freeTime := c.getHedgeTimes()
+	paidTime, regularTime, freeTime := c.getHedgeTimes()
 	if now < paidTime && c.countPending() == 1 {
 		return nil, paidTime
 	} else if now < paidTime {
@@ -16,6 +16,7 @@ func (c *call) hedge(now instant) (*attempt, instant) {
 	hasSlot := c.table.hasFreeSlot(target, c.class)
 	switch {
 	case isDownloading, c.hedgeBase.isLarge() && c.countPending() >= maxLargeAttemptCount:
+	case now < regularTime && c.isBeingSearched(target, now):
 	case now < freeTime && (!hasSlot || l.queue.Len() > 0 || !c.table.spendBudget()):
 		// While calls queue, an attempt is slow because of the load.
 	case hasSlot || l.newestAcceptedStart > quietTime && now >= quietTime+lossTimeout:
@@ -32,12 +33,12 @@ func (c *call) hedge(now instant) (*attempt, instant) {
 	return nil, now + pollInterval
 }
 
-// getHedgeTimes returns when the next hedge may start if the budget pays for it, and when it needs no budget.
-func (c *call) getHedgeTimes() (paidTime, freeTime instant) {
+// getHedgeTimes returns when the next hedge may start if the budget pays for it, when it would without a search, and when it needs no budget.
+func (c *call) getHedgeTimes() (paidTime, regularTime, freeTime instant) {
 	base := c.hedgeBase
 	if base.isLarge() {
 		freeTime = min(base.start+base.getUploadTime()+c.hedgeDelay, base.transferDeadline)
-		return freeTime, freeTime
+		return freeTime, freeTime, freeTime
 	}
 	delay := c.hedgeDelay
 	if base.target.responseTime == 0 {
@@ -48,7 +49,7 @@ func (c *call) getHedgeTimes() (paidTime, freeTime instant) {
 	if maySearch := c.preferred == nil && c.countPending() < min(maxSearchWidth, len(c.table.endpoints)); maySearch {
 		paidTime = min(paidTime, max(base.start, c.start+2*silenceTimeout)+searchInterval)
 	}
-	return paidTime, freeTime
+	return paidTime, base.start + delay, freeTime
 }
 
 // keepFurthestDownload reports whether a response is advancing. A hedge can start before the first byte of a response,
