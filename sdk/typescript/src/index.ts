@@ -1,7 +1,7 @@
 export { type Change, type ChangePage, type ChangeQuery, PrunedError } from "./client/changes.js";
 export type { ChangeKind, DroppedField } from "./verifier/changes.js";
 export { Client } from "./client/client.js";
-export type { Fetch } from "./client/failover.js";
+export type { Fetch } from "./client/transport/request.js";
 export type { Clock } from "./verifier/freshness.js";
 export type { CallOptions, ClientOptions } from "./client/options.js";
 export type { ProofInfo, QueryResult, TreeOutline } from "./client/reader.js";

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { WriteBatcher } from "../src/client/batcher.js";
 import type { Connection } from "../src/client/connection.js";
-import type { PoolRequest } from "../src/client/failover.js";
+import type { PoolRequest } from "../src/client/transport/request.js";
 import { ProofjoinError } from "../src/errors.js";
 import type { SignedWrite } from "../src/write/write.js";
 
@@ -15,7 +15,7 @@ test("writes during a stall share few requests, and later ones wait 5 ms again",
   const finishers: (() => void)[] = [];
   const batcher = new WriteBatcher({
     runWithDeadline: (_: unknown, run: () => Promise<void>) => run(),
-    writePool: { call: () => new Promise<void>((resolve) => finishers.push(resolve)) },
+    pool: { call: () => new Promise<void>((resolve) => finishers.push(resolve)) },
   } as unknown as Connection);
   const sendAndWait = (waitMs: number): void => {
     void batcher.send({ bytes: new Uint8Array(100) } as SignedWrite);
@@ -40,13 +40,13 @@ test("joined writes stay within 1 MiB, the default limit of nginx", async () => 
   ] as const) {
     const requestLengths: number[] = [];
     const call = (request: PoolRequest<void>): Promise<void> => {
-      requestLengths.push(request.prepare().body.length);
+      requestLengths.push((request.upload?.() ?? request.prepare().body).length);
       return Promise.reject(new Error("the test has no cluster"));
     };
     const batcher = new WriteBatcher({
       runWithDeadline: (_: unknown, run: () => Promise<void>) => run(),
       trust: { newest: { height: 2 ** 52 } },
-      writePool: { call },
+      pool: { call },
     } as unknown as Connection);
     await Promise.allSettled(Array.from({ length: writeCount }, () => batcher.send({ bytes: new Uint8Array(byteCount) } as SignedWrite)));
     const maxLength = Math.max(...requestLengths);
@@ -59,14 +59,14 @@ test("a refused size limits the later requests for a minute", async (context) =>
   context.mock.method(performance, "now", () => now);
   let refusalCount = 0;
   const call = (request: PoolRequest<void>): Promise<void> => {
-    if (request.prepare().body.length <= 100_000) return Promise.reject(new Error("the test has no cluster"));
+    if ((request.upload?.() ?? request.prepare().body).length <= 100_000) return Promise.reject(new Error("the test has no cluster"));
     refusalCount++;
     return Promise.reject(new ProofjoinError("invalid_request", "HTTP status 413"));
   };
   const batcher = new WriteBatcher({
     runWithDeadline: (_: unknown, run: () => Promise<void>) => run(),
     trust: {},
-    writePool: { call },
+    pool: { call },
   } as unknown as Connection);
   for (const [time, expectsRefusal] of [
     [0, true],

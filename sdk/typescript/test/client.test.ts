@@ -12,7 +12,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { Connection } from "../src/client/connection.js";
 import { Deadline } from "../src/client/deadline.js";
 import { applyChanges, EndpointFollower } from "../src/client/endpoints.js";
-import { AgedRootError, EndpointPool } from "../src/client/failover.js";
+import { OutdatedError } from "../src/client/transport/request.js";
 import { TimeEstimator } from "../src/verifier/freshness.js";
 import { createCryptoProvider } from "../src/crypto.js";
 import {
@@ -153,17 +153,15 @@ test("a call that ends without a hedge makes the next one start at another endpo
 
 /** Returns a pool with one mock endpoint for each behavior. Its calls return the URL that answered. */
 function createMockPool(behaviors: Behavior[], requestBytes = 0) {
-  const pool = new EndpointPool({
+  const { pool } = new Connection(file.cluster, {
     endpoints: behaviors.map((_, index) => `http://${index}.invalid`),
     fetch: (url, { signal }) => (behaviors[parseInt(new URL(url).hostname)] as Behavior)(url, signal),
-    maxAttempts: Infinity,
-    minHedgeDelayMs: 1,
-    onFailure: undefined,
+    endpointOrder: "listed",
   });
   const prepare = () => ({ body: new Uint8Array(requestBytes), verify: (_: Uint8Array, endpoint: string) => Promise.resolve(endpoint) });
   const call = (timeoutMs: number, preferredEndpoint?: string) => {
     const deadline = new Deadline(timeoutMs, undefined);
-    return pool.call({ path: "/v1/query", prepare, preferredEndpoint }, deadline).finally(deadline.dispose);
+    return pool.call({ class: "read", path: "/v1/query", prepare, preferredEndpoint }, deadline).finally(deadline.dispose);
   };
   return { pool, call };
 }
@@ -189,7 +187,7 @@ function createMockFollower(behaviors: Behavior[]): (epoch: number) => Promise<b
   const listUrls = () => pool.endpoints.map(({ url }) => url);
   const configured = listUrls();
   Object.assign(pool.options, { maxAttempts: 1 });
-  const follower = new EndpointFollower(services as unknown as Connection, configured, [pool]);
+  const follower = new EndpointFollower({ ...services, pool } as unknown as Connection, configured);
   return async (epoch) => {
     signers.epoch = epoch;
     follower.refreshIfDue();
@@ -256,12 +254,12 @@ test("the retry of an aged root does not wait behind the responses to earlier he
     const index = ++requestCount;
     const verify = () => {
       verifiedIndexes.push(index);
-      return index < 3 ? Promise.reject(new AgedRootError("stale_root", "aged")) : Promise.resolve();
+      return index < 3 ? Promise.reject(new OutdatedError("stale_root", "aged")) : Promise.resolve();
     };
     return { body: new Uint8Array(), verify };
   };
   const deadline = new Deadline(30_000, undefined);
-  await pool.call({ path: "/v1/query", prepare }, deadline).finally(deadline.dispose);
+  await pool.call({ class: "read", path: "/v1/query", prepare }, deadline).finally(deadline.dispose);
   assert.deepEqual(verifiedIndexes, [1, 3]);
 });
 
@@ -276,7 +274,7 @@ test("a large upload is not hedged in the first half of the timeout", async () =
 
 test("a call is hedged however slow the earlier responses were", async () => {
   const { pool, call } = createMockPool([neverAnswer, answerHonestly]);
-  pool.latencyMs = 20_000;
+  pool.lanes.read.latencyMs = 20_000;
   assert.equal(await call(30_000), "http://1.invalid");
 });
 
@@ -306,7 +304,7 @@ test("no refusal of a leased height is final until the lease's replica has refus
   const stall: Behavior = (url, signal) => (refusalCount < 4 ? neverAnswer : answerHonestly)(url, signal);
   const behaviors = [stall, refuse, refuse];
   const { pool, call } = createMockPool(behaviors);
-  pool.latencyMs = 0;
+  pool.lanes.read.latencyMs = 0;
   assert.equal(await call(30_000, "http://0.invalid"), "http://0.invalid");
   behaviors[0] = neverAnswer;
   await assert.rejects(call(500, "http://0.invalid"), { code: "unavailable" });
@@ -344,7 +342,7 @@ test("three refusals end a call, and overload gets few retries", async () => {
   assert.ok(repeating.requests.length <= 6, `${repeating.requests.length} requests`);
   const overloaded = createMockClient([refuseWith(6, 429)], { timeoutMs: 500 });
   await assert.rejects(readFeed(overloaded.session, FEED), OverloadedError);
-  assert.ok(overloaded.requests.length <= 5, `${overloaded.requests.length} requests`);
+  assert.ok(overloaded.requests.length <= 6, `${overloaded.requests.length} requests`);
 });
 
 test("a timeout, an abort and close each end a call and abort its request", async () => {
@@ -359,6 +357,8 @@ test("a timeout, an abort and close each end a call and abort its request", asyn
     };
     const { client, session } = createMockClient([recordSignal], { timeoutMs: cause === "timeout" ? 20 : 1_000_000 });
     await assert.rejects(readFeed(session, FEED, { signal: controller.signal }), { code: "unavailable" });
+    // After a timeout, a small request runs until it is silent, so that its connection is reused.
+    if (cause === "timeout") await once(signals[0] as AbortSignal, "abort");
     assert.deepEqual(
       signals.map(({ aborted }) => aborted),
       [true],
@@ -489,8 +489,8 @@ test("the first write starts at the endpoint that has responded to a read", asyn
     },
   });
   const prepare = () => ({ body: new Uint8Array(), verify: () => Promise.resolve() });
-  for (const pool of [connection.readPool, connection.writePool])
-    await connection.runWithDeadline({}, (deadline) => pool.call({ path: "/", prepare }, deadline));
+  for (const requestClass of ["read", "write"] as const)
+    await connection.runWithDeadline({}, (deadline) => connection.pool.call({ class: requestClass, path: "/", prepare }, deadline));
   assert.deepEqual(hosts, ["dead.invalid", "current.invalid", "current.invalid"]);
 });
 
@@ -650,6 +650,6 @@ test("of two downloads that advance at once, the one that is behind is aborted",
       return new Response(new ReadableStream({ pull }));
     };
   const { pool, call } = createMockPool([downloadUntilAlone(1000), downloadUntilAlone(1)]);
-  pool.latencyMs = 0;
+  pool.lanes.read.latencyMs = 0;
   assert.equal(await call(30_000), "http://0.invalid");
 });

@@ -205,6 +205,50 @@ test("an overtaken read is repeated as a delta, and no answer is below an earlie
   await Promise.all([slowRead, repeatCall(() => readProfile("nobody")), repeatCall(writeProfile)]);
 });
 
+test("a large answer that ages in transit is refreshed by a delta, without a nonce exchange", async () => {
+  const profiles = Array.from({ length: 100 }, (_, index) => putProfile(`aged${index}`, "Aged", `${index} `.repeat(60)));
+  await adminSession.write(admin, profiles);
+  const paths: string[] = [];
+  const slowLargeResponse: Fetch = async (url, init) => {
+    paths.push(new URL(url).pathname);
+    const response = await fetch(url, init);
+    const body = new Uint8Array(await response.arrayBuffer());
+    const chunkBytes = body.length > 16_000 ? Math.ceil(body.length / 52) : body.length;
+    let offset = 0;
+    const pull = async (controller: ReadableStreamDefaultController) => {
+      if (offset > 0 && offset < body.length) await sleep(105);
+      if (offset < body.length) controller.enqueue(body.subarray(offset, (offset += chunkBytes)));
+      else controller.close();
+    };
+    return new Response(new ReadableStream({ pull }), { status: response.status });
+  };
+  const session = openClient({ fetch: slowLargeResponse, timeoutMs: 30_000 }).createSession();
+  await session.fetchSchema();
+  paths.length = 0;
+  const result = await session.query(from("profiles").where("owner", "ge", "aged").limit(100).build());
+  assert.deepEqual([result.isDelta, paths.includes("/v1/nonce")], [true, false]);
+});
+
+test("a large write is uploaded once although its first wait is silent, and again if its upload is lost", async () => {
+  const profiles = Array.from({ length: 200 }, (_, index) => putProfile(`large${index}`, "Large", "x".repeat(100)));
+  for (const [failingPath, expectedUploadCount] of [
+    ["/v1/results", 1],
+    ["/v1/submit", 2],
+  ] as const) {
+    const paths: string[] = [];
+    const failFirstRequest: Fetch = (url, init) => {
+      const { pathname, searchParams } = new URL(url);
+      assert.equal(Number(searchParams.get("timeout")) > 0, pathname === "/v1/submit");
+      const isFirst = !paths.includes(pathname);
+      paths.push(pathname);
+      if (!isFirst || pathname !== failingPath) return fetch(url, init);
+      return pathname === "/v1/submit" ? Promise.resolve(new Response(Uint8Array.of(1))) : new Promise(() => {});
+    };
+    await openClient({ fetch: failFirstRequest, timeoutMs: 30_000 }).createSession().write(admin, profiles);
+    assert.deepEqual([paths.filter((path) => path === "/v1/submit").length, paths.includes("/v1/write")], [expectedUploadCount, false]);
+  }
+});
+
 test("answers that wait for one nonce exchange are delivered in the order of their heights", async () => {
   let releaseExchange = () => {};
   const release = new Promise<void>((resolve) => (releaseExchange = resolve));
@@ -404,6 +448,17 @@ test("a deleted account loses its documents and keeps its name", async () => {
   assert.ok((await session.deleteAccount(key, "leaver")) > height);
   await assert.rejects(session.write(key, [putProfile("leaver", "", "")]), { reason: "account_deleted" });
   await assert.rejects(createUser("leaver"), { reason: "account_exists" });
+});
+
+test("a deleteAccount whose wait fails says that the account is deleted", async () => {
+  const key = await createUser("hurried");
+  const controller = new AbortController();
+  const abortAtDeletionQuery: Fetch = (url, init) => {
+    if (url.includes("/v1/query") && Buffer.from(init.body).includes('"$accounts"')) controller.abort();
+    return fetch(url, init);
+  };
+  const deletion = openClient({ fetch: abortAtDeletionQuery }).createSession().deleteAccount(key, "hurried", { signal: controller.signal });
+  await assert.rejects(deletion, { code: "unavailable", message: /account "hurried" is deleted, but the wait/ });
 });
 
 test("a client that has cached the schema follows a schema change", async () => {

@@ -2,11 +2,12 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test, type TestContext } from "node:test";
-import { setImmediate } from "node:timers/promises";
 import { Connection } from "../src/client/connection.js";
 import { Deadline } from "../src/client/deadline.js";
-import { EndpointPool, type Fetch, OutdatedError } from "../src/client/failover.js";
+import type { EndpointPool } from "../src/client/transport/pool.js";
+import { type Fetch, OutdatedError, type RequestClass } from "../src/client/transport/request.js";
 import { ProofjoinError } from "../src/errors.js";
+import { mockTime } from "./simulated_time.js";
 import { loadVectorFile } from "./vector_file.js";
 
 const TIMEOUT_MS = 10_000;
@@ -18,30 +19,16 @@ const DEFAULTS = {
   silentCount: Infinity,
   bodyBytes: 100,
   maxAttempts: Infinity,
-  minHedgeDelayMs: 150,
+  requestClass: "read" as RequestClass,
   preferredEndpoint: "",
 };
-
-/** Returns a function that advances the simulated time to `endMs`. */
-function mockTime(context: TestContext): (endMs: number) => Promise<void> {
-  let nowMs = 0;
-  context.mock.method(performance, "now", () => nowMs);
-  context.mock.timers.enable({ apis: ["setTimeout"] });
-  return async (endMs) => {
-    while (nowMs < endMs) {
-      nowMs += 50;
-      context.mock.timers.tick(50);
-      await setImmediate();
-    }
-  };
-}
 
 /** Runs `callCount` concurrent calls after `refusedCallCount` invalid ones. The first `silentCount` endpoints that they try never respond. */
 async function simulateCall(
   context: TestContext,
   overrides: Partial<typeof DEFAULTS>,
 ): Promise<{ isAnswered: boolean; requestCount: number }> {
-  const { callCount, refusedCallCount, endpointCount, silentCount, bodyBytes, preferredEndpoint, ...options } = {
+  const { callCount, refusedCallCount, endpointCount, silentCount, bodyBytes, preferredEndpoint, maxAttempts, requestClass } = {
     ...DEFAULTS,
     ...overrides,
   };
@@ -58,20 +45,22 @@ async function simulateCall(
     });
   const endpoints = Array.from({ length: endpointCount }, (_, index) => `http://r${index}`);
   const prepare = () => ({ body: new Uint8Array(bodyBytes), verify: () => Promise.resolve(true) });
-  const pool = new EndpointPool({ ...options, endpoints, fetch, onFailure: undefined });
+  const pool = createPool(endpoints, fetch, maxAttempts);
   for (let index = 0; index < refusedCallCount; index++)
-    pool.call({ path: "/refused", prepare }, new Deadline(TIMEOUT_MS, undefined)).catch(() => false);
+    pool.call({ class: requestClass, path: "/refused", prepare }, new Deadline(TIMEOUT_MS, undefined)).catch(() => false);
   const outcomes = Array.from({ length: callCount }, () =>
-    pool.call({ path: "/v1/query", prepare, preferredEndpoint }, new Deadline(TIMEOUT_MS, undefined)).catch(() => false),
+    pool
+      .call({ class: requestClass, path: "/v1/query", prepare, preferredEndpoint }, new Deadline(TIMEOUT_MS, undefined))
+      .catch(() => false),
   );
   await advanceTime(TIMEOUT_MS);
   return { isAnswered: (await Promise.all(outcomes)).every(Boolean), requestCount };
 }
 
 // If almost half of many endpoints are silent, over 0.1% of the calls begin with nine of those.
-for (const minHedgeDelayMs of [150, 750, 2000]) {
-  test(`a call with minHedgeDelayMs ${minHedgeDelayMs} outlasts 11 silent endpoints`, async (context) => {
-    const { isAnswered, requestCount } = await simulateCall(context, { silentCount: 11, minHedgeDelayMs });
+for (const requestClass of ["read", "write", "background"] as const) {
+  test(`a call of the class ${requestClass} outlasts 11 silent endpoints`, async (context) => {
+    const { isAnswered, requestCount } = await simulateCall(context, { silentCount: 11, requestClass });
     assert.ok(isAnswered, `the call failed after ${requestCount} requests`);
   });
 }
@@ -89,14 +78,14 @@ for (const [overrides, maxRequestCount] of [
   });
 }
 
-test("only four of 50 concurrent calls multiply their hedges", async (context) => {
+test("few of 50 concurrent calls search beyond their hedges", async (context) => {
   const { requestCount } = await simulateCall(context, { callCount: 50 });
   assert.ok(requestCount <= 4 * 13 + 46 * 7, `they sent ${requestCount} requests`);
 });
 
-for (const minHedgeDelayMs of [150, 750]) {
-  test(`50 concurrent calls with minHedgeDelayMs ${minHedgeDelayMs} outlast 11 silent endpoints`, async (context) => {
-    assert.ok((await simulateCall(context, { callCount: 50, silentCount: 11, minHedgeDelayMs })).isAnswered);
+for (const requestClass of ["read", "write"] as const) {
+  test(`50 concurrent calls of the class ${requestClass} outlast 11 silent endpoints`, async (context) => {
+    assert.ok((await simulateCall(context, { callCount: 50, silentCount: 11, requestClass })).isAnswered);
   });
 }
 
@@ -122,17 +111,17 @@ async function simulateRevisit(context: TestContext, staleCount: number, liveHos
   const verify = (_: Uint8Array, url: string) =>
     url === "http://r0" && staleCount-- > 0 ? Promise.reject(new ProofjoinError("stale_root", "too old")) : Promise.resolve(true);
   const prepare = () => ({ body: new Uint8Array(), verify });
-  const outcome = createConnection(fetch)
-    .readPool.call({ path: "/v1/query", prepare }, new Deadline(TIMEOUT_MS, undefined))
+  const outcome = createLargePool(fetch)
+    .call({ class: "read", path: "/v1/query", prepare }, new Deadline(TIMEOUT_MS, undefined))
     .catch(() => false);
   await advanceTime(TIMEOUT_MS);
   assert.ok(await outcome, `the call failed after ${hosts.join()}`);
   return hosts;
 }
 
-function createConnection(fetch: Fetch): Connection {
+function createLargePool(fetch: Fetch): EndpointPool {
   const endpoints = Array.from({ length: 14 }, (_, index) => `http://r${index}`);
-  return new Connection(loadVectorFile("certificates.json").cluster, { endpoints, endpointOrder: "listed", fetch });
+  return createPool(endpoints, fetch);
 }
 
 const refuseConnection = () => Promise.reject(new Error("connection refused"));
@@ -150,28 +139,33 @@ for (const serveDead of [refuseConnection, neverAnswer]) {
   test(`a nonce exchange returns to the endpoint that serves reads after an outage, if the others ${serveDead.name}`, async (context) => {
     const advanceTime = mockTime(context);
     let hasRecovered = false;
-    const { readPool, writePool } = createConnection((url) => {
+    const pool = createLargePool((url) => {
       if (!hasRecovered) return refuseConnection();
       return new URL(url).host === "r0" ? Promise.resolve(new Response("valid")) : serveDead();
     });
     const prepare = () => ({ body: new Uint8Array(), verify: () => Promise.resolve(true) });
-    const outcome = writePool.call({ path: "/v1/nonce", prepare }, new Deadline(3000, undefined)).catch(() => false);
+    const outcome = pool.call({ class: "background", path: "/v1/nonce", prepare }, new Deadline(3000, undefined)).catch(() => false);
     await advanceTime(500);
     hasRecovered = true;
-    await readPool.call({ path: "/v1/query", prepare }, new Deadline(TIMEOUT_MS, undefined));
+    await pool.call({ class: "read", path: "/v1/query", prepare }, new Deadline(TIMEOUT_MS, undefined));
     await advanceTime(TIMEOUT_MS);
     assert.ok(await outcome);
   });
 }
 
-function createPool(endpoints: string[], fetch: Fetch): EndpointPool {
-  return new EndpointPool({ endpoints, fetch, maxAttempts: Infinity, minHedgeDelayMs: 150, onFailure: undefined });
+function createPool(endpoints: string[], fetch: Fetch, maxAttempts = Infinity): EndpointPool {
+  return new Connection(loadVectorFile("certificates.json").cluster, { endpoints, endpointOrder: "listed", fetch, maxAttempts }).pool;
 }
 
 /** Resolves to whether the call succeeds. */
-function startCall(pool: EndpointPool, { bodyBytes = 100, timeoutMs = TIMEOUT_MS, verify = () => Promise.resolve(true) } = {}) {
+function startCall(
+  pool: EndpointPool,
+  { isWrite = false, bodyBytes = 100, timeoutMs = TIMEOUT_MS, verify = () => Promise.resolve(true) } = {},
+) {
   const prepare = () => ({ body: new Uint8Array(bodyBytes), verify });
-  return pool.call({ path: "/v1/query", prepare }, new Deadline(timeoutMs, undefined)).catch(() => false);
+  return pool
+    .call({ class: isWrite ? "write" : "read", path: "/v1/query", prepare }, new Deadline(timeoutMs, undefined))
+    .catch(() => false);
 }
 
 /** Queues the requests beyond `connectionCount`, as a browser does. */
@@ -204,13 +198,11 @@ async function simulateSilentRoute(context: TestContext, bodyBytes: number): Pro
   return (await Promise.all(outcomes)).filter(Boolean).length;
 }
 
-test("calls leave a silent replica behind a load balancer although its requests hold every connection", async (context) => {
-  assert.equal(await simulateSilentRoute(context, 15_000), 6);
-});
-
-test("known issue: requests of 20 KB at a silent replica behind a load balancer hold every connection", async (context) => {
-  assert.equal(await simulateSilentRoute(context, 20_000), 0, "if the known issue is fixed, remove it and this test");
-});
+for (const bodyBytes of [15_000, 20_000]) {
+  test(`calls of ${bodyBytes} bytes leave a silent replica behind a load balancer although they hold every connection`, async (context) => {
+    assert.equal(await simulateSilentRoute(context, bodyBytes), 6);
+  });
+}
 
 for (const { bodyBytes, latencyMs } of [
   { bodyBytes: 100, latencyMs: 9000 },
@@ -262,9 +254,9 @@ test("known issue: a write request times out on six dropped idle connections", a
   const advanceTime = mockTime(context);
   let droppedCount = 6;
   const fetch = limitConnections(6, () => (droppedCount-- > 0 ? neverAnswer() : Promise.resolve(new Response("valid"))));
-  const { writePool } = new Connection(loadVectorFile("certificates.json").cluster, { endpoints: ["http://balancer"], fetch });
+  const pool = createPool(["http://balancer"], fetch);
   for (const expected of [false, true]) {
-    const outcome = startCall(writePool);
+    const outcome = startCall(pool, { isWrite: true });
     await advanceTime(performance.now() + TIMEOUT_MS);
     assert.equal(await outcome, expected, "if the known issue is fixed, remove it and this test");
   }

@@ -11,6 +11,7 @@ const MAX_TRANSITION_COUNT = 64;
 const BAD_REQUEST_CODE = 1;
 const TOO_LARGE_CODE = 2;
 const OVERLOADED_CODE = 6;
+const BUSY_CODE = 8;
 const REFUSAL_CLASSES: Readonly<Record<number, ErrorCode>> = {
   1: "invalid_request",
   2: "invalid_request",
@@ -122,6 +123,9 @@ export class BadRequestError extends ProofjoinError {
   }
 }
 
+/** The refusal `busy`, of a request that was declinable. */
+export class BusyError extends OverloadedError {}
+
 /** Returns the error of a response whose status is not 200. Nothing in it is authenticated. */
 export function decodeRefusal(status: number, body: Uint8Array): ProofjoinError {
   let code = status === 429 ? OVERLOADED_CODE : 0;
@@ -134,11 +138,12 @@ export function decodeRefusal(status: number, body: Uint8Array): ProofjoinError 
     const reader = new Reader(body, "refusal");
     const [, refusalCode, text] = [reader.readByte(), reader.readByte(), reader.readBytes(reader.readUvarint(MAX_MESSAGE_BYTES))];
     reader.finish();
-    if (refusalCode in REFUSAL_CLASSES || refusalCode === OVERLOADED_CODE) code = refusalCode;
+    if (refusalCode in REFUSAL_CLASSES || refusalCode === OVERLOADED_CODE || refusalCode === BUSY_CODE) code = refusalCode;
     message = `the replica refused with ${JSON.stringify(decodeUtf8(text))}`;
   } catch {
     // The body is not a refusal, as from a load balancer, so the status alone gives the class.
   }
   if (code === BAD_REQUEST_CODE) return new BadRequestError(message);
+  if (code === BUSY_CODE) return new BusyError(message);
   return code === OVERLOADED_CODE ? new OverloadedError(message) : new ProofjoinError(REFUSAL_CLASSES[code] ?? "unavailable", message);
 }

@@ -1,10 +1,11 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { hasErrorCode, ProofjoinError } from "../errors.js";
+import { hasErrorCode } from "../errors.js";
 import { getExpiry, readWriteResult, type SignedWrite, type WriteResult } from "../write/write.js";
 import { startRequest, startRootRequest } from "./api.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
-import { ImpliedRefusalError } from "./failover.js";
+import { LARGE_BYTES } from "./transport/attempt.js";
+import { ImpliedRefusalError, PendingError } from "./transport/request.js";
 import { DEFAULT_MAX_AGE_MS } from "./options.js";
 
 /** Twice the longest lifetime of a write. No client chooses an expiry that is this far after a fresh root. */
@@ -73,6 +74,16 @@ function selectPrefix(batch: readonly Submission[], maxBytes: number): { part: S
   return { part, byteCount };
 }
 
+function encodeWrites(sent: readonly Submission[], knownHeight: number): Uint8Array {
+  const writes = sent.map(({ write }) => write.bytes);
+  return startRequest().writeUvarint(knownHeight).writeList(writes).finish();
+}
+
+function encodeResultWait(sent: readonly Submission[], knownHeight: number): Uint8Array {
+  const keys = sent.map(({ write }) => hexToBytes(write.writeId));
+  return startRootRequest({ knownHeight }).writeList(keys).writeByte(1).finish();
+}
+
 /** Coalesces the writes of all sessions into requests, which share one certificate and one proof. */
 export class WriteBatcher {
   private batch: Submission[] = [];
@@ -112,7 +123,10 @@ export class WriteBatcher {
       const request = startRootRequest({ knownHeight: known?.height ?? 0 }).writeList([hexToBytes(writeId)]);
       return { body: request.finish(), verify };
     };
-    return connection.readPool.call({ path: "/v1/results", prepare, onFailure: connection.clockChecker.createWatcher() }, deadline);
+    return connection.pool.call(
+      { class: "read", path: "/v1/results", prepare, onFailure: connection.clockChecker.createWatcher() },
+      deadline,
+    );
   }
 
   private getBatchDelayMs(): number {
@@ -142,7 +156,11 @@ export class WriteBatcher {
       const hasFallback = part.length > 1;
       remaining = remaining.slice(part.length);
       try {
-        await this.connection.writePool.call({ path: "/v1/write", prepare: () => this.prepareAttempt(unfinished), hasFallback }, deadline);
+        // A small request costs no more to hedge than a wait for its results would. A large one is uploaded once.
+        const upload = byteCount > LARGE_BYTES ? () => encodeWrites([...unfinished], 0) : undefined;
+        const prepare = () => this.prepareAttempt(unfinished, upload ? encodeResultWait : encodeWrites);
+        const path = upload ? "/v1/results" : "/v1/write";
+        await this.connection.pool.call({ class: "write", path, prepare, upload, hasFallback }, deadline);
         ownLimit.recordAcceptance(byteCount);
         this.limit.recordAcceptance(byteCount);
       } catch (error) {
@@ -158,7 +176,7 @@ export class WriteBatcher {
   }
 
   /** A result or an expiry is final under any certified header, so there is no freshness check. */
-  private prepareAttempt(unfinished: Set<Submission>) {
+  private prepareAttempt(unfinished: Set<Submission>, encode: typeof encodeWrites) {
     const { connection } = this;
     const sent = [...unfinished];
     const known = connection.trust.newest;
@@ -170,9 +188,8 @@ export class WriteBatcher {
         if (result.status !== "pending" && unfinished.delete(submission)) submission.resolve(result);
       }
       if (unfinished.size > 0)
-        throw new ProofjoinError("unavailable", `${unfinished.size} writes are still pending at height ${header.height}`);
+        throw new PendingError("unavailable", `${unfinished.size} writes are still pending at height ${header.height}`);
     };
-    const request = startRequest().writeUvarint(known?.height ?? 0);
-    return { body: request.writeList(sent.map(({ write }) => write.bytes)).finish(), verify };
+    return { body: encode(sent, known?.height ?? 0), verify };
   }
 }

@@ -17,7 +17,6 @@ const MAX_BACKOFF_MS = 2000;
 /** Delays the repetitions of one read. What a replica says only decides when the next verified read starts. */
 export class ChangeWaiter {
   private backoffMs = 0;
-  private previousHeight = 0;
 
   /** Without `query`, the read is that of the change stream of `collections`. */
   constructor(
@@ -40,17 +39,12 @@ export class ChangeWaiter {
   }
 
   private async sendWait(height: number, deadline: Deadline): Promise<void> {
-    const { readPool, waitPool, limits } = this.connection;
-    // A replica that is cut off repeats its last root until that exceeds the freshness bound, but it refuses a wait.
-    const isReadStalled = height === this.previousHeight;
-    this.previousHeight = height;
-    const verify = (_: Uint8Array, endpoint: string) => {
-      if (isReadStalled) readPool.preferEndpoint(endpoint);
-      return Promise.resolve();
-    };
+    const { pool, limits } = this.connection;
     const body = encodeWaitRequest(height, limits.maxWaitMs, this.query, this.collections);
     const attemptDeadline = new Deadline(limits.maxWaitMs + WAIT_MARGIN_MS, undefined);
-    const call = waitPool.call({ path: "/v1/wait", prepare: () => ({ body, verify }) }, attemptDeadline);
+    // A replica that is cut off repeats its last root, but it refuses a wait. The next read follows the endpoint that answers one.
+    const prepare = () => ({ body, verify: () => Promise.resolve() });
+    const call = pool.call({ class: "background", path: "/v1/wait", prepare, maxAttempts: 1 }, attemptDeadline);
     try {
       await deadline.race(call);
     } catch (error) {

@@ -5,7 +5,8 @@ import type { Evidence, TimeEstimator } from "../verifier/freshness.js";
 import type { CertifiedHeader, TrustStore } from "../verifier/trust.js";
 import { decodeNonceResponse, startRequest, verifyNonce } from "./api.js";
 import type { Deadline, SharedTask } from "./deadline.js";
-import { AgedRootError, type EndpointPool, FinalError } from "./failover.js";
+import type { EndpointPool } from "./transport/pool.js";
+import { FinalError, OutdatedError } from "./transport/request.js";
 
 /** The shortest time between a failed exchange and the next. One that succeeds takes a block. */
 const EXCHANGE_INTERVAL_MS = 200;
@@ -23,7 +24,7 @@ interface ClockServices {
   readonly crypto: CryptoProvider;
   readonly trust: TrustStore;
   readonly time: TimeEstimator;
-  readonly writePool: EndpointPool;
+  readonly pool: EndpointPool;
   createTask(intervalMs: number, successIntervalMs: number): SharedTask;
 }
 
@@ -35,6 +36,8 @@ export interface FreshnessRequest {
   readonly sendTime: number;
   /** The nonce exchange that runs beside the attempt. */
   readonly exchange: Promise<unknown> | undefined;
+  /** The response was large, and the next attempt gets a delta of it, which takes far less time. */
+  readonly isRefreshable?: boolean;
 }
 
 /** Decides whether a root is fresh, and checks the wall clock by nonce exchanges. */
@@ -125,6 +128,8 @@ export class ClockChecker {
         this.recordFreshRead(header, evidence, maxAgeMs, transit);
         return;
       }
+      if (request.isRefreshable && isAsRequested && !needsExchange(evidence) && reliesOnTimestamps(evidence, maxAgeMs))
+        throw new OutdatedError("stale_root", `height ${header.height} has aged beyond ${maxAgeMs} ms in transit`);
       // No exchange can help if the replica has ignored the request, or if the wall clock alone refuses the root.
       if (!isAsRequested || !evidence.exchange || evidence.uncertainty === 0) time.checkAge(header, maxAgeMs);
       if (needsExchange(evidence)) {
@@ -141,7 +146,7 @@ export class ClockChecker {
         if (this.needsConcurrentExchange(evidence, maxAgeMs)) await this.awaitOldExchange(evidence, maxAgeMs, deadline);
         else if (!request.exchange && hasExchanged) throw new ProofjoinError("stale_root", message);
         else if (!request.exchange) await deadline.race(this.startExchange(), maxAgeMs);
-        throw new AgedRootError("stale_root", message);
+        throw new OutdatedError("stale_root", message);
       }
     }
   }
@@ -180,10 +185,10 @@ export class ClockChecker {
   createWatcher(): (error: ProofjoinError) => void {
     let staleCount = 0;
     return (error) => {
-      if (error.code !== "stale_root" || error instanceof AgedRootError) return;
+      if (error.code !== "stale_root") return;
       // A replica may not hold a request until the next block, so the next attempt measures the transit again.
       this.readTransit = 0;
-      if (++staleCount >= Math.min(SUSPECT_CLOCK_COUNT, this.connection.writePool.options.maxAttempts)) void this.startExchange();
+      if (++staleCount >= Math.min(SUSPECT_CLOCK_COUNT, this.connection.pool.options.maxAttempts)) void this.startExchange();
     };
   }
 
@@ -200,18 +205,18 @@ export class ClockChecker {
 
   /** Waits for a nonce exchange, and returns its error, if any. It throws a conflict. */
   private async synchronize(deadline: Deadline): Promise<ProofjoinError | undefined> {
-    const { time, writePool } = this.connection;
+    const { time, pool } = this.connection;
     let error: unknown;
     // A run may have begun long before this call, so neither its epoch nor, without a limit on attempts, its end ends the call.
     do {
       error = await deadline.race(this.startExchange());
       if (error instanceof ConflictError) throw error;
-    } while (!deadline.isExpired && (error ? writePool.options.maxAttempts === Infinity : !time.getEvidence().exchange));
+    } while (!deadline.isExpired && (error ? pool.options.maxAttempts === Infinity : !time.getEvidence().exchange));
     return error || deadline.isExpired ? createExchangeError(error) : undefined;
   }
 
   private startExchange(): Promise<unknown> {
-    const { crypto, time, trust, writePool } = this.connection;
+    const { crypto, time, trust, pool } = this.connection;
     const prepare = () => {
       const nonce = crypto.getRandomBytes(32);
       const sent = time.readClock();
@@ -224,7 +229,9 @@ export class ClockChecker {
       };
       return { body: startRequest().writeBytes(nonce).finish(), verify };
     };
-    return this.exchangeTask.start((deadline) => writePool.call({ path: "/v1/nonce", hasSmallResponse: true, prepare }, deadline));
+    return this.exchangeTask.start((deadline) =>
+      pool.call({ class: "background", path: "/v1/nonce", hasSmallResponse: true, prepare }, deadline),
+    );
   }
 }
 

@@ -5,7 +5,7 @@ import { decodeEpochsResponse, startRequest, startResponse, startRootRequest } f
 import { ClockChecker } from "./clock_checker.js";
 import { Deadline, SharedTask } from "./deadline.js";
 import { EndpointFollower } from "./endpoints.js";
-import { EndpointPool } from "./failover.js";
+import { EndpointPool } from "./transport/pool.js";
 import { type Clock, SYSTEM_CLOCK, TimeEstimator } from "../verifier/freshness.js";
 import { type CallOptions, type ClientOptions, resolveEndpoints, resolveLimits } from "./options.js";
 import { selectFetch } from "./xhr_fetch.js";
@@ -13,7 +13,8 @@ import { type CertifiedHeader, type ClusterManifest, TrustStore } from "../verif
 
 /** A verification on the same thread delays a reply, so a read is hedged later than in the Go SDK. */
 const MIN_READ_HEDGE_DELAY_MS = 150;
-const MIN_WRITE_HEDGE_DELAY_MS = 750;
+/** A browser has this many connections of HTTP/1.1 to an endpoint. */
+const BROWSER_CONNECTION_COUNT = 6;
 const EPOCH_TASK_INTERVAL_MS = 200;
 
 /** What reads and writes share: the endpoints, the trusted signers and the estimate of cluster time. */
@@ -25,13 +26,7 @@ export class Connection {
   readonly clock: Clock;
   readonly time: TimeEstimator;
   readonly clockChecker: ClockChecker;
-  /** The pools are separate, because a replica that is cut off still serves reads. */
-  readonly readPool: EndpointPool;
-  readonly writePool: EndpointPool;
-  /** Carries the requests that wait for a change, which have no hedges. */
-  readonly waitPool: EndpointPool;
-  /** A later epoch is an unverified claim, so the search for it must not divert reads. */
-  private readonly epochPool: EndpointPool;
+  readonly pool: EndpointPool;
   /** Undefined if the app has chosen the endpoints. */
   private readonly follower: EndpointFollower | undefined;
   private readonly deadlines = new Set<Deadline>();
@@ -50,33 +45,22 @@ export class Connection {
     });
     this.clock = options.clock ?? SYSTEM_CLOCK;
     this.time = new TimeEstimator(this.clock, options.trustWallClock, options.getUptimeMs);
-    const poolOptions = {
+    this.pool = new EndpointPool({
+      ...this.limits,
       endpoints: resolveEndpoints(options.endpoints ?? manifest.endpoints ?? [], options.endpointOrder),
+      minReadHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS,
+      maxConnections: BROWSER_CONNECTION_COUNT,
       fetch: options.fetch ?? selectFetch(),
-      maxAttempts: this.limits.maxAttempts,
       onFailure: options.onFailure,
-    };
-    this.epochPool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS });
-    // After a change of members, most endpoints can be dead, and a call has no time for a second search among them.
-    const onResponse = (url: string) => {
-      this.epochPool.preferEndpoint(url);
-      for (const pool of [this.readPool, this.writePool, this.waitPool]) pool.lastResponder = { url, time: performance.now() };
-    };
-    this.readPool = new EndpointPool({ ...this.epochPool.options, onResponse });
-    this.writePool = new EndpointPool({ ...poolOptions, minHedgeDelayMs: MIN_WRITE_HEDGE_DELAY_MS, onResponse });
-    this.waitPool = new EndpointPool({ ...this.readPool.options, maxAttempts: 1 });
+    });
     this.clockChecker = new ClockChecker(this);
-    if (!options.endpoints)
-      this.follower = new EndpointFollower(
-        this,
-        [...(manifest.endpoints ?? [])],
-        [this.epochPool, this.readPool, this.writePool, this.waitPool],
-      );
+    if (!options.endpoints) this.follower = new EndpointFollower(this, [...(manifest.endpoints ?? [])]);
   }
 
   close(): void {
     this.isClosed = true;
     for (const deadline of this.deadlines) deadline.expire();
+    for (const attempt of this.pool.openAttempts) attempt.cancel();
   }
 
   /** Calls `run` with a deadline that `close`, `options.signal` and, if `isTimed`, the client's timeout end. */
@@ -120,7 +104,7 @@ export class Connection {
       verify: (body: Uint8Array) => this.openResponse(body, undefined),
     });
     void this.certificateTask.start(async (deadline) => {
-      await this.epochPool.call({ path: "/v1/results", prepare, preferredEndpoint: endpoint }, deadline);
+      await this.pool.call({ class: "background", path: "/v1/results", prepare, preferredEndpoint: endpoint }, deadline);
     });
   }
 
@@ -139,6 +123,6 @@ export class Connection {
       };
       return { body: startRequest().writeUvarint(signers.epoch).finish(), verify };
     };
-    return this.epochPool.call({ path: "/v1/epochs", prepare }, deadline);
+    return this.pool.call({ class: "background", path: "/v1/epochs", prepare, startsAtLastResponder: true }, deadline);
   }
 }

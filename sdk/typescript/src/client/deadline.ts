@@ -3,13 +3,15 @@ export class Deadline {
   /** Resolves, and never rejects, when the call has to end. */
   readonly expiry: Promise<undefined>;
   isExpired = false;
-  /** The reading of `performance.now` at which half of the timeout has passed. */
-  readonly halfTime: number;
+  /** The timeout, and no abort, has made it expire. */
+  hasTimedOut = false;
+  /** The reading of `performance.now` at the timeout. */
+  readonly endTime: number;
   readonly expire: () => void;
   readonly dispose: () => void;
 
   constructor(timeoutMs: number | undefined, signal: AbortSignal | undefined) {
-    this.halfTime = performance.now() + (timeoutMs ?? Infinity) / 2;
+    this.endTime = performance.now() + (timeoutMs ?? Infinity);
     let resolveExpiry: (value: undefined) => void;
     this.expiry = new Promise((resolve) => (resolveExpiry = resolve));
     const expire = () => {
@@ -17,7 +19,11 @@ export class Deadline {
       resolveExpiry(undefined);
     };
     this.expire = expire;
-    const timer = timeoutMs === undefined ? undefined : setTimeout(expire, timeoutMs);
+    const handleTimeout = () => {
+      this.hasTimedOut = !this.isExpired;
+      expire();
+    };
+    const timer = timeoutMs === undefined ? undefined : setTimeout(handleTimeout, timeoutMs);
     signal?.addEventListener("abort", expire);
     if (signal?.aborted) expire();
     this.dispose = () => {

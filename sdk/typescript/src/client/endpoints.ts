@@ -7,7 +7,7 @@ import { ALL_PARTS, getPart } from "../verifier/tree.js";
 import type { CertifiedHeader, TrustStore } from "../verifier/trust.js";
 import { startResponse, startRootRequest } from "./api.js";
 import type { Deadline, SharedTask } from "./deadline.js";
-import { EndpointPool } from "./failover.js";
+import type { EndpointPool } from "./transport/pool.js";
 import { type ClientOptions, resolveEndpoints } from "./options.js";
 
 /** Bounds how long an active client misses a change that ends no epoch. */
@@ -22,6 +22,7 @@ interface FollowerServices {
   readonly options: ClientOptions;
   readonly trust: TrustStore;
   readonly clock: Clock;
+  readonly pool: EndpointPool;
   createTask(intervalMs: number): SharedTask;
   verifyResponse(body: Uint8Array, known: CertifiedHeader | undefined): Promise<{ header: CertifiedHeader; proof: Proof }>;
 }
@@ -64,7 +65,7 @@ export function applyChanges(
   };
 }
 
-/** Keeps the endpoints of `cluster.json` up to date in `pools`, of which the first carries its requests. */
+/** Keeps the endpoints of `cluster.json` up to date in the pool. */
 export class EndpointFollower {
   private readonly task: SharedTask;
   private epoch: number;
@@ -78,7 +79,6 @@ export class EndpointFollower {
   constructor(
     private readonly connection: FollowerServices,
     private readonly configured: readonly string[],
-    private readonly pools: readonly [EndpointPool, ...EndpointPool[]],
   ) {
     this.task = connection.createTask(RETRY_INTERVAL_MS);
     this.epoch = connection.trust.signers.epoch;
@@ -103,11 +103,11 @@ export class EndpointFollower {
   private async fetchGenesisLists(deadline: Deadline): Promise<void> {
     const urls = resolveEndpoints(this.configured, "random").filter((url) => !this.genesisSources.has(url));
     const verify = (body: Uint8Array, source: string) => Promise.resolve(this.recordGenesis(body, source));
-    const request = { path: "/v1/endpoints", prepare: () => ({ body: startRootRequest({ knownHeight: 0 }).finish(), verify }) };
+    const prepare = () => ({ body: startRootRequest({ knownHeight: 0 }).finish(), verify });
     const calls = urls.slice(0, Math.max(MAX_GENESIS_SOURCE_COUNT - this.genesisSources.size, 0)).map((url) => {
-      const pool = new EndpointPool({ ...this.pools[0].options, endpoints: [url], maxAttempts: 1 });
+      const request = { class: "background", path: "/v1/endpoints", prepare, preferredEndpoint: url, maxAttempts: 1 } as const;
       // The next refresh repeats a failed call.
-      return pool.call(request, deadline).catch(() => undefined);
+      return this.connection.pool.call(request, deadline).catch(() => undefined);
     });
     await Promise.all(calls);
   }
@@ -144,10 +144,10 @@ export class EndpointFollower {
         this.epoch = header.epoch;
         this.dueTime = connection.clock.getMonotonicTime() + REFRESH_INTERVAL_MS;
         this.height = header.height;
-        for (const pool of this.pools) pool.setEndpoints(endpoints, memberCount);
+        connection.pool.setEndpoints(endpoints, memberCount);
       };
       return { body: startRootRequest({ minHeight, knownHeight }).finish(), verify };
     };
-    return this.pools[0].call({ path: "/v1/endpoints", prepare }, deadline);
+    return connection.pool.call({ class: "background", path: "/v1/endpoints", prepare }, deadline);
   }
 }

@@ -1,7 +1,7 @@
 import type { CryptoProvider } from "../crypto.js";
 import { type ProofjoinError, rejectRequest } from "../errors.js";
 import { checkCount } from "../query/template.js";
-import type { Fetch } from "./failover.js";
+import type { Fetch } from "./transport/request.js";
 import type { Clock } from "../verifier/freshness.js";
 
 export interface ClientOptions {
@@ -9,11 +9,18 @@ export interface ClientOptions {
   readonly endpoints?: readonly string[];
   /** `random`, the default, spreads clients over the endpoints. `listed` tries the first one first. */
   readonly endpointOrder?: "random" | "listed";
+  /**
+   * Spreads the calls over this many endpoints, as a server with many calls should. By default they stay at one while it works,
+   * which saves a phone connections.
+   */
+  readonly activeEndpoints?: number;
+  /** Limits the reads in flight at one endpoint, and the write requests to four times that. Further calls queue. The default is 256. */
+  readonly maxInFlight?: number;
   /** The freshness bound of new sessions. The default is 5,000. */
   readonly maxAgeMs?: number;
   /** The limit of each call, retries included. The default is 10,000. */
   readonly timeoutMs?: number;
-  /** Limits the HTTP requests of one call. 1 disables retries and hedges. */
+  /** Limits the HTTP requests of one call, apart from an acknowledged upload. 1 disables retries and hedges. */
   readonly maxAttempts?: number;
   /** The time until a signed write expires. The default is 30,000, and the maximum 40,000. */
   readonly writeLifetimeMs?: number;
@@ -79,6 +86,8 @@ export function resolveLimits(options: ClientOptions) {
     maxAgeMs: checkPositive("maxAgeMs", options.maxAgeMs ?? DEFAULT_MAX_AGE_MS),
     timeoutMs: checkPositive("timeoutMs", options.timeoutMs ?? 10_000, MAX_TIMEOUT_MS),
     maxAttempts: checkPositive("maxAttempts", options.maxAttempts ?? Infinity),
+    activeEndpoints: checkCount(options.activeEndpoints ?? 0, Number.MAX_SAFE_INTEGER, "activeEndpoints"),
+    maxInFlight: checkPositive("maxInFlight", options.maxInFlight ?? 256),
     proofCacheBytes: checkCount(options.proofCacheBytes ?? 8 << 20, Number.MAX_SAFE_INTEGER, "proofCacheBytes"),
     maxWaitMs: checkPositive("maxWaitMs", options.maxWaitMs ?? 10_000, 30_000),
     writeLifetimeMs: checkPositive("writeLifetimeMs", options.writeLifetimeMs ?? 30_000, 40_000),

@@ -35,18 +35,19 @@ export class ProofCache {
     return base.isEmpty ? undefined : base;
   }
 
-  /** Adds the verified proof of `query`. */
-  add(query: EncodedQuery, { data, longParts, heldCount }: Proof): void {
+  /** Adds the verified proof of `query`, and returns whether it fits. */
+  add(query: EncodedQuery, { data, longParts, heldCount }: Proof): boolean {
     const { queryKey, pageKey } = createKeys(query);
     const heldBytes = longParts.slice(0, heldCount).reduce((total, part) => total + (part.data?.length ?? 0), 0);
     const sizeBytes = pageKey.length + data.length + heldBytes + PART_OVERHEAD_BYTES * longParts.length;
-    if (sizeBytes > Math.min(MAX_ENTRY_BYTES, this.capacityBytes)) return;
+    if (sizeBytes > Math.min(MAX_ENTRY_BYTES, this.capacityBytes)) return false;
     this.removePage(pageKey);
     const entry = { queryKey, sizeBytes, proof: { data, longParts, heldCount } };
     this.pages.set(pageKey, entry);
     this.newestPages.set(queryKey, entry);
     this.usedBytes += sizeBytes;
     while (this.usedBytes > this.capacityBytes) this.removePage(this.pages.keys().next().value as string);
+    return true;
   }
 
   /** Drops what `findBase` returns for `query`. */

@@ -14,7 +14,8 @@ import type { FreshnessRequest } from "./clock_checker.js";
 import type { Connection } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { type Base, isDelta } from "./delta.js";
-import { FinalError, ImpliedRefusalError, OutdatedError, UnmatchedError } from "./failover.js";
+import { LARGE_BYTES } from "./transport/attempt.js";
+import { FinalError, ImpliedRefusalError, OutdatedError, UnmatchedError } from "./transport/request.js";
 import { ProofCache } from "./proof_cache.js";
 import { type CertifiedHeader, RetiredEpochError } from "../verifier/trust.js";
 
@@ -213,6 +214,7 @@ export class QueryReader {
     // A snapshot is for bulk reads, whose pages are not read again.
     const page = isFresh ? encoded : undefined;
     let nextBase = page && this.proofs.findBase(page);
+    let isRefresh = false;
     let acceptsCompact = page !== undefined;
     const prepare = () => {
       const base = nextBase;
@@ -249,12 +251,16 @@ export class QueryReader {
           throw new FinalError(error);
         }
         const verificationMs = performance.now() - startTime;
-        if (page) this.proofs.add(page, proof);
+        const isCached = page !== undefined && this.proofs.add(page, proof) && acceptsCompact;
+        const isRefreshable = isCached && body.length > LARGE_BYTES && !isRefresh;
         try {
-          await this.acceptHeader(scope, root, freshness, header, acceptedCount, deadline);
+          await this.acceptHeader(scope, root, freshness && { ...freshness, isRefreshable }, header, acceptedCount, deadline);
         } catch (error) {
-          // A full response would be overtaken again.
-          if (error instanceof OutdatedError && page && acceptsCompact) nextBase = this.proofs.findBase(page);
+          // A full response would age in transit, or be overtaken, again.
+          if (isCached && hasErrorCode(error, "stale_root")) {
+            nextBase = this.proofs.findBase(page);
+            isRefresh = true;
+          }
           throw error;
         }
         return {
@@ -284,8 +290,8 @@ export class QueryReader {
       ? { onFailure, hasFallback: changes !== undefined && changes.limit !== 1 }
       : { preferredEndpoint: scope.leaseEndpoint };
     for (;;) {
-      const read = await connection.readPool
-        .call({ path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline)
+      const read = await connection.pool
+        .call({ class: "read", path: changes ? "/v1/changes" : "/v1/query", prepare, ...options }, deadline)
         .catch((error: unknown) => {
           throw isFresh && !scope.isForWrite ? connection.clockChecker.explainShortBound(error, scope.maxAgeMs) : error;
         });

@@ -1,6 +1,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { areBytesEqual } from "../bytes.js";
-import { ProofjoinError, rejectRequest, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
+import { ConflictError, ProofjoinError, rejectRequest, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
 import { from } from "../query/builder.js";
 import { hashContent } from "../query/content.js";
 import type { Query } from "../query/query.js";
@@ -181,7 +181,11 @@ export class Session implements Querier {
     await this.write(key, [{ kind: "delete_account", owner }], { signal }).catch((error: unknown) => {
       if (!(error instanceof WriteRejectedError && error.reason === "account_deleted" && isOwnAccount)) throw error;
     });
-    return this.waitForAccountDeletion(owner, { signal });
+    return this.waitForAccountDeletion(owner, { signal }).catch((error: unknown) => {
+      if (!(error instanceof ProofjoinError) || error instanceof ConflictError) throw error;
+      const message = `account ${JSON.stringify(owner)} is deleted, but the wait for the removal of its documents failed`;
+      throw new ProofjoinError(error.code, `${message}: ${error.message}`, { cause: error });
+    });
   }
 
   /** Returns a height at which the deleted account `owner` is proven to have no document left. Only each of its reads has a timeout. */

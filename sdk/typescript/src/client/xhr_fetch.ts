@@ -1,7 +1,7 @@
 // A `Fetch` for runtimes whose own cannot stream a response, such as React Native.
 import { EMPTY_BYTES } from "../bytes.js";
 import { getMessage } from "../errors.js";
-import type { Fetch } from "./failover.js";
+import type { Fetch } from "./transport/request.js";
 import { checkLength, type FetchResponse } from "./response_body.js";
 
 /** Returns the runtime's `fetch`, unless that would buffer a response of any length. */

@@ -21,16 +21,6 @@ export interface CertifiedHeader extends Header {
 /** A header names an epoch whose signers have retired. Its code is `stale_root`. */
 export class RetiredEpochError extends ProofjoinError {}
 
-/** A header names an epoch that the client has not reached. */
-export class LaterEpochError extends ProofjoinError {
-  constructor(
-    message: string,
-    readonly isReached: () => boolean,
-  ) {
-    super("stale_root", message);
-  }
-}
-
 const HEADER_CACHE_SIZE = 64;
 
 /** The newest signer set and the headers that have been verified. Once two of its certificates conflict, it accepts no header of that set. */
@@ -107,7 +97,7 @@ export class TrustStore {
     }
     const message = `the header is of epoch ${epoch}, and the client of epoch ${this.signers.epoch}`;
     if (epoch < this.signers.epoch) throw new RetiredEpochError("stale_root", message);
-    throw new LaterEpochError(message, () => this.signers.epoch >= epoch);
+    throw new ProofjoinError("stale_root", message);
   }
 
   /** Advances from `signers` along `transitions`, and keeps a valid prefix. */

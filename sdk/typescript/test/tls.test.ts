@@ -1,0 +1,46 @@
+// Chromium, which uses HTTP/2, and Node against a cluster with TLS whose replica in use stops responding.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { after, afterEach, test } from "node:test";
+import { promisify } from "node:util";
+import { buildSync } from "esbuild";
+import { launchChromium } from "./processes.js";
+import { startTlsCluster } from "./tls_cluster.js";
+import type { Outcome } from "./tls_scenario.js";
+
+const { manifest, adminKeyText, certificatePath, replicas, stop } = startTlsCluster();
+after(stop);
+afterEach(() => {
+  for (const replica of replicas) replica.kill("SIGCONT");
+});
+const ARGUMENTS = `${JSON.stringify(manifest)}, ${JSON.stringify(adminKeyText)}`;
+
+test("Node leaves a paused replica", async (context) => {
+  const script = `
+    import { runScenario } from ${JSON.stringify(new URL("tls_scenario.js", import.meta.url).href)};
+    const pids = ${JSON.stringify(replicas.map(({ pid }) => pid))};
+    console.log(JSON.stringify(await runScenario(${ARGUMENTS}, (index) => process.kill(pids[index], "SIGSTOP"))));`;
+  const env = { NODE_EXTRA_CA_CERTS: certificatePath };
+  const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", script], { env });
+  const { names, durationMs } = JSON.parse(stdout) as Outcome;
+  context.diagnostic(`the calls after the pause took ${Math.round(durationMs)} ms`);
+  assert.deepEqual(names, ["small", "large"]);
+});
+
+test("Chromium uses HTTP/2, and leaves a paused replica", async (context) => {
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  await page.goto(`${manifest.endpoints?.[0] ?? ""}/ready`);
+  const protocols = new Set<string | undefined>();
+  const devTools = await page.context().newCDPSession(page);
+  devTools.on("Network.responseReceived", ({ response }) => protocols.add(response.protocol));
+  await devTools.send("Network.enable");
+  await page.exposeFunction("pauseReplica", (index: number) => {
+    assert.ok(replicas[index]?.kill("SIGSTOP"));
+  });
+  const [bundle] = buildSync({ entryPoints: ["test/tls_scenario.ts"], bundle: true, globalName: "scenario", write: false }).outputFiles;
+  const { names, durationMs } = await page.evaluate<Outcome>(`${bundle?.text ?? ""}; scenario.runScenario(${ARGUMENTS}, pauseReplica)`);
+  context.diagnostic(`the calls after the pause took ${Math.round(durationMs)} ms`);
+  assert.deepEqual([names, [...protocols]], [["small", "large"], ["h2"]]);
+});

@@ -1,0 +1,26 @@
+// The part of tls.test.ts that runs in Chromium and in a Node process that trusts the cluster's certificate.
+import { Client, type ClusterManifest, from, parseKey, type Row } from "../src/index.js";
+import { putProfile } from "../src/social.js";
+
+export interface Outcome {
+  /** The name that each read returned, after a small and after a large write. */
+  readonly names: unknown[];
+  readonly durationMs: number;
+}
+
+/** Writes and reads, calls `pauseReplica` with the index of the replica in use, and writes and reads again. */
+export async function runScenario(manifest: ClusterManifest, keyText: string, pauseReplica: (index: number) => unknown): Promise<Outcome> {
+  const client = new Client(manifest, { timeoutMs: 30_000 });
+  const session = client.createSession();
+  const writeAndRead = async (name: string, count: number) => {
+    const profiles = Array.from({ length: count }, (_, index) => putProfile(`user${index}`, name, "x".repeat(1000)));
+    await session.write(parseKey(keyText), profiles);
+    return session.query(from("profiles").where("owner", "eq", "user0").build<Row>());
+  };
+  const { endpoint } = await writeAndRead("first", 1);
+  await pauseReplica(manifest.endpoints?.indexOf(endpoint) ?? -1);
+  const startTime = performance.now();
+  const results = [await writeAndRead("small", 1), await writeAndRead("large", 100)];
+  client.close();
+  return { names: results.map(({ page }) => page["name"]), durationMs: performance.now() - startTime };
+}
