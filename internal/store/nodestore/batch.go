@@ -221,9 +221,9 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 			}
 			s.cache.leaves.recordChanges(tree.treeKey, result.AddedStubs, result.RemovedStubs)
 			s.accountStubs(result.AddedStubs, result.RemovedStubs, base.version+1)
-			s.recycler.retire(result.Retired, result.orphans)
+			s.recycler.retire(result.Retired, result.Orphans)
 			replacedBytes += result.Retired.ByteCount
-			s.recordEvictions(result.evictedCount)
+			s.recordEvictions(result.evictedCount + len(result.Orphans))
 		}
 		tree.releaseBuffers()
 	}

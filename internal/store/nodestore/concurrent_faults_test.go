@@ -242,6 +242,7 @@ func TestConcurrentFaults(t *testing.T) {
 			"power loss": func(t *testing.T) { f.checkPowerLoss(t, crashes) },
 			"clean":      func(t *testing.T) { succeeded(t, f.cleaner.removeGarbage(ctx, 0, 0)) },
 			"evict":      func(t *testing.T) { succeeded(t, evictLeaves(ctx, f.Store, int64(rand.IntN(20<<10)))) },
+			"prune":      func(t *testing.T) { succeeded(t, pruneLeaves(f.Store, nil)) },
 			"preload":    func(t *testing.T) { succeeded(t, f.Preload(ctx)) },
 		} {
 			group.Go(func() {

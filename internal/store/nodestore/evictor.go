@@ -8,16 +8,18 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 )
 
 // evictor keeps the latest trees within the cache's target. It selects and writes leaves beside the commits, and takes the
 // writer's place only to change the links.
 type evictor struct {
-	store  *Store
-	policy evictionPolicy
-	// stepMutex is held for the whole of a step, and guards deltaSweep.
+	store *Store
+	// stepMutex is held for the whole of a step, and guards the next three fields.
 	stepMutex  sync.Mutex
+	policy     evictionPolicy
+	builder    fragment.Builder
 	deltaSweep sweep
 	// evictionCount is the sum of the arguments of Store.recordEvictions.
 	evictionCount atomic.Int64
@@ -52,37 +54,36 @@ func (e *evictor) run(ctx context.Context) {
 // evictLeaves evicts until getExcessBytes returns at most 0, or only leaves in constant use remain. If it cannot write
 // some, it evicts others, and returns the error only if those are not enough.
 func (e *evictor) evictLeaves(ctx context.Context, getExcessBytes func() int64) (err error) {
-	for revolutionCount := 0; revolutionCount <= maxCredit+2 && ctx.Err() == nil; {
+	// An idle leaf is gone after two lifetimes in each form.
+	for tickCount := 0; tickCount <= 10*maxHalfTickCount && ctx.Err() == nil; {
 		excessBytes := getExcessBytes()
 		if excessBytes <= 0 {
 			return nil
 		}
-		isFinished, stepErr := e.runStep(excessBytes, err == nil)
-		if err = cmp.Or(err, stepErr); isFinished {
-			revolutionCount++
-		}
+		stepTickCount, stepErr := e.runStep(excessBytes, err == nil)
+		err = cmp.Or(err, stepErr)
+		tickCount += stepTickCount
 	}
 	return err
 }
 
-// runStep evicts about excessBytes. Unless canWrite, it passes over the leaves that need a new record.
-func (e *evictor) runStep(excessBytes int64, canWrite bool) (isFinished bool, err error) {
+// runStep evicts about excessBytes, and returns the number of ticks that have passed. Unless canWrite, it passes over the leaves that need a new record.
+func (e *evictor) runStep(excessBytes int64, canWrite bool) (tickCount int, err error) {
 	e.stepMutex.Lock()
 	defer e.stepMutex.Unlock()
 	s, c := e.store, &e.store.cache
 	latest, pin, err := s.pinLatest()
 	if err != nil {
-		return true, err
+		return maxHalfTickCount, err
 	}
 	defer pin.Release()
-	isUrgent := excessBytes > c.limitBytes/32
 	remainingBytes := min(excessBytes, max(c.limitBytes/32, maxStepBytes))
 	var updates []leafUpdate
-	isFinished = c.leaves.advanceHand(func(tree treeKey, stub *node.Stub) bool {
-		if e.policy.ShouldEvict(stub, isUrgent) && (canWrite || stub.GetLocation() != 0) {
-			needsRecord := stub.GetLocation() == 0 || canWrite && len(stub.GetDelta()) >= s.limits.MergedDeltaBytes
-			updates = append(updates, leafUpdate{tree: tree, stub: stub, needsRecord: needsRecord, evicts: true})
-			remainingBytes -= estimateCachedBytes(stub)
+	tickCount = c.leaves.advanceHand(func(due dueLeaf) bool {
+		if verdict := e.policy.visitLeaf(due); verdict != keepLeaf && (canWrite || due.stub.GetLocation() != 0) {
+			update, freedBytes := e.planEviction(due, verdict, canWrite)
+			updates = append(updates, update)
+			remainingBytes -= freedBytes
 		}
 		return remainingBytes > 0
 	})
@@ -92,7 +93,34 @@ func (e *evictor) runStep(excessBytes int64, canWrite bool) (isFinished bool, er
 	err = s.writeRecords(updates, s.evictedStream)
 	s.applyUpdates(updates)
 	s.cleaner.wake.Send()
-	return isFinished, err
+	return tickCount, err
+}
+
+// planEviction returns the update for a verdict other than keepLeaf, and about the size that it frees.
+func (e *evictor) planEviction(due dueLeaf, verdict verdict, canWrite bool) (update leafUpdate, freedBytes int64) {
+	s, stub := e.store, due.stub
+	update = leafUpdate{tree: due.tree, stub: stub, evicts: true}
+	e.builder.Allocator = s.cache.memory
+	e.builder.Kind = due.tree.kind
+	if subtree := stub.Subtree.Load(); subtree != 0 && verdict == expireLeaf {
+		freedBytes = estimateCachedBytes(stub)
+		update.evictsWhole = true
+		update.needsRecord = stub.GetLocation() == 0 || canWrite && len(stub.GetDelta()) >= s.limits.MergedDeltaBytes
+		update.pruned = e.builder.Prune(subtree, int(freedBytes/2)) // A larger one would not be worth its time.
+	} else if old := stub.Pruned.Load(); old != 0 {
+		freedBytes = getPrunedBytes(old)
+		if verdict == trimLeaf {
+			update.pruned = e.builder.Prune(old, int(freedBytes))
+		}
+	}
+	return update, freedBytes - getPrunedBytes(update.pruned)
+}
+
+func getPrunedBytes(pruned node.Reference) int64 {
+	if pruned == 0 {
+		return 0
+	}
+	return int64(fragment.Get(pruned).GetAllocatedBytes())
 }
 
 // appendDeltaMerges appends updates for about leafBytes of uncached leaves whose deltas are above the mean.

@@ -56,6 +56,10 @@ func TestCrashDuringCheckpoint(t *testing.T) {
 	requireNoError(t, store.Checkpoint(store.Latest(), []byte("after")))
 	last := after.Clone()
 	g.commitBatch(t, store, last)
+	counts := newPruningCounts(t, 1)
+	for range 10 {
+		g.commitPruned(t, store, last, counts)
+	}
 	requireNoError(t, evictLeaves(t.Context(), store, 0))
 	requireNoError(t, store.segments.Seal())
 	requireNoError(t, store.Checkpoint(store.Latest(), []byte("last")))

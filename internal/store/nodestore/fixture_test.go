@@ -187,7 +187,7 @@ func checkAccounting(t testing.TB, store *Store) {
 		blocks.AddSubtree(tree.root.Load())
 		for _, stub := range listStubs(tree.root.Load()) {
 			indexBytes += getIndexBytes(stub)
-			if isListed := stub.CacheSlot != 0; isListed != (stub.Subtree.Load() != 0) {
+			if isListed := stub.CacheSlot != 0; isListed != isCached(stub) {
 				t.Fatalf("stub %x has CacheSlot %d, expected one exactly if it is cached", stub.GetLabel().Key, stub.CacheSlot)
 			} else if isListed {
 				cachedCount++

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -13,7 +14,7 @@ type treeKey struct {
 	kind trie.Kind
 }
 
-// leafTable lists the stubs of the latest trees whose leaves are cached. They are few of all stubs if the data exceeds the
+// leafTable lists the stubs of the latest trees whose whole or pruned leaves are cached. They are few of all stubs if the data exceeds the
 // memory, so the evictor's clock passes over this table and not over the indexes.
 //
 // A stub leaves the table before it is retired. So one that is read from it stays valid for as long as a pin that was taken earlier.
@@ -25,14 +26,19 @@ type leafTable struct {
 	// freeIndexes is a stack, so a new leaf usually takes the slot that the hand has just passed.
 	freeIndexes []uint32
 	hand        int
-	trees       []treeKey
-	treeIndexes map[treeKey]uint32
+	// tick counts the revolutions. A revolution skips the idleTickCount ticks at which no leaf is due.
+	tick          uint32
+	idleTickCount int32
+	trees         []treeKey
+	treeIndexes   map[treeKey]uint32
 }
 
 type leafSlot struct {
 	// stub is 0 in a free slot.
 	stub      node.Reference
 	treeIndex uint32
+	// dueTick is a copy from the stub's leafState, so that the hand passes most slots without a cache miss.
+	dueTick uint32
 }
 
 // removedFlag is the bit of node.Stub.Usage that marks a stub that has left the latest trees.
@@ -40,6 +46,8 @@ const removedFlag = 1 << 31
 
 // isRemoved is stable under Store.writerMutex.
 func isRemoved(stub *node.Stub) bool { return stub.Usage.Load()&removedFlag != 0 }
+
+func isCached(stub *node.Stub) bool { return stub.Subtree.Load() != 0 || stub.Pruned.Load() != 0 }
 
 // recordChanges marks and drops the stubs in removed, and then lists those of added that are cached and still in the latest trees.
 func (t *leafTable) recordChanges(tree treeKey, added, removed []*node.Stub) {
@@ -51,7 +59,11 @@ func (t *leafTable) recordChanges(tree treeKey, added, removed []*node.Stub) {
 	}
 	treeIndex := t.getTreeIndexLocked(tree)
 	for _, stub := range added {
-		if stub.CacheSlot != 0 || isRemoved(stub) || stub.Subtree.Load() == 0 {
+		if stub.CacheSlot != 0 {
+			t.scheduleLocked(stub)
+			continue
+		}
+		if isRemoved(stub) || !isCached(stub) {
 			continue
 		}
 		index := uint32(len(t.slots))
@@ -61,8 +73,9 @@ func (t *leafTable) recordChanges(tree treeKey, added, removed []*node.Stub) {
 		} else {
 			t.slots = append(t.slots, leafSlot{})
 		}
-		t.slots[index] = leafSlot{stub.GetReference(), treeIndex}
+		t.slots[index] = leafSlot{stub: stub.GetReference(), treeIndex: treeIndex}
 		stub.CacheSlot = index + 1
+		t.scheduleLocked(stub)
 	}
 }
 
@@ -84,33 +97,83 @@ func (t *leafTable) dropLocked(stub *node.Stub) {
 	}
 }
 
-// evictLeaf clears the subtree of stub. The caller holds Store.writerMutex.
-func (t *leafTable) evictLeaf(stub *node.Stub) {
+// setPrunedLeaf replaces the pruned leaf of stub by pruned, which may be 0, and then clears its whole leaf if clearsSubtree. The
+// caller holds Store.writerMutex.
+func (t *leafTable) setPrunedLeaf(stub *node.Stub, pruned node.Reference, clearsSubtree bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.dropLocked(stub)
-	stub.Subtree.Store(0)
+	stub.Pruned.Store(pruned)
+	if clearsSubtree {
+		stub.Subtree.Store(0)
+		resetState(stub)
+	}
+	if !isCached(stub) {
+		t.dropLocked(stub)
+	} else if stub.CacheSlot != 0 {
+		t.scheduleLocked(stub)
+	}
 }
 
-// advanceHand calls visit with the next cached leaves, until one returns false or the revolution is finished. It passes
-// whole groups of slots, outside the mutex.
-func (t *leafTable) advanceHand(visit func(tree treeKey, stub *node.Stub) bool) (isFinished bool) {
-	var group [16]leafSlot
-	for visitedCount, continues := 0, true; continues && !isFinished && visitedCount < maxStepStubCount; visitedCount += len(group) {
+// scheduleLocked copies the tick of the next visit of the listed stub to its slot.
+func (t *leafTable) scheduleLocked(stub *node.Stub) {
+	slot := &t.slots[stub.CacheSlot-1]
+	slot.dueTick = leafState(stub.Usage.Load()).getDueTick(t.tick)
+	t.idleTickCount = min(t.idleTickCount, int32(slot.dueTick-t.tick))
+}
+
+// dueLeaf is a leaf whose visit is due at tick.
+type dueLeaf struct {
+	tree      treeKey
+	treeIndex uint32
+	stub      *node.Stub
+	tick      uint32
+}
+
+// advanceHand calls visit with the next leaves that are due, until one returns false or the revolution is finished. It visits whole
+// groups, outside the mutex. It returns the number of ticks that have passed, which is 0 within a revolution.
+func (t *leafTable) advanceHand(visit func(dueLeaf) bool) (tickCount int) {
+	group := make([]dueLeaf, 0, 16)
+	for visitedCount, continues := 0, true; ; visitedCount += len(group) {
 		t.mutex.Lock()
-		count, trees := copy(group[:], t.slots[t.hand:]), t.trees
-		t.hand += count
-		if isFinished = t.hand == len(t.slots); isFinished {
-			t.hand = 0
-		}
-		t.mutex.Unlock()
-		for _, slot := range group[:count] {
-			if slot.stub != 0 && !visit(trees[slot.treeIndex], slot.stub.GetStub()) {
-				continues = false
+		for _, visited := range group {
+			if visited.stub.CacheSlot != 0 {
+				t.scheduleLocked(visited.stub)
 			}
 		}
+		if t.hand == len(t.slots) {
+			tickCount = int(max(t.idleTickCount, 1))
+			t.tick += uint32(tickCount)
+			t.idleTickCount = maxHalfTickCount
+			t.hand = 0
+		}
+		if tickCount > 0 || !continues || visitedCount >= maxStepStubCount {
+			t.mutex.Unlock()
+			return tickCount
+		}
+		group = t.appendDueLocked(group[:0])
+		t.mutex.Unlock()
+		for _, due := range group {
+			continues = visit(due) && continues
+		}
 	}
-	return isFinished
+}
+
+// appendDueLocked moves the hand until group is full, or for a few microseconds.
+func (t *leafTable) appendDueLocked(group []dueLeaf) []dueLeaf {
+	const maxSlotCount = 4096
+	hand, idleTickCount := t.hand, t.idleTickCount
+	for end := min(hand+maxSlotCount, len(t.slots)); hand < end && len(group) < cap(group); hand++ {
+		slot := &t.slots[hand]
+		if remainingCount := int32(slot.dueTick - t.tick); slot.stub != 0 && remainingCount > 0 {
+			idleTickCount = min(idleTickCount, remainingCount)
+		} else if slot.stub != 0 {
+			slab.PrefetchRange(slab.Address(slot.stub), 2*node.InnerBytes)
+			group = append(group, dueLeaf{t.trees[slot.treeIndex], slot.treeIndex, slot.stub.GetStub(), t.tick})
+		}
+	}
+	t.hand = hand
+	t.idleTickCount = idleTickCount
+	return group
 }
 
 // hasLeaf reports whether the evictor has anything to evict. The late loads of orphans count as resident too, and only commits free those.

@@ -23,7 +23,10 @@ type leafUpdate struct {
 	// needsRecord asks writeRecords for a record of the leaf's entries. location is that record, or 0 until it is written.
 	needsRecord bool
 	location    segment.Location
-	evicts      bool
+	// evicts replaces the pruned leaf of stub by pruned, which may be 0, and evictsWhole then clears its whole leaf. applyUpdates takes
+	// over the memory of pruned.
+	evicts, evictsWhole bool
+	pruned              node.Reference
 	// isRequired means that the old record must go even if a commit has replaced stub in the meantime.
 	isRequired bool
 }
@@ -85,6 +88,7 @@ func (s *Store) applyUpdates(updates []leafUpdate) {
 	changes := linkChanges{store: s, latest: s.Latest()}
 	for index := range updates {
 		changes.applyUpdate(&updates[index])
+		changes.retired.AddSubtree(updates[index].pruned)
 	}
 	s.recordEvictions(len(changes.evicted) + len(changes.orphans))
 	s.writerMutex.Unlock()
@@ -139,17 +143,32 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 	}
 	// A leaf that was used after its selection may have been prefetched for the next commit.
 	isIdle := update.stub.Usage.Load()&node.UsedFlag == 0
-	if subtree := stub.Subtree.Load(); update.evicts && isIdle && subtree != 0 && stub.GetLocation() != 0 {
-		c.store.cache.leaves.evictLeaf(stub)
+	if !update.evicts || !isIdle || stub.GetLocation() == 0 {
+		return
+	}
+	subtree := stub.Subtree.Load()
+	evictsWhole := update.evictsWhole && subtree != 0
+	if evictsWhole {
 		c.evicted = append(c.evicted, evictedLeaf{stub, subtree})
 	}
+	c.setPrunedLeaf(stub, update.pruned, evictsWhole)
+	update.pruned = 0
+}
+
+// setPrunedLeaf is that of leafTable, and retires the former pruned leaf.
+func (c *linkChanges) setPrunedLeaf(stub *node.Stub, pruned node.Reference, clearsSubtree bool) {
+	c.retired.AddSubtree(stub.Pruned.Load())
+	c.store.cache.leaves.setPrunedLeaf(stub, pruned, clearsSubtree)
 }
 
 // dropSuccessorRecord makes the leaf that has inherited the record of removed unsaved, if it is still cached. A leaf that
-// every commit changes would otherwise never lose that record.
+// every commit changes would otherwise never lose that record. If it is pruned, it is evicted, so that the next commit loads it.
 func (c *linkChanges) dropSuccessorRecord(tree *treeState, removed *node.Stub) {
 	successor := nodetrie.FindStub(tree.getRoot(), removed.GetLabel().Key)
-	if successor.GetLocation() == removed.GetLocation() && successor.Subtree.Load() != 0 {
+	if successor.GetLocation() != removed.GetLocation() {
+		return
+	}
+	if c.setPrunedLeaf(successor, 0, false); successor.Subtree.Load() != 0 {
 		c.replaceStub(tree, successor, 0)
 	}
 }
@@ -158,7 +177,8 @@ func (c *linkChanges) dropSuccessorRecord(tree *treeState, removed *node.Stub) {
 func (c *linkChanges) replaceStub(tree *treeState, old *node.Stub, location segment.Location) *node.Stub {
 	subtree := old.Subtree.Load()
 	stub := node.NewStub(c.store.cache.memory, &node.StubContent{
-		Digest: old.GetDigest(), Label: old.GetLabel(), Subtree: subtree, Location: location, ByteCount: old.ByteCount, Version: old.Version,
+		Digest: old.GetDigest(), Label: old.GetLabel(), Subtree: subtree, Pruned: old.Pruned.Load(),
+		Location: location, ByteCount: old.ByteCount, Version: old.Version,
 	})
 	stub.Usage.Store(old.Usage.Load())
 	findLink(&tree.root, old.GetLabel()).Store(stub.GetReference())

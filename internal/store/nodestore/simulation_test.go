@@ -106,15 +106,19 @@ func (s *simulation) transfer() {
 	s.open()
 }
 
-// TestSimulationMatchesTheReference mixes commits, checkpoints of older snapshots, evictions, cleaning, expiry, crashes and transfers,
-// and reads old snapshots. Every limit and schedule must give the roots, results and proofs of the reference implementation.
+// TestSimulationMatchesTheReference mixes commits, checkpoints of older snapshots, pruning, evictions, cleaning, expiry, crashes and
+// transfers, and reads old snapshots. Every limit and schedule must give the roots, results and proofs of the reference implementation.
 func TestSimulationMatchesTheReference(t *testing.T) {
+	counts := newPruningCounts(t, 20)
 	runSeeds(t, *simulationSeedCount, func(t *testing.T, g generator) {
 		s := &simulation{generator: g, t: t, options: g.drawOptions(), saved: storetest.NewModel()}
 		s.open()
 		for range 50 {
 			if s.commit(); g.IntN(3) == 0 {
 				s.checkpoint()
+			}
+			if expected := s.history[len(s.history)-1].expected.Clone(); g.IntN(3) == 0 {
+				s.history = append(s.history, simulatedVersion{g.commitPruned(t, s.store, expected, counts), expected})
 			}
 			if g.IntN(4) == 0 {
 				requireNoError(t, evictLeaves(t.Context(), s.store, int64(g.IntN(2)*g.IntN(50<<10))))
@@ -127,6 +131,7 @@ func TestSimulationMatchesTheReference(t *testing.T) {
 			}
 			version := s.history[len(s.history)-1-g.IntN(2)*g.IntN(len(s.history))]
 			g.checkSnapshot(t, version.snapshot, version.expected)
+			counts.countReads(version.snapshot)
 			switch g.IntN(30) {
 			case 0, 1:
 				s.crash()

@@ -16,8 +16,7 @@ type treeResult struct {
 	nodetrie.Result
 	// allocated has the blocks to free if the commit is abandoned.
 	allocated []nodetrie.Block
-	// orphans is as in generation. evictedCount is the number of new stubs whose leaves are not cached.
-	orphans      []*node.Stub
+	// evictedCount is the number of new stubs whose leaves are not cached, beside the successors of Orphans.
 	evictedCount int
 }
 
@@ -137,8 +136,8 @@ func (c *slicedCommit) copyStub(old *node.Stub) *node.Stub {
 	c.replaceBlock(link, stub.GetReference())
 	c.ownStubs[stub] = true
 	c.result.RemovedStubs = append(c.result.RemovedStubs, old)
-	c.result.orphans = append(c.result.orphans, old)
-	c.result.evictedCount++
+	c.result.Orphans = append(c.result.Orphans, old)
+	c.result.Retired.AddSubtree(old.Pruned.Load())
 	return stub
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
@@ -234,6 +235,10 @@ func (r *leafReader) cacheLeaf(stub *node.Stub, content []byte) (node.Reference,
 	if err != nil {
 		return 0, err
 	}
+	if pruned := stub.Pruned.Load(); pruned != 0 {
+		fragment.CopyMarks(loaded, fragment.Get(pruned))
+	}
+	resetState(stub)
 	for !stub.Subtree.StoreIfEmpty(loaded) {
 		if cached := stub.Subtree.Load(); cached != 0 {
 			r.allocator.Heap.Free(r.allocator.Allocated)

@@ -166,8 +166,11 @@ func TestConcurrentUse(t *testing.T) {
 			requireNoError(t, err)
 		}
 	})
+	counts := newPruningCounts(t, 1)
 	for range 200 {
 		current.Store(&version{g.commitBatch(t, store, expected), expected.Clone()})
+		counts.countReads(store.Latest())
+		current.Store(&version{g.commitPruned(t, store, expected, counts), expected.Clone()})
 		store.ExpireBefore(store.Latest())
 		store.recycler.recycleExpired(0)
 	}
