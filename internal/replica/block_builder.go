@@ -43,6 +43,11 @@ func getTimedWork(block *state.Block) work.Units {
 // HasRoom implements consensus.Pacer.
 func (b *blockBuilder) HasRoom() bool { return b.replica.flowWindow.GetBlockLimit(time.Now()) > 0 }
 
+// GetCertificateWait implements consensus.Pacer.
+func (b *blockBuilder) GetCertificateWait() time.Duration {
+	return b.replica.flowWindow.GetCertificateWait(time.Now())
+}
+
 // HasBacklog implements consensus.Pacer.
 func (b *blockBuilder) HasBacklog() bool { return b.hasBacklog }
 

@@ -12,13 +12,19 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 )
 
-// maxUncommittedEntries bounds the leader's entries beyond its position.
-const maxUncommittedEntries = 16
+const (
+	// maxUncommittedEntries bounds the leader's entries beyond its position.
+	maxUncommittedEntries = 16
+	// A large cluster in which a payload has had no certificate for maxCertificateWaitIntervals block intervals may be losing its leader.
+	maxCertificateWaitIntervals = 3
+)
 
 // Pacer limits a leader's payloads to what the application can execute. Its methods must not block.
 type Pacer interface {
 	// HasRoom reports whether the next payload may have items that cost execution.
 	HasRoom() bool
+	// GetCertificateWait returns how long the oldest uncertified payload has waited, or 0.
+	GetCertificateWait() time.Duration
 	// HasBacklog reports whether the last call of BuildPayload may have left items. The next block then follows as soon as it has room.
 	HasBacklog() bool
 	// AddProposal receives the timestamp of each block that is proposed with the last result of BuildPayload.
@@ -106,16 +112,22 @@ func (c *Core) hasBacklog() bool {
 	return c.proposer.isBacklogged || c.config.Pacer != nil && c.config.Pacer.HasBacklog()
 }
 
-// getBlockLimit returns the uplink's limit if the Pacer has room, and 0 until the term's first commit in a large cluster. Urgent messages
-// cost its leader several times the copies, which would delay the entries that the quorum lacks.
+// getBlockLimit returns the uplink's limit, or 0 while the next payload may have only items that must not wait.
 func (c *Core) getBlockLimit() int {
-	if c.replicaCount > relay.MaxUndividedReplicas && c.position.Term < c.disk.state.Term {
-		return 0
-	}
-	if c.config.Pacer != nil && !c.config.Pacer.HasRoom() {
+	if c.mayDelayFailover() || c.config.Pacer != nil && !c.config.Pacer.HasRoom() {
 		return 0
 	}
 	return c.proposer.window.getBlockLimit()
+}
+
+// mayDelayFailover reports whether a large cluster is in a change of leader, or may be just before one. Until the first commit of a
+// term, urgent messages cost its leader several times the copies, also of each block that its predecessor has left to a part of the voters.
+func (c *Core) mayDelayFailover() bool {
+	if c.replicaCount <= relay.MaxUndividedReplicas {
+		return false
+	}
+	lacksCertificates := c.config.Pacer != nil && c.config.Pacer.GetCertificateWait() > maxCertificateWaitIntervals*c.getBlockInterval()
+	return lacksCertificates || c.position.Term < c.disk.state.Term
 }
 
 func (c *Core) proposeBlock(interval time.Duration) {

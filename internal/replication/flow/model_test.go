@@ -11,9 +11,11 @@ import (
 const (
 	// modelWriteAllowance is that of a write of the social workload.
 	modelWriteAllowance = 150
-	// tickInterval and idleInterval are those of package consensus.
-	tickInterval = 20 * time.Millisecond
-	idleInterval = 250 * time.Millisecond
+	// These are the values of package consensus. largeClusterInterval is the block interval of 150 voters.
+	largeClusterInterval        = 160 * time.Millisecond
+	maxCertificateWaitIntervals = 3
+	tickInterval                = 20 * time.Millisecond
+	idleInterval                = 250 * time.Millisecond
 	// modelMaxWait is the wait after which the model's queue refuses a write, apart from the time of one interruption.
 	modelMaxWait = 1500 * time.Millisecond
 )
@@ -159,6 +161,9 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 			queue = append(queue, modelBatch{now, count})
 		}
 		limit, writeAllowance := window.GetBlockLimit(toTime(now)), m.getWriteAllowance(now)
+		if interval >= largeClusterInterval && window.GetCertificateWait(toTime(now)) > maxCertificateWaitIntervals*interval {
+			limit = 0
+		}
 		if isInterrupted && m.interruptions.kind == election || now < nextBlock && (!isBacklogged || limit == 0) {
 			continue
 		}

@@ -66,6 +66,8 @@ type Window struct {
 type uncertifiedBlock struct {
 	timestamp int64
 	work      work.Units
+	// proposal is zero for a block of an earlier term.
+	proposal time.Time
 }
 
 // SetPace replaces the result of the reports.
@@ -116,6 +118,16 @@ func (w *Window) GetBlockLimit(now time.Time) work.Units {
 	return min(blockLimit, freeWork)
 }
 
+// GetCertificateWait returns how long the oldest uncertified work has waited, or 0. That of an earlier term has waited longest.
+func (w *Window) GetCertificateWait(now time.Time) (wait time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, block := range w.blocks {
+		wait = max(wait, now.Sub(block.proposal))
+	}
+	return wait
+}
+
 // IsStepDue reports whether the next block that has room may run a step of jobs.
 func (w *Window) IsStepDue(now time.Time) bool {
 	w.mutex.Lock()
@@ -133,7 +145,7 @@ func (w *Window) AddProposal(now time.Time, timestamp int64, allowance work.Unit
 	if allowance == 0 {
 		return
 	}
-	w.blocks = append(w.blocks, uncertifiedBlock{timestamp, blockWork + allowance})
+	w.blocks = append(w.blocks, uncertifiedBlock{timestamp, blockWork + allowance, now})
 	// The cap keeps one write with a huge allowance from stopping the cluster for a minority.
 	pacedTime := min(w.pace.MinCost.getTime(blockWork+allowance), windowTime)
 	w.pacedUntil = slices.MaxFunc([]time.Time{w.pacedUntil, now}, time.Time.Compare).Add(pacedTime)
@@ -148,7 +160,7 @@ func (w *Window) AddCommitted(timestamp int64, allowance work.Units) {
 	defer w.mutex.Unlock()
 	isOwnProposal := w.termStart != 0 && timestamp >= w.termStart
 	if allowance > 0 && timestamp > max(w.lastRead, w.lastCertified) && !isOwnProposal {
-		w.blocks = append(w.blocks, uncertifiedBlock{timestamp, blockWork + allowance})
+		w.blocks = append(w.blocks, uncertifiedBlock{timestamp: timestamp, work: blockWork + allowance})
 	}
 	w.lastRead = max(w.lastRead, timestamp)
 }

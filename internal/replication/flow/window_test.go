@@ -129,3 +129,15 @@ func TestJobsContinueSoonAfterAnOutageDuringAStep(t *testing.T) {
 		t.Errorf("no step is due %v after the outage", maxStepPause)
 	}
 }
+
+func TestCertificateWaitIsThatOfTheOldestWork(t *testing.T) {
+	window, now := newOpenWindow(Pace{QuorumCost: testCost}), toTime(time.Minute)
+	window.AddProposal(now.Add(-3*time.Second), 2, 0, false)
+	window.AddProposal(now.Add(-2*time.Second), 3, 1, false)
+	window.AddProposal(now.Add(-time.Second), 4, 1, false)
+	for index, expected := range []time.Duration{2 * time.Second, time.Second, 0} {
+		if window.AddCertificate(now, int64(2+index)); window.GetCertificateWait(now) != expected {
+			t.Errorf("after block %d, the wait is %v, expected %v", 2+index, window.GetCertificateWait(now), expected)
+		}
+	}
+}

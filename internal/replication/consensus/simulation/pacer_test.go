@@ -42,6 +42,8 @@ func (p *pacer) setStatus(isLeader bool, blockInterval time.Duration) {
 
 func (p *pacer) HasRoom() bool { return p.window.GetBlockLimit(p.getTime()) > 0 }
 
+func (p *pacer) GetCertificateWait() time.Duration { return p.window.GetCertificateWait(p.getTime()) }
+
 func (p *pacer) HasBacklog() bool { return false }
 
 func (p *pacer) AddProposal(timestamp int64) {

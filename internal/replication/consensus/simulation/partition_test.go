@@ -89,10 +89,10 @@ func TestLoadedPartitionKeepsTheTimeLimits(t *testing.T) {
 	}
 }
 
-// These seeds are the slowest of the first 40. See journal/bugs/new-leader-filled-its-link.md.
+// These seeds are the slowest of the first 16. See journal/bugs/new-leader-filled-its-link.md.
 func TestKnownIssueLoadedPartitionCanExceedTheLimit(t *testing.T) {
 	t.Parallel()
-	if times := measureLoadedPartition(t, 7).getMaximum(measureLoadedPartition(t, 37)); times.gap <= failoverLimit && times.firstRead <= readLimit {
+	if times := measureLoadedPartition(t, 7).getMaximum(measureLoadedPartition(t, 16)); times.gap <= failoverLimit && times.firstRead <= readLimit {
 		t.Errorf("%v, expected the known issue", times)
 	}
 }
