@@ -1,5 +1,7 @@
 # Client retries and hedging
 
+[A later design](client-transport.md) has replaced this policy, and keeps most of its findings.
+
 ## Problem
 
 One client must hide a dead, paused, slow, lagging, overloaded or lying replica, and must not multiply the load when all

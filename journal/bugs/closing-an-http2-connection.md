@@ -1,4 +1,4 @@
-# One bad answer ended every Go call on an HTTP/2 connection (open)
+# One bad answer ended every Go call on an HTTP/2 connection
 
 **Found by** an independent test of the Go client, as a lead. With an HTTP/2 `Transport`, an invalid response failed a concurrent attempt with "use of closed network connection", in 20 of 20 runs.
 The client's own transport has a custom dialer, and so does not offer HTTP/2.
@@ -9,4 +9,4 @@ The client's own transport has a custom dialer, and so does not offer HTTP/2.
 
 That tester also found that a silently dropped HTTP/2 connection [was never replaced](silent-http2-connection.md).
 
-**Test.** `TestKnownIssueInvalidResponseEndsOtherAttemptsOfAnHTTP2Connection`.
+**Fixed** by [the new transport](../client-transport.md). The test is `TestInvalidResponseSparesOtherAttemptsOfAnHTTP2Connection`.

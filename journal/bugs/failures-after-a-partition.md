@@ -36,3 +36,5 @@ A TypeScript call reaches 11 to 20, because it backs off only after trying every
 
 Two more runs with it reached the script's timeout of 100 s before they reported. The last run in the table skipped 313 backoffs, and 1,035 attempts of writes were refused as `overloaded`. A lagging replica forwards each copy of a write,
 so the retries may feed that overload. The machine was shared, the runs are few, and I did not count the refusals without the change. Since it may cause more failures than it removes, it stays out.
+
+[The new transport](../client-transport.md) has since fixed the first calls.

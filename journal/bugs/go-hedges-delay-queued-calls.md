@@ -1,4 +1,4 @@
-# Hedges of slow attempts delay queued calls in Go (open)
+# Hedges of slow attempts delay queued calls in Go
 
 **Found by** the comparison for [replaced attempts](go-replaced-attempts-delay-queued-calls.md). With answers of 3 s and 64 slots, 192 reads need 9 s, but 80 time out, also without any replacement.
 So do 51 of 450 at a steady 15 reads/s, which need 70% of the slots.
@@ -18,4 +18,4 @@ Failed calls in simulated time, as means of 1 to 20 runs:
 
 Both fail calls that succeed now when one replica is silent, which is the more common fault.
 
-**Test.** `TestKnownIssueHedgesOfSlowAttemptsDelayQueuedCalls`.
+**Fixed** by [the new transport](../client-transport.md). The test is `TestHedgesOfSlowAttemptsDelayNoQueuedCall`.

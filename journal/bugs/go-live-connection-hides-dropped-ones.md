@@ -1,4 +1,4 @@
-# One live connection hides a Go client's dropped ones (open)
+# One live connection hides a Go client's dropped ones
 
 **Found by** an independent test of the failover. After a NAT dropped only the idle connections, 7 to 12 of 20 concurrent reads timed out.
 
@@ -6,4 +6,4 @@
 
 **Tried, not kept.** They were also closed once a connection that had been idle for 2 s stayed silent for 2 s. None of 20 reads failed in one run. It was only tested together with [shared slots](go-replaced-attempts-delay-queued-calls.md), and had no test that failed without it.
 
-**Test.** `TestKnownIssueLiveConnectionHidesDroppedOnes`, which runs the monitor on a model of the connections.
+**Fixed** by [the new transport](../client-transport.md). The test is `TestDroppedConnectionsAreClosedBesideALiveOne`.

@@ -67,3 +67,5 @@ The simulated columns have 30,000 reads at 90% of the capacity of six endpoints,
 
 The last is the best lead. It estimates the time to drain as the queue's length times the mean latency, divided by the slots. It failed more reads with mixed timeouts, doubles the median latency with those of 10 s,
 and was not run on real processes or under the fault check's `overload`.
+
+[The new transport](../client-transport.md) has since fixed the order of the queue, for waits of up to 625 ms.

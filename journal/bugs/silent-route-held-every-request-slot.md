@@ -19,3 +19,5 @@ In an overload (`bench`, 15,000 feeds/s and 3,000 writes/s, four replicas on one
 **Open.** Requests of 110 KB count as uploading until their timeout: `TestKnownIssueLargeRequestsAtASilentRouteHoldEverySlot`. A socket's buffer hides whether they are.
 
 **Later.** The replacement timed out slow reads, and now [waits for a loss probe](go-replaced-attempts-delay-queued-calls.md).
+
+[The new transport](../client-transport.md) has since fixed the large requests in Go.

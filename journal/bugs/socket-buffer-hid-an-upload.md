@@ -34,3 +34,5 @@ after which its hedge delay does not double. These are single runs of Go in simu
 | 50 KB, four silent attempts | 6.5 s | **Timeout** | 6.5 s |
 | 200 KB at 32 KB/s | 8.3 s | 8.3 s | **Timeout** |
 | 120 KB at 16 KB/s | Timeout | Timeout | Timeout |
+
+[The new transport](../client-transport.md) has since fixed both remaining cases.

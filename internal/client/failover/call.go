@@ -117,7 +117,7 @@ func (c *call) takeBackoff() time.Duration {
 
 func (c *call) reserve(target *endpoint, route uint32) {
 	target.health[c.class].slotCount++
-	c.reserved = &attempt{target: target, route: route, holdsSlot: true}
+	c.reserved = &attempt{target: target, class: c.class, route: route, holdsSlot: true}
 }
 
 func (c *call) leaveQueue() {
@@ -166,7 +166,7 @@ func (t *table) finishAttempt(finished *attempt, now instant) {
 // continueAt gives the next attempt the endpoint, the route and the slot of previous. The pending attempts are obsolete.
 func (c *call) continueAt(previous *attempt, now instant) {
 	c.detachPending(now, false)
-	c.reserved = &attempt{target: previous.target, route: previous.route, holdsSlot: previous.holdsSlot}
+	c.reserved = &attempt{target: previous.target, class: c.class, route: previous.route, holdsSlot: previous.holdsSlot}
 	previous.holdsSlot = false
 }
 
@@ -287,7 +287,7 @@ func (c *call) close(cause error, now instant) {
 		c.leaveQueue()
 	}
 	if c.reserved != nil {
-		c.table.releaseSlot(c.reserved.target, c.class, now)
+		c.table.finishAttempt(c.reserved, now)
 	}
 	c.detachPending(now, errors.Is(cause, context.DeadlineExceeded))
 }

@@ -44,7 +44,7 @@ func (e *exchange) discardUnsentBytes() {
 // replaceIfSilent gives later requests new connections. A NAT or a firewall may have dropped all idle ones, and each
 // attempt would discover only one. Slow responses still arrive. It requires Pool.mutex.
 func (e *exchange) replaceIfSilent(now instant) {
-	if now < e.getQuietTime()+silenceTimeout || e.isLongPoll {
+	if now < max(e.start, instant(e.progressTime.Load()))+silenceTimeout || e.isLongPoll {
 		return
 	}
 	if e.start > e.target.retireTime {

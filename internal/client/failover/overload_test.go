@@ -230,28 +230,45 @@ func TestWritesAreNotHedgedWhileOthersQueueAndAReplicaMayHoldThem(t *testing.T) 
 	})
 }
 
-// In order of arrival, each call takes 250 or 500 ms.
+// countFailuresOfWorkers runs workerCount loops of reads that take 50 ms, after a first stall of the only endpoint.
+func countFailuresOfWorkers(t *testing.T, workerCount int, stall time.Duration) int64 {
+	var failureCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 1, 1)
+		resumeTime, end := time.Now().Add(stall), time.Now().Add(callTimeout+2*time.Second)
+		replicas.setFault(1, func(request *http.Request) (string, error) {
+			return answerAfter(max(time.Until(resumeTime), 0)+50*time.Millisecond, "valid", nil)(request)
+		})
+		var workers sync.WaitGroup
+		for range workerCount {
+			workers.Go(func() {
+				for time.Now().Before(end) {
+					if call(t.Context(), pool, "") != nil {
+						failureCount.Add(1)
+					}
+				}
+			})
+			time.Sleep(time.Microsecond)
+		}
+		workers.Wait()
+	})
+	return failureCount.Load()
+}
+
+// In order of arrival, each call takes 250 or 500 ms. The stall makes the queue as old as that of an overload.
 func TestQueueStarvesNoWorker(t *testing.T) {
 	for _, workerCount := range []int{5 * maxInFlight, 10 * maxInFlight} {
-		synctest.Test(t, func(t *testing.T) {
-			replicas, pool := newFleet(t, 1, 1)
-			replicas.setFault(1, answerAfter(50*time.Millisecond, "valid", nil))
-			end := time.Now().Add(callTimeout + 2*time.Second)
-			var failureCount atomic.Int64
-			var workers sync.WaitGroup
-			for range workerCount {
-				workers.Go(func() {
-					for time.Now().Before(end) {
-						if call(t.Context(), pool, "") != nil {
-							failureCount.Add(1)
-						}
-					}
-				})
-				time.Sleep(time.Microsecond)
+		for _, stall := range []time.Duration{0, time.Second} {
+			if failureCount := countFailuresOfWorkers(t, workerCount, stall); failureCount > 0 {
+				t.Errorf("%d calls of %d workers failed after a stall of %v, expected none", failureCount, workerCount, stall)
 			}
-			if workers.Wait(); failureCount.Load() > 0 {
-				t.Errorf("%d calls of %d workers failed, expected none", failureCount.Load(), workerCount)
-			}
-		})
+		}
+	}
+}
+
+// In order of arrival, each call would take 1 s.
+func TestKnownIssueLongQueueStarvesReads(t *testing.T) {
+	if countFailuresOfWorkers(t, 20*maxInFlight, 0) == 0 {
+		t.Error("no call failed, expected the known issue")
 	}
 }

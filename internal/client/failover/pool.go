@@ -141,10 +141,11 @@ func (p *Pool) Call(ctx context.Context, request Request) (*Response, error) {
 	p.mutex.Lock()
 	d.call = p.table.newCall(&request, p.readClock(), deadline.Sub(p.origin))
 	d.call.wake = func() { d.timer.Reset(0) }
-	response, err := d.run()
-	d.call.close(ctx.Err(), p.readClock())
-	p.mutex.Unlock()
-	d.timer.Stop()
-	close(d.done)
-	return response, err
+	defer func() {
+		d.call.close(ctx.Err(), p.readClock())
+		p.mutex.Unlock()
+		d.timer.Stop()
+		close(d.done)
+	}()
+	return d.run()
 }
