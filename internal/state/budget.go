@@ -164,9 +164,7 @@ func (b *blockExecution) deferExcessiveWrites(g group, m *meter) {
 		if excessTicks <= 0 {
 			continue
 		}
-		payers := append(sharers[payer(index)], payer(index))
-		slices.Sort(payers)
-		payers = slices.Compact(payers)
+		payers := slices.Compact(slices.Sorted(slices.Values(append(sharers[payer(index)], payer(index)))))
 		for _, deferred := range payers {
 			position := g.start + int(deferred)
 			b.budget.raiseAllowance(position, b.Writes[position].Account, growth*(toTicks(b.Allowances[position])+excessTicks/len(payers)))

@@ -231,7 +231,7 @@ func TestRandomAllowancesGiveTheNaiveRootOnEachReplica(t *testing.T) {
 			newMeteredHistory := func() (*fixture, *generator, *model) {
 				f, g, m := newHistory(t, seed, options)
 				random := rand.New(rand.NewPCG(uint64(seed), 1))
-				f.getAllowance = func(*write.Signed) work.Units { return work.Units(random.IntN(1 + 40*(seed%8+1))) }
+				f.getAllowance = func(*write.Signed) work.Units { return work.Units(random.IntN(30 * (1 + seed%4))) }
 				f.onBlock = func(_ state.Input, effects *state.Effects) { deferredCount += len(effects.Deferred) }
 				return f, g, m
 			}

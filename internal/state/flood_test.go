@@ -51,7 +51,6 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		floodUpdateCount, largeUpdateCount = 149, 200
 		// No refusal names a deferred write that the queue drops, so its request ends after requestTimeout.
 		requestTimeout                 = 3 * time.Second
-		windowWork, blockWork          = 700_000, 175_000
 		largeWriteInterval, retryDelay = 200 * time.Millisecond, 500 * time.Millisecond
 	)
 	s := schematest.Parse(t, `{"version": 1, "collections": [{"name": "users", "primary_key": ["id"], "write": {"owner_field": "owner"},
@@ -65,6 +64,8 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 	f := newFixture(t, s, state.Options{MaxBlockWork: state.DefaultMaxBlockWork / workDivisor, SharedAllowance: state.SharedAllowance / workDivisor}, accounts...)
 	f.executeBlock()
 	start, queue := time.UnixMicro(f.timestamp), flow.NewQueue(math.MaxInt)
+	var window flow.Window
+	var timer flow.ExecutionTimer
 	signedWrites := map[string]*write.Signed{}
 	addWrite := func(origin flow.Origin, owner string, elementCount, updateCount int) *write.Signed {
 		id, aliases := int(f.writeCount), make([]string, elementCount)
@@ -81,9 +82,10 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		return signed
 	}
 	type uncertifiedBlock struct {
-		allowance       work.Units
-		certificateTime time.Duration
-		deferred        flow.Batch
+		timestamp           int64
+		allowance, usedWork work.Units
+		certificateTime     time.Duration
+		deferred            flow.Batch
 	}
 	var blocks []uncertifiedBlock
 	var executionEnd time.Duration
@@ -104,7 +106,12 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		for ; len(blocks) > 0 && blocks[0].certificateTime <= elapsed; blocks = blocks[1:] {
 			queue.AddDeferred(now, blocks[0].deferred)
 			queue.ReportCertificate(now)
+			window.AddCertificate(now, blocks[0].timestamp)
+			if blocks[0].allowance > 0 {
+				timer.FinishBlock(start.Add(blocks[0].certificateTime), blocks[0].usedWork)
+			}
 		}
+		window.SetPace(flow.Histogram{flow.NewReport(timer.GetCost(now), 0): 1}.GetPace(1), interval)
 		maps.DeleteFunc(floodArrivals, func(_ *write.Signed, arrival time.Duration) bool { return elapsed-arrival > requestTimeout })
 		for len(floodArrivals) < flood.concurrency {
 			origin := flow.Origin{Replica: floodReplica, RequestID: uint64(len(floodWrites))}
@@ -122,11 +129,7 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		for _, origin := range retries[elapsed] {
 			queue.Add(now, origin, newBatch(s, largeWrites[origin.RequestID]), flow.KeyIndexes{})
 		}
-		var freeWork work.Units = windowWork
-		for _, block := range blocks {
-			freeWork -= block.allowance
-		}
-		batch, refusals := queue.TakeBlock(now, flow.BlockLimit{Bytes: math.MaxInt, Work: min(freeWork, blockWork)}, math.MaxInt)
+		batch, refusals := queue.TakeBlock(now, flow.BlockLimit{Bytes: math.MaxInt, Work: window.GetBlockLimit(now)}, math.MaxInt)
 		for _, refusal := range refusals {
 			switch refusal.Replica {
 			case floodReplica:
@@ -141,6 +144,10 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		for index, data := range batch.Writes {
 			input.Writes = append(input.Writes, signedWrites[string(data)])
 			input.Allowances = append(input.Allowances, batch.Allowances[index]/getScale(data))
+		}
+		allowance := work.Sum(batch.Allowances)
+		if window.AddProposal(now, f.timestamp, allowance, false); allowance > 0 {
+			timer.StartBlock(now, allowance)
 		}
 		effects, workBytes, err := f.machine.MeasureBlock(input)
 		if err != nil {
@@ -160,7 +167,9 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 		for index, data := range effects.Deferred {
 			effects.DeferredAllowances[index] *= getScale(data)
 		}
-		blocks, result.maxLatency = append(blocks, uncertifiedBlock{work.Sum(batch.Allowances), executionEnd, flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances}}), max(result.maxLatency, executionEnd-elapsed)
+		deferred := flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances}
+		blocks = append(blocks, uncertifiedBlock{f.timestamp, allowance, effects.Work * workDivisor, executionEnd, deferred})
+		result.maxLatency = max(result.maxLatency, executionEnd-elapsed)
 	}
 	for _, arrival := range arrivals { // A write that never applies has taken at least this long.
 		result.maxLargeWriteTime = max(result.maxLargeWriteTime, executionEnd-arrival)
