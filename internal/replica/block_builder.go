@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/work"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -54,11 +55,11 @@ func (b *blockBuilder) HasBacklog() bool { return b.hasBacklog }
 // buildPayload returns the payload of the next block, or nil if it is empty.
 func (b *blockBuilder) buildPayload(targetBytes int) []byte {
 	r, now := b.replica, time.Now()
-	limit := flow.BlockLimit{Bytes: min(targetBytes, int(r.settings.Memory/blockMemoryDivisor)), Work: r.flowWindow.GetBlockLimit(now)}
+	limit := flow.BlockLimit{Bytes: min(targetBytes, int(r.settings.Memory/blockMemoryDivisor)), Work: r.flowWindow.GetBlockLimit(now), SegmentBytes: targetBytes}
 	batch, refusals := r.queue.TakeBlock(now, limit, maxBlockWriteBytes)
 	r.sendRefusals(refusals)
 	b.hasBacklog = reachesLimit(batch, limit)
-	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: batch.Writes, Allowances: batch.Allowances}
+	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: batch.Writes, Allowances: batch.Allowances, SegmentKind: batch.SegmentKind}
 	if hasRoom := limit.Bytes > 0 && limit.Work > 0; hasRoom && b.hasJobs.Load() && r.flowWindow.IsStepDue(now) {
 		maxAllowance := state.WholeStepAllowance * work.Units(min(r.settings.Memory, wholeStepMemoryBytes)) / wholeStepMemoryBytes
 		block.JobAllowance = r.allowances.raiseJobAllowance(min(limit.Work, maxAllowance))
@@ -75,7 +76,7 @@ func reachesLimit(batch flow.Batch, limit flow.BlockLimit) bool {
 	for _, data := range batch.Writes {
 		byteCount += len(data)
 	}
-	return byteCount >= limit.Bytes || work.Sum(batch.Allowances) >= limit.Work || len(batch.Writes) == flow.MaxBlockWriteCount
+	return batch.SegmentKind != write.NoSegment || byteCount >= limit.Bytes || work.Sum(batch.Allowances) >= limit.Work || len(batch.Writes) == flow.MaxBlockWriteCount
 }
 
 // AddProposal implements consensus.Pacer.

@@ -48,6 +48,8 @@ type Block struct {
 	Writes [][]byte
 	// Allowances is parallel to Writes. It is nil before RulesVersion4, and Append writes 0 for a missing element.
 	Allowances []work.Units
+	// SegmentKind describes the last of Writes. It is NoSegment if there is none, and before RulesVersion4.
+	SegmentKind write.SegmentKind
 }
 
 // GetAllowance returns the most work that the effects of b can have, jobs included. It is 0 for a block
@@ -65,6 +67,9 @@ func (b *Block) GetInput(height uint64, timestamp int64, writes []*write.Signed)
 	if b.Rules >= RulesVersion4 {
 		input.Allowances, input.JobAllowance = b.Allowances, b.JobAllowance
 	}
+	if b.SegmentKind != write.NoSegment {
+		input.SegmentKind, input.Segment = b.SegmentKind, b.Writes[len(b.Writes)-1]
+	}
 	return input
 }
 
@@ -78,7 +83,7 @@ func (b *Block) GetStepDivisor() uint8 {
 
 // Append appends the encoding of b, which is within the limits of a block.
 func (b *Block) Append(destination []byte) []byte {
-	maxBytes := 1 + (3+2*len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
+	maxBytes := 2 + (3+2*len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
 	for _, data := range b.Writes {
 		maxBytes += len(data)
 	}
@@ -104,6 +109,9 @@ func (b *Block) Append(destination []byte) []byte {
 			allowance = b.Allowances[index]
 		}
 		destination = binary.AppendUvarint(destination, uint64(allowance))
+	}
+	if rules >= RulesVersion4 && len(b.Writes) > 0 {
+		destination = append(destination, byte(b.SegmentKind))
 	}
 	return destination
 }
@@ -144,6 +152,9 @@ func ParseBlock(data []byte) (*Block, error) {
 		block.Allowances = make([]work.Units, len(block.Writes))
 		for index := range block.Allowances {
 			block.Allowances[index] = readAllowance(&reader)
+		}
+		if len(block.Writes) > 0 {
+			block.SegmentKind = write.SegmentKind(reader.ReadCount("segment kind", int(write.LastSegment)))
 		}
 	}
 	if err := reader.Finish(); err != nil {

@@ -74,6 +74,8 @@ type group struct {
 	maxStepTicks int
 	// skipsStep makes a group of the schema job only read its position.
 	skipsStep bool
+	// readsSegments makes a group execute nothing. It only gives a view of the state.
+	readsSegments bool
 	// defersDeletion makes a step leave the document of its single item to a later step.
 	defersDeletion bool
 }
@@ -93,6 +95,9 @@ func (b *blockExecution) run() error {
 	whole := group{end: len(b.Writes), maxWorkBytes: b.getMaxUnsplitBytes(), isLast: true}
 	if b.Rules == RulesVersion1 {
 		return b.executeWithoutLimit(whole) // See applyWithinEstimate.
+	}
+	if err := b.joinSegments(); err != nil {
+		return err
 	}
 	if err := b.runJobs(); err != nil {
 		return err

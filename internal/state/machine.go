@@ -21,7 +21,7 @@ import (
 
 // Options configures a Machine. All replicas of a cluster must have equal options.
 type Options struct {
-	// ClusterID is part of a schema's revision.
+	// ClusterID is part of a schema's revision, and of the message that a write signs.
 	ClusterID certificate.ClusterID
 	// ChangeMembership returns the membership document that results from the body of an admin's
 	// SetMembership operation, or an error to reject it. stored is nil before the first change.
@@ -41,6 +41,8 @@ func (o *Options) getMaxGroupBytes() int { return o.MaxBlockWork * WorkUnitBytes
 type Machine struct {
 	store   *store.Store
 	options Options
+	// verifier checks the signatures of split writes.
+	verifier *write.Verifier
 
 	mutex sync.Mutex
 	// catalog, rules and jobKinds are those after the last prepared block. Only Prepare changes them.
@@ -110,7 +112,7 @@ func NewMachine(store *store.Store, options Options) (*Machine, error) {
 	if options.MaxBlockWork == 0 {
 		options.MaxBlockWork = DefaultMaxBlockWork
 	}
-	return &Machine{store: store, options: options, catalog: current, rules: rules, jobKinds: allJobKinds}, nil
+	return &Machine{store: store, options: options, verifier: write.NewVerifier(options.ClusterID[:], 0), catalog: current, rules: rules, jobKinds: allJobKinds}, nil
 }
 
 // LoadSchema returns the public schema of snapshot.
@@ -125,7 +127,7 @@ func LoadSchema(snapshot *store.Snapshot) (*schema.Schema, error) {
 // ListUnderivedTrees returns the names of the Plain trees that are neither the schema nor a function
 // of the documents. At genesis, they hold at most the status of the change stream.
 func ListUnderivedTrees() []string {
-	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree, JobsTree, deletionsTree, ownersTree, write.PositionsTree, changes.Tree}
+	return []string{write.ResultsTree, usageTree, membershipTree, backfillTree, takedownsTree, rulesTree, JobsTree, deletionsTree, ownersTree, segmentsTree, write.PositionsTree, changes.Tree}
 }
 
 // GetSchema returns the public schema after the last prepared block. It must not be called during Prepare.
@@ -144,6 +146,9 @@ type Input struct {
 	// Allowances and JobAllowance are those of a Block of RulesVersion4. nil and 0 leave the writes and the jobs unmetered.
 	Allowances   []work.Units
 	JobAllowance work.Units
+	// Segment is the wire form of the last of Writes, unless SegmentKind is NoSegment.
+	SegmentKind write.SegmentKind
+	Segment     []byte
 	// Writes come from VerifyWrites.
 	Writes []*write.Signed
 }

@@ -89,6 +89,8 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog))
 	prepared.execution = e
 	switch {
+	case g.readsSegments:
+		return prepared
 	case g.skipsStep:
 		e.loadScanPosition()
 		return prepared
@@ -102,7 +104,7 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 		e.backfillIndexes()
 	}
 	if e.deriveChanges(); g.isLast && e.err == nil {
-		e.finishBlock(b.previousRules)
+		e.finishBlock(b.previousRules, &b.Input)
 	}
 	return prepared
 }

@@ -96,8 +96,8 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 		}
 	}
 	if len(trees) > 0 {
-		// The position of a job's scan is a key of such a tree, and a violation in the catalog has two.
-		trees = append(trees, JobsTree, schema.Tree)
+		// The position of a job's scan is a key of such a tree, and a violation in the catalog has two. A segment has whole documents.
+		trees = append(trees, JobsTree, schema.Tree, segmentsTree)
 	}
 	if status, _, err := loadChangeStatus(snapshot, 0); err != nil {
 		return nil, err

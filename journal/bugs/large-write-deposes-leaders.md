@@ -1,6 +1,6 @@
 # One large write on narrow links deposes every leader
 
-Open. An independent test of flow control found it; bbfbd88 has it too.
+Fixed by [splitting the write](../split-writes.md). An independent test of flow control found it; bbfbd88 has it too.
 
 **How it shows.** Each replica's uplink has 10 or 15 Mbit/s with 4 voters, or 30 Mbit/s with 7. One write of ten documents of 99 KB causes 3 to 7 elections
 and times out. The same documents as ten writes succeed without an election.
@@ -26,6 +26,6 @@ write succeeded, the elections, and each run's longest time without a new height
 
 **Why neither was kept.** No root is certified while the followers wait for the block. So a longer limit only lowers the bandwidth at which the write fails,
 and near that bandwidth one client's write then breaks promise 6 for all clients. A fix has to send a large write to the followers before a block names it,
-while other blocks commit. That is a new part of the peer protocol, and was not tried.
+while other blocks commit. That is a new part of the peer protocol, and was not tried then.
 
-**Test.** `TestKnownIssueLargeWriteOnNarrowLinksDeposesTheLeader`, in the consensus simulation, with the ten writes as its control.
+**Tests.** `TestLargeWriteOnNarrowUplinksCausesNoElection` on real processes, and `TestLargeWriteOnNarrowLinksKeepsTheLeader` in the consensus simulation.

@@ -17,6 +17,8 @@ const (
 	MaxBlockWriteCount = 1 << 14
 	// entryOverheadBytes is the memory that a queued write takes beside its data.
 	entryOverheadBytes = 192
+	// maxWholeBytes is the size up to which a write is never split. A larger one starts a backlog, so small writes pass between its segments.
+	maxWholeBytes = 64 << 10
 	// backlogWork is the allowance of its queued writes above which an account has a backlog: that of about 60 likes.
 	// After a pause every busy account has that much, and a request waits for the last of its writes. So unless a write was
 	// refused within overloadPeriod, the account must also have 1/backlogShareDivisor of the queue, or one write of backlogWork.
@@ -70,17 +72,21 @@ type KeyIndexes struct {
 type Batch struct {
 	Writes     [][]byte
 	Allowances []work.Units
+	// SegmentKind describes the last of Writes. Only TakeBlock sets it.
+	SegmentKind write.SegmentKind
 }
 
-func (b *Batch) add(added *entry) {
-	b.Writes = append(b.Writes, added.data)
-	b.Allowances = append(b.Allowances, added.allowance)
+func (b *Batch) add(data []byte, allowance work.Units) {
+	b.Writes = append(b.Writes, data)
+	b.Allowances = append(b.Allowances, allowance)
 }
 
 // BlockLimit ends a block at the write with which it reaches either limit. If one is not positive, the block takes no write.
 type BlockLimit struct {
 	Bytes int
 	Work  work.Units
+	// SegmentBytes, unless 0, is at least Bytes. A write of which more remains is split.
+	SegmentBytes int
 }
 
 // Queue holds the writes that the leader will propose. It refuses by waiting time, so it needs no estimate
@@ -119,6 +125,9 @@ type termState struct {
 	allowance  work.Units
 	// lastSequence numbers the entries. proposedOffset is the highest backlogOffset that has been proposed.
 	lastSequence, proposedOffset int64
+	// split, unless nil, is a queued entry of which blocks have taken the first splitBytes.
+	split      *entry
+	splitBytes int
 	// needsPriorityOrder means that the next block must be in order of priority, even if it takes every entry.
 	needsPriorityOrder bool
 	// proposed holds the hashes of the writes proposed since proposedSince, and in the period before.
@@ -287,7 +296,7 @@ func (q *Queue) isProposed(hash uint64) bool {
 func (q *Queue) setPriority(added *entry, maxAccountWork work.Units) {
 	account := q.accounts[added.accountHash]
 	added.backlogOffset = 0
-	if account.nextOffset != 0 || account.allowance > maxAccountWork || added.allowance > backlogWork {
+	if account.nextOffset != 0 || account.allowance > maxAccountWork || added.allowance > backlogWork || len(added.data) > maxWholeBytes {
 		added.backlogOffset = max(account.nextOffset, q.proposedOffset+1)
 		account.nextOffset = added.backlogOffset + int64(added.allowance)
 		q.accounts[added.accountHash] = account
@@ -337,7 +346,7 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		clear(q.proposed[1])
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
-	mayTakeAll := q.byteCount <= min(limit.Bytes, maxBytes) && q.allowance <= limit.Work && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder
+	mayTakeAll := q.byteCount <= min(limit.Bytes, maxBytes) && q.allowance <= limit.Work && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder && q.split == nil
 	if mayTakeAll {
 		batch = q.takeAll(now)
 	} else {
@@ -357,8 +366,8 @@ func (q *Queue) takeAll(now time.Time) Batch {
 	writeCount := len(q.byHash)
 	batch := Batch{Writes: make([][]byte, 0, writeCount), Allowances: make([]work.Units, 0, writeCount)}
 	for _, queued := range q.byArrival {
-		if !queued.isRemoved() {
-			q.propose(now, queued, &batch)
+		if !queued.isRemoved() && !queued.hasExpired(now) {
+			q.propose(&batch, queued, queued.data)
 		}
 	}
 	q.byPriority, q.byArrival, q.byteCount, q.allowance = nil, nil, 0, 0
@@ -370,33 +379,41 @@ func (q *Queue) takeAll(now time.Time) Batch {
 func (q *Queue) takeByPriority(now time.Time, limit BlockLimit, maxBytes int) (batch Batch) {
 	q.needsPriorityOrder = false
 	var allowance work.Units
-	for byteCount := 0; len(q.byPriority) > 0 && len(batch.Writes) < MaxBlockWriteCount && byteCount < limit.Bytes && allowance < limit.Work; {
+	byteCount := 0
+	hasRoom := func() bool {
+		return len(batch.Writes) < MaxBlockWriteCount && byteCount < limit.Bytes && allowance < limit.Work && batch.SegmentKind == write.NoSegment
+	}
+	for len(q.byPriority) > 0 && hasRoom() {
 		next := q.byPriority[0]
-		if byteCount+len(next.data) > maxBytes {
+		if next.hasExpired(now) {
+			q.remove(next, false)
+			continue
+		}
+		data, kind := q.getSegment(next, limit.SegmentBytes, byteCount)
+		if byteCount += len(data); byteCount > maxBytes {
 			break
 		}
-		if q.propose(now, next, &batch) {
-			byteCount += len(next.data)
+		next.request.isStarted, q.proposedOffset = true, max(q.proposedOffset, next.backlogOffset)
+		if batch.SegmentKind = kind; kind == write.FirstSegment || kind == write.NextSegment {
+			q.addSegment(&batch, next, data)
+		} else {
+			q.propose(&batch, next, data)
 			allowance += next.allowance
-			next.request.isStarted, q.proposedOffset = true, max(q.proposedOffset, next.backlogOffset)
+			q.remove(next, false)
 		}
-		q.remove(next, false)
 	}
 	return batch
 }
 
-// propose adds taken to batch, unless all its calls have timed out. Its execution would only delay those that can still succeed.
-func (q *Queue) propose(now time.Time, taken *entry, batch *Batch) (isProposed bool) {
-	if taken.hasExpired(now) {
-		return false
-	}
-	batch.add(taken)
+// propose adds taken to batch. data is all of it, or its last segment.
+func (q *Queue) propose(batch *Batch, taken *entry, data []byte) {
+	batch.add(data, taken.allowance)
 	q.proposed[0][taken.hash] = struct{}{}
-	return true
 }
 
 // refuseOlder refuses the writes that have waited longer than maxWait. overloadWait spares a request that
-// is in a block in part, so that its client need not send it again, and the deferred writes.
+// is in a block in part, so that its client need not send it again, and the deferred writes. A write that
+// is being split may take up to maxStall.
 func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Refusal) []Refusal {
 	var spared []*entry
 	oldCount := 0
@@ -408,7 +425,7 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 		isAccountOnly := queued.backlogOffset != 0
 		switch {
 		case queued.isRemoved():
-		case maxWait == overloadWait && (queued.request.isDeferred || queued.request.isStarted && !isAccountOnly):
+		case queued == q.split && now.Sub(queued.request.arrival) <= maxStall, maxWait == overloadWait && (queued.request.isDeferred || queued.request.isStarted && !isAccountOnly):
 			spared = append(spared, queued)
 		default:
 			for waiting := queued; waiting != nil; waiting = waiting.duplicate {
@@ -433,6 +450,9 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 func (q *Queue) remove(removed *entry, isRefused bool) {
 	heap.Remove(&q.byPriority, removed.heapIndex)
 	delete(q.byHash, removed.hash)
+	if removed == q.split {
+		q.split = nil
+	}
 	account := q.accounts[removed.accountHash]
 	account.byteCount, q.byteCount = account.byteCount-len(removed.data), q.byteCount-len(removed.data)
 	q.allowance -= removed.allowance

@@ -329,7 +329,7 @@ func TestDeferredWritesPrecedeAQueuedWriteOfTheirAccount(t *testing.T) {
 
 // newExpensiveBatch gives each of names the allowance of writeCount ordinary writes.
 func newExpensiveBatch(writeCount int, names ...string) Batch {
-	return Batch{encodeWrites(names...), slices.Repeat([]work.Units{work.Units(writeCount) * testWriteWork}, len(names))}
+	return Batch{Writes: encodeWrites(names...), Allowances: slices.Repeat([]work.Units{work.Units(writeCount) * testWriteWork}, len(names))}
 }
 
 func TestSmallExpensiveWritesOfManyAccountsFollowCheapOnes(t *testing.T) {
@@ -375,7 +375,7 @@ func TestQueueAndItsBlocksAreBounded(t *testing.T) {
 			refusedCount += len(q.Add(now, Origin{}, newBatch([][]byte{data}), KeyIndexes{}))
 		}
 		for writes := [][]byte{nil}; len(writes) > 0; takenCount += len(writes) {
-			batch, _ := q.TakeBlock(now, BlockLimit{math.MaxInt, math.MaxInt64}, maxBlockBytes)
+			batch, _ := q.TakeBlock(now, BlockLimit{Bytes: math.MaxInt, Work: math.MaxInt64}, maxBlockBytes)
 			if writes = batch.Writes; len(writes) > MaxBlockWriteCount || len(writes)*writeBytes > maxBlockBytes {
 				t.Fatalf("block has %d writes of %d bytes, expected at most %d writes and %d bytes", len(writes), writeBytes, MaxBlockWriteCount, maxBlockBytes)
 			}

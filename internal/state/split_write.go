@@ -1,0 +1,73 @@
+package state
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// No block commits before an earlier one, so a write that takes the leader's uplink seconds would stop all certificates. The leader
+// sends such a write in segments, each as the last write of a block. The state holds them until the last, so that a replica
+// which starts from a checkpoint or a copy in between executes the same write. One write is split at a time, and its signature
+// shows whether the segments belong together.
+
+const (
+	// segmentsTree maps a block's timestamp and the number of a chunk, as a u8, to that chunk of its segment.
+	segmentsTree      = "$segments"
+	segmentChunkBytes = 64 << 10
+)
+
+// scanSegments visits the stored chunks in order.
+func (e *execution) scanSegments(keys trie.Range, visit func(key, chunk []byte)) {
+	e.recordError(e.snapshot.Tree(segmentsTree).Scan(keys, false, func(key []byte, value trie.Value) bool {
+		visit(key, value.GetPart(0).Data)
+		return true
+	}))
+}
+
+// joinSegments replaces the last write of a block that has a segment: by the whole write if the segment completes a valid one, or else by nil.
+func (b *blockExecution) joinSegments() error {
+	if b.SegmentKind == write.NoSegment {
+		return nil
+	}
+	last := len(b.Writes) - 1
+	b.Writes = append(b.Writes[:last:last], nil)
+	if b.SegmentKind != write.LastSegment {
+		return nil
+	}
+	reader := b.prepareGroup(group{readsSegments: true, maxWorkBytes: math.MaxInt})
+	defer b.machine.release(reader)
+	var data []byte
+	reader.scanSegments(trie.Range{}, func(_, chunk []byte) {
+		if len(data) <= write.MaxBytesWithLayouts { // Anything longer is malformed.
+			data = append(data, chunk...)
+		}
+	})
+	b.Writes[last] = VerifyWrites([][]byte{append(data, b.Segment...)}, b.machine.verifier)[0]
+	return reader.err
+}
+
+// updateSegments deletes the chunks that no later block can use, and stores the block's segment.
+func (e *execution) updateSegments(kind write.SegmentKind, segment []byte) {
+	var obsolete trie.Range
+	if kind == write.NoSegment || kind == write.NextSegment {
+		obsolete.End = binary.BigEndian.AppendUint64(nil, uint64(max(e.timestamp-write.MaxLifetime.Microseconds(), 0)))
+	}
+	isAbandoned := false
+	e.scanSegments(obsolete, func(key, _ []byte) {
+		e.writeLeaf(segmentsTree, slices.Clone(key), nil)
+		isAbandoned = kind != write.LastSegment
+	})
+	if isAbandoned {
+		// Another leader may have applied the whole write, and the purge of a takedown since then has found these chunks in use.
+		e.recordClearedTree(segmentsTree)
+	}
+	if kind == write.FirstSegment || kind == write.NextSegment {
+		for number, chunk := range slices.Collect(slices.Chunk(segment, segmentChunkBytes)) {
+			e.writeLeaf(segmentsTree, append(binary.BigEndian.AppendUint64(nil, uint64(e.timestamp)), byte(number)), chunk)
+		}
+	}
+}
