@@ -24,7 +24,7 @@ Imports run from the top of this table down. All packages are under `internal/st
 
 | Package | Job | Contract |
 |---|---|---|
-| `store` | The API that the replica uses | Aliases of one engine: `pagestore`, or `nodestore` with the build tag of that name |
+| `store` | The API that the replica uses | Aliases of one engine: `nodestore`, or `pagestore` with the build tag of that name |
 | `nodestore` | Snapshots, batches, recycling, checkpoints, views, loads and transfers | The exported API of `pagestore`. It implements `node.Source` |
 | `indexlog` | The index on disk | Writes the stubs that changed; loads partitions; lists them for a view. See [index-log.md](index-log.md) |
 | `engine`, `transfer`, `storetest` | What both engines share | Options, errors, validation, pins and reader pools; manifests and chunks; random input and reference checks |
@@ -52,10 +52,10 @@ Imports run from the top of this table down. All packages are under `internal/st
 | Step | State |
 |---|---|
 | 1. Nodes and whole fragments, checkpoints, views and transfers | Built. Roots, results, proofs and chunks equal those of `pagestore` in a differential test |
-| 2. Loads, eviction, cleaning, the purge of whole trees | Built. The cleaner has copied only 6 MB in a real replica, so its rate and its back pressure are not measured |
-| 3. Deltas, the log of index changes, footers, the migration | Built. No record has fingerprints yet. `pagestore` stays the default, and the migration reads through it |
-| 4. Pruned fragments and adaptive eviction | Not built. **The engine should not become the default before this.** A slot has five spare bits, for a pruned item and for an entry whose long parts are withheld |
-| 5. The purge by fingerprint, repair, sync by difference, incremental backups | Not built. A restart prefetches only the leaves that have a delta |
+| 2. Loads, eviction, cleaning, the purge of whole trees | Built. [node-cleaner.md](node-cleaner.md) has the cleaner's steady state |
+| 3. Deltas, the log of index changes, footers, the migration | Built. No record has fingerprints yet. The node store is the default, and the migration has [its own reader](migration-reader.md) |
+| 4. Pruned fragments and adaptive eviction | Not built. A slot has five spare bits, for a pruned item and for an entry whose long parts are withheld |
+| 5. The purge by fingerprint, repair, sync by difference, incremental backups | Not built. A restart prefetches no leaf unless all fit |
 
 ## Choices made while building
 
@@ -104,7 +104,6 @@ before their use; no trace was taken. With leaves of 16 KiB, one of two runs col
 - Pruning. It shrinks what a miss caches and retires, and a load that hashes only the needed groups would cut its time. A reader cannot replace a pruned subtree with one compare-and-swap, because a commit may be deriving from it; that case needs the queue for the writer.
 - An evicted leaf waits for its snapshot to expire, though only the readers in progress can still hold it. Those leaves are most of the reserve (calculated).
 - The index takes 16 B a document with these leaves, and is never evicted. With less memory than that, the replica exceeds its setting.
-- A checkpoint's walk and pin grow with the index; see [index-log.md](index-log.md#open).
 
 ## Designs for the later steps
 
