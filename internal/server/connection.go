@@ -159,13 +159,24 @@ func (c *connection) close() {
 	c.socket.Close()
 }
 
-// connectionSet holds the open connections. All its counts are weighted.
+// connectionUsage is what some connections take of a connectionLimit.
+type connectionUsage struct{ weight, socketCount int }
+
+// add counts c with sign, which is 1 or -1.
+func (u *connectionUsage) add(c *connection, sign int) {
+	u.weight += sign * c.getWeight()
+	if c.http2Stream == nil {
+		u.socketCount += sign
+	}
+}
+
+// connectionSet holds the open connections.
 type connectionSet struct {
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
-	// evictedCount of the openCount connections are about to close. clientCounts counts the others.
-	openCount, evictedCount int
-	clientCounts            map[netip.Prefix]int
+	// The evicted part of the open connections is about to close. clientCounts has the weights of the others.
+	open, evicted connectionUsage
+	clientCounts  map[netip.Prefix]int
 }
 
 func newConnectionSet() *connectionSet {
@@ -176,16 +187,16 @@ func (s *connectionSet) add(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.connections[c] = struct{}{}
-	s.openCount += c.getWeight()
+	s.open.add(c, 1)
 	s.clientCounts[c.client] += c.getWeight()
 }
 
 func (s *connectionSet) remove(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.openCount -= c.getWeight()
+	s.open.add(c, -1)
 	if delete(s.connections, c); c.isEvicted {
-		s.evictedCount -= c.getWeight()
+		s.evicted.add(c, -1)
 	} else {
 		s.decrementClientCount(c)
 	}
@@ -200,7 +211,7 @@ func (s *connectionSet) decrementClientCount(c *connection) {
 func (s *connectionSet) getCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.openCount
+	return s.open.weight
 }
 
 func (s *connectionSet) abortAll(matches func(*connection) bool) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"net/netip"
 	"syscall"
 	"time"
@@ -11,7 +12,7 @@ const (
 	evictionSampleSize = 64
 	// Evicted connections whose requests are still ending may add 1/evictedShareDivisor to the limit.
 	evictedShareDivisor = 8
-	// While 1/overloadShareDivisor of the limit are queued reads, accepting the excess would take the processors
+	// While 1/overloadShareDivisor of the connections are queued reads, accepting the excess would take the processors
 	// from them. Only overloadAcceptCount connections beyond the limit are then accepted in each second.
 	overloadShareDivisor = 4
 	overloadAcceptCount  = 100
@@ -20,58 +21,73 @@ const (
 // connectionLimit shares a number of connections among clients. It limits no client while any is free, so
 // a load balancer can have them all. The mutex of the connections guards it.
 type connectionLimit struct {
-	connections        *connectionSet
-	maxCount           int
-	getQueuedReadCount func() int
-	// excessCount connections have arrived beyond maxCount in the second before excessEnd.
+	connections *connectionSet
+	// maxCount limits the weights, which stand for memory, and maxSocketCount the file descriptors.
+	maxCount, maxSocketCount int
+	getQueuedReadCount       func() int
+	// excessCount connections have arrived beyond the limit in the second before excessEnd.
 	excessCount int
 	excessEnd   time.Time
 }
 
 // newConnectionLimit leaves about half of the process's file descriptors to the store and the peers.
 func newConnectionLimit(connections *connectionSet, maxCount int, getQueuedReadCount func() int) *connectionLimit {
+	l := &connectionLimit{connections: connections, maxCount: maxCount, maxSocketCount: maxCount, getQueuedReadCount: getQueuedReadCount}
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		maxCount = int(min(uint64(maxCount), files.Cur/2))
+		l.maxSocketCount = int(min(uint64(maxCount), files.Cur/2))
 	}
-	return &connectionLimit{connections: connections, maxCount: maxCount, getQueuedReadCount: getQueuedReadCount}
+	return l
 }
 
 // isFull reports whether no connection should be accepted, from any client.
 func (l *connectionLimit) isFull() bool {
-	queuedReadCount := l.getQueuedReadCount()
-	l.connections.mutex.Lock()
-	defer l.connections.mutex.Unlock()
-	isOverloaded := l.connections.openCount >= l.maxCount && queuedReadCount > l.maxCount/overloadShareDivisor
+	queuedReadCount, s := l.getQueuedReadCount(), l.connections
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isAtLimit := s.open.weight >= l.maxCount || s.open.socketCount >= l.maxSocketCount
+	isOverloaded := isAtLimit && queuedReadCount > len(s.connections)/overloadShareDivisor
 	return l.hasTooManyEvictions() || isOverloaded && l.excessCount >= overloadAcceptCount && time.Now().Before(l.excessEnd)
 }
 
 // hasTooManyEvictions needs the mutex of the connections.
 func (l *connectionLimit) hasTooManyEvictions() bool {
-	return l.connections.openCount > l.maxCount+l.maxCount/evictedShareDivisor
+	open := l.connections.open
+	return open.weight > l.maxCount+l.maxCount/evictedShareDivisor || open.socketCount > l.maxSocketCount+l.maxSocketCount/evictedShareDivisor
 }
 
-// admit reports whether client may add a connection. At the limit, it may if it evicts others.
+// admit reports whether client may add a TCP connection. At the limit, it may if it evicts others.
 func (l *connectionLimit) admit(now time.Time, client netip.Prefix) bool {
+	return l.makeRoom(now, client, l.maxSocketCount)
+}
+
+// admitStream is admit for an HTTP/2 stream, which needs no socket.
+func (l *connectionLimit) admitStream(now time.Time, client netip.Prefix) bool {
+	return l.makeRoom(now, client, math.MaxInt)
+}
+
+func (l *connectionLimit) makeRoom(now time.Time, client netip.Prefix, maxSocketCount int) bool {
 	s := l.connections
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.evictedCount > 0 && l.hasTooManyEvictions() {
+	if s.evicted.weight > 0 && l.hasTooManyEvictions() {
 		return false
 	}
-	if s.openCount-s.evictedCount < l.maxCount {
+	lacksSocket := func() bool { return s.open.socketCount-s.evicted.socketCount >= maxSocketCount }
+	lacksRoom := func() bool { return lacksSocket() || s.open.weight-s.evicted.weight >= l.maxCount }
+	if !lacksRoom() {
 		return true
 	}
 	if l.excessCount++; !now.Before(l.excessEnd) {
 		l.excessCount, l.excessEnd = 1, now.Add(time.Second)
 	}
-	for s.openCount-s.evictedCount >= l.maxCount {
-		victim := l.selectVictim(now, client)
+	for lacksRoom() {
+		victim := l.selectVictim(now, client, lacksSocket())
 		if victim == nil {
 			return false
 		}
 		victim.isEvicted = true
-		s.evictedCount += victim.getWeight()
+		s.evicted.add(victim, 1)
 		s.decrementClientCount(victim)
 		victim.abort()
 	}
@@ -80,13 +96,13 @@ func (l *connectionLimit) admit(now time.Time, client netip.Prefix) bool {
 
 // selectVictim needs the mutex of the connections, and may return nil. It prefers the client with the most
 // connections, and then the connection that has waited longest for its client.
-func (l *connectionLimit) selectVictim(now time.Time, client netip.Prefix) (victim *connection) {
+func (l *connectionLimit) selectVictim(now time.Time, client netip.Prefix, needsSocket bool) (victim *connection) {
 	counts := l.connections.clientCounts
 	var sampledCount, maxCount int
 	var maxWait time.Duration
 	// The iteration of a map starts at a random element.
 	for c := range l.connections.connections {
-		if c.isEvicted {
+		if c.isEvicted || needsSocket && c.http2Stream != nil {
 			continue
 		}
 		count, wait := counts[c.client], time.Duration(0)

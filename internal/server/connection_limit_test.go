@@ -60,8 +60,8 @@ func TestConnectionAtTheLimitReplacesOneOfTheLargestOrAnIdleClient(t *testing.T)
 		for _, c := range connections {
 			limit.connections.remove(c)
 		}
-		if set := limit.connections; set.evictedCount != 0 || len(set.clientCounts) != 0 {
-			t.Errorf("%s: %d evicted connections and the counts %v remain, expected none", name, set.evictedCount, set.clientCounts)
+		if set := limit.connections; set.evicted.weight != 0 || len(set.clientCounts) != 0 {
+			t.Errorf("%s: %d evicted connections and the counts %v remain, expected none", name, set.evicted.weight, set.clientCounts)
 		}
 	}
 }
@@ -100,5 +100,18 @@ func TestUnfinishedRequestIsReplacedByItsAddressOnlyAfterAStall(t *testing.T) {
 				t.Errorf("%s: admission after a wait of %s is %v, expected %v", name, wait, !expected, expected)
 			}
 		}
+	}
+}
+
+func TestHTTP2StreamsTakeNoSocket(t *testing.T) {
+	const address = "192.0.2.1"
+	now := time.Now()
+	limit, connections := newReachedLimit(t, now, []openConnection{{address, 0}})
+	limit.maxCount = 100
+	stream := &connection{http2Stream: &http2Stream{}, client: parseClient(address)}
+	stream.waitStart.Store(now.Add(-time.Minute).UnixNano())
+	limit.connections.add(stream)
+	if !limit.admitStream(now, stream.client) || limit.admit(now, stream.client) || stream.isEvicted || connections[0].isEvicted {
+		t.Error("at the limit of sockets, expected that a stream is admitted, and that no connection replaces a stream")
 	}
 }

@@ -24,8 +24,8 @@ const (
 	// the uploads that wait for memory do not block the bodies of other streams.
 	streamWindowBytes     = 256 << 10
 	connectionWindowBytes = 4 * streamWindowBytes
-	// maxFrameBytes is the least that the protocol allows. Each connection keeps a buffer of that size.
-	maxFrameBytes = 16 << 10
+	// maxReadFrameBytes is the least that the protocol allows. Each connection keeps a buffer of that size.
+	maxReadFrameBytes = 16 << 10
 	// maxCorkDelay bounds the time for which records wait for the end of their response, as under flow control.
 	maxCorkDelay = time.Millisecond
 )
@@ -46,7 +46,7 @@ func newHTTP2Server(handler http.HandlerFunc, logger *slog.Logger) *http2Server 
 		Handler: handler, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: smallBodyBytes,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: writeTimeout,
+			MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxReadFrameBytes, WriteByteTimeout: writeTimeout,
 			MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
 		},
 		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {

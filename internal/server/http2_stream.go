@@ -15,8 +15,13 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
-// http2StreamWeight is the memory of a stream with a small body, in HTTP/1.1 connections.
-const http2StreamWeight = 2
+const (
+	// http2StreamWeight is the memory of a stream with a small body, in HTTP/1.1 connections.
+	http2StreamWeight = 2
+	// Each frame costs a goroutine, and each connection keeps a buffer of the size of its largest frame. With its header, a
+	// frame of maxWrittenFrameBytes fits in 32 KiB. A browser accepts only half of that.
+	maxWrittenFrameBytes = 32_000
+)
 
 // http2Stream joins a handler of net/http to the stages of a request, which may end on any goroutine.
 //
@@ -42,7 +47,7 @@ func (s *server) serveHTTP2Stream(writer http.ResponseWriter, incoming *http.Req
 	parent.addBusyStreams(1)
 	defer parent.addBusyStreams(-1)
 	arrival := time.Now()
-	if !s.limit.admit(arrival, parent.owner.client) {
+	if !s.limit.admitStream(arrival, parent.owner.client) {
 		panic(http.ErrAbortHandler)
 	}
 	stream := &http2Stream{parent: parent, writer: writer, controller: http.NewResponseController(writer), body: incoming.Body, hasResponse: make(chan struct{})}
@@ -198,14 +203,10 @@ func (h *http2Stream) writeResponse(response *response) error {
 func (h *http2Stream) writeChunk(chunk []byte) (int, error) {
 	h.connection.beginClientWait()
 	defer h.connection.endClientWait()
-	// The connection keeps a buffer of the size of its largest frame.
-	for frame := range slices.Chunk(chunk, maxFrameBytes-frameHeaderBytes) {
+	for frame := range slices.Chunk(chunk, maxWrittenFrameBytes) {
 		if _, err := h.writer.Write(frame); err != nil {
 			return 0, err
 		}
 	}
 	return len(chunk), h.controller.Flush()
 }
-
-// frameHeaderBytes is left free so that a frame fills one TLS record.
-const frameHeaderBytes = 9

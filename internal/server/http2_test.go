@@ -113,6 +113,7 @@ func TestHTTP2StreamsCountAgainstTheConnectionLimit(t *testing.T) {
 	for len(open) < 2*streamCount {
 		response, err := c.send(t.Context(), http.MethodPost, api.QueryPath, bytes.NewReader(feed))
 		if err != nil {
+			requireNoError(t, c.Err())
 			time.Sleep(refusalDelay) // The stream was reset. After stallTimeout, a new one replaces a stalled one.
 			continue
 		}

@@ -59,9 +59,9 @@ func (s *server) parkWaiter(r *request) error {
 		r.response.body, r.arrival = []byte{api.Version}, time.Now()
 		go s.finishRequest(r, cause)
 	}
-	maxWaiterCount := s.limit.maxCount / waiterConnectionDivisor
+	maxWaiterCount := s.limit.maxSocketCount / waiterConnectionDivisor
 	if r.connection.http2Stream != nil {
-		maxWaiterCount /= http2ConnectionWeight + http2StreamWeight
+		maxWaiterCount = min(maxWaiterCount, s.limit.maxCount/(http2ConnectionWeight+http2StreamWeight)/waiterConnectionDivisor)
 	}
 	if err := s.replica.GetWaiters().Add(time.Now(), waiter, maxWaiterCount); err != nil {
 		r.connection.worker = current
