@@ -68,6 +68,18 @@ Now each commit loads its own leaves, before it takes the writer's mutex and bes
 The rates do not differ beyond the noise. The third takes about 5% fewer reads than the first in adjacent runs, and deletes code. In these runs its two stages shared a pool,
 and a round of the execution waited 14 to 36 ms behind the commit's reads, so they now have one each. The last version with the execution in advance is e2f4431.
 
+## With pruned leaves
+
+All of the above and [pruning](pruned-fragments.md), one run each on new data, with 20,000 writes/s offered. Every feed was served. The shared disk was saturated in each.
+
+| Workload, documents, `memory` | Writes/s | Cores | Reads a write | Read p99, ms | Leaves; reserve, MiB | Resident, MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| `large-app`, 40 million, 2,400 MiB | 11,596 | 4.3 to 5.4 | 3.0 to 3.4 | 149 | 830; 220 | 2,269 |
+| `old-likes`, 20 million, 1,200 MiB | 5,668 | 4.1 to 5.1 | 11.5 | 66 | 131; 255 | 1,115 |
+| `old-pages`, the same | 3,933 | 4.3 to 4.5 | 8.6 to 9.3 | 293 | 112; 230 | 1,081 |
+
+`large-profiles` was not run. Neither 20,000 writes/s nor a read p99 of 50 ms was reached, and the rates need an idle disk to mean anything.
+
 ## Open
 
 - **13 B a document does not work.** The index takes 15 B and is not evictable. With 752 MiB, the cache is 323 MiB and the index 705, so no leaf stays cached. Giving the blocks in progress
@@ -76,7 +88,7 @@ and a round of the execution waited 14 to 36 ms behind the commit's reads, so th
   It took 2,500 and 4,700 writes/s at 10 to 17 reads each, with read p99 of 3.5 s and 50 ms, before the last change above. A quarter of the queries' loads found no room.
   An evicted leaf waits for two or three blocks, so smaller blocks would help.
 - The Go heap has 190 to 360 MB of live data under a limit of 423, and collected 7 times a second in one overload. The checkpoint's fingerprints take 45 MB of it, and grow with the index.
-  The cache was not made to lend or borrow, because its chunks cannot be returned on demand. Resident memory stayed below 2,260 of 2,400 MiB, and the slab within 103% of its limit.
+  The cache was not made to lend or borrow, because its chunks cannot be returned on demand. Resident memory stayed below 2,270 of 2,400 MiB, and the slab within 105% of its limit.
 - Deltas grew the index from 590 to 770 MiB over these runs, at the expense of the leaves.
 - Each step of the evictor wakes the cleaner, which lists all segments: a fifth of all allocations.
 - The 7.9 s above came with idle processors and rounds of 2 ms. The server's limit on reads during an execution lag is the likely cause; it was not traced.
