@@ -18,10 +18,12 @@ The segment size is the limit of the uplink window, which starts at 64 KiB and g
 is 32 KiB, so every batch of an import would have passed through the state in eight blocks. A write above 64 KiB starts a backlog in the queue, which already lets the small writes of others go first
 and keeps its own account in order.
 
-Two things that I first missed:
+Three things that I first missed:
 
 - The middle of a write can hold any bytes, also a whole signed write. A segment that is not the last therefore never executes, even if it parses.
 - Segments hold documents. A purge after a takedown rewrites their tree too. The segments of a failed leader can still be live at that purge, so their expiry requests another one.
+- I read the stored segments after their group had released the previous block's changes, whose commit then reused that memory. All tests passed, because they commit a block before the next.
+  `BenchmarkBlocksAtTheWorkLimit` crashed its replica in 3 of 18 runs.
 
 ## Result
 

@@ -74,7 +74,7 @@ type group struct {
 	maxStepTicks int
 	// skipsStep makes a group of the schema job only read its position.
 	skipsStep bool
-	// readsSegments makes a group execute nothing. It only gives a view of the state.
+	// readsSegments makes a group only load storedSegments.
 	readsSegments bool
 	// defersDeletion makes a step leave the document of its single item to a later step.
 	defersDeletion bool

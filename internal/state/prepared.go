@@ -90,6 +90,7 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 	prepared.execution = e
 	switch {
 	case g.readsSegments:
+		e.loadSegments()
 		return prepared
 	case g.skipsStep:
 		e.loadScanPosition()

@@ -28,6 +28,14 @@ func (e *execution) scanSegments(keys trie.Range, visit func(key, chunk []byte))
 	}))
 }
 
+func (e *execution) loadSegments() {
+	e.scanSegments(trie.Range{}, func(_, chunk []byte) {
+		if len(e.storedSegments) <= write.MaxBytesWithLayouts { // Anything longer is malformed.
+			e.storedSegments = append(e.storedSegments, chunk...)
+		}
+	})
+}
+
 // joinSegments replaces the last write of a block that has a segment: by the whole write if the segment completes a valid one, or else by nil.
 func (b *blockExecution) joinSegments() error {
 	if b.SegmentKind == write.NoSegment {
@@ -40,13 +48,7 @@ func (b *blockExecution) joinSegments() error {
 	}
 	reader := b.prepareGroup(group{readsSegments: true, maxWorkBytes: math.MaxInt})
 	defer b.machine.release(reader)
-	var data []byte
-	reader.scanSegments(trie.Range{}, func(_, chunk []byte) {
-		if len(data) <= write.MaxBytesWithLayouts { // Anything longer is malformed.
-			data = append(data, chunk...)
-		}
-	})
-	b.Writes[last] = VerifyWrites([][]byte{append(data, b.Segment...)}, b.machine.verifier)[0]
+	b.Writes[last] = VerifyWrites([][]byte{append(reader.storedSegments, b.Segment...)}, b.machine.verifier)[0]
 	return reader.err
 }
 

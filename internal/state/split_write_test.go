@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
@@ -89,4 +91,38 @@ func TestAbandonedSegmentsExpireAndArePurged(t *testing.T) {
 	if err != nil || !slices.Contains(trees, segmentsTree) || f.countLeaves(segmentsTree) != 0 {
 		t.Errorf("%d chunks remain, and the trees to purge are %q (%v), expected none and %s", f.countLeaves(segmentsTree), trees, err, segmentsTree)
 	}
+}
+
+// A replica prepares a block while it commits the previous one, whose memory is then reused.
+func TestLastSegmentReadsASegmentWhoseCommitIsRunning(t *testing.T) {
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{})
+	var commit errgroup.Group
+	submit := func(group *state.PreparedGroup) error {
+		err := commit.Wait()
+		commit.Go(func() error {
+			_, _, commitErr := f.machine.Commit(group)
+			return commitErr
+		})
+		return err
+	}
+	var writes []*write.Signed
+	for range 20 {
+		writes = append(writes, f.signLargeWrite())
+	}
+	for _, signed := range writes {
+		for _, block := range []state.Block{
+			{Writes: [][]byte{signed.Bytes[:900_000]}, SegmentKind: write.FirstSegment},
+			{Writes: [][]byte{signed.Bytes[900_000:]}, SegmentKind: write.LastSegment},
+		} {
+			f.height, f.timestamp = f.height+1, f.timestamp+1
+			block.Rules = state.CurrentRulesVersion
+			if err := f.machine.Prepare(block.GetInput(f.height, f.timestamp, []*write.Signed{nil}), submit); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if err := commit.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	f.requireApplied(writes...)
 }
