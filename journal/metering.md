@@ -97,6 +97,8 @@ The flood simulation keeps its load, its limits and its model of time, which doe
 | 48 accounts: refusals of others; longest time | Some | None; 12.0 s | None; 0.9 s |
 | One account for 180 s: slowest write of 10 KB | Over 10 s | 5.7 s | 1.0 s |
 
+On real processes, one run of `faultcheck` with the four kinds of heavy writes passed: no failed call of 16,298, and at most 1.0 s without a certificate.
+
 ## Memory of two blocks
 
 Metering does not help a write that really reads 64 MB, and I had expected to keep that issue. But a block needs only its changed documents for its commit, so it now drops the others once it has executed.
