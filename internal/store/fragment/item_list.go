@@ -93,7 +93,7 @@ func (l *itemList) write(allocator node.Allocator) *Fragment {
 			known |= 1 << index
 		}
 	}
-	f.usage.initialize(used, known)
+	f.initializeUsage(used, known)
 	f.root = l.writeBranches(f, 0, len(l.items), -1)
 	return f
 }

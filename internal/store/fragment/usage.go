@@ -36,8 +36,8 @@ func (f *Fragment) MarkScanned() {
 	}
 }
 
-// initialize sets the marks of a fragment that no reader can reach yet, without the memory barriers of atomic stores.
-func (u *usage) initialize(usedItems, knownItems uint64) {
+// initializeUsage sets the marks of a fragment that no reader can reach yet, without the memory barriers of atomic stores.
+func (u *usage) initializeUsage(usedItems, knownItems uint64) {
 	*(*[2]uint64)(unsafe.Pointer(u)) = [2]uint64{usedItems, knownItems}
 }
 
@@ -98,7 +98,7 @@ func CopyMarks(subtree node.Reference, pruned *Fragment) {
 // inheritUsage gives f, which p describes, the marks of the items that it has from the old fragment, and marks its changes.
 func (p *plan) inheritUsage(f *Fragment) {
 	if p.old == nil {
-		f.usage.initialize(0, 0)
+		f.initializeUsage(0, 0)
 		return
 	}
 	oldUsed, oldKnown := p.old.usedItems.Load(), p.old.knownItems.Load()
@@ -117,5 +117,5 @@ func (p *plan) inheritUsage(f *Fragment) {
 	if oldUsed == scannedItems {
 		used = scannedItems
 	}
-	f.usage.initialize(used, known)
+	f.initializeUsage(used, known)
 }

@@ -3,6 +3,7 @@
 // A tree is a crit-bit Merkle tree in two layers. Its index is inner nodes above stubs, and is always in memory. Each stub
 // stands for a leaf: a subtree of a few hundred entries that is one record on disk. A cached leaf is inner nodes above
 // fragments, which package fragment defines. So the path to an entry is: inner nodes, one stub, inner nodes, one fragment.
+// A stub may also have a pruned leaf, which is one fragment with the paths to some of its entries.
 //
 // A commit copies the paths that it changes, so readers take no lock. Once a node is reachable, only its atomic fields
 // change, and never so that a hash changes. See journal/node-store.md.

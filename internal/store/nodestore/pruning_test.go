@@ -195,3 +195,29 @@ func TestLifetimeFollowsTheLateHits(t *testing.T) {
 		}
 	}
 }
+
+// TestCleanerFreesTheRecordOfAChangingPrunedLeaf commits between each write of the cleaner and its change of the link. The
+// replacements keep the delta short, so no commit would ever load the leaf.
+func TestCleanerFreesTheRecordOfAChangingPrunedLeaf(t *testing.T) {
+	g := newGenerator(1)
+	store, _ := g.openNumbers(t, 64<<20)
+	getStub := func() *node.Stub {
+		return nodetrie.FindStub(store.Latest().trees["numbers"].getRoot(), getNumberKey(1))
+	}
+	requireNoError(t, store.Latest().Tree("numbers").Prefetch([][]byte{getNumberKey(1)}))
+	requireNoError(t, pruneLeaves(store, nil))
+	location := getStub().GetLocation()
+	if getStub().Pruned.Load() == 0 {
+		t.Fatal("the stub has no pruned leaf, expected one")
+	}
+	for range 2 {
+		updates := []leafUpdate{{tree: store.Latest().trees["numbers"].treeKey, stub: getStub(), needsRecord: true, isRequired: true}}
+		requireNoError(t, store.writeRecords(updates, store.coldStream))
+		g.putNumbers(t, store, []int{1})
+		store.applyUpdates(updates)
+	}
+	if getStub().GetLocation() == location {
+		t.Errorf("the leaf has its record at %v after two passes, expected it to lose that", location)
+	}
+	checkAccounting(t, store)
+}

@@ -34,7 +34,8 @@ func (c *checker) checkPrunedPosition(f *fragment.Fragment, position fragment.Po
 		key, value := f.GetEntry(start)
 		isSmall := len(entries) == 1 && trie.IsSmallLeaf(parentBit+1, first.Key, first.Value)
 		hasEntry = !f.IsPrunedItem(start)
-		if position.IsSmallItem() != isSmall || isSmall && !hasEntry || hasEntry && !(bytes.Equal(key, first.Key) && bytes.Equal(value, first.Value)) {
+		isEqual := bytes.Equal(key, first.Key) && bytes.Equal(value, first.Value)
+		if position.IsSmallItem() != isSmall || (isSmall || hasEntry) && !isEqual {
 			c.failf("item %d of a pruned leaf has key %x and the mark %t as small, expected key %x and %t", start, key, position.IsSmallItem(), first.Key, isSmall)
 		}
 	} else {
