@@ -6,6 +6,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodehash"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -75,6 +76,7 @@ func (l *itemList) countBytes() int {
 func (l *itemList) write(allocator node.Allocator) *Fragment {
 	byteCount := l.countBytes()
 	f := (*Fragment)(allocator.Allocate(byteCount))
+	slab.PrefetchRange(slab.GetAddress(f), byteCount)
 	*f = Fragment{hashMasks: [2]uint64{0, l.getPrunedItems()}, byteCount: uint32(byteCount), itemCount: uint8(len(l.items))}
 	block, hashOffset, offset := f.getBlock(), getHashesOffset(len(l.items)), l.getDataOffset()
 	var used, known uint64

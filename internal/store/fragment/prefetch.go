@@ -1,6 +1,9 @@
 package fragment
 
-import "github.com/proofjoin/proofjoin/internal/store/slab"
+import (
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
+)
 
 // maxPrefetchBytes covers every fragment but one of a single large entry, which is replaced and not copied.
 const maxPrefetchBytes = 12 << 10
@@ -19,4 +22,21 @@ func (f *Fragment) PrefetchEntry(index int) {
 // Prefetch starts to load all of f.
 func (f *Fragment) Prefetch() {
 	slab.PrefetchRange(slab.GetAddress(f), min(f.GetAllocatedBytes(), maxPrefetchBytes))
+}
+
+// PrefetchLeaves loads the inner nodes of the cached leaves subtrees and the start of their fragments, one level in each round, so
+// that the cache misses overlap. It appends to subtrees, and returns that for reuse.
+func PrefetchLeaves(subtrees []node.Reference) []node.Reference {
+	const startBytes = 192
+	for _, subtree := range subtrees {
+		slab.PrefetchRange(slab.Address(subtree), 1+startBytes*int(subtree.GetType()))
+	}
+	for index := 0; index < len(subtrees); index++ {
+		for side := 0; side < 2 && subtrees[index].GetType() == node.InnerType; side++ {
+			child := subtrees[index].GetInner().Children[side].Load()
+			slab.PrefetchRange(slab.Address(child), 1+startBytes*int(child.GetType()))
+			subtrees = append(subtrees, child)
+		}
+	}
+	return subtrees
 }

@@ -106,7 +106,11 @@ func hasMarks(subtree node.Reference) bool {
 func (l *itemList) addSubtree(kind trie.Kind, subtree node.Reference, parentBit int) bool {
 	if subtree.GetType() == node.FragmentType {
 		f := Get(subtree)
-		return l.addSpan(kind, f, f.getRootSpan(), f.getMarkedItems(), parentBit)
+		markedItems := f.getMarkedItems()
+		if markedItems != 0 {
+			f.Prefetch()
+		}
+		return l.addSpan(kind, f, f.getRootSpan(), markedItems, parentBit)
 	}
 	if !hasMarks(subtree) {
 		return l.addPruned(subtree.GetHeader().GetDigest())

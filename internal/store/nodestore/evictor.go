@@ -10,21 +10,29 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
 
 // evictor keeps the latest trees within the cache's target. It selects and writes leaves beside the commits, and takes the
 // writer's place only to change the links.
 type evictor struct {
 	store *Store
-	// stepMutex is held for the whole of a step, and guards the next three fields.
+	// stepMutex is held for the whole of a step, and guards the next four fields.
 	stepMutex  sync.Mutex
 	policy     evictionPolicy
 	builder    fragment.Builder
+	allocator  slab.HeapCache
 	deltaSweep sweep
 	// evictionCount is the sum of the arguments of Store.recordEvictions.
 	evictionCount atomic.Int64
 	// isBlocked means that the last step could not write a leaf.
 	isBlocked atomic.Bool
+}
+
+func (e *evictor) initialize(store *Store) {
+	e.store = store
+	e.allocator.Heap = store.cache.memory
+	e.builder.Allocator = &e.allocator
 }
 
 // retryDelay follows a failure of background work.
@@ -87,6 +95,7 @@ func (e *evictor) runStep(excessBytes int64, canWrite bool) (tickCount int, err 
 		}
 		return remainingBytes > 0
 	})
+	e.allocator.ReturnSpareBlocks()
 	if canWrite && c.getExcessDeltaBytes() > 0 {
 		updates = e.appendDeltaMerges(updates, latest, min(excessBytes, maxStepBytes))
 	}
@@ -96,11 +105,12 @@ func (e *evictor) runStep(excessBytes int64, canWrite bool) (tickCount int, err 
 	return tickCount, err
 }
 
-// planEviction returns the update for a verdict other than keepLeaf, and about the size that it frees.
+// planEviction returns the update for a verdict other than keepLeaf, and about the size that it frees. The caller returns
+// the spare blocks of e.allocator.
 func (e *evictor) planEviction(due dueLeaf, verdict verdict, canWrite bool) (update leafUpdate, freedBytes int64) {
 	s, stub := e.store, due.stub
 	update = leafUpdate{tree: due.tree, stub: stub, evicts: true}
-	e.builder.Allocator = s.cache.memory
+	e.allocator.Allocated = e.allocator.Allocated[:0]
 	e.builder.Kind = due.tree.kind
 	if subtree := stub.Subtree.Load(); subtree != 0 && verdict == expireLeaf {
 		freedBytes = estimateCachedBytes(stub)

@@ -3,6 +3,7 @@ package nodestore
 import (
 	"sync"
 
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -132,7 +133,7 @@ type dueLeaf struct {
 // advanceHand calls visit with the next leaves that are due, until one returns false or the revolution is finished. It visits whole
 // groups, outside the mutex. It returns the number of ticks that have passed, which is 0 within a revolution.
 func (t *leafTable) advanceHand(visit func(dueLeaf) bool) (tickCount int) {
-	group := make([]dueLeaf, 0, 16)
+	group, subtrees := make([]dueLeaf, 0, 16), []node.Reference(nil)
 	for visitedCount, continues := 0, true; ; visitedCount += len(group) {
 		t.mutex.Lock()
 		for _, visited := range group {
@@ -152,10 +153,24 @@ func (t *leafTable) advanceHand(visit func(dueLeaf) bool) (tickCount int) {
 		}
 		group = t.appendDueLocked(group[:0])
 		t.mutex.Unlock()
+		subtrees = prefetchDueLeaves(subtrees[:0], group)
 		for _, due := range group {
 			continues = visit(due) && continues
 		}
 	}
+}
+
+// prefetchDueLeaves starts to load the leaves that the visits of group will read. It returns buffer for reuse.
+func prefetchDueLeaves(buffer []node.Reference, group []dueLeaf) []node.Reference {
+	for _, due := range group {
+		state, subtree := leafState(due.stub.Usage.Load()), due.stub.Subtree.Load()
+		if isIdleInFirstHalf := state&(scheduledFlag|secondHalfFlag|node.UsedFlag) == scheduledFlag; subtree != 0 && !isIdleInFirstHalf {
+			buffer = append(buffer, subtree)
+		} else if pruned := due.stub.Pruned.Load(); subtree == 0 && pruned != 0 {
+			buffer = append(buffer, pruned)
+		}
+	}
+	return fragment.PrefetchLeaves(buffer)
 }
 
 // appendDueLocked moves the hand until group is full, or for a few microseconds.

@@ -38,7 +38,7 @@ func Open(directory string, options engine.Options) (*Store, error) {
 	s.recycler.cache = &s.cache
 	s.denseWriter = nodetrie.NewWriter(s.cache.memory, nodetrie.Options{Limits: s.limits.Limits})
 	s.sparseWriter = nodetrie.NewWriter(s.cache.memory, nodetrie.Options{Limits: s.limits.Limits, AllowsSparse: true})
-	s.evictor = evictor{store: s}
+	s.evictor.initialize(s)
 	s.cleaner = cleaner{store: s, wake: engine.NewSignal(), runLock: semaphore.NewWeighted(1), purgeLock: semaphore.NewWeighted(1)}
 	if err := s.loadIndex(); err != nil {
 		s.cache.memory.Discard()

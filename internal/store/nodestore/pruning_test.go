@@ -38,6 +38,7 @@ func pruneLeaves(store *Store, keys map[string][][]byte) error {
 			}
 		}
 	}
+	e.allocator.ReturnSpareBlocks()
 	err = store.writeRecords(updates, store.evictedStream)
 	store.applyUpdates(updates)
 	return err

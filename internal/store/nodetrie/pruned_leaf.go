@@ -42,6 +42,7 @@ func (r *router) canChangePrunedLeaf(stub *node.Stub, changes []*Change) bool {
 		return false
 	}
 	f, deltaBytes := fragment.Get(stub.Pruned.Load()), len(stub.GetDelta())
+	f.Prefetch()
 	var entryGrowth, byteGrowth int
 	for _, change := range changes {
 		if !isInsideLabel(stub, change.Key) {

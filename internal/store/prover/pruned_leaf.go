@@ -15,6 +15,7 @@ func findInPrunedLeaf(pruned node.Reference, key []byte) (f *fragment.Fragment, 
 		return nil, 0
 	}
 	f = fragment.Get(pruned)
+	prefetchFullSkeleton(f)
 	itemIndex, isCovered := f.FindEntry(key)
 	if !isCovered {
 		return nil, 0
