@@ -15,20 +15,21 @@ import (
 	"github.com/proofjoin/proofjoin/social"
 )
 
-// The writes take 2 s, of which the window holds 0.8 s. The queue would keep them for another 1.5 s.
+// The writes take 1.4 s, so the queue refuses none. The leader can propose 0.8 s of them at once, and 0.25 s more until their deadline.
 func TestLeaderDropsTheWritesOfCallsThatHaveTimedOut(t *testing.T) {
 	t.Parallel()
-	const capacity, writeCount = 200, 400
+	const capacity, writeCount = 200, 280
 	f := startFixture(t, cluster.InitOptions{})
 	keys := f.createAccounts(writeCount)
 	f.limitWriteCapacity(capacity)
 	f.offerWrites(f.client, keys, capacity, capacity, "") // The voters measure their new speed.
 	f.waitUntilExecuted(0)
-	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 500 * time.Millisecond})
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 250 * time.Millisecond})
 	clustertest.WaitUntil(t, "the client knows the time and the schema", func() error {
 		_, err := client.NewSession().Write(t.Context(), keys[0], social.PutProfile(keys[0].Account, "first", ""))
 		return err
 	})
+	f.waitUntilExecuted(0)
 	executedBefore := f.fetchCounter(0, "writes_executed_total")
 	var calls sync.WaitGroup
 	for number, key := range keys {
@@ -38,7 +39,7 @@ func TestLeaderDropsTheWritesOfCallsThatHaveTimedOut(t *testing.T) {
 	}
 	calls.Wait()
 	f.waitUntilExecuted(0)
-	if count := f.fetchCounter(0, "writes_executed_total") - executedBefore; count >= writeCount {
+	if count := f.fetchCounter(0, "writes_executed_total") - executedBefore - 1; count >= writeCount { // Without the last barrier.
 		t.Errorf("%d writes were executed, expected fewer than all %d", count, writeCount)
 	}
 }
