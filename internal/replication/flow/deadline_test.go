@@ -29,19 +29,19 @@ func TestOldestCallsGoFirstOnlyAfterAnOutage(t *testing.T) {
 		hasOutageEnded   bool
 		expectedProposal []string
 	}{
-		{testInterval, true, []string{"ann/new", "bob/middle", "cy/old"}},
-		{6 * time.Second, true, []string{"cy/old", "bob/middle", "ann/new"}},
-		{6 * time.Second, false, []string{"cy/old", "bob/middle", "ann/new"}},
+		{testInterval, true, []string{"ann/new", "dee/new", "bob/middle", "cy/old", "ann/old"}},
+		{6 * time.Second, true, []string{"ann/new", "cy/old", "ann/old", "bob/middle", "dee/new"}},
+		{6 * time.Second, false, []string{"ann/new", "cy/old", "ann/old", "bob/middle", "dee/new"}},
 	} {
 		d := newQueueDriver()
 		d.ReportCertificate(d.now)
 		if d.now = d.now.Add(test.outage); test.hasOutageEnded {
 			d.ReportCertificate(d.now)
 		}
-		d.addCall(callTimeout, "ann/new")
+		d.addCall(callTimeout, "ann/new", "dee/new")
 		d.addCall(7*time.Second, "bob/middle")
-		d.addCall(4*time.Second, "cy/old", "ann/old") // It must not overtake the write of its account.
-		d.requireBlock(t, 0, 3, test.expectedProposal...)
-		d.requireBlock(t, 0, 3, "ann/old")
+		d.addCall(4*time.Second, "cy/old", "ann/old") // It takes the earlier write of its account with it.
+		d.requireBlock(t, 0, 4, test.expectedProposal[:4]...)
+		d.requireBlock(t, 0, 4, test.expectedProposal[4])
 	}
 }

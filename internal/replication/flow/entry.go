@@ -25,6 +25,8 @@ type entry struct {
 	request   *request
 	index     int
 	duplicate *entry
+	// previous is the entry that its account had queued before it, or nil.
+	previous *entry
 	// Entries are proposed in order of backlogOffset, rank and sequence. backlogOffset is 0 if the account
 	// had no backlog, and otherwise grows with the work that the account had queued before.
 	// rank is Queue.getRank, and never decreases within an account. It is 0 with either sequence offset.

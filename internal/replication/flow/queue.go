@@ -38,6 +38,8 @@ const (
 	stallDecayDivisor  = 20
 	// callTimeout is the default of the SDKs. A call with less time left has probably waited elsewhere for the difference.
 	callTimeout = 10 * time.Second
+	// rankResolution bounds how often an entry can move ahead.
+	rankResolution = 250 * time.Millisecond
 	// duplicatePeriod is the least time after its proposal for which a write is ignored if it arrives again.
 	// A replica that has executed a write does not forward it.
 	duplicatePeriod = 5 * time.Second
@@ -143,8 +145,8 @@ type accountState struct {
 	allowance work.Units
 	// nextOffset is the backlogOffset of the account's next write. It is 0 if the account has no backlog.
 	nextOffset int64
-	// lastRank is the highest rank of its entries.
-	lastRank int64
+	// newest is its last forwarded entry, which may have been removed.
+	newest *entry
 }
 
 // request is shared by the writes that arrived together.
@@ -235,8 +237,9 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 			account.byteCount, q.byteCount = account.byteCount+len(added.data), q.byteCount+len(added.data)
 			account.allowance += added.allowance
 			if !from.isDeferred {
-				account.lastRank = max(account.lastRank, rank)
-				added.rank = account.lastRank
+				added.rank, added.previous = rank, account.newest
+				account.newest = added
+				q.advancePredecessors(added)
 			}
 			q.allowance += added.allowance
 			q.accounts[added.accountHash], q.byHash[added.hash], q.byArrival = account, added, append(q.byArrival, added)
@@ -263,19 +266,28 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 	return refusals
 }
 
-// getRank returns the time from which a request counts as waiting. After an outage the retries arrive in any order, and
+// getRank returns the time from which a request counts as waiting, in units of rankResolution. After an outage the retries arrive in any order, and
 // the calls that began first would time out behind later ones. So a request moves ahead by the age of its call, up to the
 // length of the outage. An overload ends that credit, so a short timeout gains nothing while writes are refused.
 func (q *Queue) getRank(from *request) int64 {
 	if from.origin.Deadline.IsZero() {
-		return from.arrival.UnixNano()
+		return from.arrival.UnixNano() / int64(rankResolution)
 	}
 	outage := q.getStallCredit(from.arrival)
 	if gap := from.arrival.Sub(q.lastCertificate); gap >= minStall && !q.isOverloaded {
 		outage = max(outage, min(gap, maxStall)) // It has not ended yet.
 	}
 	age := max(callTimeout-from.origin.Deadline.Sub(from.arrival), 0)
-	return from.arrival.Add(-min(age, outage)).UnixNano()
+	return from.arrival.Add(-min(age, outage)).UnixNano() / int64(rankResolution)
+}
+
+// advancePredecessors moves the earlier writes of an account ahead with added. If added waited for them instead, so would
+// its whole request, and most requests have a write of a busy account.
+func (q *Queue) advancePredecessors(added *entry) {
+	for earlier := added.previous; earlier != nil && !earlier.isRemoved() && earlier.rank > added.rank; earlier = earlier.previous {
+		earlier.rank = added.rank
+		heap.Fix(&q.byPriority, earlier.heapIndex)
+	}
 }
 
 func (q *Queue) raiseAllowance(queued *entry, allowance work.Units) {
@@ -453,6 +465,7 @@ func (q *Queue) remove(removed *entry, isRefused bool) {
 	if removed == q.split {
 		q.split = nil
 	}
+	removed.previous = nil // A busy account would otherwise retain all its writes.
 	account := q.accounts[removed.accountHash]
 	account.byteCount, q.byteCount = account.byteCount-len(removed.data), q.byteCount-len(removed.data)
 	q.allowance -= removed.allowance
