@@ -23,13 +23,13 @@ func TestLeaderDropsTheWritesOfCallsThatHaveTimedOut(t *testing.T) {
 	keys := f.createAccounts(writeCount)
 	f.limitWriteCapacity(capacity)
 	f.offerWrites(f.client, keys, capacity, capacity, "") // The voters measure their new speed.
-	f.waitUntilExecuted(0)
+	f.waitUntilExecuted()
 	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 250 * time.Millisecond})
 	clustertest.WaitUntil(t, "the client knows the time and the schema", func() error {
 		_, err := client.NewSession().Write(t.Context(), keys[0], social.PutProfile(keys[0].Account, "first", ""))
 		return err
 	})
-	f.waitUntilExecuted(0)
+	f.waitUntilExecuted()
 	executedBefore := f.fetchCounter(0, "writes_executed_total")
 	var calls sync.WaitGroup
 	for number, key := range keys {
@@ -38,7 +38,7 @@ func TestLeaderDropsTheWritesOfCallsThatHaveTimedOut(t *testing.T) {
 		})
 	}
 	calls.Wait()
-	f.waitUntilExecuted(0)
+	f.waitUntilExecuted()
 	if count := f.fetchCounter(0, "writes_executed_total") - executedBefore - 1; count >= writeCount { // Without the last barrier.
 		t.Errorf("%d writes were executed, expected fewer than all %d", count, writeCount)
 	}

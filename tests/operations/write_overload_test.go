@@ -97,13 +97,13 @@ func checkWriteOverload(t *testing.T, capacity, offeredCount int, isSteadyState 
 	if isSteadyState {
 		// The first seconds fill the window that suited the earlier, much higher capacity.
 		f.offerWrites(client, keys, offeredCount/2, 3*capacity, "")
-		f.waitUntilExecuted(0)
+		f.waitUntilExecuted()
 	} else {
 		f.offerWrites(client, keys, capacity, 3*capacity, "")
 	}
 	executedBefore := f.fetchCounter(0, "writes_executed_total")
 	overload := f.offerWrites(client, keys, offeredCount, 3*capacity, "")
-	f.waitUntilExecuted(0)
+	f.waitUntilExecuted()
 	executedCount, acknowledgedCount := f.fetchCounter(0, "writes_executed_total")-executedBefore, overload.acknowledgedCount.Load()
 	t.Logf("%d executed, %d acknowledged, %d refused, %d other failures", executedCount, acknowledgedCount, overload.overloadedCount.Load(), overload.otherCount.Load())
 	if acknowledgedCount < executedCount*8/10 || overload.overloadedCount.Load() < (int64(offeredCount)-acknowledgedCount)*8/10 || acknowledgedCount == int64(offeredCount) {
@@ -130,11 +130,11 @@ func TestOneAccountCannotStarveTheOthers(t *testing.T) {
 	}
 }
 
-// waitUntilExecuted waits until a replica has executed every write that was sent before the call.
-func (f *fixture) waitUntilExecuted(index int) {
+// waitUntilExecuted waits until replica 0 has executed every write that was sent before the call.
+func (f *fixture) waitUntilExecuted() {
 	receipt, err := f.session.Write(f.t.Context(), f.key, social.PutProfile("barrier", "", ""))
 	requireNoError(f.t, err)
-	f.waitForStatus(index, "executes the last write", func(status api.Status) bool { return status.ExecutedHeight >= receipt.Height })
+	f.waitForStatus(0, "executes the last write", func(status api.Status) bool { return status.ExecutedHeight >= receipt.Height })
 }
 
 func TestSlowWritesAreForwardedOnce(t *testing.T) {

@@ -7,14 +7,13 @@
 // refusal as a hint about where and when to retry.
 package api
 
-import "time"
-
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
