@@ -11,6 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -89,4 +90,27 @@ func TestAcknowledgedSubmissionsAreLimitedAndExecute(t *testing.T) {
 			t.Fatalf("an acknowledged write has the status %s, expected applied", status)
 		}
 	}
+}
+
+func TestWaitForAShedSubmissionIsRefusedAsOverloaded(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(1)
+	requireNoError(t, f.Replicas[0].SetFaults(config.Faults{WriteCost: 20 * time.Millisecond}))
+	clustertest.WaitUntil(t, "the leader sheds an acknowledged write", func() error {
+		var request api.WriteRequest
+		var lastKey write.ResultKey
+		for index := range 200 {
+			signed := f.signDeletion(fmt.Sprint("absent", index))
+			request.Writes, lastKey = append(request.Writes, signed.Bytes), signed.GetResultKey()
+		}
+		if response := sendRequest(t, http.MethodPost, f.getEndpoint(0)+api.SubmitPath, bytes.NewReader(request.Append(nil))); response.statusCode != http.StatusOK {
+			return fmt.Errorf("the submission has status %d", response.statusCode)
+		}
+		wait := (&api.ResultsRequest{Keys: [][]byte{lastKey[:]}, Waits: true}).Append(nil)
+		if response := sendRequest(t, http.MethodPost, f.getEndpoint(0)+api.ResultsPath, bytes.NewReader(wait)); response.statusCode != api.Overloaded.HTTPStatus() {
+			return fmt.Errorf("the wait has status %d", response.statusCode)
+		}
+		return nil
+	})
 }
