@@ -109,7 +109,7 @@ func TestHTTP2StreamsCountAgainstTheConnectionLimit(t *testing.T) {
 	feed := newFeedRequest(t, dataSchema).Append(nil)
 	// A stream whose response the client does not read stays open.
 	c := connectHTTP2(t, address, tlsConfig, &http.HTTP2Config{MaxReceiveBufferPerStream: 1 << 10})
-	var open []*http.Response
+	var open []io.Reader
 	for len(open) < 2*streamCount {
 		response, err := c.send(t.Context(), http.MethodPost, api.QueryPath, bytes.NewReader(feed))
 		if err != nil {
@@ -118,11 +118,11 @@ func TestHTTP2StreamsCountAgainstTheConnectionLimit(t *testing.T) {
 			continue
 		}
 		defer response.Body.Close()
-		open = append(open, response)
+		open = append(open, response.Body)
 	}
 	completeCount := 0
-	for _, response := range open {
-		if _, err := io.Copy(io.Discard, response.Body); err == nil {
+	for _, body := range open {
+		if _, err := io.Copy(io.Discard, body); err == nil {
 			completeCount++
 		}
 	}

@@ -70,7 +70,8 @@ func (r *response) buildHeader() {
 	for _, field := range r.extraHeaders {
 		header = append(append(append(append(header, field.name...), ": "...), field.value...), "\r\n"...)
 	}
-	r.header = append(header, "\r\n"...)
+	header = append(header, "\r\n"...)
+	r.header = header
 }
 
 // sendResponse sends a small response with one system call if the socket's buffer has room for it. What has
