@@ -96,7 +96,7 @@ func (c *checkpoint) appendRecords() error {
 	// results has the partitions of each piece of each tree.
 	results := make([][][]*indexlog.Partition, len(trees))
 	for treeIndex, tree := range trees {
-		pieces := differ.AppendPieces(nil, tree.root.Load(), c.store.saved.Load().FindTree(tree.name).Partitions)
+		pieces := differ.AppendPieces(nil, tree.root.Load(), c.listSavedPartitions(tree))
 		results[treeIndex] = make([][]*indexlog.Partition, len(pieces))
 		for index, piece := range pieces {
 			if differ.CanKeepBase(piece) {
@@ -115,6 +115,15 @@ func (c *checkpoint) appendRecords() error {
 	}
 	c.store.applyUpdates(c.savedLeaves) // After an error too, so that the next attempt does not append them again.
 	return err
+}
+
+// listSavedPartitions returns the partitions of tree in the previous checkpoint. Those of a deleted tree with the same name and another
+// kind must not be reused: a single entry has the same hash in both, but not the same sum.
+func (c *checkpoint) listSavedPartitions(tree *treeState) []*indexlog.Partition {
+	if saved := c.store.saved.Load().FindTree(tree.name); saved.Kind == tree.kind {
+		return saved.Partitions
+	}
+	return nil
 }
 
 func (c *checkpoint) listEmptySegments() {

@@ -142,3 +142,24 @@ func BenchmarkCheckpoint(b *testing.B) {
 		})
 	}
 }
+
+// TestCheckpointOfATreeThatChangedItsKind deletes a tree and creates it again between two checkpoints. The hash of a single entry is
+// the same in every kind of tree, but its sum is not.
+func TestCheckpointOfATreeThatChangedItsKind(t *testing.T) {
+	store, key := openStore(t, newSmallOptions()), []byte("a key with a sum")
+	commitChange := func(kind trie.Kind, change func(*BatchTree)) {
+		batch := store.NewBatch()
+		change(batch.Tree("tree", kind))
+		_, err := batch.Commit()
+		requireNoError(t, err)
+	}
+	for _, kind := range []trie.Kind{trie.Counted, trie.Summed, trie.Plain} {
+		commitChange(kind, func(tree *BatchTree) { tree.Put(key, nil) })
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		if actual, expected := store.saved.Load().ComputeRoot(), store.Latest().Root(); actual != expected {
+			t.Fatalf("the checkpoint of kind %v has root %x, expected %x", kind, actual, expected)
+		}
+		checkDisk(t, store)
+		commitChange(kind, func(tree *BatchTree) { tree.Delete(key) })
+	}
+}
