@@ -19,7 +19,7 @@ type Decoder struct {
 	// list is the decompressed list.
 	list, label []byte
 
-	// The fields below serve DecodeEntries.
+	// The fields below serve CheckRecord and DecodeEntries.
 	builder    fragment.Builder
 	entries    []trie.Leaf
 	longParts  []trie.Part
@@ -36,17 +36,26 @@ func (d *Decoder) DecodeLeaf(stub *node.Stub, record []byte, builder *fragment.B
 	return d.merger.tree.Build(), nil
 }
 
+// CheckRecord returns the error of DecodeLeaf, and builds no leaf.
+func (d *Decoder) CheckRecord(stub *node.Stub, record []byte, kind trie.Kind) error {
+	d.builder.Kind = kind
+	d.builder.Limit = node.GetDefaultLimits().Fragment
+	d.builder.AllowsSparse = true
+	if err := d.decode(stub, record, &d.builder); err != nil {
+		return wrapLeafError(stub, err)
+	}
+	return nil
+}
+
 // DecodeEntries is DecodeLeaf for a transfer or a check of the whole store. It hashes every byte of the entries, so it does
 // not rely on the checksum. The entries are valid until the next call.
 func (d *Decoder) DecodeEntries(stub *node.Stub, record []byte, kind trie.Kind) ([]trie.Leaf, error) {
-	d.builder.Kind = kind
-	d.builder.Limit = node.GetDefaultLimits().Fragment
 	// The first pass uses the hashes of the groups as a load does, and the second uses none.
-	d.builder.AllowsSparse = true
-	err := d.decode(stub, record, &d.builder)
-	if d.builder.AllowsSparse = false; err == nil {
-		err = d.checkDigest(stub, &d.builder)
+	if err := d.CheckRecord(stub, record, kind); err != nil {
+		return nil, err
 	}
+	d.builder.AllowsSparse = false
+	err := d.checkDigest(stub, &d.builder)
 	if err == nil {
 		d.entries = d.entries[:0]
 		for index := range d.merger.tree.Entries {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"runtime"
 	"strings"
 	"sync"
@@ -150,20 +151,26 @@ func TestFailedSyncIsNotRepeated(t *testing.T) {
 	}
 }
 
-func readSegments(t *testing.T, fs vfs.FS) map[string][]byte {
+// readFiles returns the content of each file of the store, by path.
+func readFiles(t *testing.T, fs vfs.FS) map[string][]byte {
 	t.Helper()
 	names, err := fs.List("store")
 	requireNoError(t, err)
-	segments := map[string][]byte{}
+	files := map[string][]byte{}
 	for _, name := range names {
 		if file, err := fs.Open(fs.PathJoin("store", name)); err == nil {
-			if strings.HasSuffix(name, ".segment") {
-				segments[fs.PathJoin("store", name)], err = io.ReadAll(file)
-			}
+			files[fs.PathJoin("store", name)], err = io.ReadAll(file)
 			requireNoError(t, errors.Join(err, file.Close()))
 		}
 	}
-	return segments
+	return files
+}
+
+func readSegments(t *testing.T, fs vfs.FS) map[string][]byte {
+	t.Helper()
+	files := readFiles(t, fs)
+	maps.DeleteFunc(files, func(path string, _ []byte) bool { return !strings.HasSuffix(path, ".segment") })
+	return files
 }
 
 func verifyStore(ctx context.Context, options engine.Options) error {

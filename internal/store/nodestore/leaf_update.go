@@ -68,7 +68,10 @@ func (s *Store) writeBatch(updates []*leafUpdate, stream *segment.Stream) (err e
 	for index := 0; index < len(contents) && err == nil; index++ {
 		update := uncached[index]
 		if len(update.stub.GetDelta()) == 0 {
-			update.location, err = stream.Append(contents[index], engine.GetTreeTag(update.tree.name))
+			// A valid checksum does not show that this is the stub's record.
+			if err = reader.decoder.CheckRecord(update.stub, contents[index], update.tree.kind); err == nil {
+				update.location, err = stream.Append(contents[index], engine.GetTreeTag(update.tree.name))
+			}
 			continue
 		}
 		var subtree node.Reference

@@ -100,5 +100,5 @@ func TestPurgeErasesRecordsDeltasAndLabels(t *testing.T) {
 }
 
 func isOnDisk(t *testing.T, fs vfs.FS, text []byte) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(readSegments(t, fs))), func(content []byte) bool { return bytes.Contains(content, text) })
+	return slices.ContainsFunc(slices.Collect(maps.Values(readFiles(t, fs))), func(content []byte) bool { return bytes.Contains(content, text) })
 }
