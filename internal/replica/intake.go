@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 const (
@@ -25,6 +25,17 @@ const (
 	unauthorizedBurst = 5000
 	// decodingChunkBytes of a request's writes are decoded before the next request has its turn.
 	decodingChunkBytes = 8 << 10
+	// maxAccountBatchCount bounds the concurrent reads of a chunk's accounts, each of which may hold its leaves outside the cache.
+	maxAccountBatchCount = 32
+)
+
+// keyKind is what a write's key is to its account. Every key of an absent or suspended account is unauthorized.
+type keyKind uint8
+
+const (
+	unauthorizedKey keyKind = iota
+	signingKey
+	recoveryKey
 )
 
 // signaturePrefix is the first half of a signature, which differs between honestly signed writes.
@@ -39,6 +50,8 @@ type intake struct {
 	signatures *signatureQueue
 	// decoders is a semaphore that limits decoding to half of the processors.
 	decoders chan struct{}
+	// accountReaders is a semaphore with maxAccountBatchCount permits.
+	accountReaders chan struct{}
 	// unauthorized limits the writes that will probably be rejected for their key.
 	unauthorized *rate.Limiter
 
@@ -50,7 +63,7 @@ func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
 	verifier := write.NewVerifier(clusterID[:], keyCacheBytes)
 	return &intake{
 		clusterID: clusterID, verifier: verifier, signatures: newSignatureQueue(verifier.VerifySignatures),
-		decoders: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		decoders: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), accountReaders: make(chan struct{}, maxAccountBatchCount),
 		verified: make(map[signaturePrefix][]byte), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
@@ -113,16 +126,16 @@ func (i *intake) admitWrites(root *Root, encoded [][]byte) (keys []write.ResultK
 		if err != nil {
 			return nil, nil, nil, refuseMalformedWrite(end, encoded[end], err)
 		}
-		// A lookup may wait for the disk, so it does not count as decoding.
+		kinds, err := i.classifyKeys(root, chunk)
+		if err != nil {
+			return nil, nil, nil, err
+		}
 		for offset, header := range chunk {
-			index := start + offset
+			index, kind := start+offset, kinds[offset]
 			keys[index] = header.GetResultKey()
-			isAuthorized, isRecovery, err := root.checkKey(header)
-			if err != nil {
-				return nil, nil, nil, err
-			}
-			if isAuthorized || i.unauthorized.AllowN(time.Now(), 1+len(header.Bytes)>>10) {
-				admitted, headers = append(admitted, &pendingWrite{key: &keys[index], data: header.Bytes, index: index, isAuthorized: isAuthorized, isRecovery: isRecovery}), append(headers, header)
+			if kind != unauthorizedKey || i.unauthorized.AllowN(time.Now(), 1+len(header.Bytes)>>10) {
+				admitted = append(admitted, &pendingWrite{key: &keys[index], data: header.Bytes, index: index, keyKind: kind})
+				headers = append(headers, header)
 			}
 		}
 	}
@@ -152,17 +165,34 @@ func refuseMalformedWrite(index int, data []byte, cause error) error {
 	return api.Refusef(api.BadRequest, "write %d: %v", index, cause)
 }
 
-// checkKey reports whether the account of signed may write with its key under r, and whether that is its recovery key.
-func (r *Root) checkKey(signed *write.Signed) (isAuthorized, isRecovery bool, err error) {
-	key := write.AppendAccountKey(nil, signed.Account)
-	value, isFound, err := r.Snapshot.CopyValue(schema.AccountsName, key)
-	if err != nil || !isFound {
-		return false, false, err
+// classifyKeys returns the kind of each header's key under root. It reads the accounts in one batch, which may wait for
+// the disk and so does not count as decoding.
+func (i *intake) classifyKeys(root *Root, headers []*write.Signed) ([]keyKind, error) {
+	accountKeys, kinds := make([][]byte, len(headers)), make([]keyKind, len(headers))
+	var buffer []byte
+	for index, header := range headers {
+		start := len(buffer)
+		buffer = write.AppendAccountKey(buffer, header.Account)
+		accountKeys[index] = buffer[start:]
 	}
-	account, err := write.DecodeAccount(r.Schema, key, value.GetPart(0).Data)
-	isActive := err == nil && !account.Suspended
-	isRecovery = isActive && account.RecoveryKey != nil && *account.RecoveryKey == signed.PublicKey
-	return isRecovery || isActive && slices.Contains(account.Keys, signed.PublicKey), isRecovery, nil
+	i.accountReaders <- struct{}{}
+	defer func() { <-i.accountReaders }()
+	return kinds, root.Snapshot.VisitValues(schema.AccountsName, accountKeys, func(index int, value trie.Value) {
+		kinds[index] = classifyKey(root.Schema, value.GetPart(schema.BodyPart).Data, &headers[index].PublicKey)
+	})
+}
+
+// classifyKey receives the body of a stored account, or nil if there is none.
+func classifyKey(anySchema *schema.Schema, body []byte, key *write.PublicKey) keyKind {
+	switch {
+	case body == nil || anySchema.Accounts.Fields[schema.AccountSuspended].ReadBodyValue(body).Bool():
+		return unauthorizedKey
+	case write.HasRecoveryKey(anySchema, body, key):
+		return recoveryKey
+	case write.HasSigningKey(anySchema, body, key):
+		return signingKey
+	}
+	return unauthorizedKey
 }
 
 // verifyBlock is state.VerifyWrites, except that it skips the signature check of a write that is held.

@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"reflect"
 	"runtime"
 	"slices"
@@ -22,7 +23,7 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-func signWrite(t *testing.T, key *manifest.Key) *write.Signed {
+func signWrite(t testing.TB, key *manifest.Key) *write.Signed {
 	t.Helper()
 	signed, err := write.Sign(&write.Write{
 		Account: key.Account, Expiry: 1, Operations: []write.Operation{{Kind: write.Delete, Collection: "profiles", Key: []byte("a\x00"), Layout: make(write.Layout, 9)}},
@@ -60,7 +61,7 @@ func TestIntakeRequiresALayoutOnlyInDocumentOperations(t *testing.T) {
 
 // newAccountsRoot returns a root with the accounts of keys, of which "sue" is suspended.
 // The key of "rex" is its recovery key. Both apply to "sue-rex".
-func newAccountsRoot(t *testing.T, keys ...*manifest.Key) *Root {
+func newAccountsRoot(t testing.TB, keys ...*manifest.Key) *Root {
 	store, openErr := store.Open("", store.Options{FS: vfs.NewMem()})
 	dataSchema, parseErr := schema.Parse([]byte(socialschema.JSON))
 	if err := errors.Join(openErr, parseErr); err != nil {
@@ -218,5 +219,33 @@ func TestRecoveryKeyOfASuspendedAccountIsRateLimited(t *testing.T) {
 	}
 	if _, indexes := (&writeSubmission{pending: admitted}).getContent(); len(admitted) != 1 || len(indexes.Unauthorized) != 1 || len(indexes.Recovery) != 0 {
 		t.Errorf("admitted %d writes with key indexes %+v, expected 1 unauthorized write", len(admitted), indexes)
+	}
+}
+
+func TestEachWriteOfARequestIsCheckedAgainstItsOwnAccount(t *testing.T) {
+	var stored []*manifest.Key
+	var encoded [][]byte
+	var expected []keyKind
+	for index := range 300 { // These fill several chunks, and the names have several lengths.
+		suffix := [...]string{"ann", "rex", "new", "other"}[index%4]
+		key, kind := manifest.GenerateKey(fmt.Sprint(index, suffix)), unauthorizedKey
+		switch suffix {
+		case "ann":
+			stored, kind = append(stored, key), signingKey
+		case "rex":
+			stored, kind = append(stored, key), recoveryKey
+		case "other":
+			stored = append(stored, manifest.GenerateKey(key.Account))
+		}
+		encoded, expected = append(encoded, signWrite(t, key).Bytes), append(expected, kind)
+	}
+	_, admitted, err := startIntake(t).hold(newAccountsRoot(t, stored...), encoded)
+	if err != nil || len(admitted) != len(encoded) {
+		t.Fatalf("admitted %d writes with error %v, expected %d", len(admitted), err, len(encoded))
+	}
+	for index, pending := range admitted {
+		if pending.keyKind != expected[index] {
+			t.Errorf("write %d has key kind %d, expected %d", index, pending.keyKind, expected[index])
+		}
 	}
 }

@@ -96,7 +96,7 @@ func (r *Replica) SubmitWrites(encoded [][]byte, callDeadline time.Time, onForwa
 	defer r.intake.release(admitted)
 	authorized := make([][]byte, 0, len(admitted))
 	for _, pending := range admitted {
-		if pending.isAuthorized {
+		if pending.keyKind != unauthorizedKey {
 			authorized = append(authorized, pending.data)
 		}
 	}
@@ -132,10 +132,9 @@ type pendingWrite struct {
 	data []byte
 	// index is the position in the client's request.
 	index int
-	// isAuthorized means that the write's account had its key when the request arrived, and isRecovery
-	// that it was the recovery key.
-	isAuthorized, isRecovery bool
-	isRefused                bool
+	// keyKind is that under the newest root when the request arrived.
+	keyKind   keyKind
+	isRefused bool
 }
 
 func (s *writeSubmission) isFinished(current *windowState) (bool, error) {
@@ -157,9 +156,10 @@ func (s *writeSubmission) getContent() (content *state.Block, keyIndexes flow.Ke
 	content = &state.Block{Writes: make([][]byte, len(s.forwarded))}
 	for index, pending := range s.forwarded {
 		content.Writes[index] = pending.data
-		if !pending.isAuthorized {
+		switch pending.keyKind {
+		case unauthorizedKey:
 			keyIndexes.Unauthorized = append(keyIndexes.Unauthorized, index)
-		} else if pending.isRecovery {
+		case recoveryKey:
 			keyIndexes.Recovery = append(keyIndexes.Recovery, index)
 		}
 	}

@@ -175,3 +175,18 @@ func DecodeAccount(anySchema *schema.Schema, key, body []byte) (*Account, error)
 	}
 	return account, nil
 }
+
+// HasSigningKey reports whether key is among the Keys of the stored account with body. Unlike DecodeAccount, it allocates nothing.
+func HasSigningKey(anySchema *schema.Schema, body []byte, key *PublicKey) bool {
+	for text := range anySchema.Accounts.Fields[schema.AccountKeys].ReadBodyValue(body).Elements() {
+		if key.matchesText(text) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasRecoveryKey is HasSigningKey for the RecoveryKey.
+func HasRecoveryKey(anySchema *schema.Schema, body []byte, key *PublicKey) bool {
+	return key.matchesText(anySchema.Accounts.Fields[schema.AccountRecoveryKey].ReadBodyValue(body))
+}

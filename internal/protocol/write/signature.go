@@ -1,6 +1,7 @@
 package write
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
@@ -27,6 +28,16 @@ func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *PublicKey) UnmarshalText(text []byte) error {
 	return codec.DecodeHex("public key", k[:], text)
+}
+
+// matchesText reports whether text is the hexadecimal form of k, in either case.
+func (k *PublicKey) matchesText(text []byte) bool {
+	var expected [2 * ed25519.PublicKeySize]byte
+	if len(text) != len(expected) {
+		return false
+	}
+	hex.Encode(expected[:], k[:])
+	return bytes.Equal(text, expected[:]) || bytes.EqualFold(text, expected[:]) // The first is faster, and usually true.
 }
 
 // Validate fails unless k is a curve point of large order. Under ZIP-215, anyone can sign for a key

@@ -88,6 +88,24 @@ func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found b
 	return bytes.Clone(value), found, err
 }
 
+// VisitValues calls visit with the index of each of keys and its value, or nil if it is absent. A value is valid only during
+// its call. The cache misses and disk reads overlap. It pins the snapshot itself.
+func (s *Snapshot) VisitValues(name string, keys [][]byte, visit func(index int, value trie.Value)) error {
+	pin, err := s.Pin()
+	if err != nil {
+		return err
+	}
+	defer pin.Release()
+	values, err := Tree{s, s.trees[name], queryRead}.GetAll(make([]trie.Value, 0, len(keys)), keys)
+	if err != nil {
+		return err
+	}
+	for index, value := range values {
+		visit(index, value)
+	}
+	return nil
+}
+
 func (s *Snapshot) sortTrees() []*treeState {
 	return slices.SortedFunc(maps.Values(s.trees), func(a, b *treeState) int { return strings.Compare(a.name, b.name) })
 }

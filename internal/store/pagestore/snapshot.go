@@ -107,6 +107,24 @@ func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found b
 	return bytes.Clone(value), found, err
 }
 
+// VisitValues calls visit with the index of each of keys and its value, or nil if it is absent. A value is valid only during
+// its call. The cache misses and disk reads overlap. It pins the snapshot itself.
+func (s *Snapshot) VisitValues(name string, keys [][]byte, visit func(index int, value trie.Value)) error {
+	pin, err := s.Pin()
+	if err != nil {
+		return err
+	}
+	defer pin.Release()
+	values, err := s.getQueryTree(name).GetAll(make([]trie.Value, 0, len(keys)), keys)
+	if err != nil {
+		return err
+	}
+	for index, value := range values {
+		visit(index, value)
+	}
+	return nil
+}
+
 func (s *Snapshot) getTotalSummary() (total summary) {
 	for _, tree := range s.trees {
 		total = total.add(decodeSummary(tree.top.getValue(0)))
