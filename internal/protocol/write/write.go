@@ -102,7 +102,8 @@ func Sign(unsigned *Write, clusterID []byte, privateKey ed25519.PrivateKey) (*Si
 // Parse decodes a signed write without verifying its signature. The result aliases data.
 func Parse(data []byte) (*Signed, error) {
 	reader := codec.NewReader(data)
-	signed := readHeader(&reader, data)
+	signed := new(Signed)
+	signed.readHeader(&reader, data)
 	readOperations(&reader, data, func(operation Operation) { signed.Operations = append(signed.Operations, operation) })
 	return finishParsing(&reader, signed)
 }
@@ -111,7 +112,8 @@ func Parse(data []byte) (*Signed, error) {
 // The result has no Operations, and suffices to check the signature and to find the write's result.
 func ParseHeader(data []byte) (*Signed, error) {
 	reader := codec.NewReader(data)
-	signed := readHeader(&reader, data)
+	signed := new(Signed)
+	signed.readHeader(&reader, data)
 	reader.ReadBytes(max(0, reader.Remaining()-ed25519.SignatureSize))
 	return finishParsing(&reader, signed)
 }
@@ -120,7 +122,7 @@ func ParseHeader(data []byte) (*Signed, error) {
 // It retains no decoded operation.
 func Validate(data []byte) error {
 	reader := codec.NewReader(data)
-	readHeader(&reader, data)
+	new(Signed).readHeader(&reader, data)
 	var layoutErr error
 	readOperations(&reader, data, func(operation Operation) {
 		if operation.LacksLayout() {
@@ -134,13 +136,14 @@ func Validate(data []byte) error {
 // It returns the number of writes that the write supersedes.
 func VisitOperations(data []byte, visit func(Operation)) (supersededCount int) {
 	reader := codec.NewReader(data)
-	header := readHeader(&reader, data)
+	var header Signed
+	header.readHeader(&reader, data)
 	readOperations(&reader, data, visit)
 	return len(header.Supersedes)
 }
 
-// readHeader reads what precedes the operations in data.
-func readHeader(reader *codec.Reader, data []byte) *Signed {
+// readHeader reads what precedes the operations in data into s, which a caller that drops it can keep on its stack.
+func (s *Signed) readHeader(reader *codec.Reader, data []byte) {
 	maxBytes := MaxBytes
 	if version := reader.ReadUint8(); version == LayoutVersion {
 		maxBytes = MaxBytesWithLayouts
@@ -150,17 +153,16 @@ func readHeader(reader *codec.Reader, data []byte) *Signed {
 	if len(data) > maxBytes {
 		reader.Failf("it has %d bytes, expected at most %d", len(data), maxBytes)
 	}
-	signed := &Signed{Bytes: data}
-	signed.Account = readName(reader, "account", MaxOwnerBytes)
-	reader.ReadInto(signed.PublicKey[:])
-	reader.ReadInto(signed.ID[:])
-	signed.Expiry = readExpiry(reader, math.MaxInt64/2)
+	s.Bytes = data
+	s.Account = readName(reader, "account", MaxOwnerBytes)
+	reader.ReadInto(s.PublicKey[:])
+	reader.ReadInto(s.ID[:])
+	s.Expiry = readExpiry(reader, math.MaxInt64/2)
 	for range reader.ReadCount("number of superseded writes", MaxSupersedesCount) {
-		reference := Reference{Expiry: readExpiry(reader, signed.Expiry+MaxLifetime.Microseconds())}
+		reference := Reference{Expiry: readExpiry(reader, s.Expiry+MaxLifetime.Microseconds())}
 		reader.ReadInto(reference.ContentHash[:])
-		signed.Supersedes = append(signed.Supersedes, reference)
+		s.Supersedes = append(s.Supersedes, reference)
 	}
-	return signed
 }
 
 // readOperations reads what follows the header in data.
