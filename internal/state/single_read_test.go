@@ -1,0 +1,94 @@
+package state_test
+
+import (
+	"bytes"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
+)
+
+// readCounts counts the disk reads of a store. A single read is one of a lone lookup or scan, which overlaps with no other.
+type readCounts struct{ total, single atomic.Int64 }
+
+// reopenOnDisk moves the fixture to a store with an empty cache.
+func (f *fixture) reopenOnDisk(t *testing.T) *readCounts {
+	counts := &readCounts{}
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			counts.total.Add(1)
+			if stack := debug.Stack(); bytes.Contains(stack, []byte(".Tree.Get(")) || bytes.Contains(stack, []byte(".Tree.ScanFrom(")) {
+				counts.single.Add(1)
+			}
+		}
+		return nil
+	}))
+	f.saveCopy(t, disk)
+	f.store = openStore(t, disk)
+	f.restartMachine(state.Options{})
+	return counts
+}
+
+// prepareBlock executes writes without their commit, so the next block reads them through the overlay.
+func (f *fixture) prepareBlock(writes []*write.Signed) {
+	f.height++
+	input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion, Writes: writes, SkipsJobs: true}
+	if err := f.machine.Prepare(input, func(*state.PreparedGroup) error { return nil }); err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(f.machine.Close)
+}
+
+func (c *readCounts) expectBatchedReads(t *testing.T, run func()) {
+	t.Helper()
+	// The bookkeeping of a block has a few lone lookups, whatever its size.
+	const maxSingleCount = 4
+	c.total.Store(0)
+	c.single.Store(0)
+	if run(); c.single.Load() > maxSingleCount || c.total.Load() == 0 {
+		t.Errorf("%d of %d disk reads were single, expected at most %d of at least 1", c.single.Load(), c.total.Load(), maxSingleCount)
+	}
+}
+
+func TestReferrersUnderTheOverlayAreReadInBatches(t *testing.T) {
+	t.Parallel()
+	const authorCount, postCount = 8, 12
+	s := schematest.Parse(t, strings.Replace(testSchemaJSON, `"owner", "pin_limit": 2`, `"owner", "pin_limit": 10`, 1))
+	var documents []schema.Document
+	for author := range authorCount {
+		owner := fmt.Sprint("author", author)
+		documents = append(documents, (&write.Account{Owner: owner, Keys: derivePublicKeys(owner)}).Encode(s))
+		for index := range postCount {
+			post := newPost(fmt.Sprint(owner, "-", index), owner)
+			post["text"] = strings.Repeat("x", 9000) // No leaf holds two.
+			post["created_at"] = time.Unix(int64(index), 0)
+			document, err := s.Encode(schema.Record{Collection: "posts", Fields: post})
+			if err != nil {
+				t.Fatal(err)
+			}
+			documents = append(documents, document)
+		}
+	}
+	f := newFixture(t, s, state.Options{}, documents...)
+	f.executeBlock()
+	signPosts := func(suffix string) (writes []*write.Signed) {
+		for author := range authorCount {
+			owner := fmt.Sprint("author", author)
+			writes = append(writes, f.signWrite(owner, f.newPut("posts", newPost(owner+suffix, owner))))
+		}
+		return writes
+	}
+	counts := f.reopenOnDisk(t)
+	f.prepareBlock(signPosts("-x"))
+	counts.expectBatchedReads(t, func() { f.prepareBlock(signPosts("-y")) })
+}
