@@ -92,3 +92,29 @@ func TestReferrersUnderTheOverlayAreReadInBatches(t *testing.T) {
 	f.prepareBlock(signPosts("-x"))
 	counts.expectBatchedReads(t, func() { f.prepareBlock(signPosts("-y")) })
 }
+
+func TestUsageCountersAreReadInBatches(t *testing.T) {
+	t.Parallel()
+	const accountCount = 1500
+	s, key := schematest.Parse(t, testSchemaJSON), derivePublicKeys("shared")
+	owners, accounts := make([]string, accountCount), make([]schema.Document, accountCount)
+	for index := range owners {
+		owners[index] = fmt.Sprint(index, strings.Repeat("x", 100))
+		accounts[index] = (&write.Account{Owner: owners[index], Keys: key, WriteLimit: 1 + index%2}).Encode(s)
+	}
+	f := newFixture(t, s, state.Options{}, accounts...)
+	signChecks := func() (writes []*write.Signed) {
+		for _, owner := range owners {
+			writes = append(writes, f.signWith("shared", f.newWrite(owner, newKeyOperation(write.Check, "settings", "ann"))))
+		}
+		return writes
+	}
+	f.executeBlock(signChecks()...)
+	f.reopenOnDisk(t).expectBatchedReads(t, func() {
+		for index, outcome := range f.executeBlock(signChecks()...).Outcomes {
+			if expected := [...]write.Status{write.WriteLimitExceeded, write.Applied}[index%2]; outcome.Result.Status != expected {
+				t.Fatalf("the second write of account %d has status %v, expected %v", index, outcome.Result.Status, expected)
+			}
+		}
+	})
+}
