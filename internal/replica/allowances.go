@@ -30,10 +30,7 @@ func (a *allowanceAssigner) assignToWrites(writes [][]byte) flow.Batch {
 	return flow.Batch{Writes: writes, Allowances: state.AssignAllowances(cmp.Or(a.activeSchema.Load(), &schema.Schema{}), writes)}
 }
 
-// raiseJobAllowance returns allowance, or more if a job cannot continue with it. 0 stays 0.
+// raiseJobAllowance returns allowance, or more if a job cannot continue with it.
 func (a *allowanceAssigner) raiseJobAllowance(allowance work.Units) work.Units {
-	if allowance == 0 {
-		return 0
-	}
 	return max(allowance, work.Units(a.minJobAllowance.Load()))
 }

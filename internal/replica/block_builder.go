@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -61,8 +62,9 @@ func (b *blockBuilder) buildPayload(targetBytes int) []byte {
 	b.hasBacklog = reachesLimit(batch, limit)
 	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: batch.Writes, Allowances: batch.Allowances, SegmentKind: batch.SegmentKind}
 	if hasRoom := limit.Bytes > 0 && limit.Work > 0; hasRoom && b.hasJobs.Load() && r.flowWindow.IsStepDue(now) {
-		maxAllowance := state.WholeStepAllowance * work.Units(min(r.settings.Memory, wholeStepMemoryBytes)) / wholeStepMemoryBytes
-		block.JobAllowance = r.allowances.raiseJobAllowance(min(limit.Work, maxAllowance))
+		block.StepDivisor = uint8(min((wholeStepMemoryBytes+r.settings.Memory-1)/r.settings.Memory, math.MaxUint8))
+		stepLimit := max(limit.Work, r.flowWindow.GetSpareWork(now))
+		block.JobAllowance = r.allowances.raiseJobAllowance(min(stepLimit, state.WholeStepAllowance))
 	}
 	r.faults.alterBlock(block)
 	if b.built = block; len(block.Writes) == 0 && len(block.NonceRoots) == 0 && block.JobAllowance == 0 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -27,7 +26,7 @@ const (
 	// SharedAllowance is added to the allowances of a block's writes. An allowance covers the usual work of its
 	// operations, and a block of few writes has no others whose surplus would cover an unusual one.
 	SharedAllowance work.Units = 1 << 12
-	// WholeStepAllowance is the Block.JobAllowance of steps of the largest size, which change up to 8 MiB.
+	// WholeStepAllowance is the Block.JobAllowance above which steps do not grow.
 	WholeStepAllowance work.Units = 1 << 17
 )
 
@@ -39,8 +38,9 @@ const signatureBatchSize = 1024
 type Block struct {
 	// Rules is the proposer's version. Append writes CurrentRulesVersion for 0.
 	Rules RulesVersion
-	// JobAllowance is the work that the block's steps of jobs may have together, or 0 if it runs none. Before RulesVersion4,
-	// the encoding holds only a divisor of WholeStepAllowance. Rules version 1 has no jobs.
+	// StepDivisor divides the bytes of the block's steps of jobs, and so their memory. It is 0 if the block runs none, as in rules version 1.
+	StepDivisor uint8
+	// JobAllowance is the work that those steps may have together, and so limits their time. It is 0 without steps, and before RulesVersion4.
 	JobAllowance work.Units
 	// NonceRoots are the roots of replicas' client nonces. The state machine ignores them.
 	NonceRoots []trie.Hash
@@ -53,7 +53,7 @@ type Block struct {
 }
 
 // GetAllowance returns the most work that the effects of b can have, jobs included. It is 0 for a block
-// without writes and jobs. The writes of a block before RulesVersion4 have no allowances, and add nothing.
+// without writes and jobs. A block before RulesVersion4 has no allowances.
 func (b *Block) GetAllowance() work.Units {
 	if len(b.Allowances) == 0 {
 		return b.JobAllowance
@@ -63,7 +63,7 @@ func (b *Block) GetAllowance() work.Units {
 
 // GetInput returns the Input of b, whose writes VerifyWrites has parsed.
 func (b *Block) GetInput(height uint64, timestamp int64, writes []*write.Signed) Input {
-	input := Input{Height: height, Timestamp: timestamp, Rules: b.Rules, SkipsJobs: b.JobAllowance == 0, StepDivisor: b.GetStepDivisor(), Writes: writes}
+	input := Input{Height: height, Timestamp: timestamp, Rules: b.Rules, SkipsJobs: b.StepDivisor == 0, StepDivisor: b.StepDivisor, Writes: writes}
 	if b.Rules >= RulesVersion4 {
 		input.Allowances, input.JobAllowance = b.Allowances, b.JobAllowance
 	}
@@ -73,27 +73,20 @@ func (b *Block) GetInput(height uint64, timestamp int64, writes []*write.Signed)
 	return input
 }
 
-// GetStepDivisor returns the number by which JobAllowance divides a whole step, or 0 if b runs no jobs.
-func (b *Block) GetStepDivisor() uint8 {
-	if b.JobAllowance == 0 {
-		return 0
-	}
-	return uint8(min(max(WholeStepAllowance/b.JobAllowance, 1), math.MaxUint8))
-}
-
 // Append appends the encoding of b, which is within the limits of a block.
 func (b *Block) Append(destination []byte) []byte {
-	maxBytes := 2 + (3+2*len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
+	maxBytes := 3 + (3+2*len(b.Writes))*binary.MaxVarintLen32 + len(b.NonceRoots)*trie.HashBytes
 	for _, data := range b.Writes {
 		maxBytes += len(data)
 	}
 	destination = slices.Grow(destination, maxBytes)
 	rules := cmp.Or(b.Rules, CurrentRulesVersion)
 	destination = append(destination, byte(rules))
-	if rules >= RulesVersion4 {
+	if rules != RulesVersion1 {
+		destination = append(destination, b.StepDivisor)
+	}
+	if rules >= RulesVersion4 && b.StepDivisor != 0 {
 		destination = binary.AppendUvarint(destination, uint64(b.JobAllowance))
-	} else if rules != RulesVersion1 {
-		destination = append(destination, b.GetStepDivisor())
 	}
 	destination = binary.AppendUvarint(destination, uint64(len(b.NonceRoots)))
 	for index := range b.NonceRoots {
@@ -127,13 +120,14 @@ func ParseBlock(data []byte) (*Block, error) {
 	if block.Rules < RulesVersion1 {
 		reader.Failf("rules version is %d, expected %d to %d", block.Rules, RulesVersion1, CurrentRulesVersion)
 	}
-	if block.Rules >= RulesVersion4 {
-		block.JobAllowance = readAllowance(&reader)
-	} else if block.Rules != RulesVersion1 {
-		if divisor := reader.ReadUint8(); block.Rules == RulesVersion2 && divisor > 1 {
-			reader.Failf("flag for jobs is %d, expected 0 or 1", divisor)
-		} else if divisor != 0 {
-			block.JobAllowance = WholeStepAllowance / work.Units(divisor) // GetStepDivisor inverts this for each divisor.
+	if block.Rules != RulesVersion1 {
+		if block.StepDivisor = reader.ReadUint8(); block.Rules == RulesVersion2 && block.StepDivisor > 1 {
+			reader.Failf("flag for jobs is %d, expected 0 or 1", block.StepDivisor)
+		}
+	}
+	if block.Rules >= RulesVersion4 && block.StepDivisor != 0 {
+		if block.JobAllowance = readAllowance(&reader); block.JobAllowance == 0 {
+			reader.Failf("allowance of the jobs is 0, expected at least 1")
 		}
 	}
 	block.NonceRoots = make([]trie.Hash, reader.ReadCount("number of nonce roots", min(MaxBlockNonceRootCount, reader.Remaining())))

@@ -126,7 +126,6 @@ func (b *blockExecution) runStep(kind jobKind) error {
 	}
 	if step.stepDivisor = max(int(b.StepDivisor), 1); b.Rules >= RulesVersion4 && b.JobAllowance > 0 {
 		step.maxStepTicks = max(toTicks(b.JobAllowance)-b.jobTicks, 1)
-		step.stepDivisor = max((toTicks(WholeStepAllowance)+step.maxStepTicks/2)/step.maxStepTicks, 1)
 	}
 	if b.Rules >= RulesVersion3 {
 		// A leader with little memory chooses small steps, which must not be much larger than it expects.
@@ -196,7 +195,9 @@ func (e *execution) executeStep() {
 	if itemCount := e.itemLimit - remainingItemCount; itemCount > 0 {
 		nextLimit := min(itemCount*e.options.getStepWorkBytes()/e.getWorkBytes(), itemCount*jobWorkFactor*e.stepDivisor)
 		if e.maxStepTicks != 0 {
-			nextLimit = min(nextLimit, itemCount*toTicks(WholeStepAllowance/2)/e.meter.totalTicks)
+			// The next step probably has the same allowance and divisor.
+			targetTicks := min(e.maxStepTicks, toTicks(WholeStepAllowance)) / 2
+			nextLimit = min(nextLimit, itemCount*e.stepDivisor*targetTicks/e.meter.totalTicks)
 		}
 		if remainingItemCount > 0 {
 			nextLimit = e.itemLimit * e.stepDivisor // The jobs ended before they measured the limit.

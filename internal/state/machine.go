@@ -139,9 +139,9 @@ type Input struct {
 	Timestamp int64
 	// Rules is Block.Rules, or 0 for a block without a payload.
 	Rules RulesVersion
-	// SkipsJobs means that Block.JobAllowance is 0.
+	// SkipsJobs means that Block.StepDivisor is 0.
 	SkipsJobs bool
-	// StepDivisor is Block.GetStepDivisor. 0 means 1.
+	// StepDivisor is Block.StepDivisor. 0 means 1.
 	StepDivisor uint8
 	// Allowances and JobAllowance are those of a Block of RulesVersion4. nil and 0 leave the writes and the jobs unmetered.
 	Allowances   []work.Units

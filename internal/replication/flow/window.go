@@ -38,7 +38,7 @@ const (
 // The newest Cost applies to all uncertified blocks, so a quorum that slows down closes the window with its next report.
 //
 // A step of jobs is work like any other. It follows the certificate of the last step after a pause as long as that took, so
-// jobs leave half of the time to writes and reads.
+// jobs leave half of the time to writes and reads. Steps do not overlap, so one may take the room of several blocks.
 //
 // Invariants:
 //   - A new leader proposes no work until it knows the uncertified blocks of earlier terms, from its execution or from a certificate.
@@ -96,26 +96,43 @@ func (w *Window) EndTerm() {
 func (w *Window) GetBlockLimit(now time.Time) work.Units {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	blockLimit, _ := w.getRoomLocked(now)
+	return blockLimit
+}
+
+// GetSpareWork returns the room that remains after a block of GetBlockLimit, which a step in that block may take. It can be negative.
+//
+// A step is sized by the Cost of the last, so steps keep shrinking if the part of their time that does not depend on their size
+// exceeds their share of the window. The share of one block is only 200 ms, which a few serial reads from a slow disk can take.
+func (w *Window) GetSpareWork(now time.Time) work.Units {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, spareWork := w.getRoomLocked(now)
+	return spareWork
+}
+
+// getRoomLocked returns the results of GetBlockLimit and GetSpareWork. Both are 0 while no block has room.
+func (w *Window) getRoomLocked(now time.Time) (blockLimit, spareWork work.Units) {
 	knowsEarlierTerms := w.termStart != 0 && max(w.lastRead, w.lastCertified) >= w.termStart
 	if !knowsEarlierTerms || now.Before(w.pacedUntil.Add(-w.interval)) {
-		return 0
+		return 0, 0
 	}
 	cost := w.pace.QuorumCost
 	if cost == 0 {
 		cost = initialCost
 	}
 	freeWork := cost.getWork(windowTime + w.interval)
-	blockLimit := max(freeWork/windowBlockCount, minBlockWork)
+	blockLimit = max(freeWork/windowBlockCount, minBlockWork)
 	for _, block := range w.blocks {
 		freeWork -= block.work
 	}
-	switch {
-	case len(w.blocks) == 0:
-		return blockLimit
-	case freeWork < blockLimit*3/4:
-		return 0 // Waiting for more room keeps the blocks large.
+	if len(w.blocks) > 0 {
+		if freeWork < blockLimit*3/4 {
+			return 0, 0 // Waiting for more room keeps the blocks large.
+		}
+		blockLimit = min(blockLimit, freeWork)
 	}
-	return min(blockLimit, freeWork)
+	return blockLimit, freeWork - blockLimit
 }
 
 // GetCertificateWait returns how long the oldest uncertified work has waited, or 0. That of an earlier term has waited longest.

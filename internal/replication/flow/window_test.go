@@ -122,6 +122,33 @@ func TestJobStepsTakeAtMostHalfOfTheTime(t *testing.T) {
 	}
 }
 
+func TestStepsDoNotShrinkForATimeThatIsIndependentOfTheirSize(t *testing.T) {
+	const fixedTime, unitCost, expectedAllowance = 400 * ms, Cost(1000), work.Units(100_000)
+	window, timer, now := newOpenWindow(Pace{}), &ExecutionTimer{}, toTime(0)
+	var allowance work.Units
+	for range 20 {
+		allowance = max(window.GetBlockLimit(now), window.GetSpareWork(now))
+		timer.StartBlock(now, allowance)
+		now = now.Add(fixedTime + unitCost.getTime(allowance))
+		timer.FinishBlock(now, allowance/2)
+		window.SetPace(Pace{QuorumCost: timer.GetCost(now)}, testInterval)
+	}
+	if allowance < expectedAllowance {
+		t.Errorf("steps with a fixed time of %v get %d units, expected at least %d", fixedTime, allowance, expectedAllowance)
+	}
+}
+
+func TestStepAndWritesFitTheWindow(t *testing.T) {
+	window, now := newOpenWindow(Pace{QuorumCost: testCost}), toTime(0)
+	for timestamp, free := int64(2), testWindowWork; free > testWindowWork/4; timestamp++ {
+		if total := window.GetBlockLimit(now) + window.GetSpareWork(now); total != free {
+			t.Fatalf("a block and the spare work have %d units, expected the free %d", total, free)
+		}
+		window.AddProposal(now, timestamp, 100_000, false)
+		free -= blockWork + 100_000
+	}
+}
+
 func TestJobsContinueSoonAfterAnOutageDuringAStep(t *testing.T) {
 	window := newOpenWindow(Pace{QuorumCost: testCost})
 	window.AddProposal(toTime(0), 2, minBlockWork, true)
